@@ -1,0 +1,1 @@
+//! Who is in a fleet, their keys, and the paths between them.
