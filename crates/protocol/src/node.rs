@@ -1,0 +1,95 @@
+use std::{
+    net::SocketAddr,
+    ops::{Add, Range, Sub},
+    time::Duration,
+};
+
+/// Small enough to cross any path without being split.
+pub const MAX_DATAGRAM_BYTES: usize = 1200;
+
+/// A driver hands over all the datagrams that are waiting, then calls `wake` if it is due, then
+/// sends the outbox. A node leaves work for `wake` when doing it in bulk is cheaper.
+pub trait Node {
+    /// `from` may be spoofed, and `datagram` may be anything.
+    fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox);
+
+    /// Does whatever is due. Calling it early is harmless.
+    fn wake(&mut self, now: Time, out: &mut Outbox);
+
+    /// When `wake` next has work. Any other call may change it, and it may be in the past.
+    fn wake_at(&self) -> Option<Time>;
+}
+
+/// A reading of a monotonic clock, from any start that the driver likes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Time {
+    pub micros: u64,
+}
+
+impl From<Duration> for Time {
+    fn from(since_start: Duration) -> Self {
+        Self::default() + since_start
+    }
+}
+
+impl Add<Duration> for Time {
+    type Output = Self;
+
+    fn add(self, later: Duration) -> Self {
+        Self { micros: self.micros + later.as_micros() as u64 }
+    }
+}
+
+impl Sub for Time {
+    type Output = Duration;
+
+    /// Zero if `earlier` is in fact later.
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.micros.saturating_sub(earlier.micros))
+    }
+}
+
+/// Datagrams waiting to be sent, in one buffer that is used again and again.
+#[derive(Default)]
+pub struct Outbox {
+    bytes: Vec<u8>,
+    entries: Vec<(SocketAddr, Range<usize>, u8)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Datagram<'a> {
+    pub to: SocketAddr,
+    pub bytes: &'a [u8],
+    /// How many times to send it, so that some copy gets through a lossy link.
+    pub copies: u8,
+}
+
+impl Outbox {
+    pub fn push(&mut self, to: SocketAddr, bytes: &[u8], copies: u8) {
+        self.write(to, copies, |buffer| buffer.extend_from_slice(bytes));
+    }
+
+    /// Adds the datagram that `append` puts at the end of the buffer.
+    pub fn write(&mut self, to: SocketAddr, copies: u8, append: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        append(&mut self.bytes);
+        self.entries.push((to, start..self.bytes.len(), copies));
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Datagram<'_>> {
+        self.entries.iter().map(|(to, range, copies)| Datagram {
+            to: *to,
+            bytes: &self.bytes[range.clone()],
+            copies: *copies,
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.entries.clear();
+    }
+}

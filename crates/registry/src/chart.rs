@@ -1,0 +1,131 @@
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AgentId, PublicKey, Registry, RelayId, StoreId};
+
+/// The part of the registry that one relay needs. It holds no secret and no host name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Chart {
+    pub version: u32,
+    pub relay: RelayId,
+    pub fleet_key: PublicKey,
+    /// Where the queriers are, by ID. A relay with no `parents` reports to them.
+    pub queriers: Vec<SocketAddr>,
+    pub parents: Vec<Neighbour>,
+    pub children: Vec<Neighbour>,
+    /// The stores whose agents talk to this relay.
+    pub stores: Vec<ServedStore>,
+    /// Every relay with a path through this one, in order of ID.
+    pub relays_below: Vec<(RelayId, PublicKey)>,
+    /// Every agent with a path through this one, in order of ID.
+    pub agents_below: Vec<(AgentId, PublicKey)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Neighbour {
+    pub relay: RelayId,
+    pub key: PublicKey,
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServedStore {
+    pub store: StoreId,
+    /// All of the store's relays, this one included.
+    pub relays: Vec<RelayId>,
+    pub agents: Vec<AgentId>,
+}
+
+impl Chart {
+    pub fn agent_key(&self, agent: AgentId) -> Option<PublicKey> {
+        look_up(&self.agents_below, agent)
+    }
+
+    pub fn relay_key(&self, relay: RelayId) -> Option<PublicKey> {
+        look_up(&self.relays_below, relay)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a chart always encodes")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, postcard::Error> {
+        postcard::from_bytes(bytes)
+    }
+}
+
+fn look_up<Id: Ord + Copy>(keys: &[(Id, PublicKey)], id: Id) -> Option<PublicKey> {
+    keys.binary_search_by_key(&id, |&(id, _)| id).ok().map(|at| keys[at].1)
+}
+
+/// The registry's paths turned to point downward, from which any relay's chart is quick to draw.
+pub struct Charts<'a> {
+    registry: &'a Registry,
+    children: Vec<Vec<RelayId>>,
+    stores: Vec<Vec<StoreId>>,
+    agents: Vec<Vec<AgentId>>,
+}
+
+impl<'a> Charts<'a> {
+    pub fn new(registry: &'a Registry) -> Self {
+        let mut children = vec![Vec::new(); registry.relays.len()];
+        for (id, relay) in registry.serving() {
+            relay.parents.iter().for_each(|parent| children[parent.index()].push(id));
+        }
+        let mut stores = vec![Vec::new(); registry.relays.len()];
+        for (id, store) in (0..).map(StoreId).zip(&registry.stores) {
+            store.relays.iter().for_each(|relay| stores[relay.index()].push(id));
+        }
+        let mut agents = vec![Vec::new(); registry.stores.len()];
+        registry.members().for_each(|(id, agent)| agents[agent.store.index()].push(id));
+        Self { registry, children, stores, agents }
+    }
+
+    pub fn of(&self, relay: RelayId) -> Chart {
+        let registry = self.registry;
+        let mut below = Vec::new();
+        let mut layer = vec![relay];
+        while !layer.is_empty() {
+            layer = union(&layer, |relay| &self.children[relay.index()]);
+            below.extend(&layer);
+        }
+        below.sort_unstable();
+        let stores = union(&[&below[..], &[relay]].concat(), |relay| &self.stores[relay.index()]);
+        let agents = union(&stores, |store| &self.agents[store.index()]);
+
+        let served = |&store: &StoreId| ServedStore {
+            store,
+            relays: registry.stores[store.index()].relays.clone(),
+            agents: self.agents[store.index()].clone(),
+        };
+        Chart {
+            version: registry.version,
+            relay,
+            fleet_key: registry.fleet_key,
+            queriers: registry.queriers.iter().map(|querier| querier.address).collect(),
+            parents: registry.neighbours(&registry.relays[relay.index()].parents),
+            children: registry.neighbours(&self.children[relay.index()]),
+            stores: self.stores[relay.index()].iter().map(served).collect(),
+            relays_below: below.iter().map(|&id| (id, registry.relays[id.index()].key)).collect(),
+            agents_below: agents.iter().map(|&id| (id, registry.agents[id.index()].key)).collect(),
+        }
+    }
+}
+
+impl Registry {
+    pub fn neighbours(&self, relays: &[RelayId]) -> Vec<Neighbour> {
+        let neighbour = |&relay: &RelayId| {
+            let entry = &self.relays[relay.index()];
+            Neighbour { relay, key: entry.key, address: entry.address }
+        };
+        relays.iter().map(neighbour).collect()
+    }
+}
+
+fn union<'a, A, B: Ord + Copy + 'a>(owners: &[A], list: impl Fn(&A) -> &'a Vec<B>) -> Vec<B> {
+    let mut all: Vec<B> = owners.iter().flat_map(list).copied().collect();
+    all.sort_unstable();
+    all.dedup();
+    all
+}

@@ -1,0 +1,63 @@
+use serde::{Deserialize, Serialize};
+
+use crate::{AgentId, Bytes, Neighbour, PublicKey, Registry, Secret, SecretKey, StoreId};
+
+/// What an agent is given when it enrols. Relays must never see it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Credentials {
+    pub agent: AgentId,
+    pub seat: u32,
+    pub fleet_key: PublicKey,
+    /// Shared with the queriers alone. It seals verdicts and decides the roll call.
+    pub agent_secret: Secret,
+    /// Shared by all agents and queriers. It encrypts questions.
+    pub question_secret: Secret,
+    pub card: Card,
+}
+
+/// The public facts about a store that its agents need, and that change as the fleet does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Card {
+    pub version: u32,
+    pub store: StoreId,
+    pub seats: u32,
+    pub keepalive_s: u16,
+    pub relays: Vec<Neighbour>,
+}
+
+impl Registry {
+    pub fn credentials(&self, fleet: &SecretKey, agent: AgentId) -> Credentials {
+        let entry = &self.agents[agent.index()];
+        Credentials {
+            agent,
+            seat: entry.seat,
+            fleet_key: self.fleet_key,
+            agent_secret: fleet.agent_secret(agent),
+            question_secret: fleet.question_secret(),
+            card: self.card(entry.store),
+        }
+    }
+
+    pub fn card(&self, store: StoreId) -> Card {
+        let entry = &self.stores[store.index()];
+        Card {
+            version: self.version,
+            store,
+            seats: entry.seats,
+            keepalive_s: self.settings.keepalive_s,
+            relays: self.neighbours(&entry.relays),
+        }
+    }
+}
+
+/// The secrets are derived from the fleet key, so a querier has none of them to store or lose.
+impl SecretKey {
+    pub fn agent_secret(&self, agent: AgentId) -> Secret {
+        let root = self.derive("tallyproof agent secrets v1");
+        Bytes(blake3::keyed_hash(&root.0, &agent.0.to_be_bytes()).into())
+    }
+
+    pub fn question_secret(&self) -> Secret {
+        self.derive("tallyproof question secret v1")
+    }
+}

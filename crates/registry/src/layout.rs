@@ -1,0 +1,181 @@
+//! The mesh: every store, and every relay, reports to any `paths` relays of the layer above.
+
+use std::{cmp::Reverse, collections::BinaryHeap, hash::Hasher};
+
+use siphasher::sip::SipHasher13;
+
+use crate::{MAX_PATHS, Registry, RelayId};
+
+pub(crate) const UNPLACED: u8 = u8::MAX;
+
+impl Registry {
+    /// Gives every store and relay its paths, and keeps those that exist where it can. The same
+    /// registry always gets the same paths, so queriers need not send them to each other.
+    pub fn lay_paths(&mut self) {
+        let paths = usize::from(self.settings.paths).clamp(1, MAX_PATHS);
+        let layers = self.place_relays(paths);
+
+        for relay in self.relays.iter_mut().filter(|relay| relay.removed || relay.layer == 0) {
+            relay.parents.clear();
+        }
+        for (above, below) in layers.iter().zip(layers.iter().skip(1)) {
+            let parents = |id: &RelayId| (1, self.relays[id.index()].parents.clone());
+            let laid = spread(below.iter().map(parents).collect(), above, paths);
+            for (id, parents) in below.iter().zip(laid) {
+                self.relays[id.index()].parents = parents;
+            }
+        }
+
+        let stores = self.stores.iter().map(|s| (u64::from(s.seats.max(1)), s.relays.clone()));
+        let laid = spread(stores.collect(), layers.last().map_or(&[], Vec::as_slice), paths);
+        for (store, relays) in self.stores.iter_mut().zip(laid) {
+            store.relays = relays;
+        }
+    }
+
+    /// Fills the layers from the top, with the relays that are already there first.
+    fn place_relays(&mut self, paths: usize) -> Vec<Vec<RelayId>> {
+        let mut waiting: Vec<_> = self.serving().map(|(id, relay)| (id, relay.layer)).collect();
+        let mut layers = Vec::new();
+        for (layer, width) in (0..).zip(widths(waiting.len(), paths)) {
+            // Taking a new relay moves no path, and taking one from below moves several.
+            waiting.sort_by_key(|&(id, was)| (was != layer, Reverse(was), id));
+            let mut chosen: Vec<_> = waiting.drain(..width).map(|(id, _)| id).collect();
+            chosen.sort_unstable();
+            chosen.iter().for_each(|id| self.relays[id.index()].layer = layer);
+            layers.push(chosen);
+        }
+        layers
+    }
+}
+
+/// Layer widths from the top: 24, 276 and 2,700 for 3,000 relays and three paths. Each layer
+/// costs a round trip, so small fleets get fewer.
+fn widths(relays: usize, paths: usize) -> Vec<usize> {
+    let per_path = ((relays as f64).sqrt() * 0.146).round() as usize;
+    let top = per_path.clamp(1, 8) * paths;
+    let middle = relays * 92 / 1000;
+    if relays < 3 * top {
+        vec![relays]
+    } else if middle < 2 * top {
+        vec![top, relays - top]
+    } else {
+        vec![top, middle, relays - top - middle]
+    }
+}
+
+/// Gives each `(weight, current parents)` child `paths` parents from `above`, least loaded first.
+fn spread(
+    children: Vec<(u64, Vec<RelayId>)>,
+    above: &[RelayId],
+    paths: usize,
+) -> Vec<Vec<RelayId>> {
+    let paths = paths.min(above.len());
+    let (weights, mut parents): (Vec<u64>, Vec<_>) = children.into_iter().unzip();
+    let slot = |relay: &RelayId| above.binary_search(relay).ok();
+    let mut loads = vec![0; above.len()];
+    for (weight, chosen) in weights.iter().zip(&mut parents) {
+        chosen.retain(|relay| slot(relay).is_some());
+        chosen.truncate(paths);
+        chosen.iter().filter_map(slot).for_each(|slot| loads[slot] += weight);
+    }
+
+    // A relay that joins a laid fleet would stay idle, so the busiest hands it one child.
+    for _ in 0..loads.iter().filter(|&&load| load == 0).count() {
+        let busiest = (0..above.len()).max_by_key(|&slot| loads[slot]).expect("one is idle");
+        let served = (0..parents.len()).filter(|&child| parents[child].contains(&above[busiest]));
+        match served.min_by_key(|&child| weights[child]) {
+            Some(child) if weights[child] < loads[busiest] => {
+                parents[child].retain(|&relay| relay != above[busiest]);
+                loads[busiest] -= weights[child];
+            }
+            _ => break,
+        }
+    }
+
+    // Ties are broken by a hash, so that relays which share one child rarely share the next.
+    let entry = |load: u64, relay: RelayId| {
+        let mut tie = SipHasher13::new_with_keys(load, 0);
+        tie.write(&relay.0.to_le_bytes());
+        Reverse((load, tie.finish(), relay))
+    };
+    let mut lightest: BinaryHeap<_> =
+        loads.into_iter().zip(above).map(|(load, &relay)| entry(load, relay)).collect();
+    let mut heaviest_first: Vec<_> = (0..parents.len()).collect();
+    heaviest_first.sort_by_key(|&child| Reverse(weights[child]));
+    for child in heaviest_first {
+        let mut taken = Vec::new();
+        while parents[child].len() < paths {
+            let Reverse((mut load, _, relay)) = lightest.pop().expect("paths <= above.len()");
+            if !parents[child].contains(&relay) {
+                parents[child].push(relay);
+                load += weights[child];
+            }
+            taken.push(entry(load, relay));
+        }
+        lightest.extend(taken);
+    }
+    parents
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{SecretKey, Settings};
+
+    fn laid(relays: u32, stores: u32) -> Registry {
+        let key = SecretKey::from_seed([1; 32]).public();
+        let mut registry = Registry::new(key, Settings::default());
+        for n in 0..relays {
+            registry.add_relay(format!("r{n}"), key, ([127, 0, 0, 1], 1).into());
+        }
+        for n in 0..stores {
+            let store = registry.add_store(format!("s{n}"));
+            registry.stores[store.index()].seats = 1 + n * 7 % 400;
+        }
+        registry.lay_paths();
+        registry
+    }
+
+    fn moved(old: &Registry, new: &Registry) -> usize {
+        old.stores.iter().zip(&new.stores).filter(|(a, b)| a != b).count()
+            + old.relays.iter().zip(&new.relays).filter(|(a, b)| a != b).count()
+    }
+
+    #[test]
+    fn three_thousand_relays_form_the_reference_layers() {
+        assert_eq!(widths(3000, 3), [24, 276, 2700]);
+        assert_eq!(widths(3000, 1)[0], 8);
+    }
+
+    #[test]
+    fn every_store_has_distinct_paths_to_the_top_at_any_size() {
+        for relays in [1, 2, 3, 8, 9, 30, 100, 400] {
+            let registry = laid(relays, 50);
+            for store in &registry.stores {
+                let distinct: std::collections::BTreeSet<_> = store.relays.iter().collect();
+                assert_eq!(distinct.len(), 3.min(relays as usize));
+            }
+            for relay in &registry.relays {
+                assert_eq!(relay.parents.len(), if relay.layer == 0 { 0 } else { 3 });
+                let above = |id: &RelayId| registry.relays[id.index()].layer + 1 == relay.layer;
+                assert!(relay.parents.iter().all(above));
+            }
+        }
+    }
+
+    #[test]
+    fn adding_or_removing_a_relay_moves_few_paths() {
+        let before = laid(1000, 700);
+        let mut after = before.clone();
+        after.lay_paths();
+        assert_eq!(moved(&before, &after), 0);
+
+        let new = after.add_relay("new".into(), before.fleet_key, ([127, 0, 0, 1], 1).into());
+        after.relays[900].removed = true;
+        after.lay_paths();
+        assert!(moved(&before, &after) < 20);
+        assert!(after.stores.iter().any(|store| store.relays.contains(&new)));
+        assert!(after.stores.iter().all(|store| !store.relays.contains(&RelayId(900))));
+    }
+}

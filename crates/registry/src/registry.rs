@@ -1,0 +1,215 @@
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{AgentId, PublicKey, RelayId, SecretKey, Signature, StoreId};
+
+/// The most relays that a store, or a relay, reports to.
+pub const MAX_PATHS: usize = 6;
+
+/// The public record of a fleet. Its lists only grow: whoever leaves is marked, not removed, so
+/// the newest registry can check the evidence of any earlier version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Registry {
+    pub version: u32,
+    /// Signs queries, evidence and this registry. Every querier holds its secret half.
+    pub fleet_key: PublicKey,
+    pub settings: Settings,
+    pub queriers: Vec<QuerierEntry>,
+    pub relays: Vec<RelayEntry>,
+    pub stores: Vec<StoreEntry>,
+    pub agents: Vec<AgentEntry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// How many relays each store, and each relay, reports to.
+    pub paths: u8,
+    /// The share of hosts that may be silent before an answer is suspect.
+    pub tolerated_offline: f64,
+    /// How often an agent refreshes its links. Keep it below the stores' NAT timeout.
+    pub keepalive_s: u16,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { paths: 3, tolerated_offline: 0.02, keepalive_s: 50 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct QuerierEntry {
+    pub name: String,
+    /// Where it takes datagrams from relays and from other queriers.
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RelayEntry {
+    pub name: String,
+    pub key: PublicKey,
+    pub address: SocketAddr,
+    /// 0 reports to the queriers. The highest layer serves stores.
+    pub layer: u8,
+    pub parents: Vec<RelayId>,
+    pub removed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoreEntry {
+    pub name: String,
+    /// How many agents have ever enrolled here.
+    pub seats: u32,
+    pub relays: Vec<RelayId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AgentEntry {
+    pub host: String,
+    pub region: String,
+    pub store: StoreId,
+    /// Its position among the agents that have enrolled in its store.
+    pub seat: u32,
+    pub key: PublicKey,
+    /// The first registry version that counts it.
+    pub since: u32,
+    /// The first version that no longer does.
+    pub until: Option<u32>,
+}
+
+impl AgentEntry {
+    pub fn counts_in(&self, version: u32) -> bool {
+        self.since <= version && self.until.is_none_or(|until| version < until)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RegistryError {
+    #[error("not a fleet registry ({0}); fetch it again from /v1/fleet")]
+    Malformed(String),
+    #[error("the registry's signature is wrong, so it was altered; fetch it again from /v1/fleet")]
+    BadSignature,
+}
+
+impl Registry {
+    pub fn new(fleet_key: PublicKey, settings: Settings) -> Self {
+        let (queriers, relays, stores, agents) = Default::default();
+        Self { version: 1, fleet_key, settings, queriers, relays, stores, agents }
+    }
+
+    /// The store has no paths until [`Self::lay_paths`].
+    pub fn add_store(&mut self, name: String) -> StoreId {
+        self.stores.push(StoreEntry { name, seats: 0, relays: Vec::new() });
+        StoreId(self.stores.len() as u32 - 1)
+    }
+
+    /// The agent counts from the current version on. Check [`PublicKey::is_sound`] first.
+    pub fn add_agent(
+        &mut self,
+        host: String,
+        region: String,
+        store: StoreId,
+        key: PublicKey,
+    ) -> AgentId {
+        let seats = &mut self.stores[store.index()].seats;
+        let seat = std::mem::replace(seats, *seats + 1);
+        let since = self.version;
+        self.agents.push(AgentEntry { host, region, store, seat, key, since, until: None });
+        AgentId(self.agents.len() as u32 - 1)
+    }
+
+    /// The relay has no place until [`Self::lay_paths`].
+    pub fn add_relay(&mut self, name: String, key: PublicKey, address: SocketAddr) -> RelayId {
+        let (layer, parents) = (crate::layout::UNPLACED, Vec::new());
+        self.relays.push(RelayEntry { name, key, address, layer, parents, removed: false });
+        RelayId(self.relays.len() as u32 - 1)
+    }
+
+    /// The agents that count in this version.
+    pub fn members(&self) -> impl Iterator<Item = (AgentId, &AgentEntry)> {
+        let agents = (0..).map(AgentId).zip(&self.agents);
+        agents.filter(|(_, agent)| agent.counts_in(self.version))
+    }
+
+    /// How many agents counted in `version`.
+    pub fn registered_in(&self, version: u32) -> u32 {
+        self.agents.iter().filter(|agent| agent.counts_in(version)).count() as u32
+    }
+
+    /// The relays that are in service.
+    pub fn serving(&self) -> impl Iterator<Item = (RelayId, &RelayEntry)> {
+        (0..).map(RelayId).zip(&self.relays).filter(|(_, relay)| !relay.removed)
+    }
+
+    pub fn relay_named(&self, name: &str) -> Option<RelayId> {
+        self.serving().find(|(_, relay)| relay.name == name).map(|(id, _)| id)
+    }
+
+    /// Every relay on some path from `store` to the queriers, in order of ID.
+    pub fn relays_above(&self, store: StoreId) -> Vec<RelayId> {
+        let mut found = self.stores[store.index()].relays.clone();
+        let mut next = 0;
+        while let Some(relay) = found.get(next) {
+            for parent in &self.relays[relay.index()].parents {
+                if !found.contains(parent) {
+                    found.push(*parent);
+                }
+            }
+            next += 1;
+        }
+        found.sort_unstable();
+        found
+    }
+
+    /// The compact form, for a querier's disk.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a registry always encodes")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, RegistryError> {
+        let malformed = |error: postcard::Error| RegistryError::Malformed(error.to_string());
+        postcard::from_bytes::<Self>(bytes).map_err(malformed)?.checked()
+    }
+
+    /// The document that `/v1/fleet` serves.
+    pub fn to_signed_json(&self, fleet: &SecretKey) -> Vec<u8> {
+        let signed = Signed { signature: fleet.sign(&self.signed_bytes()), registry: self };
+        serde_json::to_vec(&signed).expect("a registry always encodes")
+    }
+
+    /// Checks the document against the fleet key inside it. The caller must have it from a source
+    /// that it trusts, or compare `fleet_key` with one that it knows.
+    pub fn from_signed_json(json: &[u8]) -> Result<Self, RegistryError> {
+        let Signed::<Self> { signature, registry } = serde_json::from_slice(json)
+            .map_err(|error| RegistryError::Malformed(error.to_string()))?;
+        if !registry.fleet_key.verify(&registry.signed_bytes(), &signature) {
+            return Err(RegistryError::BadSignature);
+        }
+        registry.checked()
+    }
+
+    fn signed_bytes(&self) -> Vec<u8> {
+        [b"tallyproof registry v1".as_slice(), &Sha256::digest(self.to_bytes())].concat()
+    }
+
+    /// Lets the rest of the code index by ID without checking.
+    fn checked(self) -> Result<Self, RegistryError> {
+        let paths = (self.stores.iter().map(|store| &store.relays))
+            .chain(self.relays.iter().map(|relay| &relay.parents));
+        let known = |relay: &RelayId| relay.index() < self.relays.len();
+        if !paths.into_iter().all(|path| path.len() <= MAX_PATHS && path.iter().all(known)) {
+            return Err(RegistryError::Malformed("a path names an unknown relay".into()));
+        }
+        if self.agents.iter().any(|agent| agent.store.index() >= self.stores.len()) {
+            return Err(RegistryError::Malformed("an agent names an unknown store".into()));
+        }
+        Ok(self)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Signed<R> {
+    signature: Signature,
+    registry: R,
+}
