@@ -1,0 +1,83 @@
+use std::{
+    io,
+    time::{Duration, Instant},
+};
+
+use tallyproof_protocol::{Node, Outbox, Time};
+
+use crate::Link;
+
+/// Connects a node to a link and a clock.
+pub struct Driver<L> {
+    link: L,
+    clock: Clock,
+    outbox: Outbox,
+}
+
+/// Converts between the machine's monotonic clock and the protocol's.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    start: Instant,
+}
+
+impl<L: Link> Driver<L> {
+    pub fn new(link: L) -> Self {
+        Self { link, clock: Clock::start(), outbox: Outbox::default() }
+    }
+
+    pub fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    pub fn link(&mut self) -> &mut L {
+        &mut self.link
+    }
+
+    /// Waits for datagrams, the node's timer or a [`Waker`](crate::Waker), and does one round.
+    pub fn turn(&mut self, node: &mut impl Node) -> io::Result<()> {
+        self.turn_until(node, None)
+    }
+
+    /// Like [`turn`](Self::turn), but waits no longer than `until`.
+    pub fn turn_until(&mut self, node: &mut impl Node, until: Option<Instant>) -> io::Result<()> {
+        let Self { link, clock, outbox } = self;
+        let timer = node.wake_at().map(|time| clock.instant(time));
+        link.receive(until.into_iter().chain(timer).min(), &mut |from, datagram| {
+            node.receive(clock.now(), from, datagram, outbox);
+        })?;
+        self.act(|now, outbox| {
+            if node.wake_at().is_some_and(|time| time <= now) {
+                node.wake(now, outbox);
+            }
+        });
+        Ok(())
+    }
+
+    /// Runs something other than a round, such as asking a question, and sends what it wrote.
+    pub fn act<T>(&mut self, action: impl FnOnce(Time, &mut Outbox) -> T) -> T {
+        let result = action(self.clock.now(), &mut self.outbox);
+        if !self.outbox.is_empty() {
+            self.link.send(&self.outbox);
+            self.outbox.clear();
+        }
+        result
+    }
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        Self { start: Instant::now() }
+    }
+
+    pub fn now(&self) -> Time {
+        self.time(Instant::now())
+    }
+
+    pub fn time(&self, instant: Instant) -> Time {
+        instant.saturating_duration_since(self.start).into()
+    }
+
+    pub fn instant(&self, time: Time) -> Instant {
+        self.start + Duration::from_micros(time.micros)
+    }
+}

@@ -1,0 +1,29 @@
+//! Runs a protocol state machine on a UDP socket: one thread, blocking, and no work while idle.
+
+mod driver;
+mod udp;
+mod waker;
+
+use std::{io, net::SocketAddr, time::Instant};
+
+use tallyproof_protocol::Outbox;
+
+pub use crate::{
+    driver::{Clock, Driver},
+    udp::{Arrival, UdpLink},
+    waker::Waker,
+};
+
+/// Carries datagrams. The lab wraps one to lose and delay them.
+pub trait Link {
+    /// Sends everything in the outbox. A datagram that cannot be sent is lost, like any other.
+    fn send(&mut self, outbox: &Outbox);
+
+    /// Waits until something arrives or `until` passes, and hands over what is there.
+    /// It may return sooner, and with nothing, as it does when it is woken.
+    fn receive(
+        &mut self,
+        until: Option<Instant>,
+        each: &mut dyn FnMut(SocketAddr, &[u8]),
+    ) -> io::Result<()>;
+}

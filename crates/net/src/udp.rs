@@ -1,0 +1,200 @@
+use std::{
+    io::{self, ErrorKind, IoSliceMut},
+    net::{SocketAddr, UdpSocket},
+    os::fd::{AsFd, BorrowedFd},
+    time::{Duration, Instant, SystemTime},
+};
+
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::Errno,
+};
+use tallyproof_protocol::{Datagram, Outbox};
+
+use crate::{
+    Link,
+    waker::{self, Bell, Waker},
+};
+
+/// A question arrives as a burst, which must fit while we are busy. The kernel may grant less.
+const SOCKET_BUFFER_BYTES: usize = 8 << 20;
+/// The kernel may join datagrams up to this size. Pages that it never writes cost no memory.
+const SLOT_BYTES: usize = 64 << 10;
+const SLOTS: usize = 16;
+/// Ends a round even under a flood, so that timers still fire.
+const MAX_BATCHES_PER_DRAIN: usize = 64;
+/// Keeps a send of full-sized copies under the 64 KiB that the kernel accepts.
+const MAX_COPIES_PER_SEND: usize = 32;
+/// How long one outbox may wait in all for room in the kernel's send buffer.
+const MAX_SEND_WAIT: Duration = Duration::from_millis(20);
+
+/// A UDP socket that receives in batches, and sends all copies of a datagram in one system call.
+pub struct UdpLink {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    slots: Vec<u8>,
+    copies: Vec<u8>,
+    waker: Waker,
+    bell: Bell,
+    unsent: u64,
+}
+
+/// A datagram, as the kernel delivered it.
+pub struct Arrival<'a> {
+    pub from: SocketAddr,
+    pub bytes: &'a [u8],
+    /// When it reached the socket, where the system records that.
+    pub at: Option<SystemTime>,
+}
+
+impl UdpLink {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address)?;
+        let state = UdpSocketState::new((&socket).into())?;
+        // Linux trims these to its limit. Other systems refuse, and their default has to do.
+        let _ = state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES);
+        let _ = state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES);
+        let (waker, bell) = waker::pair()?;
+        let slots = vec![0; SLOTS * SLOT_BYTES];
+        Ok(Self { socket, state, slots, copies: Vec::new(), waker, bell, unsent: 0 })
+    }
+
+    pub fn local_address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// The room that the kernel granted for datagrams that have not been read yet.
+    pub fn receive_buffer_bytes(&self) -> io::Result<usize> {
+        self.state.recv_buffer_size((&self.socket).into())
+    }
+
+    /// How many datagrams the kernel has refused to take.
+    pub fn unsent(&self) -> u64 {
+        self.unsent
+    }
+
+    pub fn send_all<'a>(&mut self, datagrams: impl IntoIterator<Item = Datagram<'a>>) {
+        let mut deadline = None;
+        for Datagram { to, bytes, copies } in datagrams {
+            let mut left = usize::from(copies);
+            while left > 0 {
+                let count = left.min(self.state.max_gso_segments()).min(MAX_COPIES_PER_SEND);
+                match self.try_send(to, bytes, count) {
+                    Ok(()) => {}
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                        let until = *deadline.get_or_insert_with(|| Instant::now() + MAX_SEND_WAIT);
+                        if self.wait_for_room(until) {
+                            continue;
+                        }
+                        self.unsent += count as u64;
+                    }
+                    // The interface cannot split sends after all, so go again one at a time.
+                    Err(_) if count > self.state.max_gso_segments() => continue,
+                    Err(_) => self.unsent += count as u64,
+                }
+                left -= count;
+            }
+        }
+    }
+
+    /// Waits for a datagram, a wake-up or `until`, and says whether there is anything to read.
+    pub fn wait(&self, until: Option<Instant>) -> io::Result<bool> {
+        let mut watched =
+            [PollFd::new(&self.bell.0, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
+        poll_until(&mut watched, until)?;
+        if !watched[0].revents().is_empty() {
+            self.bell.silence();
+        }
+        Ok(!watched[1].revents().is_empty())
+    }
+
+    /// Hands over what has arrived, without waiting. Returns false if it had to leave some.
+    pub fn drain(&mut self, mut each: impl FnMut(Arrival<'_>)) -> io::Result<bool> {
+        let mut chunks = self.slots.chunks_mut(SLOT_BYTES);
+        let mut slots: [_; SLOTS] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let mut details = [RecvMeta::default(); SLOTS];
+        for _ in 0..MAX_BATCHES_PER_DRAIN {
+            let filled = match self.state.recv((&self.socket).into(), &mut slots, &mut details) {
+                Ok(filled) => filled,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(true),
+                Err(error) if is_about_a_peer(&error) => continue,
+                Err(error) => return Err(error),
+            };
+            for (slot, detail) in slots.iter().zip(&details).take(filled) {
+                let at = detail.timestamp.map(|since| SystemTime::UNIX_EPOCH + since);
+                for bytes in slot[..detail.len].chunks(detail.stride.max(1)) {
+                    each(Arrival { from: detail.addr, bytes, at });
+                }
+            }
+            if filled < SLOTS.min(quinn_udp::BATCH_SIZE) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn try_send(&mut self, to: SocketAddr, bytes: &[u8], count: usize) -> io::Result<()> {
+        let (contents, segment_size) = if count == 1 {
+            (bytes, None)
+        } else {
+            self.copies.clear();
+            (0..count).for_each(|_| self.copies.extend_from_slice(bytes));
+            (&self.copies[..], Some(bytes.len()))
+        };
+        let transmit =
+            Transmit { destination: to, ecn: None, contents, segment_size, src_ip: None };
+        self.state.try_send((&self.socket).into(), &transmit)
+    }
+
+    fn wait_for_room(&self, until: Instant) -> bool {
+        Instant::now() < until
+            && poll_until(&mut [PollFd::new(&self.socket, PollFlags::OUT)], Some(until)).is_ok()
+    }
+}
+
+impl Link for UdpLink {
+    fn send(&mut self, outbox: &Outbox) {
+        self.send_all(outbox.iter());
+    }
+
+    fn receive(
+        &mut self,
+        until: Option<Instant>,
+        each: &mut dyn FnMut(SocketAddr, &[u8]),
+    ) -> io::Result<()> {
+        if self.wait(until)? {
+            self.drain(|arrival| each(arrival.from, arrival.bytes))?;
+        }
+        Ok(())
+    }
+}
+
+impl AsFd for UdpLink {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+fn poll_until(watched: &mut [PollFd<'_>], until: Option<Instant>) -> io::Result<()> {
+    let left = until.map(|until| until.saturating_duration_since(Instant::now()));
+    let timeout = left.and_then(|left| Timespec::try_from(left).ok());
+    match poll(watched, timeout.as_ref()) {
+        Ok(_) | Err(Errno::INTR) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Some systems report a bounced datagram on the next read. The socket itself is fine.
+fn is_about_a_peer(error: &io::Error) -> bool {
+    use ErrorKind::{ConnectionRefused, ConnectionReset, HostUnreachable, NetworkUnreachable};
+    matches!(
+        error.kind(),
+        ConnectionRefused | ConnectionReset | HostUnreachable | NetworkUnreachable
+    )
+}

@@ -1,0 +1,37 @@
+use std::{
+    io::{self, Read, Write},
+    os::unix::net::UnixStream,
+    sync::Arc,
+};
+
+/// Ends a link's present or next wait, from any thread.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<UnixStream>);
+
+/// The end that a link watches.
+pub(crate) struct Bell(pub(crate) UnixStream);
+
+impl Waker {
+    pub fn wake(&self) {
+        // If the buffer is full, a wake-up is already waiting.
+        let _ = (&*self.0).write(&[0]);
+    }
+
+    /// A stream on which any byte wakes the link, for use by a signal handler.
+    pub fn pipe(&self) -> io::Result<UnixStream> {
+        self.0.try_clone()
+    }
+}
+
+pub(crate) fn pair() -> io::Result<(Waker, Bell)> {
+    let (writer, reader) = UnixStream::pair()?;
+    writer.set_nonblocking(true)?;
+    reader.set_nonblocking(true)?;
+    Ok((Waker(Arc::new(writer)), Bell(reader)))
+}
+
+impl Bell {
+    pub(crate) fn silence(&self) {
+        let _ = (&self.0).read(&mut [0; 256]);
+    }
+}

@@ -1,0 +1,80 @@
+use std::{
+    net::SocketAddr,
+    thread,
+    time::{Duration, Instant},
+};
+
+use tallyproof_net::{Driver, Link, UdpLink};
+use tallyproof_protocol::{Node, Outbox, Time};
+
+fn bind() -> (UdpLink, SocketAddr) {
+    let link = UdpLink::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = link.local_address().unwrap();
+    (link, address)
+}
+
+fn collect(link: &mut UdpLink, count: usize) -> Vec<(SocketAddr, Vec<u8>)> {
+    let (mut received, deadline) = (Vec::new(), Instant::now() + Duration::from_secs(20));
+    while received.len() < count && Instant::now() < deadline {
+        link.receive(Some(deadline), &mut |from, bytes| received.push((from, bytes.to_vec())))
+            .unwrap();
+    }
+    received
+}
+
+#[test]
+fn every_copy_arrives_as_a_datagram_of_its_own() {
+    let ((mut sender, from), (mut receiver, to)) = (bind(), bind());
+    let mut outbox = Outbox::default();
+    outbox.push(to, b"never", 0);
+    outbox.push(to, b"once", 1);
+    outbox.push(to, &[7; 1200], 70);
+    sender.send(&outbox);
+
+    let mut expected = vec![(from, b"once".to_vec())];
+    expected.resize(71, (from, vec![7; 1200]));
+    assert_eq!(collect(&mut receiver, 71), expected);
+}
+
+#[test]
+fn a_datagram_that_cannot_be_sent_does_not_hold_up_the_rest() {
+    let ((mut sender, from), (mut receiver, to)) = (bind(), bind());
+    let mut outbox = Outbox::default();
+    outbox.push("[::1]:9".parse().unwrap(), b"wrong family", 2);
+    outbox.push(to, b"fine", 1);
+    sender.send(&outbox);
+
+    assert_eq!(collect(&mut receiver, 1), [(from, b"fine".to_vec())]);
+    assert_eq!(sender.unsent(), 2);
+}
+
+#[test]
+fn a_waker_ends_an_endless_wait() {
+    let (mut link, _) = bind();
+    let waker = link.waker();
+    thread::spawn(move || waker.wake());
+    link.receive(None, &mut |_, _| panic!("nothing was sent")).unwrap();
+}
+
+#[test]
+fn a_timer_fires_no_sooner_than_asked_and_its_datagrams_are_sent() {
+    struct Alarm(Option<Time>, SocketAddr);
+    impl Node for Alarm {
+        fn receive(&mut self, _: Time, _: SocketAddr, _: &[u8], _: &mut Outbox) {}
+        fn wake(&mut self, now: Time, out: &mut Outbox) {
+            assert!(now >= self.0.take().unwrap());
+            out.push(self.1, b"ring", 1);
+        }
+        fn wake_at(&self) -> Option<Time> {
+            self.0
+        }
+    }
+
+    let ((link, from), (mut receiver, to)) = (bind(), bind());
+    let mut driver = Driver::new(link);
+    let mut alarm = Alarm(Some(driver.now() + Duration::from_millis(20)), to);
+    while alarm.0.is_some() {
+        driver.turn(&mut alarm).unwrap();
+    }
+    assert_eq!(collect(&mut receiver, 1), [(from, b"ring".to_vec())]);
+}
