@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Queries that are running, plus events that have not been polled.
-const MAX_OUTSTANDING: usize = 32;
+const MAX_OUTSTANDING: usize = 96;
 
 /// Signs queries, collects from the top layer of relays, and works out the answers.
 pub struct Querier {

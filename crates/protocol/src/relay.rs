@@ -17,7 +17,7 @@ use crate::{
     wire::{self, Links, Message, Peer},
 };
 
-const MAX_RUNNING: usize = 256;
+const MAX_RUNNING: usize = 512;
 const MAX_ENDED: usize = 1024;
 
 /// Passes a query down, merges what comes back, and then reports to whoever asked.
@@ -57,6 +57,10 @@ impl Relay {
         let mut relay = Self { key, chart, links, rng, running, ended };
         relay.link_neighbours();
         relay
+    }
+
+    pub fn chart(&self) -> &Chart {
+        &self.chart
     }
 
     pub fn update(&mut self, chart: Chart) {
