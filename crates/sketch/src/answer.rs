@@ -1,10 +1,12 @@
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::QueryId;
 
 /// What the analyst is told.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Answer {
+    #[schema(value_type = String)]
     pub id: QueryId,
     #[serde(rename = "where")]
     pub expression: String,
@@ -43,7 +45,7 @@ pub struct Answer {
     pub saved: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
     /// Every witness is valid for this query, and the fleet is accounted for.
@@ -56,7 +58,7 @@ pub enum Status {
     Refused,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NamedRelay {
     pub relay: String,
     pub offence: Offence,
@@ -64,7 +66,7 @@ pub struct NamedRelay {
     pub proven: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Offence {
     /// It signed a report with a witness that is not valid for the query: invented, or replayed.

@@ -1,0 +1,82 @@
+//! The command line.
+
+mod ask;
+mod verify;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Args, Parser, Subcommand};
+
+use crate::client::Client;
+use crate::config::{ClientConfig, RelayConfig};
+use crate::{logging, relay};
+
+/// Ask a question of a whole fleet, and get a count that no relay can fake.
+#[derive(Parser)]
+#[command(name = "tallyproof", version)]
+pub struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Ask(ask::Ask),
+    Verify(verify::Verify),
+    /// Run a relay
+    Relay(Service),
+}
+
+/// How a command finds the queriers.
+#[derive(Args)]
+struct Connection {
+    /// A client.toml [default: ~/.config/tallyproof/client.toml]. TALLYPROOF_URL, TALLYPROOF_TOKEN
+    /// and TALLYPROOF_CA_CERT override it
+    #[arg(long, global = true, value_name = "FILE", env = "TALLYPROOF_CONFIG")]
+    config: Option<PathBuf>,
+}
+
+#[derive(Args)]
+struct Service {
+    /// Its config [default: /etc/tallyproof/ROLE/ROLE.toml]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Log one JSON object a line. TALLYPROOF_LOG sets the level
+    #[arg(long, env = "TALLYPROOF_LOG_JSON", value_parser = clap::builder::BoolishValueParser::new())]
+    log_json: bool,
+}
+
+pub fn main() -> ExitCode {
+    run(Cli::parse().command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Ask(ask) => return ask.run(),
+        Command::Verify(verify) => return verify.run(),
+        Command::Relay(service) => {
+            let config = RelayConfig::load(&service.start("relay"))?;
+            relay::run(config, |link| link, |relay, _, _| relay)?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Connection {
+    fn client(&self) -> Result<Client> {
+        Client::new(&ClientConfig::discover(self.config.as_deref())?)
+    }
+}
+
+impl Service {
+    /// Starts logging, and returns the path of the config.
+    fn start(self, role: &str) -> PathBuf {
+        logging::init(self.log_json);
+        self.config.unwrap_or_else(|| format!("/etc/tallyproof/{role}/{role}.toml").into())
+    }
+}

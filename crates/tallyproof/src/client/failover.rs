@@ -1,0 +1,168 @@
+//! Getting one answer in time from queriers that may die, freeze or be cut off at any moment.
+//!
+//! A second query costs the whole fleet as much as the first, so slowness alone is no reason to
+//! send one. While we wait we probe the querier instead, and bring in the next only when it fails
+//! to show that it could save an answer. All attempts share an idempotency key, so one is saved.
+
+use std::sync::mpsc::{self, Sender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use serde_json::{Value, json};
+use ureq::http::Method;
+
+use super::{Client, Reply};
+
+/// The promise is 5 s, and starting and printing take a little.
+const GIVE_UP_AFTER: Duration = Duration::from_millis(4850);
+/// Left for a reply to travel back.
+const TRAVEL: Duration = Duration::from_millis(150);
+/// With less time than this a new attempt could only save a poor answer under our key.
+const LEAST_USEFUL: Duration = Duration::from_millis(1000);
+/// How often the querier is probed, and how long it has to pass a probe.
+const PROBE_EVERY: Duration = Duration::from_millis(350);
+/// The pause after an attempt fails, once every querier has been tried.
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
+    let deadline = Instant::now() + GIVE_UP_AFTER;
+    let key = hex::encode(rand::random::<[u8; 16]>());
+    let (sender, news) = mpsc::channel();
+    let mut turns = client.in_order().collect::<Vec<_>>().into_iter().cycle();
+    let mut waiting_on = Vec::new();
+    let mut attempts = 0;
+    let mut best = Err(anyhow!("no querier replied within 5 s"));
+    let mut newest = Watch::Failed { retry_at: Instant::now() };
+
+    while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+        match newest {
+            Watch::Failed { .. } if left < LEAST_USEFUL && waiting_on.is_empty() => break,
+            _ if Instant::now() < newest.due() => {}
+            Watch::Trusted { querier, .. } => {
+                probe(client, querier, &sender);
+                newest = Watch::Probed { querier, fails_at: Instant::now() + PROBE_EVERY };
+            }
+            Watch::Probed { .. } | Watch::Failed { .. } => {
+                let idle = turns.by_ref().take(client.urls.len()).find(|q| !waiting_on.contains(q));
+                newest = match idle.filter(|_| left >= LEAST_USEFUL) {
+                    Some(querier) => {
+                        attempt(client, querier, expression, &key, left, &sender);
+                        waiting_on.push(querier);
+                        attempts += 1;
+                        Watch::Trusted { querier, probe_at: Instant::now() + PROBE_EVERY }
+                    }
+                    None => Watch::Failed { retry_at: Instant::now() + RETRY_AFTER },
+                };
+            }
+        }
+        let wait = newest.due().min(deadline).saturating_duration_since(Instant::now());
+        match news.recv_timeout(wait) {
+            Ok(News::Ready(querier)) if newest.querier() == Some(querier) => {
+                newest = Watch::Trusted { querier, probe_at: newest.due() };
+            }
+            Ok(News::Ended(querier, outcome)) => {
+                waiting_on.retain(|other| *other != querier);
+                if worth(&outcome) == Worth::Final {
+                    client.prefer(querier);
+                    return outcome;
+                }
+                if worth(&outcome) >= worth(&best) {
+                    best = outcome;
+                }
+                let all_tried = attempts >= client.urls.len();
+                // Asking again would only add to an overload, or count the same hosts again.
+                if all_tried && waiting_on.is_empty() && worth(&best) >= Worth::Overloaded {
+                    break;
+                }
+                if newest.querier() == Some(querier) {
+                    let pause = if all_tried { RETRY_AFTER } else { Duration::ZERO };
+                    newest = Watch::Failed { retry_at: Instant::now() + pause };
+                }
+            }
+            Ok(News::Ready(_)) | Err(_) => {}
+        }
+    }
+    best
+}
+
+/// What we think of the newest attempt.
+#[derive(Clone, Copy)]
+enum Watch {
+    Trusted { querier: usize, probe_at: Instant },
+    Probed { querier: usize, fails_at: Instant },
+    Failed { retry_at: Instant },
+}
+
+impl Watch {
+    fn due(self) -> Instant {
+        match self {
+            Self::Trusted { probe_at: at, .. }
+            | Self::Probed { fails_at: at, .. }
+            | Self::Failed { retry_at: at } => at,
+        }
+    }
+
+    fn querier(self) -> Option<usize> {
+        match self {
+            Self::Trusted { querier, .. } | Self::Probed { querier, .. } => Some(querier),
+            Self::Failed { .. } => None,
+        }
+    }
+}
+
+enum News {
+    Ready(usize),
+    Ended(usize, Result<Reply>),
+}
+
+/// Outcomes, from the one we would least like to be left with.
+#[derive(PartialEq, PartialOrd)]
+enum Worth {
+    NoReply,
+    NotReady,
+    Overloaded,
+    Unsaved,
+    UnsavedButVerified,
+    Final,
+}
+
+fn worth(outcome: &Result<Reply>) -> Worth {
+    let Ok(reply) = outcome else { return Worth::NoReply };
+    match (reply.status, reply.json::<Value>()) {
+        (200, Ok(answer)) if answer["saved"] == true => Worth::Final,
+        (200, Ok(answer)) if answer["status"] == "verified" => Worth::UnsavedButVerified,
+        (200, Ok(_)) => Worth::Unsaved,
+        (429, _) => Worth::Overloaded,
+        (400..500, _) => Worth::Final,
+        _ => Worth::NotReady,
+    }
+}
+
+fn attempt(
+    client: &Client,
+    querier: usize,
+    expression: &str,
+    key: &str,
+    left: Duration,
+    news: &Sender<News>,
+) {
+    let body = json!({ "where": expression, "timeout_ms": (left - TRAVEL).as_millis() });
+    let (client, key, news) = (client.clone(), key.to_owned(), news.clone());
+    thread::spawn(move || {
+        let body = body.to_string();
+        let reply =
+            client.send(querier, Method::POST, "/v1/queries", body.as_bytes(), Some(&key), left);
+        news.send(News::Ended(querier, reply)).ok();
+    });
+}
+
+fn probe(client: &Client, querier: usize, news: &Sender<News>) {
+    let (client, news) = (client.clone(), news.clone());
+    thread::spawn(move || {
+        let reply = client.send(querier, Method::GET, "/readyz", &[], None, PROBE_EVERY);
+        if reply.is_ok_and(|reply| reply.status == 200) {
+            news.send(News::Ready(querier)).ok();
+        }
+    });
+}

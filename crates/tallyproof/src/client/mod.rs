@@ -1,0 +1,199 @@
+//! A blocking client for the queriers' HTTPS API.
+
+mod failover;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use ureq::http::{Method, Request};
+use ureq::tls::{PemItem, RootCerts, TlsConfig};
+
+use crate::config::ClientConfig;
+use crate::files;
+
+/// Twice what a querier promises, so that a late reply is seen as late and not as lost.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The registry of a large fleet is tens of megabytes.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
+const MAX_REPLY_BYTES: u64 = 1 << 30;
+
+/// Cheap to clone. Clones share connections.
+#[derive(Clone)]
+pub struct Client {
+    http: ureq::Agent,
+    urls: Arc<[String]>,
+    authorization: Arc<str>,
+    /// The querier that last served us well, and is tried first.
+    preferred: Arc<AtomicUsize>,
+}
+
+/// What a querier sent back, whatever its HTTP status.
+#[derive(Clone, Debug)]
+pub struct Reply {
+    pub status: u16,
+    pub body: Vec<u8>,
+}
+
+impl Client {
+    pub fn new(config: &ClientConfig) -> Result<Self> {
+        ensure!(!config.url.is_empty(), "no querier to talk to: give at least one URL");
+        if let Some(url) = config.url.iter().find(|url| !url.starts_with("https://")) {
+            bail!("{url:?} is not a querier's URL: write it as https://HOST:PORT");
+        }
+        let tls = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(crate::tls::provider())
+            .root_certs(root_certs(config)?)
+            .build();
+        let http = ureq::Agent::config_builder()
+            .tls_config(tls)
+            .http_status_as_error(false)
+            .max_redirects(0)
+            .no_delay(true)
+            .proxy(None)
+            .input_buffer_size(32 << 10)
+            .output_buffer_size(16 << 10)
+            .max_idle_connections(256)
+            .max_idle_connections_per_host(64)
+            .timeout_connect(Some(Duration::from_secs(3)))
+            .build()
+            .new_agent();
+        Ok(Self {
+            http,
+            urls: config.url.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
+            authorization: format!("Bearer {}", config.token.trim()).into(),
+            preferred: Arc::default(),
+        })
+    }
+
+    /// Asks at whichever querier can answer, under one idempotency key, and ends within 5 s.
+    pub fn ask(&self, expression: &str) -> Result<Reply> {
+        failover::ask(self, expression)
+    }
+
+    /// Asks one querier once. `querier` is a position in the config's `url`.
+    pub fn ask_at(&self, querier: usize, expression: &str, key: Option<&str>) -> Result<Reply> {
+        let body = json!({ "where": expression }).to_string();
+        self.send(querier, Method::POST, "/v1/queries", body.as_bytes(), key, REPLY_TIMEOUT)
+    }
+
+    pub fn get_at(&self, querier: usize, path: &str) -> Result<Reply> {
+        self.send(querier, Method::GET, path, &[], None, REPLY_TIMEOUT)
+    }
+
+    /// Like `post` and `delete`, tries each querier in turn until one is able to serve.
+    pub fn get(&self, path: &str) -> Result<Reply> {
+        self.send_to_any(Method::GET, path, &[])
+    }
+
+    pub fn post(&self, path: &str, body: &impl Serialize) -> Result<Reply> {
+        self.send_to_any(Method::POST, path, &serde_json::to_vec(body)?)
+    }
+
+    pub fn put(&self, path: &str, body: &impl Serialize) -> Result<Reply> {
+        self.send_to_any(Method::PUT, path, &serde_json::to_vec(body)?)
+    }
+
+    pub fn delete(&self, path: &str) -> Result<Reply> {
+        self.send_to_any(Method::DELETE, path, &[])
+    }
+
+    pub fn lift_all_quarantines(&self) -> Result<()> {
+        self.delete("/v1/quarantine")?.success().map(drop)
+    }
+
+    /// Tries `querier` first from now on, so that many clients can spread themselves out.
+    pub fn prefer(&self, querier: usize) {
+        self.preferred.store(querier % self.urls.len(), Ordering::Relaxed);
+    }
+
+    fn in_order(&self) -> impl Iterator<Item = usize> + use<> {
+        let (first, count) = (self.preferred.load(Ordering::Relaxed), self.urls.len());
+        (first..first + count).map(move |querier| querier % count)
+    }
+
+    fn send_to_any(&self, method: Method, path: &str, body: &[u8]) -> Result<Reply> {
+        let mut outcome = Err(anyhow!("no querier was tried"));
+        for querier in self.in_order() {
+            match self.send(querier, method.clone(), path, body, None, REPLY_TIMEOUT) {
+                Ok(reply) if reply.status != 503 => {
+                    self.prefer(querier);
+                    return Ok(reply);
+                }
+                // A refusal explains more than a failure to connect does.
+                Err(_) if outcome.is_ok() => {}
+                latest => outcome = latest,
+            }
+        }
+        outcome
+    }
+
+    fn send(
+        &self,
+        querier: usize,
+        method: Method,
+        path: &str,
+        body: &[u8],
+        key: Option<&str>,
+        timeout: Duration,
+    ) -> Result<Reply> {
+        let url = &self.urls[querier];
+        let mut request = Request::builder()
+            .method(method)
+            .uri(format!("{url}{path}"))
+            .header("authorization", &*self.authorization)
+            .header("content-type", "application/json");
+        if let Some(key) = key {
+            request = request.header("idempotency-key", key);
+        }
+        let request = request.body(body).with_context(|| format!("cannot request {url}{path}"))?;
+        let request = self
+            .http
+            .configure_request(request)
+            .timeout_send_body(Some(timeout))
+            .timeout_recv_response(Some(timeout))
+            .timeout_recv_body(Some(DOWNLOAD_TIMEOUT))
+            .build();
+        let exchange = || {
+            let mut response = self.http.run(request)?;
+            let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
+            Ok::<_, ureq::Error>(Reply { status: response.status().as_u16(), body })
+        };
+        exchange().with_context(|| format!("no reply from {url}"))
+    }
+}
+
+impl Reply {
+    pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
+        serde_json::from_slice(&self.body).with_context(|| {
+            format!("cannot make sense of a reply with HTTP status {}", self.status)
+        })
+    }
+
+    /// Turns a refusal into an error that gives its reason.
+    pub fn success(self) -> Result<Self> {
+        if (200..300).contains(&self.status) {
+            return Ok(self);
+        }
+        match self.json::<Value>().ok().as_ref().and_then(|body| body["reason"].as_str()) {
+            Some(reason) => bail!("{reason}"),
+            None => bail!("the querier replied with HTTP status {}", self.status),
+        }
+    }
+}
+
+fn root_certs(config: &ClientConfig) -> Result<RootCerts> {
+    let Some(path) = &config.ca_cert else { return Ok(RootCerts::WebPki) };
+    let certs: Vec<_> = ureq::tls::parse_pem(&files::read(path)?)
+        .filter_map(|item| match item {
+            Ok(PemItem::Certificate(cert)) => Some(cert),
+            _ => None,
+        })
+        .collect();
+    ensure!(!certs.is_empty(), "{} holds no certificate: use the fleet's ca.pem", path.display());
+    Ok(RootCerts::new_with_certs(&certs))
+}

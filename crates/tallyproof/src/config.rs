@@ -1,0 +1,227 @@
+//! Config files: TOML, with any top-level setting open to override from the environment.
+//!
+//! `listen_https` in a querier's file is overridden by `TALLYPROOF_QUERIER_LISTEN_HTTPS`, and so
+//! on. Relative paths start from the file's directory, so a directory can be copied as a whole.
+
+use std::env;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct QuerierConfig {
+    /// Which of the registry's queriers this is.
+    pub name: String,
+    /// Holds saved answers and nothing else. If it is lost, the other queriers refill it.
+    pub data_dir: PathBuf,
+    pub listen_https: SocketAddr,
+    pub listen_udp: SocketAddr,
+    pub listen_ledger: SocketAddr,
+    pub key_file: PathBuf,
+    /// The fleet's first registry. Every later version is in the ledger.
+    pub registry_file: PathBuf,
+    pub tls_cert: PathBuf,
+    pub tls_key: PathBuf,
+    /// The hash of the token named `admin`, which works until it is revoked.
+    pub first_token_hash: String,
+    /// Questions in flight here at once. One token can take half of them at most.
+    #[serde(default = "default_max_in_flight")]
+    pub max_in_flight: usize,
+    /// Every querier, this one included.
+    pub peers: Vec<Peer>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Peer {
+    pub name: String,
+    /// `host:port`, where its `listen_ledger` can be reached.
+    pub ledger: String,
+    pub url: String,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayConfig {
+    pub key_file: PathBuf,
+    /// The chart that it was given when it enrolled. Newer ones go to `data_dir`.
+    pub chart_file: PathBuf,
+    /// Holds only what makes a restart quicker.
+    pub data_dir: PathBuf,
+    pub listen_udp: SocketAddr,
+    /// The queriers' URLs, used only when the registry changes.
+    pub queriers: Vec<String>,
+    pub ca_cert: PathBuf,
+}
+
+#[derive(Clone, Default, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientConfig {
+    pub url: Vec<String>,
+    pub token: String,
+    /// Without it, the public certificate authorities are trusted.
+    pub ca_cert: Option<PathBuf>,
+}
+
+impl QuerierConfig {
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = load(path, "TALLYPROOF_QUERIER_")?;
+        let Self { data_dir, key_file, registry_file, tls_cert, tls_key, .. } = &mut config;
+        resolve(path, [data_dir, key_file, registry_file, tls_cert, tls_key]);
+        ensure!(
+            config.peers.iter().any(|peer| peer.name == config.name),
+            "{}: `peers` must list every querier, and {} is missing",
+            path.display(),
+            config.name
+        );
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        files::write(path, toml::to_string(self)?.as_bytes())
+    }
+}
+
+impl RelayConfig {
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = load(path, "TALLYPROOF_RELAY_")?;
+        let Self { key_file, chart_file, data_dir, ca_cert, .. } = &mut config;
+        resolve(path, [key_file, chart_file, data_dir, ca_cert]);
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        files::write(path, toml::to_string(self)?.as_bytes())
+    }
+}
+
+impl ClientConfig {
+    /// Reads `file`, or else `~/.config/tallyproof/client.toml` if there is one, and lets
+    /// `TALLYPROOF_URL`, `TALLYPROOF_TOKEN` and `TALLYPROOF_CA_CERT` override it.
+    pub fn discover(file: Option<&Path>) -> Result<Self> {
+        let usual = env::var_os("XDG_CONFIG_HOME")
+            .map(PathBuf::from)
+            .or_else(|| env::home_dir().map(|home| home.join(".config")))
+            .map(|dir| dir.join("tallyproof/client.toml"))
+            .filter(|path| path.exists());
+        let mut config = file.or(usual.as_deref()).map_or(Ok(Self::default()), Self::load)?;
+        let var = |name| env::var(name).ok().filter(|value| !value.is_empty());
+        if let Some(urls) = var("TALLYPROOF_URL") {
+            config.url = urls
+                .split(',')
+                .map(str::trim)
+                .filter(|url| !url.is_empty())
+                .map(Into::into)
+                .collect();
+        }
+        config.token = var("TALLYPROOF_TOKEN").unwrap_or(config.token);
+        config.ca_cert = var("TALLYPROOF_CA_CERT").map(PathBuf::from).or(config.ca_cert);
+        if config.url.is_empty() {
+            bail!("no querier to talk to: set TALLYPROOF_URL, or give --config a client.toml");
+        }
+        ensure!(!config.token.is_empty(), "no token: set TALLYPROOF_TOKEN");
+        Ok(config)
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = parse(path)?;
+        resolve(path, &mut config.ca_cert);
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        files::write_secret(path, toml::to_string(self)?.as_bytes())
+    }
+}
+
+pub(crate) fn default_max_in_flight() -> usize {
+    96
+}
+
+/// Parses a file, and applies the environment variables that start with `prefix`.
+pub(crate) fn load<T: Serialize + DeserializeOwned>(path: &Path, prefix: &str) -> Result<T> {
+    let variables = env::vars_os()
+        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
+    overridden(parse(path)?, prefix, variables)
+}
+
+/// Makes relative `paths` start from the directory of `file`.
+pub(crate) fn resolve<'a>(file: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {
+    for path in paths {
+        *path = file.parent().unwrap_or(Path::new("")).join(&path);
+    }
+}
+
+fn parse<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_slice(&files::read(path)?).with_context(|| format!("fix {}", path.display()))
+}
+
+fn overridden<T: Serialize + DeserializeOwned>(
+    mut config: T,
+    prefix: &str,
+    variables: impl IntoIterator<Item = (String, String)>,
+) -> Result<T> {
+    for (name, text) in variables {
+        let Some(setting) = name.strip_prefix(prefix).map(str::to_lowercase) else { continue };
+        let mut table = toml::Table::try_from(&config)?;
+        let value = match (table.get(&setting), text.parse()) {
+            (Some(toml::Value::String(_)), _) | (_, Err(_)) => toml::Value::String(text),
+            (_, Ok(value)) => value,
+        };
+        table.insert(setting, value);
+        config = table.try_into().with_context(|| format!("fix or unset {name}"))?;
+    }
+    Ok(config)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RELAY: &str = r#"
+        key_file = "relay.key"
+        chart_file = "chart.bin"
+        data_dir = "/var/lib/tallyproof"
+        listen_udp = "0.0.0.0:7443"
+        queriers = []
+        ca_cert = "ca.pem"
+    "#;
+
+    fn with(name: &str, value: &str) -> Result<RelayConfig> {
+        overridden(toml::from_str(RELAY)?, "T_", [(name.to_owned(), value.to_owned())])
+    }
+
+    #[test]
+    fn the_environment_overrides_strings_and_lists() {
+        assert_eq!(with("T_LISTEN_UDP", "127.0.0.1:9").unwrap().listen_udp.port(), 9);
+        assert_eq!(with("T_DATA_DIR", "123").unwrap().data_dir, Path::new("123"));
+        assert_eq!(with("T_QUERIERS", r#"["https://a"]"#).unwrap().queriers, ["https://a"]);
+    }
+
+    #[test]
+    fn a_bad_override_is_named() {
+        for (name, value) in [("T_LISTEN_UDP", "nowhere"), ("T_LISTEN", "0.0.0.0:1")] {
+            assert!(with(name, value).unwrap_err().to_string().contains(name));
+        }
+    }
+
+    #[test]
+    fn relative_paths_start_at_the_file_and_mistakes_give_their_line() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("relay.toml");
+        files::write(&path, RELAY.as_bytes()).unwrap();
+        let config = RelayConfig::load(&path).unwrap();
+        assert_eq!(config.key_file, dir.path().join("relay.key"));
+        assert_eq!(config.data_dir, Path::new("/var/lib/tallyproof"));
+
+        files::write(&path, RELAY.replace(":7443", "").as_bytes()).unwrap();
+        let error = format!("{:#}", RelayConfig::load(&path).unwrap_err());
+        assert!(error.contains("relay.toml") && error.contains("line 5"), "{error}");
+    }
+}

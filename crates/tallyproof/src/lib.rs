@@ -1,0 +1,14 @@
+//! The shipped program: the querier and relay services, a client for the API, and the command line.
+//!
+//! The services take their links as arguments, so that a test rig can run them over bad ones.
+
+pub mod cli;
+pub mod client;
+pub mod config;
+mod files;
+pub mod logging;
+pub mod relay;
+pub mod setup;
+mod stop;
+mod tls;
+pub mod token;

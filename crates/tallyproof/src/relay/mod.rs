@@ -1,0 +1,79 @@
+//! The relay service: one thread, one socket, and no secret but its own key.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tallyproof_net::{Driver, Link, UdpLink};
+use tallyproof_protocol::{Node, Relay};
+use tallyproof_registry::{Chart, SecretKey};
+
+use crate::config::RelayConfig;
+use crate::files;
+use crate::stop::Stop;
+
+/// How often agents' addresses go to the disk if they have changed. It starts short, while agents
+/// are still arriving, and doubles.
+const FIRST_SAVE: Duration = Duration::from_secs(2);
+const SAVE_EVERY: Duration = Duration::from_secs(30);
+
+/// A relay, or something that wraps one.
+pub trait RelayNode: Node {
+    fn relay(&mut self) -> &mut Relay;
+}
+
+impl RelayNode for Relay {
+    fn relay(&mut self) -> &mut Relay {
+        self
+    }
+}
+
+/// Relays until SIGTERM or SIGINT.
+pub fn run<L: Link, N: RelayNode>(
+    config: RelayConfig,
+    wrap_link: impl FnOnce(UdpLink) -> L,
+    wrap_node: impl FnOnce(Relay, &SecretKey, &Chart) -> N,
+) -> Result<()> {
+    let key = files::read_key(&config.key_file)?;
+    let chart = Chart::from_bytes(&files::read(&config.chart_file)?).with_context(|| {
+        format!("{} is not a chart: enrol this relay again", config.chart_file.display())
+    })?;
+    let link = UdpLink::bind(config.listen_udp)
+        .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
+    let stop = Stop::on_signal(&link.waker())?;
+    let mut driver = Driver::new(wrap_link(link));
+
+    let mut relay = Relay::new(key.clone(), chart.clone(), driver.now());
+    let addresses = config.data_dir.join("addresses.bin");
+    // Without them, agents are out of reach only until their next keepalive.
+    if let Some(known) = files::read(&addresses).ok().and_then(|b| postcard::from_bytes(&b).ok()) {
+        relay.restore(known);
+    }
+    let mut node = wrap_node(relay, &key, &chart);
+    tracing::info!(listen = %config.listen_udp, version = chart.version, "relaying");
+    drop(chart);
+
+    let mut saved = Vec::new();
+    let mut pause = FIRST_SAVE;
+    let mut save_at = Instant::now() + pause;
+    while !stop.requested() {
+        driver.turn_until(&mut node, Some(save_at)).context("the relay's socket failed")?;
+        if Instant::now() >= save_at {
+            save_addresses(node.relay(), &addresses, &mut saved);
+            pause = SAVE_EVERY.min(pause * 2);
+            save_at = Instant::now() + pause;
+        }
+    }
+    save_addresses(node.relay(), &addresses, &mut saved);
+    Ok(())
+}
+
+fn save_addresses(relay: &Relay, path: &Path, saved: &mut Vec<u8>) {
+    let bytes = postcard::to_stdvec(&relay.addresses()).expect("addresses always encode");
+    if bytes != *saved {
+        if let Err(error) = files::write(path, &bytes) {
+            tracing::warn!("{error:#}; a restart will take longer to find its agents");
+        }
+        *saved = bytes;
+    }
+}

@@ -1,0 +1,147 @@
+//! Creating the files that a new fleet starts from.
+
+mod certificates;
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tallyproof_registry::{Chart, Registry, SecretKey};
+
+use self::certificates::Authority;
+use crate::config::{self, ClientConfig, Peer, QuerierConfig, RelayConfig};
+use crate::{files, token};
+
+/// Where one querier will run.
+#[derive(Clone, Debug)]
+pub struct QuerierSite {
+    pub name: String,
+    /// The name or address by which clients and the other queriers reach it.
+    pub host: String,
+    pub listen_https: SocketAddr,
+    pub listen_udp: SocketAddr,
+    pub listen_ledger: SocketAddr,
+    pub data_dir: PathBuf,
+}
+
+/// A fleet's files, as they were first made.
+#[derive(Clone, Debug)]
+pub struct Fleet {
+    /// The token named `admin`.
+    pub token: String,
+    pub ca_cert: PathBuf,
+    pub urls: Vec<String>,
+    pub querier_configs: Vec<PathBuf>,
+}
+
+impl Fleet {
+    pub fn client_config(&self) -> ClientConfig {
+        let Self { token, ca_cert, urls, .. } = self.clone();
+        ClientConfig { url: urls, token, ca_cert: Some(ca_cert) }
+    }
+}
+
+/// Writes a certificate authority, a `client.toml` with the first token, and a directory for each
+/// querier with all that it needs.
+pub fn create_fleet(
+    dir: &Path,
+    key: &SecretKey,
+    registry: &Registry,
+    sites: &[QuerierSite],
+) -> Result<Fleet> {
+    ensure!(
+        !dir.join("client.toml").exists(),
+        "{} already holds a fleet: choose another directory",
+        dir.display()
+    );
+    let authority = Authority::generate()?;
+    files::write(&dir.join("ca.pem"), authority.pem.cert.as_bytes())?;
+    files::write_secret(&dir.join("ca.key"), authority.pem.key.as_bytes())?;
+
+    let token = token::generate();
+    let peers: Vec<_> = sites.iter().map(QuerierSite::as_peer).collect();
+    let registry = registry.to_bytes();
+    for site in sites {
+        let config = QuerierConfig {
+            name: site.name.clone(),
+            data_dir: std::path::absolute(&site.data_dir)?,
+            listen_https: site.listen_https,
+            listen_udp: site.listen_udp,
+            listen_ledger: site.listen_ledger,
+            key_file: "fleet.key".into(),
+            registry_file: "registry.bin".into(),
+            tls_cert: "tls.pem".into(),
+            tls_key: "tls.key".into(),
+            first_token_hash: token::hash(&token),
+            max_in_flight: config::default_max_in_flight(),
+            peers: peers.clone(),
+        };
+        let dir = dir.join(&site.name);
+        let tls = authority.certify(&site.name, &site.host)?;
+        files::write_key(&dir.join(&config.key_file), key)?;
+        files::write_secret(&dir.join(&config.registry_file), &registry)?;
+        files::write_secret(&dir.join(&config.tls_cert), tls.cert.as_bytes())?;
+        files::write_secret(&dir.join(&config.tls_key), tls.key.as_bytes())?;
+        config.save(&dir.join("querier.toml"))?;
+    }
+
+    // Written last, so that its presence means that the fleet is whole.
+    let url = peers.into_iter().map(|peer| peer.url).collect();
+    ClientConfig { url, token, ca_cert: Some("ca.pem".into()) }.save(&dir.join("client.toml"))?;
+    open_fleet(dir)?.context("the new fleet has vanished")
+}
+
+/// The fleet that [`create_fleet`] made in `dir`, if any.
+pub fn open_fleet(dir: &Path) -> Result<Option<Fleet>> {
+    let dir = std::path::absolute(dir)?;
+    if !dir.join("client.toml").exists() {
+        return Ok(None);
+    }
+    let ClientConfig { url: urls, token, .. } = ClientConfig::load(&dir.join("client.toml"))?;
+    let config_of = |querier: &Path| dir.join(querier).join("querier.toml");
+    let any = (dir.read_dir()?.flatten().map(|entry| config_of(&entry.path())))
+        .find(|path| path.exists())
+        .with_context(|| format!("{} holds no querier's directory", dir.display()))?;
+    let peers = QuerierConfig::load(&any)?.peers;
+    let querier_configs = peers.iter().map(|peer| config_of(peer.name.as_ref())).collect();
+    Ok(Some(Fleet { token, ca_cert: dir.join("ca.pem"), urls, querier_configs }))
+}
+
+pub fn first_registry(fleet: &Fleet) -> Result<Registry> {
+    let config = QuerierConfig::load(&fleet.querier_configs[0])?;
+    Ok(Registry::from_bytes(&files::read(&config.registry_file)?)?)
+}
+
+/// Writes the files of a relay that is already in the registry, and returns its config's path.
+pub fn create_relay(
+    dir: &Path,
+    key: &SecretKey,
+    chart: &Chart,
+    listen_udp: SocketAddr,
+    fleet: &Fleet,
+) -> Result<PathBuf> {
+    let config = RelayConfig {
+        key_file: "relay.key".into(),
+        chart_file: "chart.bin".into(),
+        data_dir: "data".into(),
+        listen_udp,
+        queriers: fleet.urls.clone(),
+        ca_cert: fleet.ca_cert.clone(),
+    };
+    files::write_key_lazily(&dir.join(&config.key_file), key)?;
+    files::write(&dir.join(&config.chart_file), &chart.to_bytes())?;
+    let path = dir.join("relay.toml");
+    config.save(&path)?;
+    Ok(path)
+}
+
+impl QuerierSite {
+    fn as_peer(&self) -> Peer {
+        let at = |listen: SocketAddr| match self.host.parse::<IpAddr>() {
+            Ok(address) => SocketAddr::new(address, listen.port()).to_string(),
+            Err(_) => format!("{}:{}", self.host, listen.port()),
+        };
+        let url = format!("https://{}", at(self.listen_https));
+        Peer { name: self.name.clone(), ledger: at(self.listen_ledger), url }
+    }
+}

@@ -1,0 +1,66 @@
+//! Bearer tokens and their roles.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Lets secret scanners recognise a token that has leaked.
+const PREFIX: &str = "tp_";
+
+/// The name of the token that a new fleet starts with.
+pub const FIRST_NAME: &str = "admin";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Reads answers, evidence, the fleet's state and metrics.
+    Reader,
+    /// Also asks questions, and names them.
+    Analyst,
+    /// Does everything.
+    Admin,
+    /// Enrols agents, and nothing else.
+    Agent,
+    /// Enrols relays, and nothing else.
+    Relay,
+}
+
+/// All that is kept of a token, apart from its hash.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Token {
+    pub name: String,
+    pub role: Role,
+    /// Null for the token that the fleet started with.
+    pub created_by: Option<String>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub created_at: Option<Timestamp>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires_at: Option<Timestamp>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub revoked_at: Option<Timestamp>,
+}
+
+impl Role {
+    pub fn may_act_as(self, needed: Self) -> bool {
+        self == needed || self == Self::Admin || (self, needed) == (Self::Analyst, Self::Reader)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Reader => "reader",
+            Self::Analyst => "analyst",
+            Self::Admin => "admin",
+            Self::Agent => "agent",
+            Self::Relay => "relay",
+        }
+    }
+}
+
+pub(crate) fn generate() -> String {
+    format!("{PREFIX}{}", hex::encode(rand::random::<[u8; 32]>()))
+}
+
+/// A fast hash is enough, because a token is 256 random bits and not a password.
+pub(crate) fn hash(secret: &str) -> String {
+    hex::encode(blake3::derive_key("tallyproof token hash v1", secret.as_bytes()))
+}
