@@ -1,0 +1,155 @@
+//! Walks a plan over one host's facts.
+
+use crate::error::{EvalError, Failure, Outcome};
+use crate::functions::{Function, MAX_ARGUMENTS};
+use crate::host::Host;
+use crate::meter::Meter;
+use crate::operators;
+use crate::packed::PackedMap;
+use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
+use crate::value::{Kind, List, Map, Value};
+
+pub fn verdict(plan: &Node, host: &Host) -> Result<bool, EvalError> {
+    let meter = Meter::new();
+    let variables = [Value::Null; MAX_NESTED_LOOPS];
+    match (Evaluation { facts: host.facts(), meter: &meter, variables }).value(plan)? {
+        Value::Bool(matches) => Ok(matches),
+        other => Err(EvalError::NotBoolean(other.kind().name())),
+    }
+}
+
+struct Evaluation<'a> {
+    facts: PackedMap<'a>,
+    meter: &'a Meter,
+    variables: [Value<'a>; MAX_NESTED_LOOPS],
+}
+
+impl<'a> Evaluation<'a> {
+    fn value(&mut self, node: &'a Node) -> Outcome<'a, Value<'a>> {
+        let meter = self.meter;
+        meter.spend(1)?;
+        match node {
+            Node::Literal(literal) => Ok(literal.value()),
+            Node::Literals(items) => Ok(Value::List(List::Literals(items))),
+            Node::List(items) => Ok(Value::List(List::Built(self.values(items)?))),
+            Node::Map(keys_then_values) => self.map(keys_then_values),
+            Node::Fact(name) => {
+                operators::look_up(Map::Packed(self.facts), Value::Text(name), meter)?
+                    .ok_or(Failure::MissingFact(name))
+            }
+            Node::Variable(variable) => Ok(self.variables[*variable]),
+            Node::Field(map, name) => self.field(map, name)?.ok_or(Failure::MissingKey(name)),
+            Node::Has(map, name) => Ok(Value::Bool(self.field(map, name)?.is_some())),
+            Node::Not(operand) => Ok(Value::Bool(!self.truth(operand, "!")?)),
+            Node::And(operands) => settle(false, operands.iter().map(|it| self.truth(it, "&&"))),
+            Node::Or(operands) => settle(true, operands.iter().map(|it| self.truth(it, "||"))),
+            Node::Conditional(operands) => {
+                let [test, yes, no] = &**operands;
+                if self.truth(test, "?")? { self.value(yes) } else { self.value(no) }
+            }
+            Node::Operator(operator, operands) => {
+                operator.apply(self.value(&operands[0])?, self.value(&operands[1])?, meter)
+            }
+            Node::Call(function, arguments) => self.call(function, arguments),
+            Node::Matches(text, pattern) => match self.value(text)? {
+                Value::Text(text) => pattern.is_match(text, meter).map(Value::Bool),
+                other => Err(Failure::WrongType("matches", other.kind(), None)),
+            },
+            Node::Loop(body) => self.run_loop(body),
+        }
+    }
+
+    fn truth(&mut self, node: &'a Node, operation: &'static str) -> Outcome<'a, bool> {
+        match self.value(node)? {
+            Value::Bool(truth) => Ok(truth),
+            other => Err(Failure::WrongType(operation, other.kind(), None)),
+        }
+    }
+
+    fn values(&mut self, nodes: &'a [Node]) -> Outcome<'a, &'a [Value<'a>]> {
+        let values = self.meter.allocate(nodes.len(), Value::Null)?;
+        for (value, node) in values.iter_mut().zip(nodes) {
+            *value = self.value(node)?;
+        }
+        Ok(values)
+    }
+
+    fn map(&mut self, keys_then_values: &'a [Node]) -> Outcome<'a, Value<'a>> {
+        let map = Map::Built(self.values(keys_then_values)?);
+        for (index, key) in map.keys().items().enumerate() {
+            if !matches!(key.kind(), Kind::Text | Kind::Int | Kind::Uint | Kind::Bool) {
+                return Err(Failure::WrongType("{key: value}", key.kind(), None));
+            }
+            let is_repeated = operators::position(map.keys(), key, self.meter)? != Some(index);
+            if is_repeated {
+                return Err(Failure::OutOfRange("{key: value}"));
+            }
+        }
+        Ok(Value::Map(map))
+    }
+
+    fn field(&mut self, map: &'a Node, name: &'a [u8]) -> Outcome<'a, Option<Value<'a>>> {
+        match self.value(map)? {
+            Value::Map(map) => operators::look_up(map, Value::Text(name), self.meter),
+            other => Err(Failure::WrongType(".field", other.kind(), None)),
+        }
+    }
+
+    fn call(&mut self, function: &Function, nodes: &'a [Node]) -> Outcome<'a, Value<'a>> {
+        let mut arguments = [Value::Null; MAX_ARGUMENTS];
+        for (argument, node) in arguments.iter_mut().zip(nodes) {
+            *argument = self.value(node)?;
+        }
+        function.call(&arguments[..nodes.len()], self.meter)
+    }
+
+    fn run_loop(&mut self, body: &'a Loop) -> Outcome<'a, Value<'a>> {
+        let range = match self.value(&body.range)? {
+            Value::List(list) => list,
+            Value::Map(map) => map.keys(),
+            other => return Err(Failure::WrongType(body.goal.name(), other.kind(), None)),
+        };
+        match &body.goal {
+            Goal::All => settle(false, range.items().map(|item| self.admits(body, item))),
+            Goal::Exists => settle(true, range.items().map(|item| self.admits(body, item))),
+            Goal::ExistsOne => {
+                let counts = range.items().map(|item| self.admits(body, item).map(usize::from));
+                Ok(Value::Bool(counts.sum::<Outcome<'a, usize>>()? == 1))
+            }
+            Goal::Collect(result) => {
+                let results = self.meter.allocate(range.len(), Value::Null)?;
+                let mut length = 0;
+                for item in range.items() {
+                    if self.admits(body, item)? {
+                        results[length] = self.value(result)?;
+                        length += 1;
+                    }
+                }
+                Ok(Value::List(List::Built(&results[..length])))
+            }
+        }
+    }
+
+    /// Sets the loop's variable to `item`, and tests the loop's condition.
+    fn admits(&mut self, body: &'a Loop, item: Value<'a>) -> Outcome<'a, bool> {
+        self.variables[body.variable] = item;
+        self.truth(&body.condition, body.goal.name())
+    }
+}
+
+/// CEL's logic: one `decisive` operand settles the result, whichever others fail.
+fn settle<'a>(
+    decisive: bool,
+    operands: impl Iterator<Item = Outcome<'a, bool>>,
+) -> Outcome<'a, Value<'a>> {
+    let mut first_failure = None;
+    for operand in operands {
+        match operand {
+            Ok(truth) if truth == decisive => return Ok(Value::Bool(decisive)),
+            Ok(_) => {}
+            Err(Failure::OverBudget) => return Err(Failure::OverBudget),
+            Err(failure) => first_failure = first_failure.or(Some(failure)),
+        }
+    }
+    first_failure.map_or(Ok(Value::Bool(!decisive)), Err)
+}

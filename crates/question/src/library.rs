@@ -1,0 +1,79 @@
+//! Conversions, timestamps and durations, by the `cel` crate's standard library.
+//!
+//! Only short scalars are passed to it, so a call has a known cost.
+
+use std::sync::{Arc, LazyLock};
+
+use cel::common::ast::{CallExpr, Expr};
+use cel::{Context, Env, ExecutionError, IdedExpr};
+
+use crate::error::{Failure, Outcome};
+use crate::functions::MAX_ARGUMENTS;
+use crate::meter::Meter;
+use crate::value::Value;
+
+pub const CALL_STEPS: usize = 100;
+const STEPS_PER_BYTE: usize = 4;
+
+static ENVIRONMENT: LazyLock<Arc<Env>> = LazyLock::new(|| Arc::new(Env::stdlib()));
+
+/// Calls the function or operator `name`, which errors will call `written`.
+pub fn call<'a>(
+    name: &str,
+    written: &'static str,
+    is_method: bool,
+    arguments: &[Value<'a>],
+    meter: &'a Meter,
+) -> Outcome<'a, Value<'a>> {
+    const VARIABLES: [&str; MAX_ARGUMENTS] = ["first", "second"];
+    let second_kind = arguments.get(1).map(|argument| argument.kind());
+    let wrong_type = Failure::WrongType(written, arguments[0].kind(), second_kind);
+    let node = |expr| IdedExpr { id: 0, expr };
+
+    meter.spend(CALL_STEPS)?;
+    let mut context = Context::with_env(Arc::clone(&ENVIRONMENT));
+    let mut args = Vec::new();
+    for (variable, argument) in VARIABLES.into_iter().zip(arguments) {
+        context.add_variable_from_value(variable, export(*argument, meter)?.ok_or(wrong_type)?);
+        args.push(node(Expr::Ident(variable.into())));
+    }
+    let target = is_method.then(|| Box::new(args.remove(0)));
+    match context.resolve(&node(Expr::Call(CallExpr { func_name: name.into(), target, args }))) {
+        Ok(result) => import(result, meter)?.ok_or(wrong_type),
+        Err(ExecutionError::NoSuchOverload(_) | ExecutionError::UnsupportedBinaryOperator(..)) => {
+            Err(wrong_type)
+        }
+        Err(_) => Err(Failure::OutOfRange(written)),
+    }
+}
+
+fn export(value: Value<'_>, meter: &Meter) -> Outcome<'static, Option<cel::Value>> {
+    let pay = |bytes: &[u8]| meter.spend(bytes.len() * STEPS_PER_BYTE);
+    Ok(Some(match value {
+        Value::Null => cel::Value::Null,
+        Value::Bool(truth) => cel::Value::Bool(truth),
+        Value::Int(int) => cel::Value::Int(int),
+        Value::Uint(uint) => cel::Value::UInt(uint),
+        Value::Double(double) => cel::Value::Float(double),
+        Value::Text(text) => pay(text).map(|()| String::from_utf8_lossy(text).into_owned())?.into(),
+        Value::Bytes(bytes) => pay(bytes).map(|()| bytes.to_vec())?.into(),
+        Value::Version(version) => pay(version.as_bytes()).map(|()| version)?.into(),
+        Value::Timestamp(timestamp) => cel::Value::Timestamp(*timestamp),
+        Value::Duration(duration) => cel::Value::Duration(*duration),
+        Value::List(_) | Value::Map(_) | Value::Type(_) => return Ok(None),
+    }))
+}
+
+fn import(value: cel::Value, meter: &Meter) -> Outcome<'static, Option<Value<'_>>> {
+    Ok(Some(match value {
+        cel::Value::Bool(truth) => Value::Bool(truth),
+        cel::Value::Int(int) => Value::Int(int),
+        cel::Value::UInt(uint) => Value::Uint(uint),
+        cel::Value::Float(double) => Value::Double(double),
+        cel::Value::String(text) => Value::Text(meter.join(text.as_bytes(), &[])?),
+        cel::Value::Bytes(bytes) => Value::Bytes(meter.join(&bytes, &[])?),
+        cel::Value::Timestamp(timestamp) => Value::Timestamp(&meter.allocate(1, timestamp)?[0]),
+        cel::Value::Duration(duration) => Value::Duration(&meter.allocate(1, duration)?[0]),
+        _ => return Ok(None),
+    }))
+}

@@ -1,0 +1,197 @@
+//! From a syntax tree to a plan. Whatever has no known cost is refused here.
+
+use cel::IdedExpr;
+use cel::common::ast::{
+    CallExpr, ComprehensionExpr, EntryExpr, Expr, LiteralValue, MapExpr, operators as symbols,
+};
+
+use crate::functions;
+use crate::operators::Operator;
+use crate::pattern::PatternBudget;
+use crate::plan::{Goal, Literal, Loop, MAX_NESTED_LOOPS, Node};
+use crate::value::Kind;
+
+pub const TOO_DEEP: &str = "the question is nested too deeply; flatten it";
+
+/// Bounds the stack of everything that walks a plan.
+const MAX_DEPTH: usize = 100;
+
+/// What is wrong with one node of the syntax tree.
+pub struct Mistake {
+    pub id: u64,
+    pub message: String,
+}
+
+/// The plan, and the names of the facts that it reads.
+pub fn lower(tree: &IdedExpr) -> Result<(Node, Vec<String>), Mistake> {
+    let calls_type = tree.references().has_function("type");
+    let mut lowering = Lowering { calls_type, ..Lowering::default() };
+    Ok((lowering.node(tree)?, lowering.facts))
+}
+
+#[derive(Default)]
+struct Lowering<'a> {
+    depth: usize,
+    /// `list` or `type` is a fine name for a fact, so it names a type only next to `type(...)`.
+    calls_type: bool,
+    variables: Vec<&'a str>,
+    facts: Vec<String>,
+    patterns: PatternBudget,
+}
+
+impl<'a> Lowering<'a> {
+    fn node(&mut self, tree: &'a IdedExpr) -> Result<Node, Mistake> {
+        if self.depth == MAX_DEPTH {
+            return Err(mistake(tree, TOO_DEEP));
+        }
+        self.depth += 1;
+        let node = match &tree.expr {
+            Expr::Literal(value) => Node::Literal(literal(value)),
+            Expr::Ident(name) => self.name(name),
+            Expr::Select(select) => {
+                let make = if select.test { Node::Has } else { Node::Field };
+                make(Box::new(self.node(&select.operand)?), select.field.as_bytes().into())
+            }
+            Expr::List(list) => self.list(&list.elements)?,
+            Expr::Map(map) => self.map(map)?,
+            Expr::Call(call) => self.call(tree, call)?,
+            Expr::Comprehension(comprehension) => self.comprehension(tree, comprehension)?,
+            Expr::Struct(_) | Expr::Unspecified => {
+                return Err(mistake(tree, "facts are JSON, so write a map: {\"key\": value}"));
+            }
+        };
+        self.depth -= 1;
+        Ok(node)
+    }
+
+    fn nodes(
+        &mut self,
+        trees: impl IntoIterator<Item = &'a IdedExpr>,
+    ) -> Result<Box<[Node]>, Mistake> {
+        trees.into_iter().map(|tree| self.node(tree)).collect()
+    }
+
+    fn pair(&mut self, left: &'a IdedExpr, right: &'a IdedExpr) -> Result<Box<[Node; 2]>, Mistake> {
+        Ok(Box::new([self.node(left)?, self.node(right)?]))
+    }
+
+    fn name(&mut self, name: &str) -> Node {
+        if let Some(variable) = self.variables.iter().rposition(|&variable| variable == name) {
+            return Node::Variable(variable);
+        }
+        // In CEL, a leading dot reaches past any loop variable of the same name.
+        let name = name.trim_start_matches('.');
+        if let Some(kind) = Kind::named(name).filter(|_| self.calls_type) {
+            return Node::Literal(Literal::Type(kind));
+        }
+        if !self.facts.iter().any(|fact| fact == name) {
+            self.facts.push(name.into());
+        }
+        Node::Fact(name.as_bytes().into())
+    }
+
+    fn list(&mut self, items: &'a [IdedExpr]) -> Result<Node, Mistake> {
+        let literals = items.iter().map(|item| match &item.expr {
+            Expr::Literal(value) => Some(literal(value)),
+            _ => None,
+        });
+        match literals.collect() {
+            Some(literals) => Ok(Node::Literals(literals)),
+            None => self.nodes(items).map(Node::List),
+        }
+    }
+
+    fn map(&mut self, map: &'a MapExpr) -> Result<Node, Mistake> {
+        let entries = map.entries.iter().filter_map(|entry| match &entry.expr {
+            EntryExpr::MapEntry(entry) => Some(entry),
+            EntryExpr::StructField(_) => None,
+        });
+        let keys = entries.clone().map(|entry| &entry.key);
+        self.nodes(keys.chain(entries.map(|entry| &entry.value))).map(Node::Map)
+    }
+
+    fn call(&mut self, tree: &IdedExpr, call: &'a CallExpr) -> Result<Node, Mistake> {
+        let name = call.func_name.as_str();
+        let arguments: Vec<_> = call.target.as_deref().into_iter().chain(&call.args).collect();
+        Ok(match (name, arguments.as_slice()) {
+            (symbols::LOGICAL_NOT, [operand]) => Node::Not(Box::new(self.node(operand)?)),
+            (symbols::LOGICAL_AND, [left, right]) => Node::And(self.pair(left, right)?),
+            (symbols::LOGICAL_OR, [left, right]) => Node::Or(self.pair(left, right)?),
+            (symbols::CONDITIONAL, [test, yes, no]) => {
+                Node::Conditional(Box::new([self.node(test)?, self.node(yes)?, self.node(no)?]))
+            }
+            (_, [left, right]) if let Some(operator) = Operator::named(name) => {
+                Node::Operator(operator, self.pair(left, right)?)
+            }
+            ("dyn", [operand]) if call.target.is_none() => self.node(operand)?,
+            ("matches", [text, pattern]) => {
+                let Expr::Literal(LiteralValue::String(source)) = &pattern.expr else {
+                    return Err(mistake(pattern, "write the pattern out, in quotes"));
+                };
+                let compiled = self.patterns.compile(source.inner());
+                let compiled = compiled.map_err(|message| mistake(pattern, message))?;
+                Node::Matches(Box::new(self.node(text)?), Box::new(compiled))
+            }
+            _ => {
+                let function = functions::find(name, call.target.is_some(), arguments.len());
+                let function = function.map_err(|message| mistake(tree, message))?;
+                Node::Call(function, self.nodes(arguments)?)
+            }
+        })
+    }
+
+    fn comprehension(
+        &mut self,
+        tree: &IdedExpr,
+        comprehension: &'a ComprehensionExpr,
+    ) -> Result<Node, Mistake> {
+        let range = self.node(&comprehension.iter_range)?;
+        let variable = self.variables.len();
+        if variable == MAX_NESTED_LOOPS {
+            return Err(mistake(tree, "the question costs too much; use fewer loops within loops"));
+        }
+        self.variables.push(&comprehension.iter_var);
+        let (condition, goal) = self.loop_step(&comprehension.loop_step)?;
+        self.variables.pop();
+        Ok(Node::Loop(Box::new(Loop { range, variable, condition, goal })))
+    }
+
+    /// The parser expands each macro into a fold, whose step shows which macro it was.
+    fn loop_step(&mut self, step: &'a IdedExpr) -> Result<(Node, Goal), Mistake> {
+        let call = match &step.expr {
+            Expr::Call(call) => (call.func_name.as_str(), call.args.as_slice()),
+            _ => ("", [].as_slice()),
+        };
+        let always = Node::Literal(Literal::Bool(true));
+        match call {
+            (symbols::LOGICAL_AND, [_, condition]) => Ok((self.node(condition)?, Goal::All)),
+            (symbols::LOGICAL_OR, [_, condition]) => Ok((self.node(condition)?, Goal::Exists)),
+            (symbols::CONDITIONAL, [condition, step, _]) => {
+                Ok((self.node(condition)?, self.loop_step(step)?.1))
+            }
+            (symbols::ADD, [_, added]) => match &added.expr {
+                Expr::List(list) if let [item] = list.elements.as_slice() => {
+                    Ok((always, Goal::Collect(self.node(item)?)))
+                }
+                _ => Ok((always, Goal::ExistsOne)),
+            },
+            _ => Err(mistake(step, "use one of all, exists, exists_one, filter and map")),
+        }
+    }
+}
+
+fn literal(value: &LiteralValue) -> Literal {
+    match value {
+        LiteralValue::Null => Literal::Null,
+        LiteralValue::Boolean(truth) => Literal::Bool(*truth.inner()),
+        LiteralValue::Int(int) => Literal::Int(*int.inner()),
+        LiteralValue::UInt(uint) => Literal::Uint(*uint.inner()),
+        LiteralValue::Double(double) => Literal::Double(*double.inner()),
+        LiteralValue::String(text) => Literal::Text(text.inner().into()),
+        LiteralValue::Bytes(bytes) => Literal::Bytes(bytes.inner().into()),
+    }
+}
+
+fn mistake(tree: &IdedExpr, message: impl Into<String>) -> Mistake {
+    Mistake { id: tree.id, message: message.into() }
+}

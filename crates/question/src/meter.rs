@@ -1,0 +1,63 @@
+//! The budget of one evaluation. It counts work instead of reading a clock, so that a busy host
+//! gives the same verdict as an idle one.
+
+use std::cell::Cell;
+
+use bumpalo::Bump;
+
+use crate::error::{Failure, Outcome};
+
+/// A step is meant to take 10 ns or so. The `worst_questions` example checks the total.
+const MAX_STEPS: usize = 200_000;
+/// The arena doubles as it grows, so it may reserve up to four times this.
+const MAX_SCRATCH_BYTES: usize = 2 << 20;
+/// For copying and comparing, which the processor does many bytes at a time.
+const BULK_BYTES_PER_STEP: usize = 32;
+
+/// Hands out steps and scratch space until either runs out, and from then on refuses both.
+pub struct Meter {
+    steps_left: Cell<usize>,
+    bytes_left: Cell<usize>,
+    scratch: Bump,
+}
+
+impl Meter {
+    pub fn new() -> Self {
+        Self {
+            steps_left: Cell::new(MAX_STEPS),
+            bytes_left: Cell::new(MAX_SCRATCH_BYTES),
+            scratch: Bump::new(),
+        }
+    }
+
+    /// Pays for work before it is done.
+    pub fn spend(&self, steps: usize) -> Outcome<'static, ()> {
+        let left = self.steps_left.get().saturating_sub(steps);
+        self.steps_left.set(left);
+        if left == 0 { Err(Failure::OverBudget) } else { Ok(()) }
+    }
+
+    /// Pays for comparing this many bytes.
+    pub fn spend_bulk(&self, bytes: usize) -> Outcome<'static, ()> {
+        self.spend(bytes / BULK_BYTES_PER_STEP)
+    }
+
+    /// A slice of `length` copies of `blank`, which lasts until the evaluation ends.
+    pub fn allocate<T: Copy>(&self, length: usize, blank: T) -> Outcome<'static, &mut [T]> {
+        let bytes = length.saturating_mul(size_of::<T>());
+        match self.bytes_left.get().checked_sub(bytes) {
+            Some(left) => self.bytes_left.set(left),
+            None => self.steps_left.set(0),
+        }
+        self.spend(1 + bytes / BULK_BYTES_PER_STEP)?;
+        Ok(self.scratch.alloc_slice_fill_copy(length, blank))
+    }
+
+    /// The two slices end to end.
+    pub fn join(&self, left: &[u8], right: &[u8]) -> Outcome<'static, &mut [u8]> {
+        let joined = self.allocate(left.len() + right.len(), 0)?;
+        joined[..left.len()].copy_from_slice(left);
+        joined[left.len()..].copy_from_slice(right);
+        Ok(joined)
+    }
+}

@@ -1,0 +1,183 @@
+//! JSON laid out in one allocation and read in place, so that a lookup touches few cache lines.
+//!
+//! ```text
+//! value = tag, then nothing | 8 bytes of number | text | list | map
+//! text  = length, bytes
+//! list  = count, count x offset, count x value
+//! map   = count, count x (first 4 bytes of key, offset), count x (text, value); sorted by key
+//! ```
+//!
+//! Counts, lengths and offsets take 4 bytes, and an offset is from the start of its list or map.
+//! These bytes never leave the process, so the readers trust them.
+
+use std::cmp::Ordering;
+
+use serde_json::Value as Json;
+
+use crate::value::{List, Map, Value};
+
+const NULL: u8 = 0;
+const FALSE: u8 = 1;
+const TRUE: u8 = 2;
+const INT: u8 = 3;
+const UINT: u8 = 4;
+const DOUBLE: u8 = 5;
+const TEXT: u8 = 6;
+const LIST: u8 = 7;
+const MAP: u8 = 8;
+
+const WORD: usize = 4;
+
+/// Lays out an object for [`PackedMap::new`].
+pub fn pack(object: &serde_json::Map<String, Json>) -> Vec<u8> {
+    let mut out = Vec::with_capacity(1024);
+    write_map(object, &mut out);
+    out
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct PackedMap<'a>(&'a [u8]);
+
+impl<'a> PackedMap<'a> {
+    pub fn new(packed: &'a [u8]) -> Self {
+        Self(packed)
+    }
+
+    pub fn len(self) -> usize {
+        read_word(self.0, 0)
+    }
+
+    pub fn entry(self, index: usize) -> (&'a [u8], Value<'a>) {
+        let (key, rest) = self.key(index);
+        (key, read_value(rest))
+    }
+
+    pub fn get(self, wanted: &[u8]) -> Option<Value<'a>> {
+        let wanted_prefix = prefix(wanted);
+        let (mut low, mut high) = (0, self.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            let found_prefix = u32::from_be_bytes(read_array(&self.0[WORD + 2 * WORD * middle..]));
+            match found_prefix.cmp(&wanted_prefix).then_with(|| self.key(middle).0.cmp(wanted)) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Greater => high = middle,
+                Ordering::Equal => return Some(self.entry(middle).1),
+            }
+        }
+        None
+    }
+
+    fn key(self, index: usize) -> (&'a [u8], &'a [u8]) {
+        read_text(&self.0[read_word(self.0, 2 + 2 * index)..])
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct PackedList<'a>(&'a [u8]);
+
+impl<'a> PackedList<'a> {
+    pub fn len(self) -> usize {
+        read_word(self.0, 0)
+    }
+
+    pub fn item(self, index: usize) -> Value<'a> {
+        read_value(&self.0[read_word(self.0, 1 + index)..])
+    }
+}
+
+fn read_value(bytes: &[u8]) -> Value<'_> {
+    let rest = &bytes[1..];
+    match bytes[0] {
+        NULL => Value::Null,
+        FALSE => Value::Bool(false),
+        TRUE => Value::Bool(true),
+        INT => Value::Int(i64::from_le_bytes(read_array(rest))),
+        UINT => Value::Uint(u64::from_le_bytes(read_array(rest))),
+        DOUBLE => Value::Double(f64::from_le_bytes(read_array(rest))),
+        TEXT => Value::Text(read_text(rest).0),
+        LIST => Value::List(List::Packed(PackedList(rest))),
+        MAP => Value::Map(Map::Packed(PackedMap(rest))),
+        tag => unreachable!("`pack` never writes the tag {tag}"),
+    }
+}
+
+/// The text, and whatever follows it.
+fn read_text(bytes: &[u8]) -> (&[u8], &[u8]) {
+    bytes[WORD..].split_at(read_word(bytes, 0))
+}
+
+fn read_word(bytes: &[u8], index: usize) -> usize {
+    u32::from_le_bytes(read_array(&bytes[WORD * index..])) as usize
+}
+
+fn read_array<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    *bytes.first_chunk().expect("`pack` writes whole values")
+}
+
+/// Orders as the keys do, so most steps of a search need not fetch the key itself.
+fn prefix(key: &[u8]) -> u32 {
+    u32::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)))
+}
+
+fn write_value(value: &Json, out: &mut Vec<u8>) {
+    match value {
+        Json::Null => out.push(NULL),
+        Json::Bool(truth) => out.push(if *truth { TRUE } else { FALSE }),
+        Json::Number(number) => {
+            let (tag, bytes) = match (number.as_i64(), number.as_u64()) {
+                (Some(int), _) => (INT, int.to_le_bytes()),
+                (_, Some(uint)) => (UINT, uint.to_le_bytes()),
+                _ => (DOUBLE, number.as_f64().unwrap_or(f64::NAN).to_le_bytes()),
+            };
+            out.push(tag);
+            out.extend(bytes);
+        }
+        Json::String(text) => {
+            out.push(TEXT);
+            write_text(text, out);
+        }
+        Json::Array(items) => {
+            out.push(LIST);
+            let start = write_index(items.len(), WORD, out);
+            for (index, item) in items.iter().enumerate() {
+                let offset = word(out.len() - start);
+                out[start + WORD * (1 + index)..][..WORD].copy_from_slice(&offset);
+                write_value(item, out);
+            }
+        }
+        Json::Object(object) => {
+            out.push(MAP);
+            write_map(object, out);
+        }
+    }
+}
+
+fn write_map(object: &serde_json::Map<String, Json>, out: &mut Vec<u8>) {
+    // Any crate in the build can turn on serde_json's `preserve_order`.
+    let mut entries: Vec<_> = object.iter().collect();
+    entries.sort_unstable_by_key(|&(key, _)| key);
+    let start = write_index(entries.len(), 2 * WORD, out);
+    for (index, (key, value)) in entries.into_iter().enumerate() {
+        let row = [prefix(key.as_bytes()).to_be_bytes(), word(out.len() - start)];
+        out[start + WORD * (1 + 2 * index)..][..2 * WORD].copy_from_slice(row.as_flattened());
+        write_text(key, out);
+        write_value(value, out);
+    }
+}
+
+/// Writes a count and that many blank rows, and returns where they start.
+fn write_index(count: usize, row_bytes: usize, out: &mut Vec<u8>) -> usize {
+    let start = out.len();
+    out.extend(word(count));
+    out.resize(out.len() + count * row_bytes, 0);
+    start
+}
+
+fn write_text(text: &str, out: &mut Vec<u8>) {
+    out.extend(word(text.len()));
+    out.extend(text.as_bytes());
+}
+
+fn word(number: usize) -> [u8; WORD] {
+    u32::try_from(number).expect("one host's facts are far below 4 GiB").to_le_bytes()
+}

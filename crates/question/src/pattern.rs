@@ -1,0 +1,115 @@
+//! Regular expressions whose cost, to compile and to run, is known beforehand.
+//!
+//! They match bytes, with ASCII classes and ASCII case folding: one Unicode class can take
+//! milliseconds to fold, and no size limit sees that coming.
+
+use regex_automata::Input;
+use regex_automata::dfa::{Automaton, StartKind, dense};
+use regex_automata::nfa::thompson::pikevm::PikeVM;
+use regex_automata::nfa::thompson::{self, NFA, WhichCaptures};
+use regex_syntax::ast::{self, Ast, Flag};
+use regex_syntax::hir::{Hir, translate::TranslatorBuilder};
+
+use crate::error::{Failure, Outcome};
+use crate::meter::Meter;
+
+const MAX_NESTING: u32 = 32;
+/// This and the next are for all of one question's patterns together.
+const MAX_NFA_BYTES: usize = 128 << 10;
+/// Filling one cell of a table may visit every state of the NFA.
+const MAX_TABLE_STATE_VISITS: usize = 600_000;
+const TABLE_CELL_BYTES: usize = 4;
+const TABLE_BYTES_PER_STEP: usize = 4;
+
+#[derive(Debug)]
+pub enum Pattern {
+    /// One lookup for each byte of text.
+    Table(Box<dense::DFA<Vec<u32>>>),
+    /// For when the table would be too large. Each byte of text may visit every state.
+    Simulation(PikeVM),
+}
+
+impl Pattern {
+    pub fn is_match(&self, text: &[u8], meter: &Meter) -> Outcome<'static, bool> {
+        let input = Input::new(text).earliest(true);
+        match self {
+            Self::Table(table) => {
+                meter.spend(2 + text.len() / TABLE_BYTES_PER_STEP)?;
+                let found = table.try_search_fwd(&input);
+                found.map(|found| found.is_some()).map_err(|_| Failure::OutOfRange("matches"))
+            }
+            Self::Simulation(machine) => {
+                meter.spend((16 + text.len()) * machine.get_nfa().states().len())?;
+                Ok(machine.is_match(&mut machine.create_cache(), input))
+            }
+        }
+    }
+}
+
+/// What compiling one question's patterns has cost so far.
+#[derive(Default)]
+pub struct PatternBudget {
+    nfa_bytes: usize,
+    table_state_visits: usize,
+}
+
+impl PatternBudget {
+    pub fn compile(&mut self, source: &str) -> Result<Pattern, String> {
+        const TOO_LARGE: &str = "the patterns are too large; use fewer, or smaller counts in {}";
+        let config = thompson::Config::new()
+            .utf8(false)
+            .which_captures(WhichCaptures::None)
+            .nfa_size_limit(Some(MAX_NFA_BYTES.saturating_sub(self.nfa_bytes)));
+        let nfa = NFA::compiler().configure(config).build_from_hir(&translate(source)?);
+        let nfa = nfa.map_err(|_| TOO_LARGE)?;
+        self.nfa_bytes += nfa.memory_usage();
+        match self.table(&nfa) {
+            Some(table) => Ok(Pattern::Table(Box::new(table))),
+            None => Ok(Pattern::Simulation(PikeVM::new_from_nfa(nfa).map_err(|_| TOO_LARGE)?)),
+        }
+    }
+
+    fn table(&mut self, nfa: &NFA) -> Option<dense::DFA<Vec<u32>>> {
+        let states = nfa.states().len();
+        let max_cells = MAX_TABLE_STATE_VISITS.saturating_sub(self.table_state_visits) / states;
+        let config = dense::Config::new()
+            .start_kind(StartKind::Unanchored)
+            .accelerate(false)
+            .dfa_size_limit(Some(max_cells * TABLE_CELL_BYTES));
+        let table = dense::Builder::new().configure(config).build_from_nfa(nfa).ok();
+        let cells = table.as_ref().map_or(max_cells, |it| it.memory_usage() / TABLE_CELL_BYTES);
+        self.table_state_visits += cells * states;
+        table
+    }
+}
+
+fn translate(source: &str) -> Result<Hir, String> {
+    let tree = ast::parse::ParserBuilder::new().nest_limit(MAX_NESTING).build().parse(source);
+    let tree = tree.map_err(|error| format!("this is not a valid pattern: {}", error.kind()))?;
+    ast::visit(&tree, RefuseUnicode)?;
+    let hir = TranslatorBuilder::new().unicode(false).utf8(false).build().translate(source, &tree);
+    hir.map_err(|error| format!("{}: a pattern's classes may hold only ASCII", error.kind()))
+}
+
+struct RefuseUnicode;
+
+impl ast::Visitor for RefuseUnicode {
+    type Output = ();
+    type Err = &'static str;
+
+    fn visit_pre(&mut self, node: &Ast) -> Result<(), Self::Err> {
+        let flags = match node {
+            Ast::Flags(set) => Some(&set.flags),
+            Ast::Group(group) => group.flags(),
+            _ => None,
+        };
+        match flags.and_then(|flags| flags.flag_state(Flag::Unicode)) {
+            Some(true) => Err("patterns match bytes; remove the `u` flag"),
+            _ => Ok(()),
+        }
+    }
+
+    fn finish(self) -> Result<(), Self::Err> {
+        Ok(())
+    }
+}

@@ -1,0 +1,89 @@
+//! A question with its names, functions and patterns resolved, ready to evaluate.
+
+use crate::functions::Function;
+use crate::operators::Operator;
+use crate::pattern::Pattern;
+use crate::value::{Kind, Value};
+
+/// Loops within loops, which is also how many loop variables can be live at once.
+pub const MAX_NESTED_LOOPS: usize = 8;
+
+#[derive(Debug)]
+pub enum Node {
+    Literal(Literal),
+    /// A list of nothing but literals, which need not be built again for each host.
+    Literals(Box<[Literal]>),
+    List(Box<[Node]>),
+    /// All the keys, then all the values.
+    Map(Box<[Node]>),
+    Fact(Box<[u8]>),
+    /// A loop's variable, by the number of loops around that loop.
+    Variable(usize),
+    Field(Box<Node>, Box<[u8]>),
+    Has(Box<Node>, Box<[u8]>),
+    Not(Box<Node>),
+    And(Box<[Node; 2]>),
+    Or(Box<[Node; 2]>),
+    Conditional(Box<[Node; 3]>),
+    Operator(Operator, Box<[Node; 2]>),
+    /// A method's receiver is the first argument.
+    Call(&'static Function, Box<[Node]>),
+    Matches(Box<Node>, Box<Pattern>),
+    Loop(Box<Loop>),
+}
+
+#[derive(Debug)]
+pub struct Loop {
+    pub range: Node,
+    pub variable: usize,
+    pub condition: Node,
+    pub goal: Goal,
+}
+
+/// What a loop makes of the items that meet its condition.
+#[derive(Debug)]
+pub enum Goal {
+    All,
+    Exists,
+    ExistsOne,
+    /// `map` and `filter`: a list of this node's value for each.
+    Collect(Node),
+}
+
+impl Goal {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::All => "all",
+            Self::Exists => "exists",
+            Self::ExistsOne => "exists_one",
+            Self::Collect(_) => "filter or map",
+        }
+    }
+}
+
+#[derive(Debug)]
+pub enum Literal {
+    Null,
+    Bool(bool),
+    Int(i64),
+    Uint(u64),
+    Double(f64),
+    Text(Box<str>),
+    Bytes(Box<[u8]>),
+    Type(Kind),
+}
+
+impl Literal {
+    pub fn value(&self) -> Value<'_> {
+        match self {
+            Self::Null => Value::Null,
+            Self::Bool(truth) => Value::Bool(*truth),
+            Self::Int(int) => Value::Int(*int),
+            Self::Uint(uint) => Value::Uint(*uint),
+            Self::Double(double) => Value::Double(*double),
+            Self::Text(text) => Value::Text(text.as_bytes()),
+            Self::Bytes(bytes) => Value::Bytes(bytes),
+            Self::Type(kind) => Value::Type(*kind),
+        }
+    }
+}

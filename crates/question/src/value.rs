@@ -1,0 +1,146 @@
+//! CEL values that borrow from the host, the plan or one evaluation's scratch space.
+
+use chrono::{DateTime, FixedOffset, TimeDelta};
+
+use crate::packed::{PackedList, PackedMap};
+use crate::plan::Literal;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Value<'a> {
+    Null,
+    Bool(bool),
+    Int(i64),
+    Uint(u64),
+    Double(f64),
+    /// Always UTF-8. Held as bytes, so that reading a packed fact need not check it again.
+    Text(&'a [u8]),
+    Bytes(&'a [u8]),
+    List(List<'a>),
+    Map(Map<'a>),
+    Version(&'a str),
+    Timestamp(&'a DateTime<FixedOffset>),
+    Duration(&'a TimeDelta),
+    Type(Kind),
+}
+
+impl Value<'_> {
+    pub fn kind(self) -> Kind {
+        match self {
+            Self::Null => Kind::Null,
+            Self::Bool(_) => Kind::Bool,
+            Self::Int(_) => Kind::Int,
+            Self::Uint(_) => Kind::Uint,
+            Self::Double(_) => Kind::Double,
+            Self::Text(_) => Kind::Text,
+            Self::Bytes(_) => Kind::Bytes,
+            Self::List(_) => Kind::List,
+            Self::Map(_) => Kind::Map,
+            Self::Version(_) => Kind::Version,
+            Self::Timestamp(_) => Kind::Timestamp,
+            Self::Duration(_) => Kind::Duration,
+            Self::Type(_) => Kind::Type,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum List<'a> {
+    Packed(PackedList<'a>),
+    Literals(&'a [Literal]),
+    Built(&'a [Value<'a>]),
+    /// What a loop over a map visits.
+    Keys(PackedMap<'a>),
+}
+
+impl<'a> List<'a> {
+    pub fn len(self) -> usize {
+        match self {
+            Self::Packed(list) => list.len(),
+            Self::Literals(items) => items.len(),
+            Self::Built(items) => items.len(),
+            Self::Keys(map) => map.len(),
+        }
+    }
+
+    pub fn item(self, index: usize) -> Value<'a> {
+        match self {
+            Self::Packed(list) => list.item(index),
+            Self::Literals(items) => items[index].value(),
+            Self::Built(items) => items[index],
+            Self::Keys(map) => Value::Text(map.entry(index).0),
+        }
+    }
+
+    pub fn items(self) -> impl ExactSizeIterator<Item = Value<'a>> {
+        (0..self.len()).map(move |index| self.item(index))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Map<'a> {
+    Packed(PackedMap<'a>),
+    /// All the keys, then all the values.
+    Built(&'a [Value<'a>]),
+}
+
+impl<'a> Map<'a> {
+    pub fn keys(self) -> List<'a> {
+        match self {
+            Self::Packed(map) => List::Keys(map),
+            Self::Built(both) => List::Built(&both[..both.len() / 2]),
+        }
+    }
+
+    /// The value that belongs to `self.keys().item(index)`.
+    pub fn value(self, index: usize) -> Value<'a> {
+        match self {
+            Self::Packed(map) => map.entry(index).1,
+            Self::Built(both) => both[both.len() / 2 + index],
+        }
+    }
+}
+
+/// A value's type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Null,
+    Bool,
+    Int,
+    Uint,
+    Double,
+    Text,
+    Bytes,
+    List,
+    Map,
+    Version,
+    Timestamp,
+    Duration,
+    Type,
+}
+
+impl Kind {
+    /// The type that a CEL identifier stands for.
+    pub fn named(name: &str) -> Option<Self> {
+        use Kind::*;
+        let kinds = [Null, Bool, Int, Uint, Double, Text, Bytes, List, Map, Type];
+        kinds.into_iter().find(|kind| kind.name() == name)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Null => "null_type",
+            Self::Bool => "bool",
+            Self::Int => "int",
+            Self::Uint => "uint",
+            Self::Double => "double",
+            Self::Text => "string",
+            Self::Bytes => "bytes",
+            Self::List => "list",
+            Self::Map => "map",
+            Self::Version => "version",
+            Self::Timestamp => "timestamp",
+            Self::Duration => "duration",
+            Self::Type => "type",
+        }
+    }
+}
