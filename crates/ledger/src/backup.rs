@@ -1,0 +1,160 @@
+//! The backup file: a line that names it, then the head and the pieces of a copy, each with its hash.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::consensus::{self, Membership, Vote};
+use crate::store::{Fault, Head, Intake, Piece, Store};
+use crate::supervisor::STORE;
+use crate::{NodeId, Unavailable};
+
+const MAGIC: &[u8] = b"tallyproof backup 1\n";
+
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    #[error("cannot use {path}")]
+    File { path: PathBuf, source: io::Error },
+    #[error("{path} is not a whole backup: {detail}; use another")]
+    Damaged { path: PathBuf, detail: &'static str },
+    #[error("{0} exists already, and will not be overwritten; move it away first")]
+    Exists(PathBuf),
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+}
+
+/// Fills a stopped querier's empty `data_dir` from a backup, and says how many answers it holds.
+///
+/// The result is just an old disk. If the other queriers hold more, it catches up from them; if their
+/// disks are empty, they fill from it. `members` may differ from before only in that second case.
+pub fn restore(backup: &Path, data_dir: &Path, members: &[NodeId]) -> Result<u64, BackupError> {
+    let (target, partial) = (data_dir.join(STORE), data_dir.join("restoring"));
+    if target.exists() {
+        return Err(BackupError::Exists(target));
+    }
+    let mut reader = BackupReader::open(backup)?;
+    _ = fs::remove_dir_all(&partial);
+    let answers =
+        fill(&mut reader, &partial, members).inspect_err(|_| _ = fs::remove_dir_all(&partial))?;
+    rename_durably(&partial, &target).map_err(at(&target))?;
+    Ok(answers)
+}
+
+fn fill(reader: &mut BackupReader, dir: &Path, members: &[NodeId]) -> Result<u64, BackupError> {
+    let failed = |fault: Fault| at(dir)(fault.into());
+    let mut head: Head = reader.read()?;
+    head.membership =
+        Membership::new(*head.membership.log_id(), consensus::membership(members.iter().copied()));
+    let answers = head.serials.end - head.serials.start;
+    let vote = head.applied.map(|applied| Vote { leader_id: applied.leader_id, committed: false });
+
+    let store = Store::open(dir, Arc::default()).map_err(failed)?;
+    store.prepare(vote, None).map_err(failed)?;
+    let mut intake =
+        Intake::begin(&store, head).map_err(failed)?.expect("nobody else has this store");
+    loop {
+        match reader.read()? {
+            Piece::End if intake.has_every_answer() => break,
+            Piece::End => return Err(reader.damaged("answers are missing")),
+            piece => intake.accept(&store, piece).map_err(failed)?,
+        }
+    }
+    intake.finish(&store).map_err(failed)?;
+    Ok(answers)
+}
+
+/// The file gets its name only when it is whole.
+pub(crate) struct BackupWriter {
+    path: PathBuf,
+    partial: PathBuf,
+    file: BufWriter<File>,
+}
+
+impl BackupWriter {
+    pub fn create(path: &Path) -> Result<BackupWriter, BackupError> {
+        use std::os::unix::fs::OpenOptionsExt;
+        if path.exists() {
+            return Err(BackupError::Exists(path.into()));
+        }
+        let partial = path.with_added_extension("partial");
+        let file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(&partial);
+        let mut file = BufWriter::new(file.map_err(at(&partial))?);
+        file.write_all(MAGIC).map_err(at(&partial))?;
+        Ok(BackupWriter { path: path.into(), partial, file })
+    }
+
+    pub fn write(&mut self, part: &impl Serialize) -> Result<(), BackupError> {
+        let bytes = postcard::to_stdvec(part).expect("a copy always serialises");
+        [&(bytes.len() as u32).to_be_bytes()[..], blake3::hash(&bytes).as_bytes(), &bytes]
+            .into_iter()
+            .try_for_each(|field| self.file.write_all(field))
+            .map_err(at(&self.partial))
+    }
+
+    pub fn finish(mut self) -> Result<(), BackupError> {
+        self.file
+            .flush()
+            .and_then(|()| self.file.get_ref().sync_all())
+            .map_err(at(&self.partial))?;
+        rename_durably(&self.partial, &self.path).map_err(at(&self.path))
+    }
+}
+
+impl Drop for BackupWriter {
+    fn drop(&mut self) {
+        _ = fs::remove_file(&self.partial);
+    }
+}
+
+struct BackupReader {
+    path: PathBuf,
+    file: BufReader<File>,
+}
+
+impl BackupReader {
+    fn open(path: &Path) -> Result<BackupReader, BackupError> {
+        let file = BufReader::new(File::open(path).map_err(at(path))?);
+        let mut reader = BackupReader { path: path.into(), file };
+        if reader.take(MAGIC.len())? != MAGIC {
+            return Err(reader.damaged("it does not begin like one"));
+        }
+        Ok(reader)
+    }
+
+    fn read<T: DeserializeOwned>(&mut self) -> Result<T, BackupError> {
+        let length = u32::from_be_bytes(self.take(4)?.try_into().expect("four bytes were taken"));
+        let (hash, bytes) = (self.take(blake3::OUT_LEN)?, self.take(length as usize)?);
+        if blake3::hash(&bytes) != hash[..] {
+            return Err(self.damaged("a checksum does not match"));
+        }
+        postcard::from_bytes(&bytes).map_err(|_| self.damaged("a part makes no sense"))
+    }
+
+    fn take(&mut self, length: usize) -> Result<Vec<u8>, BackupError> {
+        let mut bytes = Vec::new();
+        self.file.by_ref().take(length as u64).read_to_end(&mut bytes).map_err(at(&self.path))?;
+        if bytes.len() < length {
+            return Err(self.damaged("it ends early"));
+        }
+        Ok(bytes)
+    }
+
+    fn damaged(&self, detail: &'static str) -> BackupError {
+        BackupError::Damaged { path: self.path.clone(), detail }
+    }
+}
+
+fn rename_durably(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to)?;
+    let to = std::path::absolute(to)?;
+    File::open(to.parent().unwrap_or(&to))?.sync_all()
+}
+
+fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
+    move |source| BackupError::File { path: path.into(), source }
+}

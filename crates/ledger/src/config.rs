@@ -1,0 +1,63 @@
+//! What a ledger needs to know before it opens.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crate::PeerTls;
+
+/// A querier's number. A machine that replaces another takes over its number.
+pub type NodeId = u64;
+
+#[derive(Clone)]
+pub struct Config {
+    pub id: NodeId,
+    /// May be missing, empty or old.
+    pub data_dir: PathBuf,
+    /// The TCP port for traffic between queriers.
+    pub listen: SocketAddr,
+    /// `host:port` of every querier, this one included.
+    pub peers: BTreeMap<NodeId, String>,
+    pub tls: PeerTls,
+    pub gate: Arc<dyn Gate>,
+    /// How much of the Raft log is kept. A querier that is further behind is sent a copy instead.
+    pub kept_log_entries: u64,
+}
+
+impl Config {
+    pub fn new(
+        id: NodeId,
+        data_dir: PathBuf,
+        listen: SocketAddr,
+        peers: BTreeMap<NodeId, String>,
+        tls: PeerTls,
+    ) -> Config {
+        Config { id, data_dir, listen, peers, tls, gate: Arc::new(OpenGate), kept_log_entries: 512 }
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        self.peers.len() / 2 + 1
+    }
+
+    pub(crate) fn others(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.peers.keys().copied().filter(|id| *id != self.id)
+    }
+}
+
+/// Lets tests cut links between queriers, one way or both.
+///
+/// It is asked about every message, by the sender and by the receiver, so it must be cheap.
+pub trait Gate: Send + Sync + 'static {
+    /// `false` drops the message without telling anyone.
+    fn passes(&self, from: NodeId, to: NodeId) -> bool;
+}
+
+/// The gate that drops nothing.
+pub struct OpenGate;
+
+impl Gate for OpenGate {
+    fn passes(&self, _: NodeId, _: NodeId) -> bool {
+        true
+    }
+}

@@ -1,0 +1,236 @@
+//! Work that only the leader can do, and how any querier gets it done across elections and cuts.
+
+use std::time::{Duration, Instant};
+
+use openraft::ReadPolicy;
+use openraft::rt::{Instant as _, WatchReceiver};
+use serde::{Deserialize, Serialize};
+use tokio::time::{timeout, timeout_at};
+
+use crate::consensus::{Command, LEASE, Outcome, Raft};
+use crate::node::Node;
+use crate::peers::{Reply, Request, patience};
+use crate::store::{Found, Lookup};
+use crate::{NodeId, Unavailable};
+
+/// What `saved` means.
+pub const COPIES: usize = 3;
+
+/// Doubled whenever it runs out, so that a slow disk gets its time.
+const FIRST_ATTEMPT: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How long a peer's task is worked on. No caller waits longer for one attempt.
+const LONGEST_ATTEMPT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Task {
+    Write(Command),
+    Read(Lookup),
+    /// Asks for a log index at or past everything committed so far.
+    Barrier,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Done {
+    Written(Outcome),
+    Read(Option<Found>),
+    Barrier(u64),
+}
+
+impl Task {
+    fn size_bytes(&self) -> usize {
+        if let Task::Write(command) = self { command.size_bytes() } else { 0 }
+    }
+}
+
+impl Node {
+    pub async fn write(&self, command: Command, deadline: Instant) -> Result<Outcome, Unavailable> {
+        match self.delegate(Task::Write(command), deadline).await? {
+            Done::Written(outcome) => Ok(outcome),
+            _ => Err(wrong_result()),
+        }
+    }
+
+    pub async fn read_at_leader(
+        &self,
+        lookup: Lookup,
+        deadline: Instant,
+    ) -> Result<Option<Found>, Unavailable> {
+        match self.delegate(Task::Read(lookup), deadline).await? {
+            Done::Read(found) => Ok(found),
+            _ => Err(wrong_result()),
+        }
+    }
+
+    /// Waits until everything committed before the call has been applied here.
+    pub async fn sync(&self, deadline: Instant) -> Result<(), Unavailable> {
+        let Done::Barrier(index) = self.delegate(Task::Barrier, deadline).await? else {
+            return Err(wrong_result());
+        };
+        let wait = self.raft()?.wait(Some(deadline.saturating_duration_since(Instant::now())));
+        let applied = wait.applied_index_at_least(Some(index), "sync").await;
+        applied.map(drop).map_err(|_| Unavailable::new("this querier is catching up"))
+    }
+
+    pub async fn lead_for_peer(&self, task: Task, pass_on: bool) -> Result<Done, Unavailable> {
+        let leader = *self.leader.borrow();
+        match leader {
+            Some(leader) if pass_on || leader == self.config.id => {
+                self.attempt(leader, task, false, LONGEST_ATTEMPT).await
+            }
+            _ => Err(self.no_leader()),
+        }
+    }
+
+    /// Tries the leader. When none is in reach, or after it failed, tries through each peer in turn.
+    async fn delegate(&self, task: Task, deadline: Instant) -> Result<Done, Unavailable> {
+        let mut failure = Unavailable::new("the leader did not reply in time");
+        let attempts = async {
+            let mut leaders = self.leader.subscribe();
+            let mut peers =
+                self.config.others().cycle().skip(rand::random_range(0..self.config.peers.len()));
+            let mut limit = patience(FIRST_ATTEMPT, task.size_bytes());
+            let mut unresponsive = None;
+            loop {
+                let leader = *leaders.borrow_and_update();
+                let direct = leader.filter(|id| *id == self.config.id || Some(*id) != unresponsive);
+                let target = direct.or_else(|| peers.next()).unwrap_or(self.config.id);
+                let began = Instant::now();
+                match self.attempt(target, task.clone(), true, limit).await {
+                    Ok(done) => return done,
+                    Err(reason) if direct.is_some() => failure = reason,
+                    Err(_) => failure = self.no_leader(),
+                }
+                unresponsive = direct;
+                if direct.is_some() && began.elapsed() >= limit {
+                    limit = (2 * limit).min(LONGEST_ATTEMPT);
+                }
+                _ = timeout(RETRY_PAUSE, leaders.changed()).await;
+            }
+        };
+        timeout_at(deadline.into(), attempts).await.map_err(|_| failure)
+    }
+
+    async fn attempt(
+        &self,
+        target: NodeId,
+        task: Task,
+        pass_on: bool,
+        limit: Duration,
+    ) -> Result<Done, Unavailable> {
+        let work = async {
+            if target == self.config.id {
+                return timeout(limit, self.lead(task))
+                    .await
+                    .unwrap_or_else(|_| Err(self.no_leader()));
+            }
+            match self.peers.call(target, &Request::Lead { task, pass_on }, limit).await {
+                Ok(Reply::Done(done)) => Ok(done),
+                Ok(other) => Err(Unavailable::new(other.unwanted())),
+                Err(error) => {
+                    Err(Unavailable::new(format!("querier {target} did not reply: {error}")))
+                }
+            }
+        };
+        // A frozen leader never fails a call, so stop waiting as soon as there is another.
+        let mut leaders = self.leader.subscribe();
+        tokio::select! {
+            result = work => result,
+            _ = leaders.wait_for(|leader| leader.is_some_and(|id| id != target) ), if self.follows(target) => {
+                Err(Unavailable::new("the leader changed"))
+            }
+        }
+    }
+
+    /// False when `target` is only being tried as a way round to a leader that is known.
+    fn follows(&self, target: NodeId) -> bool {
+        self.leader.borrow().is_none_or(|leader| leader == target)
+    }
+
+    async fn lead(&self, task: Task) -> Result<Done, Unavailable> {
+        let raft = self.raft()?;
+        match task {
+            Task::Write(command) => {
+                let is_save = matches!(command, Command::Save(_));
+                if is_save {
+                    self.check_copies_are_possible(&raft)?;
+                }
+                let written = raft.client_write(command).await.map_err(|_| self.no_leader())?;
+                if is_save {
+                    self.await_copies(&raft, written.log_id.index).await?;
+                }
+                Ok(Done::Written(written.data))
+            }
+            Task::Read(lookup) => {
+                self.barrier(&raft).await?;
+                let by_key = matches!(lookup, Lookup::AnswerByKey { .. });
+                let read = self.read(move |store| {
+                    let view = store.view()?;
+                    Ok((view.look_up(&lookup)?, view.head.applied))
+                });
+                let (found, applied) = read.await?;
+                if let (true, Some(_), Some(applied)) = (by_key, &found, applied) {
+                    self.await_copies(&raft, applied.index).await?;
+                }
+                Ok(Done::Read(found))
+            }
+            Task::Barrier => Ok(Done::Barrier(self.barrier(&raft).await?)),
+        }
+    }
+
+    /// Asks a quorum each time, and trusts no lease, so that no clock can cause a false "absent".
+    async fn barrier(&self, raft: &Raft) -> Result<u64, Unavailable> {
+        let read = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+        Ok(read.map_err(|_| self.no_leader())?.index())
+    }
+
+    /// Whether a commit is already enough disks. With three queriers it is only two.
+    pub fn commit_is_saved(&self) -> bool {
+        self.config.majority() >= COPIES
+    }
+
+    /// Keeps answers that say `saved` out of the log while they plainly cannot be.
+    fn check_copies_are_possible(&self, raft: &Raft) -> Result<(), Unavailable> {
+        if self.commit_is_saved() {
+            return Ok(());
+        }
+        let heard = raft.metrics().borrow_watched().heartbeat.clone().unwrap_or_default();
+        let in_touch =
+            |id: &NodeId| heard.get(id).copied().flatten().is_some_and(|at| at.elapsed() < LEASE);
+        (self.config.others().filter(in_touch).count() + 1 >= COPIES)
+            .then_some(())
+            .ok_or_else(too_few_disks)
+    }
+
+    async fn await_copies(&self, raft: &Raft, index: u64) -> Result<(), Unavailable> {
+        if self.commit_is_saved() {
+            return Ok(());
+        }
+        let wait = raft.wait(Some(2 * LEASE));
+        let copied = wait.metrics(
+            |metrics| {
+                let matched = metrics.replication.iter().flat_map(|all| all.values().flatten());
+                matched.filter(|log_id| log_id.index >= index).count() >= COPIES
+            },
+            "three copies",
+        );
+        copied.await.map(drop).map_err(|_| too_few_disks())
+    }
+
+    fn no_leader(&self) -> Unavailable {
+        Unavailable::new(format!(
+            "fewer than {} queriers are in reach and ready",
+            self.config.majority()
+        ))
+    }
+}
+
+pub fn too_few_disks() -> Unavailable {
+    Unavailable::new(format!("saving an answer needs {COPIES} queriers, and fewer are in reach"))
+}
+
+fn wrong_result() -> Unavailable {
+    Unavailable::new(
+        "the leader's reply was of the wrong kind; do all queriers run the same version?",
+    )
+}

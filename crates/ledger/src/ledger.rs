@@ -1,0 +1,232 @@
+//! The handle that a querier uses.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tokio::net::TcpListener;
+use tokio::sync::{Mutex, watch};
+use tokio::task::JoinHandle;
+use tokio::time::timeout_at;
+
+use crate::consensus::{Command, Outcome};
+use crate::leader::{COPIES, too_few_disks};
+use crate::node::Node;
+use crate::record::Packed;
+use crate::store::{Fault, Lookup, Store, View};
+use crate::tables::check_key;
+use crate::{
+    Change, Changed, Config, HistoryFilter, HistoryPage, Keyed, OpenError, Record, Revision, Row,
+    Saved, Scan, Status, Unavailable, peers, supervisor,
+};
+
+const HISTORY_SYNC: Duration = Duration::from_millis(300);
+const MAX_RECORD_BYTES: usize = 32 << 20;
+
+/// Reads are linearizable unless they say "local": `Ok(None)` means certainly absent.
+///
+/// It needs a multi-threaded tokio runtime, and stops when its last clone is dropped.
+#[derive(Clone)]
+pub struct Ledger {
+    node: Arc<Node>,
+    stop: watch::Sender<bool>,
+    task: Arc<Mutex<Option<JoinHandle<()>>>>,
+}
+
+impl Ledger {
+    /// Returns once the disk is open and the port bound, and joins the others in the background.
+    /// A first boot needs no flag: the cluster forms when all its queriers are up with empty disks.
+    pub async fn open(config: Config) -> Result<Ledger, OpenError> {
+        if !config.peers.contains_key(&config.id) {
+            return Err(OpenError::NotAPeer(config.id));
+        }
+        let address = config.listen;
+        let listener = TcpListener::bind(address)
+            .await
+            .map_err(|source| OpenError::Listen { address, source })?;
+        let node = Arc::new(Node::new(config));
+        let opened = supervisor::open_store(&node).await;
+        match &opened {
+            Err(Fault::Locked) => return Err(OpenError::InUse(node.config.data_dir.clone())),
+            // The supervisor reports these, and repairs them or waits them out.
+            Err(_) => {}
+            Ok(store) => {
+                check_members(&node.config, store)?;
+                supervisor::publish(&node, store.clone());
+            }
+        }
+        let (stop, stopped) = watch::channel(false);
+        let serve = peers::serve(node.clone(), listener);
+        let supervise = supervisor::supervise(node.clone(), opened, stopped);
+        let task = tokio::spawn(async {
+            let server = tokio::spawn(serve);
+            supervise.await;
+            server.abort();
+            _ = server.await;
+        });
+        Ok(Ledger { node, stop, task: Arc::new(Mutex::new(Some(task))) })
+    }
+
+    pub async fn shutdown(&self) {
+        self.stop.send_replace(true);
+        if let Some(task) = self.task.lock().await.take() {
+            _ = task.await;
+        }
+    }
+
+    /// Local.
+    pub fn status(&self) -> Status {
+        self.node.status()
+    }
+
+    /// Resolves once the status is `ready`.
+    pub async fn ready(&self) {
+        let (mut life, mut leader) = (self.node.life.subscribe(), self.node.leader.subscribe());
+        while !self.status().ready {
+            tokio::select! { _ = life.changed() => {}, _ = leader.changed() => {} }
+        }
+    }
+
+    /// `Ok` only once the record is on three disks, or on a majority if that is more.
+    pub async fn save(&self, record: Record, deadline: Instant) -> Result<Saved, Unavailable> {
+        if self.node.config.peers.len() < COPIES {
+            return Err(too_few_disks());
+        }
+        self.node.store()?;
+        let packed = Arc::new(Packed::new(record).map_err(Unavailable::new)?);
+        if packed.size_bytes() > MAX_RECORD_BYTES {
+            return Err(Unavailable::new(format!(
+                "an answer is limited to {MAX_RECORD_BYTES} bytes"
+            )));
+        }
+        loop {
+            match (
+                self.node.write(Command::Save(packed.clone()), deadline).await?,
+                &packed.label.key,
+            ) {
+                (Outcome::KeyConflict, _) => return Ok(Saved::Conflict),
+                (Outcome::Repeat, Some(key)) => {
+                    // It is absent only if it has just expired, which frees the key.
+                    if let Some(Keyed { summary, answer }) = self.by_key(key, deadline).await? {
+                        return Ok(Saved::Earlier { id: summary.id, answer });
+                    }
+                }
+                _ => return Ok(Saved::New),
+            }
+        }
+    }
+
+    pub async fn answer(&self, id: &str, deadline: Instant) -> Result<Option<Bytes>, Unavailable> {
+        Ok(self.find(Lookup::Answer { id: id.into() }, deadline).await?.map(|found| found.answer))
+    }
+
+    pub async fn evidence(
+        &self,
+        id: &str,
+        deadline: Instant,
+    ) -> Result<Option<Bytes>, Unavailable> {
+        Ok(self.find(Lookup::Evidence { id: id.into() }, deadline).await?.map(|found| found.answer))
+    }
+
+    /// What is saved under an idempotency key.
+    pub async fn by_key(&self, key: &str, deadline: Instant) -> Result<Option<Keyed>, Unavailable> {
+        self.find(Lookup::AnswerByKey { key: key.into() }, deadline).await
+    }
+
+    /// Newest first. It is the local copy, brought up to date if the leader is in reach.
+    /// Each call looks at a bounded number of answers, so a short page may still have a `next`.
+    pub async fn history(&self, filter: HistoryFilter) -> Result<HistoryPage, Unavailable> {
+        if let Err(reason) = self.sync(Instant::now() + HISTORY_SYNC).await
+            && !self.node.life.borrow().caught_up
+        {
+            return Err(reason);
+        }
+        self.node.read(move |store| store.view()?.history(&filter)).await
+    }
+
+    /// It takes effect at most once, however often it has to be sent.
+    pub async fn change(&self, change: Change, deadline: Instant) -> Result<Changed, Unavailable> {
+        self.node.store()?;
+        let changed = match self.node.write(Command::change(change)?, deadline).await? {
+            Outcome::Changed(changed) => changed,
+            other => return Err(Unavailable::new(format!("a change cannot end in {other:?}"))),
+        };
+        // So that the caller's next local read shows it. The change stands either way.
+        if let Ok(raft) = self.node.raft()
+            && let Changed::Done(revision) = changed
+        {
+            let wait = raft
+                .wait(Some(deadline.saturating_duration_since(Instant::now()).min(HISTORY_SYNC)));
+            _ = wait.applied_index_at_least(Some(revision), "own change").await;
+        }
+        Ok(changed)
+    }
+
+    /// Waits until this querier has all that was committed before the call, so that the local reads
+    /// that follow are linearizable.
+    pub async fn sync(&self, deadline: Instant) -> Result<(), Unavailable> {
+        self.node.sync(deadline).await
+    }
+
+    /// Local, so it may be stale: see [`Status::caught_up`] and [`Ledger::sync`].
+    pub fn get(&self, table: &str, key: &str) -> Result<Option<Row>, Unavailable> {
+        if check_key(key).is_err() {
+            return Ok(None);
+        }
+        self.peek_tables(|view| view.row(table, key))
+    }
+
+    /// Local, like [`Ledger::get`].
+    pub fn scan(&self, table: &str, scan: Scan) -> Result<Vec<Row>, Unavailable> {
+        scan.after.iter().chain([&scan.prefix]).try_for_each(|key| check_key(key))?;
+        self.peek_tables(|view| view.scan(table, &scan))
+    }
+
+    /// Local. The revision of the table's last change, or 0.
+    pub fn watch(&self, table: &str) -> watch::Receiver<Revision> {
+        self.node.watches.subscribe(table)
+    }
+
+    /// While a damaged store is rebuilt, the tables would seem to go back in time.
+    fn peek_tables<T>(
+        &self,
+        read: impl FnOnce(&View) -> Result<T, Fault>,
+    ) -> Result<T, Unavailable> {
+        if self.node.life.borrow().rebuilding {
+            return Err(Unavailable::new(
+                "this querier is rebuilding its damaged store from the others",
+            ));
+        }
+        self.node.peek(read)
+    }
+
+    /// An answer never changes, so a local hit is right on any disk. Only the leader can vouch for a miss.
+    async fn find(&self, lookup: Lookup, deadline: Instant) -> Result<Option<Keyed>, Unavailable> {
+        self.node.store()?;
+        let mut found = None;
+        // A hit by key is passed on as `saved`, which needs more than a commit among three queriers.
+        if self.node.commit_is_saved() || !matches!(lookup, Lookup::AnswerByKey { .. }) {
+            let lookup = lookup.clone();
+            let local = self.node.read(move |store| store.view()?.look_up(&lookup));
+            found = timeout_at(deadline.into(), local).await.ok().and_then(Result::ok).flatten();
+        }
+        if found.is_none() {
+            found = self.node.read_at_leader(lookup, deadline).await?;
+        }
+        let Some(found) = found else { return Ok(None) };
+        Ok(Some(Keyed {
+            answer: found.body.expand().map_err(Unavailable::new)?,
+            summary: found.summary,
+        }))
+    }
+}
+
+fn check_members(config: &Config, store: &Store) -> Result<(), OpenError> {
+    let found: Vec<_> =
+        store.view().map(|view| view.head.membership.voter_ids().collect()).unwrap_or_default();
+    let configured: Vec<_> = config.peers.keys().copied().collect();
+    if found.is_empty() || found == configured {
+        return Ok(());
+    }
+    Err(OpenError::OtherPeers { path: config.data_dir.clone(), found, configured })
+}

@@ -1,0 +1,178 @@
+//! What the parts of one querier's ledger share.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use openraft::LogIdOptionExt;
+use tokio::sync::watch;
+
+use crate::consensus::{LogId, Raft};
+use crate::peers::{Peers, Reply, Request};
+use crate::recovery::Standing;
+use crate::store::{Fault, Serial, Store, View};
+use crate::tables::Watches;
+use crate::{Config, NodeId, Status, Unavailable};
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Node {
+    pub config: Config,
+    pub peers: Peers,
+    pub watches: Arc<Watches>,
+    pub life: watch::Sender<Life>,
+    /// The leader, while it is being heard from. If it is this querier, while it has its quorum.
+    pub leader: watch::Sender<Option<NodeId>>,
+}
+
+/// How far this querier has come since it opened its store. A disk fault starts it all again.
+#[derive(Default)]
+pub struct Life {
+    pub store: Option<Arc<Store>>,
+    /// Started once a survey has found the floors.
+    pub raft: Option<Raft>,
+    /// Set until this querier's log has reached it.
+    pub log_floor: Option<LogId>,
+    pub caught_up: bool,
+    /// A damaged store was set aside, and this one has not been refilled yet.
+    pub rebuilding: bool,
+    pub answers_to_copy: u64,
+    /// What stands in the way of the next step.
+    pub obstacle: Option<Unavailable>,
+}
+
+impl Life {
+    fn obstacle(&self) -> Unavailable {
+        self.obstacle.clone().unwrap_or_else(|| Unavailable::new("this querier is starting"))
+    }
+}
+
+impl Node {
+    pub fn new(config: Config) -> Node {
+        Node {
+            peers: Peers::new(config.clone()),
+            config,
+            watches: Arc::default(),
+            life: watch::Sender::default(),
+            leader: watch::Sender::new(None),
+        }
+    }
+
+    pub fn store(&self) -> Result<Arc<Store>, Unavailable> {
+        let life = self.life.borrow();
+        life.store.clone().ok_or_else(|| life.obstacle())
+    }
+
+    pub fn raft(&self) -> Result<Raft, Unavailable> {
+        Ok(self.raft_and_floor()?.0)
+    }
+
+    pub fn raft_and_floor(&self) -> Result<(Raft, Option<LogId>), Unavailable> {
+        let life = self.life.borrow();
+        Ok((life.raft.clone().ok_or_else(|| life.obstacle())?, life.log_floor))
+    }
+
+    /// A small read on the calling thread.
+    pub fn peek<T>(&self, read: impl FnOnce(&View) -> Result<T, Fault>) -> Result<T, Unavailable> {
+        let store = self.store()?;
+        Ok(store.view().and_then(|view| read(&view)).inspect_err(|fault| store.report(fault))?)
+    }
+
+    /// A read that mends, from a peer, any damaged answer that it runs into.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        read: impl Fn(&Store) -> Result<T, Fault> + Send + Sync + 'static,
+    ) -> Result<T, Unavailable> {
+        let (store, read) = (self.store()?, Arc::new(read));
+        let mut mended = None;
+        loop {
+            let read = read.clone();
+            match store.run(move |store| read(store)).await {
+                Err(Fault::Answer { serial, detail }) if mended == Some(serial) => {
+                    let fault = Fault::Damaged(detail);
+                    store.report(&fault);
+                    return Err(fault.into());
+                }
+                Err(fault @ Fault::Answer { serial, .. }) => {
+                    tracing::error!(
+                        "{fault} in {}; fetching it from a peer",
+                        self.config.data_dir.display()
+                    );
+                    self.mend(&store, serial).await?;
+                    mended = Some(serial);
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    async fn mend(&self, store: &Arc<Store>, serial: Serial) -> Result<(), Unavailable> {
+        let request = Request::Fetch(serial);
+        let mut replies: FuturesUnordered<_> =
+            self.config.others().map(|id| self.peers.call(id, &request, FETCH_TIMEOUT)).collect();
+        while let Some(reply) = replies.next().await {
+            if let Ok(Reply::Fetched(packed)) = reply {
+                return Ok(store.run(move |store| store.mend(serial, &packed)).await?);
+            }
+        }
+        Err(Unavailable::new(format!(
+            "saved answer number {serial} is damaged here, and no peer in reach has it"
+        )))
+    }
+
+    pub fn set_answers_to_copy(&self, answers: u64) {
+        self.life.send_modify(|life| life.answers_to_copy = answers);
+    }
+
+    pub fn standing(&self) -> Result<Standing, Unavailable> {
+        let origin = self.peek(|view| Ok(view.head.origin))?;
+        let life = self.life.borrow();
+        let (vote, last_log_id) = life.store.as_ref().ok_or_else(|| life.obstacle())?.position();
+        let leadership = life.raft.as_ref().and_then(|raft| raft.as_leader().ok());
+        Ok(Standing {
+            id: self.config.id,
+            members: self.config.peers.keys().copied().collect(),
+            origin,
+            vote,
+            last_log_id,
+            sure: life.raft.is_some() && life.log_floor.is_none(),
+            leading: leadership
+                .is_some_and(|led| Some(*led.leader_id()) == vote.map(|vote| vote.leader_id)),
+            damaged: life.rebuilding,
+            unix_ms: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
+        })
+    }
+
+    pub fn status(&self) -> Status {
+        let head = self.peek(|view| Ok(view.head.clone())).unwrap_or_default();
+        let leader = *self.leader.borrow();
+        let life = self.life.borrow();
+        let reason = if life.raft.is_none() {
+            Some(life.obstacle().reason)
+        } else if leader.is_none() {
+            Some(format!(
+                "no leader is in reach; {} queriers must be up and in touch",
+                self.config.majority()
+            ))
+        } else if life.answers_to_copy > 0 {
+            Some(format!(
+                "this querier is catching up, with {} answers to go",
+                life.answers_to_copy
+            ))
+        } else {
+            (!life.caught_up).then(|| "this querier is catching up".to_string())
+        };
+        let store = life.store.as_ref();
+        Status {
+            ready: reason.is_none(),
+            caught_up: life.caught_up,
+            reason,
+            leader,
+            term: store.and_then(|store| store.position().0).map_or(0, |vote| vote.leader_id.term),
+            applied: head.applied.index().unwrap_or(0),
+            answers: head.serials.end - head.serials.start,
+            disk_bytes: store.map_or(0, |store| store.disk_bytes()),
+        }
+    }
+}

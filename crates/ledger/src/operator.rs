@@ -1,0 +1,131 @@
+//! An operator's commands to a running cluster. They use the port and the secret of the queriers.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+
+use crate::backup::BackupWriter;
+use crate::consensus::Command;
+use crate::leader::Task;
+use crate::peers::{ADDRESSES, Connection, Hello, PIECE_TIMEOUT, Reply, Request, within};
+use crate::store::Piece;
+use crate::upkeep::{RETENTION_MS, SETTINGS};
+use crate::{BackupError, Change, NodeId, PeerTls, Status, Unavailable};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Operator {
+    peers: BTreeMap<NodeId, String>,
+    tls: PeerTls,
+}
+
+impl Operator {
+    pub fn new(peers: BTreeMap<NodeId, String>, tls: PeerTls) -> Operator {
+        Operator { peers, tls }
+    }
+
+    /// What each querier says about itself.
+    pub async fn statuses(&self) -> BTreeMap<NodeId, Result<Status, Unavailable>> {
+        let ask = async |(&id, address): (&NodeId, &String)| {
+            let status = match within(STATUS_TIMEOUT, self.call(address, &Request::Status)).await {
+                Ok((Reply::Status(status), _)) => Ok(status),
+                Ok((other, _)) => Err(other.unwanted()),
+                Err(error) => Err(error),
+            };
+            (
+                id,
+                status
+                    .map_err(|error| Unavailable::new(format!("no reply from {address}: {error}"))),
+            )
+        };
+        join_all(self.peers.iter().map(ask)).await.into_iter().collect()
+    }
+
+    /// Writes everything saved before the call to a new file, and says how many answers that is.
+    pub async fn backup(&self, path: &Path) -> Result<u64, BackupError> {
+        let mut file = BackupWriter::create(path)?;
+        let address = self.ready_querier().await?;
+        let lost =
+            |error| Unavailable::new(format!("the backup from {address} broke off: {error}"));
+        let (head, mut connection) =
+            match within(PIECE_TIMEOUT, self.call(address, &Request::Backup)).await {
+                Ok((Reply::Head(head), connection)) => (head, connection),
+                Ok((other, _)) => return Err(lost(other.unwanted()).into()),
+                Err(error) => return Err(lost(error).into()),
+            };
+        file.write(&head)?;
+        loop {
+            let piece: Piece = within(PIECE_TIMEOUT, connection.receive()).await.map_err(lost)?;
+            file.write(&piece)?;
+            if let Piece::End = piece {
+                file.finish()?;
+                return Ok(head.serials.end - head.serials.start);
+            }
+        }
+    }
+
+    /// Answers older than this are deleted from then on. `None` keeps them all, which is the default.
+    pub async fn set_retention(&self, period: Option<Duration>) -> Result<(), Unavailable> {
+        self.change(match period {
+            Some(period) => {
+                Change::new().put(SETTINGS, RETENTION_MS, period.as_millis().to_string())
+            }
+            None => Change::new().delete(SETTINGS, RETENTION_MS),
+        })
+        .await
+    }
+
+    /// Gives a querier's number to the machine at `address`, and shuts the old machine out.
+    /// The new one starts on an empty disk and fills itself.
+    pub async fn replace(&self, id: NodeId, address: &str) -> Result<(), Unavailable> {
+        if !self.peers.contains_key(&id) {
+            return Err(Unavailable::new(format!("there is no querier {id}")));
+        }
+        self.change(Change::new().put(ADDRESSES, &id.to_string(), address.to_string())).await
+    }
+
+    async fn change(&self, change: Change) -> Result<(), Unavailable> {
+        let request = Request::Lead { task: Task::Write(Command::change(change)?), pass_on: true };
+        let mut failure = Unavailable::new("no querier is ready");
+        // More than once, because an election may be under way.
+        for _ in 0..3 {
+            match within(PIECE_TIMEOUT, self.call(self.ready_querier().await?, &request)).await {
+                Ok((Reply::Done(_), _)) => return Ok(()),
+                Ok((other, _)) => failure = Unavailable::new(other.unwanted()),
+                Err(error) => failure = Unavailable::new(error),
+            }
+        }
+        Err(failure)
+    }
+
+    /// A follower if there is one, to spare the leader. It waits out an election.
+    async fn ready_querier(&self) -> Result<&str, Unavailable> {
+        let mut reasons = Vec::new();
+        for _ in 0..5 {
+            let statuses = self.statuses().await;
+            let ready =
+                statuses.iter().filter_map(|(id, status)| Some((id, status.as_ref().ok()?)));
+            let ready = ready.filter(|(_, status)| status.ready);
+            if let Some((id, _)) = ready.min_by_key(|(id, status)| status.leader == Some(**id)) {
+                return Ok(&self.peers[id]);
+            }
+            let reason = |status: Result<Status, _>| {
+                status.map_or_else(|e: Unavailable| Some(e.reason), |s| s.reason)
+            };
+            reasons = statuses.into_values().filter_map(reason).collect();
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+        Err(Unavailable::new(format!("no querier is ready:\n  {}", reasons.join("\n  "))))
+    }
+
+    async fn call(&self, address: &str, request: &Request) -> io::Result<(Reply, Connection)> {
+        let mut connection = Connection::dial(address, &self.tls).await?;
+        connection.send(&None::<Hello>).await?;
+        connection.receive::<Hello>().await?;
+        connection.send(request).await?;
+        Ok((connection.receive().await?, connection))
+    }
+}

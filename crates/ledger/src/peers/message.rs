@@ -1,0 +1,75 @@
+//! Everything that queriers say to each other.
+
+use std::io;
+
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, StreamAppendResult, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Book;
+use crate::consensus::{Types, Vote};
+use crate::leader::{Done, Task};
+use crate::record::Packed;
+use crate::recovery::Standing;
+use crate::store::{Head, Serial};
+use crate::{NodeId, Status, Unavailable};
+
+/// Opens a connection, from each side. An operator sends `None` in its place.
+#[derive(Serialize, Deserialize)]
+pub struct Hello {
+    pub id: NodeId,
+    pub address: String,
+    pub book: Book,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    Append(AppendEntriesRequest<Types>),
+    Vote {
+        request: VoteRequest<Types>,
+        trial: bool,
+    },
+    /// The leader offers its state. The reply is `CopyFrom`, then pieces follow, then `Installed`.
+    Copy {
+        vote: Vote,
+        head: Head,
+    },
+    /// The reply is `Head`, and then pieces follow.
+    Backup,
+    Standing,
+    Status,
+    /// Something that only the leader can do. With `pass_on`, another querier hands it to the leader.
+    Lead {
+        task: Task,
+        pass_on: bool,
+    },
+    /// An answer that is damaged at the caller.
+    Fetch(Serial),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Append(StreamAppendResult<Types>),
+    Vote(VoteResponse<Types>),
+    CopyFrom(Serial),
+    Installed(SnapshotResponse<Types>),
+    Head(Head),
+    Standing(Standing),
+    Status(Status),
+    Done(Done),
+    Fetched(Packed),
+    Refused(Unavailable),
+}
+
+impl Reply {
+    /// The error for a reply that is not the one that was hoped for.
+    pub fn unwanted(self) -> io::Error {
+        match self {
+            Reply::Refused(reason) => io::Error::other(reason),
+            _ => {
+                io::Error::other("a reply of the wrong kind; do all queriers run the same version?")
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Traffic between queriers: requests and replies over mutually authenticated TLS.
+
+mod book;
+mod connection;
+mod message;
+mod raft;
+mod server;
+mod tls;
+mod transfer;
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+pub use book::{ADDRESSES, Book};
+pub use connection::Connection;
+pub use message::{Hello, Reply, Request};
+pub use raft::{Network, VOTE_WINDOW};
+pub use server::serve;
+pub use tls::PeerTls;
+pub use transfer::PIECE_TIMEOUT;
+
+use crate::{Config, NodeId};
+
+const MAX_IDLE_CONNECTIONS: usize = 16;
+
+/// The calling side. Each call has a connection to itself, so a large one delays no other.
+pub struct Peers {
+    config: Config,
+    book: Mutex<Book>,
+    idle: Mutex<HashMap<NodeId, Vec<Connection>>>,
+}
+
+impl Peers {
+    pub fn new(config: Config) -> Peers {
+        Peers { config, book: Mutex::default(), idle: Mutex::default() }
+    }
+
+    /// Every request is safe to send twice.
+    pub async fn call(
+        &self,
+        to: NodeId,
+        request: &Request,
+        timeout: Duration,
+    ) -> io::Result<Reply> {
+        let result = within(timeout, async {
+            let idle = self.idle().get_mut(&to).and_then(Vec::pop);
+            if let Some(connection) = idle
+                && let Ok(reply) = self.exchange(to, connection, request).await
+            {
+                return Ok(reply);
+            }
+            self.exchange(to, self.connect(to).await?, request).await
+        })
+        .await;
+        if result.is_err() {
+            // Its other connections are most likely dead too, and each would cost a timeout.
+            self.idle().remove(&to);
+        }
+        result
+    }
+
+    pub fn book(&self) -> MutexGuard<'_, Book> {
+        self.book.lock().expect("no panic under this lock")
+    }
+
+    /// Where this querier's number has gone, if an operator gave it to another machine.
+    pub fn replaced_by(&self) -> Option<String> {
+        self.book().moved(self.config.id, &self.config.peers[&self.config.id])
+    }
+
+    async fn exchange(
+        &self,
+        to: NodeId,
+        mut connection: Connection,
+        request: &Request,
+    ) -> io::Result<Reply> {
+        self.check(&connection)?;
+        connection.send(request).await?;
+        let reply = connection.receive().await?;
+        let mut idle = self.idle();
+        let idle = idle.entry(to).or_default();
+        if idle.len() < MAX_IDLE_CONNECTIONS {
+            idle.push(connection);
+        }
+        Ok(reply)
+    }
+
+    async fn connect(&self, to: NodeId) -> io::Result<Connection> {
+        let configured =
+            self.config.peers.get(&to).ok_or_else(|| io::Error::other("no such querier"))?;
+        let address = self.book().moved(to, configured).unwrap_or_else(|| configured.clone());
+        let mut connection = Connection::dial(&address, &self.config.tls).await?;
+        connection.send(&Some(self.hello())).await?;
+        let hello: Hello = connection.receive().await?;
+        if hello.id != to {
+            return Err(io::Error::other(format!(
+                "{address} is querier {}, not querier {to}",
+                hello.id
+            )));
+        }
+        self.meet(&mut connection, hello)?;
+        Ok(connection)
+    }
+
+    fn hello(&self) -> Hello {
+        let id = self.config.id;
+        Hello { id, address: self.config.peers[&id].clone(), book: self.book().clone() }
+    }
+
+    fn meet(&self, connection: &mut Connection, hello: Hello) -> io::Result<()> {
+        self.book().merge(hello.book);
+        connection.identify(self.config.id, hello.id, hello.address, self.config.gate.clone());
+        self.check(connection)
+    }
+
+    /// Two machines with one number could vote twice, so a replaced one is not spoken to.
+    fn check(&self, connection: &Connection) -> io::Result<()> {
+        let Some((id, address)) = connection.peer() else { return Ok(()) };
+        if !self.config.peers.contains_key(&id) {
+            return Err(io::Error::other(format!("querier {id} is not in the list of peers")));
+        }
+        match self.book().moved(id, address) {
+            Some(new) => {
+                Err(io::Error::other(format!("querier {id} at {address} was replaced by {new}")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn idle(&self) -> MutexGuard<'_, HashMap<NodeId, Vec<Connection>>> {
+        self.idle.lock().expect("no panic under this lock")
+    }
+}
+
+pub async fn within<T>(
+    timeout: Duration,
+    work: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    tokio::time::timeout(timeout, work).await?
+}
+
+/// `base`, and time to move and write this many bytes at a slow 4 MB/s.
+pub fn patience(base: Duration, size_bytes: usize) -> Duration {
+    base + Duration::from_micros(size_bytes as u64 / 4)
+}

@@ -1,0 +1,137 @@
+//! `openraft`'s outgoing messages.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use openraft::alias::SnapshotOf;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+};
+use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+
+use super::{Reply, Request, patience, transfer};
+use crate::NodeId;
+use crate::consensus::{LEASE, Types, Vote, size_bytes};
+use crate::node::Node;
+use crate::store::SnapshotData;
+
+/// A vote counts only this long after its election began. Recovery relies on it: once this time has
+/// passed, no vote that a querier gave and then forgot can still decide an election.
+pub const VOTE_WINDOW: Duration = Duration::from_millis(1000);
+
+#[derive(Clone)]
+pub struct Network {
+    node: Arc<Node>,
+    /// This querier's latest election, and when its first request went out.
+    election: Arc<Mutex<Option<(Vote, Instant)>>>,
+}
+
+pub struct Client {
+    network: Network,
+    target: NodeId,
+}
+
+impl Network {
+    pub fn new(node: Arc<Node>) -> Network {
+        Network { node, election: Arc::default() }
+    }
+
+    fn election_began(&self, vote: Vote) -> Instant {
+        let mut election = self.election.lock().expect("no panic under this lock");
+        match *election {
+            Some((latest, began)) if latest >= vote => began,
+            _ => election.insert((vote, Instant::now())).1,
+        }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Client;
+
+    async fn new_client(&mut self, target: NodeId, _: &EmptyNode) -> Client {
+        Client { network: self.clone(), target }
+    }
+}
+
+impl Client {
+    async fn call(&self, request: Request, timeout: Duration) -> Result<Reply, Unreachable<Types>> {
+        self.network.node.peers.call(self.target, &request, timeout).await.map_err(unreachable)
+    }
+
+    async fn canvass(
+        &self,
+        request: VoteRequest<Types>,
+        trial: bool,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.call(Request::Vote { request, trial }, VOTE_WINDOW).await? {
+            Reply::Vote(response) => Ok(response),
+            other => Err(unreachable(other.unwanted()).into()),
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Client {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let timeout = match &request.entries[..] {
+            [] => LEASE,
+            entries => patience(2 * LEASE, entries.iter().map(size_bytes).sum()),
+        };
+        match self.call(Request::Append(request), timeout).await? {
+            Reply::Append(result) => Ok(result.map_err(Into::into)),
+            other => Err(unreachable(other.unwanted()).into()),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let began = self.network.election_began(request.vote);
+        let response = self.canvass(request, false).await?;
+        // Checked after the reply, because this process may have been paused in between.
+        if began.elapsed() > VOTE_WINDOW {
+            return Err(unreachable(io::ErrorKind::TimedOut.into()).into());
+        }
+        Ok(response)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.canvass(request, true).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, SnapshotData>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let SnapshotData::Outgoing(view) = snapshot.snapshot else {
+            unreachable!("the state machine only builds outgoing snapshots")
+        };
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            sent = transfer::send_copy(&self.network.node, self.target, vote, view) => {
+                Ok(sent.map_err(unreachable)?)
+            }
+        }
+    }
+}
+
+fn unreachable(error: io::Error) -> Unreachable<Types> {
+    Unreachable::new(&error)
+}

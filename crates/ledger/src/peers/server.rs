@@ -1,0 +1,104 @@
+//! The answering side.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::raft::{VoteRequest, VoteResponse};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+use super::message::Hello;
+use super::{Connection, Reply, Request, transfer, within};
+use crate::Unavailable;
+use crate::consensus::Types;
+use crate::node::Node;
+
+const MAX_CONNECTIONS: usize = 2048;
+const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Runs until it is dropped, which ends every connection too.
+pub async fn serve(node: Arc<Node>, listener: TcpListener) {
+    let mut conversations = JoinSet::new();
+    loop {
+        tokio::select! {
+            Some(_) = conversations.join_next() => {}
+            accepted = listener.accept(), if conversations.len() < MAX_CONNECTIONS => match accepted {
+                Ok((socket, _)) => _ = conversations.spawn(converse(node.clone(), socket)),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection from another querier");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            },
+        }
+    }
+}
+
+async fn converse(node: Arc<Node>, socket: TcpStream) -> io::Result<()> {
+    let mut connection = within(HELLO_TIMEOUT, greet(&node, socket)).await?;
+    loop {
+        let request = within(IDLE_TIMEOUT, connection.receive()).await?;
+        node.peers.check(&connection)?;
+        match respond(&node, &mut connection, request).await {
+            Ok(Some(reply)) => within(IDLE_TIMEOUT, connection.send(&reply)).await?,
+            Ok(None) => return Ok(()),
+            Err(reason) => within(IDLE_TIMEOUT, connection.send(&Reply::Refused(reason))).await?,
+        }
+    }
+}
+
+async fn greet(node: &Node, socket: TcpStream) -> io::Result<Connection> {
+    let mut connection = Connection::accept(socket, &node.config.tls).await?;
+    let hello: Option<Hello> = connection.receive().await?;
+    let met = hello.map_or(Ok(()), |hello| node.peers.meet(&mut connection, hello));
+    // Even a querier that is turned away gets our book, and so learns that it was replaced.
+    connection.send(&node.peers.hello()).await?;
+    met.map(|()| connection)
+}
+
+/// `None` hangs up, because a stream was in progress that a reply would be mistaken for.
+async fn respond(
+    node: &Node,
+    connection: &mut Connection,
+    request: Request,
+) -> Result<Option<Reply>, Unavailable> {
+    Ok(Some(match request {
+        Request::Append(request) => {
+            let result = node.raft()?.append_entries(request).await.map_err(Unavailable::new)?;
+            Reply::Append(result.map_err(Into::into))
+        }
+        Request::Vote { request, trial } => Reply::Vote(vote(node, request, trial).await?),
+        Request::Copy { vote, head } => {
+            let reply = transfer::receive_copy(node, connection, vote, head).await;
+            _ = connection.send(&reply.unwrap_or_else(Reply::Refused)).await;
+            return Ok(None);
+        }
+        Request::Backup => {
+            if let Err(reason) = transfer::send_backup(node, connection).await {
+                tracing::warn!(%reason, "a backup failed");
+            }
+            return Ok(None);
+        }
+        Request::Standing => Reply::Standing(node.standing()?),
+        Request::Status => Reply::Status(node.status()),
+        Request::Lead { task, pass_on } => Reply::Done(node.lead_for_peer(task, pass_on).await?),
+        Request::Fetch(serial) => {
+            Reply::Fetched(node.store()?.run(move |store| store.view()?.packed(serial)).await?)
+        }
+    }))
+}
+
+/// A querier that may have forgotten entries votes as if it still held them.
+async fn vote(
+    node: &Node,
+    request: VoteRequest<Types>,
+    trial: bool,
+) -> Result<VoteResponse<Types>, Unavailable> {
+    let (raft, log_floor) = node.raft_and_floor()?;
+    if request.last_log_id < log_floor {
+        return Err(Unavailable::new("the candidate lacks entries that may have been saved"));
+    }
+    let response = if trial { raft.pre_vote(request).await } else { raft.vote(request).await };
+    response.map_err(Unavailable::new)
+}

@@ -1,0 +1,97 @@
+//! Streaming the state over a connection, one piece in memory at a time.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::raft::SnapshotResponse;
+use openraft::storage::Snapshot;
+
+use super::{Connection, Reply, Request, within};
+use crate::consensus::{LEASE, Types, Vote};
+use crate::node::Node;
+use crate::store::{Head, Intake, Piece, Pieces, Serial, SnapshotData, View};
+use crate::{NodeId, Unavailable};
+
+/// A copy that makes no progress for this long is given up. The next one resumes it.
+pub const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub async fn send_copy(
+    node: &Node,
+    to: NodeId,
+    vote: Vote,
+    view: Arc<View>,
+) -> io::Result<SnapshotResponse<Types>> {
+    // The long timeouts below are only for a querier that is known to be there.
+    node.peers.call(to, &Request::Standing, LEASE).await?;
+    let mut connection = within(2 * LEASE, node.peers.connect(to)).await?;
+    connection.send(&Request::Copy { vote, head: view.head.clone() }).await?;
+    let from = match within(PIECE_TIMEOUT, connection.receive()).await? {
+        Reply::CopyFrom(serial) => serial,
+        other => return Err(other.unwanted()),
+    };
+    send_pieces(node, &mut connection, view, from).await?;
+    match within(PIECE_TIMEOUT, connection.receive()).await? {
+        Reply::Installed(response) => Ok(response),
+        other => Err(other.unwanted()),
+    }
+}
+
+pub async fn receive_copy(
+    node: &Node,
+    connection: &mut Connection,
+    vote: Vote,
+    head: Head,
+) -> Result<Reply, Unavailable> {
+    let (store, raft) = (node.store()?, node.raft()?);
+    let (meta, end) = (head.snapshot_meta(), head.serials.end);
+    let mut intake = store
+        .run(|store| Intake::begin(store, head))
+        .await?
+        .ok_or_else(|| Unavailable::new("another copy is still coming in"))?;
+    let from = intake.next_serial();
+    tracing::info!(answers = end.saturating_sub(from), "copying saved answers from the leader");
+    connection.send(&Reply::CopyFrom(from)).await.map_err(Unavailable::new)?;
+    loop {
+        match within(PIECE_TIMEOUT, connection.receive()).await.map_err(Unavailable::new)? {
+            Piece::End if intake.has_every_answer() => break,
+            Piece::End => return Err(Unavailable::new("the copy ended early")),
+            piece => {
+                intake =
+                    store.run(move |store| intake.accept(store, piece).map(|()| intake)).await?
+            }
+        }
+        node.set_answers_to_copy(end.saturating_sub(intake.next_serial()));
+    }
+    let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(intake) };
+    raft.install_full_snapshot(vote, snapshot).await.map(Reply::Installed).map_err(Unavailable::new)
+}
+
+/// Sends everything that was saved before the request.
+pub async fn send_backup(node: &Node, connection: &mut Connection) -> Result<(), Unavailable> {
+    node.sync(std::time::Instant::now() + PIECE_TIMEOUT / 2).await?;
+    let view = Arc::new(node.store()?.run(|store| store.view()).await?);
+    connection.send(&Reply::Head(view.head.clone())).await.map_err(Unavailable::new)?;
+    send_pieces(node, connection, view, 0).await.map_err(Unavailable::new)
+}
+
+async fn send_pieces(
+    node: &Node,
+    connection: &mut Connection,
+    view: Arc<View>,
+    from: Serial,
+) -> io::Result<()> {
+    let mut pieces = Pieces::new(view, from);
+    loop {
+        let read = node.read(move |store| {
+            let mut rest = pieces.clone();
+            Ok((rest.next(store)?, rest))
+        });
+        let (piece, rest) = read.await.map_err(io::Error::other)?;
+        within(PIECE_TIMEOUT, connection.send(&piece)).await?;
+        if let Piece::End = piece {
+            return Ok(());
+        }
+        pieces = rest;
+    }
+}

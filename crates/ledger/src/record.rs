@@ -1,0 +1,125 @@
+//! A saved answer: as callers see it, and as it is sent and stored.
+
+use std::io::{self, Write};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// An answer to save. The ledger does not look inside `answer` or `evidence`.
+#[derive(Clone, Debug)]
+pub struct Record {
+    /// The idempotency key.
+    pub key: Option<String>,
+    pub summary: Summary,
+    pub answer: Bytes,
+    pub evidence: Bytes,
+}
+
+/// What history can be searched by.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub id: String,
+    pub expression: String,
+    pub asker: String,
+    pub status: String,
+    pub count: Option<u64>,
+    pub asked_at_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Saved {
+    /// The caller's bytes are the saved ones.
+    New,
+    /// The key was taken by the same expression, and this is the answer saved under it.
+    Earlier { id: String, answer: Bytes },
+    /// The key was taken by another expression. Nothing was saved.
+    Conflict,
+}
+
+#[derive(Clone, Debug)]
+pub struct Keyed {
+    pub summary: Summary,
+    pub answer: Bytes,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct HistoryFilter {
+    /// Part of the expression in either case, or the whole id.
+    pub text: Option<String>,
+    /// Exactly this expression.
+    pub expression: Option<String>,
+    pub asker: Option<String>,
+    pub status: Option<String>,
+    /// The previous page's `next`.
+    pub before: Option<u64>,
+    /// 0 means 50. At most 1,000.
+    pub limit: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct HistoryPage {
+    pub items: Vec<Keyed>,
+    pub next: Option<u64>,
+}
+
+impl HistoryFilter {
+    pub(crate) fn admits(&self, summary: &Summary) -> bool {
+        let is =
+            |wanted: &Option<String>, found: &String| wanted.as_ref().is_none_or(|w| w == found);
+        is(&self.expression, &summary.expression)
+            && is(&self.asker, &summary.asker)
+            && is(&self.status, &summary.status)
+            && self.text.as_ref().is_none_or(|text| {
+                *text == summary.id
+                    || summary.expression.to_lowercase().contains(&text.to_lowercase())
+            })
+    }
+}
+
+/// A record that was compressed once, by the querier that asked, and is never changed again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Packed {
+    pub label: Label,
+    pub answer: Compressed,
+    pub evidence: Compressed,
+}
+
+/// The small part of a record, from which its index entries follow.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub key: Option<String>,
+    pub summary: Summary,
+}
+
+/// A zstd frame. Its checksum guards the bytes all the way from the asker to the reader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Compressed(pub Bytes);
+
+impl Packed {
+    pub fn new(record: Record) -> io::Result<Packed> {
+        Ok(Packed {
+            answer: Compressed::new(&record.answer)?,
+            evidence: Compressed::new(&record.evidence)?,
+            label: Label { key: record.key, summary: record.summary },
+        })
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.label.summary.expression.len() + self.answer.0.len() + self.evidence.0.len()
+    }
+}
+
+impl Compressed {
+    fn new(plain: &[u8]) -> io::Result<Compressed> {
+        // Evidence is mostly random bytes in hex, which higher levels shrink no further.
+        let mut encoder = zstd::Encoder::new(Vec::with_capacity(plain.len() / 2), 1)?;
+        encoder.include_checksum(true)?;
+        encoder.set_pledged_src_size(Some(plain.len() as u64))?;
+        encoder.write_all(plain)?;
+        Ok(Compressed(encoder.finish()?.into()))
+    }
+
+    pub fn expand(&self) -> io::Result<Bytes> {
+        zstd::decode_all(&self.0[..]).map(Bytes::from)
+    }
+}

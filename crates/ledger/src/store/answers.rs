@@ -1,0 +1,201 @@
+//! Saved answers on the disk, and their indexes by id and by idempotency key.
+
+use fjall::{OwnedWriteBatch, Readable};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::keys::{self, ANSWER, BY_ID, BY_KEY, EVIDENCE, LABEL};
+use super::{Fault, Head, Serial, Store, View, encode};
+use crate::consensus::Outcome;
+use crate::record::{Compressed, Label, Packed};
+use crate::{HistoryFilter, HistoryPage, Keyed, Summary};
+
+/// How many answers one call may look at, so that a search that finds nothing stays cheap.
+const MAX_SCANNED: usize = 50_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Lookup {
+    Answer { id: String },
+    Evidence { id: String },
+    AnswerByKey { key: String },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Found {
+    pub summary: Summary,
+    pub body: Compressed,
+}
+
+impl View {
+    pub fn look_up(&self, lookup: &Lookup) -> Result<Option<Found>, Fault> {
+        let (index, name, part) = match lookup {
+            Lookup::Answer { id } => (BY_ID, id, ANSWER),
+            Lookup::Evidence { id } => (BY_ID, id, EVIDENCE),
+            Lookup::AnswerByKey { key } => (BY_KEY, key, ANSWER),
+        };
+        let Some((serial, _)) = self.indexed(index, name)? else { return Ok(None) };
+        Ok(Some(Found { summary: self.label(serial)?.summary, body: self.part(part, serial)? }))
+    }
+
+    pub fn packed(&self, serial: Serial) -> Result<Packed, Fault> {
+        let label = self.label(serial)?;
+        Ok(Packed {
+            label,
+            answer: self.part(ANSWER, serial)?,
+            evidence: self.part(EVIDENCE, serial)?,
+        })
+    }
+
+    pub fn history(&self, filter: &HistoryFilter) -> Result<HistoryPage, Fault> {
+        let limit = if filter.limit == 0 { 50 } else { filter.limit.min(1000) };
+        let oldest = self.head.serials.start;
+        let mut next = filter.before.unwrap_or(Serial::MAX).clamp(oldest, self.head.serials.end);
+        let mut items = Vec::new();
+        for serial in (oldest..next).rev().take(MAX_SCANNED) {
+            next = serial;
+            let summary = self.label(serial)?.summary;
+            if filter.admits(&summary) {
+                let answer = self.part::<Compressed>(ANSWER, serial)?.expand();
+                items.push(Keyed {
+                    summary,
+                    answer: answer.map_err(|error| damaged(serial, error))?,
+                });
+                if items.len() == limit {
+                    break;
+                }
+            }
+        }
+        Ok(HistoryPage { items, next: (next > oldest).then_some(next) })
+    }
+
+    /// Where the unbroken run of answers asked before this time ends.
+    pub fn end_of_older(&self, than_ms: u64) -> Result<Serial, Fault> {
+        let mut end = self.head.serials.start;
+        for serial in self.head.serials.clone().take(MAX_SCANNED) {
+            if self.label(serial)?.summary.asked_at_ms >= than_ms {
+                break;
+            }
+            end = serial + 1;
+        }
+        Ok(end)
+    }
+
+    /// The first serial from `start` on that is not on this disk.
+    pub(super) fn first_missing(&self, start: Serial) -> Result<Serial, Fault> {
+        let mut next = start;
+        let labels = keys::numbered(LABEL, start)..keys::numbered(LABEL, Serial::MAX);
+        for label in self.snapshot.range(&self.state, labels) {
+            if keys::number(&label.key()?)? != next {
+                break;
+            }
+            next += 1;
+        }
+        Ok(next)
+    }
+
+    /// `fjall` silently cuts a journal short at damage, which leaves a hole if a newer one follows.
+    pub(super) fn check_newest_answers(&self) -> Result<(), Fault> {
+        let serials = &self.head.serials;
+        match self.first_missing(serials.end.saturating_sub(10_000).max(serials.start))? {
+            missing if missing < serials.end => {
+                Err(Fault::Damaged(format!("answer {missing} is missing")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn label(&self, serial: Serial) -> Result<Label, Fault> {
+        self.part(LABEL, serial)
+    }
+
+    fn part<T: DeserializeOwned>(&self, kind: u8, serial: Serial) -> Result<T, Fault> {
+        match self.get(&keys::numbered(kind, serial)) {
+            Ok(Some(part)) => Ok(part),
+            Ok(None) => Err(damaged(serial, "it is missing")),
+            Err(Fault::Damaged(detail) | Fault::Disk(detail)) => Err(damaged(serial, detail)),
+            Err(other) => Err(other),
+        }
+    }
+
+    /// The serial under this name, and the hash of that answer's expression.
+    fn indexed(&self, kind: u8, name: &str) -> Result<Option<(Serial, fjall::Slice)>, Fault> {
+        let serials = &self.head.serials;
+        let range = keys::index(kind, name, serials.start)..keys::index(kind, name, serials.end);
+        let Some(entry) = self.snapshot.range(&self.state, range).next() else { return Ok(None) };
+        let (key, expression_hash) = entry.into_inner()?;
+        Ok(Some((keys::number(&key)?, expression_hash)))
+    }
+}
+
+impl Store {
+    /// Writes a good copy of an answer over a damaged one.
+    pub fn mend(&self, serial: Serial, packed: &Packed) -> Result<(), Fault> {
+        let mut batch = self.database.batch();
+        self.put_answer(&mut batch, serial, packed);
+        batch.commit()?;
+        self.sync()
+    }
+
+    /// Deletes some expired answers from the disk, starting at `from`. Returns where to go on.
+    pub fn sweep(&self, from: Serial) -> Result<Serial, Fault> {
+        let view = self.view()?;
+        let end = view.head.serials.start.max(from);
+        let expired = keys::numbered(LABEL, from)..keys::numbered(LABEL, end);
+        let mut batch = self.database.batch();
+        let mut next = end;
+        for (swept, entry) in view.snapshot.range(&self.state, expired).enumerate() {
+            let (key, label) = entry.into_inner()?;
+            let serial = keys::number(&key)?;
+            if swept == 1000 {
+                next = serial;
+                break;
+            }
+            let parts = [LABEL, ANSWER, EVIDENCE].map(|kind| keys::numbered(kind, serial));
+            for key in index_keys(&super::decode(&label)?, serial).chain(parts) {
+                batch.remove(&self.state, key);
+            }
+        }
+        batch.commit()?;
+        Ok(next)
+    }
+
+    pub(super) fn apply_save(
+        &self,
+        view: &View,
+        head: &mut Head,
+        batch: &mut OwnedWriteBatch,
+        packed: &Packed,
+    ) -> Result<Outcome, Fault> {
+        let Label { key, summary } = &packed.label;
+        if view.indexed(BY_ID, &summary.id)?.is_some() {
+            return Ok(Outcome::Done);
+        }
+        if let Some(key) = key
+            && let Some((_, expression_hash)) = view.indexed(BY_KEY, key)?
+        {
+            let same = *expression_hash == keys::hash(&summary.expression);
+            return Ok(if same { Outcome::Repeat } else { Outcome::KeyConflict });
+        }
+        self.put_answer(batch, head.serials.end, packed);
+        head.serials.end += 1;
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn put_answer(&self, batch: &mut OwnedWriteBatch, serial: Serial, packed: &Packed) {
+        batch.insert(&self.state, keys::numbered(LABEL, serial), encode(&packed.label));
+        batch.insert(&self.state, keys::numbered(ANSWER, serial), encode(&packed.answer));
+        batch.insert(&self.state, keys::numbered(EVIDENCE, serial), encode(&packed.evidence));
+        for key in index_keys(&packed.label, serial) {
+            batch.insert(&self.state, key, keys::hash(&packed.label.summary.expression));
+        }
+    }
+}
+
+fn index_keys(label: &Label, serial: Serial) -> impl Iterator<Item = Vec<u8>> + use<> {
+    let by_key = label.key.as_ref().map(|key| keys::index(BY_KEY, key, serial));
+    by_key.into_iter().chain([keys::index(BY_ID, &label.summary.id, serial)])
+}
+
+fn damaged(serial: Serial, detail: impl ToString) -> Fault {
+    Fault::Answer { serial, detail: detail.to_string() }
+}

@@ -1,0 +1,157 @@
+//! Copying the state in bounded pieces: to a querier that is behind, or to and from a backup.
+//!
+//! Answers never change, so they go straight to their places, only the missing ones are sent, and a
+//! copy that breaks off is resumed. Table rows do change, so they fill a new generation. Neither is
+//! visible until one last write puts the new head in place.
+
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fjall::Readable;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedMutexGuard;
+
+use super::keys::{self, ROW};
+use super::{Fault, Head, Serial, Store, View, encode};
+use crate::record::Packed;
+
+const PIECE_BYTES: usize = 1 << 20;
+/// Little enough that its fsync does not hold up a save for long.
+const PIECES_PER_SYNC: u64 = 4;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Piece {
+    Answers { first: Serial, answers: Vec<Packed> },
+    Rows(Vec<(Bytes, Bytes)>),
+    End,
+}
+
+/// The sending side: how far a copy has got.
+#[derive(Clone)]
+pub struct Pieces {
+    view: Arc<View>,
+    serials: Range<Serial>,
+    rows_from: Bound<Vec<u8>>,
+}
+
+/// The receiving side. A store has one at a time.
+pub struct Intake {
+    head: Head,
+    next: Serial,
+    pieces: u64,
+    _only_one: OwnedMutexGuard<()>,
+}
+
+impl Pieces {
+    pub fn new(view: Arc<View>, from: Serial) -> Pieces {
+        let serials = from.max(view.head.serials.start)..view.head.serials.end;
+        let rows_from = Bound::Included(keys::numbered(ROW, view.head.generation));
+        Pieces { view, serials, rows_from }
+    }
+
+    pub fn next(&mut self, store: &Store) -> Result<Piece, Fault> {
+        if self.serials.is_empty() { self.next_rows() } else { self.next_answers(store) }
+    }
+
+    fn next_answers(&mut self, store: &Store) -> Result<Piece, Fault> {
+        let (first, mut answers, mut bytes) = (self.serials.start, Vec::new(), 0);
+        while bytes < PIECE_BYTES
+            && let Some(serial) = self.serials.next()
+        {
+            // The view does not show an answer that was mended after it was taken.
+            let packed = self.view.packed(serial).or_else(|_| store.view()?.packed(serial))?;
+            bytes += packed.size_bytes();
+            answers.push(packed);
+        }
+        Ok(Piece::Answers { first, answers })
+    }
+
+    fn next_rows(&mut self) -> Result<Piece, Fault> {
+        let end = keys::numbered(ROW, self.view.head.generation + 1);
+        let prefix_bytes = end.len();
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        for row in self
+            .view
+            .snapshot
+            .range(&self.view.state, (self.rows_from.clone(), Bound::Excluded(end)))
+        {
+            let (key, value) = row.into_inner()?;
+            rows.push((
+                Bytes::copy_from_slice(&key[prefix_bytes..]),
+                Bytes::copy_from_slice(&value),
+            ));
+            self.rows_from = Bound::Excluded(key.to_vec());
+            bytes += key.len() + value.len();
+            if bytes >= PIECE_BYTES {
+                break;
+            }
+        }
+        Ok(if rows.is_empty() { Piece::End } else { Piece::Rows(rows) })
+    }
+}
+
+impl Intake {
+    /// Prepares to become the state under `head`. `None` if another copy is still coming in.
+    pub fn begin(store: &Store, mut head: Head) -> Result<Option<Intake>, Fault> {
+        let Ok(only_one) = store.intake.clone().try_lock_owned() else { return Ok(None) };
+        let view = store.view()?;
+        head.generation = view.head.generation + 1;
+        store.delete_rows(head.generation..u64::MAX)?;
+        let next = view.first_missing(view.head.serials.end.max(head.serials.start))?;
+        Ok(Some(Intake { head, next, pieces: 0, _only_one: only_one }))
+    }
+
+    /// The first answer that this store lacks.
+    pub fn next_serial(&self) -> Serial {
+        self.next
+    }
+
+    pub fn has_every_answer(&self) -> bool {
+        self.next >= self.head.serials.end
+    }
+
+    pub fn accept(&mut self, store: &Store, piece: Piece) -> Result<(), Fault> {
+        let mut batch = store.database.batch();
+        match piece {
+            Piece::Answers { first, answers } => {
+                for (serial, packed) in (first..).zip(&answers) {
+                    store.put_answer(&mut batch, serial, packed);
+                    self.next += u64::from(serial == self.next);
+                }
+            }
+            Piece::Rows(rows) => {
+                let prefix = keys::numbered(ROW, self.head.generation);
+                for (key, value) in rows {
+                    batch.insert(&store.state, [&prefix[..], &key].concat(), &value[..]);
+                }
+            }
+            Piece::End => {}
+        }
+        batch.commit()?;
+        self.pieces += 1;
+        if self.pieces.is_multiple_of(PIECES_PER_SYNC) { store.sync() } else { Ok(()) }
+    }
+
+    pub fn finish(self, store: &Store) -> Result<(), Fault> {
+        assert!(self.has_every_answer(), "a head must not name answers that are not there");
+        store.state.insert(keys::HEAD, encode(&self.head))?;
+        store.sync()?;
+        store.wake_watches()?;
+        store.delete_rows(0..self.head.generation)
+    }
+}
+
+impl Store {
+    fn delete_rows(&self, generations: Range<u64>) -> Result<(), Fault> {
+        let rows = keys::numbered(ROW, generations.start)..keys::numbered(ROW, generations.end);
+        let mut batch = self.database.batch();
+        for row in self.state.range(rows) {
+            batch.remove(&self.state, row.key()?);
+            if batch.len() == 1000 {
+                std::mem::replace(&mut batch, self.database.batch()).commit()?;
+            }
+        }
+        Ok(batch.commit()?)
+    }
+}

@@ -1,0 +1,56 @@
+//! The ways in which a disk lets us down, sorted by what cures them.
+
+use std::error::Error;
+use std::io;
+
+use super::Serial;
+use crate::Unavailable;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Fault {
+    /// Cured by fetching that answer from a peer.
+    #[error("saved answer number {serial} is damaged ({detail})")]
+    Answer { serial: Serial, detail: String },
+    /// Cured by fetching everything from a peer.
+    #[error("a file is damaged ({0})")]
+    Damaged(String),
+    /// Cured by an operator, or by time: the disk is full, or refuses to write.
+    #[error("the disk failed ({0})")]
+    Disk(String),
+    /// `fjall` does not say why its flush or compaction failed. It could be either of the last two.
+    #[error("a background write failed")]
+    Background,
+    #[error("another process has it open")]
+    Locked,
+}
+
+impl From<fjall::Error> for Fault {
+    fn from(error: fjall::Error) -> Fault {
+        let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+        match (&error, causes.find_map(|cause| cause.downcast_ref::<io::Error>())) {
+            (fjall::Error::Locked, _) => Fault::Locked,
+            (fjall::Error::Poisoned, _) => Fault::Background,
+            (_, Some(cause)) if is_the_disks(cause) => Fault::Disk(cause.to_string()),
+            _ => Fault::Damaged(format!("{error:?}")),
+        }
+    }
+}
+
+/// A missing file, a short one, or a seek to a nonsensical offset is damage.
+fn is_the_disks(error: &io::Error) -> bool {
+    use io::ErrorKind::{AlreadyExists, InvalidInput, NotFound};
+    error.raw_os_error().is_some()
+        && !matches!(error.kind(), NotFound | InvalidInput | AlreadyExists)
+}
+
+impl From<Fault> for io::Error {
+    fn from(fault: Fault) -> io::Error {
+        io::Error::other(fault)
+    }
+}
+
+impl From<Fault> for Unavailable {
+    fn from(fault: Fault) -> Unavailable {
+        Unavailable::new(fault)
+    }
+}

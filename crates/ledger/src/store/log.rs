@@ -1,0 +1,271 @@
+//! The Raft log. One thread does all the writing, so that a slow fsync never holds up a heartbeat.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, Range, RangeBounds};
+use std::sync::{Arc, MutexGuard};
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use tokio::sync::{mpsc, oneshot};
+
+use super::keys::{self, ENTRY};
+use super::{Fault, Store, decode, encode};
+use crate::consensus::{Entry, LogId, Types, Vote, size_bytes};
+
+const MAX_QUEUED_JOBS: usize = 256;
+/// How much goes to a follower in one message.
+const BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Clone)]
+pub struct Log {
+    store: Arc<Store>,
+    jobs: mpsc::Sender<Job>,
+}
+
+/// What is known about the log without reading the disk.
+#[derive(Default)]
+pub(super) struct Tail {
+    vote: Option<Vote>,
+    purged: Option<LogId>,
+    last: Option<LogId>,
+    /// Entries that are on their way to the disk.
+    queued: BTreeMap<u64, Entry>,
+}
+
+type Write = dyn FnOnce(&Store) -> Result<(), Fault> + Send;
+
+struct Job {
+    write: Box<Write>,
+    synced: Box<dyn FnOnce(Result<(), Fault>) + Send>,
+}
+
+impl Log {
+    pub fn start(store: Arc<Store>) -> Log {
+        let (jobs, queue) = mpsc::channel(MAX_QUEUED_JOBS);
+        let writer = store.clone();
+        std::thread::spawn(move || write_jobs(&writer, queue));
+        Log { store, jobs }
+    }
+
+    async fn submit(&self, job: Job) -> io::Result<()> {
+        self.jobs.send(job).await.map_err(|_| io::Error::other("the log's writer has stopped"))
+    }
+
+    async fn write(
+        &self,
+        write: impl FnOnce(&Store) -> Result<(), Fault> + Send + 'static,
+    ) -> io::Result<()> {
+        let (done, result) = oneshot::channel();
+        self.submit(Job {
+            write: Box::new(write),
+            synced: Box::new(|result| _ = done.send(result)),
+        })
+        .await?;
+        Ok(result.await.map_err(io::Error::other)??)
+    }
+
+    async fn read(&self, indexes: Range<u64>, max_bytes: usize) -> io::Result<Vec<Entry>> {
+        Ok(self.store.run(move |store| store.entries(indexes, max_bytes)).await?)
+    }
+}
+
+/// Jobs that queued up during one fsync share the next.
+fn write_jobs(store: &Store, mut queue: mpsc::Receiver<Job>) {
+    let mut jobs = Vec::new();
+    while queue.blocking_recv_many(&mut jobs, MAX_QUEUED_JOBS) > 0 {
+        let (writes, waiting): (Vec<_>, Vec<_>) =
+            jobs.drain(..).map(|job| (job.write, job.synced)).unzip();
+        let result =
+            writes.into_iter().try_for_each(|write| write(store)).and_then(|()| store.sync());
+        if let Err(fault) = &result {
+            store.report(fault);
+        }
+        waiting.into_iter().for_each(|synced| synced(result.clone()));
+        if result.is_err() {
+            return;
+        }
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let start = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index + 1,
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(&index) => index.saturating_add(1),
+            Bound::Excluded(&index) => index,
+            Bound::Unbounded => u64::MAX,
+        };
+        self.read(start..end, usize::MAX).await
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        self.read(start..end, BATCH_BYTES).await
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.store.tail().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Log;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let tail = self.store.tail();
+        Ok(LogState { last_purged_log_id: tail.purged, last_log_id: tail.last })
+    }
+
+    async fn get_log_reader(&mut self) -> Log {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, &vote: &Vote) -> io::Result<()> {
+        self.write(move |store| store.put_vote(vote)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+        I::IntoIter: Send,
+    {
+        let entries: Vec<Entry> = entries.into_iter().collect();
+        self.store.enqueue(&entries);
+        self.submit(Job {
+            write: Box::new(move |store| store.put_entries(&entries)),
+            synced: Box::new(|result| flushed.io_completed(result.map_err(Into::into))),
+        })
+        .await
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write(move |store| store.truncate_after(last)).await
+    }
+
+    async fn purge(&mut self, through: LogId) -> io::Result<()> {
+        self.write(move |store| store.purge(through)).await
+    }
+}
+
+impl Store {
+    /// The vote, and the end of the log. Both include what has not reached the disk yet.
+    pub fn position(&self) -> (Option<Vote>, Option<LogId>) {
+        let tail = self.tail();
+        (tail.vote, tail.last)
+    }
+
+    /// Before Raft starts: raises the vote to at least `vote`, and starts an empty log with `first`.
+    pub fn prepare(&self, vote: Option<Vote>, first: Option<Entry>) -> Result<(), Fault> {
+        if let Some(vote) = vote.filter(|vote| Some(*vote) > self.position().0) {
+            self.put_vote(vote)?;
+        }
+        self.enqueue(first.as_slice());
+        self.put_entries(first.as_slice())?;
+        self.sync()
+    }
+
+    pub(super) fn load_tail(&self) -> Result<(), Fault> {
+        let vote = self.log.get(keys::VOTE)?.map(|bytes| decode(&bytes)).transpose()?;
+        let purged: Option<LogId> =
+            self.log.get(keys::PURGED)?.map(|bytes| decode(&bytes)).transpose()?;
+        let kept = keys::numbered(ENTRY, purged.next_index())..keys::numbered(ENTRY, u64::MAX);
+        let last = match self.log.range(kept).next_back() {
+            Some(entry) => Some(decode::<Entry>(&entry.value()?)?.log_id),
+            None => purged,
+        };
+        *self.tail() = Tail { vote, purged, last, queued: BTreeMap::new() };
+        // A copy or a restore leaves the state ahead of the log.
+        match self.view()?.head.applied {
+            Some(applied) if Some(applied.index) > last.index() => self.purge(applied),
+            _ => Ok(()),
+        }
+    }
+
+    fn tail(&self) -> MutexGuard<'_, Tail> {
+        self.tail.lock().expect("no panic under this lock")
+    }
+
+    fn entries(&self, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<Entry>, Fault> {
+        let kept = {
+            let tail = self.tail();
+            indexes.start.max(tail.purged.next_index())..indexes.end.min(tail.last.next_index())
+        };
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for index in kept {
+            let queued = self.tail().queued.get(&index).cloned();
+            let stored = || {
+                self.log.get(keys::numbered(ENTRY, index))?.map(|bytes| decode(&bytes)).transpose()
+            };
+            let Some(entry) = queued.map_or_else(stored, |entry| Ok(Some(entry)))? else {
+                continue;
+            };
+            bytes += size_bytes(&entry);
+            entries.push(entry);
+            if bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    fn put_vote(&self, vote: Vote) -> Result<(), Fault> {
+        self.tail().vote = Some(vote);
+        Ok(self.log.insert(keys::VOTE, encode(&vote))?)
+    }
+
+    fn enqueue(&self, entries: &[Entry]) {
+        let mut tail = self.tail();
+        for entry in entries {
+            tail.last = Some(entry.log_id);
+            tail.queued.insert(entry.log_id.index, entry.clone());
+        }
+    }
+
+    fn put_entries(&self, entries: &[Entry]) -> Result<(), Fault> {
+        let mut batch = self.database.batch();
+        for entry in entries {
+            batch.insert(&self.log, keys::numbered(ENTRY, entry.log_id.index), encode(entry));
+        }
+        batch.commit()?;
+        let mut tail = self.tail();
+        entries.iter().for_each(|entry| _ = tail.queued.remove(&entry.log_id.index));
+        Ok(())
+    }
+
+    fn truncate_after(&self, last: Option<LogId>) -> Result<(), Fault> {
+        let end = self.tail().last.next_index();
+        if last.next_index() < end {
+            self.delete_entries(last.next_index()..end).commit()?;
+            let mut tail = self.tail();
+            tail.last = last.max(tail.purged);
+        }
+        Ok(())
+    }
+
+    fn purge(&self, through: LogId) -> Result<(), Fault> {
+        let mut tail = self.tail();
+        let doomed = tail.purged.next_index()..tail.last.next_index().min(through.index + 1);
+        tail.purged = Some(through);
+        if tail.last.index() <= Some(through.index) {
+            tail.last = Some(through);
+        }
+        drop(tail);
+        let mut batch = self.delete_entries(doomed);
+        batch.insert(&self.log, keys::PURGED, encode(&through));
+        Ok(batch.commit()?)
+    }
+
+    fn delete_entries(&self, indexes: Range<u64>) -> fjall::OwnedWriteBatch {
+        let mut batch = self.database.batch();
+        indexes.for_each(|index| batch.remove(&self.log, keys::numbered(ENTRY, index)));
+        batch
+    }
+}

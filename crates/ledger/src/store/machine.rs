@@ -1,0 +1,137 @@
+//! The Raft state machine. The state is on the disk already, so a snapshot is only a view of it.
+
+use std::io;
+use std::sync::Arc;
+
+use futures_util::{Stream, TryStreamExt};
+use openraft::alias::{SnapshotMetaOf, SnapshotOf};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+
+use super::{Fault, Head, Intake, Piece, Pieces, Store, View, encode, keys};
+use crate::Changed;
+use crate::consensus::{Command, Entry, LogId, Membership, Outcome, Types};
+
+#[derive(Clone)]
+pub struct Machine(pub Arc<Store>);
+
+pub enum SnapshotData {
+    /// A store's state, to be read in pieces.
+    Outgoing(Arc<View>),
+    /// Every piece is on this disk, and only the head is left to write.
+    Incoming(Intake),
+}
+
+type Snapshot = SnapshotOf<Types, SnapshotData>;
+
+impl Head {
+    pub fn snapshot_meta(&self) -> SnapshotMetaOf<Types> {
+        SnapshotMetaOf::<Types> {
+            last_log_id: self.applied,
+            last_membership: self.membership.clone(),
+        }
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = Machine;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        let head = self.0.run(|store| store.view()).await?.head;
+        Ok((head.applied, head.membership))
+    }
+
+    /// No fsync is needed: the entry is in the log, and is applied again if this write is lost.
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let outcome = self.0.run(move |store| store.apply(&entry)).await?;
+            if let Some(responder) = responder {
+                responder.send(outcome);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Machine {
+        self.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMetaOf<Types>,
+        data: SnapshotData,
+    ) -> io::Result<()> {
+        let installed = self.0.run(|store| match data {
+            SnapshotData::Incoming(intake) => intake.finish(store),
+            SnapshotData::Outgoing(view) => store.take_in(view)?.finish(store),
+        });
+        Ok(installed.await?)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let snapshot = self.build_snapshot().await?;
+        Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let view = self.0.run(|store| store.view()).await?;
+        Ok(Snapshot {
+            meta: view.head.snapshot_meta(),
+            snapshot: SnapshotData::Outgoing(Arc::new(view)),
+        })
+    }
+}
+
+impl Store {
+    pub(super) fn apply(&self, entry: &Entry) -> Result<Outcome, Fault> {
+        let view = self.view()?;
+        let mut head = Head { applied: Some(entry.log_id), ..view.head.clone() };
+        let mut batch = self.database.batch();
+        let outcome = match &entry.payload {
+            EntryPayload::Blank => Outcome::Done,
+            EntryPayload::Membership(membership) => {
+                head.membership = Membership::new(head.applied, membership.clone());
+                Outcome::Done
+            }
+            EntryPayload::Normal(Command::Save(packed)) => {
+                head.origin
+                    .get_or_insert(u128::from_be_bytes(keys::hash(&packed.label.summary.id)));
+                self.apply_save(&view, &mut head, &mut batch, packed)?
+            }
+            EntryPayload::Normal(Command::Change { receipt, change }) => {
+                head.origin.get_or_insert(*receipt);
+                Outcome::Changed(self.apply_change(&view, &mut head, &mut batch, *receipt, change)?)
+            }
+            EntryPayload::Normal(Command::Expire { before }) => {
+                head.serials.start = (*before).clamp(head.serials.start, head.serials.end);
+                Outcome::Done
+            }
+        };
+        batch.insert(&self.state, keys::HEAD, encode(&head));
+        batch.commit()?;
+        if let Outcome::Changed(Changed::Done(_)) = outcome {
+            self.wake_watches()?;
+        }
+        Ok(outcome)
+    }
+
+    /// Copies from another store in this process.
+    fn take_in(&self, view: Arc<View>) -> Result<Intake, Fault> {
+        let mut intake = Intake::begin(self, view.head.clone())?.ok_or(Fault::Locked)?;
+        let mut pieces = Pieces::new(view, intake.next_serial());
+        loop {
+            match pieces.next(self)? {
+                Piece::End => return Ok(intake),
+                piece => intake.accept(self, piece)?,
+            }
+        }
+    }
+}

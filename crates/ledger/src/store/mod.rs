@@ -1,0 +1,168 @@
+//! One querier's disk: the Raft log and the state that it builds, in one `fjall` database.
+//!
+//! They share a journal, so one fsync covers a log entry and all the state written before it.
+
+mod answers;
+mod copy;
+mod fault;
+mod keys;
+mod log;
+mod machine;
+mod rows;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use fjall::{
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
+    Readable,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+pub use answers::{Found, Lookup};
+pub use copy::{Intake, Piece, Pieces};
+pub use fault::Fault;
+pub use log::Log;
+pub use machine::{Machine, SnapshotData};
+
+use crate::consensus::{LogId, Membership};
+use crate::tables::Watches;
+
+const CACHE_BYTES: u64 = 16 << 20;
+const MEMTABLE_BYTES: u64 = 8 << 20;
+const JOURNAL_BYTES: u64 = 128 << 20;
+
+/// An answer's place in the order of saving: 0, 1, 2 and so on, the same on every querier.
+pub type Serial = u64;
+
+pub struct Store {
+    database: Database,
+    log: Keyspace,
+    /// All in one keyspace, so that no crash or torn journal can leave an index behind its data.
+    state: Keyspace,
+    tail: Mutex<log::Tail>,
+    intake: Arc<tokio::sync::Mutex<()>>,
+    watches: Arc<Watches>,
+    failure: watch::Sender<Option<Fault>>,
+}
+
+/// The root of the state, rewritten with every entry that is applied.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Head {
+    pub applied: Option<LogId>,
+    pub membership: Membership,
+    /// Taken from the first command, to tell this history from that of any other cluster.
+    pub origin: Option<u128>,
+    /// The answers that exist. Any others on the disk have expired or are still being copied in.
+    pub serials: std::ops::Range<Serial>,
+    changes: u64,
+    /// Which set of table rows is live. It is local: a copy fills the next one and then switches.
+    generation: u64,
+}
+
+/// The state at one moment.
+pub struct View {
+    pub head: Head,
+    snapshot: fjall::Snapshot,
+    state: Keyspace,
+}
+
+impl Store {
+    pub fn open(path: &Path, watches: Arc<Watches>) -> Result<Arc<Store>, Fault> {
+        let database = Database::builder(path)
+            .cache_size(CACHE_BYTES)
+            .max_journaling_size(JOURNAL_BYTES)
+            .journal_compression(CompressionType::None)
+            .max_cached_files(Some(256))
+            .worker_threads(2)
+            .open()?;
+        let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+        // Evidence goes to blob files, which compaction does not rewrite.
+        let blobs = KvSeparationOptions::default().compression(CompressionType::None);
+        let store = Store {
+            log: database.keyspace("log", options)?,
+            state: database.keyspace("state", || options().with_kv_separation(Some(blobs)))?,
+            database,
+            tail: Mutex::default(),
+            intake: Arc::default(),
+            watches,
+            failure: watch::Sender::new(None),
+        };
+        // What was just read back may have been only in the page cache.
+        store.sync()?;
+        store.load_tail()?;
+        store.view()?.check_newest_answers()?;
+        store.wake_watches()?;
+        Ok(Arc::new(store))
+    }
+
+    pub fn view(&self) -> Result<View, Fault> {
+        let snapshot = self.database.snapshot();
+        let head =
+            snapshot.get(&self.state, keys::HEAD)?.map(|bytes| decode(&bytes)).transpose()?;
+        Ok(View { head: head.unwrap_or_default(), snapshot, state: self.state.clone() })
+    }
+
+    /// Runs disk work off the async threads, and reports any fault in it.
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Arc<Store>) -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, Fault> {
+        let store = self.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            work(&store).inspect_err(|fault| store.report(fault))
+        });
+        task.await.unwrap_or_else(|error| Err(Fault::Disk(error.to_string())))
+    }
+
+    /// Takes this store out of service, unless the fault is confined to one answer.
+    pub fn report(&self, fault: &Fault) {
+        if !matches!(fault, Fault::Answer { .. }) {
+            self.failure.send_modify(|first| _ = first.get_or_insert_with(|| fault.clone()));
+        }
+    }
+
+    pub fn failure(&self) -> watch::Receiver<Option<Fault>> {
+        self.failure.subscribe()
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.database.disk_space().unwrap_or_default()
+    }
+
+    /// Writes everything that is only in the journal to new files. After a failed fsync the kernel
+    /// may call pages clean that never reached the disk, so syncing the journal again proves nothing.
+    pub fn rewrite_journal(&self) -> Result<(), Fault> {
+        self.log.rotate_memtable()?;
+        self.state.rotate_memtable()?;
+        while self.log.sealed_memtable_count() + self.state.sealed_memtable_count() > 0 {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            // This fails once a flush has.
+            self.sync()?;
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> Result<(), Fault> {
+        Ok(self.database.persist(PersistMode::SyncData)?)
+    }
+}
+
+impl View {
+    fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>, Fault> {
+        self.snapshot.get(&self.state, key)?.map(|bytes| decode(&bytes)).transpose()
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("stored types always serialise")
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Fault> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| Fault::Damaged(format!("unreadable value: {error}")))
+}

@@ -1,0 +1,299 @@
+//! A querier's life: open the disk, survey the others, run Raft. A disk fault starts it all again.
+//!
+//! Reopening after a fault needs no reasoning of its own, because every start distrusts the disk.
+
+use std::convert::Infallible;
+use std::io::Read;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use openraft::EntryPayload;
+use openraft::rt::{Instant as _, WatchReceiver};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::consensus::{self, Entry, LEASE, LogId, Raft, Vote};
+use crate::node::{Life, Node};
+use crate::peers::Network;
+use crate::recovery::{Floors, survey};
+use crate::store::{Fault, Log, Machine, Store};
+use crate::{NodeId, Unavailable, upkeep};
+
+/// The directories inside `data_dir`.
+pub const STORE: &str = "ledger";
+const DAMAGED: &str = "damaged";
+
+const POLL: Duration = Duration::from_millis(50);
+const DISK_RETRY: Duration = Duration::from_secs(1);
+/// Room for the store to flush what it holds in memory. It doubles with each strike.
+const PROBE_MIB: u32 = 16;
+/// So many failures in quick succession, on a disk with half a gigabyte to spare, can only be damage.
+const MAX_STRIKES: u32 = 5;
+
+pub async fn open_store(node: &Node) -> Result<Arc<Store>, Fault> {
+    let (path, watches) = (node.config.data_dir.join(STORE), node.watches.clone());
+    let opened = tokio::task::spawn_blocking(move || Store::open(&path, watches)).await;
+    let store = opened.unwrap_or_else(|panic| Err(Fault::Damaged(panic.to_string())))?;
+    upkeep::learn_addresses(node, &store.view()?)?;
+    Ok(store)
+}
+
+/// Makes an open store readable, and visible to surveys.
+pub fn publish(node: &Node, store: Arc<Store>) {
+    let rebuilding = node.config.data_dir.join(DAMAGED).exists();
+    node.life.send_replace(Life { store: Some(store), rebuilding, ..Life::default() });
+}
+
+pub async fn supervise(
+    node: Arc<Node>,
+    opened: Result<Arc<Store>, Fault>,
+    mut stop: watch::Receiver<bool>,
+) {
+    tokio::select! {
+        _ = stop.wait_for(|stop| *stop) => {}
+        () = lives(&node, opened) => {}
+    }
+    withdraw(&node, "this querier has stopped".into()).await;
+}
+
+/// Never returns.
+async fn lives(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fault>) {
+    let dir = &node.config.data_dir;
+    let mut strikes = 0u32;
+    loop {
+        let began = Instant::now();
+        let fault = match opened {
+            Ok(store) => tokio::select! {
+                fault = live(node, store) => fault,
+                address = replaced(node) => {
+                    let reason = format!("this querier was replaced by the one at {address}; turn it off");
+                    tracing::error!("{reason}");
+                    withdraw(node, reason).await;
+                    return std::future::pending().await;
+                }
+            },
+            Err(fault) => fault,
+        };
+        let cure = match fault {
+            Fault::Damaged(_) => "it is being rebuilt from the other queriers",
+            _ => "free some space or fix the disk, and it will rejoin by itself",
+        };
+        let reason =
+            format!("this querier is out of service, because in {} {fault}; {cure}", dir.display());
+        tracing::error!("{reason}");
+        withdraw(node, reason).await;
+
+        let soon_again =
+            matches!(fault, Fault::Background) && began.elapsed() < Duration::from_secs(60);
+        strikes = if soon_again { strikes + 1 } else { 0 };
+        await_room(dir, PROBE_MIB << strikes.saturating_sub(1)).await;
+        if matches!(fault, Fault::Damaged(_)) || strikes > MAX_STRIKES {
+            strikes = 0;
+            _ = set_aside(dir)
+                .inspect_err(|error| tracing::error!(%error, "cannot set the damaged store aside"));
+        }
+        opened = reopen(node).await;
+    }
+}
+
+async fn reopen(node: &Node) -> Result<Arc<Store>, Fault> {
+    let store = loop {
+        sleep(POLL).await;
+        match open_store(node).await {
+            // Requests that were under way still hold the old one.
+            Err(Fault::Locked) => {}
+            opened => break opened?,
+        }
+    };
+    store.run(|store| store.rewrite_journal()).await?;
+    publish(node, store.clone());
+    Ok(store)
+}
+
+/// One life, which ends only in a fault.
+async fn live(node: &Arc<Node>, store: Arc<Store>) -> Fault {
+    let mut failure = store.failure();
+    let reported =
+        async { failure.wait_for(Option::is_some).await.ok().and_then(|fault| fault.clone()) };
+    let fault = tokio::select! {
+        Some(fault) = reported => fault,
+        Err(fault) = take_part(node, &store) => fault,
+    };
+    // Raft's complaint is often only the echo of the store's.
+    store.failure().borrow().clone().unwrap_or(fault)
+}
+
+async fn take_part(node: &Arc<Node>, store: &Arc<Store>) -> Result<Infallible, Fault> {
+    let started = Instant::now();
+    let Floors { vote, log } = find_floors(node, started).await;
+    let first = log.is_none().then(|| first_entry(node.config.peers.keys().copied()));
+    store.run(move |store| store.prepare(vote, first)).await?;
+
+    let (id, config) = (node.config.id, consensus::raft_config(node.config.kept_log_entries));
+    let raft = Raft::new(
+        id,
+        config,
+        Network::new(node.clone()),
+        Log::start(store.clone()),
+        Machine(store.clone()),
+    )
+    .await
+    .map_err(|error| Fault::Damaged(error.to_string()))?;
+    node.life.send_modify(|life| {
+        (life.raft, life.log_floor, life.obstacle) = (Some(raft.clone()), log, None)
+    });
+
+    tokio::select! {
+        fault = track_leader(node, &raft) => Err(fault),
+        fault = async {
+            reach_floor(node, store, started).await;
+            raft.runtime_config().elect(true);
+            catch_up(node).await;
+            upkeep::run(node, store).await
+        } => Err(fault),
+    }
+}
+
+async fn find_floors(node: &Node, started: Instant) -> Floors {
+    let mut warned = started;
+    loop {
+        match survey(node, started).await {
+            Ok(floors) => return floors,
+            Err(reason) => {
+                if warned.elapsed() > Duration::from_secs(5) {
+                    warned = Instant::now();
+                    tracing::warn!("{reason}");
+                }
+                node.life.send_modify(|life| life.obstacle = Some(reason));
+                sleep(POLL).await;
+            }
+        }
+        refresh_rebuilding(node);
+    }
+}
+
+/// On a first boot every querier writes this same entry, so it does not matter who is first.
+fn first_entry(members: impl Iterator<Item = NodeId>) -> Entry {
+    let log_id = LogId::new(Vote::new(0, 0).leader_id, 0);
+    Entry { log_id, payload: EntryPayload::Membership(consensus::membership(members)) }
+}
+
+async fn reach_floor(node: &Node, store: &Store, started: Instant) {
+    let reached = async {
+        while store.position().1 < node.life.borrow().log_floor {
+            sleep(POLL / 5).await;
+        }
+    };
+    // The one disk that reached the floor may since have been lost. Any later survey is as sound.
+    let lower = async {
+        loop {
+            sleep(LEASE).await;
+            if let Ok(Floors { log: log @ Some(_), .. }) = survey(node, started).await {
+                node.life.send_modify(|life| life.log_floor = life.log_floor.min(log));
+            }
+        }
+    };
+    tokio::select! { () = reached => {}, () = lower => {} }
+    node.life.send_modify(|life| life.log_floor = None);
+}
+
+async fn catch_up(node: &Node) {
+    while node.sync(Instant::now() + 10 * LEASE).await.is_err() {
+        sleep(POLL).await;
+    }
+    // Only now is everything that the damaged store held known to be here again.
+    if let Err(error) = tokio::fs::remove_dir_all(node.config.data_dir.join(DAMAGED)).await
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        tracing::warn!(%error, "cannot delete the damaged store");
+    }
+    node.life.send_modify(|life| (life.caught_up, life.rebuilding) = (true, false));
+    tracing::info!("the ledger has caught up");
+}
+
+/// Returns when Raft has stopped, which it does only if the log or the state makes no sense.
+async fn track_leader(node: &Node, raft: &Raft) -> Fault {
+    let mut changes = raft.metrics();
+    loop {
+        let leader = {
+            let metrics = changes.borrow_watched();
+            if let Err(error) = &metrics.running_state {
+                return Fault::Damaged(error.to_string());
+            }
+            let heard = if metrics.state.is_leader() {
+                metrics.last_quorum_acked
+            } else {
+                metrics.last_leader_contact
+            };
+            let alone = node.config.peers.len() == 1;
+            metrics.current_leader.filter(|_| alone || heard.is_some_and(|at| at.elapsed() < LEASE))
+        };
+        if node.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
+            tracing::info!(?leader, "the ledger's leader changed");
+        }
+        if let Ok(Err(_)) = timeout(POLL, changes.changed()).await {
+            return Fault::Disk("Raft stopped".into());
+        }
+    }
+}
+
+async fn replaced(node: &Node) -> String {
+    loop {
+        match node.peers.replaced_by() {
+            Some(address) => return address,
+            None => sleep(LEASE).await,
+        }
+    }
+}
+
+/// From here on this querier claims nothing.
+async fn withdraw(node: &Node, reason: String) {
+    let Life { raft, store, .. } = node
+        .life
+        .send_replace(Life { obstacle: Some(Unavailable::new(reason)), ..Life::default() });
+    node.leader.send_replace(None);
+    if let Some(raft) = raft {
+        _ = raft.shutdown().await;
+    }
+    // Closing waits for the store's own threads.
+    _ = tokio::task::spawn_blocking(move || drop(store)).await;
+}
+
+/// An operator accepts the loss of a damaged store by moving it away.
+fn refresh_rebuilding(node: &Node) {
+    if !node.config.data_dir.join(DAMAGED).exists() {
+        node.life.send_modify(|life| life.rebuilding = false);
+    }
+}
+
+async fn await_room(dir: &Path, mib: u32) {
+    loop {
+        let dir = dir.to_path_buf();
+        if let Ok(Ok(())) = tokio::task::spawn_blocking(move || probe(&dir, mib)).await {
+            return;
+        }
+        sleep(DISK_RETRY).await;
+    }
+}
+
+fn probe(dir: &Path, mib: u32) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    let path = dir.join("probe");
+    let mut file = fs::File::create(&path)?;
+    fs::remove_file(&path)?;
+    io::copy(&mut io::repeat(1).take(u64::from(mib) << 20), &mut file)?;
+    file.sync_all()
+}
+
+/// The damaged store is kept until its replacement is full, in case it holds the last copy of anything.
+fn set_aside(dir: &Path) -> io::Result<()> {
+    if dir.join(DAMAGED).exists() {
+        // This one was a partial copy of what the others hold.
+        fs::remove_dir_all(dir.join(STORE))?;
+    } else {
+        fs::rename(dir.join(STORE), dir.join(DAMAGED))?;
+    }
+    fs::File::open(dir)?.sync_all()
+}

@@ -1,0 +1,125 @@
+//! Chores that a querier does once it has caught up.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use tokio::time::sleep;
+
+use crate::consensus::Command;
+use crate::node::Node;
+use crate::peers::{ADDRESSES, Book};
+use crate::store::{Fault, Store, View};
+use crate::supervisor::STORE;
+use crate::{Scan, Unavailable, recovery};
+
+pub const SETTINGS: &str = "ledger.settings";
+/// In decimal. Without this row, nothing is ever deleted.
+pub const RETENTION_MS: &str = "retention_ms";
+
+const ROUND: Duration = Duration::from_secs(1);
+/// A pause after each answer keeps the patrol to about 1 MB/s: a year's answers in two weeks.
+const PATROL_PAUSE: Duration = Duration::from_millis(50);
+const PATROL_REST: Duration = Duration::from_secs(3600);
+
+pub async fn run(node: &Node, store: &Arc<Store>) -> Fault {
+    tokio::select! {
+        Err(fault) = tidy(node, store) => fault,
+        never = keep_in_touch(node) => match never {},
+        never = patrol(node) => match never {},
+    }
+}
+
+pub fn learn_addresses(node: &Node, view: &View) -> Result<(), Fault> {
+    let recorded = Book::from_rows(view.scan(ADDRESSES, &Scan::default())?);
+    node.peers.book().merge(recorded);
+    Ok(())
+}
+
+async fn tidy(node: &Node, store: &Arc<Store>) -> Result<std::convert::Infallible, Fault> {
+    let (mut swept, mut addresses) = (0, node.watches.subscribe(ADDRESSES));
+    loop {
+        learn_addresses(node, &store.view()?)?;
+        // Writes to deleted files succeed, and would be acknowledged as if they were on the disk.
+        if !node.config.data_dir.join(STORE).exists() {
+            return Err(Fault::Disk("the store has been deleted".into()));
+        }
+        swept = store.run(move |store| store.sweep(swept)).await?;
+        _ = tokio::time::timeout(ROUND, addresses.changed()).await;
+    }
+}
+
+/// Followers have no other reason to talk, and this spreads the address book among them.
+async fn keep_in_touch(node: &Node) -> std::convert::Infallible {
+    loop {
+        sleep(ROUND).await;
+        let others: Vec<_> = recovery::ask_everyone(node).collect().await;
+        let clocks_ms =
+            others.into_iter().chain([node.standing().ok()]).flatten().map(|peer| peer.unix_ms);
+        if *node.leader.borrow() == Some(node.config.id)
+            && let Some(now_ms) = agreed_time_ms(clocks_ms.collect(), node.config.majority())
+            && let Err(reason) = expire(node, now_ms).await
+        {
+            tracing::warn!(%reason, "cannot delete expired answers");
+        }
+    }
+}
+
+/// A time that a majority's clocks have all passed, so that one clock that jumps deletes nothing.
+fn agreed_time_ms(mut clocks_ms: Vec<u64>, majority: usize) -> Option<u64> {
+    clocks_ms.sort_unstable();
+    clocks_ms.into_iter().nth_back(majority - 1)
+}
+
+async fn expire(node: &Node, now_ms: u64) -> Result<(), Unavailable> {
+    let expired = node.read(move |store| {
+        let view = store.view()?;
+        let setting = view.row(SETTINGS, RETENTION_MS)?;
+        let Some(retention_ms) =
+            setting.and_then(|row| str::from_utf8(&row.value).ok()?.parse().ok())
+        else {
+            return Ok(None);
+        };
+        let before = view.end_of_older(now_ms.saturating_sub(retention_ms))?;
+        Ok((before > view.head.serials.start).then_some(before))
+    });
+    if let Some(before) = expired.await? {
+        node.write(Command::Expire { before }, Instant::now() + ROUND).await?;
+    }
+    Ok(())
+}
+
+/// Reads answers that nobody asks for, so that damage is mended while other copies are still good.
+async fn patrol(node: &Node) -> std::convert::Infallible {
+    loop {
+        let serials = node.peek(|view| Ok(view.head.serials.clone())).unwrap_or_default();
+        // A random start, or a querier that restarts often would never reach the end.
+        let start = rand::random_range(serials.start..=serials.end);
+        for serial in (start..serials.end).chain(serials.start..start) {
+            sleep(PATROL_PAUSE).await;
+            let checked = node.read(move |store| {
+                let view = store.view()?;
+                if view.head.serials.contains(&serial) {
+                    view.packed(serial).map(drop)
+                } else {
+                    Ok(())
+                }
+            });
+            if let Err(reason) = checked.await {
+                tracing::warn!("{reason}");
+            }
+        }
+        sleep(PATROL_REST).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_minority_of_clocks_cannot_move_the_agreed_time_forward() {
+        assert_eq!(agreed_time_ms(vec![9000, 100, 9000, 101, 102], 3), Some(102));
+        assert_eq!(agreed_time_ms(vec![9000, 9000], 3), None);
+    }
+}

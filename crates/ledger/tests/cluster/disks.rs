@@ -1,0 +1,202 @@
+//! Disks that come back empty, old or damaged.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use futures_util::future::join_all;
+use tallyproof_ledger::*;
+
+use crate::rig::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_and_an_old_disk_refill_together_after_the_log_was_compacted() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..10).await;
+    cluster.at(1).change(Change::new().put("t", "gone", "1"), patiently()).await.unwrap();
+    cluster.assert_all_hold(0..10).await;
+    cluster.stop(&[2]).await;
+    cluster.keep_disk(2);
+    cluster.start(&[2]).await;
+    cluster
+        .at(1)
+        .change(Change::new().delete("t", "gone").put("t", "kept", "2"), patiently())
+        .await
+        .unwrap();
+    cluster.save(1, 10..100).await;
+
+    cluster.stop(&[1, 2]).await;
+    cluster.wipe(&[1]);
+    cluster.put_back_kept_disk(2);
+    cluster.start(&[1, 2]).await;
+    let watch = cluster.at(2).watch("t");
+    cluster.save(3, 100..120).await;
+    cluster.assert_all_hold(0..120).await;
+    for id in [1, 2] {
+        let rows = cluster.at(id).scan("t", Scan::default()).unwrap();
+        assert_eq!(rows.iter().map(|row| &row.key).collect::<Vec<_>>(), ["kept"]);
+        assert_eq!(*watch.borrow(), rows[0].revision);
+    }
+}
+
+/// Saves an answer on 1, 2 and 3 alone, then stops 1 and 2 and takes it from them.
+async fn cluster_with_last_copy_on_3() -> Cluster {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.stop(&[2]).await;
+    cluster.keep_disk(2);
+    cluster.start(&[2]).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
+    cluster.save(1, 1..2).await;
+    cluster.stop(&[1, 2]).await;
+    cluster.wipe(&[1]);
+    cluster.put_back_kept_disk(2);
+    cluster
+}
+
+async fn assert_nothing_is_claimed(cluster: &Cluster, ids: &[NodeId]) {
+    let reads = join_all(ids.iter().map(|&id| cluster.at(id).answer("id-1", briefly()))).await;
+    assert!(reads.iter().all(Result::is_err), "{reads:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn four_queriers_that_lack_an_answer_wait_for_the_one_that_has_it() {
+    let mut cluster = cluster_with_last_copy_on_3().await;
+    cluster.cuts.heal();
+    cluster.cuts.separate(&[3], &[1, 2, 4, 5]);
+    cluster.start(&[1, 2]).await;
+    assert_nothing_is_claimed(&cluster, &[1, 2, 4, 5]).await;
+    cluster.cuts.heal();
+    cluster.assert_all_hold(0..2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_copy_wins_when_all_five_restart() {
+    let mut cluster = cluster_with_last_copy_on_3().await;
+    cluster.stop(&[3, 4, 5]).await;
+    cluster.cuts.heal();
+    cluster.start(&[1, 2, 4, 5]).await;
+    assert_nothing_is_claimed(&cluster, &[1, 2, 4, 5]).await;
+    cluster.start(&[3]).await;
+    cluster.assert_all_hold(0..2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queriers_that_have_seen_a_better_disk_elect_nobody_without_it() {
+    let mut cluster = cluster_with_last_copy_on_3().await;
+    cluster.stop(&[3, 4, 5]).await;
+    cluster.cuts.heal();
+    // Querier 3 answers surveys, but is stopped before an election can make it the leader.
+    cluster.start(&[1, 2, 4, 5, 3]).await;
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    cluster.stop(&[3]).await;
+    let reads = join_all([1, 2, 4, 5].map(|id| cluster.at(id).answer("id-1", briefly()))).await;
+    assert!(!reads.iter().any(|read| matches!(read, Ok(None))), "{reads:?}");
+    cluster.start(&[3]).await;
+    cluster.assert_all_hold(0..2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn four_wiped_disks_are_not_mistaken_for_a_first_boot() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..40).await;
+    cluster.assert_all_hold(0..40).await;
+    cluster.stop(&cluster.ids()).await;
+    cluster.wipe(&[1, 2, 3, 4]);
+    cluster.start(&[1, 2, 3, 4]).await;
+    assert_nothing_is_claimed(&cluster, &[1, 2, 3, 4]).await;
+    cluster.start(&[5]).await;
+    cluster.assert_all_hold(0..40).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_querier_rejoins_while_another_stays_down() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..5).await;
+    let leader = cluster.leader().await;
+    cluster.stop(&[leader, leader % 5 + 1]).await;
+    cluster.wipe(&[leader]);
+    cluster.start(&[leader]).await;
+    cluster.assert_all_hold(0..5).await;
+}
+
+/// Three queriers with enough evidence to have left the journal for files of its own. The third is stopped.
+async fn cluster_with_files() -> (Cluster, Vec<Record>) {
+    let mut cluster = Cluster::new(3).await;
+    let records: Vec<_> = (0..12).map(|number| record_with_evidence(number, 1 << 20)).collect();
+    for record in &records {
+        cluster.at(1).save(record.clone(), patiently()).await.unwrap();
+    }
+    eventually("evidence is flushed", || files_under(&cluster, "blobs").pop()).await;
+    cluster.stop(&[3]).await;
+    (cluster, records)
+}
+
+fn files_under(cluster: &Cluster, parent: &str) -> Vec<PathBuf> {
+    files_in(&cluster.data_dir(3))
+        .into_iter()
+        .filter(|file| file.parent().unwrap().ends_with(parent))
+        .collect()
+}
+
+fn scribble(file: &Path, offset: u64) {
+    fs::File::options().write(true).open(file).unwrap().write_all_at(&[0x5a; 64], offset).unwrap();
+}
+
+/// Querier 3 never gives a wrong answer, and in the end gives every one from its own disk.
+async fn assert_3_heals(cluster: &mut Cluster, records: &[Record]) {
+    cluster.start(&[3]).await;
+    for _ in 0..2 {
+        for Record { summary, evidence, .. } in records {
+            if let Ok(found) = cluster.at(3).evidence(&summary.id, patiently()).await {
+                assert!(found.as_ref() == Some(evidence), "wrong evidence for {}", summary.id);
+            }
+        }
+        cluster.ready().await;
+    }
+    cluster.stop(&[1, 2]).await;
+    for Record { summary, evidence, .. } in records {
+        assert!(
+            cluster.at(3).evidence(&summary.id, briefly()).await.unwrap().as_ref()
+                == Some(evidence)
+        );
+    }
+    assert!(!cluster.data_dir(3).join("damaged").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_evidence_is_mended_from_a_peer() {
+    let (mut cluster, records) = cluster_with_files().await;
+    files_under(&cluster, "blobs").iter().for_each(|file| scribble(file, 3 << 19));
+    // Only a rebuild would remove this.
+    let witness = cluster.data_dir(3).join("ledger/untouched");
+    fs::write(&witness, "").unwrap();
+    assert_3_heals(&mut cluster, &records).await;
+    assert!(witness.exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_with_every_file_damaged_is_rebuilt_from_a_peer() {
+    let (mut cluster, records) = cluster_with_files().await;
+    files_in(&cluster.data_dir(3)).iter().for_each(|file| scribble(file, 0));
+    assert_3_heals(&mut cluster, &records).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_querier_whose_disk_refuses_writes_claims_nothing_and_rejoins_when_it_is_fixed() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.stop(&[5]).await;
+    cluster.wipe(&[5]);
+    fs::write(cluster.data_dir(5), "not a directory").unwrap();
+    cluster.start(&[5]).await;
+    cluster.save(1, 0..3).await;
+    eventually("it says why", || {
+        cluster.at(5).status().reason.filter(|why| why.contains("out of service"))
+    })
+    .await;
+    assert!(cluster.at(5).save(record(3), patiently()).await.is_err());
+    assert!(cluster.at(5).answer("absent", patiently()).await.is_err());
+    fs::remove_file(cluster.data_dir(5)).unwrap();
+    cluster.assert_all_hold(0..3).await;
+}

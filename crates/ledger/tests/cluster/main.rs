@@ -1,0 +1,7 @@
+//! Whole clusters in one process, on real sockets and disks.
+
+mod disks;
+mod operating;
+mod rig;
+mod saving;
+mod tables;

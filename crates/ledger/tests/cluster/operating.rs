@@ -1,0 +1,116 @@
+//! Backup, restore, replacement and retention.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use tallyproof_ledger::*;
+
+use crate::rig::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_restores_into_a_new_cluster_of_another_size() {
+    let old = Cluster::new(3).await;
+    old.save(1, 0..30).await;
+    let changed =
+        old.at(1).change(Change::new().put("tokens", "ann", "hash"), patiently()).await.unwrap();
+    let backup = old.dir.path().join("backup");
+    assert_eq!(old.operator().backup(&backup).await.unwrap(), 30);
+
+    let mut new = Cluster::stopped(5);
+    assert_eq!(restore(&backup, &new.data_dir(4), &new.ids()).unwrap(), 30);
+    assert!(matches!(restore(&backup, &new.data_dir(4), &new.ids()), Err(BackupError::Exists(_))));
+    new.start(&new.ids()).await;
+    new.save(1, 30..31).await;
+    new.assert_all_hold(0..31).await;
+    assert_eq!(Changed::Done(new.at(5).get("tokens", "ann").unwrap().unwrap().revision), changed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restoring_one_querier_of_a_live_cluster_loses_nothing() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.save(1, 0..5).await;
+    let backup = cluster.dir.path().join("backup");
+    cluster.operator().backup(&backup).await.unwrap();
+    cluster.save(1, 5..10).await;
+    cluster.stop(&[2]).await;
+    cluster.wipe(&[2]);
+    restore(&backup, &cluster.data_dir(2), &cluster.ids()).unwrap();
+    cluster.start(&[2]).await;
+    cluster.assert_all_hold(0..10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_or_short_backup_is_refused_and_leaves_nothing_behind() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(1, 0..5).await;
+    let (backup, target) = (cluster.dir.path().join("backup"), cluster.dir.path().join("target"));
+    cluster.operator().backup(&backup).await.unwrap();
+    let whole = fs::read(&backup).unwrap();
+    let mut flipped = whole.clone();
+    flipped[whole.len() / 2] ^= 1;
+    for bytes in [&flipped[..], &whole[..whole.len() - 1], b"something else entirely"] {
+        fs::write(&backup, bytes).unwrap();
+        assert!(matches!(restore(&backup, &target, &[1, 2, 3]), Err(BackupError::Damaged { .. })));
+        assert!(files_in(&target).is_empty());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_fills_itself_and_the_old_machine_is_shut_out() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..40).await;
+    let (replaced, address) = (cluster.leader().await, free_address());
+    let others = cluster.all_but(&[replaced]);
+    cluster.operator().replace(replaced, &address).await.unwrap();
+
+    let mut config = cluster.config(replaced);
+    config.data_dir = cluster.dir.path().join("new");
+    config.listen = address.parse().unwrap();
+    config.peers.insert(replaced, address);
+    let new = Ledger::open(config).await.unwrap();
+    eventually("the new machine is full", || {
+        Some(new.status()).filter(|now| now.ready && now.answers == 40)
+    })
+    .await;
+    eventually("the old one stops", || {
+        cluster.at(replaced).status().reason.filter(|why| why.contains("replaced"))
+    })
+    .await;
+
+    // The others find it even with an empty disk and their old config.
+    cluster.stop(&[replaced, others[0]]).await;
+    cluster.wipe(&others[..1]);
+    cluster.start(&others[..1]).await;
+    cluster.ready().await;
+    cluster.stop(&others[1..3]).await;
+    cluster.save(others[0], 40..41).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_retention_period_deletes_answers_and_only_the_old_ones() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.save(1, 0..30).await;
+    let mut young = record(30);
+    young.summary.asked_at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    cluster.at(1).save(young, patiently()).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.assert_all_hold(0..31).await;
+
+    cluster.operator().set_retention(Some(Duration::from_secs(3600))).await.unwrap();
+    eventually("old answers expire", || (cluster.at(2).status().answers == 1).then_some(())).await;
+    assert_eq!(cluster.at(2).answer("id-0", patiently()).await.unwrap(), None);
+    cluster.stop(&[3]).await;
+    cluster.wipe(&[3]);
+    cluster.start(&[3]).await;
+    cluster.assert_all_hold(30..31).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_is_refused_if_it_is_in_use_or_belongs_to_other_peers() {
+    let mut cluster = Cluster::new(2).await;
+    let mut config = Config { listen: free_address().parse().unwrap(), ..cluster.config(1) };
+    assert!(matches!(Ledger::open(config.clone()).await, Err(OpenError::InUse(_))));
+    cluster.stop(&[1]).await;
+    config.peers.insert(3, free_address());
+    assert!(matches!(Ledger::open(config).await, Err(OpenError::OtherPeers { .. })));
+}

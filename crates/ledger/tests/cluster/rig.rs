@@ -1,0 +1,224 @@
+//! A cluster whose queriers can be stopped, cut off, and given other disks.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{Arc, LazyLock, Mutex};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tallyproof_ledger::*;
+use tempfile::TempDir;
+
+/// For what must happen. It is far longer than needed, since the machine may be busy.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn patiently() -> Instant {
+    Instant::now() + PATIENCE
+}
+
+/// For what must not happen: time enough for a survey and an election.
+pub fn briefly() -> Instant {
+    Instant::now() + Duration::from_secs(4)
+}
+
+pub struct Cluster {
+    running: BTreeMap<NodeId, Ledger>,
+    pub addresses: BTreeMap<NodeId, String>,
+    pub cuts: Arc<Cuts>,
+    pub dir: TempDir,
+}
+
+#[derive(Default)]
+pub struct Cuts(Mutex<HashSet<(NodeId, NodeId)>>);
+
+impl Gate for Cuts {
+    fn passes(&self, from: NodeId, to: NodeId) -> bool {
+        !self.0.lock().unwrap().contains(&(from, to))
+    }
+}
+
+impl Cuts {
+    pub fn cut(&self, from: &[NodeId], to: &[NodeId]) {
+        self.0
+            .lock()
+            .unwrap()
+            .extend(from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))));
+    }
+
+    pub fn separate(&self, these: &[NodeId], those: &[NodeId]) {
+        self.cut(these, those);
+        self.cut(those, these);
+    }
+
+    pub fn heal(&self) {
+        self.0.lock().unwrap().clear();
+    }
+}
+
+impl Cluster {
+    pub fn stopped(size: u64) -> Cluster {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
+        Cluster {
+            running: BTreeMap::new(),
+            addresses: (1..=size).map(|id| (id, free_address())).collect(),
+            cuts: Arc::default(),
+            dir: TempDir::new().unwrap(),
+        }
+    }
+
+    pub async fn new(size: u64) -> Cluster {
+        let mut cluster = Cluster::stopped(size);
+        cluster.start(&cluster.ids()).await;
+        cluster.ready().await;
+        cluster
+    }
+
+    pub fn ids(&self) -> Vec<NodeId> {
+        self.addresses.keys().copied().collect()
+    }
+
+    pub fn all_but(&self, left_out: &[NodeId]) -> Vec<NodeId> {
+        self.ids().into_iter().filter(|id| !left_out.contains(id)).collect()
+    }
+
+    pub fn at(&self, id: NodeId) -> &Ledger {
+        &self.running[&id]
+    }
+
+    pub fn config(&self, id: NodeId) -> Config {
+        let listen = self.addresses[&id].parse().unwrap();
+        let config = Config::new(id, self.data_dir(id), listen, self.addresses.clone(), tls());
+        Config { gate: self.cuts.clone(), kept_log_entries: 16, ..config }
+    }
+
+    pub fn operator(&self) -> Operator {
+        Operator::new(self.addresses.clone(), tls())
+    }
+
+    pub fn data_dir(&self, id: NodeId) -> PathBuf {
+        self.dir.path().join(format!("q{id}"))
+    }
+
+    pub async fn start(&mut self, ids: &[NodeId]) {
+        for &id in ids {
+            self.running.insert(id, Ledger::open(self.config(id)).await.unwrap());
+        }
+    }
+
+    pub async fn stop(&mut self, ids: &[NodeId]) {
+        for id in ids {
+            self.running.remove(id).unwrap().shutdown().await;
+        }
+    }
+
+    pub async fn ready(&self) {
+        for (id, ledger) in &self.running {
+            let ready = tokio::time::timeout(PATIENCE, ledger.ready()).await;
+            assert!(ready.is_ok(), "querier {id} never became ready: {:?}", ledger.status());
+        }
+    }
+
+    pub async fn leader(&self) -> NodeId {
+        let find = || self.running.iter().find(|(id, ledger)| ledger.status().leader == Some(**id));
+        eventually("a leader is elected", || find().map(|(id, _)| *id)).await
+    }
+
+    pub async fn save(&self, at: NodeId, numbers: impl IntoIterator<Item = u64>) {
+        for number in numbers {
+            assert_eq!(self.at(at).save(record(number), patiently()).await.unwrap(), Saved::New);
+        }
+    }
+
+    /// Every running querier reads these back, and holds them on its own disk.
+    pub async fn assert_all_hold(&self, numbers: std::ops::Range<u64>) {
+        self.ready().await;
+        for ledger in self.running.values() {
+            ledger.sync(patiently()).await.unwrap();
+            assert_eq!(ledger.status().answers, numbers.end - numbers.start);
+            for Record { summary, answer, evidence, .. } in numbers.clone().map(record) {
+                assert_eq!(ledger.answer(&summary.id, patiently()).await.unwrap(), Some(answer));
+                assert_eq!(
+                    ledger.evidence(&summary.id, patiently()).await.unwrap(),
+                    Some(evidence)
+                );
+            }
+        }
+    }
+
+    pub fn wipe(&self, ids: &[NodeId]) {
+        ids.iter().for_each(|&id| fs::remove_dir_all(self.data_dir(id)).unwrap());
+    }
+
+    pub fn keep_disk(&self, id: NodeId) {
+        copy_dir(&self.data_dir(id), &self.data_dir(id).with_extension("old"));
+    }
+
+    pub fn put_back_kept_disk(&self, id: NodeId) {
+        self.wipe(&[id]);
+        fs::rename(self.data_dir(id).with_extension("old"), self.data_dir(id)).unwrap();
+    }
+}
+
+pub async fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    let deadline = patiently();
+    loop {
+        if let Some(found) = check() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "it never happened that {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub fn record(number: u64) -> Record {
+    record_with_evidence(number, 4000)
+}
+
+pub fn record_with_evidence(number: u64, bytes: usize) -> Record {
+    let mut evidence = vec![0; bytes];
+    blake3::Hasher::new().update(&number.to_be_bytes()).finalize_xof().fill(&mut evidence);
+    Record {
+        key: Some(format!("key-{number}")),
+        summary: Summary {
+            id: format!("id-{number}"),
+            expression: format!("Patch == {}", number % 3),
+            asker: if number.is_multiple_of(2) { "ann" } else { "bob" }.into(),
+            status: "verified".into(),
+            count: Some(number),
+            asked_at_ms: number,
+        },
+        answer: Bytes::from(format!("{{\"count\": {number}}}")),
+        evidence: evidence.into(),
+    }
+}
+
+pub fn tls() -> PeerTls {
+    PeerTls::from_secret(&[7; 32])
+}
+
+/// Below the ports that the system hands out, so that nothing takes it while its querier is stopped.
+pub fn free_address() -> String {
+    static NEXT: LazyLock<AtomicU16> =
+        LazyLock::new(|| AtomicU16::new(rand::random_range(10_000..30_000)));
+    loop {
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, NEXT.fetch_add(1, Ordering::Relaxed)));
+        if std::net::TcpListener::bind(address).is_ok() {
+            return address.to_string();
+        }
+    }
+}
+
+pub fn files_in(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+fn copy_dir(from: &Path, to: &Path) {
+    assert!(
+        std::process::Command::new("cp").arg("-R").args([from, to]).status().unwrap().success()
+    );
+}

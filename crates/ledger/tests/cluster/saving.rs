@@ -1,0 +1,135 @@
+use futures_util::future::join_all;
+use tallyproof_ledger::*;
+
+use crate::rig::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn saved_answers_read_back_from_all_five_after_all_five_restart() {
+    let mut cluster = Cluster::new(5).await;
+    for number in 0..50 {
+        cluster.save(number % 5 + 1, [number]).await;
+    }
+    cluster.stop(&cluster.ids()).await;
+    cluster.start(&cluster.ids()).await;
+    cluster.assert_all_hold(0..50).await;
+    assert_eq!(cluster.at(2).answer("never-saved", patiently()).await.unwrap(), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn racing_repeats_save_one_answer_and_another_expression_conflicts() {
+    let cluster = Cluster::new(5).await;
+    let racer = |number: u64| Record { key: Some("race".into()), ..record(3 * number) };
+    let results = join_all((1..=5).map(|id| cluster.at(id).save(racer(id), patiently()))).await;
+    let results: Vec<_> = results.into_iter().map(Result::unwrap).collect();
+    let winner = racer(results.iter().position(|saved| *saved == Saved::New).unwrap() as u64 + 1);
+    let earlier = Saved::Earlier { id: winner.summary.id.clone(), answer: winner.answer.clone() };
+    assert_eq!(results.iter().filter(|saved| **saved == earlier).count(), 4);
+
+    assert_eq!(cluster.at(1).save(winner.clone(), patiently()).await.unwrap(), Saved::New);
+    let other = Record { key: Some("race".into()), ..record(1) };
+    assert_eq!(cluster.at(1).save(other, patiently()).await.unwrap(), Saved::Conflict);
+    assert_eq!(
+        cluster.at(4).by_key("race", patiently()).await.unwrap().unwrap().answer,
+        winner.answer
+    );
+    assert_eq!(cluster.at(4).status().answers, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_minority_neither_saves_nor_says_absent_even_if_it_has_the_leader() {
+    let cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    let leader = cluster.leader().await;
+    let minority = [leader, leader % 5 + 1];
+    let majority = cluster.all_but(&minority);
+    cluster.cuts.separate(&minority, &majority);
+    cluster.save(majority[0], 1..2).await;
+
+    let stranded = cluster.at(leader);
+    let (saved, read) =
+        tokio::join!(stranded.save(record(2), briefly()), stranded.answer("id-1", briefly()));
+    assert!(saved.is_err() && read.is_err() && !stranded.status().ready);
+    assert!(stranded.answer("id-0", briefly()).await.unwrap().is_some());
+    cluster.cuts.heal();
+    cluster.save(leader, 2..3).await;
+    cluster.assert_all_hold(0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_can_speak_but_not_hear_is_replaced() {
+    let cluster = Cluster::new(5).await;
+    let leader = cluster.leader().await;
+    let others = cluster.all_but(&[leader]);
+    cluster.cuts.cut(&others, &[leader]);
+    cluster.save(others[0], 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_querier_that_cannot_reach_the_leader_saves_through_another() {
+    let cluster = Cluster::new(5).await;
+    let leader = cluster.leader().await;
+    let cut_off = leader % 5 + 1;
+    cluster.cuts.separate(&[cut_off], &[leader]);
+    cluster.save(cut_off, 0..3).await;
+    assert!(cluster.at(cut_off).answer("id-2", patiently()).await.unwrap().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_queriers_save_only_while_all_three_are_up() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.save(1, 0..2).await;
+    cluster.stop(&[3]).await;
+    assert!(cluster.at(1).save(record(2), briefly()).await.is_err());
+    assert!(cluster.at(1).change(Change::new().put("t", "k", "v"), patiently()).await.is_ok());
+    cluster.start(&[3]).await;
+    cluster.save(1, 2..3).await;
+    cluster.assert_all_hold(0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fewer_than_three_queriers_never_save() {
+    for size in [1, 2] {
+        let cluster = Cluster::new(size).await;
+        let refusal = cluster.at(1).save(record(0), patiently()).await.unwrap_err();
+        assert!(refusal.reason.contains("needs 3 queriers"), "{refusal}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_is_newest_first_and_can_be_searched_and_paged() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(1, 0..20).await;
+    let page = async |filter: HistoryFilter| {
+        let page = cluster.at(2).history(filter).await.unwrap();
+        (page.items.iter().map(|item| item.summary.count.unwrap()).collect::<Vec<_>>(), page.next)
+    };
+    cluster.assert_all_hold(0..20).await;
+    let filter = HistoryFilter {
+        text: Some("patch == 1".into()),
+        asker: Some("bob".into()),
+        limit: 3,
+        ..Default::default()
+    };
+    let (first, next) = page(filter.clone()).await;
+    assert_eq!(first, [19, 13, 7]);
+    assert_eq!(page(HistoryFilter { before: next, ..filter }).await, (vec![1], None));
+    assert_eq!(
+        page(HistoryFilter { text: Some("id-4".into()), ..Default::default() }).await.0,
+        [4]
+    );
+    assert!(
+        page(HistoryFilter { status: Some("suspect".into()), ..Default::default() })
+            .await
+            .0
+            .is_empty()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stranger_without_the_secret_is_not_spoken_to() {
+    let cluster = Cluster::new(1).await;
+    assert!(cluster.operator().statuses().await[&1].is_ok());
+    let stranger = Operator::new(cluster.addresses.clone(), PeerTls::from_secret(&[8; 32]));
+    assert!(stranger.statuses().await[&1].is_err());
+}

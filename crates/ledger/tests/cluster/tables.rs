@@ -1,0 +1,64 @@
+use futures_util::future::join_all;
+use tallyproof_ledger::*;
+
+use crate::rig::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_several_racing_changes_wins_and_every_watch_wakes() {
+    let cluster = Cluster::new(3).await;
+    let mut watch = cluster.at(3).watch("tokens");
+    let claim =
+        |id: u64| Change::new().expect("tokens", "ann", None).put("tokens", "ann", id.to_string());
+    let results = join_all(
+        (1..=3).map(|id| cluster.at(id).change(claim(id).append("audit", "x"), patiently())),
+    )
+    .await;
+    let won: Vec<_> = results
+        .into_iter()
+        .map(Result::unwrap)
+        .filter(|result| *result != Changed::Conflict)
+        .collect();
+    let [Changed::Done(revision)] = won[..] else { panic!("{won:?}") };
+
+    watch.wait_for(|seen| *seen == revision).await.unwrap();
+    assert_eq!(cluster.at(3).get("tokens", "ann").unwrap().unwrap().revision, revision);
+    assert_eq!(cluster.at(3).scan("audit", Scan::default()).unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scans_keep_to_their_table_prefix_and_direction() {
+    let cluster = Cluster::new(1).await;
+    let ledger = cluster.at(1);
+    let change = ["a", "b1", "b2", "b3", "b4", "c"]
+        .iter()
+        .fold(Change::new(), |change, key| change.put("t", key, ""));
+    ledger.change(change.put("other", "b5", "").delete("t", "b4"), patiently()).await.unwrap();
+    let keys = |after: Option<&str>, reverse, limit| {
+        let scan = Scan { prefix: "b".into(), after: after.map(Into::into), reverse, limit };
+        ledger.scan("t", scan).unwrap().into_iter().map(|row| row.key).collect::<Vec<_>>()
+    };
+    assert_eq!(keys(None, false, 0), ["b1", "b2", "b3"]);
+    assert_eq!(keys(Some("b1"), false, 1), ["b2"]);
+    assert_eq!(keys(Some("b3"), true, 0), ["b2", "b1"]);
+    assert!(keys(Some("z"), false, 0).is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_value_is_replicated_and_an_overlong_key_is_refused() {
+    let cluster = Cluster::new(3).await;
+    let value = record_with_evidence(0, 30 << 20).evidence;
+    cluster
+        .at(1)
+        .change(Change::new().put("registry", "all", value.clone()), patiently())
+        .await
+        .unwrap();
+    cluster.at(2).sync(patiently()).await.unwrap();
+    assert!(cluster.at(2).get("registry", "all").unwrap().unwrap().value == value);
+    assert!(
+        cluster
+            .at(1)
+            .change(Change::new().put("t", &"k".repeat(70_000), ""), patiently())
+            .await
+            .is_err()
+    );
+}
