@@ -85,6 +85,9 @@ impl Node {
     /// Tries the leader. When none is in reach, or after it failed, tries through each peer in turn.
     async fn delegate(&self, task: Task, deadline: Instant) -> Result<Done, Unavailable> {
         let mut failure = Unavailable::new("the leader did not reply in time");
+        if deadline <= Instant::now() {
+            return Err(failure);
+        }
         let attempts = async {
             let mut leaders = self.leader.subscribe();
             let mut peers =

@@ -21,6 +21,8 @@ use crate::{
 };
 
 const HISTORY_SYNC: Duration = Duration::from_millis(300);
+/// What a look at the local disk is given even if the deadline has passed.
+const LOCAL_READ: Duration = Duration::from_millis(100);
 const MAX_RECORD_BYTES: usize = 32 << 20;
 
 /// Reads are linearizable unless they say "local": `Ok(None)` means certainly absent.
@@ -128,7 +130,7 @@ impl Ledger {
         Ok(self.find(Lookup::Evidence { id: id.into() }, deadline).await?.map(|found| found.answer))
     }
 
-    /// What is saved under an idempotency key.
+    /// What is saved under an idempotency key. With a deadline of now, it looks only locally.
     pub async fn by_key(&self, key: &str, deadline: Instant) -> Result<Option<Keyed>, Unavailable> {
         self.find(Lookup::AnswerByKey { key: key.into() }, deadline).await
     }
@@ -208,7 +210,8 @@ impl Ledger {
         if self.node.commit_is_saved() || !matches!(lookup, Lookup::AnswerByKey { .. }) {
             let lookup = lookup.clone();
             let local = self.node.read(move |store| store.view()?.look_up(&lookup));
-            found = timeout_at(deadline.into(), local).await.ok().and_then(Result::ok).flatten();
+            let limit = deadline.max(Instant::now() + LOCAL_READ);
+            found = timeout_at(limit.into(), local).await.ok().and_then(Result::ok).flatten();
         }
         if found.is_none() {
             found = self.node.read_at_leader(lookup, deadline).await?;

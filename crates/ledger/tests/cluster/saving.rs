@@ -51,6 +51,7 @@ async fn a_minority_neither_saves_nor_says_absent_even_if_it_has_the_leader() {
         tokio::join!(stranded.save(record(2), briefly()), stranded.answer("id-1", briefly()));
     assert!(saved.is_err() && read.is_err() && !stranded.status().ready);
     assert!(stranded.answer("id-0", briefly()).await.unwrap().is_some());
+    assert!(stranded.by_key("key-0", std::time::Instant::now()).await.unwrap().is_some());
     cluster.cuts.heal();
     cluster.save(leader, 2..3).await;
     cluster.assert_all_hold(0..3).await;
