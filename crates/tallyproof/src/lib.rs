@@ -7,6 +7,7 @@ pub mod client;
 pub mod config;
 mod files;
 pub mod logging;
+pub mod querier;
 pub mod relay;
 pub mod setup;
 mod stop;

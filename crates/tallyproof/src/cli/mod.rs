@@ -5,13 +5,15 @@ mod verify;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
+use tallyproof_ledger::OpenGate;
 
 use crate::client::Client;
-use crate::config::{ClientConfig, RelayConfig};
-use crate::{logging, relay};
+use crate::config::{ClientConfig, QuerierConfig, RelayConfig};
+use crate::{logging, querier, relay};
 
 /// Ask a question of a whole fleet, and get a count that no relay can fake.
 #[derive(Parser)]
@@ -25,8 +27,12 @@ pub struct Cli {
 enum Command {
     Ask(ask::Ask),
     Verify(verify::Verify),
+    /// Run a querier
+    Querier(Service),
     /// Run a relay
     Relay(Service),
+    /// Print the API's OpenAPI document
+    Openapi,
 }
 
 /// How a command finds the queriers.
@@ -59,10 +65,15 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Ask(ask) => return ask.run(),
         Command::Verify(verify) => return verify.run(),
+        Command::Querier(service) => {
+            let config = QuerierConfig::load(&service.start("querier"))?;
+            querier::run(config, |link| link, Arc::new(OpenGate))?;
+        }
         Command::Relay(service) => {
             let config = RelayConfig::load(&service.start("relay"))?;
             relay::run(config, |link| link, |relay, _, _| relay)?;
         }
+        Command::Openapi => println!("{}", querier::openapi().to_pretty_json()?),
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,133 @@
+//! Tokens, and the audit log.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use jiff::SignedDuration;
+use serde::{Deserialize, Serialize};
+use tallyproof_ledger::Scan;
+use utoipa::{IntoParams, ToSchema};
+
+use super::extract::{Admin, Body, Path, Query, Reader, check_name};
+use super::{App, freshen};
+use crate::querier::tables::{self, AUDIT, AuditEntry};
+use crate::querier::{Refusal, tokens};
+use crate::token::{Role, Token};
+
+#[derive(Deserialize, ToSchema)]
+pub struct NewToken {
+    #[schema(example = "ann")]
+    name: String,
+    role: Role,
+    /// Without it, the token works until it is revoked.
+    #[schema(maximum = 4294967295u32)]
+    expires_in_s: Option<u32>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct CreatedToken {
+    /// The secret. It is not kept, so it cannot be shown again.
+    token: String,
+    #[serde(flatten)]
+    details: Token,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Tokens {
+    tokens: Vec<Token>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Page {
+    /// The `next` of the page before.
+    #[param(max_length = 64)]
+    before: Option<String>,
+    /// 100 if not given, and at most 1,000.
+    limit: Option<usize>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Audit {
+    /// Newest first.
+    entries: Vec<AuditEntry>,
+    next: Option<String>,
+}
+
+/// Describe the caller's token
+#[utoipa::path(get, path = "/v1/whoami", tag = "access",
+    responses((status = 200, description = "The token that was sent.", body = Token)))]
+pub async fn whoami(Reader(token): Reader) -> Json<Token> {
+    Json(token)
+}
+
+/// List tokens
+///
+/// Needs the admin role.
+#[utoipa::path(get, path = "/v1/tokens", tag = "access",
+    responses((status = 200, description = "Revoked ones too.", body = Tokens)))]
+pub async fn tokens(State(service): App, _: Admin) -> Result<Json<Tokens>, Refusal> {
+    freshen(&service).await;
+    Ok(Json(Tokens { tokens: tokens::list(&service)? }))
+}
+
+/// Create a token
+///
+/// Needs the admin role.
+#[utoipa::path(post, path = "/v1/tokens", tag = "access", request_body = NewToken,
+    responses((status = 201, description = "The token and its secret.", body = CreatedToken)))]
+pub async fn create_token(
+    State(service): App,
+    Admin(admin): Admin,
+    Body(new): Body<NewToken>,
+) -> Result<(StatusCode, Json<CreatedToken>), Refusal> {
+    check_name("a token's name", &new.name)?;
+    let now = tables::now();
+    let details = Token {
+        name: new.name,
+        role: new.role,
+        created_by: Some(admin.name.clone()),
+        created_at: Some(now),
+        expires_at: new.expires_in_s.map(|s| now + SignedDuration::from_secs(s.into())),
+        revoked_at: None,
+    };
+    let token = tokens::create(&service, &admin.name, &details).await?;
+    Ok((StatusCode::CREATED, Json(CreatedToken { token, details })))
+}
+
+/// Revoke a token
+///
+/// Needs the admin role.
+#[utoipa::path(delete, path = "/v1/tokens/{name}", tag = "access", params(("name" = String, Path)),
+    responses((status = 204, description = "Revoked.")))]
+pub async fn revoke_token(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(name): Path,
+) -> Result<StatusCode, Refusal> {
+    check_name("a token's name", &name)?;
+    tokens::revoke(&service, &admin.name, &name).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Read the audit log
+///
+/// Every change to tokens, the registry, the quarantine and named questions. Who asked what is in
+/// `/v1/queries`. Needs the admin role.
+#[utoipa::path(get, path = "/v1/audit", tag = "access", params(Page),
+    responses((status = 200, description = "One page.", body = Audit)))]
+pub async fn audit(
+    State(service): App,
+    _: Admin,
+    Query(page): Query<Page>,
+) -> Result<Json<Audit>, Refusal> {
+    if page.before.as_ref().is_some_and(|before| before.len() > 64) {
+        return Err(Refusal::bad_request("`before` must be the `next` of an earlier page"));
+    }
+    freshen(&service).await;
+    let limit = page.limit.unwrap_or(100).clamp(1, 1000);
+    let scan = Scan { after: page.before, reverse: true, limit, ..Scan::default() };
+    let rows = service.ledger.scan(AUDIT, scan)?;
+    let entries = rows.iter().map(tables::decode).collect::<Result<_, _>>()?;
+    Ok(Json(Audit { entries, next: rows.get(limit - 1).map(|row| row.key.clone()) }))
+}

@@ -1,0 +1,183 @@
+//! The registry, the state of its relays and stores, and the quarantine.
+
+use std::collections::{HashMap, HashSet};
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use serde::Serialize;
+use tallyproof_registry::{Registry, RelayId};
+use tallyproof_sketch::Offence;
+use utoipa::ToSchema;
+
+use super::extract::{Admin, Path, Reader};
+use super::{App, freshen, json_bytes};
+use crate::querier::quarantine::{self, Quarantined};
+use crate::querier::tables::{self, QUARANTINE};
+use crate::querier::{Refusal, ledger_deadline};
+
+#[derive(Serialize, ToSchema)]
+pub struct Relays {
+    relays: Vec<Relay>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Relay {
+    name: String,
+    address: String,
+    /// 0 reports to the queriers, and the highest serves stores.
+    layer: u8,
+    parents: Vec<String>,
+    state: RelayState,
+    #[schema(value_type = Option<String>, example = "forged_witness")]
+    offence: Option<Offence>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RelayState {
+    Ok,
+    /// This querier has lately named it.
+    Accused,
+    /// Shut out on proof, which `/v1/quarantine/{relay}` has.
+    Quarantined,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Stores {
+    stores: Vec<Store>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Store {
+    name: String,
+    /// That of its first host.
+    region: Option<String>,
+    agents: u32,
+    relays: Vec<String>,
+    state: StoreState,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StoreState {
+    Ok,
+    /// Lately out of this querier's reach.
+    Unheard,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Quarantine {
+    relays: Vec<Quarantined>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Lifted {
+    lifted: Vec<String>,
+}
+
+/// Download the signed registry
+///
+/// What `tallyproof verify` needs. It checks the evidence of every earlier version too.
+#[utoipa::path(get, path = "/v1/fleet", tag = "fleet",
+    responses((status = 200, description = "About 200 bytes a host.", body = Object)))]
+pub async fn registry(State(service): App, _: Reader) -> Response {
+    json_bytes(service.fleet.document().await)
+}
+
+/// List relays and their state
+#[utoipa::path(get, path = "/v1/relays", tag = "fleet",
+    responses((status = 200, description = "Those in service.", body = Relays)))]
+pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refusal> {
+    freshen(&service).await;
+    let named = service.overlay.health().await?.named_relays;
+    let accused: HashMap<_, _> = named.iter().map(|named| (&named.relay, named.offence)).collect();
+    let quarantined: HashSet<_> = quarantine::names(&service)?.into_iter().collect();
+    let registry = service.fleet.registry();
+    let relays = registry.serving().map(|(_, entry)| {
+        let (state, offence) = match accused.get(&entry.name) {
+            _ if quarantined.contains(&entry.name) => {
+                (RelayState::Quarantined, Some(Offence::ForgedWitness))
+            }
+            Some(&offence) => (RelayState::Accused, Some(offence)),
+            None => (RelayState::Ok, None),
+        };
+        let (name, address) = (entry.name.clone(), entry.address.to_string());
+        let parents = names(&registry, &entry.parents);
+        Relay { name, address, layer: entry.layer, parents, state, offence }
+    });
+    Ok(Json(Relays { relays: relays.collect() }))
+}
+
+/// List stores and their state
+#[utoipa::path(get, path = "/v1/stores", tag = "fleet",
+    responses((status = 200, description = "Those with hosts.", body = Stores)))]
+pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refusal> {
+    let unheard: HashSet<_> = service.overlay.health().await?.unheard_stores.into_iter().collect();
+    let registry = service.fleet.registry();
+    let mut members = vec![(0, None); registry.stores.len()];
+    for (_, agent) in registry.members() {
+        let (agents, region) = &mut members[agent.store.index()];
+        *agents += 1;
+        region.get_or_insert(&agent.region);
+    }
+    let stores = registry.stores.iter().zip(members).map(|(entry, (agents, region))| Store {
+        name: entry.name.clone(),
+        region: region.cloned(),
+        agents,
+        relays: names(&registry, &entry.relays),
+        state: if unheard.contains(&entry.name) { StoreState::Unheard } else { StoreState::Ok },
+    });
+    Ok(Json(Stores { stores: stores.filter(|store| store.agents > 0).collect() }))
+}
+
+/// List quarantined relays, with the proofs against them
+#[utoipa::path(get, path = "/v1/quarantine", tag = "fleet",
+    responses((status = 200, description = "In order of name.", body = Quarantine)))]
+pub async fn quarantined(State(service): App, _: Reader) -> Result<Json<Quarantine>, Refusal> {
+    freshen(&service).await;
+    Ok(Json(Quarantine { relays: tables::all(&service.ledger, QUARANTINE)? }))
+}
+
+/// Read the proof against one relay
+#[utoipa::path(get, path = "/v1/quarantine/{relay}", tag = "fleet", params(("relay" = String, Path)),
+    responses((status = 200, description = "The proof.", body = Quarantined)))]
+pub async fn proof(
+    State(service): App,
+    _: Reader,
+    Path(relay): Path,
+) -> Result<Json<Quarantined>, Refusal> {
+    service.ledger.sync(ledger_deadline()).await?;
+    tables::get(&service.ledger, QUARANTINE, &relay)?.map(Json).ok_or_else(|| at_large(&relay))
+}
+
+/// Lift one relay's quarantine
+///
+/// Needs the admin role.
+#[utoipa::path(delete, path = "/v1/quarantine/{relay}", tag = "fleet", params(("relay" = String, Path)),
+    responses((status = 200, description = "Lifted.", body = Lifted)))]
+pub async fn lift(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(relay): Path,
+) -> Result<Json<Lifted>, Refusal> {
+    let lifted = quarantine::lift(&service, &admin.name, Some(&relay)).await?;
+    if lifted.is_empty() { Err(at_large(&relay)) } else { Ok(Json(Lifted { lifted })) }
+}
+
+/// Lift every quarantine
+///
+/// Needs the admin role.
+#[utoipa::path(delete, path = "/v1/quarantine", tag = "fleet",
+    responses((status = 200, description = "Lifted.", body = Lifted)))]
+pub async fn lift_all(State(service): App, Admin(admin): Admin) -> Result<Json<Lifted>, Refusal> {
+    Ok(Json(Lifted { lifted: quarantine::lift(&service, &admin.name, None).await? }))
+}
+
+fn at_large(relay: &str) -> Refusal {
+    Refusal::not_found(format!("no relay named {relay:?} is in quarantine"))
+}
+
+fn names(registry: &Registry, relays: &[RelayId]) -> Vec<String> {
+    relays.iter().map(|relay| registry.relays[relay.index()].name.clone()).collect()
+}

@@ -1,0 +1,73 @@
+//! How this querier is doing.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::App;
+use super::extract::Reader;
+use crate::querier::{Refusal, metrics};
+
+#[derive(Serialize, ToSchema)]
+pub struct QuerierStatus {
+    querier: String,
+    /// Of the program.
+    version: &'static str,
+    /// Whether it can save answers.
+    ready: bool,
+    reason: Option<String>,
+    leader: Option<String>,
+    /// Every querier's URL.
+    queriers: Vec<String>,
+    registry_version: u32,
+    registered: u32,
+    saved_answers: u64,
+}
+
+/// Describe this querier
+#[utoipa::path(get, path = "/v1/status", tag = "health",
+    responses((status = 200, description = "As it sees things.", body = QuerierStatus)))]
+pub async fn status(State(service): App, _: Reader) -> Json<QuerierStatus> {
+    let (ledger, registry) = (service.ledger.status(), service.fleet.registry());
+    let peers = &service.config.peers;
+    let leader = (1..).zip(peers).find(|(id, _)| Some(*id) == ledger.leader);
+    Json(QuerierStatus {
+        querier: service.config.name.clone(),
+        version: env!("CARGO_PKG_VERSION"),
+        ready: ledger.ready,
+        reason: ledger.reason,
+        leader: leader.map(|(_, peer)| peer.name.clone()),
+        queriers: peers.iter().map(|peer| peer.url.clone()).collect(),
+        registry_version: registry.version,
+        registered: registry.registered_in(registry.version),
+        saved_answers: ledger.answers,
+    })
+}
+
+/// Check that the process is alive
+#[utoipa::path(get, path = "/healthz", tag = "health", security(()),
+    responses((status = 200, description = "It is.", body = String)))]
+pub async fn healthz() -> &'static str {
+    "ok\n"
+}
+
+/// Check that this querier can answer and save
+#[utoipa::path(get, path = "/readyz", tag = "health", security(()),
+    responses((status = 200, description = "It can.", body = String)))]
+pub async fn readyz(State(service): App) -> Result<&'static str, Refusal> {
+    match service.ledger.status() {
+        ledger if ledger.ready => Ok("ready\n"),
+        ledger => Err(Refusal::not_ready(ledger.reason)),
+    }
+}
+
+/// Read Prometheus metrics
+#[utoipa::path(get, path = "/metrics", tag = "health",
+    responses((status = 200, description = "In the text format.", body = String)))]
+pub async fn metrics(State(service): App, _: Reader) -> Response {
+    let format = [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)];
+    (format, metrics::render(&service).await).into_response()
+}

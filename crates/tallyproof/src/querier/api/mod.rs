@@ -1,0 +1,101 @@
+//! The HTTPS API. Its OpenAPI document is generated from the handlers.
+
+mod access;
+mod extract;
+mod fleet;
+mod health;
+mod queries;
+mod questions;
+mod schemas;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use bytes::Bytes;
+use utoipa::openapi::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{REPLY_WITHIN, Refusal, Service};
+
+const MAX_BODY_BYTES: usize = 16 << 10;
+/// Handlers keep their own deadlines. This one is for a client that stalls in mid-request.
+const LAST_RESORT: Duration = REPLY_WITHIN.saturating_add(Duration::from_millis(200));
+/// How long a listing waits to hear of recent changes before it settles for this querier's copy.
+const LISTING_WAIT: Duration = Duration::from_millis(300);
+
+type App = State<Arc<Service>>;
+
+/// When a request's headers arrived, which is when its five seconds start.
+#[derive(Clone, Copy)]
+struct Received(Instant);
+
+pub fn openapi() -> OpenApi {
+    schemas::complete(documented().into_openapi())
+}
+
+pub(super) fn router(service: Arc<Service>) -> Router {
+    let document = Bytes::from(openapi().to_json().expect("the document always encodes"));
+    Router::from(documented())
+        .route("/openapi.json", get(async || json_bytes(document)))
+        .fallback(async || Refusal::not_found("there is no such route: see /openapi.json"))
+        .method_not_allowed_fallback(async || {
+            let reason = "this route does not take that method: see /openapi.json";
+            Refusal::new(StatusCode::METHOD_NOT_ALLOWED, reason)
+        })
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(from_fn_with_state(service.clone(), around_every_request))
+        .with_state(service)
+}
+
+fn documented() -> OpenApiRouter<Arc<Service>> {
+    OpenApiRouter::new()
+        .routes(routes!(queries::ask, queries::history))
+        .routes(routes!(queries::answer))
+        .routes(routes!(queries::evidence))
+        .routes(routes!(questions::list))
+        .routes(routes!(questions::name, questions::forget))
+        .routes(routes!(fleet::registry))
+        .routes(routes!(fleet::relays))
+        .routes(routes!(fleet::stores))
+        .routes(routes!(fleet::quarantined, fleet::lift_all))
+        .routes(routes!(fleet::proof, fleet::lift))
+        .routes(routes!(access::whoami))
+        .routes(routes!(access::tokens, access::create_token))
+        .routes(routes!(access::revoke_token))
+        .routes(routes!(access::audit))
+        .routes(routes!(health::status))
+        .routes(routes!(health::healthz))
+        .routes(routes!(health::readyz))
+        .routes(routes!(health::metrics))
+}
+
+async fn around_every_request(State(service): App, mut request: Request, next: Next) -> Response {
+    request.extensions_mut().insert(Received(Instant::now()));
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let mut response = tokio::time::timeout(LAST_RESORT, next.run(request))
+        .await
+        .unwrap_or_else(|_| Refusal::unavailable("this took too long: try again").into_response());
+    service
+        .metrics
+        .responded(route.as_ref().map_or("other", MatchedPath::as_str), response.status());
+    let headers = response.headers_mut();
+    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    response
+}
+
+/// JSON that must reach the client exactly as it was stored.
+fn json_bytes(json: Bytes) -> Response {
+    ([(header::CONTENT_TYPE, "application/json")], json).into_response()
+}
+
+async fn freshen(service: &Service) {
+    service.ledger.sync(Instant::now() + LISTING_WAIT).await.ok();
+}

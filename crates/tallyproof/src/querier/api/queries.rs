@@ -1,0 +1,135 @@
+//! Asking, and reading what was saved.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::Response;
+use axum::{Extension, Json};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tallyproof_ledger::HistoryFilter;
+use tallyproof_sketch::Answer;
+use utoipa::{IntoParams, ToSchema};
+
+use super::extract::{Analyst, Body, Path, Query, Reader};
+
+use super::{App, Received, json_bytes};
+use crate::querier::{REPLY_WITHIN, Refusal, asking, ledger_deadline};
+
+const MAX_KEY_BYTES: usize = 255;
+const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Deserialize, ToSchema)]
+pub struct Ask {
+    /// A CEL expression over one host's facts and labels.
+    #[serde(rename = "where")]
+    #[schema(example = r#"patch == "7.2""#)]
+    expression: String,
+    /// Reply within this long. It is held between 500 ms and the usual limit.
+    timeout_ms: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Search {
+    /// Part of the expression, in any case, or a whole ID.
+    text: Option<String>,
+    /// Exactly this expression.
+    #[serde(rename = "where")]
+    expression: Option<String>,
+    asked_by: Option<String>,
+    status: Option<String>,
+    /// The `next` of the page before.
+    before: Option<u64>,
+    /// 50 if not given, and at most 1,000.
+    limit: Option<usize>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct History {
+    /// Newest first. A page may be short and still have a `next`.
+    #[schema(value_type = Vec<Answer>)]
+    answers: Vec<Box<RawValue>>,
+    next: Option<u64>,
+}
+
+/// Ask the fleet a question
+///
+/// Replies within 5 s. Needs the analyst role.
+#[utoipa::path(post, path = "/v1/queries", tag = "queries", request_body = Ask,
+    params(("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
+        description = "A repeat by the same token, at any querier, returns the answer saved under this key.")),
+    responses((status = 200, description = "The answer. Look at `status` and `saved`.", body = Answer)))]
+pub async fn ask(
+    State(service): App,
+    Extension(Received(received)): Extension<Received>,
+    Analyst(token): Analyst,
+    headers: HeaderMap,
+    Body(ask): Body<Ask>,
+) -> Result<Response, Refusal> {
+    let timeout = ask.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
+    let request = asking::Request {
+        expression: ask.expression,
+        asker: token.name,
+        idempotency_key: idempotency_key(&headers)?,
+        received,
+        deadline: received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN),
+    };
+    let answered = tokio::spawn(asking::answer(service, request)).await;
+    answered.map_err(|_| Refusal::unavailable("this querier is stopping"))?.map(json_bytes)
+}
+
+/// Read a saved answer
+///
+/// Byte for byte what the asker got. 404 only when it is certain that there is none.
+#[utoipa::path(get, path = "/v1/queries/{id}", tag = "queries", params(("id" = String, Path)),
+    responses((status = 200, description = "The answer.", body = Answer)))]
+pub async fn answer(State(service): App, _: Reader, Path(id): Path) -> Result<Response, Refusal> {
+    service.ledger.answer(&id, ledger_deadline()).await?.map(json_bytes).ok_or_else(no_answer)
+}
+
+/// Read a saved answer's evidence
+///
+/// `tallyproof verify` checks it against `/v1/fleet`.
+#[utoipa::path(get, path = "/v1/queries/{id}/evidence", tag = "queries", params(("id" = String, Path)),
+    responses((status = 200, description = "The evidence, as docs/protocol.md describes it.", body = Object)))]
+pub async fn evidence(State(service): App, _: Reader, Path(id): Path) -> Result<Response, Refusal> {
+    service.ledger.evidence(&id, ledger_deadline()).await?.map(json_bytes).ok_or_else(no_answer)
+}
+
+/// Search saved answers
+#[utoipa::path(get, path = "/v1/queries", tag = "queries", params(Search),
+    responses((status = 200, description = "One page.", body = History)))]
+pub async fn history(
+    State(service): App,
+    _: Reader,
+    Query(search): Query<Search>,
+) -> Result<Json<History>, Refusal> {
+    let given = |text: Option<String>| text.filter(|text| !text.is_empty());
+    let filter = HistoryFilter {
+        text: given(search.text),
+        expression: given(search.expression),
+        asker: given(search.asked_by),
+        status: given(search.status),
+        before: search.before,
+        limit: search.limit.unwrap_or_default(),
+    };
+    let page = service.ledger.history(filter).await?;
+    let answers = page.items.iter().flat_map(|item| serde_json::from_slice(&item.answer));
+    Ok(Json(History { answers: answers.collect(), next: page.next }))
+}
+
+fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Refusal> {
+    match headers.get("idempotency-key").map(|key| key.to_str()) {
+        None => Ok(None),
+        Some(Ok(key)) if (1..=MAX_KEY_BYTES).contains(&key.len()) => Ok(Some(key.into())),
+        Some(_) => Err(Refusal::bad_request(format!(
+            "an Idempotency-Key must be 1 to {MAX_KEY_BYTES} ASCII characters, such as a UUID"
+        ))),
+    }
+}
+
+fn no_answer() -> Refusal {
+    Refusal::not_found("no answer is saved under this ID")
+}

@@ -1,0 +1,102 @@
+//! Questions that have been given names, to be asked again.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tallyproof_question::Question;
+use utoipa::ToSchema;
+
+use super::extract::{Analyst, Body, Path, Reader, check_name};
+use super::{App, freshen};
+use crate::querier::tables::{self, QUESTIONS};
+use crate::querier::{Refusal, ledger_deadline};
+
+const MAX_QUESTIONS: usize = 1000;
+
+#[derive(Deserialize, ToSchema)]
+pub struct Wording {
+    #[serde(rename = "where")]
+    #[schema(example = r#""CVE-2026-31337" in signatures"#)]
+    expression: String,
+    #[serde(default)]
+    description: String,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct NamedQuestion {
+    name: String,
+    #[serde(rename = "where")]
+    expression: String,
+    description: String,
+    named_by: String,
+    #[schema(value_type = String, format = DateTime)]
+    named_at: Timestamp,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Questions {
+    questions: Vec<NamedQuestion>,
+}
+
+/// List named questions
+#[utoipa::path(get, path = "/v1/questions", tag = "questions", operation_id = "list_questions",
+    responses((status = 200, description = "In order of name.", body = Questions)))]
+pub async fn list(State(service): App, _: Reader) -> Result<Json<Questions>, Refusal> {
+    freshen(&service).await;
+    Ok(Json(Questions { questions: tables::all(&service.ledger, QUESTIONS)? }))
+}
+
+/// Name a question
+///
+/// Replaces any question of that name. Needs the analyst role.
+#[utoipa::path(put, path = "/v1/questions/{name}", tag = "questions", operation_id = "name_question",
+    params(("name" = String, Path)), request_body = Wording,
+    responses((status = 200, description = "As saved.", body = NamedQuestion)))]
+pub async fn name(
+    State(service): App,
+    Analyst(token): Analyst,
+    Path(name): Path,
+    Body(Wording { expression, description }): Body<Wording>,
+) -> Result<Json<NamedQuestion>, Refusal> {
+    check_name("a question's name", &name)?;
+    Question::compile(&expression)?;
+    let others = service.ledger.scan(QUESTIONS, Default::default())?;
+    if others.iter().filter(|row| row.key != name).count() >= MAX_QUESTIONS {
+        return Err(Refusal::conflict(format!(
+            "{MAX_QUESTIONS} questions have names: delete some"
+        )));
+    }
+    let change = tables::audited(&token.name, "question.name", &name);
+    let question = NamedQuestion {
+        name,
+        expression,
+        description,
+        named_by: token.name,
+        named_at: tables::now(),
+    };
+    let change = change.put(QUESTIONS, &question.name, tables::encode(&question));
+    tables::commit(&service.ledger, change, "try again").await?;
+    Ok(Json(question))
+}
+
+/// Forget a named question
+///
+/// Its saved answers stay. Needs the analyst role.
+#[utoipa::path(delete, path = "/v1/questions/{name}", tag = "questions", operation_id = "forget_question",
+    params(("name" = String, Path)), responses((status = 204, description = "Forgotten.")))]
+pub async fn forget(
+    State(service): App,
+    Analyst(token): Analyst,
+    Path(name): Path,
+) -> Result<StatusCode, Refusal> {
+    check_name("a question's name", &name)?;
+    service.ledger.sync(ledger_deadline()).await?;
+    if service.ledger.get(QUESTIONS, &name)?.is_none() {
+        return Err(Refusal::not_found(format!("no question is named {name}")));
+    }
+    let change = tables::audited(&token.name, "question.forget", &name).delete(QUESTIONS, &name);
+    tables::commit(&service.ledger, change, "try again").await?;
+    Ok(StatusCode::NO_CONTENT)
+}

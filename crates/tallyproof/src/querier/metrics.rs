@@ -1,0 +1,103 @@
+//! What `/metrics` reports. `packaging/alerts.yml` has rules for it.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use prometheus::core::Collector;
+use prometheus::{Gauge, Histogram, HistogramOpts, IntCounterVec, Opts, Registry, TextEncoder};
+
+use super::{Service, quarantine};
+
+const BUCKETS_S: [f64; 16] =
+    [0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 4.0, 5.0];
+
+pub struct Metrics {
+    registry: Registry,
+    answers: IntCounterVec,
+    responses: IntCounterVec,
+    answer_seconds: Histogram,
+    save_seconds: Histogram,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let registry = new_registry();
+        let counter = |name: &str, help: &str, labels: &[&str]| {
+            register(&registry, IntCounterVec::new(Opts::new(name, help), labels))
+        };
+        let histogram = |name: &str, help: &str| {
+            let options = HistogramOpts::new(name, help).buckets(BUCKETS_S.into());
+            register(&registry, Histogram::with_opts(options))
+        };
+        let answers = counter("answers_total", "Questions answered here.", &["status", "saved"]);
+        // A series that first appears at 1 would not show as an increase.
+        for status in ["verified", "suspect", "incomplete"] {
+            answers.with_label_values(&[status, "true"]).reset();
+            answers.with_label_values(&[status, "false"]).reset();
+        }
+        Self {
+            answers,
+            responses: counter("http_responses_total", "Replies sent.", &["route", "code"]),
+            answer_seconds: histogram("answer_seconds", "From a question to its answer."),
+            save_seconds: histogram("save_seconds", "The part of that wait spent saving."),
+            registry,
+        }
+    }
+
+    pub fn answered(&self, status: &str, saved: bool, waited: Duration, saving: Duration) {
+        self.answers.with_label_values(&[status, &saved.to_string()]).inc();
+        self.answer_seconds.observe(waited.as_secs_f64());
+        self.save_seconds.observe(saving.as_secs_f64());
+    }
+
+    pub fn responded(&self, route: &str, code: StatusCode) {
+        self.responses.with_label_values(&[route, code.as_str()]).inc();
+    }
+}
+
+/// The counters, and gauges read on the spot.
+pub async fn render(service: &Service) -> String {
+    let gauges = new_registry();
+    let gauge = |name: &str, help: &str, value: u64| {
+        register(&gauges, Gauge::new(name, help)).set(value as f64);
+    };
+    let ledger = service.ledger.status();
+    gauge("ready", "1 if this querier can save answers.", ledger.ready.into());
+    gauge("ledger_term", "The Raft term, which rises at each election.", ledger.term);
+    gauge("ledger_applied_index", "The last Raft entry applied here.", ledger.applied);
+    gauge("ledger_answers", "Saved answers held here.", ledger.answers);
+    gauge("ledger_disk_bytes", "The size of the data directory.", ledger.disk_bytes);
+    gauge(
+        "questions_in_flight",
+        "Questions being collected.",
+        service.admission.in_flight() as u64,
+    );
+
+    let fleet = service.fleet.registry();
+    gauge("registry_version", "The newest registry here.", fleet.version.into());
+    gauge("registered_hosts", "Hosts that count.", fleet.registered_in(fleet.version).into());
+    gauge("relays", "Relays in service.", fleet.serving().count() as u64);
+    if let Ok(names) = quarantine::names(service) {
+        gauge("quarantined_relays", "Relays shut out on proof.", names.len() as u64);
+    }
+    if let Ok(health) = service.overlay.health().await {
+        gauge("unheard_stores", "Stores lately out of reach.", health.unheard_stores.len() as u64);
+        gauge(
+            "named_relays",
+            "Relays accused, with proof or not.",
+            health.named_relays.len() as u64,
+        );
+    }
+    let families = [service.metrics.registry.gather(), gauges.gather()].concat();
+    TextEncoder::new().encode_to_string(&families).expect("every family has a name and a sample")
+}
+
+fn new_registry() -> Registry {
+    Registry::new_custom(Some("tallyproof".into()), None).expect("the prefix is valid")
+}
+
+fn register<C: Collector + Clone + 'static>(registry: &Registry, new: prometheus::Result<C>) -> C {
+    let metric = new.expect("metric names are valid");
+    registry.register(Box::new(metric.clone())).expect("metric names are distinct");
+    metric
+}

@@ -1,0 +1,181 @@
+//! The querier service: the HTTPS API and the ledger on tokio, and the protocol on its own thread.
+
+mod admission;
+mod api;
+mod asking;
+mod fleet;
+mod metrics;
+mod overlay;
+mod quarantine;
+mod refusal;
+mod tables;
+mod tokens;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use axum_server::accept::NoDelayAcceptor;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tallyproof_ledger::{Gate, Ledger, PeerTls};
+use tallyproof_net::{Link, UdpLink};
+use tallyproof_registry::{QuerierId, Registry, SecretKey};
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::admission::Admission;
+pub use self::api::openapi;
+use self::fleet::Fleet;
+use self::metrics::Metrics;
+use self::overlay::Overlay;
+use self::refusal::Refusal;
+use crate::config::QuerierConfig;
+use crate::files;
+
+/// Every reply is promised within 5 s, and it still has to travel.
+const REPLY_WITHIN: Duration = Duration::from_millis(4600);
+/// How long a request may wait for the other queriers, other than to save an answer.
+const LEDGER_WAIT: Duration = Duration::from_millis(2000);
+/// The work here is light, and more threads would only wake each other.
+const WORKER_THREADS: usize = 4;
+
+/// Serves until SIGTERM or SIGINT, and then finishes the questions in flight.
+pub fn run<L: Link>(
+    config: QuerierConfig,
+    wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
+    gate: Arc<dyn Gate>,
+) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(WORKER_THREADS)
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(serve(config, wrap_link, gate));
+    runtime.shutdown_timeout(Duration::from_secs(1));
+    outcome
+}
+
+/// What requests and background tasks share.
+struct Service {
+    config: QuerierConfig,
+    ledger: Ledger,
+    overlay: Overlay,
+    fleet: Fleet,
+    admission: Admission,
+    metrics: Metrics,
+}
+
+impl Service {
+    /// Waits a little for this querier to learn what it has missed. Until then its disk may be an
+    /// old one, on which a revoked token or host still counts.
+    async fn caught_up(&self) -> Result<(), Refusal> {
+        if !self.ledger.status().caught_up {
+            tokio::time::timeout(Duration::from_millis(500), self.ledger.ready()).await.ok();
+        }
+        match self.ledger.status() {
+            status if status.caught_up => Ok(()),
+            status => Err(Refusal::not_ready(status.reason)),
+        }
+    }
+}
+
+fn ledger_deadline() -> Instant {
+    Instant::now() + LEDGER_WAIT
+}
+
+async fn serve<L: Link>(
+    config: QuerierConfig,
+    wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
+    gate: Arc<dyn Gate>,
+) -> Result<()> {
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let key = files::read_key(&config.key_file)?;
+    let (id, registry) = first_registry(&config, &key)?;
+    let tls = RustlsAcceptor::new(tls(&config)?).acceptor(NoDelayAcceptor::new());
+    let link = UdpLink::bind(config.listen_udp)
+        .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
+    let listener = tokio::net::TcpListener::bind(config.listen_https)
+        .await
+        .with_context(|| format!("cannot listen on {}", config.listen_https))?;
+
+    let ledger = open_ledger(&config, &key, gate).await?;
+    let (overlay, proofs) = Overlay::start(key.clone(), id, registry.clone(), link, wrap_link)?;
+    let service = Arc::new(Service {
+        ledger,
+        overlay,
+        fleet: Fleet::new(key, registry),
+        admission: Admission::new(config.max_in_flight),
+        metrics: Metrics::new(),
+        config,
+    });
+    tokio::spawn(quarantine::record(service.clone(), proofs));
+    tokio::spawn(quarantine::enforce(service.clone()));
+
+    let handle = axum_server::Handle::new();
+    let server = axum_server::from_tcp(listener.into_std()?)?.acceptor(tls).handle(handle.clone());
+    let mut serving = tokio::spawn(server.serve(api::router(service.clone()).into_make_service()));
+    tracing::info!(name = service.config.name, listen = %service.config.listen_https, "serving");
+    let outcome = tokio::select! {
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+        () = service.overlay.failed() => Err(anyhow::anyhow!("the querier's UDP socket failed")),
+        ended = &mut serving => return ended?.context("the HTTPS server failed"),
+    };
+
+    tracing::info!("stopping, once the questions in flight are answered");
+    handle.graceful_shutdown(Some(REPLY_WITHIN));
+    serving.await??;
+    service.ledger.shutdown().await;
+    outcome
+}
+
+fn first_registry(config: &QuerierConfig, key: &SecretKey) -> Result<(QuerierId, Arc<Registry>)> {
+    let path = config.registry_file.display();
+    let registry = Registry::from_bytes(&files::read(&config.registry_file)?)
+        .with_context(|| format!("{path} is damaged: copy it from another querier"))?;
+    ensure!(
+        registry.fleet_key == key.public(),
+        "{} is not the key of the fleet in {path}",
+        config.key_file.display()
+    );
+    let position = (registry.queriers.iter().position(|querier| querier.name == config.name))
+        .with_context(|| format!("{path} has no querier named {:?}: fix `name`", config.name))?;
+    Ok((QuerierId(position as u8), Arc::new(registry)))
+}
+
+async fn open_ledger(
+    config: &QuerierConfig,
+    key: &SecretKey,
+    gate: Arc<dyn Gate>,
+) -> Result<Ledger> {
+    let numbered = || (1..).zip(&config.peers);
+    let (id, _) = (numbered().find(|(_, peer)| peer.name == config.name))
+        .context("`peers` must list this querier too")?;
+    let mut settings = tallyproof_ledger::Config::new(
+        id,
+        config.data_dir.clone(),
+        config.listen_ledger,
+        numbered().map(|(id, peer)| (id, peer.ledger.clone())).collect(),
+        PeerTls::from_secret(&key.derive("tallyproof ledger peers v1").0),
+    );
+    settings.gate = gate;
+    Ok(Ledger::open(settings).await?)
+}
+
+fn tls(config: &QuerierConfig) -> Result<RustlsConfig> {
+    let (cert, key) = (config.tls_cert.display(), config.tls_key.display());
+    let chain = CertificateDer::pem_slice_iter(&files::read(&config.tls_cert)?)
+        .collect::<Result<_, _>>()
+        .with_context(|| format!("{cert} is not a PEM certificate"))?;
+    let private = PrivateKeyDer::from_pem_slice(&files::read(&config.tls_key)?)
+        .with_context(|| format!("{key} is not a PEM private key"))?;
+    let provider = crate::tls::provider();
+    let mut server = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, private)
+        .with_context(|| format!("{cert} and {key} do not make a pair"))?;
+    server.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(RustlsConfig::from_config(Arc::new(server)))
+}

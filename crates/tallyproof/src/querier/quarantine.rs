@@ -1,0 +1,105 @@
+//! A relay that is proven to have lied is shut out by every querier, until an admin lifts that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tallyproof_ledger::Change;
+use tallyproof_registry::RelayId;
+use tallyproof_sketch::Proof;
+use tokio::sync::mpsc;
+use utoipa::ToSchema;
+
+use super::tables::{self, QUARANTINE};
+use super::{Refusal, Service, ledger_deadline};
+
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Quarantined {
+    pub relay: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub since: Timestamp,
+    /// The querier that came by the proof.
+    pub found_by: String,
+    /// The relay's own signed bytes.
+    #[schema(value_type = Object)]
+    pub proof: Proof,
+}
+
+/// A row without its proof, which is long.
+#[derive(Deserialize)]
+pub struct Named {
+    pub relay: String,
+}
+
+/// Saves each proof that this querier comes by.
+pub async fn record(service: Arc<Service>, mut proofs: mpsc::Receiver<Proof>) {
+    while let Some(proof) = proofs.recv().await {
+        let registry = service.fleet.registry();
+        let Some(entry) = registry.relays.get(proof.relay().index()) else { continue };
+        let (relay, found_by) = (entry.name.clone(), service.config.name.clone());
+        let row = Quarantined { relay, since: tables::now(), found_by, proof };
+        while let Err(refusal) = impose(&service, &row).await {
+            tracing::debug!(relay = row.relay, refusal.reason, "cannot save a proof yet");
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+/// Keeps the protocol in step with the ledger.
+pub async fn enforce(service: Arc<Service>) {
+    let mut revisions = service.ledger.watch(QUARANTINE);
+    loop {
+        let epoch = *revisions.borrow_and_update();
+        match relays(&service) {
+            Ok(relays) => service.overlay.set_quarantine(epoch, relays).await,
+            Err(_) => {
+                tokio::time::sleep(RETRY_AFTER).await;
+                continue;
+            }
+        }
+        if revisions.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+pub fn names(service: &Service) -> Result<Vec<String>, Refusal> {
+    let rows: Vec<Named> = tables::all(&service.ledger, QUARANTINE)?;
+    Ok(rows.into_iter().map(|row| row.relay).collect())
+}
+
+/// Lifts the quarantine of `only`, or of every relay, and returns the names of those let back in.
+pub async fn lift(service: &Service, by: &str, only: Option<&str>) -> Result<Vec<String>, Refusal> {
+    service.ledger.sync(ledger_deadline()).await?;
+    let mut lifted = names(service)?;
+    lifted.retain(|relay| only.is_none_or(|only| relay == only));
+    if !lifted.is_empty() {
+        let change = lifted.iter().fold(Change::new(), |change, relay| {
+            tables::also_audited(change, by, "quarantine.lift", relay).delete(QUARANTINE, relay)
+        });
+        tables::commit(&service.ledger, change, "try again").await?;
+    }
+    Ok(lifted)
+}
+
+async fn impose(service: &Service, row: &Quarantined) -> Result<(), Refusal> {
+    if service.ledger.get(QUARANTINE, &row.relay)?.is_none() {
+        let change = tables::audited(&row.found_by, "quarantine.impose", &row.relay)
+            .expect(QUARANTINE, &row.relay, None)
+            .put(QUARANTINE, &row.relay, tables::encode(row));
+        // A conflict means that another querier got there first.
+        service.ledger.change(change, ledger_deadline()).await?;
+        tracing::warn!(relay = row.relay, "quarantined a relay that signed an invalid report");
+    }
+    Ok(())
+}
+
+fn relays(service: &Service) -> Result<Vec<RelayId>, Refusal> {
+    let rows: Vec<Quarantined> = tables::all(&service.ledger, QUARANTINE)?;
+    let mut relays: Vec<_> = rows.iter().map(|row| row.proof.relay()).collect();
+    relays.sort_unstable();
+    Ok(relays)
+}

@@ -1,0 +1,87 @@
+//! The one shape in which the API says no.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use tallyproof_ledger::Unavailable;
+use tallyproof_question::QuestionError;
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Refusal {
+    #[serde(skip)]
+    pub code: StatusCode,
+    /// Always `refused`.
+    status: &'static str,
+    /// What was wrong, and what to do about it.
+    pub reason: String,
+    /// Where a mistake in an expression is, counting from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    line: Option<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    column: Option<usize>,
+}
+
+impl Refusal {
+    pub fn new(code: StatusCode, reason: impl Into<String>) -> Self {
+        Self { code, status: "refused", reason: reason.into(), line: None, column: None }
+    }
+
+    pub fn bad_request(reason: impl Into<String>) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, reason)
+    }
+
+    pub fn unauthorized(reason: impl Into<String>) -> Self {
+        Self::new(StatusCode::UNAUTHORIZED, reason)
+    }
+
+    /// Only for what is certain not to exist.
+    pub fn not_found(reason: impl Into<String>) -> Self {
+        Self::new(StatusCode::NOT_FOUND, reason)
+    }
+
+    pub fn conflict(reason: impl Into<String>) -> Self {
+        Self::new(StatusCode::CONFLICT, reason)
+    }
+
+    pub fn unavailable(reason: impl Into<String>) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, reason)
+    }
+
+    pub fn overloaded() -> Self {
+        let reason = "overloaded: too many questions are in flight, so ask again in a second";
+        Self::new(StatusCode::TOO_MANY_REQUESTS, reason)
+    }
+
+    pub fn not_ready(why: Option<String>) -> Self {
+        let why = why.unwrap_or_else(|| "it is catching up".into());
+        Self::unavailable(format!("this querier is not ready ({why}): ask another"))
+    }
+}
+
+impl From<Unavailable> for Refusal {
+    fn from(error: Unavailable) -> Self {
+        Self::unavailable(error.to_string())
+    }
+}
+
+impl From<QuestionError> for Refusal {
+    fn from(error: QuestionError) -> Self {
+        let (line, column) = (Some(error.line), Some(error.column));
+        Self { line, column, ..Self::bad_request(error.to_string()) }
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let mut response = (self.code, Json(&self)).into_response();
+        let (name, value) = match self.code.as_u16() {
+            401 => (header::WWW_AUTHENTICATE, "Bearer"),
+            429 | 503 => (header::RETRY_AFTER, "1"),
+            _ => return response,
+        };
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response
+    }
+}

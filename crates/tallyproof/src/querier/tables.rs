@@ -1,0 +1,76 @@
+//! The ledger's small tables with JSON in them, and the audit log that every change to them joins.
+
+use jiff::Timestamp;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tallyproof_ledger::{Change, Changed, Ledger, Row, Scan};
+use utoipa::ToSchema;
+
+use super::{Refusal, ledger_deadline};
+
+/// By the hash of the token.
+pub const TOKENS: &str = "tokens";
+/// From a token's name to its hash. A name is never used twice, so `asked_by` means one token.
+pub const TOKEN_NAMES: &str = "token-names";
+/// By the relay's name.
+pub const QUARANTINE: &str = "quarantine";
+/// By the question's name.
+pub const QUESTIONS: &str = "questions";
+pub const AUDIT: &str = "audit";
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct AuditEntry {
+    #[schema(value_type = String, format = DateTime)]
+    pub at: Timestamp,
+    /// A token's name, or a querier's when it acted by itself.
+    pub by: String,
+    #[schema(example = "token.revoke")]
+    pub action: String,
+    pub subject: String,
+}
+
+/// A change that so far holds only its own entry in the audit log, so that both happen or neither.
+pub fn audited(by: &str, action: &str, subject: &str) -> Change {
+    also_audited(Change::new(), by, action, subject)
+}
+
+pub fn also_audited(change: Change, by: &str, action: &str, subject: &str) -> Change {
+    let (by, action, subject) = (by.into(), action.into(), subject.into());
+    change.append(AUDIT, encode(&AuditEntry { at: now(), by, action, subject }))
+}
+
+/// Makes the change, or refuses with `conflict` if something that it expects does not hold.
+pub async fn commit(ledger: &Ledger, change: Change, conflict: &str) -> Result<(), Refusal> {
+    match ledger.change(change, ledger_deadline()).await? {
+        Changed::Done(_) => Ok(()),
+        Changed::Conflict => Err(Refusal::conflict(conflict)),
+    }
+}
+
+/// Reads this querier's copy, which may lag unless the ledger was just synced.
+pub fn get<T: DeserializeOwned>(
+    ledger: &Ledger,
+    table: &str,
+    key: &str,
+) -> Result<Option<T>, Refusal> {
+    ledger.get(table, key)?.as_ref().map(decode).transpose()
+}
+
+pub fn all<T: DeserializeOwned>(ledger: &Ledger, table: &str) -> Result<Vec<T>, Refusal> {
+    ledger.scan(table, Scan::default())?.iter().map(decode).collect()
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("a row always encodes")
+}
+
+pub fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Refusal> {
+    serde_json::from_slice(&row.value).map_err(|error| {
+        Refusal::unavailable(format!("cannot read {:?} ({error}): upgrade this querier", row.key))
+    })
+}
+
+/// To the second, which is all that a person reading a log wants.
+pub fn now() -> Timestamp {
+    Timestamp::now().round(jiff::Unit::Second).expect("the present is far from the end of time")
+}
