@@ -25,18 +25,27 @@ struct Evaluation<'a> {
 }
 
 impl<'a> Evaluation<'a> {
+    /// Most nodes are leaves, and this spares them a call.
+    #[inline(always)]
     fn value(&mut self, node: &'a Node) -> Outcome<'a, Value<'a>> {
-        let meter = self.meter;
-        meter.spend(1)?;
+        self.meter.spend(1)?;
         match node {
             Node::Literal(literal) => Ok(literal.value()),
+            Node::Fact(name) => {
+                operators::look_up(Map::Packed(self.facts), Value::Text(name), self.meter)?
+                    .ok_or(Failure::MissingFact(name))
+            }
+            _ => self.branch(node),
+        }
+    }
+
+    fn branch(&mut self, node: &'a Node) -> Outcome<'a, Value<'a>> {
+        let meter = self.meter;
+        match node {
+            Node::Literal(_) | Node::Fact(_) => self.value(node),
             Node::Literals(items) => Ok(Value::List(List::Literals(items))),
             Node::List(items) => Ok(Value::List(List::Built(self.values(items)?))),
             Node::Map(keys_then_values) => self.map(keys_then_values),
-            Node::Fact(name) => {
-                operators::look_up(Map::Packed(self.facts), Value::Text(name), meter)?
-                    .ok_or(Failure::MissingFact(name))
-            }
             Node::Variable(variable) => Ok(self.variables[*variable]),
             Node::Field(map, name) => self.field(map, name)?.ok_or(Failure::MissingKey(name)),
             Node::Has(map, name) => Ok(Value::Bool(self.field(map, name)?.is_some())),

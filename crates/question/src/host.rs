@@ -2,12 +2,17 @@
 
 use std::fmt;
 
+use smallvec::SmallVec;
+
 use crate::packed::{self, PackedMap};
+
+/// A dozen small facts fit in the host itself, which saves an evaluation one cache miss.
+const INLINE_BYTES: usize = 592;
 
 /// One host's labels and facts, fixed at one moment.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Host {
-    packed: Box<[u8]>,
+    packed: SmallVec<[u8; INLINE_BYTES]>,
 }
 
 impl Host {

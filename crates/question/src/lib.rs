@@ -35,6 +35,7 @@ mod version;
 pub use error::{EvalError, QuestionError};
 pub use host::Host;
 pub use suggest::nearest;
+pub use version::compare_versions;
 
 /// The longest expression, so that a signed query fits one datagram.
 pub const MAX_EXPRESSION_BYTES: usize = 768;

@@ -49,6 +49,7 @@ impl Operator {
         OPERATORS.iter().find(|row| row.1 == name).map(|row| row.0)
     }
 
+    #[inline(always)]
     pub fn apply<'a>(
         self,
         left: Value<'a>,
@@ -164,6 +165,7 @@ impl Operator {
 }
 
 /// The value under `key`.
+#[inline(always)]
 pub fn look_up<'a>(map: Map<'a>, key: Value<'a>, meter: &Meter) -> Outcome<'a, Option<Value<'a>>> {
     match (map, key) {
         (Map::Packed(map), Text(key)) => {

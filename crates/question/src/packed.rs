@@ -47,6 +47,7 @@ impl<'a> PackedMap<'a> {
         read_word(self.0, 0)
     }
 
+    #[inline(always)]
     pub fn entry(self, index: usize) -> (&'a [u8], Value<'a>) {
         let (key, rest) = self.key(index);
         (key, read_value(rest))
@@ -67,6 +68,7 @@ impl<'a> PackedMap<'a> {
         None
     }
 
+    #[inline(always)]
     fn key(self, index: usize) -> (&'a [u8], &'a [u8]) {
         read_text(&self.0[read_word(self.0, 2 + 2 * index)..])
     }
@@ -85,6 +87,7 @@ impl<'a> PackedList<'a> {
     }
 }
 
+#[inline(always)]
 fn read_value(bytes: &[u8]) -> Value<'_> {
     let rest = &bytes[1..];
     match bytes[0] {

@@ -6,6 +6,12 @@ use crate::error::{Failure, Outcome};
 use crate::meter::Meter;
 use crate::value::Value;
 
+/// How two versions order, or `None` if either is not a version.
+pub fn compare_versions(left: &str, right: &str) -> Option<Ordering> {
+    let (left, right) = (as_version(left.as_bytes())?, as_version(right.as_bytes())?);
+    Some(deb_version::compare_versions(left, right))
+}
+
 pub fn parse<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, Value<'a>> {
     text_of(value, meter).map(Value::Version)
 }
@@ -22,12 +28,14 @@ fn text_of<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, &'a str> {
         Value::Version(text) => Ok(text),
         Value::Text(text) => {
             meter.spend(1 + text.len() / 4)?;
-            // "unknown" would otherwise pass for a very new version. And the library that compares
-            // them panics beyond ASCII.
-            let is_version = text.first().is_some_and(u8::is_ascii_digit)
-                && text.iter().all(u8::is_ascii_graphic);
-            str::from_utf8(text).ok().filter(|_| is_version).ok_or(Failure::OutOfRange("version"))
+            as_version(text).ok_or(Failure::OutOfRange("version"))
         }
         other => Err(Failure::WrongType("version", other.kind(), None)),
     }
+}
+
+/// "unknown" must not pass for a very new version, and `deb_version` panics beyond ASCII.
+fn as_version(text: &[u8]) -> Option<&str> {
+    let is_version = text.first()?.is_ascii_digit() && text.iter().all(u8::is_ascii_graphic);
+    str::from_utf8(text).ok().filter(|_| is_version)
 }
