@@ -1,0 +1,102 @@
+//! The `[facts]` table of an agent's config.
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// Where the host's file system is, for an agent that runs in a container.
+    pub root: PathBuf,
+    /// Each `*.json` file here is an object whose members become facts.
+    pub directory: PathBuf,
+    /// How often processes and ports are listed, which is most of an idle agent's work.
+    pub process_interval_s: NonZeroU32,
+    pub osquery: Option<OsqueryConfig>,
+    pub suricata: Option<SuricataConfig>,
+    pub yara: Option<YaraConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OsqueryConfig {
+    pub logs: Vec<PathBuf>,
+    /// Results older than this are stale.
+    pub max_age_s: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SuricataConfig {
+    pub log: PathBuf,
+    /// How long an alert stays among the signatures.
+    pub window_s: u32,
+    /// Suricata logs its statistics every few seconds, so a log this quiet means it has stopped.
+    pub max_silence_s: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct YaraConfig {
+    /// Rule files, or directories of `*.yar` and `*.yara` files.
+    pub rules: Vec<PathBuf>,
+    /// Files and directories to scan.
+    pub paths: Vec<PathBuf>,
+    /// The pause between one scan and the next.
+    #[serde(default = "default_scan_interval_s")]
+    pub interval_s: NonZeroU32,
+    /// Larger files are not scanned.
+    #[serde(default = "default_max_file_bytes")]
+    pub max_file_bytes: u64,
+    /// The scanner. By default, the `tallyproof-yara` beside this program.
+    pub program: Option<PathBuf>,
+}
+
+impl Config {
+    /// Every path to a file or directory, so that relative ones can be resolved.
+    pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let osquery = self.osquery.iter_mut().flat_map(|osquery| &mut osquery.logs);
+        let suricata = self.suricata.iter_mut().map(|suricata| &mut suricata.log);
+        let yara = self
+            .yara
+            .iter_mut()
+            .flat_map(|yara| yara.rules.iter_mut().chain(&mut yara.paths).chain(&mut yara.program));
+        [&mut self.root, &mut self.directory].into_iter().chain(osquery).chain(suricata).chain(yara)
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            root: "/".into(),
+            directory: "/etc/tallyproof/facts.d".into(),
+            process_interval_s: const { NonZeroU32::new(60).unwrap() },
+            osquery: None,
+            suricata: None,
+            yara: None,
+        }
+    }
+}
+
+impl Default for OsqueryConfig {
+    fn default() -> Self {
+        let log = |kind| format!("/var/log/osquery/osqueryd.{kind}.log").into();
+        Self { logs: vec![log("results"), log("snapshots")], max_age_s: 2 * 3600 }
+    }
+}
+
+impl Default for SuricataConfig {
+    fn default() -> Self {
+        Self { log: "/var/log/suricata/eve.json".into(), window_s: 24 * 3600, max_silence_s: 600 }
+    }
+}
+
+fn default_scan_interval_s() -> NonZeroU32 {
+    const { NonZeroU32::new(600).unwrap() }
+}
+
+fn default_max_file_bytes() -> u64 {
+    64 << 20
+}

@@ -1,0 +1,45 @@
+//! What an agent knows about its host.
+//!
+//! Each source of facts is read on its own thread and at its own pace, so a question never waits
+//! for a scan. When a source fails or falls behind, its facts are left out. A question about them
+//! is then an error on this host, and is not mistaken for "no".
+
+mod config;
+mod merge;
+mod sources;
+mod stamp;
+mod tail;
+mod watch;
+
+pub use config::{Config, OsqueryConfig, SuricataConfig, YaraConfig};
+pub use watch::{Watcher, watch};
+
+/// Facts by name.
+pub type Facts = serde_json::Map<String, serde_json::Value>;
+
+/// The facts that an agent gathers by itself, and what each holds.
+pub const KNOWN: [(&str, &str); 11] = [
+    ("os", "the distribution: os.id, os.version, os.name"),
+    ("kernel", "the running kernel's release"),
+    ("arch", "the processor's architecture"),
+    ("hostname", "what the host calls itself"),
+    ("booted_at", "when it started, for timestamp(booted_at)"),
+    ("packages", "installed packages, from name to version"),
+    ("processes", "running processes, each with pid, parent, uid, name and command"),
+    ("ports", "TCP ports that are listening"),
+    ("listeners", "listening sockets, each with protocol, address and port"),
+    ("osquery", "scheduled osquery queries, from name to rows"),
+    ("signatures", "YARA rules that match, and recent Suricata alerts"),
+];
+
+/// Reads every source once, and waits for all of them. Those that fail are logged and left out.
+pub fn collect(config: &Config) -> Facts {
+    let read = |mut source: sources::Source| {
+        let facts = source.reader.read();
+        if let Err(error) = &facts {
+            tracing::warn!("no facts from {}: {error:#}", source.name);
+        }
+        merge::Part { owns: source.owns, facts: facts.ok() }
+    };
+    merge::merge(&sources::configured(config).into_iter().map(read).collect::<Vec<_>>())
+}

@@ -1,0 +1,87 @@
+//! Facts that other programs drop in a directory, as JSON objects.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
+
+use super::{Reader, cannot_read};
+use crate::Facts;
+use crate::stamp::Stamp;
+
+/// For all the files together.
+const MAX_BYTES: usize = 1 << 20;
+/// The member with which a file says when its facts go stale.
+const EXPIRY: &str = "expires_at";
+
+pub struct Directory {
+    path: PathBuf,
+    last: Option<Loaded>,
+}
+
+struct Loaded {
+    stamp: Stamp,
+    next_expiry: Timestamp,
+    facts: Arc<Facts>,
+}
+
+impl Directory {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, last: None }
+    }
+}
+
+impl Reader for Directory {
+    fn read(&mut self) -> Result<Arc<Facts>> {
+        let files = json_files(&self.path).with_context(cannot_read(&self.path))?;
+        let (stamp, now) = (Stamp::of(&files), Timestamp::now());
+        let unchanged = self.last.take().filter(|it| it.stamp == stamp && now < it.next_expiry);
+        let loaded = self.last.insert(unchanged.unwrap_or_else(|| load(&files, stamp, now)));
+        Ok(Arc::clone(&loaded.facts))
+    }
+}
+
+fn json_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = match fs::read_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?,
+    };
+    let mut files = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    // Opening a pipe would wait for ever.
+    files.retain(|path| path.extension().is_some_and(|it| it == "json") && path.is_file());
+    files.sort();
+    Ok(files)
+}
+
+/// A bad file costs only its own facts. Where two files give one name, the later file wins.
+fn load(files: &[PathBuf], stamp: Stamp, now: Timestamp) -> Loaded {
+    let (mut facts, mut next_expiry, mut bytes_left) = (Facts::new(), Timestamp::MAX, MAX_BYTES);
+    for path in files {
+        match parse(path, &mut bytes_left) {
+            Ok((more, expiry)) if now < expiry => {
+                facts.extend(more);
+                next_expiry = next_expiry.min(expiry);
+            }
+            Ok((stale, expiry)) => {
+                tracing::warn!("no facts from {}: it expired at {expiry}", path.display());
+                facts.retain(|name, _| !stale.contains_key(name));
+            }
+            Err(error) => tracing::warn!("no facts from {}: {error:#}", path.display()),
+        }
+    }
+    Loaded { stamp, next_expiry, facts: Arc::new(facts) }
+}
+
+fn parse(path: &Path, bytes_left: &mut usize) -> Result<(Facts, Timestamp)> {
+    let mut bytes = Vec::new();
+    File::open(path)?.take(*bytes_left as u64 + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() <= *bytes_left, "the files may hold {MAX_BYTES} bytes in all; shorten it");
+    let mut facts: Facts = serde_json::from_slice(&bytes).context("it must be one JSON object")?;
+    let expiry = facts.remove(EXPIRY).map(serde_json::from_value).transpose();
+    let expiry = expiry.with_context(|| format!("write `{EXPIRY}` like 2027-01-31T12:00:00Z"))?;
+    *bytes_left -= bytes.len();
+    Ok((facts, expiry.unwrap_or(Timestamp::MAX)))
+}

@@ -1,0 +1,172 @@
+//! The current rows of each scheduled osquery query, rebuilt from osquery's logs.
+//!
+//! A snapshot query logs all its rows on every run. A differential query logs them once, as run 0,
+//! and after that only what changed. Its rows are therefore known only if we have seen every run.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::{Reader, cannot_read, facts};
+use crate::tail::Tail;
+use crate::{Facts, OsqueryConfig};
+
+const MAX_QUERIES: usize = 256;
+const MAX_ROWS_A_QUERY: usize = 5_000;
+
+pub struct Osquery {
+    logs: Vec<Tail>,
+    max_age_s: i64,
+    tables: Tables,
+    /// The facts last given and the queries in them, until another line is read.
+    last: Option<(Vec<String>, Arc<Facts>)>,
+}
+
+impl Osquery {
+    pub fn new(config: &OsqueryConfig) -> Self {
+        let logs = config.logs.iter().map(|log| Tail::new(log)).collect();
+        Self { logs, max_age_s: config.max_age_s.into(), tables: Tables::default(), last: None }
+    }
+}
+
+impl Reader for Osquery {
+    fn read(&mut self) -> Result<Arc<Facts>> {
+        for log in &mut self.logs {
+            let read = log.read(|line| {
+                if let Ok(line) = serde_json::from_slice(line) {
+                    self.tables.apply(line);
+                    self.last = None;
+                }
+            });
+            // osquery creates each log only when it has something to put there.
+            if read.as_ref().err().is_none_or(|error| error.kind() != ErrorKind::NotFound) {
+                read.with_context(cannot_read(log.path()))?;
+            }
+        }
+        let oldest_s = Timestamp::now().as_second() - self.max_age_s;
+        ensure!(
+            self.tables.newest_s >= oldest_s,
+            "it has logged no results in {} s",
+            self.max_age_s
+        );
+        // A differential query is silent while nothing changes, so any recent line vouches for it.
+        let fresh = self.tables.by_name.iter().filter_map(|(name, table)| {
+            let is_fresh = !table.run.is_snapshot || table.run.time_s >= oldest_s;
+            Some((name, table.rows.as_ref().filter(|_| is_fresh)?))
+        });
+        let names: Vec<_> = fresh.clone().map(|(name, _)| name.clone()).collect();
+        let unchanged = self.last.take().filter(|last| last.0 == names);
+        let (_, facts) = self.last.insert(unchanged.unwrap_or_else(|| {
+            let tables = fresh.map(|(name, rows)| (name.clone(), Value::from(rows.clone())));
+            (names, facts([("osquery", tables.collect())]))
+        }));
+        Ok(Arc::clone(facts))
+    }
+}
+
+/// Covers all four formats: snapshot or differential, and one row a line or one run a line.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Line {
+    name: String,
+    unix_time: i64,
+    #[serde(default)]
+    epoch: u64,
+    #[serde(default)]
+    counter: u64,
+    #[serde(default)]
+    action: String,
+    columns: Option<Value>,
+    #[serde(default)]
+    snapshot: Vec<Value>,
+    #[serde(default)]
+    diff_results: Changes,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Changes {
+    added: Vec<Value>,
+    removed: Vec<Value>,
+}
+
+#[derive(Default)]
+struct Tables {
+    by_name: BTreeMap<String, Table>,
+    newest_s: i64,
+}
+
+#[derive(Default)]
+struct Table {
+    run: Run,
+    /// `None` while they are not known in full.
+    rows: Option<Vec<Value>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Run {
+    is_snapshot: bool,
+    time_s: i64,
+    epoch: u64,
+    counter: u64,
+}
+
+impl Tables {
+    fn apply(&mut self, line: Line) {
+        let Line { name, unix_time: time_s, epoch, counter, action, columns, .. } = line;
+        self.newest_s = self.newest_s.max(time_s);
+        if self.by_name.len() >= MAX_QUERIES && !self.by_name.contains_key(&name) {
+            return;
+        }
+        let run = Run { is_snapshot: action == "snapshot", time_s, epoch, counter };
+        let table = self.by_name.entry(name.clone()).or_default();
+        // A query that changed its kind still has its old lines in the other log.
+        if run.is_snapshot != table.run.is_snapshot && run.time_s < table.run.time_s {
+            return;
+        }
+        let holds_whole_snapshot = run.is_snapshot && columns.is_none();
+        if run != table.run || holds_whole_snapshot {
+            table.begin(&name, run);
+        }
+        let mut changes = line.diff_results;
+        changes.added.extend(line.snapshot);
+        if action == "removed" { &mut changes.removed } else { &mut changes.added }.extend(columns);
+        table.change(&name, changes);
+    }
+}
+
+impl Table {
+    fn begin(&mut self, name: &str, run: Run) {
+        let follows = !self.run.is_snapshot
+            && run.epoch == self.run.epoch
+            && run.counter.checked_sub(1) == Some(self.run.counter);
+        if run.is_snapshot || run.counter == 0 {
+            self.rows = Some(Vec::new());
+        } else if !follows || self.run == Run::default() {
+            tracing::warn!(
+                "no osquery.{name}: the log lacks earlier runs; make it a snapshot query"
+            );
+            self.rows = None;
+        }
+        self.run = run;
+    }
+
+    fn change(&mut self, name: &str, changes: Changes) {
+        let Some(rows) = &mut self.rows else { return };
+        for removed in changes.removed {
+            if let Some(index) = rows.iter().position(|row| *row == removed) {
+                rows.remove(index);
+            }
+        }
+        rows.extend(changes.added);
+        if rows.len() > MAX_ROWS_A_QUERY {
+            tracing::warn!("no osquery.{name}: it has over {MAX_ROWS_A_QUERY} rows; narrow it");
+            self.rows = None;
+        }
+    }
+}

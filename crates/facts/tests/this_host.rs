@@ -1,0 +1,132 @@
+//! The facts of the machine that runs the tests, against the system's own tools.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::fs;
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use serde_json::{Value, json};
+use tallyproof_facts::{Config, Facts, KNOWN, collect};
+use tallyproof_question::{Host, Question, compare_versions};
+
+fn holds(expression: &str, facts: Facts) -> bool {
+    Question::compile(expression).unwrap().evaluate(&Host::new("h", "s", "r", facts)).unwrap()
+}
+
+/// What a tool prints, or `None` on a system that does not have it.
+fn output(program: &str, arguments: &[&str]) -> Option<String> {
+    let Ok(output) = Command::new(program).args(arguments).output() else {
+        eprintln!("skipped: there is no {program} here");
+        return None;
+    };
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Some(String::from_utf8(output.stdout).unwrap())
+}
+
+fn dpkg_query() -> Option<BTreeMap<String, String>> {
+    let listing = output("dpkg-query", &["-Wf", "${db:Status-Status} ${Package} ${Version}\n"])?;
+    let rows = listing.lines().filter_map(|line| line.strip_prefix("installed ")?.split_once(' '));
+    Some(rows.map(|(name, version)| (name.into(), version.into())).collect())
+}
+
+#[test]
+fn packages_agree_with_dpkg_query() {
+    let Some(installed) = dpkg_query() else { return };
+    assert_eq!(collect(&Config::default())["packages"], json!(installed));
+}
+
+#[test]
+fn every_installed_version_orders_as_dpkg_orders_it() {
+    const AWKWARD: &str = "7.2 7.10 7.02 1.0~rc1 1.0~~ 1.0 1.0-0 0:1.0 1.0a 1.0+b1 1.0. 1.0-1-1 \
+        1.0-1~bpo1 1:0 10:0 2:1:1 1.0A 1.0a~ 1.0a0 99999999999999999999998 99999999999999999999999";
+    let Some(installed) = dpkg_query() else { return };
+    let versions = installed.values().map(String::as_str).chain(AWKWARD.split_whitespace());
+    let mut versions = Vec::from_iter(BTreeSet::from_iter(versions));
+    versions.sort_by(|left, right| compare_versions(left, right).unwrap());
+    // If dpkg agrees about each pair of neighbours, it agrees with the whole order.
+    for pair in versions.windows(2) {
+        let facts = Facts::from_iter([("pair".into(), json!(pair))]);
+        let relation = if holds("version(pair[0]) < pair[1]", facts) { "lt" } else { "eq" };
+        let mut dpkg = Command::new("dpkg");
+        dpkg.args(["--compare-versions", pair[0], relation, pair[1]]);
+        assert!(dpkg.status().unwrap().success(), "{dpkg:?}");
+    }
+}
+
+#[test]
+fn a_removed_package_is_gone_and_the_older_of_two_is_kept() {
+    let root = tempfile::tempdir().unwrap();
+    let stanza = |name, status, version| {
+        format!(
+            "Package: {name}\nStatus: {status}\nVersion: {version}\nDescription: x\n Version: 0"
+        )
+    };
+    let stanzas = [
+        stanza("libc6", "install ok installed", "2.10"),
+        stanza("removed", "deinstall ok config-files", "1"),
+        stanza("libc6", "hold ok installed", "2.9"),
+        stanza("unpacked", "install ok unpacked", "1:3"),
+    ];
+    fs::create_dir_all(root.path().join("var/lib/dpkg")).unwrap();
+    fs::write(root.path().join("var/lib/dpkg/status"), stanzas.join("\n\n")).unwrap();
+    let facts = collect(&Config { root: root.path().into(), ..Config::default() });
+    assert_eq!(facts["packages"], json!({"libc6": "2.9", "unpacked": "1:3"}));
+}
+
+#[test]
+fn a_package_installed_with_rpm_is_listed() {
+    const SPEC: &str = "Name: demo\nEpoch: 2\nVersion: 7.10\nRelease: 1.el9\nSummary: x\n\
+        License: x\nBuildArch: noarch\n%description\n%files\n";
+    let root = tempfile::tempdir().unwrap();
+    let path = |name: &str| root.path().join(name).to_str().unwrap().to_owned();
+    let (database, top) = (path("var/lib/rpm"), format!("_topdir {}", path("build")));
+    fs::write(path("spec"), SPEC).unwrap();
+    let build = ["-bb", "--dbpath", &database, "--define", &top, &path("spec")];
+    let Some(_) = output("rpmbuild", &build) else { return };
+    let package = path("build/RPMS/noarch/demo-7.10-1.el9.noarch.rpm");
+    output("rpm", &["--dbpath", &database, "--install", "--justdb", "--nodeps", &package]);
+    let facts = collect(&Config { root: root.path().into(), ..Config::default() });
+    assert_eq!(facts["packages"], json!({"demo": "2:7.10-1.el9"}));
+}
+
+#[test]
+fn a_process_is_listed_even_if_its_command_is_not_utf8() {
+    let mut command = Command::new("sh");
+    command.arg0(OsStr::from_bytes(b"sh\xff")).args(["-c", "echo; read line"]);
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    std::io::Read::read_exact(child.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    let facts = collect(&Config::default());
+    child.wait().unwrap();
+    let (pid, parent) = (child.id(), std::process::id());
+    let question = format!(
+        "processes.exists(p, p.pid == {pid} && p.parent == {parent} && p.name == 'sh' \
+         && p.uid >= 0 && p.command.endsWith(' -c echo; read line'))"
+    );
+    assert!(holds(&question, facts));
+}
+
+#[test]
+fn listening_sockets_are_listed_and_connections_are_not() {
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = TcpStream::connect(server.local_addr().unwrap()).unwrap();
+    let udp = UdpSocket::bind("[::1]:0").or_else(|_| UdpSocket::bind("127.0.0.1:0")).unwrap();
+    let facts = collect(&Config::default());
+    let lists = |protocol: &str, at: std::net::SocketAddr| {
+        let listener = json!({"protocol": protocol, "address": at.ip(), "port": at.port()});
+        facts["listeners"].as_array().unwrap().contains(&listener)
+    };
+    assert!(lists("tcp", server.local_addr().unwrap()) && lists("udp", udp.local_addr().unwrap()));
+    assert!(!lists("tcp", client.local_addr().unwrap()));
+    assert!(holds(&format!("{} in ports", server.local_addr().unwrap().port()), facts));
+}
+
+#[test]
+fn the_system_agrees_with_uname_and_every_fact_is_described() {
+    let facts = collect(&Config { directory: "/nonexistent".into(), ..Config::default() });
+    assert_eq!(facts["kernel"], Value::from(output("uname", &["-r"]).unwrap().trim()));
+    assert!(facts.keys().all(|name| KNOWN.iter().any(|known| known.0 == name)));
+    assert!(holds("timestamp(booted_at).getFullYear() > 2000 && os.id != ''", facts));
+}
