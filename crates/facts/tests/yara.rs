@@ -1,0 +1,66 @@
+//! Signatures from real scans. Run with `--features yara`.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tallyproof_facts::{Config, YaraConfig, collect};
+use tempfile::TempDir;
+
+const RULES: &str = r#"
+    rule Skimmer { meta: cve = "CVE-2026-31337" strings: $a = "track2=" condition: $a }
+    rule Miner { strings: $a = "stratum+tcp" condition: $a }
+"#;
+
+fn host() -> TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    fs::create_dir_all(dir.path().join("files/deep")).unwrap();
+    fs::create_dir(dir.path().join("rules")).unwrap();
+    fs::write(dir.path().join("rules/pos.yar"), RULES).unwrap();
+    fs::write(dir.path().join("rules/README"), "not a rule").unwrap();
+    dir
+}
+
+fn signatures(host: &Path) -> Option<Value> {
+    let yara = Some(YaraConfig {
+        rules: vec![host.join("rules")],
+        paths: vec![host.join("files")],
+        interval_s: 1.try_into().unwrap(),
+        max_file_bytes: 1000,
+        program: Some(env!("CARGO_BIN_EXE_tallyproof-yara").into()),
+    });
+    collect(&Config { yara, ..Config::default() }).remove("signatures")
+}
+
+#[test]
+fn a_matching_file_gives_its_rule_and_cve_for_as_long_as_it_is_there() {
+    let host = host();
+    let planted = host.path().join("files/deep/a");
+    fs::write(&planted, "POST track2=4111").unwrap();
+    assert_eq!(signatures(host.path()), Some(json!(["CVE-2026-31337", "Skimmer"])));
+    fs::remove_file(planted).unwrap();
+    assert_eq!(signatures(host.path()), Some(json!([])));
+}
+
+#[test]
+fn links_and_large_files_are_passed_over() {
+    let host = host();
+    symlink(host.path().join("rules/pos.yar"), host.path().join("files/link")).unwrap();
+    fs::write(host.path().join("files/large"), "stratum+tcp".repeat(100)).unwrap();
+    assert_eq!(signatures(host.path()), Some(json!([])));
+}
+
+#[test]
+fn a_scan_that_could_not_look_gives_no_list_at_all() {
+    let sabotages: [fn(&Path) -> std::io::Result<()>; 3] = [
+        |host| fs::write(host.join("rules/bad.yar"), "rule {"),
+        |host| fs::remove_file(host.join("rules/pos.yar")),
+        |host| fs::remove_dir_all(host.join("files")),
+    ];
+    for sabotage in sabotages {
+        let host = host();
+        sabotage(host.path()).unwrap();
+        assert_eq!(signatures(host.path()), None);
+    }
+}
