@@ -102,15 +102,22 @@ impl UdpLink {
         }
     }
 
-    /// Waits for a datagram, a wake-up or `until`, and says whether there is anything to read.
-    pub fn wait(&self, until: Option<Instant>) -> io::Result<bool> {
-        let mut watched =
-            [PollFd::new(&self.bell.0, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
+    /// Waits for a wake-up, for `until`, or for one of `sources` to have something to read, and
+    /// says which have. The link's own socket counts only if it is among them.
+    pub fn wait<'a>(
+        &'a self,
+        sources: impl IntoIterator<Item = BorrowedFd<'a>>,
+        until: Option<Instant>,
+    ) -> io::Result<impl Iterator<Item = bool>> {
+        let sources = std::iter::once(self.bell.0.as_fd()).chain(sources);
+        let mut watched: Vec<_> =
+            sources.map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN)).collect();
         poll_until(&mut watched, until)?;
-        if !watched[0].revents().is_empty() {
+        let mut readable = watched.into_iter().map(|source| !source.revents().is_empty());
+        if readable.next() == Some(true) {
             self.bell.silence();
         }
-        Ok(!watched[1].revents().is_empty())
+        Ok(readable)
     }
 
     /// Hands over what has arrived, without waiting. Returns false if it had to leave some.
@@ -168,7 +175,7 @@ impl Link for UdpLink {
         until: Option<Instant>,
         each: &mut dyn FnMut(SocketAddr, &[u8]),
     ) -> io::Result<()> {
-        if self.wait(until)? {
+        if self.wait([self.as_fd()], until)?.any(|readable| readable) {
             self.drain(|arrival| each(arrival.from, arrival.bytes))?;
         }
         Ok(())
