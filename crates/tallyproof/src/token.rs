@@ -61,6 +61,6 @@ pub(crate) fn generate() -> String {
 }
 
 /// A fast hash is enough, because a token is 256 random bits and not a password.
-pub(crate) fn hash(secret: &str) -> String {
+pub fn hash(secret: &str) -> String {
     hex::encode(blake3::derive_key("tallyproof token hash v1", secret.as_bytes()))
 }

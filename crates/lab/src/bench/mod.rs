@@ -1,0 +1,147 @@
+//! `bench`: asks at a steady rate without waiting for earlier answers, checks every answer against
+//! the truth, and reports waits and costs.
+
+mod costs;
+mod floor;
+mod judge;
+mod load;
+mod report;
+mod sabotage;
+
+use std::{
+    fs,
+    path::PathBuf,
+    process::ExitCode,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+
+use self::{costs::Costs, report::Report, sabotage::Sabotage};
+use crate::{
+    Lab, Options, Seed,
+    larkspur::{self, Catalogue, Mix},
+    supervisor::Request,
+};
+
+/// Relays may go on working at a question for a little while after it has been answered.
+const SETTLE: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Questions a minute, at random times
+    #[arg(long, default_value_t = 50.0, value_parser = positive)]
+    rate: f64,
+    /// How long to ask for
+    #[arg(long, value_name = "S", default_value_t = 120.0, value_parser = positive)]
+    duration_s: f64,
+    /// How many questions to ask, instead of for how long
+    #[arg(long, value_name = "N", conflicts_with = "duration_s")]
+    questions: Option<usize>,
+    /// `larkspur`, its `rare` or `common` half, or a number of hosts that should match
+    #[arg(long, default_value = "larkspur")]
+    mix: Mix,
+    /// Ask as `tallyproof ask` does, turning to another querier when one fails
+    #[arg(long)]
+    failover: bool,
+    /// How long to watch the idle fleet afterwards. Its upkeep repeats every 50 s
+    #[arg(long, value_name = "S", default_value_t = 10)]
+    idle_s: u64,
+    /// Write every figure and every answer's outcome to FILE, or with no FILE to standard output
+    #[arg(long, value_name = "FILE", num_args = 0..=1, default_missing_value = "-")]
+    json: Option<PathBuf>,
+    /// Keep the fleet's files here [default: a temporary directory]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Use the fleet that is already running in --dir. Costs then cover this machine only
+    #[arg(long, requires = "dir")]
+    attach: bool,
+    #[command(flatten)]
+    sabotage: Sabotage,
+    #[command(flatten)]
+    fleet: Options,
+}
+
+/// Fails only if an answer is wrong. A miss or a long wait is a figure to report.
+pub fn run(settings: &Settings) -> Result<ExitCode> {
+    let scratch = tempfile::Builder::new().prefix("tallyproof-bench-").tempdir()?;
+    let started = Instant::now();
+    let lab = settings.lab(settings.dir.as_deref().unwrap_or(scratch.path()))?;
+    let ready_s = (!settings.attach).then(|| started.elapsed().as_secs_f64());
+    let plan = lab.plan()?;
+    ensure!(
+        !plan.has_inventory,
+        "the benchmark's questions fit only generated hosts: use --agents"
+    );
+
+    let fleet = larkspur::Fleet::generate(plan.agents, plan.seed);
+    let count = settings.questions.unwrap_or((settings.rate * settings.duration_s / 60.0) as usize);
+    ensure!(count > 0, "that makes no questions: raise --rate, --duration-s or --questions");
+    let catalogue = Catalogue::new(&fleet, plan.seed);
+    let span = Duration::from_secs_f64(count as f64 * 60.0 / settings.rate);
+    let seed = if settings.attach { Seed::fresh() } else { plan.seed };
+    let schedule = load::schedule(catalogue.draw(settings.mix, count), span, seed);
+    let blow = settings.sabotage.aim(&lab, span, seed)?;
+    let askers = load::Askers::connect(&lab, settings.failover || settings.sabotage.kill_querier)?;
+
+    let floor = floor::measure(&plan)?;
+    askers.warm_up(&catalogue.matching(plan.agents / 2))?;
+    thread::sleep(SETTLE);
+    blow.strike_if_at_start(&lab)?;
+    lab.call(Request::ForgetBusiest)?;
+    eprintln!("Asking {count} questions over {:.0} s", span.as_secs_f64());
+    let (busy, asked) = costs::during(&lab, || {
+        thread::scope(|scope| {
+            let struck = scope.spawn(|| blow.strike_in_mid_run(&lab));
+            let asked = askers.ask_all(schedule, span);
+            thread::sleep(SETTLE);
+            struck.join().expect("striking does not panic").map(|()| asked)
+        })
+    })?;
+
+    let idle = costs::during(&lab, || thread::sleep(Duration::from_secs(settings.idle_s)))?.0;
+
+    eprintln!("Checking the answers and their evidence");
+    let outcomes = judge::judge_all(&lab, &fleet, &blow, asked?)?;
+    let costs = Costs::new(&plan, count, &busy, &idle, floor);
+    let report = Report::new(settings, plan, ready_s, &blow, outcomes, costs);
+    drop(lab);
+    settings.print(&report)?;
+    Ok(if report.wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Settings {
+    fn lab(&self, dir: &std::path::Path) -> Result<Lab> {
+        if self.attach {
+            return Lab::attach(dir);
+        }
+        let mut options = self.fleet.clone();
+        if crate::Plan::load(dir)?.is_none() {
+            options.agents.get_or_insert(larkspur::AGENTS);
+        }
+        Lab::start(&std::env::current_exe()?, dir, &options)
+    }
+
+    fn print(&self, report: &Report) -> Result<()> {
+        let json = serde_json::to_string(report)?;
+        match &self.json {
+            Some(path) if path.as_os_str() == "-" => {
+                eprint!("{report}");
+                println!("{json}");
+            }
+            Some(path) => {
+                print!("{report}");
+                fs::write(path, json)
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+            }
+            None => print!("{report}"),
+        }
+        Ok(())
+    }
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse::<f64>().ok().filter(|number| (1e-3..1e9).contains(number));
+    number.ok_or("give a number above 0")
+}

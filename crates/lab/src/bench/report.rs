@@ -1,0 +1,230 @@
+//! The figures of one run, for people and for programs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use serde::Serialize;
+
+use super::{Settings, costs::Costs, judge::Outcome, sabotage::Blow};
+use crate::Plan;
+
+/// A reply that is not verified and saved is charged at least this, however fast it came.
+const MISS_S: f64 = 5.0;
+const SMALL_COUNT: u64 = 100;
+
+#[derive(Serialize)]
+pub(super) struct Report {
+    plan: Plan,
+    ready_s: Option<f64>,
+    rate_per_minute: f64,
+    mix: String,
+    faults: Vec<String>,
+    faults_at_s: f64,
+    questions: usize,
+    statuses: BTreeMap<String, usize>,
+    misses: usize,
+    pub wrong: usize,
+    p50_s: f64,
+    p90_s: f64,
+    p99_s: f64,
+    worst_s: f64,
+    /// Whatever its status.
+    slowest_reply_s: f64,
+    /// Of all questions, so a miss is not within 15%.
+    within_15_percent: Tally,
+    /// Of the verified answers.
+    interval_holds_truth: Tally,
+    /// Of the questions that at most 100 hosts match.
+    exactly_right: Tally,
+    most_witnesses: usize,
+    relays_proven: usize,
+    relays_named_unproven: usize,
+    costs: Costs,
+    outcomes: Vec<Outcome>,
+}
+
+#[derive(Serialize)]
+struct Tally {
+    count: usize,
+    of: usize,
+}
+
+impl Report {
+    pub fn new(
+        settings: &Settings,
+        plan: Plan,
+        ready_s: Option<f64>,
+        blow: &Blow,
+        outcomes: Vec<Outcome>,
+        costs: Costs,
+    ) -> Self {
+        let mut statuses = BTreeMap::new();
+        outcomes.iter().for_each(|o| *statuses.entry(o.status.clone()).or_default() += 1);
+        let [p50_s, p90_s, p99_s, worst_s] = percentiles_s(&outcomes, [50, 90, 99, 100]);
+        let tally = |among: fn(&Outcome) -> bool, good: fn(&Outcome) -> bool| Tally {
+            count: outcomes.iter().filter(|o| among(o) && o.is_hit() && good(o)).count(),
+            of: outcomes.iter().filter(|o| among(o)).count(),
+        };
+        let named = |proven: bool| {
+            let named = outcomes.iter().flat_map(|outcome| &outcome.named_relays);
+            named.filter(|n| n.proven == proven).map(|n| &n.relay).collect::<BTreeSet<_>>().len()
+        };
+        Self {
+            plan,
+            ready_s,
+            rate_per_minute: settings.rate,
+            mix: format!("{:?}", settings.mix).to_lowercase(),
+            faults: blow.describe(),
+            faults_at_s: blow.at.as_secs_f64(),
+            questions: outcomes.len(),
+            statuses,
+            misses: outcomes.iter().filter(|outcome| !outcome.is_hit()).count(),
+            wrong: outcomes.iter().filter(|outcome| outcome.wrong.is_some()).count(),
+            p50_s,
+            p90_s,
+            p99_s,
+            worst_s,
+            slowest_reply_s: outcomes.iter().map(|outcome| outcome.wait_s).fold(0.0, f64::max),
+            within_15_percent: tally(|_| true, Outcome::is_within_15_percent),
+            interval_holds_truth: tally(Outcome::is_hit, |outcome| {
+                outcome.interval.is_some_and(|[low, high]| (low..=high).contains(&outcome.truth))
+            }),
+            exactly_right: tally(
+                |o| o.truth <= SMALL_COUNT,
+                |o| o.exact && o.count == Some(o.truth),
+            ),
+            most_witnesses: outcomes.iter().map(|outcome| outcome.witnesses).max().unwrap_or(0),
+            relays_proven: named(true),
+            relays_named_unproven: named(false),
+            costs,
+            outcomes,
+        }
+    }
+
+    fn setting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Plan { agents, relays, queriers, paths, seed, weather, sharing, .. } = &self.plan;
+        write!(f, "fleet    {agents} agents, {relays} relays, {queriers} queriers, {paths} paths")?;
+        write!(f, ", seed {}, sharing {}", seed.0, if *sharing { "on" } else { "off" })?;
+        if self.plan.machines.len() > 1 {
+            write!(f, ", {} machines (costs are this one's)", self.plan.machines.len())?;
+        }
+        self.ready_s.iter().try_for_each(|ready_s| write!(f, ", ready in {ready_s:.1} s"))?;
+
+        let (loss, longest) = (weather.loss * 100.0, weather.longest_delay().as_millis());
+        write!(f, "\nlinks    {loss:.0}% loss, {}-{longest} ms", weather.delay_ms)?;
+        if weather.burst_ms > 0 {
+            write!(f, ", in bursts of {} ms", weather.burst_ms)?;
+        }
+        if let Some(share) = self.costs.dropped_share {
+            write!(f, "; really dropped {:.2}%", share * 100.0)?;
+        }
+        writeln!(f, "; {} datagrams overflowed a buffer", self.costs.overflowed)?;
+        write!(f, "load     {} questions at {} a minute", self.questions, self.rate_per_minute)?;
+        write!(f, ", mix {}", self.mix)?;
+        if !self.faults.is_empty() {
+            write!(f, "; from {:.0} s: {}", self.faults_at_s, self.faults.join(", "))?;
+        }
+        writeln!(f)
+    }
+
+    fn cost(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let costs = &self.costs;
+        let (cpu, sent, memory) =
+            (&costs.cpu_s_per_question, &costs.datagrams_per_question, &costs.memory_gb);
+        write!(f, "cpu      {:.3} CPU-s a question (queriers {:.3}", cpu.total, cpu.queriers)?;
+        write!(f, ", relays {:.3}, agents {:.3})", cpu.relays, cpu.agents)?;
+        write!(f, ", {:.3} above idle", costs.cpu_s_per_question_above_idle)?;
+        writeln!(
+            f,
+            "; floor {:.3} ({:.2} us a datagram)",
+            costs.floor.cpu_s, costs.floor.datagram_us
+        )?;
+        write!(
+            f,
+            "traffic  {:.0} datagrams a question (queriers {:.0}",
+            sent.total, sent.queriers
+        )?;
+        write!(f, ", relays {:.0}, agents {:.0})", sent.relays, sent.agents)?;
+        writeln!(f, "; {:.0} B on an agent's link", costs.agent_link_bytes_per_question)?;
+
+        let relay_cpu = &costs.busiest_relay_cpu_ms_per_question;
+        let relay = &costs.busiest_relay_bytes_per_question;
+        let store = &costs.busiest_store_bytes_per_question;
+        write!(f, "busiest  a question: relay {} {:.1} ms", relay_cpu.name, relay_cpu.amount)?;
+        write!(f, ", relay {} {:.0} kB", relay.name, relay.amount / 1e3)?;
+        write!(f, ", store {} {:.0} kB", store.name, store.amount / 1e3)?;
+        writeln!(f, ", agent {:.0} B", costs.busiest_agent_link_bytes_per_question)?;
+        write!(f, "idle     {:.2} cores", costs.idle_cores.total)?;
+        write!(f, ", {:.0} datagrams/s", costs.idle_datagrams_per_s)?;
+        writeln!(f, ", {:.1} B/s on an agent's link", costs.idle_agent_link_bytes_per_s)?;
+        write!(f, "memory   {:.2} GB (queriers {:.2}", memory.total, memory.queriers)?;
+        write!(f, ", relays {:.2}, agents {:.2})", memory.relays, memory.agents)?;
+        writeln!(f, ", {:.2} at first", costs.memory_gb_before)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let wrong = self.outcomes.iter().filter_map(|o| Some(("WRONG", o, o.wrong.as_deref()?)));
+        let missed = self.outcomes.iter().filter(|outcome| !outcome.is_hit());
+        let missed = missed.map(|o| (o.status.as_str(), o, o.reason.as_deref().unwrap_or("")));
+        for (what, outcome, why) in wrong.take(10).chain(missed.take(3)) {
+            writeln!(f, "{what} at {:.1} s, {}: {why}", outcome.at_s, outcome.expression)?;
+        }
+        self.setting(f)?;
+        self.cost(f)?;
+
+        let statuses: Vec<_> =
+            self.statuses.iter().map(|(name, n)| format!("{n} {name}")).collect();
+        write!(f, "answers  {}; {} wrong", statuses.join(", "), self.wrong)?;
+        write!(f, "; at most {} witnesses", self.most_witnesses)?;
+        writeln!(
+            f,
+            "; relays named: {} proven, {} not",
+            self.relays_proven, self.relays_named_unproven
+        )?;
+        write!(f, "counts   within 15%: {}", self.within_15_percent)?;
+        write!(f, "; interval holds: {}", self.interval_holds_truth)?;
+        writeln!(f, "; exact up to {SMALL_COUNT}: {}", self.exactly_right)?;
+        write!(f, "wait     p50 {:.3} s, p90 {:.3} s", self.p50_s, self.p90_s)?;
+        write!(f, ", p99 {:.3} s, worst {:.3} s", self.p99_s, self.worst_s)?;
+        if self.misses > 0 {
+            write!(f, " ({} misses count as {MISS_S} s or more", self.misses)?;
+            write!(f, "; slowest reply {:.3} s)", self.slowest_reply_s)?;
+        }
+        writeln!(f)
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.of {
+            0 => write!(f, "none asked"),
+            of => write!(f, "{:.1}% of {of}", 100.0 * self.count as f64 / of as f64),
+        }
+    }
+}
+
+/// By nearest rank.
+fn percentiles_s<const N: usize>(outcomes: &[Outcome], percents: [usize; N]) -> [f64; N] {
+    let charged_s = |o: &Outcome| if o.is_hit() { o.wait_s } else { o.wait_s.max(MISS_S) };
+    let mut waits_s: Vec<_> = outcomes.iter().map(charged_s).collect();
+    waits_s.sort_by(f64::total_cmp);
+    percents.map(|percent| waits_s[(waits_s.len() * percent).div_ceil(100) - 1])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quick_refusal_never_counts_as_a_fast_answer() {
+        let outcome =
+            |status: &str, wait_s| Outcome { status: status.into(), wait_s, ..Outcome::default() };
+        let outcomes =
+            [outcome("verified", 0.4), outcome("refused", 0.001), outcome("unsaved", 0.3)];
+        assert_eq!(percentiles_s(&outcomes, [1, 50, 99]), [0.4, MISS_S, MISS_S]);
+    }
+}

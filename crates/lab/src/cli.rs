@@ -1,0 +1,102 @@
+//! The command line of `tallyproof-lab`.
+
+use std::{io, path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use crate::{Fault, Lab, Options, Seed, bench, demo, inventory, larkspur, node, supervisor};
+
+/// Runs a whole Tallyproof fleet on lossy links, breaks it, and measures it.
+#[derive(Parser)]
+#[command(name = "tallyproof-lab", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a fleet that fits this machine, show what it can do, and leave it running
+    Demo {
+        #[arg(long, default_value = "target/demo")]
+        dir: PathBuf,
+        /// [default: as many as fit, up to 400000]
+        #[arg(long, value_name = "N")]
+        agents: Option<usize>,
+    },
+    /// Run a fleet in the foreground. DIR/lab.json appears once it is ready
+    Up {
+        /// Where the fleet keeps its files. The same directory gives the same fleet
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Stop the fleet that runs in DIR
+    Down {
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Break or mend a running fleet. Returns once the fault is in force
+    Fault {
+        /// The directory that was given to `up`
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(subcommand)]
+        fault: Fault,
+    },
+    /// Ask questions at a steady rate, check every answer, and report waits and costs
+    Bench(bench::Settings),
+    /// Print what each process of a running fleet has used so far, as JSON
+    Meter {
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Print the inventory that `up --agents N --seed S` generates
+    Inventory {
+        #[arg(long, value_name = "N")]
+        agents: usize,
+        #[arg(long, value_name = "S")]
+        seed: u64,
+    },
+    /// `up` on behalf of another program, until that closes our standard input
+    #[command(hide = true)]
+    Supervise { dir: PathBuf, options_json: String },
+    /// One process of a fleet
+    #[command(hide = true)]
+    Node {
+        /// Only there to be seen in `ps`
+        name: String,
+    },
+}
+
+pub fn main() -> ExitCode {
+    run(Cli::parse().command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Demo { dir, agents } => demo::run(&dir, agents)?,
+        Command::Up { dir, options } => supervisor::run(&dir, &options)?,
+        Command::Down { dir } => Lab::attach(&dir)?.stop()?,
+        Command::Fault { dir, fault } => Lab::attach(&dir)?.fault(fault)?,
+        Command::Bench(settings) => return bench::run(&settings),
+        Command::Meter { dir } => {
+            serde_json::to_writer(io::stdout().lock(), &Lab::attach(&dir)?.meter()?)?;
+        }
+        Command::Inventory { agents, seed } => {
+            let entries = larkspur::Fleet::generate(agents, Seed(seed)).inventory();
+            inventory::write(&entries, io::stdout().lock())?;
+        }
+        Command::Supervise { dir, options_json } => {
+            supervisor::stop_when_stdin_closes();
+            supervisor::run(&dir, &serde_json::from_str(&options_json)?)?;
+        }
+        Command::Node { .. } => node::run()?,
+    }
+    Ok(ExitCode::SUCCESS)
+}

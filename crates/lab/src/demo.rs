@@ -1,0 +1,155 @@
+//! A tour for a newcomer: starts a fleet that fits the machine, asks, lies, and leaves it running.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+
+use crate::{
+    Fault, Lab, Manifest, Plan,
+    hostile::Mode,
+    larkspur::{self, Catalogue, Condition, Fleet},
+};
+
+const AGENTS_PER_CORE: usize = 12_500;
+/// About twice what an agent and its share of the relays take.
+const MEMORY_BYTES_PER_AGENT: u64 = 30_000;
+
+pub fn run(dir: &Path, agents: Option<usize>) -> Result<()> {
+    let lab = start(dir, agents)?;
+    let (plan, manifest) = (lab.plan()?, lab.manifest()?);
+    let fleet = Fleet::generate(plan.agents, plan.seed);
+    let program = std::env::current_exe()?;
+    let (tallyproof, config) =
+        (program.with_file_name("tallyproof"), dir.join("fleet/client.toml"));
+    let ask = |condition: &Condition| {
+        println!("\n$ tallyproof ask '{condition}'");
+        let mut command = Command::new(&tallyproof);
+        command.args(["ask", &condition.to_string(), "--config"]).arg(&config);
+        for name in ["TALLYPROOF_URL", "TALLYPROOF_TOKEN", "TALLYPROOF_CA_CERT"] {
+            command.env_remove(name);
+        }
+        command
+            .status()
+            .context("cannot run `tallyproof`: build it with `cargo build --release`")?;
+        println!("(the lab knows the true count: {})", fleet.count(condition));
+        Ok::<_, anyhow::Error>(())
+    };
+
+    heading("A common answer is estimated from a few hundred signed witnesses");
+    let common = Condition::Signature(1);
+    ask(&common)?;
+    heading("A rare answer is exact, and names its hosts");
+    let signatures = (0..larkspur::SIGNATURES).map(Condition::Signature);
+    let on_tills = signatures.map(|signature| Condition::Role(0).and(signature));
+    let rare = { on_tills }.find(|condition| (2..12).contains(&fleet.count(condition)));
+    let rare = rare.unwrap_or_else(|| Catalogue::new(&fleet, plan.seed).matching(5).condition);
+    ask(&rare)?;
+
+    let forgers = forgers(&manifest);
+    heading(&format!("Relays {} now invent witnesses. They get caught", forgers.join(" and ")));
+    lab.fault(Fault::Corrupt { mode: Mode::Forge, relays: forgers })?;
+    ask(&common)?;
+    lab.fault(Fault::Heal)?;
+
+    let (stores, droppers) = droppers(&manifest, plan.agents / 4);
+    heading(&format!("{} relays now hide {stores} stores, on every path", droppers.len()));
+    lab.fault(Fault::Corrupt { mode: Mode::Drop, relays: droppers })?;
+    ask(&common)?;
+    lab.fault(Fault::Heal)?;
+
+    heading("Every relay is honest again, and the fleet is still running");
+    let (tallyproof, program, dir) = (short(&tallyproof), short(&program), dir.display());
+    println!(
+        "
+Ask      {tallyproof} ask --config {config} 'disk_free_pct < 10'
+         Hosts have role, patch, signatures, disk_free_pct, uptime_s, encrypted, store and region.
+Browse   {url} (the token is in {config})
+Break    {program} fault --dir {dir} kill q1
+Stop     {program} down --dir {dir}",
+        config = config.display(),
+        url = manifest.queriers[0].url,
+    );
+    Ok(())
+}
+
+/// The fleet gets a process group of its own, so that it outlives us and our terminal.
+fn start(dir: &Path, agents: Option<usize>) -> Result<Lab> {
+    if let Ok(earlier) = Lab::attach(dir) {
+        let _ = earlier.stop();
+    }
+    let agents =
+        agents.or(Plan::load(dir)?.map(|plan| plan.agents)).unwrap_or_else(agents_that_fit);
+    heading(&format!("Starting {agents} agents, on links that lose 20% and take 20-30 ms"));
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let log = dir.join("up.log");
+    let mut supervisor = Command::new(std::env::current_exe()?)
+        .args(["up", "--agents", &agents.to_string(), "--dir"])
+        .arg(dir)
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .stderr(File::create(&log)?)
+        .process_group(0)
+        .spawn()?;
+
+    let mut progress = File::open(&log)?;
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| Lab::wait_until_ready(dir, &mut supervisor));
+        while !waiting.is_finished() {
+            thread::sleep(Duration::from_millis(100));
+            io::copy(&mut progress, &mut io::stdout())?;
+        }
+        waiting.join().expect("waiting does not panic")
+    })
+}
+
+fn agents_that_fit() -> usize {
+    let number_in = |path: &str, label: &str| {
+        let text = fs::read_to_string(path).ok()?;
+        text.split_once(label)?.1.split_whitespace().next()?.parse::<u64>().ok()
+    };
+    let free = number_in("/proc/meminfo", "MemAvailable:").map(|kb| kb * 1024);
+    let allowed = number_in("/sys/fs/cgroup/memory.max", "");
+    let memory = free.into_iter().chain(allowed).min().unwrap_or(1 << 30);
+    let by_memory = (memory / MEMORY_BYTES_PER_AGENT) as usize / 1000 * 1000;
+    let by_cores = thread::available_parallelism().map_or(1, usize::from) * AGENTS_PER_CORE;
+    by_cores.min(by_memory).clamp(1000, larkspur::AGENTS)
+}
+
+/// One that reports to the queriers, and one that serves the largest store.
+fn forgers(manifest: &Manifest) -> Vec<String> {
+    let top = manifest.relays.iter().find(|relay| relay.parents.is_empty()).map(|r| &r.name);
+    let largest = manifest.stores.iter().max_by_key(|store| store.agents);
+    top.into_iter().chain(largest.map(|store| &store.relays[0])).cloned().collect()
+}
+
+/// Every relay of enough stores to hold `hosts` hosts, and how many stores that cuts off.
+fn droppers(manifest: &Manifest, hosts: usize) -> (usize, Vec<String>) {
+    let mut largest_first: Vec<_> = manifest.stores.iter().collect();
+    largest_first.sort_by_key(|store| std::cmp::Reverse(store.agents));
+    let (mut relays, mut hidden) = (std::collections::BTreeSet::new(), 0);
+    for store in largest_first {
+        if hidden < hosts {
+            relays.extend(&store.relays);
+            hidden += store.agents;
+        }
+    }
+    let cut_off = manifest.stores.iter().filter(|s| s.relays.iter().all(|r| relays.contains(r)));
+    (cut_off.count(), relays.into_iter().cloned().collect())
+}
+
+fn heading(text: &str) {
+    println!("\n== {text}");
+}
+
+fn short(path: &Path) -> String {
+    let here = std::env::current_dir().unwrap_or_else(|_| PathBuf::new());
+    path.strip_prefix(here).unwrap_or(path).display().to_string()
+}

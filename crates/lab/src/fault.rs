@@ -1,0 +1,57 @@
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::hostile::Mode;
+
+/// Something done to a running fleet. Nodes are queriers and relays, named as in `lab.json`.
+#[derive(Clone, Debug, PartialEq, clap::Subcommand, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    /// SIGKILL these queriers and relays
+    Kill {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Start them again, with their other faults still in force
+    Start {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// SIGSTOP them
+    Pause {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// SIGCONT them
+    Resume {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// They reach each other and no other node. Clients still reach an isolated querier
+    Isolate {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Nothing that FROM sends reaches TO, but the other direction still works
+    Cut {
+        from: String,
+        #[arg(required = true)]
+        to: Vec<String>,
+    },
+    /// These stores' agents go silent
+    Offline {
+        #[arg(required = true)]
+        stores: Vec<String>,
+    },
+    /// Replace the facts of the hosts in this inventory file
+    Facts { file: PathBuf },
+    /// These relays turn hostile, and keep their real keys
+    Corrupt {
+        mode: Mode,
+        #[arg(required = true)]
+        relays: Vec<String>,
+    },
+    /// End isolate, cut, offline and corrupt, and lift any quarantine
+    Heal,
+}

@@ -1,0 +1,43 @@
+//! The test rig. It runs the shipped queriers, relays and agents on real sockets, with links that
+//! lose and delay datagrams, and breaks them on request.
+//!
+//! ```no_run
+//! # use tallyproof_lab::{Fault, Lab, Options};
+//! # fn main() -> anyhow::Result<()> {
+//! let options = Options { agents: Some(2000), ..Options::default() };
+//! let lab = Lab::start(&std::env::current_exe()?, "/tmp/lab".as_ref(), &options)?;
+//! lab.fault(Fault::Kill { nodes: vec!["q1".into()] })?;
+//! let reply = lab.client()?.ask("patch == '7.2'")?;
+//! # Ok(())
+//! # }
+//! ```
+
+pub mod bench;
+pub mod cli;
+mod demo;
+mod fault;
+pub mod hostile;
+pub mod inventory;
+mod lab;
+pub mod larkspur;
+mod lines;
+mod link;
+pub mod manifest;
+pub mod meter;
+mod node;
+mod options;
+mod plan;
+mod seed;
+mod supervisor;
+
+pub use crate::{
+    fault::Fault, lab::Lab, link::Weather, manifest::Manifest, options::Options, plan::Plan,
+    seed::Seed,
+};
+
+/// Has the kernel kill this process when the thread that started it ends, even if it is paused.
+fn die_with_parent() -> std::io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    Ok(())
+}

@@ -1,0 +1,112 @@
+use std::{
+    hash::{BuildHasher, Hash, RandomState},
+    time::Duration,
+};
+
+use rand::{RngExt, rngs::SmallRng};
+use serde::{Deserialize, Serialize};
+
+/// What every link does to each datagram, in each direction.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Weather {
+    pub loss: f64,
+    pub duplicate: f64,
+    pub delay_ms: u32,
+    pub jitter_ms: u32,
+    /// If not 0, a link loses the same share of datagrams, but in outages of this length.
+    pub burst_ms: u32,
+}
+
+/// Draws the fate of datagrams.
+pub(super) struct Dice {
+    weather: Weather,
+    rng: SmallRng,
+    outages: RandomState,
+}
+
+impl Weather {
+    pub const LARKSPUR: Self =
+        Self { loss: 0.2, duplicate: 0.0, delay_ms: 20, jitter_ms: 10, burst_ms: 0 };
+
+    /// The longest that a datagram is held.
+    pub fn longest_delay(&self) -> Duration {
+        Duration::from_millis(u64::from(self.delay_ms + self.jitter_ms))
+    }
+}
+
+impl Dice {
+    pub fn new(weather: Weather) -> Self {
+        Self { weather, rng: rand::make_rng(), outages: RandomState::new() }
+    }
+
+    /// How many of `copies` get through, and how many duplicates the link adds to those.
+    /// `link` is looked at only if loss comes in bursts.
+    pub fn survivors<L: Hash>(
+        &mut self,
+        copies: u8,
+        now_ms: u64,
+        link: impl FnOnce() -> L,
+    ) -> (u8, u8) {
+        let Weather { loss, duplicate, burst_ms, .. } = self.weather;
+        let kept = match burst_ms {
+            0 => copies - self.successes(copies, loss),
+            _ if self.is_out(link(), now_ms) => 0,
+            _ => copies,
+        };
+        (kept, self.successes(kept, duplicate).min(u8::MAX - kept))
+    }
+
+    /// The millisecond at which to deliver a datagram: at least the delay after `sent_us`, and on
+    /// average half of the jitter more.
+    pub fn due_ms(&mut self, sent_us: u64) -> u64 {
+        let Weather { delay_ms, jitter_ms, .. } = self.weather;
+        // Rounding up to a whole millisecond supplies the last millisecond of jitter.
+        let jitter_us = self.rng.random_range(0..=jitter_ms.saturating_sub(1) * 1000);
+        (sent_us + u64::from(jitter_us)).div_ceil(1000) + u64::from(delay_ms)
+    }
+
+    fn successes(&mut self, trials: u8, chance: f64) -> u8 {
+        if chance == 0.0 {
+            return 0;
+        }
+        (0..trials).filter(|_| self.rng.random::<f64>() < chance).count() as u8
+    }
+
+    /// Hashing the link and the time needs no memory for each of a million links.
+    fn is_out(&self, link: impl Hash, now_ms: u64) -> bool {
+        let link = self.outages.hash_one(link);
+        let spell = (now_ms + (link >> 32)) / u64::from(self.weather.burst_ms);
+        (self.outages.hash_one((link, spell)) as f64) < self.weather.loss * u64::MAX as f64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_copy_is_lost_on_its_own() {
+        let mut dice = Dice::new(Weather::LARKSPUR);
+        let mut outcomes = [0_u32; 3];
+        (0..100_000).for_each(|_| outcomes[usize::from(dice.survivors(2, 0, || ()).0)] += 1);
+        for (seen, expected) in outcomes.into_iter().zip([4_000, 32_000, 64_000]) {
+            assert!(seen.abs_diff(expected) < 1000, "{outcomes:?}");
+        }
+    }
+
+    #[test]
+    fn bursts_lose_the_same_share_but_in_runs() {
+        let mut dice = Dice::new(Weather { burst_ms: 10, ..Weather::LARKSPUR });
+        let lost: Vec<_> = (0..500_000).map(|ms| dice.survivors(1, ms, || "link").0 == 0).collect();
+        assert!(lost.iter().filter(|&&lost| lost).count().abs_diff(100_000) < 6000);
+        assert!(lost.windows(2).filter(|pair| pair[0] && pair[1]).count() > 80_000);
+    }
+
+    #[test]
+    fn delay_covers_the_whole_range_and_no_more() {
+        let mut dice = Dice::new(Weather::LARKSPUR);
+        let delays_us: Vec<_> = (0..100_000).map(|sent| dice.due_ms(sent) * 1000 - sent).collect();
+        assert!(delays_us.iter().all(|delay| (20_000..=30_000).contains(delay)));
+        assert!((delays_us.iter().sum::<u64>() / 100_000).abs_diff(25_000) < 100);
+    }
+}

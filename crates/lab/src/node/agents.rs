@@ -1,0 +1,188 @@
+//! Many agents on one thread. Each is the shipped state machine with its own key, facts and
+//! datagrams. They share sockets and, if sharing is on, the work of reading identical queries.
+
+use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use tallyproof_net::{Clock, UdpLink};
+use tallyproof_protocol::{Agent, Node, Outbox, Reader, Time, addressee};
+use tallyproof_registry::{AgentId, SecretKey, StoreId};
+
+use super::{Enrolment, Order, Receipt, Wiring};
+use crate::{link::LossyLink, meter::Flow};
+
+/// What the kernel charges for a datagram from each of an agent's relays, with some to spare. With
+/// this much for each agent, nothing is lost even if we get no CPU during a whole question.
+const BUFFER_BYTES_PER_AGENT: usize = 8 << 10;
+const MAX_SOCKETS: usize = 200;
+const NEVER: Time = Time { micros: u64::MAX };
+
+pub(super) fn run(agents: usize, listen: IpAddr, sharing: bool, wiring: Wiring) -> Result<()> {
+    let Wiring { mut supervisor, weather, .. } = wiring;
+    let (clock, shared_reader) = (Clock::start(), Reader::new());
+    let mut crowd = Crowd { seats: Vec::with_capacity(agents), ..Crowd::default() };
+    for _ in 0..agents {
+        let Enrolment { key_seed, credentials, entry } = supervisor.read()?;
+        let (id, store) = (credentials.agent, credentials.card.store);
+        let (key, host) = (SecretKey::from_seed(key_seed.0), Arc::new(entry.to_host()?));
+        let reader = if sharing { shared_reader.clone() } else { Reader::new() };
+        crowd.seat(
+            id,
+            store,
+            Agent::new(key, credentials, host, reader, rand::random(), clock.now()),
+        );
+    }
+
+    let sockets = bind_enough(listen, agents)?;
+    let agents_per_socket = agents.div_ceil(sockets.len());
+    let mut link = LossyLink::new(sockets, weather);
+    loop {
+        if let Some(order) =
+            supervisor.wait(&mut link, crowd.wake_at().map(|t| clock.instant(t)))?
+        {
+            crowd.obey(order)?;
+            supervisor.confirm(&crowd.receipt(&link))?;
+        }
+        let now = clock.now();
+        link.deliver(|from, datagram| crowd.receive(now, from, datagram));
+        crowd.wake(clock.now());
+        crowd.flush(|seat, outbox| link.send(seat / agents_per_socket, seat, outbox));
+    }
+}
+
+#[derive(Default)]
+struct Crowd {
+    /// In order of ID from `first_id`, so a store's agents are together in memory.
+    seats: Vec<Seat>,
+    first_id: usize,
+    /// An entry whose time is not its seat's `alarm` is stale, and is skipped.
+    alarms: BinaryHeap<Reverse<(Time, u32)>>,
+    /// The first `filled` have datagrams from the seat named with them. The rest are spare.
+    outboxes: Vec<(usize, Outbox)>,
+    filled: usize,
+}
+
+struct Seat {
+    agent: Agent,
+    store: StoreId,
+    online: bool,
+    alarm: Time,
+    bytes: u64,
+    bytes_at_mark: u64,
+}
+
+impl Crowd {
+    fn seat(&mut self, id: AgentId, store: StoreId, agent: Agent) {
+        self.first_id = id.index() - self.seats.len();
+        let seat = Seat { agent, store, online: true, alarm: NEVER, bytes: 0, bytes_at_mark: 0 };
+        self.seats.push(seat);
+        self.act(self.seats.len() - 1, |_, _| ());
+    }
+
+    fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+        let Some(index) = addressee(datagram).and_then(|id| self.index(id)) else { return };
+        if self.seats[index].online {
+            self.seats[index].bytes += Flow::of(datagram, 1).bytes;
+            self.act(index, |agent, outbox| agent.receive(now, from, datagram, outbox));
+        }
+    }
+
+    /// Rounded up to a millisecond, so that agents whose timers are close wake together.
+    fn wake_at(&self) -> Option<Time> {
+        self.alarms.peek().map(|Reverse((at, _))| Time { micros: at.micros.next_multiple_of(1000) })
+    }
+
+    fn wake(&mut self, now: Time) {
+        // The bound stops an agent that is always due from starving the others' datagrams.
+        for _ in 0..self.seats.len() {
+            let Some(&Reverse((at, index))) = self.alarms.peek().filter(|next| next.0.0 <= now)
+            else {
+                return;
+            };
+            self.alarms.pop();
+            if self.seats[index as usize].alarm == at {
+                self.seats[index as usize].alarm = NEVER;
+                self.act(index as usize, |agent, outbox| agent.wake(now, outbox));
+            }
+        }
+    }
+
+    /// Lets one agent run, and notes what it wants sent and when it wants to be woken.
+    fn act(&mut self, index: usize, action: impl FnOnce(&mut Agent, &mut Outbox)) {
+        if self.filled == self.outboxes.len() {
+            self.outboxes.push((0, Outbox::default()));
+        }
+        let (seat, (owner, outbox)) = (&mut self.seats[index], &mut self.outboxes[self.filled]);
+        action(&mut seat.agent, outbox);
+        if !seat.online {
+            outbox.clear();
+        } else if !outbox.is_empty() {
+            seat.bytes += outbox.iter().map(|d| Flow::of(d.bytes, d.copies).bytes).sum::<u64>();
+            *owner = index;
+            self.filled += 1;
+        }
+        // Waking early is harmless, so an alarm that has moved later can be left as it is.
+        if let Some(at) = seat.agent.wake_at().filter(|&at| at < seat.alarm) {
+            seat.alarm = at;
+            self.alarms.push(Reverse((at, index as u32)));
+        }
+    }
+
+    fn flush(&mut self, mut send: impl FnMut(usize, &Outbox)) {
+        for (seat, outbox) in &mut self.outboxes[..std::mem::take(&mut self.filled)] {
+            send(*seat, outbox);
+            outbox.clear();
+        }
+    }
+
+    fn obey(&mut self, order: Order) -> Result<()> {
+        match order {
+            Order::Read => {}
+            Order::Faults(faults) => {
+                for seat in &mut self.seats {
+                    seat.online = faults.offline.binary_search(&seat.store).is_err();
+                }
+            }
+            Order::Facts(entries) => {
+                for (id, entry) in entries {
+                    let index = self.index(id).context("facts for another process's agent")?;
+                    let host = Arc::new(entry.to_host()?);
+                    self.act(index, |agent, _| agent.set_host(host));
+                }
+            }
+            Order::ForgetBusiest => {
+                self.seats.iter_mut().for_each(|seat| seat.bytes_at_mark = seat.bytes);
+            }
+        }
+        Ok(())
+    }
+
+    fn receipt(&self, link: &LossyLink) -> Receipt {
+        let stores = self.seats.chunk_by(|a, b| a.store == b.store);
+        let bytes = |seats: &[Seat]| (seats[0].store, seats.iter().map(|seat| seat.bytes).sum());
+        let since_mark = self.seats.iter().map(|seat| seat.bytes - seat.bytes_at_mark);
+        Receipt {
+            linked_agents: self.seats.iter().filter(|seat| seat.agent.is_linked()).count(),
+            store_bytes: stores.map(bytes).collect(),
+            busiest_agent_bytes: since_mark.max().unwrap_or(0),
+            ..Receipt::of(link)
+        }
+    }
+
+    fn index(&self, id: AgentId) -> Option<usize> {
+        id.index().checked_sub(self.first_id).filter(|&index| index < self.seats.len())
+    }
+}
+
+fn bind_enough(listen: IpAddr, agents: usize) -> Result<Vec<UdpLink>> {
+    let bind =
+        || UdpLink::bind((listen, 0).into()).with_context(|| format!("cannot bind {listen}"));
+    let first = bind()?;
+    let needed = (agents * BUFFER_BYTES_PER_AGENT).div_ceil(first.receive_buffer_bytes()?);
+    [Ok(first)].into_iter().chain((1..needed.min(MAX_SOCKETS)).map(|_| bind())).collect()
+}

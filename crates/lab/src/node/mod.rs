@@ -1,0 +1,79 @@
+//! The processes that a lab is made of. Each runs shipped code on a lossy link, and takes orders
+//! from its supervisor on standard input.
+
+mod agents;
+mod orders;
+mod querier;
+mod relay;
+
+use std::{io, net::SocketAddr, time::Instant};
+
+use anyhow::Result;
+use tallyproof_net::{Link, UdpLink};
+use tallyproof_protocol::Outbox;
+
+use self::orders::Supervisor;
+pub use self::orders::{Enrolment, Faults, Job, Order, Receipt, Start};
+use crate::link::{LossyLink, Weather};
+
+/// Runs whichever node the supervisor asks for.
+pub fn run() -> Result<()> {
+    crate::die_with_parent()?;
+    let mut supervisor = Supervisor::on_stdin()?;
+    let Start { job, weather, faults } = supervisor.read()?;
+    let wiring = Wiring { supervisor, weather, faults };
+    tallyproof::logging::init(false);
+    match job {
+        Job::Querier { config, addresses } => querier::run(&config, addresses, wiring),
+        Job::Relay { config } => relay::run(&config, wiring),
+        Job::Agents { agents, listen, sharing } => agents::run(agents, listen, sharing, wiring),
+    }
+}
+
+struct Wiring {
+    supervisor: Supervisor,
+    weather: Weather,
+    faults: Faults,
+}
+
+/// The link of a querier or relay. Obeying orders here keeps a relay to one thread.
+struct SupervisedLink<F> {
+    link: LossyLink,
+    supervisor: Supervisor,
+    on_faults: F,
+}
+
+impl Wiring {
+    /// `on_faults` is told of the first faults, and of every change.
+    fn wrap<F: FnMut(&Faults)>(self, socket: UdpLink, mut on_faults: F) -> SupervisedLink<F> {
+        let mut link = LossyLink::new(vec![socket], self.weather);
+        on_faults(&self.faults);
+        link.cuts = self.faults.cuts;
+        SupervisedLink { link, supervisor: self.supervisor, on_faults }
+    }
+}
+
+impl<F: FnMut(&Faults)> Link for SupervisedLink<F> {
+    fn send(&mut self, outbox: &Outbox) {
+        self.link.send(0, 0, outbox);
+    }
+
+    fn receive(
+        &mut self,
+        until: Option<Instant>,
+        each: &mut dyn FnMut(SocketAddr, &[u8]),
+    ) -> io::Result<()> {
+        while let Some(order) = self.supervisor.wait(&mut self.link, until)? {
+            if let Order::Faults(faults) = order {
+                (self.on_faults)(&faults);
+                self.link.cuts = faults.cuts;
+            }
+            self.supervisor.confirm(&Receipt::of(&self.link))?;
+            if !self.supervisor.has_more() {
+                break;
+            }
+        }
+        self.link.deliver(each);
+        Ok(())
+    }
+}

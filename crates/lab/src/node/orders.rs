@@ -1,0 +1,122 @@
+//! What a supervisor and its nodes say to each other.
+
+use std::{
+    io::{self, BufReader},
+    net::{IpAddr, SocketAddr},
+    os::{fd::AsFd, unix::net::UnixStream},
+    path::PathBuf,
+    time::Instant,
+};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyproof_registry::{AgentId, Credentials, Secret, StoreId};
+
+use crate::{
+    hostile::Mode,
+    inventory::Entry,
+    lines,
+    link::{Cuts, LossyLink, Weather},
+    meter::{self, Usage},
+};
+
+/// The first message. It carries the faults, so that a restarted node is never briefly healthy.
+#[derive(Serialize, Deserialize)]
+pub struct Start {
+    pub job: Job,
+    pub weather: Weather,
+    pub faults: Faults,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Job {
+    /// `addresses` has every querier's UDP address, which is how [`Cuts`] name them.
+    Querier {
+        config: PathBuf,
+        addresses: Vec<SocketAddr>,
+    },
+    Relay {
+        config: PathBuf,
+    },
+    /// An [`Enrolment`] for each agent follows, in order of ID.
+    Agents {
+        agents: usize,
+        listen: IpAddr,
+        sharing: bool,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Enrolment {
+    pub key_seed: Secret,
+    pub credentials: Credentials,
+    pub entry: Entry,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Faults {
+    pub cuts: Cuts,
+    pub hostile: Option<Mode>,
+    pub offline: Vec<StoreId>,
+}
+
+/// A node confirms each with a [`Receipt`], once it is in force.
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    /// Does nothing, for the sake of the receipt.
+    Read,
+    Faults(Faults),
+    Facts(Vec<(AgentId, Entry)>),
+    /// Starts afresh the search for the busiest agent.
+    ForgetBusiest,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Receipt {
+    pub usage: Usage,
+    pub ports: Vec<u16>,
+    pub linked_agents: usize,
+    pub store_bytes: Vec<(StoreId, u64)>,
+    pub busiest_agent_bytes: u64,
+}
+
+impl Receipt {
+    pub(super) fn of(link: &LossyLink) -> Self {
+        let usage = Usage { cpu_us: meter::process_cpu_us(), traffic: link.traffic };
+        Self { usage, ports: link.ports(), ..Self::default() }
+    }
+}
+
+/// A node's end of the conversation.
+pub(super) struct Supervisor(BufReader<UnixStream>);
+
+impl Supervisor {
+    pub fn on_stdin() -> io::Result<Self> {
+        Ok(Self(BufReader::new(io::stdin().as_fd().try_clone_to_owned()?.into())))
+    }
+
+    pub fn read<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        match lines::read(&mut self.0) {
+            // The supervisor is gone, and nobody else would ever stop us.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => std::process::exit(0),
+            message => message,
+        }
+    }
+
+    /// Waits on `link`, and returns an order if one came meanwhile.
+    pub fn wait(
+        &mut self,
+        link: &mut LossyLink,
+        until: Option<Instant>,
+    ) -> io::Result<Option<Order>> {
+        let waiting = self.has_more() || link.wait(until, self.0.get_ref().as_fd())?;
+        waiting.then(|| self.read()).transpose()
+    }
+
+    pub fn has_more(&self) -> bool {
+        !self.0.buffer().is_empty()
+    }
+
+    pub fn confirm(&mut self, receipt: &Receipt) -> io::Result<()> {
+        lines::write(self.0.get_ref(), receipt)
+    }
+}

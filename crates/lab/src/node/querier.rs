@@ -1,0 +1,41 @@
+use std::{
+    net::SocketAddr,
+    path::Path,
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use anyhow::Result;
+use tallyproof::config::QuerierConfig;
+use tallyproof_ledger::{Gate, NodeId};
+
+use super::{Faults, Wiring};
+use crate::link::Cuts;
+
+pub(super) fn run(config: &Path, addresses: Vec<SocketAddr>, wiring: Wiring) -> Result<()> {
+    let config = QuerierConfig::load(config)?;
+    let cuts = Mutex::new(wiring.faults.cuts.clone());
+    let gate = Arc::new(CutGate { own: config.listen_udp, addresses, cuts });
+    let on_faults = {
+        let gate = Arc::clone(&gate);
+        move |faults: &Faults| {
+            gate.cuts.lock().unwrap_or_else(PoisonError::into_inner).clone_from(&faults.cuts);
+        }
+    };
+    tallyproof::querier::run(config, move |socket| wiring.wrap(socket, on_faults), gate)
+}
+
+/// Applies a querier's cuts to the ledger's traffic too.
+struct CutGate {
+    own: SocketAddr,
+    addresses: Vec<SocketAddr>,
+    cuts: Mutex<Cuts>,
+}
+
+impl Gate for CutGate {
+    fn passes(&self, from: NodeId, to: NodeId) -> bool {
+        let address = |node: NodeId| self.addresses.get((node as usize).checked_sub(1)?);
+        let (Some(&from), Some(&to)) = (address(from), address(to)) else { return true };
+        let cuts = self.cuts.lock().unwrap_or_else(PoisonError::into_inner);
+        if from == self.own { cuts.reaches(to) } else { cuts.hears(from) }
+    }
+}

@@ -1,0 +1,70 @@
+use std::path::PathBuf;
+
+use clap::value_parser;
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::MAX_PATHS;
+
+pub(crate) const MAX_QUERIERS: usize = 15;
+
+/// What fleet to run. Whatever is left out is as it was last time in that directory, or else has
+/// Larkspur's value.
+#[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
+#[command(about = None, long_about = None, next_help_heading = "The fleet")]
+pub struct Options {
+    /// Generate this many hosts [default: 10000 for `up`, 400000 for `bench`]
+    #[arg(long, value_name = "N", conflicts_with = "inventory", value_parser = count(1, 50_000_000))]
+    pub agents: Option<usize>,
+    /// Take the hosts from this file, one JSON object a line
+    #[arg(long, value_name = "FILE")]
+    pub inventory: Option<PathBuf>,
+    /// [default: 3 for every 400 agents, and at least 12]
+    #[arg(long, value_name = "N", value_parser = count(1, 1_000_000))]
+    pub relays: Option<usize>,
+    /// [default: 5]
+    #[arg(long, value_name = "N", value_parser = count(1, MAX_QUERIERS))]
+    pub queriers: Option<usize>,
+    /// How many relays each store and each relay reports to [default: 3]
+    #[arg(long, value_name = "N", value_parser = count(1, MAX_PATHS))]
+    pub paths: Option<usize>,
+    /// Decides keys, stores and facts [default: a fresh one]
+    #[arg(long, value_name = "S")]
+    pub seed: Option<u64>,
+
+    /// The share of datagrams that each link loses, each way [default: 0.2]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    pub loss: Option<f64>,
+    /// Lose that share in outages of this length, instead of one by one [default: 0]
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(..=60_000))]
+    pub burst_ms: Option<u32>,
+    /// The share of datagrams that each link delivers twice [default: 0]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    pub duplicate: Option<f64>,
+    /// One way, on each link [default: 20]
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(..=10_000))]
+    pub delay_ms: Option<u32>,
+    /// Up to this much more, for each datagram [default: 10]
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(..=10_000))]
+    pub jitter_ms: Option<u32>,
+    /// Make every agent check, decrypt and compile each query for itself, as real ones do
+    #[arg(long)]
+    pub no_sharing: bool,
+
+    /// Spread the fleet over these hosts. Run `up` on each, with the same flags and seed
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires_all = ["machine", "seed"])]
+    pub machines: Vec<String>,
+    /// Which of --machines this is, from 0
+    #[arg(long, value_name = "INDEX", requires = "machines")]
+    pub machine: Option<usize>,
+    /// Use ports from here up [default: any that are free, or 7168 with --machines]
+    #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
+    pub first_port: Option<u16>,
+}
+
+pub(crate) fn share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or("give a share from 0 to 1, such as 0.2 for 20%")
+}
+
+fn count(least: usize, most: usize) -> clap::builder::RangedU64ValueParser<usize> {
+    (least as u64..=most as u64).into()
+}

@@ -1,0 +1,204 @@
+//! Which fleet a directory holds, and where each part of it runs.
+
+use std::{
+    fs,
+    net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs},
+    ops::Range,
+    path::Path,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::{Options, Seed, Weather, larkspur, options::MAX_QUERIERS};
+
+pub(crate) const FILE: &str = "plan.json";
+pub(crate) const USUAL_FIRST_PORT: u16 = 7168;
+const DEFAULT_AGENTS: usize = 10_000;
+/// From the first port: the supervisor, the queriers' HTTPS and UDP, their ledgers, the relays.
+const QUERIER_PORTS: usize = 1;
+const LEDGER_PORTS: usize = QUERIER_PORTS + MAX_QUERIERS;
+const RELAY_PORTS: usize = LEDGER_PORTS + MAX_QUERIERS + 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub agents: usize,
+    /// If not, the hosts are generated from the seed.
+    pub has_inventory: bool,
+    pub relays: usize,
+    pub queriers: usize,
+    pub paths: usize,
+    pub seed: Seed,
+    pub weather: Weather,
+    pub sharing: bool,
+    pub machines: Vec<IpAddr>,
+    /// Which of them this is.
+    pub machine: usize,
+    /// 0 until free ports have been found.
+    pub first_port: u16,
+}
+
+impl Plan {
+    pub(crate) fn new(options: &Options, inventory_hosts: Option<usize>) -> Result<Self> {
+        let agents = inventory_hosts.or(options.agents).unwrap_or(DEFAULT_AGENTS);
+        let spread = !options.machines.is_empty();
+        let mut plan = Self {
+            agents,
+            has_inventory: inventory_hosts.is_some(),
+            relays: options.relays.unwrap_or(larkspur::relays_for(agents)),
+            queriers: options.queriers.unwrap_or(5),
+            paths: options.paths.unwrap_or(3),
+            seed: options.seed.map_or_else(Seed::fresh, Seed),
+            weather: Weather::LARKSPUR,
+            sharing: true,
+            machines: resolve(&options.machines)?,
+            machine: options.machine.unwrap_or(0),
+            first_port: options.first_port.unwrap_or(if spread { USUAL_FIRST_PORT } else { 0 }),
+        };
+        let machines = plan.machines.len();
+        ensure!(plan.machine < machines, "--machine counts from 0, so it must be under {machines}");
+        ensure!(
+            usize::from(plan.first_port) + plan.ports() <= usize::from(u16::MAX),
+            "there are not {} ports on a machine: use fewer relays or more machines",
+            plan.ports()
+        );
+        plan.adjust(options)?;
+        Ok(plan)
+    }
+
+    /// The plan of the fleet in `dir`, if there is one.
+    pub fn load(dir: &Path) -> Result<Option<Self>> {
+        let path = dir.join(FILE);
+        let read = || Ok::<_, anyhow::Error>(serde_json::from_slice(&fs::read(&path)?)?);
+        (path.exists().then(read).transpose())
+            .with_context(|| format!("cannot read {}: use an empty directory", path.display()))
+    }
+
+    /// Takes the options that may change from run to run, and refuses a change to any other.
+    pub(crate) fn adjust(&mut self, options: &Options) -> Result<()> {
+        let fixed = [
+            ("agents", options.agents.map(|n| n as u64), self.agents as u64),
+            ("relays", options.relays.map(|n| n as u64), self.relays as u64),
+            ("queriers", options.queriers.map(|n| n as u64), self.queriers as u64),
+            ("paths", options.paths.map(|n| n as u64), self.paths as u64),
+            ("seed", options.seed, self.seed.0),
+            ("machine", options.machine.map(|n| n as u64), self.machine as u64),
+            ("first-port", options.first_port.map(u64::from), self.first_port.into()),
+        ];
+        for (flag, given, saved) in fixed {
+            if given.is_some_and(|given| given != saved) {
+                bail!(
+                    "this directory holds a fleet with --{flag} {saved}: \
+                     leave that flag out, or use an empty directory"
+                );
+            }
+        }
+        ensure!(
+            options.machines.is_empty() || resolve(&options.machines)? == self.machines,
+            "this directory holds a fleet on other --machines: use an empty directory"
+        );
+        let old = self.weather;
+        self.weather = Weather {
+            loss: options.loss.unwrap_or(old.loss),
+            duplicate: options.duplicate.unwrap_or(old.duplicate),
+            delay_ms: options.delay_ms.unwrap_or(old.delay_ms),
+            jitter_ms: options.jitter_ms.unwrap_or(old.jitter_ms),
+            burst_ms: options.burst_ms.unwrap_or(old.burst_ms),
+        };
+        self.sharing = !options.no_sharing;
+        Ok(())
+    }
+
+    /// How many ports the fleet takes on each machine.
+    pub(crate) fn ports(&self) -> usize {
+        RELAY_PORTS + self.relays.div_ceil(self.field_machines().len())
+    }
+
+    pub(crate) fn own_ip(&self) -> IpAddr {
+        self.machines[self.machine]
+    }
+
+    /// For datagrams, and also for HTTPS.
+    pub(crate) fn querier_address(&self, querier: usize) -> SocketAddr {
+        self.address(querier % self.machines.len(), QUERIER_PORTS + querier)
+    }
+
+    pub(crate) fn ledger_address(&self, querier: usize) -> SocketAddr {
+        self.address(querier % self.machines.len(), LEDGER_PORTS + querier)
+    }
+
+    /// Relays are dealt out in turn, so that each layer is spread over all machines.
+    pub(crate) fn relay_address(&self, relay: usize) -> SocketAddr {
+        let field = self.field_machines();
+        self.address(field.start + relay % field.len(), RELAY_PORTS + relay / field.len())
+    }
+
+    /// The IDs of the agents that run on this machine.
+    pub(crate) fn own_agents(&self) -> Range<usize> {
+        let field = self.field_machines();
+        let before =
+            |machine: usize| machine.saturating_sub(field.start) * self.agents / field.len();
+        before(self.machine)..before(self.machine + 1)
+    }
+
+    /// The machines for relays and agents. If there are enough, queriers have theirs to themselves.
+    fn field_machines(&self) -> Range<usize> {
+        let machines = self.machines.len();
+        if machines > 2 * self.queriers { self.queriers..machines } else { 0..machines }
+    }
+
+    fn address(&self, machine: usize, offset: usize) -> SocketAddr {
+        SocketAddr::new(self.machines[machine], self.first_port + offset as u16)
+    }
+}
+
+fn resolve(hosts: &[String]) -> Result<Vec<IpAddr>> {
+    let mut machines = Vec::new();
+    for host in hosts {
+        let found = (host.as_str(), 0).to_socket_addrs().into_iter().flatten();
+        let ip = (found.map(|address| address.ip()).min()).with_context(|| {
+            format!("--machines: cannot find {host:?}. Give names or addresses")
+        })?;
+        ensure!(!machines.contains(&ip), "--machines: {ip} is listed twice");
+        machines.push(ip);
+    }
+    if machines.is_empty() {
+        machines.push(Ipv4Addr::LOCALHOST.into());
+    }
+    Ok(machines)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn machines_divide_a_fleet_with_no_gap_and_no_overlap() {
+        for count in [1, 3, 10, 11, 200] {
+            let machines = (1..=count).map(|n| format!("127.0.0.{n}")).collect();
+            let mut plan = Plan::new(&Options { machines, ..Options::default() }, None).unwrap();
+            let addresses: HashSet<_> = (0..plan.relays)
+                .map(|relay| plan.relay_address(relay))
+                .chain((0..5).flat_map(|q| [plan.querier_address(q), plan.ledger_address(q)]))
+                .collect();
+            assert_eq!(addresses.len(), plan.relays + 10);
+
+            let agents = (0..count).flat_map(|machine| {
+                plan.machine = machine;
+                plan.own_agents()
+            });
+            assert!(agents.eq(0..DEFAULT_AGENTS));
+        }
+    }
+
+    #[test]
+    fn links_may_change_between_runs_but_the_fleet_may_not() {
+        let mut plan = Plan::new(&Options::default(), None).unwrap();
+        plan.adjust(&Options { loss: Some(0.0), paths: Some(3), ..Options::default() }).unwrap();
+        assert_eq!(plan.weather.loss, 0.0);
+        let error = plan.adjust(&Options { paths: Some(1), ..Options::default() }).unwrap_err();
+        assert!(error.to_string().contains("--paths 3"));
+    }
+}

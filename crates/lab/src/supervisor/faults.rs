@@ -1,0 +1,205 @@
+//! Putting each fault in force.
+
+use std::{
+    net::{SocketAddr, TcpStream},
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use tallyproof_registry::StoreId;
+
+use super::{
+    fleet::{Fleet, start_all},
+    process::Process,
+};
+use crate::{
+    Fault,
+    manifest::State,
+    meter::Role,
+    node::{Faults, Order},
+};
+
+/// Enough for queriers that were cut off to find each other and elect a leader.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(20);
+/// For a proof that was on its way up to be saved, or for every querier to learn of a change.
+const PROOFS_SETTLE: Duration = Duration::from_millis(700);
+
+impl Fleet {
+    /// A fault that names something unknown changes nothing.
+    pub fn apply(&mut self, fault: Fault) -> Result<()> {
+        match fault {
+            Fault::Kill { nodes } => {
+                let mut chosen = self.chosen(&nodes)?;
+                chosen.iter().for_each(|process| process.signal(Signal::KILL));
+                chosen.iter_mut().for_each(|process| process.kill());
+            }
+            Fault::Start { nodes } => {
+                let plan = self.plan.clone();
+                start_all(self.chosen(&nodes)?, &plan)?;
+                self.find(&nodes)?.into_iter().try_for_each(|node| self.await_https(node))?;
+            }
+            Fault::Pause { nodes } => {
+                let mut chosen = self.chosen(&nodes)?;
+                chosen.iter().for_each(|process| process.signal(Signal::STOP));
+                chosen.iter_mut().for_each(|process| process.pause());
+            }
+            Fault::Resume { nodes } => {
+                let mut chosen = self.chosen(&nodes)?;
+                chosen.iter_mut().for_each(|process| process.resume());
+                chosen.into_iter().try_for_each(Process::confirm)?;
+            }
+            Fault::Isolate { nodes } => self.isolate(&self.find(&nodes)?)?,
+            Fault::Cut { from, to } => {
+                let from = self.find_here(&[from])?[0];
+                let to: Vec<_> = self.find(&to)?.iter().map(|&node| self.address(node)).collect();
+                self.change(|node, _, faults| {
+                    faults.cuts.unreachable.extend(to.iter().filter(|_| node == from));
+                })?;
+            }
+            Fault::Offline { stores } => self.take_offline(&stores)?,
+            Fault::Facts { file } => self.change_facts(&file)?,
+            Fault::Corrupt { mode, relays } => {
+                let chosen = self.find_here(&relays)?;
+                let queriers = self.plan.queriers;
+                ensure!(
+                    chosen.iter().all(|&node| node >= queriers),
+                    "only relays can be corrupted"
+                );
+                self.change(|node, _, faults| {
+                    if chosen.contains(&node) {
+                        faults.hostile = Some(mode);
+                    }
+                })?;
+            }
+            Fault::Heal => {
+                self.quarantine_to_lift |=
+                    self.processes.iter().any(|p| p.faults.hostile.is_some());
+                self.change(|_, _, faults| *faults = Faults::default())?;
+            }
+        }
+        self.lift_quarantine()
+    }
+
+    /// Whoever was isolated before, and is not now named, stays where they were.
+    fn isolate(&mut self, nodes: &[usize]) -> Result<()> {
+        let island: Vec<_> = nodes.iter().map(|&node| self.address(node)).collect();
+        self.change(|node, _, faults| match &mut faults.cuts.island {
+            own if nodes.contains(&node) => *own = Some(island.clone()),
+            Some(other) => other.retain(|address| !island.contains(address)),
+            None => {}
+        })
+    }
+
+    fn take_offline(&mut self, names: &[String]) -> Result<()> {
+        let find = |name: &String| {
+            let store = self.manifest.stores.iter().position(|store| store.name == *name);
+            let store =
+                store.with_context(|| format!("there is no store {name:?}: see lab.json"))?;
+            Ok(StoreId(store as u32))
+        };
+        let stores = names.iter().map(find).collect::<Result<Vec<_>>>()?;
+        self.change(|_, role, faults| {
+            if role == Role::Agents {
+                faults.offline.extend(&stores);
+                faults.offline.sort_unstable();
+                faults.offline.dedup();
+            }
+        })
+    }
+
+    fn change_facts(&mut self, file: &Path) -> Result<()> {
+        let mut changes = self.labels.change_facts(file)?;
+        for (crowd, process) in self.crowds.clone().into_iter().zip(self.crowd_processes()) {
+            let own = changes.extract_if(.., |(agent, _)| crowd.contains(&agent.index()));
+            process.order(&Order::Facts(own.collect()));
+        }
+        self.crowd_processes().iter_mut().try_for_each(Process::confirm)
+    }
+
+    /// Edits every process's faults, and returns once the changes are in force.
+    fn change(&mut self, edit: impl Fn(usize, Role, &mut Faults)) -> Result<()> {
+        for (node, process) in self.processes.iter_mut().enumerate() {
+            let before = process.faults.clone();
+            edit(node, process.role(), &mut process.faults);
+            if process.faults != before {
+                process.order(&Order::Faults(process.faults.clone()));
+            }
+        }
+        self.processes.iter_mut().try_for_each(Process::confirm)?;
+        // What was sent before the change is still on its way.
+        thread::sleep(self.plan.weather.longest_delay());
+        Ok(())
+    }
+
+    /// With too few queriers up, this is left for the fault that brings them back.
+    fn lift_quarantine(&mut self) -> Result<()> {
+        let able = self.processes[..self.plan.queriers].iter().filter(|querier| {
+            matches!(querier.state, State::Running | State::Elsewhere)
+                && querier.faults == Faults::default()
+        });
+        if !self.quarantine_to_lift || able.count() * 2 <= self.plan.queriers {
+            return Ok(());
+        }
+        self.quarantine_to_lift = false;
+        if let Some(running) = self.processes.iter().position(|p| p.state == State::Running) {
+            self.client.prefer(running);
+        }
+        let deadline = Instant::now() + LEDGER_PATIENCE;
+        for _ in 0..2 {
+            while let Err(error) = self.client.lift_all_quarantines() {
+                ensure!(Instant::now() < deadline, "cannot lift the quarantine: {error:#}");
+                thread::sleep(Duration::from_millis(100));
+            }
+            thread::sleep(PROOFS_SETTLE);
+        }
+        Ok(())
+    }
+
+    /// A querier may not be ready for a while, or ever, but it should at least be able to say so.
+    fn await_https(&mut self, node: usize) -> Result<()> {
+        let deadline = Instant::now() + LEDGER_PATIENCE;
+        while node < self.plan.queriers && TcpStream::connect(self.address(node)).is_err() {
+            let process = &mut self.processes[node];
+            process.refresh();
+            ensure!(process.is_live(), process.last_words());
+            ensure!(Instant::now() < deadline, "{} has started, but does not listen", process.name);
+            thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
+    }
+
+    fn chosen(&mut self, names: &[String]) -> Result<Vec<&mut Process>> {
+        let nodes = self.find_here(names)?;
+        let all = self.processes.iter_mut().enumerate();
+        Ok(all.filter_map(|(node, process)| nodes.contains(&node).then_some(process)).collect())
+    }
+
+    fn find_here(&self, names: &[String]) -> Result<Vec<usize>> {
+        let nodes = self.find(names)?;
+        for (&node, name) in nodes.iter().zip(names) {
+            let (here, ip) =
+                (self.processes[node].state != State::Elsewhere, self.address(node).ip());
+            ensure!(here, "{name} runs on {ip}: give this fault there");
+        }
+        Ok(nodes)
+    }
+
+    fn find(&self, names: &[String]) -> Result<Vec<usize>> {
+        let nodes = &self.processes[..self.plan.queriers + self.plan.relays];
+        let find = |name: &String| {
+            (nodes.iter().position(|process| process.name == *name))
+                .with_context(|| format!("there is no querier or relay {name:?}: see lab.json"))
+        };
+        names.iter().map(find).collect()
+    }
+
+    fn address(&self, node: usize) -> SocketAddr {
+        match node.checked_sub(self.plan.queriers) {
+            Some(relay) => self.plan.relay_address(relay),
+            None => self.plan.querier_address(node),
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! The processes of a running fleet: starting them, reading their meters, and stopping them.
+
+use std::{
+    io::{BufWriter, Write},
+    net::SocketAddr,
+    ops::Range,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use rayon::prelude::*;
+use rustix::process::Signal;
+use tallyproof::client::Client;
+use tallyproof_registry::{AgentId, Bytes, RelayId};
+
+use super::{
+    hosts::Labels,
+    prepare::{Layout, Prepared},
+    process::Process,
+};
+use crate::{
+    Manifest, Plan, lines,
+    manifest::{self, State},
+    meter::{self, Reading, Role},
+    node::{Enrolment, Job, Order},
+};
+
+/// With fewer, another process would cost more than it saves.
+const MIN_AGENTS_PER_PROCESS: usize = 1000;
+/// How long a querier gets to finish its questions and close its disk.
+const GRACE: Duration = Duration::from_secs(3);
+
+pub(super) struct Fleet {
+    pub layout: Layout,
+    pub plan: Plan,
+    pub manifest: Manifest,
+    pub client: Client,
+    /// Queriers, relays, and then the processes of this machine's agents.
+    pub processes: Vec<Process>,
+    /// The IDs of the agents in each of those last processes.
+    pub crowds: Vec<Range<usize>>,
+    pub labels: Labels,
+    /// Set by `heal`, until enough queriers have been up to do it.
+    pub quarantine_to_lift: bool,
+    _claims: (std::fs::File, super::ports::Claim),
+}
+
+impl Fleet {
+    /// Starts every process. Agents go last, so that their first datagrams find a relay.
+    pub fn start(prepared: Prepared, control: SocketAddr) -> Result<Self> {
+        let manifest = describe(&prepared, control);
+        let (mut processes, crowds) = (nodes(&prepared), crowds(prepared.plan.own_agents()));
+        let Prepared { layout, plan, fleet_key, registry, entries, claims, .. } = prepared;
+        let here: Vec<_> = processes.iter_mut().filter(|p| p.state == State::Down).collect();
+        eprintln!("Starting {} queriers and relays", here.len());
+        start_all(here, &plan)?;
+
+        eprintln!("Starting {} agents in {} processes", plan.own_agents().len(), crowds.len());
+        let first_crowd = processes.len();
+        for (number, crowd) in crowds.iter().enumerate() {
+            let job =
+                Job::Agents { agents: crowd.len(), listen: plan.own_ip(), sharing: plan.sharing };
+            let name = format!("agents{number}");
+            let log = layout.logs().join(format!("{name}.log"));
+            let mut process = Process::new(name, job, log, true);
+            process.spawn(plan.weather)?;
+            processes.push(process);
+        }
+        processes[first_crowd..].par_iter().zip(&crowds).try_for_each(|(process, crowd)| {
+            let mut stream = BufWriter::new(process.stream().expect("it has just started"));
+            let sent = crowd.clone().try_for_each(|agent| {
+                let key_seed = Bytes(plan.seed.bytes("agent", agent));
+                let credentials = registry.credentials(&fleet_key, AgentId(agent as u32));
+                let entry = entries[agent].clone();
+                lines::write(&mut stream, &Enrolment { key_seed, credentials, entry })
+            });
+            sent.and_then(|()| stream.flush()).map_err(|_| process.last_words())
+        })?;
+
+        Ok(Self {
+            client: Client::new(&manifest.client_config())?,
+            labels: Labels::new(&layout.fleet(), entries),
+            quarantine_to_lift: false,
+            _claims: claims,
+            layout,
+            plan,
+            manifest,
+            processes,
+            crowds,
+        })
+    }
+
+    /// How many of this machine's agents are not yet linked, and which queriers are not yet ready.
+    pub fn unready(&mut self) -> Result<(usize, Vec<String>)> {
+        let crowds = self.crowd_processes();
+        order_all(crowds, &Order::Read)?;
+        let linked: usize = crowds.iter().map(|crowd| crowd.receipt.linked_agents).sum();
+        if let Some(dead) = self.processes.iter().find(|process| process.state == State::Down) {
+            return Err(dead.last_words());
+        }
+        let waiting = |&querier: &usize| {
+            self.processes[querier].is_live()
+                && !self.client.get_at(querier, "/readyz").is_ok_and(|reply| reply.status == 200)
+        };
+        let queriers = (0..self.plan.queriers).filter(waiting);
+        let queriers = queriers.map(|querier| self.processes[querier].name.clone()).collect();
+        Ok((self.plan.own_agents().len() - linked, queriers))
+    }
+
+    pub fn crowd_processes(&mut self) -> &mut [Process] {
+        &mut self.processes[self.plan.queriers + self.plan.relays..]
+    }
+
+    /// Notices what has happened to processes, and says if anything has.
+    pub fn refresh(&mut self) -> bool {
+        self.processes.iter_mut().fold(false, |changed, process| process.refresh() | changed)
+    }
+
+    /// Brings `lab.json` up to date.
+    pub fn publish(&mut self) -> Result<()> {
+        let Manifest { queriers, relays, .. } = &mut self.manifest;
+        let listed = (queriers.iter_mut().map(|querier| (&mut querier.pid, &mut querier.state)))
+            .chain(relays.iter_mut().map(|relay| (&mut relay.pid, &mut relay.state)));
+        for ((pid, state), process) in listed.zip(&self.processes) {
+            (*pid, *state) = (process.pid, process.state);
+        }
+        self.manifest.save(&self.layout.0)
+    }
+
+    pub fn meter(&mut self) -> Result<Vec<Reading>> {
+        order_all(&mut self.processes, &Order::Read)?;
+        let drops = meter::kernel_drops();
+        let reading = |process: &Process| {
+            let (mut usage, receipt) = (process.earlier, &process.receipt);
+            usage += receipt.usage;
+            usage.traffic.overflowed +=
+                receipt.ports.iter().filter_map(|p| drops.get(p)).sum::<u64>();
+            let stores = receipt.store_bytes.iter();
+            let store_name = |store: usize| self.manifest.stores[store].name.clone();
+            Reading {
+                name: process.name.clone(),
+                role: process.role(),
+                usage,
+                memory_bytes: process
+                    .pid
+                    .filter(|_| process.is_live())
+                    .map_or(0, meter::memory_bytes),
+                store_bytes: stores
+                    .map(|(store, bytes)| (store_name(store.index()), *bytes))
+                    .collect(),
+                busiest_agent_bytes: receipt.busiest_agent_bytes,
+            }
+        };
+        Ok(self.processes.par_iter().filter(|p| p.state != State::Elsewhere).map(reading).collect())
+    }
+
+    pub fn stop(&mut self) {
+        for process in &self.processes {
+            let gently = process.role() == Role::Querier && process.state == State::Running;
+            process.signal(if gently { Signal::TERM } else { Signal::KILL });
+        }
+        let deadline = Instant::now() + GRACE;
+        for process in &mut self.processes {
+            while process.role() == Role::Querier && process.is_live() && Instant::now() < deadline
+            {
+                thread::sleep(Duration::from_millis(5));
+                process.refresh();
+            }
+            process.kill();
+        }
+    }
+}
+
+/// Starts those that are down, and returns once each is reading its socket.
+pub(super) fn start_all(mut processes: Vec<&mut Process>, plan: &Plan) -> Result<()> {
+    for process in processes.iter_mut().filter(|process| !process.is_live()) {
+        process.spawn(plan.weather)?;
+        process.order(&Order::Read);
+    }
+    processes.iter_mut().try_for_each(|process| process.confirm())?;
+    processes
+        .iter()
+        .find(|process| !process.is_live())
+        .map_or(Ok(()), |dead| Err(dead.last_words()))
+}
+
+pub(super) fn order_all(processes: &mut [Process], order: &Order) -> Result<()> {
+    let running = processes.iter_mut().filter(|process| process.state == State::Running);
+    running.for_each(|process| process.order(order));
+    processes.iter_mut().try_for_each(Process::confirm)
+}
+
+fn nodes(Prepared { layout, plan, registry, setup, .. }: &Prepared) -> Vec<Process> {
+    let addresses: Vec<_> = registry.queriers.iter().map(|querier| querier.address).collect();
+    let queriers = registry.queriers.iter().zip(&setup.querier_configs).map(|(querier, config)| {
+        let job = Job::Querier { config: config.clone(), addresses: addresses.clone() };
+        (&querier.name, querier.address, job)
+    });
+    let relays = registry.relays.iter().map(|relay| {
+        let config = layout.relay(&relay.name).join("relay.toml");
+        (&relay.name, relay.address, Job::Relay { config })
+    });
+    let process = |(name, address, job): (&String, SocketAddr, Job)| {
+        let log = layout.logs().join(format!("{name}.log"));
+        Process::new(name.clone(), job, log, address.ip() == plan.own_ip())
+    };
+    queriers.chain(relays).map(process).collect()
+}
+
+/// Divides the agents evenly over one process for each core.
+fn crowds(agents: Range<usize>) -> Vec<Range<usize>> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let count = agents.len().div_ceil(MIN_AGENTS_PER_PROCESS).min(cores);
+    let edge = |crowd: usize| agents.start + crowd * agents.len() / count;
+    (0..count).map(|crowd| edge(crowd)..edge(crowd + 1)).collect()
+}
+
+fn describe(Prepared { layout, registry, setup, .. }: &Prepared, control: SocketAddr) -> Manifest {
+    let names = |relays: &[RelayId]| {
+        relays.iter().map(|relay| registry.relays[relay.index()].name.clone()).collect()
+    };
+    let (pid, state) = (None, State::Down);
+    let queriers = registry.queriers.iter().zip(&setup.urls).map(|(querier, url)| {
+        let data_dir = layout.querier_data(&querier.name);
+        manifest::Querier { name: querier.name.clone(), url: url.clone(), pid, state, data_dir }
+    });
+    let relays = registry.relays.iter().map(|relay| manifest::Relay {
+        name: relay.name.clone(),
+        pid,
+        state,
+        address: relay.address,
+        parents: names(&relay.parents),
+        data_dir: layout.relay(&relay.name).join("data"),
+    });
+    let stores = registry.stores.iter().map(|store| manifest::Store {
+        name: store.name.clone(),
+        agents: store.seats as usize,
+        relays: names(&store.relays),
+    });
+    Manifest {
+        token: setup.token.clone(),
+        ca_cert: setup.ca_cert.clone(),
+        pid: std::process::id(),
+        control,
+        queriers: queriers.collect(),
+        relays: relays.collect(),
+        stores: stores.collect(),
+    }
+}

@@ -1,0 +1,182 @@
+//! `up`: starts this machine's part of a fleet, and looks after it until told to stop.
+
+mod faults;
+mod fleet;
+mod hosts;
+mod ports;
+mod prepare;
+mod process;
+mod trust;
+
+use std::{
+    io::{self, BufReader, Read},
+    net::{Ipv4Addr, TcpListener, TcpStream},
+    path::Path,
+    sync::mpsc::{self, Receiver, SyncSender},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+use signal_hook::{
+    consts::{SIGCHLD, SIGINT, SIGTERM},
+    iterator::Signals,
+};
+
+use self::fleet::{Fleet, order_all};
+use crate::{Fault, Options, lines, manifest, meter::Reading, node::Order};
+
+/// If the fleet gets no nearer to ready for this long, the user may as well have it as it is.
+const STALL: Duration = Duration::from_secs(60);
+const MAX_CALL_BYTES: u64 = 16 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Call {
+    pub token: String,
+    pub request: Request,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Fault(Fault),
+    Meter,
+    ForgetBusiest,
+    Stop,
+}
+
+pub(crate) type Outcome = Result<Vec<Reading>, String>;
+
+enum Event {
+    Call(Request, TcpStream),
+    ChildChanged,
+    Stop,
+}
+
+pub(crate) fn run(dir: &Path, options: &Options) -> Result<()> {
+    let started = Instant::now();
+    allow_many_files();
+    let prepared = prepare::prepare(dir, options)?;
+    let (sender, events) = mpsc::sync_channel(16);
+    let control = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    // Until there are signal handlers, a signal ends us at once, and the kernel ends our children.
+    let mut fleet = Fleet::start(prepared, control.local_addr()?)?;
+    forward_signals(sender.clone())?;
+
+    let outcome = wait_until_ready(&mut fleet, &events).and_then(|ready| {
+        if !ready {
+            return Ok(None);
+        }
+        forward_calls(control, fleet.manifest.token.clone(), sender);
+        fleet.publish()?;
+        let file = dir.join(manifest::FILE);
+        eprintln!("Ready after {:.1} s: see {}", started.elapsed().as_secs_f64(), file.display());
+        serve(&mut fleet, &events)
+    });
+    fleet.stop();
+    if dir.join(manifest::FILE).exists() {
+        fleet.publish()?;
+    }
+    drop(fleet);
+    if let Some(caller) = outcome? {
+        lines::write(caller, &Outcome::Ok(Vec::new()))?;
+    }
+    Ok(())
+}
+
+/// Ties the fleet's life to that of the program that holds the other end of our standard input.
+pub(crate) fn stop_when_stdin_closes() {
+    thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        let _ = signal_hook::low_level::raise(SIGTERM);
+    });
+}
+
+/// Returns false if told to stop first.
+fn wait_until_ready(fleet: &mut Fleet, events: &Receiver<Event>) -> Result<bool> {
+    let (mut best, mut improved_at, mut told_at) = (usize::MAX, Instant::now(), Instant::now());
+    loop {
+        fleet.refresh();
+        let (agents, queriers) = fleet.unready()?;
+        let waiting =
+            format!("{agents} agents to link and {} queriers to be ready", queriers.len());
+        match agents + queriers.len() {
+            0 => return Ok(true),
+            left if left < best => (best, improved_at) = (left, Instant::now()),
+            _ if improved_at.elapsed() > STALL => {
+                eprintln!("warning: gave up waiting for {waiting}");
+                return Ok(true);
+            }
+            _ => {}
+        }
+        if told_at.elapsed() > Duration::from_secs(2) {
+            eprintln!("Waiting for {waiting}");
+            told_at = Instant::now();
+        }
+        if let Ok(Event::Stop) = events.recv_timeout(Duration::from_millis(100)) {
+            return Ok(false);
+        }
+    }
+}
+
+/// Returns when told to stop, with the caller to tell once that is done.
+fn serve(fleet: &mut Fleet, events: &Receiver<Event>) -> Result<Option<TcpStream>> {
+    loop {
+        let event = events.recv()?;
+        if fleet.refresh() {
+            publish_or_warn(fleet);
+        }
+        let (request, caller) = match event {
+            Event::Call(request, caller) => (request, caller),
+            Event::ChildChanged => continue,
+            Event::Stop => return Ok(None),
+        };
+        let outcome = match request {
+            Request::Fault(fault) => {
+                let applied = fleet.apply(fault);
+                publish_or_warn(fleet);
+                applied.map(|()| Vec::new())
+            }
+            Request::Meter => fleet.meter(),
+            Request::ForgetBusiest => {
+                order_all(fleet.crowd_processes(), &Order::ForgetBusiest).map(|()| Vec::new())
+            }
+            Request::Stop => return Ok(Some(caller)),
+        };
+        let _ = lines::write(caller, &outcome.map_err(|error| format!("{error:#}")));
+    }
+}
+
+/// The disk may be full on purpose, and that should not end the experiment.
+fn publish_or_warn(fleet: &mut Fleet) {
+    if let Err(error) = fleet.publish() {
+        eprintln!("warning: {error:#}");
+    }
+}
+
+fn forward_signals(events: SyncSender<Event>) -> io::Result<()> {
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGCHLD])?;
+    let event = |signal| if signal == SIGCHLD { Event::ChildChanged } else { Event::Stop };
+    thread::spawn(move || signals.forever().try_for_each(|signal| events.send(event(signal)).ok()));
+    Ok(())
+}
+
+fn forward_calls(control: TcpListener, token: String, events: SyncSender<Event>) {
+    thread::spawn(move || {
+        for caller in control.incoming().flatten() {
+            let _ = caller.set_read_timeout(Some(Duration::from_secs(5)));
+            let call = lines::read::<Call>(&mut BufReader::new((&caller).take(MAX_CALL_BYTES)));
+            if let Some(call) = call.ok().filter(|call| call.token == token) {
+                let _ = events.send(Event::Call(call.request, caller));
+            }
+        }
+    });
+}
+
+/// Each node takes one of our files, and the usual soft limit is 1,024.
+fn allow_many_files() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    let _ = setrlimit(Resource::Nofile, limit);
+}

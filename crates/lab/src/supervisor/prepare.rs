@@ -1,0 +1,149 @@
+//! Turns options into a fleet's files, or finds the ones from last time.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use tallyproof::setup::{self, QuerierSite};
+use tallyproof_registry::{Charts, QuerierEntry, Registry, SecretKey, Settings};
+
+use super::{hosts, ports, trust};
+use crate::{Options, Plan, inventory::Entry, manifest, plan};
+
+/// Where things are in a lab's directory.
+pub(super) struct Layout(pub PathBuf);
+
+pub(super) struct Prepared {
+    pub layout: Layout,
+    pub plan: Plan,
+    pub fleet_key: SecretKey,
+    pub registry: Registry,
+    pub setup: setup::Fleet,
+    /// In order of agent ID.
+    pub entries: Vec<Entry>,
+    /// Keep other labs off our directory and our ports.
+    pub claims: (File, ports::Claim),
+}
+
+impl Layout {
+    pub fn fleet(&self) -> PathBuf {
+        self.0.join("fleet")
+    }
+
+    pub fn relay(&self, name: &str) -> PathBuf {
+        self.fleet().join("relays").join(name)
+    }
+
+    pub fn querier_data(&self, name: &str) -> PathBuf {
+        self.0.join("data").join(name)
+    }
+
+    pub fn logs(&self) -> PathBuf {
+        self.0.join("logs")
+    }
+}
+
+pub(super) fn prepare(dir: &Path, options: &Options) -> Result<Prepared> {
+    let layout = Layout(std::path::absolute(dir)?);
+    let lock = lock(&layout)?;
+    let _ = fs::remove_file(dir.join(manifest::FILE));
+
+    let given = options.inventory.as_deref().map(hosts::read).transpose()?;
+    let mut plan = match Plan::load(dir)? {
+        Some(mut plan) => plan.adjust(options).map(|()| plan)?,
+        None => {
+            let fleet = layout.fleet();
+            ensure!(!fleet.exists(), "{} is in the way: use an empty directory", fleet.display());
+            Plan::new(options, given.as_ref().map(Vec::len))?
+        }
+    };
+    let ports = ports::claim(&mut plan)?;
+    manifest::replace(&dir.join(plan::FILE), &serde_json::to_vec_pretty(&plan)?)?;
+    fs::create_dir_all(layout.fleet())?;
+    let entries = hosts::load(&layout.fleet(), &plan, given)?;
+
+    let fleet_key = plan.seed.key("fleet", 0);
+    let (registry, mut setup) = match setup::open_fleet(&layout.fleet())? {
+        Some(setup) => (setup::first_registry(&setup)?, setup),
+        None => {
+            eprintln!("Making keys for {} agents, from seed {}", plan.agents, plan.seed.0);
+            let registry = register(&plan, &fleet_key, &entries);
+            let sites: Vec<_> = (0..plan.queriers).map(|q| site(&layout, &plan, q)).collect();
+            let setup = setup::create_fleet(&layout.fleet(), &fleet_key, &registry, &sites)?;
+            (registry, setup)
+        }
+    };
+    if plan.machines.len() > 1 {
+        trust::derive_from_seed(&layout.fleet(), &plan, &mut setup)?;
+    }
+    create_missing_relays(&layout, &plan, &registry, &setup)?;
+    Ok(Prepared { layout, plan, fleet_key, registry, setup, entries, claims: (lock, ports) })
+}
+
+fn lock(layout: &Layout) -> Result<File> {
+    let dir = layout.0.display();
+    fs::create_dir_all(layout.logs()).with_context(|| format!("cannot create {dir}"))?;
+    let lock = File::create(layout.0.join("lab.lock"))?;
+    lock.try_lock().ok().with_context(|| {
+        format!("a fleet is already running in {dir}: stop it with `tallyproof-lab down`")
+    })?;
+    Ok(lock)
+}
+
+fn register(plan: &Plan, fleet_key: &SecretKey, entries: &[Entry]) -> Registry {
+    let settings = Settings { paths: plan.paths as u8, ..Settings::default() };
+    let mut registry = Registry::new(fleet_key.public(), settings);
+    let querier = |q| QuerierEntry { name: querier_name(q), address: plan.querier_address(q) };
+    registry.queriers = (0..plan.queriers).map(querier).collect();
+    for relay in 0..plan.relays {
+        let key = plan.seed.key("relay", relay).public();
+        registry.add_relay(format!("r{relay:04}"), key, plan.relay_address(relay));
+    }
+    let key = |agent| plan.seed.key("agent", agent).public();
+    let mut keys = (0..entries.len()).into_par_iter().map(key).collect::<Vec<_>>().into_iter();
+    for hosts in entries.chunk_by(|a, b| a.store == b.store) {
+        let store = registry.add_store(hosts[0].store.clone());
+        for (entry, key) in hosts.iter().zip(&mut keys) {
+            registry.add_agent(entry.host.clone(), entry.region.clone(), store, key);
+        }
+    }
+    registry.lay_paths();
+    registry
+}
+
+fn querier_name(querier: usize) -> String {
+    format!("q{}", querier + 1)
+}
+
+fn site(layout: &Layout, plan: &Plan, querier: usize) -> QuerierSite {
+    let (name, address) = (querier_name(querier), plan.querier_address(querier));
+    QuerierSite {
+        host: address.ip().to_string(),
+        listen_https: address,
+        listen_udp: address,
+        listen_ledger: plan.ledger_address(querier),
+        data_dir: layout.querier_data(&name),
+        name,
+    }
+}
+
+fn create_missing_relays(
+    layout: &Layout,
+    plan: &Plan,
+    registry: &Registry,
+    setup: &setup::Fleet,
+) -> Result<()> {
+    let charts = Charts::new(registry);
+    let own = registry.serving().filter(|(_, relay)| relay.address.ip() == plan.own_ip());
+    own.par_bridge().try_for_each(|(id, relay)| {
+        let dir = layout.relay(&relay.name);
+        if !dir.join("relay.toml").exists() {
+            let key = plan.seed.key("relay", id.index());
+            setup::create_relay(&dir, &key, &charts.of(id), relay.address, setup)?;
+        }
+        Ok(())
+    })
+}

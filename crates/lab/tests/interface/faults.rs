@@ -1,0 +1,101 @@
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::rig::{Rig, eventually, host, is_alive, list, state, text};
+
+#[test]
+fn a_fault_is_in_force_when_the_command_returns() {
+    let rig = Rig::with_inventory(&[]);
+    let pid = |role: &str| rig.manifest()[role][0]["pid"].as_u64().unwrap();
+    for role in ["queriers", "relays"] {
+        let (name, first) = (rig.manifest()[role][0]["name"].clone(), pid(role));
+        rig.fault(&["pause", text(&name)]);
+        assert_eq!(state(first).as_deref(), Some("T"));
+        rig.fault(&["resume", text(&name)]);
+        assert_ne!(state(first).as_deref(), Some("T"));
+        rig.fault(&["kill", text(&name)]);
+        assert!(!is_alive(first));
+        rig.fault(&["start", text(&name)]);
+        assert!(pid(role) != first && is_alive(pid(role)));
+    }
+
+    let unknown = rig.try_fault(&["kill", "q1", "q9"]);
+    assert!(!unknown.status.success() && String::from_utf8_lossy(&unknown.stderr).contains("q9"));
+    assert!(is_alive(pid("queriers")));
+}
+
+#[test]
+fn an_answer_reflects_new_facts_and_offline_stores() {
+    let rig = Rig::with_inventory(&[]);
+    assert_eq!(rig.verified("n == 1000")["count"], 0);
+    let file = rig.dir.path().join("new.jsonl");
+    fs::write(&file, host(7, json!({"n": 1000})) + &host(8, json!({"n": 1000}))).unwrap();
+    rig.fault(&["facts", file.to_str().unwrap()]);
+    assert_eq!(rig.verified("n == 1000")["count"], 2);
+
+    rig.fault(&["offline", "s5", "s6", "s7"]);
+    let (code, answer) = rig.ask("n == 1000");
+    assert_eq!((code, &answer["hosts"]), (3, &json!(["h8"])), "{answer}");
+    rig.fault(&["heal"]);
+    assert_eq!(rig.verified("n == 1000")["count"], 2);
+}
+
+#[test]
+fn a_forger_is_named_even_after_a_restart_and_heal_lets_it_back() {
+    let rig = Rig::with_inventory(&[]);
+    let relays = rig.manifest()["stores"][0]["relays"].clone();
+    let [forger, second, third] = [0, 1, 2].map(|path| text(&relays[path]));
+    rig.fault(&["kill", forger]);
+    rig.fault(&["corrupt", "forge", forger]);
+    rig.fault(&["start", forger]);
+    eventually("the forger is named", || {
+        let answer = rig.verified("n < 50");
+        assert_eq!(answer["count"], 50);
+        list(&answer["named_relays"]).iter().any(|it| it["relay"] == forger && it["proven"] == true)
+    });
+
+    rig.fault(&["heal"]);
+    rig.fault(&["kill", second, third]);
+    let answer = rig.ask("store == 's0'").1;
+    assert!(answer["count"].as_u64() > Some(15), "{answer}");
+    assert!(list(&answer["named_relays"]).iter().all(|named| named["proven"] == false), "{answer}");
+}
+
+#[test]
+fn isolation_cuts_the_ledger_too_and_outlasts_a_restart() {
+    let rig = Rig::with_inventory(&[]);
+    let client = rig.client();
+    rig.fault(&["isolate", "q1", "q2"]);
+    rig.fault(&["kill", "q1"]);
+    rig.fault(&["start", "q1"]);
+    eventually("the other three have a leader", || {
+        client.get_at(2, "/readyz").unwrap().status == 200
+    });
+    let mut saved = Value::Null;
+    eventually("they save an answer", || {
+        saved = client.ask_at(2, "n < 5", None).unwrap().json().unwrap();
+        saved["saved"] == true
+    });
+    let path = format!("/v1/queries/{}", text(&saved["id"]));
+    for querier in [0, 1] {
+        assert_eq!(client.get_at(querier, &path).unwrap().status, 503);
+    }
+    let alone: Value = client.ask_at(1, "n < 5", None).unwrap().json().unwrap();
+    assert!(alone["status"] != "verified" && alone["saved"] != true, "{alone}");
+
+    rig.fault(&["heal"]);
+    eventually("q1 has the answer", || client.get_at(0, &path).unwrap().status == 200);
+}
+
+#[test]
+fn with_two_queriers_up_a_count_is_verified_but_not_saved() {
+    let rig = Rig::with_inventory(&[]);
+    rig.fault(&["kill", "q1", "q2", "q3"]);
+    let (code, answer) = rig.ask("n < 5");
+    assert_eq!(
+        (code, &answer["count"], &answer["saved"]),
+        (6, &json!(5), &json!(false)),
+        "{answer}"
+    );
+}
