@@ -1,6 +1,8 @@
 //! The command line.
 
 mod ask;
+mod facts;
+mod manual;
 mod verify;
 
 use std::path::PathBuf;
@@ -26,6 +28,7 @@ pub struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Ask(ask::Ask),
+    Facts(facts::ShowFacts),
     Verify(verify::Verify),
     /// Run a querier
     Querier(Service),
@@ -33,6 +36,8 @@ enum Command {
     Relay(Service),
     /// Print the API's OpenAPI document
     Openapi,
+    Completions(manual::Completions),
+    ManPages(manual::ManPages),
 }
 
 /// How a command finds the queriers.
@@ -74,6 +79,9 @@ fn run(command: Command) -> Result<ExitCode> {
             relay::run(config, |link| link, |relay, _, _| relay)?;
         }
         Command::Openapi => println!("{}", querier::openapi().to_pretty_json()?),
+        Command::Facts(facts) => facts.run()?,
+        Command::Completions(completions) => completions.run(),
+        Command::ManPages(pages) => pages.run()?,
     }
     Ok(ExitCode::SUCCESS)
 }
