@@ -29,12 +29,13 @@ const MAX_COPIES_PER_SEND: usize = 32;
 /// How long one outbox may wait in all for room in the kernel's send buffer.
 const MAX_SEND_WAIT: Duration = Duration::from_millis(20);
 
-/// A UDP socket that receives in batches, and sends all copies of a datagram in one system call.
+/// A UDP socket that receives in batches, and can send all copies of a datagram in one system call.
 pub struct UdpLink {
     socket: UdpSocket,
     state: UdpSocketState,
     slots: Vec<u8>,
     copies: Vec<u8>,
+    copies_per_send: usize,
     waker: Waker,
     bell: Bell,
     unsent: u64,
@@ -57,7 +58,23 @@ impl UdpLink {
         let _ = state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES);
         let (waker, bell) = waker::pair()?;
         let slots = vec![0; SLOTS * SLOT_BYTES];
-        Ok(Self { socket, state, slots, copies: Vec::new(), waker, bell, unsent: 0 })
+        Ok(Self {
+            socket,
+            state,
+            slots,
+            copies: Vec::new(),
+            copies_per_send: 1,
+            waker,
+            bell,
+            unsent: 0,
+        })
+    }
+
+    /// Hands the kernel all copies of a datagram as one packet, to be split as late as it can. That
+    /// saves CPU, but a firewall or queue that drops the packet first drops every copy, and on
+    /// virtual interfaces it is never split. So it is off at first.
+    pub fn set_offload(&mut self, offload: bool) {
+        self.copies_per_send = if offload { MAX_COPIES_PER_SEND } else { 1 };
     }
 
     pub fn local_address(&self) -> io::Result<SocketAddr> {
@@ -83,7 +100,7 @@ impl UdpLink {
         for Datagram { to, bytes, copies } in datagrams {
             let mut left = usize::from(copies);
             while left > 0 {
-                let count = left.min(self.state.max_gso_segments()).min(MAX_COPIES_PER_SEND);
+                let count = left.min(self.state.max_gso_segments()).min(self.copies_per_send);
                 match self.try_send(to, bytes, count) {
                     Ok(()) => {}
                     Err(error) if error.kind() == ErrorKind::WouldBlock => {

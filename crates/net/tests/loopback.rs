@@ -24,16 +24,19 @@ fn collect(link: &mut UdpLink, count: usize) -> Vec<(SocketAddr, Vec<u8>)> {
 
 #[test]
 fn every_copy_arrives_as_a_datagram_of_its_own() {
-    let ((mut sender, from), (mut receiver, to)) = (bind(), bind());
-    let mut outbox = Outbox::default();
-    outbox.push(to, b"never", 0);
-    outbox.push(to, b"once", 1);
-    outbox.push(to, &[7; 1200], 70);
-    sender.send(&outbox);
+    for offload in [false, true] {
+        let ((mut sender, from), (mut receiver, to)) = (bind(), bind());
+        sender.set_offload(offload);
+        let mut outbox = Outbox::default();
+        outbox.push(to, b"never", 0);
+        outbox.push(to, b"once", 1);
+        outbox.push(to, &[7; 1200], 70);
+        sender.send(&outbox);
 
-    let mut expected = vec![(from, b"once".to_vec())];
-    expected.resize(71, (from, vec![7; 1200]));
-    assert_eq!(collect(&mut receiver, 71), expected);
+        let mut expected = vec![(from, b"once".to_vec())];
+        expected.resize(71, (from, vec![7; 1200]));
+        assert_eq!(collect(&mut receiver, 71), expected);
+    }
 }
 
 #[test]

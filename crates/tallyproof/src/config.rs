@@ -22,6 +22,10 @@ pub struct QuerierConfig {
     pub data_dir: PathBuf,
     pub listen_https: SocketAddr,
     pub listen_udp: SocketAddr,
+    /// Sends all copies of a datagram as one packet for the network card to split, which saves
+    /// CPU. Leave it off on virtual interfaces, where they would all be lost together.
+    #[serde(default)]
+    pub udp_offload: bool,
     pub listen_ledger: SocketAddr,
     pub key_file: PathBuf,
     /// The fleet's first registry. Every later version is in the ledger.
@@ -55,6 +59,9 @@ pub struct RelayConfig {
     /// Holds only what makes a restart quicker.
     pub data_dir: PathBuf,
     pub listen_udp: SocketAddr,
+    /// As for a querier.
+    #[serde(default)]
+    pub udp_offload: bool,
     /// The queriers' URLs, used only when the registry changes.
     pub queriers: Vec<String>,
     pub ca_cert: PathBuf,

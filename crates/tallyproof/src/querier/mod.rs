@@ -93,8 +93,9 @@ async fn serve<L: Link>(
     let key = files::read_key(&config.key_file)?;
     let (id, registry) = first_registry(&config, &key)?;
     let tls = RustlsAcceptor::new(tls(&config)?).acceptor(NoDelayAcceptor::new());
-    let link = UdpLink::bind(config.listen_udp)
+    let mut link = UdpLink::bind(config.listen_udp)
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
+    link.set_offload(config.udp_offload);
     let listener = tokio::net::TcpListener::bind(config.listen_https)
         .await
         .with_context(|| format!("cannot listen on {}", config.listen_https))?;

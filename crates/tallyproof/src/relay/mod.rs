@@ -38,8 +38,9 @@ pub fn run<L: Link, N: RelayNode>(
     let chart = Chart::from_bytes(&files::read(&config.chart_file)?).with_context(|| {
         format!("{} is not a chart: enrol this relay again", config.chart_file.display())
     })?;
-    let link = UdpLink::bind(config.listen_udp)
+    let mut link = UdpLink::bind(config.listen_udp)
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
+    link.set_offload(config.udp_offload);
     let stop = Stop::on_signal(&link.waker())?;
     let mut driver = Driver::new(wrap_link(link));
 
