@@ -1,5 +1,6 @@
 //! The backup file: a line that names it, then the head and the pieces of a copy, each with its hash.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
@@ -9,9 +10,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::consensus::{self, Membership, Vote};
+use crate::peers::{ADDRESSES, Book};
 use crate::store::{Fault, Head, Intake, Piece, Store};
 use crate::supervisor::STORE;
-use crate::{NodeId, Unavailable};
+use crate::{NodeId, Scan, Unavailable};
 
 const MAGIC: &[u8] = b"tallyproof backup 1\n";
 
@@ -30,8 +32,12 @@ pub enum BackupError {
 /// Fills a stopped querier's empty `data_dir` from a backup, and says how many answers it holds.
 ///
 /// The result is just an old disk. If the other queriers hold more, it catches up from them; if their
-/// disks are empty, they fill from it. `members` may differ from before only in that second case.
-pub fn restore(backup: &Path, data_dir: &Path, members: &[NodeId]) -> Result<u64, BackupError> {
+/// disks are empty, they fill from it. `peers` may differ from before only in that second case.
+pub fn restore(
+    backup: &Path,
+    data_dir: &Path,
+    peers: &BTreeMap<NodeId, String>,
+) -> Result<u64, BackupError> {
     let (target, partial) = (data_dir.join(STORE), data_dir.join("restoring"));
     if target.exists() {
         return Err(BackupError::Exists(target));
@@ -39,16 +45,20 @@ pub fn restore(backup: &Path, data_dir: &Path, members: &[NodeId]) -> Result<u64
     let mut reader = BackupReader::open(backup)?;
     _ = fs::remove_dir_all(&partial);
     let answers =
-        fill(&mut reader, &partial, members).inspect_err(|_| _ = fs::remove_dir_all(&partial))?;
+        fill(&mut reader, &partial, peers).inspect_err(|_| _ = fs::remove_dir_all(&partial))?;
     rename_durably(&partial, &target).map_err(at(&target))?;
     Ok(answers)
 }
 
-fn fill(reader: &mut BackupReader, dir: &Path, members: &[NodeId]) -> Result<u64, BackupError> {
+fn fill(
+    reader: &mut BackupReader,
+    dir: &Path,
+    peers: &BTreeMap<NodeId, String>,
+) -> Result<u64, BackupError> {
     let failed = |fault: Fault| at(dir)(fault.into());
     let mut head: Head = reader.read()?;
     head.membership =
-        Membership::new(*head.membership.log_id(), consensus::membership(members.iter().copied()));
+        Membership::new(*head.membership.log_id(), consensus::membership(peers.keys().copied()));
     let answers = head.serials.end - head.serials.start;
     let vote = head.applied.map(|applied| Vote { leader_id: applied.leader_id, committed: false });
 
@@ -64,7 +74,15 @@ fn fill(reader: &mut BackupReader, dir: &Path, members: &[NodeId]) -> Result<u64
         }
     }
     intake.finish(&store).map_err(failed)?;
+    forget_old_machines(&store, peers).map_err(failed)?;
     Ok(answers)
+}
+
+/// A replacement recorded in the backup would shut out the machine that now has that number.
+fn forget_old_machines(store: &Store, peers: &BTreeMap<NodeId, String>) -> Result<(), Fault> {
+    let book = Book::from_rows(store.view()?.scan(ADDRESSES, &Scan::default())?);
+    let mut moved = peers.iter().filter(|(id, address)| book.moved(**id, address).is_some());
+    moved.try_for_each(|(id, _)| store.forget_row(ADDRESSES, &id.to_string()))
 }
 
 /// The file gets its name only when it is whole.

@@ -17,7 +17,7 @@ use crate::store::{Fault, Lookup, Store, View};
 use crate::tables::check_key;
 use crate::{
     Change, Changed, Config, HistoryFilter, HistoryPage, Keyed, OpenError, Record, Revision, Row,
-    Saved, Scan, Status, Unavailable, peers, supervisor,
+    Saved, Scan, Status, Unavailable, supervisor,
 };
 
 const HISTORY_SYNC: Duration = Duration::from_millis(300);
@@ -58,14 +58,7 @@ impl Ledger {
             }
         }
         let (stop, stopped) = watch::channel(false);
-        let serve = peers::serve(node.clone(), listener);
-        let supervise = supervisor::supervise(node.clone(), opened, stopped);
-        let task = tokio::spawn(async {
-            let server = tokio::spawn(serve);
-            supervise.await;
-            server.abort();
-            _ = server.await;
-        });
+        let task = tokio::spawn(supervisor::supervise(node.clone(), opened, listener, stopped));
         Ok(Ledger { node, stop, task: Arc::new(Mutex::new(Some(task))) })
     }
 

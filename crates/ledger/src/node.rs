@@ -13,7 +13,7 @@ use crate::peers::{Peers, Reply, Request};
 use crate::recovery::Standing;
 use crate::store::{Fault, Serial, Store, View};
 use crate::tables::Watches;
-use crate::{Config, NodeId, Status, Unavailable};
+use crate::{Config, NodeId, Status, Unavailable, upkeep};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -146,6 +146,7 @@ impl Node {
 
     pub fn status(&self) -> Status {
         let head = self.peek(|view| Ok(view.head.clone())).unwrap_or_default();
+        let retention_ms = self.peek(upkeep::retention_ms).unwrap_or_default();
         let leader = *self.leader.borrow();
         let life = self.life.borrow();
         let reason = if life.raft.is_none() {
@@ -173,6 +174,7 @@ impl Node {
             applied: head.applied.index().unwrap_or(0),
             answers: head.serials.end - head.serials.start,
             disk_bytes: store.map_or(0, |store| store.disk_bytes()),
+            retention_ms,
         }
     }
 }

@@ -35,11 +35,8 @@ impl Operator {
                 Ok((other, _)) => Err(other.unwanted()),
                 Err(error) => Err(error),
             };
-            (
-                id,
-                status
-                    .map_err(|error| Unavailable::new(format!("no reply from {address}: {error}"))),
-            )
+            let silent = |error| Unavailable::new(format!("no reply from {address}: {error}"));
+            (id, status.map_err(silent))
         };
         join_all(self.peers.iter().map(ask)).await.into_iter().collect()
     }
@@ -47,7 +44,7 @@ impl Operator {
     /// Writes everything saved before the call to a new file, and says how many answers that is.
     pub async fn backup(&self, path: &Path) -> Result<u64, BackupError> {
         let mut file = BackupWriter::create(path)?;
-        let address = self.ready_querier().await?;
+        let (address, _) = self.ready_querier().await?;
         let lost =
             |error| Unavailable::new(format!("the backup from {address} broke off: {error}"));
         let (head, mut connection) =
@@ -65,6 +62,10 @@ impl Operator {
                 return Ok(head.serials.end - head.serials.start);
             }
         }
+    }
+
+    pub async fn retention(&self) -> Result<Option<Duration>, Unavailable> {
+        Ok(self.ready_querier().await?.1.retention_ms.map(Duration::from_millis))
     }
 
     /// Answers older than this are deleted from then on. `None` keeps them all, which is the default.
@@ -92,7 +93,7 @@ impl Operator {
         let mut failure = Unavailable::new("no querier is ready");
         // More than once, because an election may be under way.
         for _ in 0..3 {
-            match within(PIECE_TIMEOUT, self.call(self.ready_querier().await?, &request)).await {
+            match within(PIECE_TIMEOUT, self.call(self.ready_querier().await?.0, &request)).await {
                 Ok((Reply::Done(_), _)) => return Ok(()),
                 Ok((other, _)) => failure = Unavailable::new(other.unwanted()),
                 Err(error) => failure = Unavailable::new(error),
@@ -102,20 +103,24 @@ impl Operator {
     }
 
     /// A follower if there is one, to spare the leader. It waits out an election.
-    async fn ready_querier(&self) -> Result<&str, Unavailable> {
+    async fn ready_querier(&self) -> Result<(&str, Status), Unavailable> {
         let mut reasons = Vec::new();
         for _ in 0..5 {
             let statuses = self.statuses().await;
             let ready =
                 statuses.iter().filter_map(|(id, status)| Some((id, status.as_ref().ok()?)));
             let ready = ready.filter(|(_, status)| status.ready);
-            if let Some((id, _)) = ready.min_by_key(|(id, status)| status.leader == Some(**id)) {
-                return Ok(&self.peers[id]);
+            if let Some((id, status)) = ready.min_by_key(|(id, status)| status.leader == Some(**id))
+            {
+                return Ok((&self.peers[id], status.clone()));
             }
-            let reason = |status: Result<Status, _>| {
-                status.map_or_else(|e: Unavailable| Some(e.reason), |s| s.reason)
-            };
-            reasons = statuses.into_values().filter_map(reason).collect();
+            reasons = statuses
+                .into_values()
+                .filter_map(|status| match status {
+                    Ok(status) => status.reason,
+                    Err(error) => Some(error.reason),
+                })
+                .collect();
             tokio::time::sleep(Duration::from_millis(500)).await;
         }
         Err(Unavailable::new(format!("no querier is ready:\n  {}", reasons.join("\n  "))))

@@ -21,6 +21,8 @@ pub struct Status {
     pub applied: u64,
     pub answers: u64,
     pub disk_bytes: u64,
+    /// How long answers are kept. `None` is forever.
+    pub retention_ms: Option<u64>,
 }
 
 /// The ledger cannot tell. A write that ends like this may still take effect later.

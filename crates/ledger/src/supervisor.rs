@@ -11,12 +11,13 @@ use std::{fs, io};
 
 use openraft::EntryPayload;
 use openraft::rt::{Instant as _, WatchReceiver};
+use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::consensus::{self, Entry, LEASE, LogId, Raft, Vote};
 use crate::node::{Life, Node};
-use crate::peers::Network;
+use crate::peers::{self, Network};
 use crate::recovery::{Floors, survey};
 use crate::store::{Fault, Log, Machine, Store};
 use crate::{NodeId, Unavailable, upkeep};
@@ -49,12 +50,10 @@ pub fn publish(node: &Node, store: Arc<Store>) {
 pub async fn supervise(
     node: Arc<Node>,
     opened: Result<Arc<Store>, Fault>,
+    listener: TcpListener,
     mut stop: watch::Receiver<bool>,
 ) {
-    tokio::select! {
-        _ = stop.wait_for(|stop| *stop) => {}
-        () = lives(&node, opened) => {}
-    }
+    tokio::select! { _ = stop.wait_for(|stop| *stop) => {} () = lives(&node, opened) => {} () = peers::serve(node.clone(), listener) => {} }
     withdraw(&node, "this querier has stopped".into()).await;
 }
 
@@ -99,14 +98,8 @@ async fn lives(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fault>) {
 }
 
 async fn reopen(node: &Node) -> Result<Arc<Store>, Fault> {
-    let store = loop {
-        sleep(POLL).await;
-        match open_store(node).await {
-            // Requests that were under way still hold the old one.
-            Err(Fault::Locked) => {}
-            opened => break opened?,
-        }
-    };
+    sleep(POLL).await;
+    let store = open_store(node).await?;
     store.run(|store| store.rewrite_journal()).await?;
     publish(node, store.clone());
     Ok(store)
@@ -257,8 +250,9 @@ async fn withdraw(node: &Node, reason: String) {
     if let Some(raft) = raft {
         _ = raft.shutdown().await;
     }
-    // Closing waits for the store's own threads.
-    _ = tokio::task::spawn_blocking(move || drop(store)).await;
+    if let Some(store) = store {
+        _ = tokio::task::spawn_blocking(|| Store::close(store)).await;
+    }
 }
 
 /// An operator accepts the loss of a damaged store by moving it away.

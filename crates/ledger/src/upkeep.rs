@@ -1,5 +1,6 @@
 //! Chores that a querier does once it has caught up.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -36,7 +37,13 @@ pub fn learn_addresses(node: &Node, view: &View) -> Result<(), Fault> {
     Ok(())
 }
 
-async fn tidy(node: &Node, store: &Arc<Store>) -> Result<std::convert::Infallible, Fault> {
+pub fn retention_ms(view: &View) -> Result<Option<u64>, Fault> {
+    Ok(view
+        .row(SETTINGS, RETENTION_MS)?
+        .and_then(|row| str::from_utf8(&row.value).ok()?.parse().ok()))
+}
+
+async fn tidy(node: &Node, store: &Arc<Store>) -> Result<Infallible, Fault> {
     let (mut swept, mut addresses) = (0, node.watches.subscribe(ADDRESSES));
     loop {
         learn_addresses(node, &store.view()?)?;
@@ -44,13 +51,15 @@ async fn tidy(node: &Node, store: &Arc<Store>) -> Result<std::convert::Infallibl
         if !node.config.data_dir.join(STORE).exists() {
             return Err(Fault::Disk("the store has been deleted".into()));
         }
-        swept = store.run(move |store| store.sweep(swept)).await?;
+        swept = store
+            .run(move |store| store.retire_journals().and_then(|()| store.sweep(swept)))
+            .await?;
         _ = tokio::time::timeout(ROUND, addresses.changed()).await;
     }
 }
 
 /// Followers have no other reason to talk, and this spreads the address book among them.
-async fn keep_in_touch(node: &Node) -> std::convert::Infallible {
+async fn keep_in_touch(node: &Node) -> Infallible {
     loop {
         sleep(ROUND).await;
         let others: Vec<_> = recovery::ask_everyone(node).collect().await;
@@ -74,12 +83,7 @@ fn agreed_time_ms(mut clocks_ms: Vec<u64>, majority: usize) -> Option<u64> {
 async fn expire(node: &Node, now_ms: u64) -> Result<(), Unavailable> {
     let expired = node.read(move |store| {
         let view = store.view()?;
-        let setting = view.row(SETTINGS, RETENTION_MS)?;
-        let Some(retention_ms) =
-            setting.and_then(|row| str::from_utf8(&row.value).ok()?.parse().ok())
-        else {
-            return Ok(None);
-        };
+        let Some(retention_ms) = retention_ms(&view)? else { return Ok(None) };
         let before = view.end_of_older(now_ms.saturating_sub(retention_ms))?;
         Ok((before > view.head.serials.start).then_some(before))
     });
@@ -90,7 +94,7 @@ async fn expire(node: &Node, now_ms: u64) -> Result<(), Unavailable> {
 }
 
 /// Reads answers that nobody asks for, so that damage is mended while other copies are still good.
-async fn patrol(node: &Node) -> std::convert::Infallible {
+async fn patrol(node: &Node) -> Infallible {
     loop {
         let serials = node.peek(|view| Ok(view.head.serials.clone())).unwrap_or_default();
         // A random start, or a querier that restarts often would never reach the end.

@@ -71,6 +71,7 @@ async fn respond(
         Request::Vote { request, trial } => Reply::Vote(vote(node, request, trial).await?),
         Request::Copy { vote, head } => {
             let reply = transfer::receive_copy(node, connection, vote, head).await;
+            node.set_answers_to_copy(0);
             _ = connection.send(&reply.unwrap_or_else(Reply::Refused)).await;
             return Ok(None);
         }

@@ -61,6 +61,8 @@ pub async fn receive_copy(
                     store.run(move |store| intake.accept(store, piece).map(|()| intake)).await?
             }
         }
+        // Stops if the store has been taken out of service.
+        node.store()?;
         node.set_answers_to_copy(end.saturating_sub(intake.next_serial()));
     }
     let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(intake) };

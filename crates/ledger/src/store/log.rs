@@ -177,10 +177,17 @@ impl Store {
         let purged: Option<LogId> =
             self.log.get(keys::PURGED)?.map(|bytes| decode(&bytes)).transpose()?;
         let kept = keys::numbered(ENTRY, purged.next_index())..keys::numbered(ENTRY, u64::MAX);
-        let last = match self.log.range(kept).next_back() {
-            Some(entry) => Some(decode::<Entry>(&entry.value()?)?.log_id),
-            None => purged,
-        };
+        let mut last = purged;
+        for entry in self.log.range(kept) {
+            let log_id = decode::<Entry>(&entry.value()?)?.log_id;
+            if last.is_some_and(|last| last.index + 1 != log_id.index) {
+                return Err(Fault::Damaged(format!(
+                    "the log has a hole before entry {}",
+                    log_id.index
+                )));
+            }
+            last = Some(log_id);
+        }
         *self.tail() = Tail { vote, purged, last, queued: BTreeMap::new() };
         // A copy or a restore leaves the state ahead of the log.
         match self.view()?.head.applied {

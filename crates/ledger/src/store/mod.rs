@@ -8,12 +8,14 @@ mod fault;
 mod keys;
 mod log;
 mod machine;
+mod manifests;
 mod rows;
 #[cfg(test)]
 mod tests;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
@@ -32,6 +34,7 @@ pub use machine::{Machine, SnapshotData};
 use crate::consensus::{LogId, Membership};
 use crate::tables::Watches;
 
+const POLL: Duration = Duration::from_millis(10);
 const CACHE_BYTES: u64 = 16 << 20;
 const MEMTABLE_BYTES: u64 = 8 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
@@ -46,6 +49,8 @@ pub struct Store {
     state: Keyspace,
     tail: Mutex<log::Tail>,
     intake: Arc<tokio::sync::Mutex<()>>,
+    /// Each view holds a clone.
+    views: Arc<()>,
     watches: Arc<Watches>,
     failure: watch::Sender<Option<Fault>>,
 }
@@ -69,16 +74,19 @@ pub struct View {
     pub head: Head,
     snapshot: fjall::Snapshot,
     state: Keyspace,
+    _counted: Arc<()>,
 }
 
 impl Store {
     pub fn open(path: &Path, watches: Arc<Watches>) -> Result<Arc<Store>, Fault> {
+        manifests::check(path)?;
         let database = Database::builder(path)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
             .journal_compression(CompressionType::None)
             .max_cached_files(Some(256))
-            .worker_threads(2)
+            // With more, one of them spins for as long as another compacts.
+            .worker_threads(1)
             .open()?;
         let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
         // Evidence goes to blob files, which compaction does not rewrite.
@@ -89,6 +97,7 @@ impl Store {
             database,
             tail: Mutex::default(),
             intake: Arc::default(),
+            views: Arc::default(),
             watches,
             failure: watch::Sender::new(None),
         };
@@ -104,7 +113,12 @@ impl Store {
         let snapshot = self.database.snapshot();
         let head =
             snapshot.get(&self.state, keys::HEAD)?.map(|bytes| decode(&bytes)).transpose()?;
-        Ok(View { head: head.unwrap_or_default(), snapshot, state: self.state.clone() })
+        Ok(View {
+            head: head.unwrap_or_default(),
+            snapshot,
+            state: self.state.clone(),
+            _counted: self.views.clone(),
+        })
     }
 
     /// Runs disk work off the async threads, and reports any fault in it.
@@ -137,13 +151,31 @@ impl Store {
     /// Writes everything that is only in the journal to new files. After a failed fsync the kernel
     /// may call pages clean that never reached the disk, so syncing the journal again proves nothing.
     pub fn rewrite_journal(&self) -> Result<(), Fault> {
-        self.log.rotate_memtable()?;
-        self.state.rotate_memtable()?;
+        self.start_flush()?;
         while self.log.sealed_memtable_count() + self.state.sealed_memtable_count() > 0 {
-            std::thread::sleep(std::time::Duration::from_millis(10));
+            std::thread::sleep(POLL);
             // This fails once a flush has.
             self.sync()?;
         }
+        Ok(())
+    }
+
+    /// Flushes what keeps a full journal alive. Damage there would leave a hole, not just an older disk.
+    pub fn retire_journals(&self) -> Result<(), Fault> {
+        if self.database.journal_count() > 1 { self.start_flush() } else { Ok(()) }
+    }
+
+    /// Returns once nothing in this process uses the store's files any more.
+    pub fn close(mut store: Arc<Store>) {
+        // Requests that were under way still hold it, or a view of it.
+        while Arc::get_mut(&mut store).is_none_or(|store| Arc::strong_count(&store.views) > 1) {
+            std::thread::sleep(POLL);
+        }
+    }
+
+    fn start_flush(&self) -> Result<(), Fault> {
+        self.log.rotate_memtable()?;
+        self.state.rotate_memtable()?;
         Ok(())
     }
 

@@ -61,6 +61,12 @@ impl View {
 }
 
 impl Store {
+    /// Deletes a row behind Raft's back, so it is only for a store that is being restored.
+    pub fn forget_row(&self, table: &str, key: &str) -> Result<(), Fault> {
+        self.state.remove(keys::row(self.view()?.head.generation, table, key))?;
+        self.sync()
+    }
+
     pub(super) fn apply_change(
         &self,
         view: &View,

@@ -13,12 +13,16 @@ async fn a_backup_restores_into_a_new_cluster_of_another_size() {
     old.save(1, 0..30).await;
     let changed =
         old.at(1).change(Change::new().put("tokens", "ann", "hash"), patiently()).await.unwrap();
+    old.operator().replace(2, &old.addresses[&2]).await.unwrap();
     let backup = old.dir.path().join("backup");
     assert_eq!(old.operator().backup(&backup).await.unwrap(), 30);
 
     let mut new = Cluster::stopped(5);
-    assert_eq!(restore(&backup, &new.data_dir(4), &new.ids()).unwrap(), 30);
-    assert!(matches!(restore(&backup, &new.data_dir(4), &new.ids()), Err(BackupError::Exists(_))));
+    assert_eq!(restore(&backup, &new.data_dir(4), &new.addresses).unwrap(), 30);
+    assert!(matches!(
+        restore(&backup, &new.data_dir(4), &new.addresses),
+        Err(BackupError::Exists(_))
+    ));
     new.start(&new.ids()).await;
     new.save(1, 30..31).await;
     new.assert_all_hold(0..31).await;
@@ -34,7 +38,7 @@ async fn restoring_one_querier_of_a_live_cluster_loses_nothing() {
     cluster.save(1, 5..10).await;
     cluster.stop(&[2]).await;
     cluster.wipe(&[2]);
-    restore(&backup, &cluster.data_dir(2), &cluster.ids()).unwrap();
+    restore(&backup, &cluster.data_dir(2), &cluster.addresses).unwrap();
     cluster.start(&[2]).await;
     cluster.assert_all_hold(0..10).await;
 }
@@ -50,7 +54,10 @@ async fn a_damaged_or_short_backup_is_refused_and_leaves_nothing_behind() {
     flipped[whole.len() / 2] ^= 1;
     for bytes in [&flipped[..], &whole[..whole.len() - 1], b"something else entirely"] {
         fs::write(&backup, bytes).unwrap();
-        assert!(matches!(restore(&backup, &target, &[1, 2, 3]), Err(BackupError::Damaged { .. })));
+        assert!(matches!(
+            restore(&backup, &target, &cluster.addresses),
+            Err(BackupError::Damaged { .. })
+        ));
         assert!(files_in(&target).is_empty());
     }
 }

@@ -89,6 +89,10 @@ impl Cluster {
         &self.running[&id]
     }
 
+    pub fn running(&self) -> BTreeMap<NodeId, Ledger> {
+        self.running.clone()
+    }
+
     pub fn config(&self, id: NodeId) -> Config {
         let listen = self.addresses[&id].parse().unwrap();
         let config = Config::new(id, self.data_dir(id), listen, self.addresses.clone(), tls());
