@@ -2,6 +2,7 @@
 
 mod ask;
 mod facts;
+mod ledger;
 mod manual;
 mod verify;
 
@@ -30,6 +31,7 @@ enum Command {
     Ask(ask::Ask),
     Facts(facts::ShowFacts),
     Verify(verify::Verify),
+    Ledger(ledger::Ledger),
     /// Run a querier
     Querier(Service),
     /// Run a relay
@@ -70,6 +72,7 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Ask(ask) => return ask.run(),
         Command::Verify(verify) => return verify.run(),
+        Command::Ledger(ledger) => ledger.run()?,
         Command::Querier(service) => {
             let config = QuerierConfig::load(&service.start("querier"))?;
             querier::run(config, |link| link, Arc::new(OpenGate))?;

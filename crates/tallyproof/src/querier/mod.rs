@@ -100,7 +100,8 @@ async fn serve<L: Link>(
         .await
         .with_context(|| format!("cannot listen on {}", config.listen_https))?;
 
-    let ledger = open_ledger(&config, &key, gate).await?;
+    let ledger =
+        Ledger::open(tallyproof_ledger::Config { gate, ..ledger_config(&config, &key)? }).await?;
     let (overlay, proofs) = Overlay::start(key.clone(), id, registry.clone(), link, wrap_link)?;
     let service = Arc::new(Service {
         ledger,
@@ -145,23 +146,20 @@ fn first_registry(config: &QuerierConfig, key: &SecretKey) -> Result<(QuerierId,
     Ok((QuerierId(position as u8), Arc::new(registry)))
 }
 
-async fn open_ledger(
+pub(crate) fn ledger_config(
     config: &QuerierConfig,
     key: &SecretKey,
-    gate: Arc<dyn Gate>,
-) -> Result<Ledger> {
+) -> Result<tallyproof_ledger::Config> {
     let numbered = || (1..).zip(&config.peers);
     let (id, _) = (numbered().find(|(_, peer)| peer.name == config.name))
         .context("`peers` must list this querier too")?;
-    let mut settings = tallyproof_ledger::Config::new(
+    Ok(tallyproof_ledger::Config::new(
         id,
         config.data_dir.clone(),
         config.listen_ledger,
         numbered().map(|(id, peer)| (id, peer.ledger.clone())).collect(),
         PeerTls::from_secret(&key.derive("tallyproof ledger peers v1").0),
-    );
-    settings.gate = gate;
-    Ok(Ledger::open(settings).await?)
+    ))
 }
 
 fn tls(config: &QuerierConfig) -> Result<RustlsConfig> {
