@@ -1,0 +1,18 @@
+# From the repository's root:  docker build -f packaging/Dockerfile -t tallyproof .
+
+FROM rust:1.95-bookworm AS build
+WORKDIR /src
+COPY . .
+RUN cargo build --release --locked -p tallyproof && strip target/release/tallyproof
+
+FROM debian:bookworm-slim
+# A new named volume takes its owner from the directory that it covers.
+RUN useradd --uid 10001 --user-group --no-create-home --shell /usr/sbin/nologin tallyproof \
+ && install -d -o tallyproof -g tallyproof /etc/tallyproof /var/lib/tallyproof
+COPY --from=build /src/target/release/tallyproof /usr/bin/tallyproof
+USER 10001:10001
+VOLUME /var/lib/tallyproof
+# A querier's HTTPS and overlay, and its link to the other queriers. A relay's port is chosen when it enrols.
+EXPOSE 7441/tcp 7441/udp 7541/tcp
+ENTRYPOINT ["tallyproof"]
+CMD ["--help"]
