@@ -24,7 +24,7 @@ const NEVER: Time = Time { micros: u64::MAX };
 
 pub(super) fn run(agents: usize, listen: IpAddr, sharing: bool, wiring: Wiring) -> Result<()> {
     let Wiring { mut supervisor, weather, .. } = wiring;
-    let (clock, shared_reader) = (Clock::start(), Reader::new());
+    let shared_reader = Reader::new();
     let mut crowd = Crowd { seats: Vec::with_capacity(agents), ..Crowd::default() };
     for _ in 0..agents {
         let Enrolment { key_seed, credentials, entry } = supervisor.read()?;
@@ -34,13 +34,15 @@ pub(super) fn run(agents: usize, listen: IpAddr, sharing: bool, wiring: Wiring) 
         crowd.seat(
             id,
             store,
-            Agent::new(key, credentials, host, reader, rand::random(), clock.now()),
+            Agent::new(key, credentials, host, reader, rand::random(), Time::default()),
         );
     }
 
     let sockets = bind_enough(listen, agents)?;
     let agents_per_socket = agents.div_ceil(sockets.len());
     let mut link = LossyLink::new(sockets, weather);
+    // Started only now, or the first timers of every agent made above would be overdue together.
+    let clock = Clock::start();
     loop {
         if let Some(order) =
             supervisor.wait(&mut link, crowd.wake_at().map(|t| clock.instant(t)))?
