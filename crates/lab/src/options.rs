@@ -48,6 +48,10 @@ pub struct Options {
     /// Make every agent check, decrypt and compile each query for itself, as real ones do
     #[arg(long)]
     pub no_sharing: bool,
+    /// Send each copy of a datagram by itself. Use this when the network makes the loss, since it
+    /// might otherwise drop all copies together
+    #[arg(long)]
+    pub no_offload: bool,
 
     /// Spread the fleet over these hosts. Run `up` on each, with the same flags and seed
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires_all = ["machine", "seed"])]

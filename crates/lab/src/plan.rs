@@ -104,6 +104,7 @@ impl Plan {
             delay_ms: options.delay_ms.unwrap_or(old.delay_ms),
             jitter_ms: options.jitter_ms.unwrap_or(old.jitter_ms),
             burst_ms: options.burst_ms.unwrap_or(old.burst_ms),
+            offload: !options.no_offload,
         };
         self.sharing = !options.no_sharing;
         Ok(())

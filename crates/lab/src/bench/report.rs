@@ -106,7 +106,9 @@ impl Report {
     fn setting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Plan { agents, relays, queriers, paths, seed, weather, sharing, .. } = &self.plan;
         write!(f, "fleet    {agents} agents, {relays} relays, {queriers} queriers, {paths} paths")?;
-        write!(f, ", seed {}, sharing {}", seed.0, if *sharing { "on" } else { "off" })?;
+        let [sharing, offload] =
+            [*sharing, weather.offload].map(|on| if on { "on" } else { "off" });
+        write!(f, ", seed {}, sharing {sharing}, offload {offload}", seed.0)?;
         if self.plan.machines.len() > 1 {
             write!(f, ", {} machines (costs are this one's)", self.plan.machines.len())?;
         }

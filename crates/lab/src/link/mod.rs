@@ -57,7 +57,7 @@ impl Cuts {
 impl LossyLink {
     pub fn new(mut sockets: Vec<UdpLink>, weather: Weather) -> Self {
         // Loss is drawn for each copy before it is sent, so offload cannot change it.
-        sockets.iter_mut().for_each(|socket| socket.set_offload(true));
+        sockets.iter_mut().for_each(|socket| socket.set_offload(weather.offload));
         let start = Instant::now();
         Self {
             sockets,

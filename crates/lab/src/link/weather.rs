@@ -15,6 +15,8 @@ pub struct Weather {
     pub jitter_ms: u32,
     /// If not 0, a link loses the same share of datagrams, but in outages of this length.
     pub burst_ms: u32,
+    /// Whether the surviving copies of one datagram go to the kernel in one send.
+    pub offload: bool,
 }
 
 /// Draws the fate of datagrams.
@@ -26,7 +28,7 @@ pub(super) struct Dice {
 
 impl Weather {
     pub const LARKSPUR: Self =
-        Self { loss: 0.2, duplicate: 0.0, delay_ms: 20, jitter_ms: 10, burst_ms: 0 };
+        Self { loss: 0.2, duplicate: 0.0, delay_ms: 20, jitter_ms: 10, burst_ms: 0, offload: true };
 
     /// The longest that a datagram is held.
     pub fn longest_delay(&self) -> Duration {
