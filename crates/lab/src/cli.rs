@@ -5,7 +5,9 @@ use std::{io, path::PathBuf, process::ExitCode};
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
-use crate::{Fault, Lab, Options, Seed, bench, demo, inventory, larkspur, node, supervisor};
+use crate::{
+    Fault, Lab, Options, Seed, archive, bench, demo, inventory, larkspur, node, supervisor,
+};
 
 /// Runs a whole Tallyproof fleet on lossy links, breaks it, and measures it.
 #[derive(Parser)]
@@ -48,6 +50,8 @@ enum Command {
     },
     /// Ask questions at a steady rate, check every answer, and report waits and costs
     Bench(bench::Settings),
+    /// Save a great many answers, and report restart, read and refill times, and memory
+    Archive(archive::Settings),
     /// Print what each process of a running fleet has used so far, as JSON
     Meter {
         #[arg(long)]
@@ -85,6 +89,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Down { dir } => Lab::attach(&dir)?.stop()?,
         Command::Fault { dir, fault } => Lab::attach(&dir)?.fault(fault)?,
         Command::Bench(settings) => return bench::run(&settings),
+        Command::Archive(settings) => archive::run(&settings)?,
         Command::Meter { dir } => {
             serde_json::to_writer(io::stdout().lock(), &Lab::attach(&dir)?.meter()?)?;
         }

@@ -12,6 +12,7 @@
 //! # }
 //! ```
 
+mod archive;
 pub mod bench;
 pub mod cli;
 mod demo;

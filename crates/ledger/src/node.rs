@@ -38,6 +38,8 @@ pub struct Life {
     /// A damaged store was set aside, and this one has not been refilled yet.
     pub rebuilding: bool,
     pub answers_to_copy: u64,
+    /// Where it stood when its disk failed. Telling surveys so lets the others restart meanwhile.
+    pub last_standing: Option<Standing>,
     /// What stands in the way of the next step.
     pub obstacle: Option<Unavailable>,
 }
@@ -126,6 +128,9 @@ impl Node {
     }
 
     pub fn standing(&self) -> Result<Standing, Unavailable> {
+        if let Some(standing) = &self.life.borrow().last_standing {
+            return Ok(Standing { unix_ms: unix_ms(), ..standing.clone() });
+        }
         let origin = self.peek(|view| Ok(view.head.origin))?;
         let life = self.life.borrow();
         let (vote, last_log_id) = life.store.as_ref().ok_or_else(|| life.obstacle())?.position();
@@ -140,7 +145,7 @@ impl Node {
             leading: leadership
                 .is_some_and(|led| Some(*led.leader_id()) == vote.map(|vote| vote.leader_id)),
             damaged: life.rebuilding,
-            unix_ms: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
+            unix_ms: unix_ms(),
         })
     }
 
@@ -177,4 +182,8 @@ impl Node {
             retention_ms,
         }
     }
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

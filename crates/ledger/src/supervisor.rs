@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::consensus::{self, Entry, LEASE, LogId, Raft, Vote};
 use crate::node::{Life, Node};
 use crate::peers::{self, Network};
-use crate::recovery::{Floors, survey};
+use crate::recovery::{Floors, Standing, survey};
 use crate::store::{Fault, Log, Machine, Store};
 use crate::{NodeId, Unavailable, upkeep};
 
@@ -82,7 +82,10 @@ async fn lives(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fault>) {
         let reason =
             format!("this querier is out of service, because in {} {fault}; {cure}", dir.display());
         tracing::error!("{reason}");
-        withdraw(node, reason).await;
+        let last_standing = withdraw(node, reason).await;
+        if !matches!(fault, Fault::Damaged(_)) {
+            node.life.send_modify(|life| life.last_standing = last_standing);
+        }
 
         let soon_again =
             matches!(fault, Fault::Background) && began.elapsed() < Duration::from_secs(60);
@@ -241,18 +244,22 @@ async fn replaced(node: &Node) -> String {
     }
 }
 
-/// From here on this querier claims nothing.
-async fn withdraw(node: &Node, reason: String) {
-    let Life { raft, store, .. } = node
-        .life
-        .send_replace(Life { obstacle: Some(Unavailable::new(reason)), ..Life::default() });
+/// From here on this querier claims nothing. Returns where it stood, which can no longer change.
+async fn withdraw(node: &Node, reason: String) -> Option<Standing> {
+    let mut standing = node.standing().ok();
+    let out_of_service = Life { obstacle: Some(Unavailable::new(reason)), ..Life::default() };
+    let Life { raft, store, .. } = node.life.send_replace(out_of_service);
     node.leader.send_replace(None);
     if let Some(raft) = raft {
         _ = raft.shutdown().await;
     }
     if let Some(store) = store {
+        let (vote, last_log_id) = store.position();
+        standing =
+            standing.map(|was| Standing { vote, last_log_id, sure: false, leading: false, ..was });
         _ = tokio::task::spawn_blocking(|| Store::close(store)).await;
     }
+    standing
 }
 
 /// An operator accepts the loss of a damaged store by moving it away.

@@ -3,5 +3,6 @@
 
 mod api;
 mod faults;
+mod ledger;
 mod lifecycle;
 mod rig;

@@ -200,3 +200,18 @@ async fn a_querier_whose_disk_refuses_writes_claims_nothing_and_rejoins_when_it_
     fs::remove_file(cluster.data_dir(5)).unwrap();
     cluster.assert_all_hold(0..3).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_others_can_all_restart_while_one_disk_is_out_of_service() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..3).await;
+    fs::rename(cluster.data_dir(5), cluster.dir.path().join("unplugged")).unwrap();
+    fs::write(cluster.data_dir(5), "not a directory").unwrap();
+    eventually("it notices", || {
+        cluster.at(5).status().reason.filter(|why| why.contains("out of service"))
+    })
+    .await;
+    cluster.stop(&[1, 2, 3, 4]).await;
+    cluster.start(&[1, 2, 3, 4]).await;
+    cluster.save(1, 3..4).await;
+}

@@ -8,7 +8,7 @@ use clap::{Args, Subcommand};
 use tallyproof_ledger::{Operator, Status};
 
 use crate::config::QuerierConfig;
-use crate::{files, querier};
+use crate::querier;
 
 const DAY_S: u64 = 24 * 3600;
 
@@ -57,7 +57,7 @@ impl Ledger {
     #[tokio::main(flavor = "current_thread")]
     pub async fn run(self) -> Result<()> {
         let config = QuerierConfig::load(&self.config)?;
-        let settings = querier::ledger_config(&config, &files::read_key(&config.key_file)?)?;
+        let settings = querier::ledger_config(&config)?;
 
         let operator = Operator::new(settings.peers.clone(), settings.tls);
         match self.action {

@@ -101,7 +101,7 @@ async fn serve<L: Link>(
         .with_context(|| format!("cannot listen on {}", config.listen_https))?;
 
     let ledger =
-        Ledger::open(tallyproof_ledger::Config { gate, ..ledger_config(&config, &key)? }).await?;
+        Ledger::open(tallyproof_ledger::Config { gate, ..ledger_config(&config)? }).await?;
     let (overlay, proofs) = Overlay::start(key.clone(), id, registry.clone(), link, wrap_link)?;
     let service = Arc::new(Service {
         ledger,
@@ -146,10 +146,9 @@ fn first_registry(config: &QuerierConfig, key: &SecretKey) -> Result<(QuerierId,
     Ok((QuerierId(position as u8), Arc::new(registry)))
 }
 
-pub(crate) fn ledger_config(
-    config: &QuerierConfig,
-    key: &SecretKey,
-) -> Result<tallyproof_ledger::Config> {
+/// The queriers' numbers in the ledger are their places in `peers`, from 1.
+pub fn ledger_config(config: &QuerierConfig) -> Result<tallyproof_ledger::Config> {
+    let key = files::read_key(&config.key_file)?;
     let numbered = || (1..).zip(&config.peers);
     let (id, _) = (numbered().find(|(_, peer)| peer.name == config.name))
         .context("`peers` must list this querier too")?;
