@@ -1,197 +1,192 @@
-//! A datagram is the sender, the receiver and one message in postcard, then a tag made with the
-//! secret that those two share. Nothing without a good tag has any effect.
+//! Datagrams. Each is a kind (1 byte), an ID (4 bytes), and a body that is useful on its own.
+//!
+//! Every kind but the ask ends in a MAC under the key of its link. An ask is the commonest
+//! datagram by far and holds only what a querier signed, so it carries a cookie instead.
 
-use std::{collections::BTreeMap, net::SocketAddr};
+use constant_time_eq::constant_time_eq;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyproof_registry::{AgentId, Bytes, PublicKey, RelayId, Secret, SecretKey, Signature};
+use tallyproof_sketch::{QueryId, Report};
 
-use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, PublicKey, QuerierId, RelayId, Secret, SecretKey};
-use tallyproof_sketch::{Proof, QueryId, Report, SignedQuery, Witness};
+use crate::{Bulletin, MAX_DATAGRAM_BYTES, Signed, Wave};
 
-use crate::{MAX_DATAGRAM_BYTES, Outbox};
+/// With its trimmings, this many fill a datagram.
+pub const WITNESSES_PER_REPORT: usize = 12;
 
-const TAG_BYTES: usize = 16;
+const HEAD_BYTES: usize = 5;
+const MAC_BYTES: usize = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Peer {
-    Agent(AgentId),
-    Relay(RelayId),
-    Querier(QuerierId),
-}
+/// What is left of a datagram for a message.
+pub const MAX_BODY_BYTES: usize = MAX_DATAGRAM_BYTES - HEAD_BYTES - MAC_BYTES;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Message {
-    /// An agent opens its link through the store's NAT, or keeps it open.
-    Hello,
+/// Each direction has kinds of its own, so that a datagram cannot be reflected to its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// [`Ask`], then one or more signed waves, to the agent with this ID.
+    Ask,
+    /// [`Welcome`], to the agent with this ID.
     Welcome,
-    Ask(SignedQuery),
-    /// A relay's acknowledgement of `Ask`.
-    Asked(QueryId),
-    /// An agent's answer to `Ask`, which is also its acknowledgement.
-    Testify(QueryId, Witness),
-    Deliver(Part),
-    /// Acknowledges the part with this index.
-    Delivered(QueryId, u8),
+    /// [`FromAgent`], from the agent with this ID.
+    FromAgent,
+    /// [`Down`], from the relay with this ID.
+    FromParent,
+    /// [`Down`], from the querier with this ID.
+    FromQuerier,
+    /// [`Up`], from the relay with this ID.
+    FromChild,
+    /// Notes from one querier to another.
+    FromPeer,
 }
 
-/// One datagram's worth of what a relay has collected. With all of them, it has finished.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Part {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ask {
+    pub cookie: Cookie,
+    /// How many times this was sent, and so how many times a witness should be.
+    pub copies: u8,
+    /// Whether the agent should say which paths fail to bring it this query.
+    pub scout: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// A relay gives all its agents the same moment, so that it wakes once for them all.
+    pub next_hello_ms: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromAgent {
+    /// Opens or refreshes the way through the store's NAT.
+    Hello {
+        keepalive_s: u16,
+    },
+    Witness {
+        query: QueryId,
+        seal: Bytes<16>,
+        signature: Signature,
+    },
+    /// From a scout: these relays did not bring me the query, so make up for them.
+    Missing {
+        query: QueryId,
+        relays: Vec<RelayId>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Down {
+    Wave(Signed<Wave>),
+    Bulletin(Signed<Bulletin>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Up {
     pub query: QueryId,
-    pub index: u8,
-    pub total: u8,
-    pub content: Content,
+    pub news: News,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Content {
-    Report(Report),
-    Accusation(Proof),
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum News {
+    /// The sender's own report, and the relays below it that have been seen to report.
+    Report { report: Report, heard: Vec<RelayId> },
+    /// Another relay's report, with a witness in it that the sender could not accept.
+    Accusation(Report),
 }
 
-/// Which agent a datagram is for, so that many can share one socket.
-pub fn addressee(datagram: &[u8]) -> Option<AgentId> {
-    match ends(datagram)? {
-        (_, Peer::Agent(agent)) => Some(agent),
-        _ => None,
-    }
+/// A datagram whose head has been read, and nothing checked.
+#[derive(Clone, Copy)]
+pub struct Frame<'a> {
+    pub kind: Kind,
+    pub id: u32,
+    datagram: &'a [u8],
 }
 
-/// The sender and the receiver that a datagram claims.
-pub fn ends(datagram: &[u8]) -> Option<(Peer, Peer)> {
-    postcard::from_bytes(datagram).ok()
-}
-
-/// Reads a datagram without checking its tag, as anyone on its path can.
-pub fn peek(datagram: &[u8]) -> Option<(Peer, Peer, Message)> {
-    postcard::from_bytes(&datagram[..datagram.len().checked_sub(TAG_BYTES)?]).ok()
-}
-
-/// One node's authenticated links to its neighbours.
-pub struct Links {
-    me: Peer,
-    links: BTreeMap<Peer, Link>,
-}
-
-struct Link {
-    secret: Secret,
-    address: Option<SocketAddr>,
-}
-
-impl Links {
-    pub fn new(me: Peer) -> Self {
-        Self { me, links: BTreeMap::new() }
+impl<'a> Frame<'a> {
+    pub fn parse(datagram: &'a [u8]) -> Option<Self> {
+        let [kind, id @ ..] = *datagram.first_chunk::<HEAD_BYTES>()?;
+        let kind = postcard::from_bytes(&[kind]).ok()?;
+        let id = u32::from_be_bytes(id);
+        (datagram.len() <= MAX_DATAGRAM_BYTES).then_some(Self { kind, id, datagram })
     }
 
-    /// Agrees on a secret with `peer`, unless that is done or its key is weak.
-    pub fn add(&mut self, mine: &SecretKey, peer: Peer, theirs: &PublicKey) {
-        if !self.has(peer)
-            && let Some(secret) = mine.agree(theirs)
-        {
-            self.links.insert(peer, Link { secret, address: None });
-        }
-    }
-
-    pub fn has(&self, peer: Peer) -> bool {
-        self.links.contains_key(&peer)
-    }
-
-    pub fn retain(&mut self, keep: impl Fn(Peer) -> bool) {
-        self.links.retain(|&peer, _| keep(peer));
-    }
-
-    pub fn locate(&mut self, peer: Peer, address: SocketAddr) {
-        self.links.entry(peer).and_modify(|link| link.address = Some(address));
-    }
-
-    pub fn address(&self, peer: Peer) -> Option<SocketAddr> {
-        self.links.get(&peer)?.address
-    }
-
-    /// Sends nothing to a peer whose address is not known.
-    pub fn send(&self, to: Peer, message: &Message, copies: u8, out: &mut Outbox) {
-        let Some(Link { secret, address: Some(address) }) = self.links.get(&to) else { return };
-        let mut buffer = [0; MAX_DATAGRAM_BYTES - TAG_BYTES];
-        if let Ok(body) = postcard::to_slice(&(self.me, to, message), &mut buffer) {
-            out.write(*address, copies, |datagram| {
-                datagram.extend_from_slice(body);
-                datagram.extend_from_slice(&tag(secret, body));
-            });
-        }
-    }
-
-    /// The sender and its message, if a neighbour really sent this datagram to this node.
-    pub fn open(&self, datagram: &[u8]) -> Option<(Peer, Message)> {
-        let (from, to) = ends(datagram)?;
-        let (body, claimed) = datagram.split_last_chunk()?;
-        let expected = tag(&self.links.get(&from)?.secret, body);
-        if to != self.me || !constant_time_eq::constant_time_eq_16(claimed, &expected) {
-            return None;
-        }
-        peek(datagram).map(|(_, _, message)| (from, message))
-    }
-}
-
-fn tag(secret: &Secret, body: &[u8]) -> [u8; TAG_BYTES] {
-    *blake3::keyed_hash(&secret.0, body).as_bytes().first_chunk().expect("a hash has 32 bytes")
-}
-
-#[cfg(test)]
-mod tests {
-    use tallyproof_question::MAX_EXPRESSION_BYTES;
-    use tallyproof_registry::Bytes;
-    use tallyproof_sketch::{Query, Verdict};
-
-    use super::*;
-
-    const ENDS: [Peer; 2] = [Peer::Relay(RelayId(u32::MAX)), Peer::Agent(AgentId(u32::MAX))];
-
-    fn send(message: &Message) -> (Vec<u8>, [Links; 2]) {
-        let keys = [1, 2].map(|n| SecretKey::from_seed([n; 32]));
-        let links = [0, 1].map(|n| {
-            let mut links = Links::new(ENDS[n]);
-            links.add(&keys[n], ENDS[1 - n], &keys[1 - n].public());
-            links.locate(ENDS[1 - n], ([127, 0, 0, 1], 1).into());
-            links
+    /// An ask, and the bytes of each [`Signed<Wave>`] in it.
+    pub fn ask(self) -> Option<(Ask, impl Iterator<Item = &'a [u8]>)> {
+        let (ask, mut rest) = postcard::take_from_bytes(&self.datagram[HEAD_BYTES..]).ok()?;
+        let waves = std::iter::from_fn(move || {
+            let wave;
+            (wave, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(wave)
         });
-        let mut out = Outbox::default();
-        links[0].send(ENDS[1], message, 1, &mut out);
-        let datagram = out.iter().next().expect("it fits").bytes.to_vec();
-        (datagram, links)
+        Some((ask, waves))
     }
+}
 
-    #[test]
-    fn the_largest_messages_fit_one_datagram() {
-        let key = SecretKey::from_seed([1; 32]);
-        let (id, digest) = (Bytes([0; 16]), Bytes([0; 32]));
-        let witnesses = vec![Witness::sign(&key, &digest, AgentId(u32::MAX), Verdict::Match); 14];
-        assert_eq!(witnesses.len(), Report::MAX_WITNESSES);
-        let report = Report::sign(&key, RelayId(u32::MAX), digest, witnesses);
-        let content = Content::Accusation(Proof { report });
-        let query = Query {
-            id,
-            expression: "x".repeat(MAX_EXPRESSION_BYTES),
-            asked_unix_ms: u64::MAX,
-            budget_ms: u32::MAX,
-            registry_version: u32::MAX,
-            tolerated_offline: 0.02,
-        };
-        let part = Part { query: id, index: 0, total: 1, content };
-        for message in [Message::Deliver(part), Message::Ask(query.sign(&key))] {
-            let (datagram, [_, receiver]) = send(&message);
-            assert!(datagram.len() <= MAX_DATAGRAM_BYTES);
-            assert_eq!(receiver.open(&datagram), Some((ENDS[0], message)));
+/// The agent that a datagram is for, where several share a socket.
+pub fn addressee(datagram: &[u8]) -> Option<AgentId> {
+    let frame = Frame::parse(datagram)?;
+    matches!(frame.kind, Kind::Ask | Kind::Welcome).then_some(AgentId(frame.id))
+}
+
+/// Tells an agent which relay an ask is from, and cannot be guessed by any other.
+pub type Cookie = [u8; 8];
+
+/// Appends an ask with as many of `waves` as fit, and at least one. Returns the rest.
+pub fn write_ask<'a, 'w>(
+    buffer: &mut Vec<u8>,
+    agent: AgentId,
+    ask: Ask,
+    mut waves: &'a [&'w [u8]],
+) -> &'a [&'w [u8]] {
+    let start = buffer.len();
+    write_head(buffer, Kind::Ask, agent.0);
+    postcard::to_io(&ask, &mut *buffer).expect("messages always encode");
+    while let [wave, rest @ ..] = waves {
+        postcard::to_io(&wave.len(), &mut *buffer).expect("messages always encode");
+        buffer.extend_from_slice(wave);
+        waves = rest;
+        let room = MAX_DATAGRAM_BYTES.saturating_sub(buffer.len() - start + 2);
+        if rest.first().is_some_and(|next| next.len() > room) {
+            break;
         }
     }
+    waves
+}
 
-    #[test]
-    fn an_altered_cut_or_reflected_datagram_does_not_open() {
-        let (datagram, [sender, receiver]) = send(&Message::Delivered(Bytes([7; 16]), 3));
-        assert_eq!(sender.open(&datagram), None);
-        for at in 0..datagram.len() {
-            let mut altered = datagram.clone();
-            altered[at] ^= 1;
-            assert_eq!(receiver.open(&altered), None);
-            assert_eq!(receiver.open(&datagram[..at]), None);
-        }
+/// The secret of two neighbours.
+#[derive(Clone, Copy)]
+pub struct LinkKey(pub Secret);
+
+impl LinkKey {
+    /// `None` if the neighbour's key is unsound.
+    pub fn between(own: &SecretKey, neighbour: &PublicKey) -> Option<Self> {
+        own.agree(neighbour).map(Self)
     }
+
+    /// No datagram starts with the byte `c`, so this is never a MAC.
+    pub fn cookie(&self) -> Cookie {
+        Bytes::truncated(&self.mac(b"cookie")).0
+    }
+
+    /// Appends an authenticated datagram.
+    pub fn write(&self, buffer: &mut Vec<u8>, kind: Kind, id: u32, message: &impl Serialize) {
+        let start = buffer.len();
+        write_head(buffer, kind, id);
+        postcard::to_io(message, &mut *buffer).expect("messages always encode");
+        let mac = self.mac(&buffer[start..]);
+        buffer.extend_from_slice(&mac);
+    }
+
+    /// The message, if the neighbour sent it and it is well formed.
+    pub fn open<T: DeserializeOwned>(&self, frame: Frame<'_>) -> Option<T> {
+        let (text, mac) = frame.datagram.split_last_chunk::<MAC_BYTES>()?;
+        constant_time_eq(mac, &self.mac(text)).then_some(())?;
+        postcard::from_bytes(text.get(HEAD_BYTES..)?).ok()
+    }
+
+    fn mac(&self, text: &[u8]) -> [u8; MAC_BYTES] {
+        Bytes::truncated(blake3::keyed_hash(&self.0.0, text).as_bytes()).0
+    }
+}
+
+fn write_head(buffer: &mut Vec<u8>, kind: Kind, id: u32) {
+    buffer.push(kind as u8);
+    buffer.extend_from_slice(&id.to_be_bytes());
 }

@@ -10,6 +10,8 @@ pub struct Chart {
     pub version: u32,
     pub relay: RelayId,
     pub fleet_key: PublicKey,
+    /// How many paths there are from a store or a relay to the layer above.
+    pub paths: u8,
     /// Where the queriers are, by ID. A relay with no `parents` reports to them.
     pub queriers: Vec<SocketAddr>,
     pub parents: Vec<Neighbour>,
@@ -62,6 +64,7 @@ fn look_up<Id: Ord + Copy>(keys: &[(Id, PublicKey)], id: Id) -> Option<PublicKey
 /// The registry's paths turned to point downward, from which any relay's chart is quick to draw.
 pub struct Charts<'a> {
     registry: &'a Registry,
+    paths: u8,
     children: Vec<Vec<RelayId>>,
     stores: Vec<Vec<StoreId>>,
     agents: Vec<Vec<AgentId>>,
@@ -79,7 +82,8 @@ impl<'a> Charts<'a> {
         }
         let mut agents = vec![Vec::new(); registry.stores.len()];
         registry.members().for_each(|(id, agent)| agents[agent.store.index()].push(id));
-        Self { registry, children, stores, agents }
+        let paths = registry.stores.first().map_or(1, |store| store.relays.len() as u8);
+        Self { registry, paths, children, stores, agents }
     }
 
     pub fn of(&self, relay: RelayId) -> Chart {
@@ -103,6 +107,7 @@ impl<'a> Charts<'a> {
             version: registry.version,
             relay,
             fleet_key: registry.fleet_key,
+            paths: self.paths,
             queriers: registry.queriers.iter().map(|querier| querier.address).collect(),
             parents: registry.neighbours(&registry.relays[relay.index()].parents),
             children: registry.neighbours(&self.children[relay.index()]),

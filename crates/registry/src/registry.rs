@@ -132,6 +132,12 @@ impl Registry {
         agents.filter(|(_, agent)| agent.counts_in(self.version))
     }
 
+    /// The agents that counted in `version`.
+    pub fn members_in(&self, version: u32) -> Vec<AgentId> {
+        let agents = (0..).map(AgentId).zip(&self.agents);
+        agents.filter(|(_, agent)| agent.counts_in(version)).map(|(id, _)| id).collect()
+    }
+
     /// How many agents counted in `version`.
     pub fn registered_in(&self, version: u32) -> u32 {
         self.agents.iter().filter(|agent| agent.counts_in(version)).count() as u32

@@ -1,45 +1,44 @@
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{Bytes, PublicKey, SecretKey, Signature};
+use sha2::{Digest as _, Sha256};
+use tallyproof_registry::{Bytes, QuerierId};
 
-use crate::{QueryId, labelled};
+/// Unpredictable, so that nobody can choose an identity that will rank low.
+pub type QueryId = Bytes<16>;
 
-/// A hash of a whole query. Witnesses sign it, which makes them worthless for any other.
+/// Stands for a whole query in everything that is signed about it.
 pub type Digest = Bytes<32>;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// One asking of one question, as relays see it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
     pub id: QueryId,
-    #[serde(rename = "where")]
-    pub expression: String,
-    pub asked_unix_ms: u64,
-    /// Signed, so that no relay can shorten the time that the relays below it take.
-    pub budget_ms: u32,
+    pub serial: Serial,
     pub registry_version: u32,
-    pub tolerated_offline: f64,
+    /// How many witnesses a relay keeps.
+    pub keep: u16,
+    /// The question and who must answer it, encrypted for agents.
+    pub brief: Vec<u8>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SignedQuery {
-    pub query: Query,
-    pub signature: Signature,
+/// Orders a querier's queries without a clock, so that an old one cannot pass for new.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Serial {
+    pub querier: QuerierId,
+    /// Drawn afresh whenever the querier starts.
+    pub boot: Bytes<4>,
+    pub number: u32,
 }
 
 impl Query {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a query always encodes")
+    }
+
     pub fn digest(&self) -> Digest {
-        Bytes(blake3::hash(&self.signed_bytes()).into())
-    }
-
-    pub fn sign(self, fleet: &SecretKey) -> SignedQuery {
-        SignedQuery { signature: fleet.sign(&self.signed_bytes()), query: self }
-    }
-
-    fn signed_bytes(&self) -> Vec<u8> {
-        labelled("tallyproof query v1", self)
+        digest_of(&self.to_bytes())
     }
 }
 
-impl SignedQuery {
-    pub fn is_from(&self, fleet: &PublicKey) -> bool {
-        fleet.verify(&self.query.signed_bytes(), &self.signature)
-    }
+pub(crate) fn digest_of(query: &[u8]) -> Digest {
+    Bytes(Sha256::new().chain_update("tallyproof query v1").chain_update(query).finalize().into())
 }

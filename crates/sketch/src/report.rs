@@ -1,42 +1,46 @@
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{RelayId, SecretKey, Signature};
+use tallyproof_registry::{PublicKey, Registry, RelayId, SecretKey, Signature};
 
-use crate::{Digest, Keys, Witness, labelled};
+use crate::{Digest, Witness};
 
-/// A relay's signed word that it checked these witnesses against this query.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Witnesses that a relay passes up, under its own signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Report {
     pub relay: RelayId,
-    pub digest: Digest,
     pub witnesses: Vec<Witness>,
     pub signature: Signature,
 }
 
-/// A report with an invalid witness. It names its own query, so an old honest report that
-/// someone else replays proves nothing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Proof {
-    pub report: Report,
-}
-
 impl Report {
-    /// As many as fit one datagram.
-    pub const MAX_WITNESSES: usize = 14;
-
-    pub fn sign(key: &SecretKey, relay: RelayId, digest: Digest, witnesses: Vec<Witness>) -> Self {
-        let signature = key.sign(&signed_bytes(relay, &digest, &witnesses));
-        Self { relay, digest, witnesses, signature }
+    pub fn sign(key: &SecretKey, query: &Digest, relay: RelayId, witnesses: Vec<Witness>) -> Self {
+        Self { signature: key.sign(&signed_bytes(query, relay, &witnesses)), relay, witnesses }
     }
 
-    pub fn is_signed(&self, keys: &impl Keys) -> bool {
-        let signed = signed_bytes(self.relay, &self.digest, &self.witnesses);
-        self.witnesses.len() <= Self::MAX_WITNESSES
-            && keys.relay_key(self.relay).is_some_and(|key| key.verify(&signed, &self.signature))
+    pub fn is_signed_by(&self, key: &PublicKey, query: &Digest) -> bool {
+        key.verify(&signed_bytes(query, self.relay, &self.witnesses), &self.signature)
     }
 }
 
-fn signed_bytes(relay: RelayId, digest: &Digest, witnesses: &[Witness]) -> Vec<u8> {
-    labelled("tallyproof report v1", &(relay, digest, witnesses))
+fn signed_bytes(query: &Digest, relay: RelayId, witnesses: &[Witness]) -> Vec<u8> {
+    let mut bytes = [b"tallyproof report v1".as_slice(), &query.0, &relay.0.to_be_bytes()].concat();
+    for witness in witnesses {
+        bytes.extend(witness.agent.0.to_be_bytes());
+        bytes.extend(witness.seal.0);
+        bytes.extend(witness.signature.0);
+    }
+    bytes
+}
+
+/// A relay's signature on a witness that is not valid for the query that it was reported for.
+///
+/// An honest relay never makes one. It signs only what it has verified, the digest is part of
+/// what it signs, and an agent's key is the same in every version of the registry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proof {
+    pub query_digest: Digest,
+    pub report: Report,
 }
 
 impl Proof {
@@ -44,11 +48,15 @@ impl Proof {
         self.report.relay
     }
 
-    pub fn holds(&self, keys: &impl Keys) -> bool {
-        let Report { digest, witnesses, .. } = &self.report;
-        let forged = |witness: &Witness| {
-            keys.agent_key(witness.agent).is_some_and(|key| !witness.is_valid(digest, &key))
+    /// An agent that `registry` does not know proves nothing: it may have enrolled since.
+    pub fn holds(&self, registry: &Registry) -> bool {
+        let Self { query_digest, report } = self;
+        let is_forged = |witness: &Witness| {
+            let agent = registry.agents.get(witness.agent.index());
+            agent.is_some_and(|agent| witness.check(query_digest, &agent.key).is_none())
         };
-        self.report.is_signed(keys) && witnesses.iter().any(forged)
+        let relay = registry.relays.get(report.relay.index());
+        relay.is_some_and(|relay| report.is_signed_by(&relay.key, query_digest))
+            && report.witnesses.iter().any(is_forged)
     }
 }

@@ -1,84 +1,70 @@
 use std::collections::BTreeMap;
 
-use rand::CryptoRng;
-use tallyproof_registry::{AgentId, verify_all};
+use tallyproof_registry::AgentId;
 
-use crate::{Digest, Keys, Query, QueryId, Rank, Verdict, Witness};
+use crate::{Checked, Cutoff, QueryId, Rank, Witness};
 
-/// A full side estimates its count with a standard error of 6.3%.
-pub const KEPT_PER_SIDE: usize = 256;
-
-/// The lowest-ranked matches and the lowest-ranked other witnesses of one query, all valid.
+/// The lowest-ranked witnesses of one query, one for each agent.
 ///
-/// It depends only on the set of witnesses that it was given, so no order, repeat or retry of
-/// them can change it.
-#[derive(Clone, Debug, PartialEq)]
+/// What it holds depends only on the set of witnesses that it was given, so order, duplicates and
+/// retries cannot change it. Of two witnesses from one agent, it keeps the lesser in byte order.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sketch {
-    id: QueryId,
-    digest: Digest,
-    pub(crate) matches: Side,
-    pub(crate) others: Side,
+    query: QueryId,
+    capacity: usize,
+    witnesses: BTreeMap<(Rank, AgentId), Checked>,
 }
 
-pub(crate) type Side = BTreeMap<(Rank, AgentId), Witness>;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a witness is not valid for this query")]
-pub struct Forgery;
-
 impl Sketch {
-    pub fn new(query: &Query) -> Self {
-        Self { id: query.id, digest: query.digest(), matches: Side::new(), others: Side::new() }
+    pub fn new(query: QueryId, capacity: usize) -> Self {
+        Self { query, capacity, witnesses: BTreeMap::new() }
     }
 
-    pub fn digest(&self) -> &Digest {
-        &self.digest
-    }
-
-    /// Merges all of `witnesses` or, if one that would win a place is invalid, none. The check
-    /// comes first because a forged low rank would push a real witness out.
-    pub fn admit(
-        &mut self,
-        witnesses: &[Witness],
-        keys: &impl Keys,
-        rng: &mut impl CryptoRng,
-    ) -> Result<(), Forgery> {
-        let keyed = |witness: &Witness| Some((*witness, keys.agent_key(witness.agent)?));
-        let winners: Vec<_> =
-            witnesses.iter().filter(|it| self.wants(it)).filter_map(keyed).collect();
-        let batch: Vec<_> = (winners.iter())
-            .map(|(witness, key)| (*key, witness.signed_bytes(&self.digest), witness.signature))
-            .collect();
-        if !verify_all(&batch, rng) {
-            return Err(Forgery);
-        }
-        winners.into_iter().for_each(|(witness, _)| self.keep(witness));
-        Ok(())
-    }
-
-    /// Whether the witness would change the sketch, were it valid.
+    /// Whether inserting `witness` would change anything. If not, it need not be verified.
     pub fn wants(&self, witness: &Witness) -> bool {
-        let side = if witness.verdict == Verdict::Match { &self.matches } else { &self.others };
-        let place = (Rank::of(&self.id, witness.agent), witness.agent);
-        match side.get(&place) {
-            // Of two witnesses from one agent, the lesser wins, whichever came first.
-            Some(kept) => witness < kept,
-            None => side.len() < KEPT_PER_SIDE || side.range(place..).next().is_some(),
+        let place = self.place(witness.agent);
+        match self.witnesses.get(&place) {
+            Some(held) => witness < held,
+            None => self.cutoff().covers(place.0),
         }
     }
 
-    /// The matches and then the others, each from the lowest rank up.
-    pub fn witnesses(&self) -> impl Iterator<Item = &Witness> {
-        self.matches.values().chain(self.others.values())
+    /// Returns whether the witness won a place.
+    pub fn insert(&mut self, witness: Checked) -> bool {
+        if !self.wants(&witness) {
+            return false;
+        }
+        self.witnesses.insert(self.place(witness.agent), witness);
+        if self.witnesses.len() > self.capacity {
+            self.witnesses.pop_last();
+        }
+        true
     }
 
-    fn keep(&mut self, witness: Witness) {
-        let place = (Rank::of(&self.id, witness.agent), witness.agent);
-        let side =
-            if witness.verdict == Verdict::Match { &mut self.matches } else { &mut self.others };
-        side.entry(place).and_modify(|kept| *kept = witness.min(*kept)).or_insert(witness);
-        if side.len() > KEPT_PER_SIDE {
-            side.pop_last();
+    pub fn merge(&mut self, other: &Self) {
+        for (_, witness) in other.iter() {
+            self.insert(*witness);
         }
+    }
+
+    pub fn get(&self, agent: AgentId) -> Option<&Checked> {
+        self.witnesses.get(&self.place(agent))
+    }
+
+    /// Under this, no witness has been turned away.
+    pub fn cutoff(&self) -> Cutoff {
+        match self.witnesses.last_key_value() {
+            Some(((last, _), _)) if self.witnesses.len() >= self.capacity => (*last).into(),
+            _ => Cutoff::ALL,
+        }
+    }
+
+    /// In order of rank.
+    pub fn iter(&self) -> impl Iterator<Item = (Rank, &Checked)> {
+        self.witnesses.iter().map(|((rank, _), witness)| (*rank, witness))
+    }
+
+    fn place(&self, agent: AgentId) -> (Rank, AgentId) {
+        (Rank::of(&self.query, agent), agent)
     }
 }

@@ -1,69 +1,118 @@
-//! From a sketch to numbers.
+//! From a uniform sample of the fleet to a count.
 
-use crate::{KEPT_PER_SIDE, Sketch, Verdict, sketch::Side};
+use crate::{Cutoff, Rank, RollCall, Verdict};
 
-/// Standard errors that cover 95% of estimates on both sides, and on one.
-const BOTH_SIDES_95: f64 = 1.96;
-const ONE_SIDE_95: f64 = 1.645;
+/// A little over the 1.96 of a 95% interval, because the cutoff is itself drawn from the sample.
+const STANDARD_ERRORS: f64 = 2.1;
 
-pub(crate) struct Tally {
-    pub matches: Estimate,
-    pub others: Estimate,
-    errors: f64,
+/// All that is known about the agents under a cutoff. Those without a line do not match.
+#[derive(Clone, Debug)]
+pub struct Sample {
+    pub registered: u32,
+    pub tolerated_offline: f64,
+    pub cutoff: Cutoff,
+    /// How many registered agents rank under the cutoff.
+    pub covered: u32,
+    pub lines: Vec<Line>,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct Estimate {
-    pub count: f64,
-    standard_error: f64,
+/// An agent that testified, or had to.
+#[derive(Clone, Copy, Debug)]
+pub struct Line {
+    pub rank: Rank,
+    /// `None` if it was silent.
+    pub verdict: Option<Verdict>,
+    pub called: bool,
+    pub recalled: bool,
 }
 
-impl Tally {
-    pub fn of(sketch: &Sketch) -> Self {
-        let (matches, mut others) = (Estimate::of(&sketch.matches), Estimate::of(&sketch.others));
-        let each_stands_for = others.count / sketch.others.len().max(1) as f64;
-        // An agent that signed both verdicts counts once, as a match.
-        let single = || sketch.others.iter().filter(|(at, _)| !sketch.matches.contains_key(at));
-        others.count = each_stands_for * single().count() as f64;
-        let errors = single().filter(|(_, witness)| witness.verdict == Verdict::Error).count();
-        Self { matches, others, errors: each_stands_for * errors as f64 }
-    }
-
-    pub fn heard(&self) -> f64 {
-        self.matches.count + self.others.count
-    }
-
-    pub fn error_share(&self) -> f64 {
-        self.errors / self.heard().max(1.0)
-    }
-
-    /// The complement check: could the two counts add up to `expected`, given their noise?
-    pub fn accounts_for(&self, expected: f64) -> bool {
-        let noise = self.matches.standard_error.hypot(self.others.standard_error);
-        self.heard() + ONE_SIDE_95 * noise >= expected
-    }
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Tally {
+    pub count: u64,
+    pub interval: [u64; 2],
+    pub exact: bool,
+    pub complement: u64,
+    pub error_share: f64,
+    pub roll_call: RollCall,
 }
 
-impl Estimate {
-    /// The unbiased estimator of Beyer and others, "On synopses for distinct-value estimation
-    /// under multiset operations" (SIGMOD 2007).
-    fn of(side: &Side) -> Self {
-        match side.last_key_value() {
-            Some(((cutoff, _), _)) if side.len() == KEPT_PER_SIDE => {
-                let kept = KEPT_PER_SIDE as f64;
-                let count = ((kept - 1.0) / cutoff.share()).max(kept);
-                let variance = count * (count - kept + 1.0) / (kept - 2.0);
-                Self { count, standard_error: variance.sqrt() }
-            }
-            _ => Self { count: side.len() as f64, standard_error: 0.0 },
+impl Sample {
+    pub fn tally(&self) -> Tally {
+        let roll_call = RollCall::take(self);
+        let (registered, covered) = (f64::from(self.registered), f64::from(self.covered.max(1)));
+        let matches = self.count(|line| line.verdict == Some(Verdict::Match));
+
+        // Ranks are public, so the size of the sample is known and need not be estimated from the
+        // cutoff. That takes all the noise out of a question that nearly every host matches.
+        let count = (matches * registered / covered).round();
+        let unsampled = 1.0 - covered / registered.max(1.0);
+        let [low, high] = wilson(matches, covered, unsampled).map(|share| share * registered);
+
+        // Silent hosts may match as well, so they stretch the upper end.
+        let silent = roll_call.silent as f64;
+        let heard = roll_call.called as f64 - silent;
+        let unheard_matches = if silent == 0.0 {
+            0.0
+        } else {
+            let expected = high.max(1.0) * (silent + STANDARD_ERRORS * silent.sqrt()) / heard;
+            expected + STANDARD_ERRORS * expected.sqrt()
+        };
+
+        let errors = self.count(|line| line.called && line.verdict == Some(Verdict::Error));
+        Tally {
+            count: count as u64,
+            interval: [low.max(matches), (high + unheard_matches).min(registered)]
+                .map(|end| end.round() as u64),
+            exact: self.covered == self.registered,
+            complement: (registered * (1.0 - roll_call.silent_share()) - count).round() as u64,
+            error_share: errors / heard.max(1.0),
+            roll_call,
         }
     }
 
-    pub fn is_exact(self) -> bool {
-        self.standard_error == 0.0
+    fn count(&self, which: impl Fn(&Line) -> bool) -> f64 {
+        self.lines.iter().filter(|line| which(line)).count() as f64
+    }
+}
+
+/// Wilson's score interval for a share, narrowing to nothing as the sample becomes the fleet.
+fn wilson(hits: f64, sample: f64, unsampled: f64) -> [f64; 2] {
+    let z2 = STANDARD_ERRORS.powi(2) * unsampled.max(0.0);
+    let spread = (z2 * (hits * (sample - hits) / sample + z2 / 4.0)).sqrt();
+    [-spread, spread].map(|side| (hits + z2 / 2.0 + side) / (sample + z2))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tally(covered: u32, verdicts: &[(Option<Verdict>, usize)]) -> Tally {
+        let lines = verdicts.iter().flat_map(|&(verdict, n)| {
+            let called = verdict != Some(Verdict::Match);
+            vec![Line { rank: Rank(0), verdict, called, recalled: false }; n]
+        });
+        let (cutoff, lines) = (Cutoff::at_share(f64::from(covered) / 1e5), lines.collect());
+        Sample { registered: 100_000, tolerated_offline: 0.02, cutoff, covered, lines }.tally()
     }
 
-    pub fn interval(self) -> [f64; 2] {
-        [-BOTH_SIDES_95, BOTH_SIDES_95].map(|errors| self.count + errors * self.standard_error)
+    #[test]
+    fn a_sample_of_the_whole_fleet_is_exact() {
+        let tally = tally(100_000, &[(Some(Verdict::Match), 40), (Some(Verdict::NoMatch), 300)]);
+        assert_eq!((tally.count, tally.interval, tally.exact), (40, [40, 40], true));
+        assert_eq!(tally.complement, 99_960);
+    }
+
+    #[test]
+    fn a_sample_is_scaled_up_inside_its_interval() {
+        let tally = tally(1000, &[(Some(Verdict::Match), 400), (Some(Verdict::Error), 100)]);
+        assert_eq!((tally.count, tally.exact, tally.error_share), (40_000, false, 1.0));
+        assert_eq!(tally.interval, [36_813, 43_274]);
+    }
+
+    #[test]
+    fn when_nobody_is_heard_the_count_could_be_anything() {
+        let tally = tally(1000, &[(None, 150)]);
+        assert_eq!((tally.count, tally.interval, tally.complement), (0, [0, 100_000], 0));
+        assert!(tally.roll_call.alarm.is_some());
     }
 }

@@ -1,85 +1,102 @@
+use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Chart, PublicKey, Registry, RelayId, SecretKey, Signature};
+use sha2::{Digest as _, Sha256};
+use tallyproof_registry::{AgentId, Bytes, PublicKey, Secret, SecretKey, Signature, verify_all};
 
-use crate::{Digest, QueryId, labelled};
+use crate::Digest;
 
-/// An agent's signed verdict on one query. It is only a claim until a sketch has admitted it.
+/// An agent's signature on its sealed verdict. All witnesses look alike to a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Witness {
     pub agent: AgentId,
-    pub verdict: Verdict,
+    pub seal: Bytes<16>,
     pub signature: Signature,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+impl Witness {
+    pub fn sign(key: &SecretKey, query: &Digest, agent: AgentId, seal: Bytes<16>) -> Self {
+        Self { agent, seal, signature: key.sign(&signed_bytes(query, agent, &seal)) }
+    }
+
+    pub fn check(self, query: &Digest, key: &PublicKey) -> Option<Checked> {
+        let text = signed_bytes(query, self.agent, &self.seal);
+        key.verify(&text, &self.signature).then_some(Checked(self))
+    }
+
+    /// All of them, or `None` if any is invalid.
+    pub fn check_all(
+        witnesses: &[(Self, PublicKey)],
+        query: &Digest,
+        rng: &mut impl CryptoRng,
+    ) -> Option<Vec<Checked>> {
+        let item = |(witness, key): &(Self, PublicKey)| {
+            (*key, signed_bytes(query, witness.agent, &witness.seal), witness.signature)
+        };
+        verify_all(&witnesses.iter().map(item).collect::<Vec<_>>(), rng)
+            .then(|| witnesses.iter().map(|(witness, _)| Checked(*witness)).collect())
+    }
+}
+
+fn signed_bytes(query: &Digest, agent: AgentId, seal: &Bytes<16>) -> Vec<u8> {
+    [b"tallyproof witness v1".as_slice(), &query.0, &agent.0.to_be_bytes(), &seal.0].concat()
+}
+
+/// A witness whose signature has been verified. Only these can enter a sketch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Checked(Witness);
+
+impl std::ops::Deref for Checked {
+    type Target = Witness;
+
+    fn deref(&self) -> &Witness {
+        &self.0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    Match,
-    NoMatch,
-    /// The expression failed on this host, which counts as no match.
-    Error,
+    NoMatch = 0,
+    Match = 1,
+    /// The expression failed on this host, which therefore does not match.
+    Error = 2,
 }
 
-impl Witness {
-    pub fn sign(key: &SecretKey, digest: &Digest, agent: AgentId, verdict: Verdict) -> Self {
-        Self { agent, verdict, signature: key.sign(&signed_bytes(digest, agent, verdict)) }
-    }
-
-    pub fn is_valid(&self, digest: &Digest, key: &PublicKey) -> bool {
-        key.verify(&self.signed_bytes(digest), &self.signature)
-    }
-
-    pub(crate) fn signed_bytes(&self, digest: &Digest) -> Vec<u8> {
-        signed_bytes(digest, self.agent, self.verdict)
-    }
+/// What is inside a seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opening {
+    pub salt: Bytes<16>,
+    pub verdict: Verdict,
 }
 
-fn signed_bytes(digest: &Digest, agent: AgentId, verdict: Verdict) -> Vec<u8> {
-    labelled("tallyproof witness v1", &(digest, agent, verdict))
-}
-
-/// An agent's place in one query's order. It does not depend on the signature, which the agent
-/// could vary until it liked the result.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Rank(u64);
-
-impl Rank {
-    pub fn of(query: &QueryId, agent: AgentId) -> Self {
-        let hash = blake3::Hasher::new().update(&query.0).update(&agent.0.to_be_bytes()).finalize();
-        Self(u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+impl Opening {
+    pub fn new(agent_secret: &Secret, query: &Digest, verdict: Verdict) -> Self {
+        let salt = Bytes::truncated(blake3::keyed_hash(&agent_secret.0, &query.0).as_bytes());
+        Self { salt, verdict }
     }
 
-    /// The share of all agents that are expected to rank lower.
-    pub fn share(self) -> f64 {
-        self.0 as f64 / 2f64.powi(64)
-    }
-}
-
-/// Where signers' keys are looked up. A signer that is not found is ignored and never blamed on
-/// anyone, since the sender may simply have another version of the registry.
-pub trait Keys {
-    fn agent_key(&self, agent: AgentId) -> Option<PublicKey>;
-    fn relay_key(&self, relay: RelayId) -> Option<PublicKey>;
-}
-
-impl Keys for Chart {
-    fn agent_key(&self, agent: AgentId) -> Option<PublicKey> {
-        Chart::agent_key(self, agent)
+    /// Tries each verdict. `None` means that the agent sealed nonsense.
+    pub fn of(
+        witness: &Witness,
+        agent_secret: &Secret,
+        query: &Digest,
+        expression: &str,
+    ) -> Option<Self> {
+        [Verdict::NoMatch, Verdict::Match, Verdict::Error]
+            .map(|verdict| Self::new(agent_secret, query, verdict))
+            .into_iter()
+            .find(|opening| opening.seal(expression) == witness.seal)
     }
 
-    fn relay_key(&self, relay: RelayId) -> Option<PublicKey> {
-        Chart::relay_key(self, relay)
-    }
-}
-
-/// The registry as it stood at one version.
-impl Keys for (&Registry, u32) {
-    fn agent_key(&self, agent: AgentId) -> Option<PublicKey> {
-        let &(registry, version) = self;
-        registry.agents.get(agent.index()).filter(|it| it.counts_in(version)).map(|it| it.key)
-    }
-
-    fn relay_key(&self, relay: RelayId) -> Option<PublicKey> {
-        self.0.relays.get(relay.index()).map(|relay| relay.key)
+    /// The seal covers the expression in the clear, so that evidence shows what was asked without
+    /// giving away the key that it travelled under.
+    pub fn seal(&self, expression: &str) -> Bytes<16> {
+        let hash = Sha256::new()
+            .chain_update("tallyproof seal v1")
+            .chain_update(self.salt.0)
+            .chain_update([self.verdict as u8])
+            .chain_update(expression);
+        Bytes::truncated(&hash.finalize())
     }
 }

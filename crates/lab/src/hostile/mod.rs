@@ -1,60 +1,85 @@
-//! Relays that turn hostile and keep their real keys. Each runs the shipped relay, and then
-//! tampers with what it would have sent.
+//! Relays that turn hostile and keep their real keys. Each runs the shipped relay, watches what it
+//! is sent, and tampers with what it would have sent. They know our source, and those in one mode
+//! collude by making the same choices.
 
+mod dropper;
+mod duplicator;
+mod echoes;
+mod flooder;
+mod forger;
+mod framer;
+mod hider;
+mod insider;
 mod mode;
+mod replayer;
+mod staller;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    net::SocketAddr,
-    time::Duration,
-};
+use std::net::SocketAddr;
 
-pub use mode::Mode;
-use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::{
-    Node, Outbox, Relay, Time,
-    wire::{self, Content, Links, Message, Part, Peer},
+    Datagram, Node, Outbox, Relay, Time,
+    wire::{Frame, Kind, News, Up},
 };
-use tallyproof_registry::{Chart, QuerierId, SecretKey};
-use tallyproof_sketch::{Digest, QueryId, Rank, Report, Verdict, Witness};
+use tallyproof_registry::{Chart, SecretKey};
 
-const MAX_QUERIES: usize = 256;
-const MAX_ECHOES: usize = 4096;
+use self::insider::{Insider, Sighting};
+pub use self::mode::Mode;
+
+pub const DEFAULT_FLOOD_MBIT_S: f64 = 20.0;
 
 pub struct Hostile {
-    mode: Mode,
-    key: SecretKey,
-    chart: Chart,
-    upward: Links,
-    rng: StdRng,
-    /// The newest first.
-    seen: VecDeque<Seen>,
-    /// Datagrams to send again later.
-    echoes: BTreeMap<Time, (SocketAddr, Vec<u8>)>,
+    insider: Insider,
+    conduct: Box<dyn Conduct>,
+    honest: Outbox,
 }
 
-struct Seen {
-    query: QueryId,
-    digest: Digest,
-    /// What an honest first report would have held.
-    honest: Vec<Witness>,
-    /// What is reported in its place.
-    lie: Option<Report>,
+/// How one mode departs from the protocol. The defaults are what an honest relay does.
+trait Conduct {
+    /// A parent has brought a round of a query for the first time.
+    fn on_wave(&mut self, _me: &mut Insider, _now: Time, _query: &Sighting, _out: &mut Outbox) {}
+
+    fn on_news_from_child(&mut self, _me: &mut Insider, _up: Up, _out: &mut Outbox) {}
+
+    /// The shipped relay wants to send `up` to a parent, as `datagram`.
+    fn report(&mut self, me: &mut Insider, now: Time, _: Up, it: Datagram<'_>, out: &mut Outbox) {
+        self.send(me, now, it, out);
+    }
+
+    /// The shipped relay wants to send anything else.
+    fn send(&mut self, _me: &mut Insider, _now: Time, datagram: Datagram<'_>, out: &mut Outbox) {
+        out.push(datagram.to, datagram.bytes, datagram.copies);
+    }
+
+    fn wake(&mut self, _me: &mut Insider, _relay: &Relay, _now: Time, _out: &mut Outbox) {}
+
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
 }
 
 impl Hostile {
     pub fn new(mode: Mode, key: SecretKey, chart: Chart, seed: u64) -> Self {
-        let parents = chart.parents.iter().map(|it| (Peer::Relay(it.relay), it.key, it.address));
-        let queriers = (0..=u8::MAX)
-            .zip(&chart.queriers)
-            .map(|(id, &address)| (Peer::Querier(QuerierId(id)), chart.fleet_key, address));
-        let mut upward = Links::new(Peer::Relay(chart.relay));
-        for (peer, theirs, address) in parents.chain(queriers) {
-            upward.add(&key, peer, &theirs);
-            upward.locate(peer, address);
-        }
-        let (seen, echoes) = Default::default();
-        Self { mode, key, chart, upward, rng: StdRng::seed_from_u64(seed), seen, echoes }
+        Self::with_flood_rate(mode, key, chart, seed, DEFAULT_FLOOD_MBIT_S)
+    }
+
+    pub fn with_flood_rate(
+        mode: Mode,
+        key: SecretKey,
+        chart: Chart,
+        seed: u64,
+        flood_mbit_s: f64,
+    ) -> Self {
+        let conduct: Box<dyn Conduct> = match mode {
+            Mode::Drop => Box::new(dropper::Dropper),
+            Mode::Stall => Box::<staller::Staller>::default(),
+            Mode::Forge => Box::<forger::Forger>::default(),
+            Mode::Replay => Box::<replayer::Replayer>::default(),
+            Mode::Duplicate => Box::<duplicator::Duplicator>::default(),
+            Mode::HideMatches => Box::<hider::Hider>::default(),
+            Mode::Frame => Box::<framer::Framer>::default(),
+            Mode::Flood => Box::new(flooder::Flooder::new(flood_mbit_s)),
+        };
+        Self { insider: Insider::new(key, chart, seed), conduct, honest: Outbox::default() }
     }
 
     pub fn receive(
@@ -65,86 +90,49 @@ impl Hostile {
         datagram: &[u8],
         out: &mut Outbox,
     ) {
-        if let Some((_, Message::Ask(signed))) = self.upward.open(datagram)
-            && self.seen.iter().all(|seen| seen.query != signed.query.id)
-        {
-            let (query, digest) = (signed.query.id, signed.query.digest());
-            self.seen.truncate(MAX_QUERIES - 1);
-            self.seen.push_front(Seen { query, digest, honest: Vec::new(), lie: None });
+        let me = &mut self.insider;
+        if let Some(frame) = Frame::parse(datagram) {
+            if let Some(query) = me.watch(now, frame) {
+                self.conduct.on_wave(me, now, &query, out);
+            } else if let Some(up) = me.open_from_child(frame) {
+                self.conduct.on_news_from_child(me, up, out);
+            }
         }
-        let mut honest = Outbox::default();
-        relay.receive(now, from, datagram, &mut honest);
-        self.tamper(now, &honest, out);
+        relay.receive(now, from, datagram, &mut self.honest);
+        self.tamper(now, out);
     }
 
     pub fn wake(&mut self, relay: &mut Relay, now: Time, out: &mut Outbox) {
-        let mut honest = Outbox::default();
-        relay.wake(now, &mut honest);
-        self.tamper(now, &honest, out);
-        for (_, (to, bytes)) in self.echoes.extract_if(..=now, |_, _| true) {
-            out.push(to, &bytes, 1);
+        relay.wake(now, &mut self.honest);
+        self.tamper(now, out);
+        if self.conduct.wake_at().is_some_and(|due| due <= now) {
+            self.conduct.wake(&mut self.insider, relay, now, out);
         }
     }
 
     pub fn wake_at(&self, relay: &Relay) -> Option<Time> {
-        relay.wake_at().into_iter().chain(self.echoes.keys().next().copied()).min()
+        relay.wake_at().into_iter().chain(self.conduct.wake_at()).min()
     }
 
-    fn tamper(&mut self, now: Time, honest: &Outbox, out: &mut Outbox) {
-        for datagram in honest.iter() {
-            let (copies, echo_within_ms) = match self.mode {
-                Mode::Duplicate => (3 * datagram.copies, 1_000),
-                Mode::Replay => (datagram.copies, 10_000),
-                Mode::Drop | Mode::Forge => (datagram.copies, 0),
-            };
-            if echo_within_ms > 0 && self.echoes.len() < MAX_ECHOES {
-                let delay = Duration::from_micros(self.rng.random_range(1..1000 * echo_within_ms));
-                self.echoes.insert(now + delay, (datagram.to, datagram.bytes.to_vec()));
-            }
-            if let Some((_, to, Message::Deliver(part))) = wire::peek(datagram.bytes)
-                && let Some(lie) = self.lie(&part)
-            {
-                let part = Part { content: Content::Report(lie), ..part };
-                self.upward.send(to, &Message::Deliver(part), copies, out);
-            } else {
-                out.push(datagram.to, datagram.bytes, copies);
+    fn tamper(&mut self, now: Time, out: &mut Outbox) {
+        for datagram in self.honest.iter() {
+            match self.insider.open_own_report(datagram) {
+                Some(up) => self.conduct.report(&mut self.insider, now, up, datagram, out),
+                None => self.conduct.send(&mut self.insider, now, datagram, out),
             }
         }
+        self.honest.clear();
     }
+}
 
-    /// The report to send in place of `part`, if any.
-    fn lie(&mut self, part: &Part) -> Option<Report> {
-        let at = self.seen.iter().position(|seen| seen.query == part.query)?;
-        if self.seen[at].lie.is_none() {
-            if let Content::Report(report) = &part.content {
-                self.seen[at].honest.clone_from(&report.witnesses);
-            }
-            let witnesses = match self.mode {
-                Mode::Drop => Vec::new(),
-                Mode::Forge => self.forge(&self.seen[at]),
-                Mode::Replay => self.replay(at)?,
-                Mode::Duplicate => return None,
-            };
-            let seen = &mut self.seen[at];
-            seen.lie = Some(Report::sign(&self.key, self.chart.relay, seen.digest, witnesses));
-        }
-        self.seen[at].lie.clone()
+/// The witnesses that a relay offers as its own.
+fn witnesses(up: &Up) -> &[tallyproof_sketch::Witness] {
+    match &up.news {
+        News::Report { report, .. } => &report.witnesses,
+        News::Accusation(_) => &[],
     }
+}
 
-    /// Matches in the names of the lowest-ranked agents below, which would win the best places.
-    fn forge(&self, seen: &Seen) -> Vec<Witness> {
-        let mut agents: Vec<_> = self.chart.agents_below.iter().map(|&(agent, _)| agent).collect();
-        agents.sort_by_cached_key(|&agent| Rank::of(&seen.query, agent));
-        let forged = |agent| Witness::sign(&self.key, &seen.digest, agent, Verdict::Match);
-        agents.into_iter().take(Report::MAX_WITNESSES).map(forged).collect()
-    }
-
-    /// Of the witnesses of earlier queries, those that rank lowest in this one.
-    fn replay(&self, at: usize) -> Option<Vec<Witness>> {
-        let earlier = self.seen.iter().skip(at + 1).flat_map(|seen| &seen.honest);
-        let mut witnesses: Vec<_> = earlier.copied().collect();
-        witnesses.sort_by_cached_key(|witness| Rank::of(&self.seen[at].query, witness.agent));
-        witnesses.truncate(Report::MAX_WITNESSES);
-        (!witnesses.is_empty()).then_some(witnesses)
-    }
+fn frame_of_kind(datagram: &[u8], kind: Kind) -> Option<Frame<'_>> {
+    Frame::parse(datagram).filter(|frame| frame.kind == kind)
 }

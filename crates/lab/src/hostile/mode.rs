@@ -1,26 +1,27 @@
-use std::{fmt, str::FromStr};
+use std::fmt;
 
-use serde::{Deserialize, Serialize, de::value};
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Mode {
-    /// Acknowledges everything, passes on nothing from below, and says that it has finished.
+    /// Passes queries down and no witness up, and says that all is well
     Drop,
-    /// Invents witnesses that would win a place in the sketch.
+    /// Stays alive and never finishes
+    Stall,
+    /// Invents witnesses that would win a place in the sketch
     Forge,
-    /// Passes off witnesses of earlier queries as this query's, and resends old datagrams.
+    /// Passes off witnesses of earlier queries as this query's, and resends old datagrams
     Replay,
-    /// Sends everything many times, early and late.
+    /// Sends everything many times, early and late
     Duplicate,
-}
-
-impl FromStr for Mode {
-    type Err = value::Error;
-
-    fn from_str(name: &str) -> Result<Self, Self::Err> {
-        Self::deserialize(value::StrDeserializer::new(name))
-    }
+    /// Does its best to drop matches without being noticed, and learns as it goes
+    HideMatches,
+    /// Accuses and impersonates honest relays
+    Frame,
+    /// Sends its neighbours garbage and costly, valid-looking datagrams
+    Flood,
 }
 
 impl fmt::Display for Mode {

@@ -4,15 +4,18 @@ use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::{
-    Agent, Event, MAX_DATAGRAM_BYTES, Node, Outbox, Querier, Reader, Relay, Time,
+    Agent, Datagram, Event, MAX_DATAGRAM_BYTES, Node, Outbox, Querier, Reader, Relay, Time,
+    wire::{Down, Frame, Kind, LinkKey, News, Up},
 };
 use tallyproof_question::Host;
-use tallyproof_registry::{Charts, QuerierEntry, QuerierId, Registry, SecretKey, Settings};
-use tallyproof_sketch::Answer;
+use tallyproof_registry::{
+    Charts, QuerierEntry, QuerierId, Registry, RelayId, SecretKey, Settings,
+};
+use tallyproof_sketch::{Answer, Evidence, Proof, Query};
 
 pub const BUDGET: Duration = Duration::from_millis(4300);
 const TICK: Duration = Duration::from_millis(5);
-const STORES: usize = 12;
+pub const STORES: usize = 12;
 
 type Meddler = Box<dyn FnMut(usize, &mut Outbox)>;
 
@@ -25,8 +28,13 @@ pub struct World {
     pub duplication: f64,
     /// Sees what each port sends, and may change it.
     pub meddle: Meddler,
+    /// Sees each query as it is asked.
+    pub on_query: Box<dyn FnMut(&Query)>,
     pub now: Time,
-    querier: Querier,
+    pub querier: Querier,
+    pub proofs: Vec<Proof>,
+    /// That of the last answer.
+    pub evidence: Option<Evidence>,
     in_flight: BTreeMap<usize, Vec<(Time, usize, Vec<u8>)>>,
     rng: StdRng,
 }
@@ -47,16 +55,21 @@ pub fn host(n: usize) -> Arc<Host> {
 impl World {
     /// The seed decides the network's luck, and not the query IDs.
     pub fn new(agents: usize, relays: usize, paths: u8, seed: u64) -> Self {
+        Self::with_stores(agents, STORES, relays, paths, seed)
+    }
+
+    /// Agent `n` is in store `n % stores`.
+    pub fn with_stores(agents: usize, stores: usize, relays: usize, paths: u8, seed: u64) -> Self {
         let mut registry =
             Registry::new(key(0).public(), Settings { paths, ..Settings::default() });
         registry.queriers.push(QuerierEntry { name: "q1".into(), address: address(0) });
         for n in 0..relays {
             registry.add_relay(format!("r{n}"), key(1 + n).public(), address(1 + n));
         }
-        let stores: Vec<_> = (0..STORES).map(|n| registry.add_store(format!("s{n}"))).collect();
+        let stores: Vec<_> = (0..stores).map(|n| registry.add_store(format!("s{n}"))).collect();
         let agent_key = |n| key(1 + relays + n);
         for n in 0..agents {
-            let store = stores[n % STORES];
+            let store = stores[n % stores.len()];
             registry.add_agent(format!("h{n}"), "west".into(), store, agent_key(n).public());
         }
         registry.lay_paths();
@@ -73,9 +86,12 @@ impl World {
             agents: agents.collect(),
             querier: Querier::new(key(0), QuerierId(0), registry.clone(), [1; 32], now),
             registry: registry.clone(),
+            proofs: Vec::new(),
+            evidence: None,
             loss: 0.2,
             duplication: 0.0,
             meddle: Box::new(|_, _| {}),
+            on_query: Box::new(|_| {}),
             now,
             in_flight: BTreeMap::new(),
             rng: StdRng::seed_from_u64(seed),
@@ -94,18 +110,80 @@ impl World {
     pub fn ask_while(&mut self, expression: &str, mut each_tick: impl FnMut(&mut Self)) -> Answer {
         let (mut out, deadline) = (Outbox::default(), self.now + BUDGET);
         self.querier.ask(self.now, 0, expression, BUDGET, &mut out).unwrap();
+        let first = out.iter().last().unwrap();
+        let link = LinkKey::between(&key(0), &key(first.to.port().into()).public()).unwrap();
+        if let Some(Down::Wave(wave)) = link.open(Frame::parse(first.bytes).unwrap()) {
+            (self.on_query)(&wave.content.query);
+        }
         self.send(0, &mut out);
         loop {
-            assert!(self.now < deadline, "no answer within the budget");
+            assert!(self.now <= deadline, "no answer within the budget");
             self.tick();
             each_tick(self);
             while let Some(event) = self.querier.poll() {
-                if let Event::Answered { answer, evidence, .. } = event {
-                    assert_eq!(evidence.verify(&self.registry).as_ref(), Ok(&answer));
-                    return answer;
+                match event {
+                    Event::Proven(proof) => self.proofs.push(proof),
+                    Event::Answered { answer, evidence, .. } => {
+                        assert_eq!(evidence.verify(&self.registry).as_ref(), Ok(&answer));
+                        self.evidence = Some(evidence);
+                        return answer;
+                    }
                 }
             }
         }
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        let until = self.now + Duration::from_secs(seconds);
+        while self.now < until {
+            self.tick();
+        }
+    }
+
+    /// From now on, these relays send nothing.
+    pub fn kill(&mut self, relays: Vec<RelayId>) {
+        self.silence(move |port| relays.iter().any(|relay| port == 1 + relay.index()));
+    }
+
+    /// From now on, the agents whose `n` this picks send nothing.
+    pub fn unplug(&mut self, agents: impl Fn(usize) -> bool + 'static) {
+        let first = 1 + self.relays.len();
+        self.silence(move |port| port.checked_sub(first).is_some_and(&agents));
+    }
+
+    fn silence(&mut self, ports: impl Fn(usize) -> bool + 'static) {
+        self.meddle = Box::new(move |port, out| {
+            if ports(port) {
+                out.clear();
+            }
+        });
+    }
+
+    /// From now on, `relay` sends its parents what `edit` makes of its news.
+    pub fn corrupt(
+        &mut self,
+        relay: RelayId,
+        mut edit: impl FnMut(News) -> Option<News> + 'static,
+    ) {
+        let own = 1 + relay.index();
+        self.meddle = Box::new(move |port, out| {
+            if port != own {
+                return;
+            }
+            for Datagram { to, bytes, copies } in std::mem::take(out).iter() {
+                let frame = Frame::parse(bytes).unwrap();
+                if frame.kind != Kind::FromChild {
+                    out.push(to, bytes, copies);
+                    continue;
+                }
+                let link = LinkKey::between(&key(own), &key(to.port().into()).public()).unwrap();
+                let Up { query, news } = link.open(frame).unwrap();
+                if let Some(news) = edit(news) {
+                    let up = Up { query, news };
+                    out.write(to, copies, |buffer| link.write(buffer, frame.kind, frame.id, &up));
+                }
+            }
+        });
     }
 
     fn tick(&mut self) {

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use tallyproof_net::{Driver, Link, UdpLink, Waker};
 use tallyproof_protocol::{Event, Health, Querier};
-use tallyproof_registry::{QuerierId, Registry, RelayId, SecretKey};
+use tallyproof_registry::{QuerierId, Registry, SecretKey};
 use tallyproof_sketch::{Answer, Evidence, Proof, QueryId};
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{mpsc, oneshot};
@@ -28,7 +28,7 @@ type Answered = Result<(Answer, Evidence), Refusal>;
 enum Command {
     Ask { expression: String, until: Instant, reply: oneshot::Sender<Answered> },
     Health(oneshot::Sender<Health>),
-    SetQuarantine { epoch: u64, relays: Vec<RelayId> },
+    SetQuarantine { epoch: u64, proofs: Vec<Proof> },
 }
 
 impl Overlay {
@@ -65,8 +65,8 @@ impl Overlay {
         health.await.map_err(|_| stopped())
     }
 
-    pub async fn set_quarantine(&self, epoch: u64, relays: Vec<RelayId>) {
-        self.send(Command::SetQuarantine { epoch, relays }).await;
+    pub async fn set_quarantine(&self, epoch: u64, proofs: Vec<Proof>) {
+        self.send(Command::SetQuarantine { epoch, proofs }).await;
     }
 
     /// Resolves if the thread ends.
@@ -120,7 +120,7 @@ impl<L: Link> Thread<L> {
                 }
             }
             Command::Health(reply) => drop(reply.send(self.querier.health())),
-            Command::SetQuarantine { epoch, relays } => self.querier.set_quarantine(epoch, relays),
+            Command::SetQuarantine { epoch, proofs } => self.querier.set_quarantine(epoch, proofs),
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::Change;
-use tallyproof_registry::RelayId;
+
 use tallyproof_sketch::Proof;
 use tokio::sync::mpsc;
 use utoipa::ToSchema;
@@ -53,8 +53,8 @@ pub async fn enforce(service: Arc<Service>) {
     let mut revisions = service.ledger.watch(QUARANTINE);
     loop {
         let epoch = *revisions.borrow_and_update();
-        match relays(&service) {
-            Ok(relays) => service.overlay.set_quarantine(epoch, relays).await,
+        match proofs(&service) {
+            Ok(proofs) => service.overlay.set_quarantine(epoch, proofs).await,
             Err(_) => {
                 tokio::time::sleep(RETRY_AFTER).await;
                 continue;
@@ -97,9 +97,7 @@ async fn impose(service: &Service, row: &Quarantined) -> Result<(), Refusal> {
     Ok(())
 }
 
-fn relays(service: &Service) -> Result<Vec<RelayId>, Refusal> {
+fn proofs(service: &Service) -> Result<Vec<Proof>, Refusal> {
     let rows: Vec<Quarantined> = tables::all(&service.ledger, QUARANTINE)?;
-    let mut relays: Vec<_> = rows.iter().map(|row| row.proof.relay()).collect();
-    relays.sort_unstable();
-    Ok(relays)
+    Ok(rows.into_iter().map(|row| row.proof).collect())
 }

@@ -1,0 +1,253 @@
+//! The agent: answers each signed query once, and only when it matches or is told to.
+
+mod reader;
+mod uplink;
+
+use std::{net::SocketAddr, sync::Arc};
+
+use rand::{SeedableRng, rngs::SmallRng};
+use tallyproof_question::Host;
+use tallyproof_registry::{Card, Credentials, MAX_PATHS, SecretKey};
+use tallyproof_sketch::{CallKey, Opening, QueryId, Rank, Verdict, Witness};
+
+pub use self::reader::Reader;
+use self::{reader::Reading, uplink::Uplink};
+use crate::{
+    Node, Outbox, QUERY_LIFETIME, SCOUT_PATIENCE, Time,
+    brief::StoreLots,
+    copies,
+    freshness::Freshness,
+    wave::Heading,
+    wire::{Ask, Frame, FromAgent, Kind},
+};
+
+const MAX_OPEN_QUERIES: usize = 256;
+
+pub struct Agent {
+    uplinks: Vec<Uplink>,
+    /// The queries that this agent has evaluated.
+    answered: Freshness<32>,
+    open: Vec<OpenQuery>,
+    wake_at: Option<Time>,
+    reader: Reader,
+    host: Arc<Host>,
+    call_key: CallKey,
+    lots: StoreLots,
+    store_group: u64,
+    credentials: Credentials,
+    key: SecretKey,
+    rng: SmallRng,
+}
+
+/// A query that this agent has testified in, or scouts for. Most leave no such trace.
+struct OpenQuery {
+    id: QueryId,
+    opened_at: Time,
+    /// The last round that each uplink has brought.
+    rounds: [Option<u8>; MAX_PATHS],
+    witness: Option<FromAgent>,
+    scout_at: Option<Time>,
+}
+
+impl Agent {
+    pub fn new(
+        key: SecretKey,
+        credentials: Credentials,
+        host: Arc<Host>,
+        reader: Reader,
+        seed: u64,
+        now: Time,
+    ) -> Self {
+        let lots = StoreLots::new(&credentials.question_secret);
+        let mut agent = Self {
+            uplinks: Vec::new(),
+            answered: Freshness::default(),
+            open: Vec::new(),
+            wake_at: None,
+            reader,
+            host,
+            call_key: CallKey::new(&credentials.agent_secret),
+            store_group: lots.group(credentials.card.store),
+            lots,
+            credentials,
+            key,
+            rng: SmallRng::seed_from_u64(seed),
+        };
+        agent.link(now);
+        agent
+    }
+
+    /// Queries that it has already answered keep their answer.
+    pub fn set_host(&mut self, host: Arc<Host>) {
+        self.host = host;
+    }
+
+    pub fn update(&mut self, card: Card) {
+        self.credentials.card = card;
+        self.link(Time::default());
+    }
+
+    /// Whether every one of its relays is answering.
+    pub fn is_linked(&self) -> bool {
+        !self.uplinks.is_empty() && self.uplinks.iter().all(Uplink::is_up)
+    }
+
+    /// Makes the uplinks those of the card, keeping the ones that are on it already.
+    fn link(&mut self, now: Time) {
+        let relays = &self.credentials.card.relays;
+        self.uplinks.retain(|uplink| relays.contains(&uplink.relay));
+        self.uplinks.reserve_exact(relays.len().saturating_sub(self.uplinks.len()));
+        for relay in relays.iter().take(MAX_PATHS) {
+            if self.uplinks.iter().all(|uplink| uplink.relay != *relay) {
+                self.uplinks.extend(Uplink::new(&self.key, *relay, now, &mut self.rng));
+            }
+        }
+        self.set_timer();
+    }
+
+    fn take_wave(&mut self, now: Time, path: usize, ask: Ask, bytes: &[u8], out: &mut Outbox) {
+        let Some(heading) = Heading::of(bytes) else { return };
+        self.open.retain(|open| now - open.opened_at < QUERY_LIFETIME);
+        let copies = ask.copies.min(copies::FROM_AGENT);
+        self.note_delivery(heading, path, copies, out);
+        if !self.answered.is_new(heading.serial) {
+            return;
+        }
+
+        let Credentials { agent, fleet_key, question_secret, .. } = &self.credentials;
+        let reading = self.reader.recall(bytes).or_else(|| {
+            self.uplinks[path].allowance.spend(now).then_some(())?;
+            self.reader.read(now, bytes, fleet_key, question_secret)
+        });
+        let Some(reading) = reading else { return };
+
+        let rank = Rank::of(&heading.id, *agent);
+        if ask.scout && self.open.iter().all(|open| open.id != heading.id) {
+            self.open(now, heading, path).scout_at = Some(now + SCOUT_PATIENCE);
+            self.set_timer();
+        }
+        if reading.wave.width.covers(rank) {
+            self.answered.mark(heading.serial);
+            // Evaluated even when called, so that a match takes no longer than a call.
+            let verdict = reading.verdict_on(&self.host);
+            if self.is_summoned(&reading, rank) | (verdict == Verdict::Match) {
+                let witness = self.testify(&reading, verdict, (path, copies), out);
+                self.open(now, heading, path).witness = Some(witness);
+            }
+        }
+    }
+
+    /// Whether it is called, recalled, or chosen to speak for its store.
+    fn is_summoned(&self, reading: &Reading, rank: Rank) -> bool {
+        let (brief, id) = (&reading.brief, &reading.wave.query.id);
+        let Credentials { seat, card, .. } = &self.credentials;
+        let draw = self.call_key.draw(id);
+        draw.is_called(rank, brief.registered)
+            || brief.recalled.contains(&draw.tag)
+            || (brief.store_groups & self.store_group != 0
+                && self.lots.seat(id, card.store, card.seats) == *seat)
+    }
+
+    fn testify(
+        &self,
+        reading: &Reading,
+        verdict: Verdict,
+        (path, asked): (usize, u8),
+        out: &mut Outbox,
+    ) -> FromAgent {
+        let Credentials { agent, agent_secret, .. } = &self.credentials;
+        let opening = Opening::new(agent_secret, &reading.digest, verdict);
+        let seal = opening.seal(&reading.brief.expression);
+        let signature = Witness::sign(&self.key, &reading.digest, *agent, seal).signature;
+        let witness = FromAgent::Witness { query: reading.wave.query.id, seal, signature };
+        let copies = copies::per_path(copies::FROM_AGENT, self.uplinks.len());
+        for (other, uplink) in self.uplinks.iter().enumerate() {
+            // The path that brought the query gets its second helping at once.
+            uplink.send(*agent, &witness, if other == path { copies + asked } else { copies }, out);
+        }
+        witness
+    }
+
+    /// A relay that brings a round of the query for the first time is ready for the witness, and
+    /// may not have been before, so it is sent again.
+    fn note_delivery(&mut self, heading: Heading, path: usize, copies: u8, out: &mut Outbox) {
+        let Some(open) = self.open.iter_mut().find(|open| open.id == heading.id) else { return };
+        // The round is the relay's word, so it bears on that relay's path alone.
+        let last = open.rounds[path];
+        open.rounds[path] = last.max(Some(heading.round));
+        if let Some(witness) = open.witness.as_ref().filter(|_| last < open.rounds[path]) {
+            self.uplinks[path].send(self.credentials.agent, witness, copies, out);
+        }
+    }
+
+    fn open(&mut self, now: Time, heading: Heading, path: usize) -> &mut OpenQuery {
+        let Heading { id, round, .. } = heading;
+        if self.open.iter().all(|open| open.id != id) {
+            if self.open.len() == MAX_OPEN_QUERIES {
+                self.open.remove(0);
+            }
+            let mut rounds = [None; MAX_PATHS];
+            rounds[path] = Some(round);
+            self.open.reserve_exact(1);
+            self.open.push(OpenQuery { id, opened_at: now, rounds, witness: None, scout_at: None });
+        }
+        self.open.iter_mut().rfind(|open| open.id == id).expect("it was just opened")
+    }
+
+    /// Tells the relays that brought the query which ones did not.
+    fn scout(&self, open: &OpenQuery, out: &mut Outbox) {
+        let (brought, missing): (Vec<_>, Vec<_>) =
+            self.uplinks.iter().zip(open.rounds).partition(|(_, round)| round.is_some());
+        if !missing.is_empty() {
+            let relays = missing.iter().map(|(uplink, _)| uplink.relay.relay).collect();
+            let message = FromAgent::Missing { query: open.id, relays };
+            for (uplink, _) in brought {
+                uplink.send(self.credentials.agent, &message, copies::ON_ONE_PATH, out);
+            }
+        }
+    }
+
+    fn set_timer(&mut self) {
+        let hellos = self.uplinks.iter().map(|uplink| uplink.hello_at);
+        self.wake_at = hellos.chain(self.open.iter().filter_map(|open| open.scout_at)).min();
+    }
+}
+
+impl Node for Agent {
+    fn receive(&mut self, now: Time, _from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
+        let Some(frame) = Frame::parse(datagram) else { return };
+        match frame.kind {
+            Kind::Ask => {
+                let Some((ask, waves)) = frame.ask() else { return };
+                let path = self.uplinks.iter().position(|uplink| uplink.cookie == ask.cookie);
+                if let Some(path) = path {
+                    waves.for_each(|wave| self.take_wave(now, path, ask, wave, out));
+                }
+            }
+            Kind::Welcome => {
+                for uplink in &mut self.uplinks {
+                    uplink.take_welcome(now, frame, self.credentials.card.keepalive_s);
+                }
+                self.set_timer();
+            }
+            _ => {}
+        }
+    }
+
+    fn wake(&mut self, now: Time, out: &mut Outbox) {
+        let Credentials { agent, card, .. } = &self.credentials;
+        for uplink in self.uplinks.iter_mut().filter(|uplink| uplink.hello_at <= now) {
+            uplink.say_hello(now, *agent, card.keepalive_s, &mut self.rng, out);
+        }
+        for at in 0..self.open.len() {
+            if self.open[at].scout_at.take_if(|due| *due <= now).is_some() {
+                self.scout(&self.open[at], out);
+            }
+        }
+        self.set_timer();
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.wake_at
+    }
+}

@@ -1,0 +1,22 @@
+//! How many times each datagram is sent. Copies to one address leave in one system call, so they
+//! cost far less than acknowledgements, and they add no round trips to the slowest witness.
+
+/// To an agent, over all its paths. At 20% loss six copies miss one agent in 15,000, which keeps a count of 100 exact
+/// 99 times in 100, and they fit in 2 KB.
+pub const TO_AGENT: u8 = 6;
+
+/// From an agent, over all its paths. It then answers each relay's ask with as many as that had.
+pub const FROM_AGENT: u8 = 6;
+
+/// Between relays, over all the child's paths. One datagram speaks for hundreds of agents.
+pub const BETWEEN_RELAYS: u8 = 12;
+
+/// From a querier to each top relay, which has no other way to hear of the query.
+pub const FROM_QUERIER: u8 = 8;
+
+/// For a datagram that no other path stands in for, but whose loss does little harm.
+pub const ON_ONE_PATH: u8 = 3;
+
+pub fn per_path(total: u8, paths: usize) -> u8 {
+    usize::from(total).div_ceil(paths.max(1)) as u8
+}

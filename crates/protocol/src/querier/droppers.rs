@@ -1,0 +1,121 @@
+//! Names relays that pass nothing up, even when other paths cover for them.
+//!
+//! Parents say which children they have heard from. A relay is silent if none of them says so,
+//! although one of them was heard and there was something below the relay to report.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tallyproof_registry::{Registry, RelayId, StoreId};
+
+use super::{
+    collection::{Collection, View},
+    note::{Note, RelayNote},
+};
+use crate::Time;
+
+/// A relay is named after missing this many chances in a row. An honest one misses about one
+/// query in 300, so one query counts for no more than half.
+const MISSES_TO_NAME: u8 = 4;
+const MOST_MISSES_PER_QUERY: usize = 2;
+
+/// A suspect answer names a relay at once if it missed this many chances in that query alone.
+const MISSES_TO_NAME_AT_ONCE: usize = 8;
+
+/// Silent agents point at a relay only if they are in this many stores. One store may be offline.
+const SILENT_STORES: usize = 3;
+
+/// A relay that has had no chance to clear its name for this long is let off.
+const MEMORY: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub struct Droppers {
+    /// Misses in a row, and when the last was.
+    misses: BTreeMap<RelayId, (u8, Time)>,
+}
+
+impl Droppers {
+    pub fn named(&self, now: Time) -> BTreeSet<RelayId> {
+        let is_named = |&(misses, at): &(u8, Time)| misses >= MISSES_TO_NAME && now - at < MEMORY;
+        self.misses.iter().filter(|(_, record)| is_named(record)).map(|(&relay, _)| relay).collect()
+    }
+
+    /// Those to name in this query's answer.
+    pub fn named_in(
+        &self,
+        now: Time,
+        collection: &Collection,
+        view: &View,
+        is_suspect: bool,
+    ) -> BTreeSet<RelayId> {
+        let mut named = &self.named(now) - &collection.intake.heard;
+        if is_suspect {
+            let missed = missed_chances(collection, view).into_iter();
+            named.extend(
+                missed.filter(|&(_, n)| n >= MISSES_TO_NAME_AT_ONCE).map(|(relay, _)| relay),
+            );
+        }
+        named
+    }
+
+    pub fn notes(&self, collection: &Collection, view: &View) -> Vec<Note> {
+        let cleared = self.misses.keys().filter(|relay| collection.intake.heard.contains(relay));
+        let silent =
+            |(relay, n): (_, usize)| RelayNote::Silent(relay, n.min(MOST_MISSES_PER_QUERY) as u8);
+        (cleared.copied().map(RelayNote::Heard))
+            .chain(missed_chances(collection, view).into_iter().map(silent))
+            .map(Note::Relays)
+            .collect()
+    }
+
+    pub fn apply(&mut self, now: Time, note: &RelayNote, registry: &Registry) {
+        match *note {
+            RelayNote::Heard(relay) => self.forget(relay),
+            RelayNote::Silent(relay, chances) if relay.index() < registry.relays.len() => {
+                let (misses, at) = self.misses.entry(relay).or_insert((0, now));
+                (*misses, *at) = (misses.saturating_add(chances), now);
+            }
+            RelayNote::Silent(..) => {}
+        }
+    }
+
+    pub fn forget(&mut self, relay: RelayId) {
+        self.misses.remove(&relay);
+    }
+}
+
+/// For each silent relay, how many things it should have reported.
+fn missed_chances(collection: &Collection, view: &View) -> BTreeMap<RelayId, usize> {
+    let (registry, heard) = (&collection.roster.registry, &collection.intake.heard);
+    let store_of = |agent: tallyproof_registry::AgentId| registry.agents[agent.index()].store;
+    let parents = |relay: &RelayId| &registry.relays[relay.index()].parents;
+
+    // Whatever reached the querier by one path was also sent up the others.
+    let from_agents = collection
+        .verdicts()
+        .flat_map(|(_, agent, _)| &registry.stores[store_of(agent).index()].relays);
+    let mut chances = count(from_agents.chain(heard.iter().flat_map(parents)).copied());
+
+    // Where no path covered, the silent agents' shared ancestors are all there is to go on.
+    let silent_stores: BTreeSet<StoreId> = view.silent().map(store_of).collect();
+    let above = count(silent_stores.into_iter().flat_map(|store| registry.relays_above(store)));
+    for (relay, stores) in above.into_iter().filter(|&(_, stores)| stores >= SILENT_STORES) {
+        *chances.entry(relay).or_default() += stores;
+    }
+
+    let could_be_heard =
+        |relay| parents(relay).is_empty() || parents(relay).iter().any(|p| heard.contains(p));
+    let silent: Vec<_> = chances
+        .iter()
+        .filter(|(relay, _)| !heard.contains(relay) && could_be_heard(*relay))
+        .collect();
+    silent.into_iter().map(|(&relay, &n)| (relay, n)).collect()
+}
+
+fn count(relays: impl Iterator<Item = RelayId>) -> BTreeMap<RelayId, usize> {
+    let mut counts = BTreeMap::new();
+    relays.for_each(|relay| *counts.entry(relay).or_default() += 1);
+    counts
+}

@@ -1,0 +1,180 @@
+//! One query's life at the querier, from its first wave to its answer.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::{Rng, RngExt};
+use tallyproof_registry::SecretKey;
+use tallyproof_sketch::{Answer, Evidence, Query, QueryId, Serial, Statement, sketch_size};
+
+use super::{
+    collection::Collection,
+    lookout::Lookout,
+    pace::{Pace, Progress, Step},
+    roster::Roster,
+    store_watch::Look,
+};
+use crate::{
+    QUERY_LIFETIME, Time, Wave,
+    brief::{Brief, RECALL_TAGS},
+};
+
+/// While witnesses pour in, progress is reviewed no more often than this.
+const REVIEW_GAP: Duration = Duration::from_millis(4);
+
+/// A relay's room beyond what honest agents are expected to send. If hostile agents take more,
+/// the cutoff falls and the interval widens, but the count stays fair.
+const SPARE_ROOM: usize = 128;
+
+pub struct Inquiry {
+    pub collection: Collection,
+    pub pace: Pace,
+    pub look: Look,
+    pub stage: Stage,
+    /// `None` for a store check, which nobody is waiting for.
+    asked_at_unix_ms: Option<u64>,
+    asked_at: Time,
+    round: u8,
+    reviewed_at: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    Collecting {
+        review_at: Time,
+    },
+    /// Answered, but still listening, so that a slow relay is not taken for a silent one.
+    Lingering {
+        until: Time,
+    },
+}
+
+/// What a question is asked with.
+pub struct Request<'a> {
+    pub id: QueryId,
+    pub expression: &'a str,
+    pub unix_ms: Option<u64>,
+    pub budget: Duration,
+    pub serial: Serial,
+}
+
+impl Inquiry {
+    pub fn new(
+        now: Time,
+        request: Request<'_>,
+        fleet: &SecretKey,
+        roster: &Arc<Roster>,
+        lookout: &Lookout,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let Request { id, expression, unix_ms, budget, serial } = request;
+
+        let recalled = lookout.recall.choose(now, expression, &id, roster, rng);
+        let look = lookout.stores.look(now, roster, RECALL_TAGS - recalled.len(), rng);
+
+        let mut tags = std::array::from_fn(|_| rng.random());
+        for (tag, agent) in tags.iter_mut().zip(recalled.iter().chain(&look.named)) {
+            *tag = roster.call_keys[agent.index()].draw(&id).tag;
+        }
+        let registered = roster.registered();
+        let brief = Brief {
+            registered,
+            store_groups: look.groups,
+            recalled: tags,
+            expression: expression.into(),
+        };
+
+        let speakers = roster.stores.iter().filter(|store| store.group & look.groups != 0).count();
+        let query = Query {
+            id,
+            serial,
+            registry_version: roster.registry.version,
+            keep: u16::try_from(sketch_size(registered) + speakers + SPARE_ROOM)
+                .unwrap_or(u16::MAX),
+            brief: brief.encrypt(&fleet.question_secret(), &id),
+        };
+        Self {
+            collection: Collection::new(
+                now,
+                query,
+                brief.expression,
+                Arc::clone(roster),
+                &recalled,
+            ),
+            pace: Pace::new(now, budget.min(QUERY_LIFETIME), registered, lookout.usual_silence),
+            look,
+            stage: Stage::Collecting { review_at: now + REVIEW_GAP },
+            asked_at_unix_ms: unix_ms,
+            asked_at: now,
+            round: 0,
+            reviewed_at: now,
+        }
+    }
+
+    pub fn next_wave(&mut self, again: bool, quarantine_epoch: u64) -> Wave {
+        let (round, query, width) = (self.round, self.collection.query.clone(), self.pace.width);
+        self.round = round.saturating_add(1);
+        Wave { round, query, width, again, quarantine_epoch }
+    }
+
+    pub fn wake_at(&self) -> Time {
+        match self.stage {
+            Stage::Collecting { review_at }
+                if self.collection.last_news_at() > self.reviewed_at =>
+            {
+                review_at.min(self.reviewed_at + REVIEW_GAP)
+            }
+            Stage::Collecting { review_at } => review_at,
+            Stage::Lingering { until } => until,
+        }
+    }
+
+    pub fn review(&mut self, now: Time) -> (Step, Progress) {
+        self.collection.call_roll(self.pace.width);
+        let progress = self.collection.progress(self.pace.width, self.pace.narrower);
+        let step = self.pace.step(now, &progress);
+        let review_at = if let Step::WaitUntil(time) = step { time } else { now + REVIEW_GAP };
+        (self.stage, self.reviewed_at) = (Stage::Collecting { review_at }, now);
+        (step, progress)
+    }
+
+    /// `None` for a store check.
+    pub fn conclude(
+        &self,
+        now: Time,
+        complete: bool,
+        is_suspect: bool,
+        fleet: &SecretKey,
+        lookout: &Lookout,
+    ) -> Option<(Answer, Evidence)> {
+        let asked_at_ms = self.asked_at_unix_ms?;
+        let Collection { query, expression, roster, proofs, .. } = &self.collection;
+        let view = self.collection.view(self.pace.width);
+        let (witnesses, silent) = self.collection.witnesses_and_absences(&view);
+        let droppers = lookout.droppers.named_in(now, &self.collection, &view, is_suspect);
+        let (proofs, suspected_relays) = lookout.accusations(proofs, droppers, roster);
+        let statement = Statement {
+            id: query.id,
+            expression: expression.clone(),
+            asked_at: rfc3339(asked_at_ms),
+            answered_at: rfc3339(asked_at_ms + (now - self.asked_at).as_millis() as u64),
+            query: query.to_bytes(),
+            registry_version: query.registry_version,
+            tolerated_offline_ppm: (roster.registry.settings.tolerated_offline * 1e6).round()
+                as u32,
+            cutoff: view.cutoff,
+            complete,
+            witnesses,
+            silent,
+            proofs,
+            suspected_relays,
+            unheard_stores: lookout.stores.unheard(roster),
+        };
+        Some(statement.conclude(&roster.registry, &roster.members, fleet))
+    }
+}
+
+fn rfc3339(unix_ms: u64) -> String {
+    let time =
+        i64::try_from(unix_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    format!("{:.3}", time.unwrap_or(jiff::Timestamp::MAX))
+}

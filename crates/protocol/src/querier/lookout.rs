@@ -1,0 +1,77 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::Rng;
+use tallyproof_registry::RelayId;
+use tallyproof_sketch::Proof;
+
+use super::{
+    droppers::Droppers, note::Note, recall::Recall, roster::Roster, store_watch::StoreWatch,
+};
+use crate::Time;
+
+/// How far one answer moves the estimate of how many calls go unanswered.
+const SILENCE_SMOOTHING: f64 = 0.25;
+
+/// What a querier has learned about the fleet from earlier queries. Only the quarantine is kept
+/// on disk, by the ledger. The rest is learned again within a minute or so of a restart.
+pub struct Lookout {
+    pub recall: Recall,
+    pub stores: StoreWatch,
+    pub droppers: Droppers,
+    pub quarantine_epoch: u64,
+    pub quarantined: BTreeMap<RelayId, Proof>,
+    pub usual_silence: f64,
+}
+
+impl Lookout {
+    pub fn new(now: Time, rng: &mut impl Rng) -> Self {
+        Self {
+            recall: Recall::default(),
+            stores: StoreWatch::new(now, rng),
+            droppers: Droppers::default(),
+            quarantine_epoch: 0,
+            quarantined: BTreeMap::new(),
+            usual_silence: 0.0,
+        }
+    }
+
+    pub fn apply(&mut self, now: Time, notes: &[Note], roster: &Roster, rng: &mut impl Rng) {
+        for note in notes {
+            match note {
+                Note::Recall(note) => self.recall.apply(now, note),
+                Note::Stores(note) => self.stores.apply(now, note, roster, rng),
+                Note::Relays(note) => self.droppers.apply(now, note, &roster.registry),
+            }
+        }
+    }
+
+    /// An outage must not teach the querier to put up with more than the fleet tolerates.
+    pub fn learn_silence(&mut self, share: f64, roster: &Roster) {
+        let share = share.min(roster.registry.settings.tolerated_offline);
+        self.usual_silence += SILENCE_SMOOTHING * (share - self.usual_silence);
+    }
+
+    pub fn set_quarantine(&mut self, epoch: u64, proofs: Vec<Proof>) {
+        // They were silent because they were shut out.
+        self.quarantined.keys().for_each(|&relay| self.droppers.forget(relay));
+        self.quarantined = proofs.into_iter().map(|proof| (proof.relay(), proof)).collect();
+        self.quarantine_epoch = epoch;
+    }
+
+    /// One proof for each relay in quarantine or in `fresh`, and the names of the other `droppers`.
+    pub fn accusations(
+        &self,
+        fresh: &[Proof],
+        droppers: BTreeSet<RelayId>,
+        roster: &Roster,
+    ) -> (Vec<Proof>, Vec<String>) {
+        let serving =
+            |relay: &RelayId| roster.registry.relays.get(relay.index()).filter(|r| !r.removed);
+        let proofs = self.quarantined.values().chain(fresh);
+        let mut proofs: BTreeMap<_, _> = proofs.map(|proof| (proof.relay(), proof)).collect();
+        proofs.retain(|relay, _| serving(relay).is_some());
+        let unproven = droppers.iter().filter(|relay| !proofs.contains_key(relay));
+        let names = unproven.filter_map(serving).map(|relay| relay.name.clone()).collect();
+        (proofs.into_values().cloned().collect(), names)
+    }
+}

@@ -1,0 +1,297 @@
+//! The querier: asks, decides when it has heard enough, and keeps watch on the fleet.
+
+mod collection;
+mod droppers;
+mod inquiry;
+mod lookout;
+mod note;
+mod pace;
+mod recall;
+mod roster;
+mod store_watch;
+
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tallyproof_registry::{Bytes, QuerierId, Registry, RelayId, SecretKey};
+use tallyproof_sketch::{Answer, Evidence, NamedRelay, Proof, QueryId, Serial};
+
+use self::{
+    inquiry::{Inquiry, Request, Stage},
+    lookout::Lookout,
+    note::{Note, StoreNote},
+    pace::{Progress, Step},
+    roster::Roster,
+};
+use crate::{
+    Bulletin, Node, Outbox, Signable, Time, copies,
+    wire::{Down, Frame, Kind, LinkKey, Up},
+};
+
+/// Fewer than the window in which agents tell new queries from old.
+const MAX_COLLECTING: usize = 100;
+
+const CHECK_BUDGET: Duration = Duration::from_millis(3500);
+const LINGER: Duration = Duration::from_millis(400);
+
+/// As many as fit a bulletin. The rest are still named, and their reports still rejected.
+const MAX_QUARANTINED_IN_BULLETIN: usize = 350;
+
+pub struct Querier {
+    fleet: SecretKey,
+    peer_key: LinkKey,
+    next_serial: Serial,
+    roster: Arc<Roster>,
+    lookout: Lookout,
+    inquiries: Vec<Inquiry>,
+    events: VecDeque<Event>,
+    /// The length of the last question, which the next check is padded to.
+    last_expression_bytes: usize,
+    now: Time,
+    /// Apart from `rng`, so that the IDs do not depend on what the network has done.
+    ids: StdRng,
+    rng: StdRng,
+}
+
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is an answer")]
+pub enum Event {
+    Answered {
+        id: QueryId,
+        answer: Answer,
+        evidence: Evidence,
+    },
+    /// A relay that is not yet in quarantine should be.
+    Proven(Proof),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Health {
+    pub unheard_stores: Vec<String>,
+    pub named_relays: Vec<NamedRelay>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this querier has too many questions in flight; try again shortly, or ask another")]
+pub struct Overloaded;
+
+impl Querier {
+    /// `seed` must be secret and never used before: query IDs are drawn from it.
+    pub fn new(
+        fleet: SecretKey,
+        id: QuerierId,
+        registry: Arc<Registry>,
+        seed: [u8; 32],
+        now: Time,
+    ) -> Self {
+        let mut rng = StdRng::from_seed(seed);
+        Self {
+            peer_key: LinkKey(fleet.derive("tallyproof querier notes v1")),
+            next_serial: Serial { querier: id, boot: Bytes(rng.random()), number: 0 },
+            roster: Arc::new(Roster::new(&fleet, registry, None)),
+            lookout: Lookout::new(now, &mut rng),
+            inquiries: Vec::new(),
+            events: VecDeque::new(),
+            last_expression_bytes: 0,
+            fleet,
+            now,
+            ids: StdRng::from_rng(&mut rng),
+            rng,
+        }
+    }
+
+    /// [`Event::Answered`] follows within `budget`. The caller has compiled `expression`.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        unix_ms: u64,
+        expression: &str,
+        budget: Duration,
+        out: &mut Outbox,
+    ) -> Result<QueryId, Overloaded> {
+        let is_collecting = |inquiry: &&Inquiry| matches!(inquiry.stage, Stage::Collecting { .. });
+        let oldest = self.inquiries.iter().find(is_collecting);
+        let span =
+            |oldest: &Inquiry| self.next_serial.number - oldest.collection.query.serial.number;
+        if oldest.is_some_and(|oldest| span(oldest) as usize >= MAX_COLLECTING) {
+            return Err(Overloaded);
+        }
+        self.last_expression_bytes = expression.len();
+        Ok(self.begin(now, expression, Some(unix_ms), budget, out))
+    }
+
+    pub fn poll(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Tells relays to fetch this version of the registry, ahead of [`Self::set_registry`].
+    pub fn announce(&mut self, registry_version: u32, out: &mut Outbox) {
+        // A quarantine matters most near the top, where a relay has the most below it.
+        let mut quarantined: Vec<_> = self.lookout.quarantined.keys().copied().collect();
+        quarantined
+            .sort_by_key(|relay| self.roster.registry.relays.get(relay.index()).map(|r| r.layer));
+        quarantined.truncate(MAX_QUARANTINED_IN_BULLETIN);
+        let quarantine_epoch = self.lookout.quarantine_epoch;
+        let bulletin = Bulletin { registry_version, quarantine_epoch, quarantined };
+        self.send_down(&Down::Bulletin(bulletin.signed(&self.fleet)), out);
+    }
+
+    /// Queries in flight finish under the version that they began with.
+    pub fn set_registry(&mut self, registry: Arc<Registry>) {
+        self.roster = Arc::new(Roster::new(&self.fleet, registry, Some(&self.roster)));
+    }
+
+    /// `epoch` must grow whenever the list changes, and mean the same list at every querier.
+    pub fn set_quarantine(&mut self, epoch: u64, proofs: Vec<Proof>) {
+        self.lookout.set_quarantine(epoch, proofs);
+    }
+
+    pub fn health(&self) -> Health {
+        let droppers = self.lookout.droppers.named(self.now);
+        let (proofs, suspected) = self.lookout.accusations(&[], droppers, &self.roster);
+        Health {
+            unheard_stores: self.lookout.stores.unheard(&self.roster),
+            named_relays: NamedRelay::list(&self.roster.registry, &proofs, &suspected),
+        }
+    }
+
+    fn begin(
+        &mut self,
+        now: Time,
+        expression: &str,
+        unix_ms: Option<u64>,
+        budget: Duration,
+        out: &mut Outbox,
+    ) -> QueryId {
+        let id = Bytes(self.ids.random());
+        let request = Request { id, expression, unix_ms, budget, serial: self.next_serial };
+        self.next_serial.number += 1;
+        let inquiry =
+            Inquiry::new(now, request, &self.fleet, &self.roster, &self.lookout, &mut self.rng);
+
+        self.inquiries.push(inquiry);
+        if !self.lookout.quarantined.is_empty() {
+            self.announce(self.roster.registry.version, out);
+        }
+        self.send_wave(self.inquiries.len() - 1, false, out);
+        id
+    }
+
+    fn send_wave(&mut self, at: usize, again: bool, out: &mut Outbox) {
+        let wave = self.inquiries[at].next_wave(again, self.lookout.quarantine_epoch);
+        self.send_down(&Down::Wave(wave.signed(&self.fleet)), out);
+    }
+
+    fn send_down(&self, message: &Down, out: &mut Outbox) {
+        for (relay, key) in &self.roster.top {
+            let address = self.roster.registry.relays[relay.index()].address;
+            out.write(address, copies::FROM_QUERIER, |buffer| {
+                key.write(buffer, Kind::FromQuerier, self.next_serial.querier.0.into(), message);
+            });
+        }
+    }
+
+    fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
+        let child = RelayId(frame.id);
+        if self.lookout.quarantined.contains_key(&child) {
+            return None;
+        }
+        let Up { query, news } = self.roster.top.get(&child)?.open(frame)?;
+        let inquiry = self.inquiries.iter_mut().find(|i| i.collection.query.id == query)?;
+        let proof = inquiry.collection.take(now, &self.fleet, child, news, &mut self.rng)?;
+        if !self.lookout.quarantined.contains_key(&proof.relay()) {
+            self.events.push_back(Event::Proven(proof.clone()));
+        }
+        Some(())
+    }
+
+    fn review(&mut self, now: Time, at: usize, out: &mut Outbox) {
+        match self.inquiries[at].review(now) {
+            (Step::WaitUntil(_), _) => {}
+            (Step::Widen, _) => self.send_wave(at, false, out),
+            (Step::Repeat, _) => self.send_wave(at, true, out),
+            (Step::Finish { complete }, progress) => self.finish(now, at, complete, &progress, out),
+        }
+    }
+
+    fn finish(
+        &mut self,
+        now: Time,
+        at: usize,
+        complete: bool,
+        progress: &Progress,
+        out: &mut Outbox,
+    ) {
+        let Inquiry { collection, look, pace, .. } = &self.inquiries[at];
+        let mut notes = self.lookout.stores.notes(look, collection, pace.width);
+        notes.extend(self.lookout.recall.notes(collection, collection.view(pace.width).cutoff));
+        self.share(now, &notes, out);
+        let silence = progress.missing as f64 / progress.summoned.max(1) as f64;
+        self.lookout.learn_silence(silence, &self.roster);
+
+        let inquiry = &mut self.inquiries[at];
+        inquiry.stage = Stage::Lingering { until: now + LINGER };
+        let result =
+            inquiry.conclude(now, complete, progress.is_alarming, &self.fleet, &self.lookout);
+        self.events.extend(result.map(|(answer, evidence)| Event::Answered {
+            id: answer.id,
+            answer,
+            evidence,
+        }));
+    }
+
+    fn close(&mut self, now: Time, at: usize, out: &mut Outbox) {
+        let Inquiry { collection, pace, .. } = self.inquiries.remove(at);
+        let notes = self.lookout.droppers.notes(&collection, &collection.view(pace.width));
+        self.share(now, &notes, out);
+    }
+
+    /// Takes note, and tells the other queriers.
+    fn share(&mut self, now: Time, notes: &[Note], out: &mut Outbox) {
+        self.lookout.apply(now, notes, &self.roster, &mut self.rng);
+        let own = self.next_serial.querier;
+        for batch in note::batches(notes) {
+            for (_, peer) in
+                (0..).zip(&self.roster.registry.queriers).filter(|(id, _)| *id != own.0)
+            {
+                out.write(peer.address, 1, |buffer| {
+                    self.peer_key.write(buffer, Kind::FromPeer, own.0.into(), &batch);
+                });
+            }
+        }
+    }
+}
+
+impl Node for Querier {
+    fn receive(&mut self, now: Time, _from: SocketAddr, datagram: &[u8], _out: &mut Outbox) {
+        Frame::parse(datagram).and_then(|frame| match frame.kind {
+            Kind::FromChild => self.take_up(now, frame),
+            Kind::FromPeer => {
+                let notes: Vec<Note> = self.peer_key.open(frame)?;
+                self.lookout.apply(now, &notes, &self.roster, &mut self.rng);
+                Some(())
+            }
+            _ => None,
+        });
+    }
+
+    fn wake(&mut self, now: Time, out: &mut Outbox) {
+        self.now = now;
+        for at in (0..self.inquiries.len()).rev() {
+            match self.inquiries[at].stage {
+                _ if now < self.inquiries[at].wake_at() => {}
+                Stage::Collecting { .. } => self.review(now, at, out),
+                Stage::Lingering { .. } => self.close(now, at, out),
+            }
+        }
+        if self.lookout.stores.check_at() <= now {
+            self.share(now, &[Note::Stores(StoreNote::Checking)], out);
+            let check = format!("{:1$}", false, self.last_expression_bytes);
+            self.begin(now, &check, None, CHECK_BUDGET, out);
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.inquiries.iter().map(Inquiry::wake_at).chain([self.lookout.stores.check_at()]).min()
+    }
+}

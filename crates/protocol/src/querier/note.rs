@@ -1,0 +1,61 @@
+//! What queriers tell each other, so that five of them watch the fleet as one. A lost note only
+//! means that some of the watching is done twice, so notes are neither confirmed nor saved.
+
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
+use tallyproof_sketch::Cutoff;
+
+use crate::wire::MAX_BODY_BYTES;
+
+/// The most IDs in one note, so that it fits a datagram.
+pub const IDS_PER_NOTE: usize = 200;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Note {
+    Recall(RecallNote),
+    Stores(StoreNote),
+    Relays(RelayNote),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecallNote {
+    pub question: Bytes<16>,
+    pub cutoff: Cutoff,
+    /// Whether `agents` matched, or have stopped matching.
+    pub matched: bool,
+    pub agents: Vec<AgentId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StoreNote {
+    /// A check is on its way, so no other querier need start one.
+    Checking,
+    /// These groups of stores have had their turn.
+    Asked(u64),
+    Heard(StoreId),
+    /// This many more of the store's agents were asked, and none of its agents was heard.
+    Silent(StoreId, u8),
+    /// Stores are coming back, so those that are listed deserve another look.
+    Recovering,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RelayNote {
+    Heard(RelayId),
+    /// It had this many chances to report, and took none.
+    Silent(RelayId, u8),
+}
+
+/// Splits `notes` into runs that each fit a datagram.
+pub fn batches(notes: &[Note]) -> impl Iterator<Item = &[Note]> {
+    let size = |note: &Note| postcard::to_stdvec(note).expect("notes always encode").len();
+    let mut rest = notes;
+    std::iter::from_fn(move || {
+        let mut bytes = 2;
+        let fits = |note: &&Note| {
+            bytes += size(note);
+            bytes <= MAX_BODY_BYTES
+        };
+        rest.split_off(..rest.iter().take_while(fits).count()).filter(|batch| !batch.is_empty())
+    })
+}

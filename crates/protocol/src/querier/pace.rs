@@ -1,0 +1,254 @@
+//! When to widen a query, when to ask again, and when to stop.
+//!
+//! No relay has a say in this. The roll call is a sample of the witnesses that the querier knows
+//! to be on their way, and a relay cannot hurry those without hurrying the matches too.
+
+use std::time::Duration;
+
+use tallyproof_sketch::{Cutoff, expected_calls, sketch_size};
+
+use crate::{SCOUT_PATIENCE, Time};
+
+/// The first wave covers this many sketches' worth of agents. Fewer would tell too little about
+/// how wide the second must be, and more would be wasted on a question that most hosts match.
+const FIRST_WAVE_SKETCHES: f64 = 2.0;
+
+/// However few matches a wave finds, the next is at most this much wider, so that a wrong guess
+/// cannot make the whole of a large fleet testify.
+const MAX_GROWTH: f64 = 512.0;
+
+/// A wave has arrived in bulk once this share of its calls is in.
+const BULK: f64 = 0.7;
+
+/// A wave with fewer calls than this cannot be timed by them.
+const CALLS_TO_TIME_BY: usize = 30;
+
+/// Used until the first wave has shown how long a round trip takes.
+const ROUND_TRIP_GUESS: Duration = Duration::from_millis(300);
+
+/// With the roll call in, the last matches are given this long, and a tenth of the wave's time.
+const SHORT_LULL: Duration = Duration::from_millis(20);
+
+/// With calls missing, they are given this long, or half the wave's time if that is more.
+const LONG_LULL: Duration = Duration::from_millis(100);
+
+/// How often to ask again in vain before calling an answer suspect.
+const VAIN_REPEATS_WHEN_ALARMED: u8 = 2;
+
+/// What has come in from under the cutoff.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    /// Agents that had to testify, and those of them that have not.
+    pub summoned: usize,
+    pub missing: usize,
+    /// The same, among the ranks that the latest wave was the first to cover.
+    pub newly_summoned: usize,
+    pub newly_missing: usize,
+    pub matches: usize,
+    /// Whether the sketch is full, so that a wider wave could not change it.
+    pub is_full: bool,
+    /// Whether the answer would be suspect.
+    pub is_alarming: bool,
+    /// When any witness last came in.
+    pub last_news_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    WaitUntil(Time),
+    /// Send a wave of the pace's new width.
+    Widen,
+    /// Send the last wave again.
+    Repeat,
+    Finish {
+        complete: bool,
+    },
+}
+
+pub struct Pace {
+    pub width: Cutoff,
+    /// The width before the last widening.
+    pub narrower: Option<Cutoff>,
+    registered: u32,
+    /// The share of calls that have lately gone unanswered however often they were asked.
+    usual_silence: f64,
+    asked_at: Time,
+    deadline: Time,
+    round_trip: Option<Duration>,
+    wave: WaveClock,
+    /// How many were missing when the wave was last repeated.
+    missing_before: Option<usize>,
+    vain_repeats: u8,
+}
+
+#[derive(Clone, Copy)]
+struct WaveClock {
+    sent_at: Time,
+    /// The fewest that have been missing, and since when.
+    fewest_missing: Option<(usize, Time)>,
+    /// Since when no more have been missing than usual.
+    all_in_at: Option<Time>,
+}
+
+impl Pace {
+    pub fn new(now: Time, budget: Duration, registered: u32, usual_silence: f64) -> Self {
+        Self {
+            width: Self::first_width(registered),
+            narrower: None,
+            registered,
+            usual_silence,
+            asked_at: now,
+            deadline: now + budget,
+            round_trip: None,
+            wave: WaveClock::new(now),
+            missing_before: None,
+            vain_repeats: 0,
+        }
+    }
+
+    pub fn first_width(registered: u32) -> Cutoff {
+        width_of(FIRST_WAVE_SKETCHES * sketch_size(registered) as f64, registered)
+    }
+
+    pub fn step(&mut self, now: Time, progress: &Progress) -> Step {
+        let is_wide_enough = progress.is_full || self.width == Cutoff::ALL;
+        let arrived = 1.0 - progress.newly_missing as f64 / progress.newly_summoned.max(1) as f64;
+        if now >= self.deadline {
+            return Step::Finish { complete: is_wide_enough };
+        }
+        if arrived >= BULK {
+            // After a repeat there is no telling which sending is being answered.
+            let since_repeat = (now - self.wave.sent_at).max(ROUND_TRIP_GUESS);
+            self.round_trip.get_or_insert((now - self.asked_at).min(since_repeat));
+        }
+        let can_time = self.missing_before.is_none() && progress.newly_summoned >= CALLS_TO_TIME_BY;
+
+        // The stragglers are not worth waiting for if the bulk shows that they will not be enough.
+        if !is_wide_enough && can_time && arrived >= BULK {
+            let earlier = self.narrower.map_or(0.0, Cutoff::share);
+            let sampled = earlier + (self.width.share() - earlier) * arrived;
+            if self.width_for(progress.matches as f64 / sampled, 1.0) > self.width {
+                return self.widen(now, progress, sampled, 1.0);
+            }
+        }
+
+        let is_all_in = !progress.is_alarming && progress.missing <= self.usually_missing(progress);
+        let settled_at = self.settled_at(now, progress, is_all_in, can_time, arrived);
+        if now < settled_at {
+            return Step::WaitUntil(settled_at.min(self.deadline));
+        }
+
+        let heard = 1.0 - progress.missing as f64 / progress.summoned.max(1) as f64;
+        if heard == 0.0 {
+            self.repeat(now, progress)
+        } else if !is_wide_enough {
+            self.widen(now, progress, self.width.share(), heard)
+        } else if is_all_in {
+            Step::Finish { complete: true }
+        } else {
+            self.repeat_or_give_up(now, progress)
+        }
+    }
+
+    /// When there will have been a lull long enough to say that this wave has brought all it will.
+    fn settled_at(
+        &mut self,
+        now: Time,
+        progress: &Progress,
+        is_all_in: bool,
+        can_time: bool,
+        arrived: f64,
+    ) -> Time {
+        let WaveClock { sent_at, fewest_missing, all_in_at } = &mut self.wave;
+        let round_trip = self.round_trip.unwrap_or(ROUND_TRIP_GUESS);
+        let fewest = fewest_missing.get_or_insert((progress.missing, now));
+        if progress.missing < fewest.0 {
+            *fewest = (progress.missing, now);
+        }
+
+        if is_all_in {
+            // Whoever can trickle in witnesses must not be able to hold the answer up.
+            let all_in_at = *all_in_at.get_or_insert(now);
+            let last = progress.last_news_at.min(all_in_at + (all_in_at - *sent_at) / 2);
+            let lull_ends = last + SHORT_LULL + (last - *sent_at) / 10;
+            // A relay that its scouts have shown to be alone asks again, and that takes this long.
+            let scouts_done = self.asked_at + SCOUT_PATIENCE + round_trip * 3 / 2 + SHORT_LULL;
+            let lull_ends = if progress.is_full { lull_ends } else { lull_ends.max(scouts_done) };
+            let is_timed = can_time || self.missing_before.is_some();
+            if is_timed { lull_ends } else { lull_ends.max(*sent_at + round_trip + 2 * SHORT_LULL) }
+        } else {
+            // A wave of which little has come back is more likely slow than lost.
+            let trips = if arrived < 0.5 && self.round_trip.is_some() { 3 } else { 1 };
+            let last = fewest.1.max(*sent_at + round_trip * trips);
+            last + LONG_LULL.max((last - *sent_at) / 2)
+        }
+    }
+
+    fn usually_missing(&self, progress: &Progress) -> usize {
+        let mean = self.usual_silence * progress.summoned as f64;
+        (1.0 + mean + 2.5 * mean.sqrt()) as usize
+    }
+
+    /// `sampled` is the share of the fleet that the matches came from, and `heard` the share of
+    /// the fleet that answers at all.
+    fn widen(&mut self, now: Time, progress: &Progress, sampled: f64, heard: f64) -> Step {
+        if self.deadline - now < self.round_trip.unwrap_or(ROUND_TRIP_GUESS) {
+            return Step::Finish { complete: false };
+        }
+        // A wave that falls short costs a round trip, so assume few matches: two standard errors
+        // fewer than were seen.
+        let matches = ((progress.matches as f64).sqrt() - 1.0).max(0.0).powi(2);
+        let agents = self.width.share() * f64::from(self.registered);
+        let [least, most] = [1.2, (MAX_GROWTH * heard).max(4.0)]
+            .map(|growth| width_of(agents * growth, self.registered));
+        self.narrower = Some(self.width);
+        self.width = self.width_for(matches / sampled, heard).clamp(least, most);
+        (self.wave, self.missing_before, self.vain_repeats) = (WaveClock::new(now), None, 0);
+        Step::Widen
+    }
+
+    /// The width that fills the sketch if the whole fleet has this many `matches`.
+    fn width_for(&self, matches: f64, heard: f64) -> Cutoff {
+        let registered = f64::from(self.registered);
+        let (share, wanted) =
+            ((matches / registered).min(1.0), sketch_size(self.registered) as f64);
+        let witnesses = |agents| share * agents + (heard - share).max(0.0) * expected_calls(agents);
+        let mut widths = std::iter::successors(Some(wanted), |agents| Some(agents * 1.03));
+        let enough =
+            widths.find(|&n| n >= registered || witnesses(n) >= wanted + 2.0 * wanted.sqrt());
+        width_of(enough.expect("the widths grow without end"), self.registered)
+    }
+
+    fn repeat_or_give_up(&mut self, now: Time, progress: &Progress) -> Step {
+        let was_vain = self.missing_before.is_some_and(|before| progress.missing >= before);
+        let vain_repeats = self.vain_repeats + u8::from(was_vain);
+        let allowed = if progress.is_alarming { VAIN_REPEATS_WHEN_ALARMED } else { 1 };
+        if vain_repeats < allowed {
+            self.vain_repeats = vain_repeats;
+            return self.repeat(now, progress);
+        }
+        // A suspect answer is of little use, so slow witnesses are given a good while longer.
+        let last_hope = self.asked_at + (self.deadline - self.asked_at).mul_f64(0.6);
+        if progress.is_alarming && now < last_hope {
+            return Step::WaitUntil(last_hope);
+        }
+        Step::Finish { complete: true }
+    }
+
+    fn repeat(&mut self, now: Time, progress: &Progress) -> Step {
+        (self.wave, self.missing_before) = (WaveClock::new(now), Some(progress.missing));
+        Step::Repeat
+    }
+}
+
+impl WaveClock {
+    fn new(sent_at: Time) -> Self {
+        Self { sent_at, fewest_missing: None, all_in_at: None }
+    }
+}
+
+/// Most of the fleet is rounded up to all of it, which is exact and checks on the stores too.
+fn width_of(agents: f64, registered: u32) -> Cutoff {
+    let share = agents / f64::from(registered.max(1));
+    if share > 0.7 { Cutoff::ALL } else { Cutoff::at_share(share) }
+}

@@ -1,0 +1,86 @@
+use std::net::SocketAddr;
+
+use tallyproof_registry::{Chart, Neighbour, PublicKey, RelayId, SecretKey};
+
+use super::passing::Passing;
+use crate::{
+    Outbox,
+    allowance::Allowance,
+    copies,
+    wire::{Down, Frame, Kind, LinkKey, Up},
+};
+
+/// A relay's links to its parents and children.
+pub struct Neighbours {
+    relay: RelayId,
+    paths: usize,
+    parents: Vec<Link>,
+    children: Vec<Link>,
+    /// Stand in for the parents, at the top.
+    queriers: Vec<Link>,
+}
+
+struct Link {
+    id: u32,
+    address: SocketAddr,
+    key: LinkKey,
+    allowance: Allowance,
+}
+
+impl Neighbours {
+    pub fn new(key: &SecretKey, chart: &Chart) -> Self {
+        let link = |id, address, theirs: &PublicKey| {
+            let key = LinkKey::between(key, theirs)?;
+            Some(Link { id, address, key, allowance: Allowance::default() })
+        };
+        let relay = |relay: &Neighbour| link(relay.relay.0, relay.address, &relay.key);
+        let queriers = if chart.parents.is_empty() { &chart.queriers[..] } else { &[] };
+        Self {
+            relay: chart.relay,
+            paths: chart.paths.into(),
+            parents: chart.parents.iter().filter_map(relay).collect(),
+            children: chart.children.iter().filter_map(relay).collect(),
+            queriers: (0..)
+                .zip(queriers)
+                .filter_map(|(id, &at)| link(id, at, &chart.fleet_key))
+                .collect(),
+        }
+    }
+
+    /// The message, and the allowance of the parent or querier that sent it.
+    pub fn open_down(&mut self, frame: Frame<'_>) -> Option<(Down, &mut Allowance)> {
+        let above =
+            if frame.kind == Kind::FromQuerier { &mut self.queriers } else { &mut self.parents };
+        let link = above.iter_mut().find(|link| link.id == frame.id)?;
+        Some((link.key.open(frame)?, &mut link.allowance))
+    }
+
+    pub fn open_up(&self, frame: Frame<'_>) -> Option<Up> {
+        self.children.iter().find(|link| link.id == frame.id)?.key.open(frame)
+    }
+
+    pub fn send_down(&self, message: &Down, out: &mut Outbox) {
+        for child in &self.children {
+            out.write(
+                child.address,
+                copies::per_path(copies::BETWEEN_RELAYS, self.paths),
+                |buffer| {
+                    child.key.write(buffer, Kind::FromParent, self.relay.0, message);
+                },
+            );
+        }
+    }
+
+    /// Parents that are known to be alive get the copies of those that are not.
+    pub fn send_up(&self, passing: &Passing, message: &Up, out: &mut Outbox) {
+        let asker = passing.wave.query.serial.querier;
+        let alive = if self.parents.is_empty() { self.paths } else { passing.brought_by.len() };
+        let copies = copies::per_path(copies::BETWEEN_RELAYS, alive);
+        let querier = self.queriers.iter().filter(|link| link.id == u32::from(asker.0));
+        for parent in self.parents.iter().chain(querier) {
+            out.write(parent.address, copies, |buffer| {
+                parent.key.write(buffer, Kind::FromChild, self.relay.0, message);
+            });
+        }
+    }
+}
