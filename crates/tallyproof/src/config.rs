@@ -3,6 +3,7 @@
 //! `listen_https` in a querier's file is overridden by `TALLYPROOF_QUERIER_LISTEN_HTTPS`, and so
 //! on. Relative paths start from the file's directory, so a directory can be copied as a whole.
 
+use std::collections::BTreeMap;
 use std::env;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -39,6 +40,10 @@ pub struct QuerierConfig {
     pub max_in_flight: usize,
     /// Every querier, this one included.
     pub peers: Vec<Peer>,
+    /// The facts that this fleet's hosts have, from name to description, to offer to analysts.
+    /// Without it, they are offered those that agents gather by themselves.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub facts: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

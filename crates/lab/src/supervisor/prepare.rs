@@ -1,13 +1,17 @@
 //! Turns options into a fleet's files, or finds the ones from last time.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use tallyproof::setup::{self, QuerierSite};
+use tallyproof::{
+    config::QuerierConfig,
+    setup::{self, QuerierSite},
+};
 use tallyproof_registry::{Charts, QuerierEntry, Registry, SecretKey, Settings};
 
 use super::{hosts, ports, trust};
@@ -73,6 +77,7 @@ pub(super) fn prepare(dir: &Path, options: &Options) -> Result<Prepared> {
             let registry = register(&plan, &fleet_key, &entries);
             let sites: Vec<_> = (0..plan.queriers).map(|q| site(&layout, &plan, q)).collect();
             let setup = setup::create_fleet(&layout.fleet(), &fleet_key, &registry, &sites)?;
+            declare_facts(&setup, &entries)?;
             (registry, setup)
         }
     };
@@ -128,6 +133,22 @@ fn site(layout: &Layout, plan: &Plan, querier: usize) -> QuerierSite {
         data_dir: layout.querier_data(&name),
         name,
     }
+}
+
+/// Does what an operator would, so that the console offers the facts that these hosts have.
+fn declare_facts(setup: &setup::Fleet, entries: &[Entry]) -> Result<()> {
+    let mut facts = BTreeMap::new();
+    for entry in entries.iter().take(1000) {
+        for (name, value) in serde_json::from_str::<serde_json::Map<_, _>>(entry.facts.get())? {
+            if facts.get(&name).is_none_or(|description: &String| description.ends_with("[]")) {
+                facts.insert(name, format!("such as {:.60}", value.to_string()));
+            }
+        }
+    }
+    for path in &setup.querier_configs {
+        QuerierConfig { facts: facts.clone(), ..QuerierConfig::load(path)? }.save(path)?;
+    }
+    Ok(())
 }
 
 fn create_missing_relays(

@@ -76,6 +76,7 @@ pub fn create_fleet(
             first_token_hash: token::hash(&token),
             max_in_flight: config::default_max_in_flight(),
             peers: peers.clone(),
+            facts: Default::default(),
         };
         let dir = dir.join(&site.name);
         let tls = authority.certify(&site.name, &site.host)?;

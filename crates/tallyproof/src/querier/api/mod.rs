@@ -1,12 +1,15 @@
 //! The HTTPS API. Its OpenAPI document is generated from the handlers.
 
 mod access;
+mod console;
 mod extract;
 mod fleet;
 mod health;
+mod places;
 mod queries;
 mod questions;
 mod schemas;
+mod vocabulary;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,7 +22,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use utoipa::openapi::OpenApi;
-use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouterExt};
 use utoipa_axum::routes;
 
 use super::{REPLY_WITHIN, Refusal, Service};
@@ -44,6 +47,7 @@ pub(super) fn router(service: Arc<Service>) -> Router {
     let document = Bytes::from(openapi().to_json().expect("the document always encodes"));
     Router::from(documented())
         .route("/openapi.json", get(async || json_bytes(document)))
+        .merge(console::routes(&service.config.peers))
         .fallback(async || Refusal::not_found("there is no such route: see /openapi.json"))
         .method_not_allowed_fallback(async || {
             let reason = "this route does not take that method: see /openapi.json";
@@ -51,6 +55,7 @@ pub(super) fn router(service: Arc<Service>) -> Router {
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(from_fn_with_state(service.clone(), around_every_request))
+        .layer(console::allow_other_queriers(&service.config.peers))
         .with_state(service)
 }
 
@@ -59,6 +64,9 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(queries::ask, queries::history))
         .routes(routes!(queries::answer))
         .routes(routes!(queries::evidence))
+        .routes(routes!(vocabulary::facts))
+        .routes(routes!(vocabulary::check))
+        .routes(routes!(places::places).layer(DefaultBodyLimit::max(places::MAX_BODY_BYTES)))
         .routes(routes!(questions::list))
         .routes(routes!(questions::name, questions::forget))
         .routes(routes!(fleet::registry))

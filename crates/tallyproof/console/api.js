@@ -1,0 +1,148 @@
+// The queriers' API. If the one that served this page stops replying, the others are tried.
+
+import { sleep } from "./dom.js";
+
+/** A querier promises a reply within 5 s. */
+const REPLY_WITHIN_MS = 6000;
+/** While a reply is awaited, the querier must show this often that it has not frozen. */
+const PROBE_EVERY_MS = 1000;
+
+/** The API said no, or no querier said anything, in which case `code` is 0. */
+export class Refusal extends Error {
+  constructor(code, { reason, line, column }) {
+    super(reason);
+    Object.assign(this, { code, line, column });
+  }
+}
+
+/** Emits "change" when the user, or the querier in use, is no longer the same. */
+export const session = Object.assign(new EventTarget(), {
+  user: null,
+  registered: 0,
+  /** Origins, of which the first is tried first. */
+  queriers: [location.origin],
+  /** Origins as the fleet's config gives them, in its order. */
+  configured: [],
+});
+
+let token = sessionStorage.token ?? localStorage.token;
+
+export async function signIn(secret, remember) {
+  if (!/^[!-~]+$/.test(secret)) throw new Refusal(401, { reason: "that is not a token" });
+  token = secret;
+  await resume();
+  (remember ? localStorage : sessionStorage).token = secret;
+}
+
+/** Signs in with the token from last time, if there is one. */
+export async function resume() {
+  if (!token) return;
+  const [user, status] = await Promise.all([get("/v1/whoami"), get("/v1/status")]);
+  const configured = status.queriers.map((url) => new URL(url).origin);
+  const queriers = [...new Set([...session.queriers, ...configured])];
+  change({ user, registered: status.registered, queriers, configured });
+}
+
+export function signOut() {
+  token = null;
+  sessionStorage.removeItem("token");
+  localStorage.removeItem("token");
+  if (session.user) change({ user: null });
+}
+
+export const mayAsk = () => ["analyst", "admin"].includes(session.user.role);
+
+export const get = (path) => json("GET", path);
+export const post = (path, body) => json("POST", path, { body });
+export const put = (path, body) => json("PUT", path, { body });
+export const remove = (path) => send("DELETE", path);
+export const file = async (path) => new Blob([await send("GET", path)]);
+
+/** Every attempt has the same key, so however many queriers are asked, one answer is saved. */
+export function ask(where) {
+  const headers = { "Idempotency-Key": crypto.randomUUID() };
+  const settles = (text) => JSON.parse(text).saved;
+  return json("POST", "/v1/queries", { body: { where }, headers, settles });
+}
+
+/** Whether a querier is "ready", "not ready" or "unreachable". */
+export async function readiness(origin, withinMs = 3000) {
+  try {
+    const response = await fetch(`${origin}/readyz`, { signal: AbortSignal.timeout(withinMs) });
+    return response.ok ? "ready" : "not ready";
+  } catch {
+    return "unreachable";
+  }
+}
+
+async function json(method, path, options) {
+  return JSON.parse(await send(method, path, options));
+}
+
+async function send(method, path, { body, headers, settles = () => true } = {}) {
+  const request = {
+    method,
+    body: body && JSON.stringify(body),
+    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json", ...headers },
+  };
+  const origins = session.queriers;
+  let refusal = new Refusal(0, { reason: "no querier can be reached from this browser" });
+  let secondBest;
+  for (const origin of origins) {
+    const reply = await attempt(origin, path, request, origin !== origins.at(-1));
+    if (!reply) continue;
+    if (reply.ok && settles(reply.text)) {
+      prefer(origin);
+      return reply.text;
+    }
+    if (reply.ok) secondBest = reply.text;
+    else refusal = refusalIn(reply);
+    if (reply.code >= 400 && reply.code < 500) break;
+  }
+  if (secondBest) return secondBest;
+  if (refusal.code === 401) signOut();
+  throw refusal;
+}
+
+async function attempt(origin, path, request, hasAlternative) {
+  const wait = new AbortController();
+  if (hasAlternative) abortIfFrozen(origin, wait);
+  const timer = setTimeout(() => wait.abort(), REPLY_WITHIN_MS);
+  try {
+    const response = await fetch(origin + path, { ...request, signal: wait.signal });
+    clearTimeout(timer);
+    return { ok: response.ok, code: response.status, text: await response.text() };
+  } catch {
+    return null;
+  } finally {
+    wait.abort();
+  }
+}
+
+async function abortIfFrozen(origin, wait) {
+  for (;;) {
+    await sleep(PROBE_EVERY_MS, wait.signal);
+    if (wait.signal.aborted) return;
+    if ((await readiness(origin, PROBE_EVERY_MS)) === "unreachable") return wait.abort();
+  }
+}
+
+function refusalIn({ code, text }) {
+  try {
+    return new Refusal(code, JSON.parse(text));
+  } catch {
+    return new Refusal(code, { reason: `the querier replied with HTTP status ${code}` });
+  }
+}
+
+function prefer(origin) {
+  const position = session.queriers.indexOf(origin);
+  if (position === 0) return;
+  change({
+    queriers: [...session.queriers.slice(position), ...session.queriers.slice(0, position)],
+  });
+}
+
+function change(fields) {
+  Object.assign(session, fields).dispatchEvent(new Event("change"));
+}

@@ -1,0 +1,28 @@
+export const number = (value) => value.toLocaleString("en-US");
+
+export const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1).replace(/\.?$/, ".");
+
+/** Never rounds some down to none, or most up to all. */
+export function percent(share) {
+  if (share === 0 || share === 1) return `${share * 100}%`;
+  if (share < 0.001) return "<0.1%";
+  return share >= 0.999 ? ">99.9%" : `${(share * 100).toFixed(1)}%`;
+}
+
+export const clock = (time) => new Date(time).toLocaleTimeString([], { hourCycle: "h23" });
+
+export function moment(time) {
+  const day = new Date(time).toLocaleDateString([], { dateStyle: "medium" });
+  return `${day}, ${clock(time)}`;
+}
+
+/** A spreadsheet would run a cell that starts like a formula, so such a cell gets an apostrophe. */
+export function csv(rows) {
+  const cell = (value) =>
+    String(value ?? "")
+      .replace(/^(?=\s*[=+\-@])/, "'")
+      .replaceAll('"', '""');
+  return rows.map((row) => `${row.map((value) => `"${cell(value)}"`).join(",")}\r\n`).join("");
+}

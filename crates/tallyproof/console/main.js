@@ -1,0 +1,76 @@
+// The frame around the pages, and which page is shown.
+//
+// A page is a function from the link's parameters, and a signal that the user has left, to elements.
+
+import { resume, session, signOut } from "./api.js";
+import { button, fill, h, link } from "./dom.js";
+import { plural } from "./format.js";
+import { askPage } from "./pages/ask.js";
+import { fleetPage } from "./pages/fleet.js";
+import { historyPage } from "./pages/history.js";
+import { signInPage } from "./pages/sign-in.js";
+import { watchPage } from "./pages/watch.js";
+
+const PAGES = new Map([
+  ["ask", { title: "Ask", render: askPage }],
+  ["watch", { title: "Watch", render: watchPage }],
+  ["history", { title: "History", render: historyPage }],
+  ["fleet", { title: "Fleet", render: fleetPage }],
+]);
+const THEMES = ["auto", "light", "dark"];
+
+const main = document.querySelector("main");
+let visit = new AbortController();
+let shownTo = null;
+
+function showPage(problem) {
+  visit.abort();
+  visit = new AbortController();
+  shownTo = session.user;
+  const [, path, query] = location.hash.match(/^#\/(\w+)\??(.*)/) ?? [];
+  const name = PAGES.has(path) ? path : "ask";
+  const page = shownTo ? PAGES.get(name) : { title: "Sign in", render: () => signInPage(problem) };
+  const tab = ([other, { title }]) =>
+    h("a", { href: link(other), "aria-current": other === name && "page" }, title);
+
+  document.title = `${page.title} · Tallyproof`;
+  fill(document.querySelector("nav"), shownTo && [...PAGES].map(tab));
+  fill(main, page.render(Object.fromEntries(new URLSearchParams(query)), visit.signal));
+  (main.querySelector("[autofocus]") ?? main).focus({ preventScroll: true });
+  scrollTo(0, 0);
+}
+
+function showSession() {
+  const { user, registered, queriers } = session;
+  const detour = queriers[0] !== location.origin;
+  fill(
+    document.querySelector("#session"),
+    detour && h("span.badge.warn", { role: "status" }, `Switched to ${new URL(queriers[0]).host}`),
+    user && h("span.quiet", `${plural(registered, "host")} · ${user.name}`),
+    button(".plain", `Theme: ${document.documentElement.dataset.theme}`, nextTheme),
+    user && button(".plain", "Sign out", signOut),
+  );
+}
+
+function nextTheme(element) {
+  const root = document.documentElement.dataset;
+  root.theme = localStorage.theme = THEMES[(THEMES.indexOf(root.theme) + 1) % THEMES.length];
+  fill(element, `Theme: ${root.theme}`);
+}
+
+function focusOnSlash(event) {
+  if (event.key !== "/" || event.target.matches("input, textarea")) return;
+  event.preventDefault();
+  main.querySelector("textarea, input")?.focus();
+}
+
+document.documentElement.dataset.theme = localStorage.theme ?? THEMES[0];
+const problem = await resume().catch((error) => error);
+session.addEventListener("change", () => {
+  showSession();
+  if (session.user !== shownTo) showPage();
+});
+addEventListener("hashchange", () => showPage());
+addEventListener("keydown", focusOnSlash);
+showSession();
+showPage(problem);

@@ -1,0 +1,131 @@
+// Every querier, relay and store, and which of them are in trouble.
+
+import { get, readiness, session } from "../api.js";
+import { fill, form, h, link, sleep } from "../dom.js";
+import { clock, number, plural, sentence } from "../format.js";
+import { detailView, troubleView } from "../parts/fleet-detail.js";
+import { fleetMap } from "../parts/fleet-map.js";
+
+const REFRESH_MS = 10_000;
+
+export function fleetPage(chosen, left) {
+  const summary = h("dl.summary");
+  const [detail, trouble] = [h("div", { "aria-live": "polite" }), h("div")];
+  const freshness = h("span.quiet.end", "Loading…");
+  const notFound = h("span.problem", { role: "alert" });
+  const map = fleetMap(choose);
+  let fleet = { relay: new Map(), store: new Map() };
+  let shown;
+
+  const chosenNode = () => fleet.relay.get(chosen.relay) ?? fleet.store.get(chosen.store);
+
+  function choose(node) {
+    chosen = node ? { [node.kind]: node.name } : {};
+    history.replaceState(null, "", link("fleet", chosen));
+    showChoice();
+    detail.querySelector("h2")?.focus();
+  }
+
+  function showChoice() {
+    const node = chosenNode();
+    map.highlight(node);
+    fill(detail, node && detailView(node, choose, refresh));
+  }
+
+  function find({ name }) {
+    const node = fleet.relay.get(name.trim()) ?? fleet.store.get(name.trim());
+    fill(notFound, !node && "No relay or store has that name.");
+    choose(node);
+  }
+
+  async function refresh() {
+    const lists = await Promise.all([get("/v1/relays"), get("/v1/stores")]);
+    const queriers = await Promise.all(session.configured.map(querier));
+    fill(freshness, `As of ${clock(Date.now())}`);
+    // Drawing again would take the keyboard's focus away, so it is done only for news.
+    const latest = JSON.stringify([lists, queriers]);
+    if (latest === shown) return;
+    shown = latest;
+    fleet = linked(lists[0].relays, lists[1].stores);
+    map.draw(fleet, queriers);
+    fill(summary, figures(fleet, queriers));
+    fill(trouble, troubleView(fleet, choose));
+    showChoice();
+  }
+
+  async function keepFresh() {
+    const complain = (error) =>
+      fill(freshness, h("span.problem", `Out of date. ${sentence(error.message)}`));
+    while (!left.aborted) {
+      if (!shown || !document.hidden) await refresh().catch(complain);
+      await sleep(REFRESH_MS, left);
+    }
+  }
+
+  keepFresh();
+  const name = h("input", {
+    name: "name",
+    type: "search",
+    placeholder: "Find a relay or store",
+    "aria-label": "Find a relay or store",
+  });
+  return [
+    h("h1.unseen", "Fleet"),
+    summary,
+    h(
+      "div.fleet",
+      h("section.card", form(".row", find, name, notFound, freshness), map.element),
+      h("aside.stack", detail, trouble),
+    ),
+  ];
+}
+
+async function querier(origin) {
+  return { name: new URL(origin).host, state: await readiness(origin) };
+}
+
+/** Relays and stores by name, each with the nodes directly `above` and `below` it. */
+function linked(relays, stores) {
+  const byName = (kind, list) =>
+    new Map(list.map((node) => [node.name, { ...node, kind, below: [] }]));
+  const fleet = { relay: byName("relay", relays), store: byName("store", stores) };
+  for (const node of [...fleet.relay.values(), ...fleet.store.values()]) {
+    node.above = (node.parents ?? node.relays).flatMap((name) => fleet.relay.get(name) ?? []);
+    for (const parent of node.above) parent.below.push(node);
+  }
+  return fleet;
+}
+
+function figures(fleet, queriers) {
+  const having = (kind, state) => [...fleet[kind].values()].filter((node) => node.state === state);
+  const [unheard, accused, quarantined] = [
+    having("store", "unheard"),
+    having("relay", "accused"),
+    having("relay", "quarantined"),
+  ];
+  const hosts = unheard.reduce((sum, store) => sum + store.agents, 0);
+  const down = queriers.filter(({ state }) => state !== "ready");
+  const figure = (state, label, nodes, remark) =>
+    h(
+      `div.card.tile${nodes.length ? "" : ".empty"}`,
+      h("dt", h(`span.cell.${state}`), label),
+      h("dd.figure", number(nodes.length)),
+      h("dd.quiet", remark),
+    );
+  return [
+    figure(
+      "unheard",
+      "Stores unheard",
+      unheard,
+      `of ${number(fleet.store.size)}, with ${plural(hosts, "host")}`,
+    ),
+    figure("accused", "Relays accused", accused, `of ${number(fleet.relay.size)}, without proof`),
+    figure(
+      "quarantined",
+      "Relays quarantined",
+      quarantined,
+      `of ${number(fleet.relay.size)}, on proof`,
+    ),
+    figure("down", "Queriers not ready", down, `of ${queriers.length}, seen from this browser`),
+  ];
+}

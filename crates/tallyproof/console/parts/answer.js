@@ -1,0 +1,235 @@
+// One answer. It leads with what is known, and never lets silence pass for "no".
+
+import { file, mayAsk, post, session } from "../api.js";
+import { button, download, fill, h, link } from "../dom.js";
+import { csv, moment, number, percent, plural, sentence } from "../format.js";
+import * as reading from "../reading.js";
+import { slip } from "./editor.js";
+import { hostsView, placesOf } from "./hosts.js";
+import { namingForm } from "./questions.js";
+
+const NAMES_SHOWN = 24;
+
+/** `reword` puts another expression in the box. */
+export function answerView(answer, reword) {
+  const advice = [answer.reason && `${sentence(answer.reason)} `, reading.advice(answer)];
+  return [
+    h(
+      `article.card.answer.${reading.tone(answer)}`,
+      h(
+        "div.row",
+        statusBadge(answer),
+        savedBadge(answer),
+        h("span.quiet.end", provenance(answer)),
+      ),
+      h("h2.headline", reading.headline(answer)),
+      h("p.advice", advice, answer.status === "suspect" && whoIsSilent()),
+      reading.failsNearlyEverywhere(answer) && slips(answer, reword),
+      breakdown(answer),
+      h("p.asked", h("span.quiet", "Asked "), h("code", answer.where)),
+      actions(answer),
+    ),
+    trouble(answer),
+    answer.hosts.length > 0 && hostsView(answer),
+  ];
+}
+
+export function refusalView(refusal) {
+  const others = session.configured.map((origin) => h("li", h("a", { href: origin }, origin)));
+  const unreachable = [
+    h("p.quiet", "If this browser has yet to accept a querier’s certificate, open it directly:"),
+    h("ul.names", others),
+  ];
+  return h(
+    "article.card.answer.bad",
+    h("div.row", h("span.badge.bad", refusal.code ? "refused" : "unreachable")),
+    h("h2.headline", refusal.line ? "Not asked: the expression has a mistake" : "No answer"),
+    h("p.advice", sentence(refusal.message), " This says nothing about whether any host matches."),
+    refusal.code === 0 && unreachable,
+  );
+}
+
+export function statusBadge(answer) {
+  return h(`span.badge.${reading.tone(answer)}`, answer.status);
+}
+
+/** The fleet as one bar. A part that is not empty always gets a few pixels. */
+export function bar(answer) {
+  const parts = Object.entries(reading.split(answer)).filter(([, hosts]) => hosts > 0);
+  const part = ([kind, hosts]) => h(`span.${kind}`, { style: { flexGrow: hosts } });
+  return h("div.bar", { "aria-hidden": "true" }, parts.map(part));
+}
+
+function breakdown(answer) {
+  const { matched, notMatched, failed, unheard } = reading.split(answer);
+  const share = (hosts) => `${percent(hosts / Math.max(1, answer.registered))} of the fleet`;
+  const estimate = (hosts) => (hosts ? `≈ ${number(hosts)}` : "None seen");
+  const allHeard = answer.exact && failed + unheard === 0;
+  const [low, high] = answer.interval ?? [];
+  const interval = low < high ? `${number(low)} to ${number(high)}, 95% sure` : "an exact count";
+  const tile = (kind, label, hosts, figure, remark) =>
+    h(
+      `div.tile${hosts ? "" : ".empty"}`,
+      { "data-part": kind },
+      h("dt", h(`span.swatch.${kind}`), label),
+      h("dd.figure", figure),
+      h("dd.quiet", remark),
+    );
+  const answered = [
+    tile(
+      "matched",
+      "Matched",
+      true,
+      reading.count(answer),
+      answer.interval ? interval : "no count",
+    ),
+    tile(
+      "notMatched",
+      "Did not match",
+      notMatched,
+      (allHeard ? number : estimate)(notMatched),
+      share(notMatched),
+    ),
+  ];
+  const unknown = [
+    tile(
+      "failed",
+      "Failed",
+      failed,
+      estimate(failed),
+      failed ? share(failed) : "missing fact or wrong type",
+    ),
+    tile(
+      "unheard",
+      "No answer",
+      unheard,
+      estimate(unheard),
+      unheard ? share(unheard) : "on the secret roll call",
+    ),
+  ];
+  const group = (title, tiles) => h("section", h("h3", title), h("dl", tiles));
+  return [
+    bar(answer),
+    h(
+      "div.tiles",
+      group("Hosts that told us", answered),
+      group("Hosts that could be either", unknown),
+    ),
+  ];
+}
+
+function savedBadge({ saved }) {
+  if (saved) return h("span.badge", "saved");
+  return [
+    h("span.badge.bad", "not saved"),
+    h("span.problem", "Too few queriers confirmed it. Download what you need now."),
+  ];
+}
+
+function provenance({ asked_at, answered_at, asked_by, witnesses, registered }) {
+  const seconds = (new Date(answered_at) - new Date(asked_at)) / 1000;
+  const effort = `${plural(registered, "host")} in ${seconds.toFixed(2)} s`;
+  return [effort, `${number(witnesses)} witnesses`, asked_by, moment(asked_at)]
+    .filter(Boolean)
+    .join(" · ");
+}
+
+function whoIsSilent() {
+  return [" ", h("a", { href: link("fleet") }, "See who is out of reach"), ", or ask again."];
+}
+
+function slips(answer, reword) {
+  const list = h("div.slips");
+  const show = ({ unknown }) =>
+    fill(
+      list,
+      unknown.map((name) => h("p", slip(name, answer.where, reword))),
+    );
+  post("/v1/check", { where: answer.where }).then(show, () => list.remove());
+  return list;
+}
+
+function actions(answer) {
+  const { id, saved, where } = answer;
+  const save = (name, path) => async () => download(name, await file(path));
+  const permanent = link("ask", { answer: id });
+  const copyLink = async (element) => {
+    await navigator.clipboard.writeText(new URL(permanent, location).href);
+    fill(element, "Copied");
+  };
+  return h(
+    "div.row.actions",
+    saved && [
+      h("a.button", { href: permanent }, "Permanent link"),
+      button("", "Copy link", copyLink),
+    ],
+    button("", "Download CSV", () => downloadCsv(answer)),
+    saved &&
+      button("", "Download evidence", save(`evidence-${id}.json`, `/v1/queries/${id}/evidence`)),
+    h("a.button.end", { href: link("watch", { where }) }, "Watch"),
+    mayAsk() &&
+      button("", "Name this question", (element) => {
+        const naming = namingForm(where);
+        element.replaceWith(naming);
+        naming.elements.name.focus();
+      }),
+  );
+}
+
+/** Each row says how far to trust it, since a file is soon parted from this page. */
+async function downloadCsv(answer) {
+  const about = [
+    answer.exact ? "every match heard" : "sample",
+    answer.status,
+    answer.where,
+    answer.asked_at,
+    answer.id,
+  ];
+  const rows = (await placesOf(answer.hosts)).map(({ host, store, region }) => [
+    host,
+    store,
+    region,
+    ...about,
+  ]);
+  const titles = ["host", "store", "region", "list", "status", "where", "asked_at", "answer"];
+  download(`hosts-${answer.id}.csv`, new Blob([csv([titles, ...rows])], { type: "text/csv" }));
+}
+
+function trouble({ named_relays, unheard_stores, silent_hosts = [] }) {
+  const relay = ({ relay }) => h("a", { href: link("fleet", { relay }) }, relay);
+  const store = (store) => h("a", { href: link("fleet", { store }) }, store);
+  const charges = Map.groupBy(
+    named_relays.toSorted((a, b) => b.proven - a.proven),
+    ({ offence, proven }) =>
+      `${proven ? "Proven" : "Unproven"}: ${reading.OFFENCES[offence] ?? offence}`,
+  );
+  const sections = [
+    ...[...charges].map(([charge, relays]) =>
+      names("Named relays", charge, relays.map(relay), relays[0].proven),
+    ),
+    names("Stores out of reach", "Their hosts may match or not", unheard_stores.map(store)),
+    names("Earlier matches now silent", "They were asked again by name", silent_hosts),
+  ];
+  return sections.some(Boolean) && h("div.trouble", sections);
+}
+
+function names(title, remark, items, proven = false) {
+  if (items.length === 0) return false;
+  const list = h("ul.names");
+  const show = (count) =>
+    fill(
+      list,
+      items.slice(0, count).map((item) => h("li", item)),
+    );
+  show(NAMES_SHOWN);
+  const more = items.length - NAMES_SHOWN;
+  if (more > 0)
+    list.append(
+      h(
+        "li",
+        button(".plain", `${number(more)} more`, () => show()),
+      ),
+    );
+  const heading = h("h2", title, h(`span.badge.${proven ? "bad" : "warn"}`, number(items.length)));
+  return h("section.card", heading, h("p.quiet", remark), list);
+}

@@ -1,0 +1,74 @@
+// A count over time. The line and band join verified answers only.
+
+import { svg } from "../dom.js";
+import { clock, number } from "../format.js";
+import { headline } from "../reading.js";
+
+const [WIDTH, HEIGHT] = [1100, 300];
+const [LEFT, RIGHT, TOP, BOTTOM] = [64, WIDTH - 36, 12, HEIGHT - 28];
+const TIME_TICKS = 5;
+
+export function chart(points) {
+  const time = (point) => new Date(point.asked_at).getTime();
+  const start = time(points[0]);
+  const span = Math.max(time(points.at(-1)) - start, TIME_TICKS * 1000);
+  const x = (point) => LEFT + 12 + ((time(point) - start) / span) * (RIGHT - LEFT - 24);
+
+  // A suspect interval can reach the size of the fleet, so it is cut off and does not set the scale.
+  const isVerified = (point) => point.status === "verified";
+  const highest = Math.max(
+    1,
+    ...points.map((p) => (isVerified(p) ? p.interval[1] : (p.count ?? 0))),
+  );
+  const step = roundStep(highest / 4);
+  const steps = Math.floor(highest / step) + 1;
+  const y = (hosts) => Math.max(TOP, BOTTOM - (hosts / (step * steps)) * (BOTTOM - TOP));
+
+  const level = (hosts) => [
+    svg("line.grid", { x1: LEFT, x2: RIGHT, y1: y(hosts), y2: y(hosts) }),
+    svg("text", { x: LEFT - 10, y: y(hosts) + 4, "text-anchor": "end" }, number(hosts)),
+  ];
+  const tick = (asked_at) =>
+    svg("text", { x: x({ asked_at }), y: HEIGHT - 6, "text-anchor": "middle" }, clock(asked_at));
+  const stretch = (run) => {
+    const along = (value) => run.map((point) => `${x(point)},${y(value(point))}`);
+    const band = [...along((p) => p.interval[1]), ...along((p) => p.interval[0]).reverse()];
+    return [
+      svg("polygon.band", { points: band.join(" ") }),
+      svg("polyline", { points: along((p) => p.count).join(" ") }),
+    ];
+  };
+  const marker = (point) => {
+    const title = svg("title", `${clock(point.asked_at)}, ${point.status}: ${headline(point)}`);
+    const [across, up] = [x(point), y(point.count)];
+    if (point.count == null) return svg("path.gap", { d: `M${across},${TOP}V${BOTTOM}` }, title);
+    if (isVerified(point))
+      return svg("circle", { cx: across, cy: up, r: points.length > 100 ? 2 : 4 }, title);
+    const whisker = `M${across},${y(point.interval[0])}V${y(point.interval[1])}`;
+    return svg("path.doubtful", { d: `${whisker}M${across},${up - 7}l7,12h-14z` }, title);
+  };
+
+  const runs = [[]];
+  for (const point of points) {
+    if (isVerified(point)) runs.at(-1).push(point);
+    else runs.push([]);
+  }
+  return svg(
+    "svg.chart",
+    {
+      viewBox: `0 0 ${WIDTH} ${HEIGHT}`,
+      role: "img",
+      "aria-label": "Matches over time. The table below has the figures.",
+    },
+    Array.from({ length: steps + 1 }, (_, n) => level(n * step)),
+    Array.from({ length: TIME_TICKS + 1 }, (_, n) => tick(start + (span * n) / TIME_TICKS)),
+    runs.map(stretch),
+    points.map(marker),
+  );
+}
+
+/** The least of 1, 2, 5, 10, 20... that is at least `rough`. */
+function roundStep(rough) {
+  const power = 10 ** Math.max(0, Math.floor(Math.log10(rough)));
+  return [1, 2, 5, 10].map((digit) => digit * power).find((step) => step >= rough);
+}

@@ -1,0 +1,108 @@
+// Beside the map: who is in trouble, and all about the chosen relay or store.
+
+import { get, remove, session } from "../api.js";
+import { button, download, fill, h } from "../dom.js";
+import { moment, number, plural, sentence } from "../format.js";
+import { OFFENCES } from "../reading.js";
+import { reach } from "./fleet-map.js";
+
+const TONES = { ok: "good", unheard: "warn", accused: "warn", quarantined: "bad" };
+const MEANINGS = {
+  unheard: "Its hosts have lately been out of reach, so answers say nothing about them.",
+  accused: `It ${OFFENCES.dropped_witnesses}. Omission cannot be proven, so it stays in service.`,
+  quarantined: `It ${OFFENCES.forged_witness}. Answers are built from the other paths.`,
+};
+
+export function troubleView(fleet, choose) {
+  const nodes = [...fleet.relay.values(), ...fleet.store.values()];
+  const list = (state, title) => {
+    const found = nodes.filter((node) => node.state === state);
+    return (
+      found.length > 0 && [
+        h("h3", title, h("span.quiet", number(found.length))),
+        chips(found, choose),
+      ]
+    );
+  };
+  const lists = [
+    list("quarantined", "Quarantined relays"),
+    list("accused", "Accused relays"),
+    list("unheard", "Unheard stores"),
+  ];
+  const calm = h("p.quiet", "Nothing. Choose any cell to see its paths.");
+  return h(
+    "section.card.attention",
+    h("h2", "Needs attention"),
+    lists.some(Boolean) ? lists : calm,
+  );
+}
+
+/** `changed` is called once a quarantine has been lifted. */
+export function detailView(node, choose, changed) {
+  const parents = node.above.length ? chips(node.above, choose) : "the queriers";
+  const stores = [...reach(node, "below")].filter(({ kind }) => kind === "store");
+  const hosts = stores.reduce((sum, store) => sum + store.agents, 0);
+  const facts =
+    node.kind === "store"
+      ? { Region: node.region, Hosts: number(node.agents), Relays: parents }
+      : {
+          Address: node.address,
+          Carries: `${plural(hosts, "host")} in ${plural(stores.length, "store")}`,
+          "Reports to": parents,
+        };
+  const forged = node.state === "accused" && node.offence === "forged_witness";
+  return h(
+    "section.card.detail",
+    h(
+      "div.row",
+      h("h2", { tabindex: -1 }, `${node.kind === "store" ? "Store" : "Relay"} ${node.name}`),
+      h(`span.badge.${TONES[node.state]}`, node.state),
+      button(".plain.end", "Close", () => choose()),
+    ),
+    node.state !== "ok" && h("p", forged ? `It ${OFFENCES.forged_witness}.` : MEANINGS[node.state]),
+    pairs(facts),
+    node.state === "quarantined" && proofView(node, changed),
+  );
+}
+
+function proofView({ name }, changed) {
+  const path = `/v1/quarantine/${encodeURIComponent(name)}`;
+  const element = h("div.proof", h("p.quiet", "Reading the proof…"));
+  const lift = async () => {
+    if (!confirm(`Let ${name} back in? It will be shut out again if it lies again.`)) return;
+    await remove(path);
+    await changed();
+  };
+  const show = (record) => {
+    const text = JSON.stringify(record.proof, null, 1);
+    fill(
+      element,
+      pairs({ Since: moment(record.since), "Found by": record.found_by }),
+      h("h3", "Proof", h("span.quiet", "its own signed report")),
+      h("pre", { tabindex: 0 }, text),
+      h(
+        "div.row",
+        button("", "Download proof", () => download(`proof-${name}.json`, new Blob([text]))),
+        session.user.role === "admin" && button(".danger", "Lift quarantine", lift),
+      ),
+    );
+  };
+  get(path).then(show, (error) => fill(element, h("p.problem", sentence(error.message))));
+  return element;
+}
+
+function pairs(facts) {
+  return h(
+    "dl.pairs",
+    Object.entries(facts).map(([name, value]) => [h("dt", name), h("dd", value)]),
+  );
+}
+
+function chips(nodes, choose) {
+  const chip = (node) =>
+    h(
+      "li",
+      button(`.chip.${TONES[node.state]}`, node.name, () => choose(node)),
+    );
+  return h("ul.names", nodes.map(chip));
+}

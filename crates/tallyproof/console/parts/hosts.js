@@ -1,0 +1,81 @@
+// The hosts that an answer names, by region and store.
+
+import { post } from "../api.js";
+import { button, fill, h } from "../dom.js";
+import { number, plural } from "../format.js";
+
+const STORES_SHOWN = 6;
+
+/** If no querier says where hosts are, they are still listed. */
+export async function placesOf(hosts) {
+  const { places } = await post("/v1/places", { hosts }).catch(() => ({ places: [] }));
+  const found = new Map(places.map((place) => [place.host, place]));
+  return hosts.map((host) => found.get(host) ?? { host, store: "unknown", region: "unknown" });
+}
+
+export function hostsView({ hosts, exact, count }) {
+  const regions = h("div.regions");
+  const places = placesOf(hosts);
+  const show = async (text) => {
+    const fits = (place) => Object.values(place).some((name) => name.toLowerCase().includes(text));
+    const found = largestFirst((await places).filter(fits), "region");
+    fill(regions, found.length ? found.map(regionView) : h("p.quiet", "None of these fits."));
+  };
+  const oninput = ({ target }) => show(target.value.toLowerCase());
+  show("");
+
+  const sample = `${number(hosts.length)} of about ${number(count)}, drawn at random. A host that is not here may still match.`;
+  return h(
+    "section.card.hosts",
+    h(
+      "div.row",
+      h("h2", "Hosts", h("span.badge", exact ? "all" : "sample")),
+      h("span.quiet", exact ? "Every match among the hosts that answered." : sample),
+      h("input.end", {
+        type: "search",
+        placeholder: "Filter",
+        "aria-label": "Filter hosts",
+        oninput,
+      }),
+    ),
+    regions,
+  );
+}
+
+function regionView([region, places]) {
+  const stores = largestFirst(places, "store");
+  const list = h("dl");
+  const storeView = ([store, hosts]) => [
+    h("dt", store, h("span.quiet", number(hosts.length))),
+    h(
+      "dd",
+      h(
+        "ul.names",
+        hosts.map(({ host }) => h("li", host)),
+      ),
+    ),
+  ];
+  const show = (count) => fill(list, stores.slice(0, count).map(storeView));
+  const showAll = (element) => {
+    show();
+    element.remove();
+  };
+  show(STORES_SHOWN);
+  const more = stores.length - STORES_SHOWN;
+  return h(
+    "section",
+    h(
+      "h3",
+      region,
+      h("span.quiet", `${number(places.length)} in ${plural(stores.length, "store")}`),
+    ),
+    list,
+    more > 0 && button(".plain", plural(more, "more store"), showAll),
+  );
+}
+
+function largestFirst(places, label) {
+  return [...Map.groupBy(places, (place) => place[label])].sort(
+    ([, a], [, b]) => b.length - a.length,
+  );
+}

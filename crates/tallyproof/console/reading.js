@@ -1,0 +1,78 @@
+// What an answer means, in plain words. The command line's reading.rs says the same.
+
+import { number, percent } from "./format.js";
+
+/** From this share of failures up, the question is more likely at fault than the hosts. */
+const NEARLY_ALL = 0.9;
+
+export const OFFENCES = {
+  forged_witness: "signed a forged witness",
+  dropped_witnesses: "passes on nothing from below: hostile, or down",
+};
+
+/** The registered hosts, by what they said. The last three are scaled up from the roll call. */
+export function split(answer) {
+  const [matched, complement] = [answer.count ?? 0, answer.complement ?? 0];
+  const heard = matched + complement;
+  const failed = Math.min(complement, Math.round(answer.error_share * heard));
+  const unheard = Math.max(0, answer.registered - heard);
+  return { matched, notMatched: complement - failed, failed, unheard };
+}
+
+export const failsNearlyEverywhere = (answer) => answer.error_share >= NEARLY_ALL;
+
+export function tone(answer) {
+  if (answer.status === "refused") return "bad";
+  return answer.status === "verified" && !failsNearlyEverywhere(answer) ? "good" : "warn";
+}
+
+/** The count in a table, where there is no room for words. */
+export function count(answer) {
+  if (answer.count == null) return "?";
+  return `${answer.exact ? "" : "≈ "}${number(answer.count)}`;
+}
+
+/** Says "no host matches" only when the fleet said so. Any other zero leads with what is unknown. */
+export function headline(answer) {
+  const { status, count, silent_share: silent } = answer;
+  if (count == null) return "No answer from the fleet";
+  const matches = matchesInWords(answer);
+  if (status === "suspect") {
+    if (silent > 0) return `No answer from ${percent(silent)} of the fleet; ${matches}`;
+    return `No answer from hosts that matched before${count ? `; ${matches}` : ""}`;
+  }
+  if (failsNearlyEverywhere(answer)) return "The question failed on nearly every host";
+  if (status === "incomplete") {
+    return count ? `Time ran out; so far, ${matches}` : "Time ran out before any match was found";
+  }
+  if (count) return matches.replace("about", "About");
+  const unsure = silent > 0 || answer.error_share > 0 || answer.unheard_stores.length > 0;
+  return unsure ? "No match among the hosts that could answer" : "No host matches";
+}
+
+export function advice(answer) {
+  if (answer.status === "suspect") return "Treat the silent hosts as unknown, not as clean.";
+  if (failsNearlyEverywhere(answer)) {
+    return "A host that fails is not a host that said no. Check the facts’ names and types.";
+  }
+  if (answer.status === "verified")
+    return "Every witness is valid, and the fleet is accounted for.";
+  return "Do not rely on this count.";
+}
+
+/** Compares the first and last verified answers. Hosts that fall silent were not cured. */
+export function trend(answers) {
+  const trusted = answers.filter((answer) => answer.status === "verified");
+  if (trusted.length < 2) return null;
+  const [first, last] = [trusted[0], trusted.at(-1)];
+  let direction = "No clear change";
+  if (last.interval[0] > first.interval[1]) direction = "Growing";
+  if (last.interval[1] < first.interval[0]) direction = "Shrinking";
+  return { direction, first, last };
+}
+
+function matchesInWords({ count, exact }) {
+  if (count === 0) return "no match among the rest";
+  if (!exact) return `about ${number(count)} hosts match`;
+  return count === 1 ? "1 host matches" : `${number(count)} hosts match`;
+}

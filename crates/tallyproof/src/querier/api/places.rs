@@ -1,0 +1,59 @@
+//! Where hosts are. An answer names them and no more, so that it stays small.
+
+use std::collections::HashSet;
+
+use axum::Json;
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::App;
+use super::extract::{Body, Reader};
+
+/// Enough for the longest names in the fullest answer.
+pub const MAX_BODY_BYTES: usize = 256 << 10;
+
+#[derive(Deserialize, ToSchema)]
+pub struct Hosts {
+    hosts: HashSet<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Places {
+    /// In order of region, store and host. Names that were never registered are left out.
+    places: Vec<Place>,
+}
+
+#[derive(Serialize, ToSchema, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    region: String,
+    store: String,
+    host: String,
+}
+
+/// Look up the store and region of hosts
+///
+/// Gives each name's latest place, even if the host has since been revoked.
+#[utoipa::path(post, path = "/v1/places", tag = "fleet", request_body = Hosts,
+    responses((status = 200, description = "Those found.", body = Places)))]
+pub async fn places(
+    State(service): App,
+    _: Reader,
+    Body(Hosts { mut hosts }): Body<Hosts>,
+) -> Json<Places> {
+    let registry = service.fleet.registry();
+    // A pass over the whole registry would hold up the answers that share this thread.
+    let search = move || {
+        let agents = registry.agents.iter().rev().filter(|agent| hosts.remove(&agent.host));
+        let mut places: Vec<_> = agents
+            .map(|agent| Place {
+                region: agent.region.clone(),
+                store: registry.stores[agent.store.index()].name.clone(),
+                host: agent.host.clone(),
+            })
+            .collect();
+        places.sort_unstable();
+        Places { places }
+    };
+    Json(tokio::task::spawn_blocking(search).await.expect("searching cannot panic"))
+}
