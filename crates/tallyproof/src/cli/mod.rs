@@ -1,10 +1,9 @@
 //! The command line.
 
-mod ask;
+mod analyst;
 mod facts;
 mod ledger;
 mod manual;
-mod verify;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -28,9 +27,9 @@ pub struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    Ask(ask::Ask),
+    #[command(flatten)]
+    Analyst(analyst::Command),
     Facts(facts::ShowFacts),
-    Verify(verify::Verify),
     Ledger(ledger::Ledger),
     /// Run a querier
     Querier(Service),
@@ -70,8 +69,7 @@ pub fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Ask(ask) => return ask.run(),
-        Command::Verify(verify) => return verify.run(),
+        Command::Analyst(command) => return command.run(),
         Command::Ledger(ledger) => ledger.run()?,
         Command::Querier(service) => {
             let config = QuerierConfig::load(&service.start("querier"))?;
@@ -101,4 +99,15 @@ impl Service {
         logging::init(self.log_json);
         self.config.unwrap_or_else(|| format!("/etc/tallyproof/{role}/{role}.toml").into())
     }
+}
+
+/// Parses a length of time such as `90m`, `12h` or `30d`.
+fn seconds(text: &str) -> Result<u32, String> {
+    let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    u32::try_from(duration.as_secs()).map_err(|_| "that is too long".into())
+}
+
+/// Makes a name safe to put in a URL.
+fn escaped(name: &str) -> impl std::fmt::Display {
+    percent_encoding::utf8_percent_encode(name, percent_encoding::NON_ALPHANUMERIC)
 }

@@ -6,6 +6,8 @@ use clap::Args;
 use tallyproof_registry::Registry;
 use tallyproof_sketch::{Answer, Evidence};
 
+use super::terminal::{GREEN, RED, harmless, paint, print, print_json, with_progress};
+use super::{display, saved};
 use crate::files;
 
 /// Check an answer's evidence, offline
@@ -13,13 +15,18 @@ use crate::files;
 /// Checks every signature, and works out the count and status again. Exits with 0 if the evidence
 /// is valid, and 1 if it is rejected.
 #[derive(Args)]
-#[command(after_help = "Example:\n  tallyproof verify evidence.json --fleet fleet.json")]
+#[command(after_help = "Example:
+  tallyproof evidence ID --output evidence.json --fleet fleet.json
+  tallyproof verify evidence.json --fleet fleet.json")]
 pub struct Verify {
-    /// From /v1/queries/ID/evidence
+    /// From `tallyproof evidence` or the console
     evidence: PathBuf,
-    /// The signed registry, from /v1/fleet
+    /// The signed registry, from `tallyproof evidence --fleet` or /v1/fleet
     #[arg(long, value_name = "FILE")]
     fleet: PathBuf,
+    /// List every host, store and relay that the answer names
+    #[arg(long)]
+    all: bool,
     /// Print the answer that the evidence supports, as JSON
     #[arg(long)]
     json: bool,
@@ -27,14 +34,17 @@ pub struct Verify {
 
 impl Verify {
     pub fn run(self) -> Result<ExitCode> {
-        match self.check() {
-            Ok(answer) if self.json => println!("{}", serde_json::to_string(&answer)?),
+        match with_progress("Checking", || self.check()) {
+            Ok(answer) if self.json => print_json(&serde_json::to_vec(&answer)?)?,
             Ok(answer) => {
-                println!("valid evidence for {}", answer.id);
-                super::ask::print(&answer);
+                let (id, witnesses) = (answer.id, answer.witnesses);
+                print([paint(GREEN, format!("Valid evidence for {id}: {witnesses} witnesses"))])?;
+                print(saved::provenance(&answer))?;
+                display::answer(&answer, None, self.all)?;
             }
             Err(error) => {
-                eprintln!("rejected: {error:#}");
+                let reason = harmless(&format!("{error:#}"));
+                anstream::eprintln!("{} {reason}", paint(RED.bold(), "rejected:"));
                 return Ok(ExitCode::FAILURE);
             }
         }

@@ -1,0 +1,123 @@
+use std::process::ExitCode;
+
+use anstream::eprintln;
+use anyhow::{Context, Result};
+use clap::Args;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tallyproof_question::QuestionError;
+use tallyproof_sketch::{Answer, Status};
+
+use super::display;
+use super::terminal::{RED, harmless, paint, print_json, with_progress};
+use crate::cli::Connection;
+use crate::client::{Client, Reply};
+
+pub const REFUSED: u8 = 5;
+
+/// Ask the fleet a question
+///
+/// Exits with 0 if the answer is verified and saved, 3 if it is suspect, 4 if it is incomplete, 5
+/// if the question was refused or no querier replied, and 6 if it is verified but not saved.
+#[derive(Args)]
+#[command(after_help = r#"Examples:
+  tallyproof ask 'patch == "7.2" && "CVE-2026-31337" in signatures'
+  tallyproof ask 'region == "west" && version(patch) < "7.10"' --all
+  tallyproof ask --named unpatched --json | jq -r '.hosts[]'"#)]
+pub struct Ask {
+    #[command(flatten)]
+    wording: Wording,
+    /// List every host, store and relay that the answer names
+    #[arg(long)]
+    all: bool,
+    /// Print the answer as the API gave it
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// A question, spelt out or by name.
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+pub struct Wording {
+    /// A CEL expression over one host's facts and labels
+    expression: Option<String>,
+    /// A question that was given a name in the console
+    #[arg(long, value_name = "NAME")]
+    named: Option<String>,
+}
+
+impl Ask {
+    pub fn run(self) -> Result<ExitCode> {
+        let client = self.connection.client()?;
+        let expression = self.wording.expression(&client)?;
+        let reply = ask(&client, &expression);
+        if self.json {
+            print_json(&reply.body)?;
+        }
+        let Some(answer) = answer_or_complain(reply, &expression)? else {
+            return Ok(ExitCode::from(REFUSED));
+        };
+        if self.json {
+            display::slips(&client, &answer).iter().for_each(|line| eprintln!("{line}"));
+        } else {
+            display::answer(&answer, Some(&client), self.all)?;
+            display::saved(&answer)?;
+        }
+        Ok(ExitCode::from(exit_code(&answer)))
+    }
+}
+
+impl Wording {
+    pub fn expression(self, client: &Client) -> Result<String> {
+        let Some(name) = self.named else { return Ok(self.expression.unwrap_or_default()) };
+        let list: Value = client.get("/v1/questions")?.success()?.json()?;
+        let questions = || list["questions"].as_array().into_iter().flatten();
+        let found = questions().find(|question| question["name"] == name);
+        found.and_then(|question| Some(question["where"].as_str()?.into())).with_context(|| {
+            let names: Vec<_> = questions().filter_map(|other| other["name"].as_str()).collect();
+            format!("no question is named {name:?}. These are: {names:?}")
+        })
+    }
+}
+
+/// Silence from every querier becomes a refusal too, so that scripts have one shape to read.
+pub fn ask(client: &Client, expression: &str) -> Reply {
+    with_progress("Asking the fleet", || client.ask(expression)).unwrap_or_else(|error| {
+        let refusal = json!({ "status": "refused", "reason": format!("{error:#}") });
+        Reply { status: 503, body: refusal.to_string().into() }
+    })
+}
+
+/// Explains a refusal on stderr, with a caret under any mistake.
+pub fn answer_or_complain(reply: Reply, expression: &str) -> Result<Option<Answer>> {
+    #[derive(Deserialize)]
+    struct Position {
+        line: usize,
+        column: usize,
+    }
+
+    let position = reply.json::<Position>();
+    let message = match reply.success() {
+        Ok(reply) => return reply.json().map(Some),
+        Err(reason) => reason.to_string(),
+    };
+    eprintln!("{} {}", paint(RED.bold(), "refused:"), harmless(&message));
+    if let Ok(Position { line, column }) = position {
+        let caret = QuestionError { message, line, column }.caret(expression);
+        let (source, mark) = caret.split_once('\n').unwrap_or_default();
+        eprintln!("  {source}\n  {}", paint(RED.bold(), mark));
+    }
+    Ok(None)
+}
+
+pub fn exit_code(answer: &Answer) -> u8 {
+    match answer.status {
+        Status::Verified if answer.saved => 0,
+        Status::Verified => 6,
+        Status::Suspect => 3,
+        Status::Incomplete => 4,
+        Status::Refused => REFUSED,
+    }
+}

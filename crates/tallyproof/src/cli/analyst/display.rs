@@ -1,0 +1,179 @@
+//! An answer, laid out for a terminal.
+
+use std::io;
+
+use anstyle::Style;
+use serde::Deserialize;
+use serde_json::json;
+use tallyproof_sketch::{Answer, Status};
+
+use super::reading::{self, Split};
+use super::terminal::{
+    BLUE, BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, number, paint, percent, print, wrap,
+};
+use crate::client::Client;
+
+const NAMES_SHOWN: usize = 10;
+const BAR_CELLS: u64 = 60;
+
+/// Prints all of an answer. A client adds where its hosts are, and what may be misspelt.
+pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Result<()> {
+    let limit = if in_full { usize::MAX } else { NAMES_SHOWN };
+    // The count must not wait for the lookups below it.
+    print(summary(answer))?;
+    print(client.into_iter().flat_map(|client| slips(client, answer)))?;
+    print(bar(answer))?;
+    print(hosts(answer, client, limit))?;
+    print(names("Hosts that matched before and are now silent", &answer.silent_hosts, limit))?;
+    print(names("Stores out of reach", &answer.unheard_stores, limit))?;
+    print(relays(answer, limit))
+}
+
+pub fn saved(answer: &Answer) -> io::Result<()> {
+    let line = match answer.saved {
+        true => paint(DIM, format!("Saved as {}", answer.id)),
+        false => paint(RED.bold(), "NOT SAVED: too few queriers confirmed it. Keep this output."),
+    };
+    print([String::new(), line])
+}
+
+pub fn tone(answer: &Answer) -> Style {
+    match answer.status {
+        Status::Verified if !reading::fails_nearly_everywhere(answer) => GREEN,
+        Status::Refused => RED,
+        _ => YELLOW,
+    }
+}
+
+/// The count in a table, where there is no room for words.
+pub fn count(answer: &Answer) -> String {
+    match answer.count {
+        Some(count) if answer.exact => number(count),
+        Some(count) => format!("~{}", number(count)),
+        None => "?".into(),
+    }
+}
+
+/// Names the likely culprits, when the question failed nearly everywhere.
+pub fn slips(client: &Client, answer: &Answer) -> Vec<String> {
+    #[derive(Deserialize)]
+    struct Checked {
+        unknown: Vec<Unknown>,
+    }
+    #[derive(Deserialize)]
+    struct Unknown {
+        name: String,
+        nearest: Option<String>,
+    }
+
+    if !reading::fails_nearly_everywhere(answer) {
+        return Vec::new();
+    }
+    let reply = client.post("/v1/check", &json!({ "where": answer.expression }));
+    let checked = reply.and_then(|reply| reply.json::<Checked>());
+    let line = |Unknown { name, nearest }| {
+        let guess = nearest.map(|name| format!(" Did you mean `{name}`?")).unwrap_or_default();
+        paint(YELLOW, harmless(&format!("No fact named `{name}` is known.{guess}")))
+    };
+    checked.into_iter().flat_map(|checked| checked.unknown).map(line).collect()
+}
+
+fn summary(answer: &Answer) -> Vec<String> {
+    let status = paint(tone(answer).bold(), reading::status(answer).to_uppercase());
+    let mut lines = vec![format!("{status}  {}", paint(BOLD, reading::headline(answer)))];
+    let mut text = String::new();
+    if let Some([low, high]) = answer.interval.filter(|[low, high]| low < high) {
+        text += &format!("95% interval: {} to {}. ", number(low), number(high));
+    }
+    if let Some(reason) = &answer.reason {
+        text += &format!("Why: {}. ", harmless(reason));
+    }
+    text += reading::advice(answer);
+    lines.extend(wrap("", text.split(' ')));
+    lines
+}
+
+/// Each part has its own character, so that the bar reads without colour too.
+fn bar(answer: &Answer) -> Vec<String> {
+    let Split { matched, not_matched, failed, unheard } = reading::split(answer);
+    let parts = [
+        ("█", BLUE, "matched", matched, answer.exact),
+        (
+            "░",
+            PLAIN,
+            "did not match",
+            not_matched,
+            matched + not_matched == answer.registered && answer.exact,
+        ),
+        ("x", RED, "failed", failed, false),
+        ("?", YELLOW, "no answer", unheard, false),
+    ];
+    let registered = answer.registered.max(1);
+    let (mut bar, mut legend) = (String::from("  "), Vec::new());
+    for (mark, style, label, hosts, exact) in parts {
+        let cells = ((hosts * BAR_CELLS + registered / 2) / registered).max(hosts.min(1));
+        bar += &paint(style, mark.repeat(cells.min(BAR_CELLS) as usize));
+        let figure = match hosts {
+            _ if exact => number(hosts),
+            0 => "none seen".into(),
+            _ => format!("~{}", number(hosts)),
+        };
+        let share = paint(DIM, format!("{:>7}", percent(hosts as f64 / registered as f64)));
+        legend.push(format!("  {} {label:<14}{figure:>10} {share}", paint(style, mark)));
+    }
+    bar += &paint(DIM, format!(" {} hosts", number(answer.registered)));
+    [vec![String::new(), bar], legend].concat()
+}
+
+fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> {
+    #[derive(Deserialize)]
+    struct Places {
+        places: Vec<Place>,
+    }
+    #[derive(Deserialize)]
+    struct Place {
+        region: String,
+        store: String,
+        host: String,
+    }
+
+    let title = if answer.exact { "Hosts that match" } else { "A random sample of the matches" };
+    let shown = &answer.hosts[..answer.hosts.len().min(limit)];
+    let places = client.filter(|_| !shown.is_empty()).and_then(|client| {
+        client.post("/v1/places", &json!({ "hosts": shown })).ok()?.json::<Places>().ok()
+    });
+    let Some(Places { places }) = places.filter(|found| found.places.len() == shown.len()) else {
+        return names(title, &answer.hosts, limit);
+    };
+    let rows: Vec<_> = (places.into_iter())
+        .map(|place| {
+            [(DIM, format!("  {}", place.region)), (DIM, place.store), (PLAIN, place.host)]
+        })
+        .collect();
+    section(title, super::terminal::table(&rows), answer.hosts.len(), limit)
+}
+
+fn names(title: &str, names: &[String], limit: usize) -> Vec<String> {
+    let shown: Vec<_> = names.iter().take(limit).map(|name| harmless(name)).collect();
+    section(title, wrap("  ", shown.iter().map(String::as_str)), names.len(), limit)
+}
+
+fn relays(answer: &Answer, limit: usize) -> Vec<String> {
+    let mut relays: Vec<_> = answer.named_relays.iter().collect();
+    relays.sort_by_key(|named| !named.proven);
+    let lines = relays.iter().take(limit).map(|named| {
+        let name = paint(if named.proven { RED } else { YELLOW }, harmless(&named.relay));
+        format!("  {name} {}", reading::charge(named))
+    });
+    section("Named relays", lines.collect(), relays.len(), limit)
+}
+
+fn section(title: &str, mut lines: Vec<String>, total: usize, limit: usize) -> Vec<String> {
+    if total == 0 {
+        return Vec::new();
+    }
+    if total > limit {
+        lines.push(paint(DIM, format!("  and {} more, which --all lists", total - limit)));
+    }
+    [vec![String::new(), paint(BOLD, format!("{title} ({total})"))], lines].concat()
+}

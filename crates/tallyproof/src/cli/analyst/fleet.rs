@@ -1,0 +1,167 @@
+//! Who is out of reach or under suspicion: `relays` and `stores`.
+
+use anstyle::Style;
+use anyhow::{Result, bail};
+use clap::Args;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tallyproof_sketch::Offence;
+
+use super::reading;
+use super::terminal::{
+    BOLD, GREEN, PLAIN, RED, YELLOW, heading, number, paint, print, print_json, table,
+};
+use crate::cli::{Connection, escaped};
+use crate::client::Client;
+
+/// List relays that are accused or quarantined
+///
+/// A relay is quarantined on proof that it lied. One that is only accused may just be down.
+#[derive(Args)]
+#[command(after_help = "Examples:
+  tallyproof relays
+  tallyproof relays --all --json
+  tallyproof relays --proof r0042 > proof.json")]
+pub struct Relays {
+    #[command(flatten)]
+    listing: Listing,
+    /// Print the proof against this quarantined relay, as JSON
+    #[arg(long, value_name = "RELAY", conflicts_with_all = ["names", "all"])]
+    proof: Option<String>,
+}
+
+/// List stores that are out of reach
+#[derive(Args)]
+#[command(after_help = "Examples:\n  tallyproof stores\n  tallyproof stores s0017 s0018")]
+pub struct Stores {
+    #[command(flatten)]
+    listing: Listing,
+}
+
+#[derive(Args)]
+struct Listing {
+    /// List just these, whatever their state
+    names: Vec<String>,
+    /// List the healthy ones too
+    #[arg(long)]
+    all: bool,
+    /// Print the list as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Deserialize)]
+struct Relay {
+    name: String,
+    address: String,
+    parents: Vec<String>,
+    state: String,
+    offence: Option<Offence>,
+}
+
+#[derive(Deserialize)]
+struct Store {
+    name: String,
+    region: Option<String>,
+    agents: u64,
+    relays: Vec<String>,
+    state: String,
+}
+
+impl Relays {
+    pub fn run(self) -> Result<()> {
+        let client = self.listing.connection.client()?;
+        if let Some(relay) = &self.proof {
+            let reply = client.get(&format!("/v1/quarantine/{}", escaped(relay)))?.success()?;
+            return Ok(print_json(&reply.body)?);
+        }
+        let summary = |all: &[Relay]| {
+            let count = |state| all.iter().filter(|relay| relay.state == state).count();
+            let (quarantined, accused) = (count("quarantined"), count("accused"));
+            format!(
+                "{} relays: {quarantined} quarantined, {accused} accused",
+                number(all.len() as u64)
+            )
+        };
+        let row = |relay: Relay| {
+            let parents =
+                if relay.parents.is_empty() { "queriers".into() } else { relay.parents.join(" ") };
+            let offence = relay.offence.map(reading::offence).unwrap_or_default().into();
+            let (name, state) = ((BOLD, relay.name), state(relay.state));
+            [name, state, (PLAIN, relay.address), (PLAIN, parents), (PLAIN, offence)]
+        };
+        let titles = ["RELAY", "STATE", "ADDRESS", "REPORTS TO", "OFFENCE"];
+        self.listing.run(&client, "relays", summary, titles, row)
+    }
+}
+
+impl Stores {
+    pub fn run(self) -> Result<()> {
+        let summary = |all: &[Store]| {
+            let unheard = || all.iter().filter(|store| store.state != "ok");
+            let (stores, hosts) = (unheard().count(), unheard().map(|store| store.agents).sum());
+            let all = number(all.len() as u64);
+            format!("{all} stores: {stores} out of reach, with {} hosts", number(hosts))
+        };
+        let row = |store: Store| {
+            let region = store.region.unwrap_or_default();
+            let (hosts, relays) = (format!("{:>5}", number(store.agents)), store.relays.join(" "));
+            [
+                (BOLD, store.name),
+                state(store.state),
+                (PLAIN, region),
+                (PLAIN, hosts),
+                (PLAIN, relays),
+            ]
+        };
+        let titles = ["STORE", "STATE", "REGION", "HOSTS", "RELAYS"];
+        self.listing.run(&self.listing.connection.client()?, "stores", summary, titles, row)
+    }
+}
+
+impl Listing {
+    fn run<T: DeserializeOwned, const N: usize>(
+        &self,
+        client: &Client,
+        kind: &str,
+        summary: impl Fn(&[T]) -> String,
+        titles: [&str; N],
+        row: impl Fn(T) -> [(Style, String); N],
+    ) -> Result<()> {
+        let mut reply: Value = client.get(&format!("/v1/{kind}"))?.success()?.json()?;
+        let all: Vec<Value> = serde_json::from_value(reply[kind].take())?;
+        let is_listed = |name: &&String| all.iter().any(|item| item["name"] == **name);
+        if let Some(name) = self.names.iter().find(|name| !is_listed(name)) {
+            bail!("none of the {kind} is named {name:?}: --all lists them");
+        }
+        let chosen: Vec<_> = all.iter().filter(|item| self.wants(item)).collect();
+        if self.json {
+            return Ok(print_json(json!({ kind: chosen }).to_string().as_bytes())?);
+        }
+        let all: Vec<_> = all.iter().map(T::deserialize).collect::<Result<_, _>>()?;
+        print([paint(BOLD, summary(&all))])?;
+        let mut rows = vec![heading(titles)];
+        for item in &chosen {
+            rows.push(row(T::deserialize(*item)?));
+        }
+        Ok(print(table(&rows).into_iter().filter(|_| !chosen.is_empty()))?)
+    }
+
+    fn wants(&self, item: &Value) -> bool {
+        match &self.names[..] {
+            [] => self.all || item["state"] != "ok",
+            names => names.iter().any(|name| item["name"] == *name),
+        }
+    }
+}
+
+fn state(state: String) -> (Style, String) {
+    match state.as_str() {
+        "ok" => (GREEN, state),
+        "quarantined" => (RED, state),
+        _ => (YELLOW, state),
+    }
+}

@@ -1,0 +1,49 @@
+//! The analyst's commands. Results go to stdout, and progress and refusals to stderr.
+
+mod ask;
+mod display;
+mod fleet;
+mod reading;
+mod saved;
+mod terminal;
+mod verify;
+mod watch;
+
+use std::io::{self, ErrorKind};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Subcommand;
+
+#[derive(Subcommand)]
+pub enum Command {
+    Ask(ask::Ask),
+    Watch(watch::Watch),
+    History(saved::History),
+    Show(saved::Show),
+    Evidence(saved::Evidence),
+    Verify(verify::Verify),
+    Relays(fleet::Relays),
+    Stores(fleet::Stores),
+}
+
+impl Command {
+    pub fn run(self) -> Result<ExitCode> {
+        let succeeded = |()| ExitCode::SUCCESS;
+        let outcome = match self {
+            Self::Ask(ask) => ask.run(),
+            Self::Watch(watch) => watch.run(),
+            Self::History(history) => history.run().map(succeeded),
+            Self::Show(show) => show.run().map(succeeded),
+            Self::Evidence(evidence) => evidence.run().map(succeeded),
+            Self::Verify(verify) => verify.run(),
+            Self::Relays(relays) => relays.run().map(succeeded),
+            Self::Stores(stores) => stores.run().map(succeeded),
+        };
+        // `| head` has all that it wants. Leave quietly, with the code that SIGPIPE would give.
+        outcome.or_else(|error| match error.downcast_ref().map(io::Error::kind) {
+            Some(ErrorKind::BrokenPipe) => Ok(ExitCode::from(141)),
+            _ => Err(error),
+        })
+    }
+}

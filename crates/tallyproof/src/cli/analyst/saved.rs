@@ -1,0 +1,165 @@
+//! Reading what was saved: `history`, `show` and `evidence`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tallyproof_sketch::Answer;
+
+use super::terminal::{
+    BOLD, DIM, PLAIN, harmless, heading, local_time, paint, percent, print, print_json, table,
+    with_progress,
+};
+use super::{display, reading};
+use crate::cli::{Connection, escaped};
+use crate::client::Client;
+use crate::files;
+
+/// Search saved answers, newest first
+#[derive(Args)]
+#[command(after_help = "Examples:
+  tallyproof history
+  tallyproof history CVE-2026 --by ann --status suspect")]
+pub struct History {
+    /// Part of the expression, in any case
+    text: Option<String>,
+    /// Only what this token asked
+    #[arg(long, value_name = "NAME")]
+    by: Option<String>,
+    /// Only answers with this status
+    #[arg(long, value_parser = ["verified", "suspect", "incomplete"])]
+    status: Option<String>,
+    /// How many to list at most
+    #[arg(long, short = 'n', value_name = "N", default_value_t = 20)]
+    limit: usize,
+    /// Print each answer as it was saved, one to a line
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// Show a saved answer
+#[derive(Args)]
+#[command(after_help = "Example:\n  tallyproof show ID --all")]
+pub struct Show {
+    /// From `ask` or `history`
+    id: String,
+    /// List every host, store and relay that the answer names
+    #[arg(long)]
+    all: bool,
+    /// Print the answer as it was saved
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// Download a saved answer's evidence, as JSON
+#[derive(Args)]
+#[command(after_help = "Example:
+  tallyproof evidence ID --output evidence.json --fleet fleet.json
+  tallyproof verify evidence.json --fleet fleet.json")]
+pub struct Evidence {
+    /// From `ask` or `history`
+    id: String,
+    /// Write it here instead of printing it
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Also download the signed registry, which `verify` needs, to this file
+    #[arg(long, value_name = "FILE")]
+    fleet: Option<PathBuf>,
+    /// Changes nothing, since evidence is always JSON
+    #[arg(long, hide = true)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl History {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.client()?;
+        let found = with_progress("Searching", || self.search(&client))?;
+        if self.json {
+            return Ok(found.iter().try_for_each(|answer| print_json(answer.get().as_bytes()))?);
+        }
+        if found.is_empty() {
+            eprintln!("No saved answer fits.");
+            return Ok(());
+        }
+        let titles = ["ID", "ASKED", "BY", "STATUS", "MATCHED", "NO ANSWER", "FAILED", "QUESTION"];
+        let mut rows = vec![heading(titles)];
+        for answer in found {
+            let answer: Answer = serde_json::from_str(answer.get())?;
+            rows.push([
+                (DIM, answer.id.to_string()),
+                (PLAIN, local_time(&answer.asked_at, "%F %R")),
+                (PLAIN, answer.asked_by.clone().unwrap_or_default()),
+                (display::tone(&answer), reading::status(&answer).into()),
+                (BOLD, format!("{:>7}", display::count(&answer))),
+                (PLAIN, format!("{:>9}", percent(answer.silent_share))),
+                (PLAIN, format!("{:>6}", percent(answer.error_share))),
+                (PLAIN, answer.expression),
+            ]);
+        }
+        Ok(print(table(&rows))?)
+    }
+
+    fn search(&self, client: &Client) -> Result<Vec<Box<RawValue>>> {
+        #[derive(Deserialize)]
+        struct Page {
+            answers: Vec<Box<RawValue>>,
+            next: Option<u64>,
+        }
+
+        let [text, by, status] = [&self.text, &self.by, &self.status]
+            .map(|filter| escaped(filter.as_deref().unwrap_or_default()));
+        let search = format!("/v1/queries?text={text}&asked_by={by}&status={status}");
+        let (mut found, mut next) = (Vec::new(), Some(u64::MAX));
+        while let Some(before) = next.filter(|_| found.len() < self.limit) {
+            let path = format!("{search}&before={before}&limit={}", self.limit - found.len());
+            let page: Page = client.get(&path)?.success()?.json()?;
+            found.extend(page.answers);
+            next = page.next;
+        }
+        Ok(found)
+    }
+}
+
+impl Show {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.client()?;
+        let reply = client.get(&format!("/v1/queries/{}", escaped(&self.id)))?.success()?;
+        if self.json {
+            return Ok(print_json(&reply.body)?);
+        }
+        let answer: Answer = reply.json()?;
+        print(provenance(&answer))?;
+        Ok(display::answer(&answer, Some(&client), self.all)?)
+    }
+}
+
+impl Evidence {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.client()?;
+        let download = |path: &str| with_progress("Downloading", || client.get(path))?.success();
+        let evidence = download(&format!("/v1/queries/{}/evidence", escaped(&self.id)))?;
+        if let Some(file) = &self.fleet {
+            files::write(file, &download("/v1/fleet")?.body)?;
+        }
+        match &self.output {
+            Some(file) => files::write(file, &evidence.body),
+            None => Ok(print_json(&evidence.body)?),
+        }
+    }
+}
+
+/// What was asked, when and by whom, for a reader who was not there.
+pub fn provenance(answer: &Answer) -> [String; 3] {
+    let by = answer.asked_by.as_ref().map(|name| format!(" by {}", harmless(name)));
+    let at = local_time(&answer.asked_at, "%F %T %Z");
+    let asked = paint(DIM, format!("asked {at}{}", by.unwrap_or_default()));
+    [harmless(&answer.expression), asked, String::new()]
+}

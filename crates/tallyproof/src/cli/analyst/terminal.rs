@@ -1,0 +1,139 @@
+//! Writing for a person at a terminal. `anstream` drops the colours for pipes and `NO_COLOR`.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal, Write};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anstyle::{AnsiColor, Style};
+use jiff::{Timestamp, tz::TimeZone};
+
+pub const PLAIN: Style = Style::new();
+pub const BOLD: Style = Style::new().bold();
+pub const DIM: Style = Style::new().dimmed();
+pub const GREEN: Style = AnsiColor::Green.on_default();
+pub const BLUE: Style = AnsiColor::Blue.on_default();
+pub const YELLOW: Style = AnsiColor::Yellow.on_default();
+pub const RED: Style = AnsiColor::Red.on_default();
+
+const WIDTH: usize = 80;
+
+pub fn paint(style: Style, text: impl Display) -> String {
+    format!("{style}{text}{style:#}")
+}
+
+pub fn print(lines: impl IntoIterator<Item = String>) -> io::Result<()> {
+    let mut stdout = anstream::stdout().lock();
+    lines.into_iter().try_for_each(|line| writeln!(stdout, "{line}"))
+}
+
+/// Prints JSON exactly as the API gave it.
+pub fn print_json(json: &[u8]) -> io::Result<()> {
+    io::stdout().write_all(&[json.trim_ascii_end(), b"\n"].concat())
+}
+
+/// Escapes whatever could drive the terminal, reorder the line or not show at all.
+pub fn harmless(hostile: &str) -> String {
+    let escape = |c: char| match c {
+        '"' | '\'' | '\\' => c.to_string(),
+        _ => c.escape_debug().to_string(),
+    };
+    hostile.chars().map(escape).collect()
+}
+
+/// Shows on stderr how long `work` has taken so far, if a person is watching.
+pub fn with_progress<T>(doing: &str, work: impl FnOnce() -> T) -> T {
+    if !io::stderr().is_terminal() {
+        return work();
+    }
+    let (running, ended) = mpsc::channel::<()>();
+    let started = Instant::now();
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            let mut line = String::new();
+            while ended.recv_timeout(Duration::from_millis(100)) == Err(RecvTimeoutError::Timeout) {
+                line = format!("{doing}... {:.1} s", started.elapsed().as_secs_f64());
+                eprint!("\r{line}");
+            }
+            eprint!("\r{}\r", " ".repeat(line.len()));
+        });
+        let outcome = work();
+        drop(running);
+        outcome
+    })
+}
+
+/// Breaks words into lines that each start with `indent`.
+pub fn wrap<'a>(indent: &str, words: impl IntoIterator<Item = &'a str>) -> Vec<String> {
+    let mut lines: Vec<String> = Vec::new();
+    for word in words {
+        match lines.last_mut() {
+            Some(line) if line.chars().count() + word.chars().count() < WIDTH => {
+                line.extend([" ", word]);
+            }
+            _ => lines.push(format!("{indent}{word}")),
+        }
+    }
+    lines
+}
+
+/// Lines up columns. Cells are made harmless here, and the first row is the heading.
+pub fn table<const N: usize>(rows: &[[(Style, String); N]]) -> Vec<String> {
+    let width =
+        |column: usize| rows.iter().map(move |row| harmless(&row[column].1).chars().count());
+    let mut widths: [usize; N] = std::array::from_fn(|column| width(column).max().unwrap_or(0));
+    widths[N - 1] = 0;
+    let line = |row: &[(Style, String); N]| {
+        let cells = row.iter().zip(widths);
+        let cells = cells.map(|((style, text), w)| paint(*style, format!("{:w$}", harmless(text))));
+        cells.collect::<Vec<_>>().join("  ")
+    };
+    rows.iter().map(line).collect()
+}
+
+pub fn heading<const N: usize>(titles: [&str; N]) -> [(Style, String); N] {
+    titles.map(|title| (DIM, title.into()))
+}
+
+pub fn number(value: u64) -> String {
+    match value / 1000 {
+        0 => value.to_string(),
+        thousands => format!("{},{:03}", number(thousands), value % 1000),
+    }
+}
+
+/// Never rounds some down to none, or most up to all.
+pub fn percent(share: f64) -> String {
+    match share * 100.0 {
+        0.0 => "0%".into(),
+        100.0 => "100%".into(),
+        ..0.1 => "<0.1%".into(),
+        99.9.. => ">99.9%".into(),
+        percent => format!("{percent:.1}%"),
+    }
+}
+
+pub fn local_time(rfc_3339: &str, format: &str) -> String {
+    let zoned =
+        rfc_3339.parse::<Timestamp>().map(|time| time.to_zoned_datetime(TimeZone::system()));
+    zoned.map_or_else(|_| harmless(rfc_3339), |time| time.strftime(format).to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hostile_text_cannot_drive_the_terminal_and_other_text_is_left_alone() {
+        assert_eq!(harmless("a\x1b[2J\r\n\u{202e}\u{9b}"), r"a\u{1b}[2J\r\n\u{202e}\u{9b}");
+        assert_eq!(harmless(r#"café == "a\b""#), r#"café == "a\b""#);
+    }
+
+    #[test]
+    fn rounding_never_hides_a_few_hosts() {
+        let shares = [0.0, 1e-6, 0.125, 0.99999, 1.0].map(percent);
+        assert_eq!(shares, ["0%", "<0.1%", "12.5%", ">99.9%", "100%"]);
+        assert_eq!(number(4_001_020), "4,001,020");
+    }
+}

@@ -1,0 +1,104 @@
+use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anstream::eprintln;
+use anyhow::Result;
+use clap::Args;
+use tallyproof_sketch::{Answer, Status};
+
+use super::ask::{self, REFUSED, Wording};
+use super::terminal::{BOLD, DIM, RED, local_time, number, paint, percent, print, print_json};
+use super::{display, reading};
+use crate::cli::{Connection, seconds};
+
+/// Ask again and again, to see whether a count is growing
+///
+/// Prints a line for each answer, and says "up" or "down" when its interval has moved clear of
+/// where it was. Carries on through outages. With --times, exits as `ask` would for the last answer.
+#[derive(Args)]
+#[command(after_help = r#"Examples:
+  tallyproof watch '"CVE-2026-31337" in signatures'
+  tallyproof watch --named unpatched --every 5m --json >> unpatched.jsonl"#)]
+pub struct Watch {
+    #[command(flatten)]
+    wording: Wording,
+    /// How often to ask, such as 30s or 5m
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = seconds)]
+    every: u32,
+    /// Stop after asking this many times
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    times: Option<u64>,
+    /// Print each answer as the API gave it, one to a line
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Watch {
+    pub fn run(self) -> Result<ExitCode> {
+        let client = self.connection.client()?;
+        let expression = self.wording.expression(&client)?;
+        let period = Duration::from_secs(self.every.max(1).into());
+        let (mut due, mut trend, mut code) = (Instant::now(), Trend::default(), REFUSED);
+        let mut first = true;
+        for _ in 0..self.times.unwrap_or(u64::MAX) {
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            due = Instant::now() + period;
+            let reply = ask::ask(&client, &expression);
+            let worth_repeating = matches!(reply.status, 429 | 500..);
+            if self.json {
+                print_json(&reply.body)?;
+            }
+            let Some(answer) = ask::answer_or_complain(reply, &expression)? else {
+                code = REFUSED;
+                if worth_repeating { continue } else { break }
+            };
+            if std::mem::take(&mut first) {
+                display::slips(&client, &answer).iter().for_each(|line| eprintln!("{line}"));
+                print((!self.json).then(|| paint(DIM, HEADING)))?;
+            }
+            print((!self.json).then(|| line(&answer, trend.follow(&answer))))?;
+            code = ask::exit_code(&answer);
+        }
+        Ok(ExitCode::from(code))
+    }
+}
+
+const HEADING: &str = "TIME      STATUS       MATCHED        95% INTERVAL  NO ANSWER  FAILED";
+
+fn line(answer: &Answer, change: &str) -> String {
+    let interval =
+        answer.interval.map(|[low, high]| format!("{} to {}", number(low), number(high)));
+    let line = format!(
+        "{}  {}{}{:>20}{:>11}{:>8}  {change}",
+        local_time(&answer.asked_at, "%T"),
+        paint(display::tone(answer), format!("{:10}", reading::status(answer))),
+        paint(BOLD, format!("{:>10}", display::count(answer))),
+        interval.unwrap_or_default(),
+        percent(answer.silent_share),
+        percent(answer.error_share),
+    );
+    let unsaved = if answer.saved { String::new() } else { paint(RED, "  not saved") };
+    format!("{}{unsaved}", line.trim_end())
+}
+
+/// The interval at the last clear change. Comparing neighbours instead would miss slow growth.
+#[derive(Default)]
+struct Trend(Option<[u64; 2]>);
+
+impl Trend {
+    fn follow(&mut self, answer: &Answer) -> &'static str {
+        // Hosts that fall silent are not hosts that were cured.
+        let trusted = answer.interval.filter(|_| answer.status == Status::Verified);
+        let Some([low, high]) = trusted else { return "" };
+        let change = match *self.0.get_or_insert([low, high]) {
+            [_, earlier_high] if low > earlier_high => "up",
+            [earlier_low, _] if high < earlier_low => "down",
+            _ => return "",
+        };
+        self.0 = trusted;
+        change
+    }
+}
