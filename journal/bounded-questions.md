@@ -24,7 +24,7 @@ crate's interpreter. Figures here are from a shared 32-core machine with a load 
    even on small facts. Parsing, conversions and calendars stay with the crate.
 
 The price of the third is an evaluator to keep right. A property test compares it with the interpreter on 30,000
-random expressions at every run, in both verdicts and failures.
+random expressions at every run, in both verdicts and failures. One run of 1,500,000 found no difference.
 
 | ns an evaluation, cold (warm) | Interpreter | Packed facts | And inlined leaves | And facts inside the host (shipped) |
 |---|---|---|---|---|
@@ -52,6 +52,10 @@ less than half as fast as this one could pass 10 ms.
 The usual engine builds its table lazily, so the only honest charge is the worst case of states times bytes, and that would fail a plain
 pattern over 3,000 package names. We build the whole table at compile time when that takes bounded work, and charge by the byte.
 Otherwise we simulate, and charge the worst case. Unicode classes are refused, because case folding happens before any size limit applies.
+
+Our hand-written worst cases missed a hole. A one-off search over 44,000 random patterns found ones that took 14 ms to compile,
+such as a class of 30 scattered letters repeated 100 times: we had counted every state as equally quick to visit. With states weighed by
+their size, and a smaller allowance, the slowest of 77,000 took 5.4 ms to compile and run (best of four, on an overloaded machine).
 
 ## Versions
 

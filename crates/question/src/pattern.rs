@@ -15,9 +15,9 @@ use crate::meter::Meter;
 
 const MAX_NESTING: u32 = 32;
 /// This and the next are for all of one question's patterns together.
-const MAX_NFA_BYTES: usize = 128 << 10;
+const MAX_NFA_BYTES: usize = 64 << 10;
 /// Filling one cell of a table may visit every state of the NFA.
-const MAX_TABLE_STATE_VISITS: usize = 600_000;
+const MAX_TABLE_STATE_VISITS: usize = 250_000;
 const TABLE_CELL_BYTES: usize = 4;
 const TABLE_BYTES_PER_STEP: usize = 4;
 
@@ -39,7 +39,7 @@ impl Pattern {
                 found.map(|found| found.is_some()).map_err(|_| Failure::OutOfRange("matches"))
             }
             Self::Simulation(machine) => {
-                meter.spend((16 + text.len()) * machine.get_nfa().states().len())?;
+                meter.spend((16 + text.len()) * weighted_states(machine.get_nfa()))?;
                 Ok(machine.is_match(&mut machine.create_cache(), input))
             }
         }
@@ -70,7 +70,7 @@ impl PatternBudget {
     }
 
     fn table(&mut self, nfa: &NFA) -> Option<dense::DFA<Vec<u32>>> {
-        let states = nfa.states().len();
+        let states = weighted_states(nfa);
         let max_cells = MAX_TABLE_STATE_VISITS.saturating_sub(self.table_state_visits) / states;
         let config = dense::Config::new()
             .start_kind(StartKind::Unanchored)
@@ -81,6 +81,11 @@ impl PatternBudget {
         self.table_state_visits += cells * states;
         table
     }
+}
+
+/// A state with many ranges or branches is slower to visit, and is larger in proportion.
+fn weighted_states(nfa: &NFA) -> usize {
+    nfa.memory_usage() / size_of::<thompson::State>()
 }
 
 fn translate(source: &str) -> Result<Hir, String> {

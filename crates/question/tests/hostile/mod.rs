@@ -76,7 +76,8 @@ pub fn over_budget() -> Vec<String> {
     questions.extend(in_one_loop.iter().map(|body| format!("n.all(i, {body})")));
     let many_patterns = vec!["!k.matches('a[ab]{9}(|c){9}d')"; 21].join("&&");
     questions.push(format!("n.all(i, {many_patterns})"));
-    questions.push(r"n.all(i, !k.matches(r'(\b|a|[b-y]z){300}\B.{9}0'))".into());
+    questions.push(r"n.all(i, !k.matches(r'(\b|a|[b-y]z){200}\B.{9}0'))".into());
+    questions.push("n.all(i, !k.matches('[acegikmoqsuwy02468ACEGIKMOQSUWY]{100}x'))".into());
     questions.push(format!("[1]{}.all(x, x == x)", ".map(x, [x,x,x,x])".repeat(30)));
     questions
 }
