@@ -5,8 +5,8 @@
 /// 99 times in 100, and they fit in 2 KB.
 pub const TO_AGENT: u8 = 6;
 
-/// From an agent, over all its paths. It then answers each relay's ask with as many as that had.
-pub const FROM_AGENT: u8 = 6;
+/// From an agent, over all its paths. Any one of three carries enough by itself.
+pub const FROM_AGENT: u8 = 12;
 
 /// Between relays, over all the child's paths. One datagram speaks for hundreds of agents.
 pub const BETWEEN_RELAYS: u8 = 12;

@@ -2,7 +2,7 @@
 //! they fill an [`Outbox`]. Sockets and clocks live elsewhere.
 //!
 //! A query goes down in [`Wave`]s, each asking a wider range of ranks, and witnesses come back up
-//! every path. Nothing is acknowledged: every datagram is sent a few times, and the querier alone
+//! several paths. Nothing is acknowledged: every datagram is sent a few times, and the querier alone
 //! decides, from its secret roll call, when it has heard enough or must ask again.
 
 mod agent;
@@ -23,7 +23,7 @@ pub use agent::{Agent, Reader};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{Event, Health, Overloaded, Querier};
 pub use relay::Relay;
-pub use wave::{Bulletin, Signable, Signed, Wave};
+pub use wave::{Bulletin, Signable, Signed, Wave, first_parent};
 pub use wire::addressee;
 
 /// How long agents and relays remember a query. No querier waits longer.

@@ -1,6 +1,7 @@
 //! What queriers sign and relays pass down.
 
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher24;
 use tallyproof_registry::{PublicKey, RelayId, SecretKey, Signature};
 use tallyproof_sketch::{Cutoff, Query, QueryId, Serial};
 
@@ -13,9 +14,18 @@ pub struct Wave {
     pub width: Cutoff,
     /// Something was lost: ask those who were asked before too, and report everything again.
     pub again: bool,
+    /// Whether relays report to all their parents. If not, each reports to its [`first_parent`],
+    /// and a witness climbs one chain from each of its store's relays, at a third of the cost.
+    pub every_path: bool,
     /// Which [`Bulletin`]'s quarantine is in force. A relay that has another enforces none, so
     /// that missing a bulletin can never keep an honest relay shut out.
     pub quarantine_epoch: u64,
+}
+
+/// The position among `parents` of the one that `relay` reports to, if it is alive.
+pub fn first_parent(query: &QueryId, relay: RelayId, parents: usize) -> usize {
+    let lot = SipHasher24::new_with_key(&query.0).hash(&u64::from(relay.0).to_be_bytes());
+    (lot % parents.max(1) as u64) as usize
 }
 
 /// The first fields of a [`Wave`], which are enough to tell a copy from news without decoding it.

@@ -41,8 +41,7 @@ pub enum Kind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ask {
     pub cookie: Cookie,
-    /// How many times this was sent, and so how many times a witness should be.
-    pub copies: u8,
+
     /// Whether the agent should say which paths fail to bring it this query.
     pub scout: bool,
 }

@@ -63,8 +63,7 @@ impl Flooder {
             }
             (1, _) if !agents.is_empty() => {
                 let &(agent, address, cookie) = agents.choose(&mut me.rng)?;
-                let (ask, wave) =
-                    (Ask { cookie, copies: u8::MAX, scout: true }, self.false_wave(me));
+                let (ask, wave) = (Ask { cookie, scout: true }, self.false_wave(me));
                 wire::write_ask(buffer, agent, ask, &[&wave.to_bytes()]);
                 Some(address)
             }
@@ -102,7 +101,14 @@ impl Flooder {
             None => me.key.sign(b""),
         };
         Signed {
-            content: Wave { round, query, width, again: true, quarantine_epoch: 0 },
+            content: Wave {
+                round,
+                query,
+                width,
+                again: true,
+                every_path: true,
+                quarantine_epoch: 0,
+            },
             signature,
         }
     }

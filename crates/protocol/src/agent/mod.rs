@@ -45,7 +45,8 @@ struct OpenQuery {
     opened_at: Time,
     /// The last round that each uplink has brought.
     rounds: [Option<u8>; MAX_PATHS],
-    witness: Option<FromAgent>,
+    /// With the round in which it was first sent.
+    witness: Option<(u8, FromAgent)>,
     scout_at: Option<Time>,
 }
 
@@ -108,8 +109,7 @@ impl Agent {
     fn take_wave(&mut self, now: Time, path: usize, ask: Ask, bytes: &[u8], out: &mut Outbox) {
         let Some(heading) = Heading::of(bytes) else { return };
         self.open.retain(|open| now - open.opened_at < QUERY_LIFETIME);
-        let copies = ask.copies.min(copies::FROM_AGENT);
-        self.note_delivery(heading, path, copies, out);
+        self.note_delivery(heading, path, out);
         if !self.answered.is_new(heading.serial) {
             return;
         }
@@ -131,8 +131,8 @@ impl Agent {
             // Evaluated even when called, so that a match takes no longer than a call.
             let verdict = reading.verdict_on(&self.host);
             if self.is_summoned(&reading, rank) | (verdict == Verdict::Match) {
-                let witness = self.testify(&reading, verdict, (path, copies), out);
-                self.open(now, heading, path).witness = Some(witness);
+                let witness = self.testify(&reading, verdict, out);
+                self.open(now, heading, path).witness = Some((heading.round, witness));
             }
         }
     }
@@ -148,34 +148,27 @@ impl Agent {
                 && self.lots.seat(id, card.store, card.seats) == *seat)
     }
 
-    fn testify(
-        &self,
-        reading: &Reading,
-        verdict: Verdict,
-        (path, asked): (usize, u8),
-        out: &mut Outbox,
-    ) -> FromAgent {
+    fn testify(&self, reading: &Reading, verdict: Verdict, out: &mut Outbox) -> FromAgent {
         let Credentials { agent, agent_secret, .. } = &self.credentials;
         let opening = Opening::new(agent_secret, &reading.digest, verdict);
         let seal = opening.seal(&reading.brief.expression);
         let signature = Witness::sign(&self.key, &reading.digest, *agent, seal).signature;
         let witness = FromAgent::Witness { query: reading.wave.query.id, seal, signature };
         let copies = copies::per_path(copies::FROM_AGENT, self.uplinks.len());
-        for (other, uplink) in self.uplinks.iter().enumerate() {
-            // The path that brought the query gets its second helping at once.
-            uplink.send(*agent, &witness, if other == path { copies + asked } else { copies }, out);
-        }
+        self.uplinks.iter().for_each(|uplink| uplink.send(*agent, &witness, copies, out));
         witness
     }
 
-    /// A relay that brings a round of the query for the first time is ready for the witness, and
-    /// may not have been before, so it is sent again.
-    fn note_delivery(&mut self, heading: Heading, path: usize, copies: u8, out: &mut Outbox) {
+    /// Being asked again in a later round means that the witness may have been lost.
+    fn note_delivery(&mut self, heading: Heading, path: usize, out: &mut Outbox) {
         let Some(open) = self.open.iter_mut().find(|open| open.id == heading.id) else { return };
         // The round is the relay's word, so it bears on that relay's path alone.
         let last = open.rounds[path];
         open.rounds[path] = last.max(Some(heading.round));
-        if let Some(witness) = open.witness.as_ref().filter(|_| last < open.rounds[path]) {
+        if let Some((sent_in, witness)) = &open.witness
+            && last.max(Some(*sent_in)) < Some(heading.round)
+        {
+            let copies = copies::per_path(copies::FROM_AGENT, self.uplinks.len());
             self.uplinks[path].send(self.credentials.agent, witness, copies, out);
         }
     }

@@ -8,13 +8,13 @@ use std::{
     time::Duration,
 };
 
-use tallyproof_registry::{Registry, RelayId, StoreId};
+use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 
 use super::{
     collection::{Collection, View},
     note::{Note, RelayNote},
 };
-use crate::Time;
+use crate::{Time, first_parent};
 
 /// A relay is named after missing this many chances in a row. An honest one misses about one
 /// query in 300, so one query counts for no more than half.
@@ -89,29 +89,31 @@ impl Droppers {
 /// For each silent relay, how many things it should have reported.
 fn missed_chances(collection: &Collection, view: &View) -> BTreeMap<RelayId, usize> {
     let (registry, heard) = (&collection.roster.registry, &collection.intake.heard);
-    let store_of = |agent: tallyproof_registry::AgentId| registry.agents[agent.index()].store;
-    let parents = |relay: &RelayId| &registry.relays[relay.index()].parents;
+    let store_of = |agent: AgentId| registry.agents[agent.index()].store;
 
-    // Whatever reached the querier by one path was also sent up the others.
-    let from_agents = collection
-        .verdicts()
-        .flat_map(|(_, agent, _)| &registry.stores[store_of(agent).index()].relays);
-    let mut chances = count(from_agents.chain(heard.iter().flat_map(parents)).copied());
+    // The highest silent relay on each chain from a store. Those below it may be blameless.
+    let breaks = |store: StoreId| {
+        registry.stores[store.index()].relays.iter().filter_map(|&lowest| {
+            let chain = std::iter::successors(Some(lowest), |&relay| {
+                let parents = &registry.relays[relay.index()].parents;
+                parents.get(first_parent(&collection.query.id, relay, parents.len())).copied()
+            });
+            chain.filter(|relay| !heard.contains(relay)).last()
+        })
+    };
 
-    // Where no path covered, the silent agents' shared ancestors are all there is to go on.
+    // Whatever reached the querier by one chain was also sent up the others.
+    let mut chances =
+        count(collection.verdicts().flat_map(|(_, agent, _)| breaks(store_of(agent))));
+
+    // Where none got through, the silent agents' shared ancestors are all there is to go on.
     let silent_stores: BTreeSet<StoreId> = view.silent().map(store_of).collect();
-    let above = count(silent_stores.into_iter().flat_map(|store| registry.relays_above(store)));
-    for (relay, stores) in above.into_iter().filter(|&(_, stores)| stores >= SILENT_STORES) {
+    let shared =
+        count(silent_stores.into_iter().flat_map(|store| breaks(store).collect::<BTreeSet<_>>()));
+    for (relay, stores) in shared.into_iter().filter(|&(_, stores)| stores >= SILENT_STORES) {
         *chances.entry(relay).or_default() += stores;
     }
-
-    let could_be_heard =
-        |relay| parents(relay).is_empty() || parents(relay).iter().any(|p| heard.contains(p));
-    let silent: Vec<_> = chances
-        .iter()
-        .filter(|(relay, _)| !heard.contains(relay) && could_be_heard(*relay))
-        .collect();
-    silent.into_iter().map(|(&relay, &n)| (relay, n)).collect()
+    chances
 }
 
 fn count(relays: impl Iterator<Item = RelayId>) -> BTreeMap<RelayId, usize> {

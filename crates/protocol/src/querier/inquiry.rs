@@ -8,7 +8,9 @@ use tallyproof_sketch::{Answer, Evidence, Query, QueryId, Serial, Statement, ske
 
 use super::{
     collection::Collection,
+    convoy::Convoys,
     lookout::Lookout,
+    note::ConvoyNote,
     pace::{Pace, Progress, Step},
     roster::Roster,
     store_watch::Look,
@@ -20,6 +22,8 @@ use crate::{
 
 /// While witnesses pour in, progress is reviewed no more often than this.
 const REVIEW_GAP: Duration = Duration::from_millis(4);
+
+const LINGER: Duration = Duration::from_millis(400);
 
 /// A relay's room beyond what honest agents are expected to send. If hostile agents take more,
 /// the cutoff falls and the interval widens, but the count stays fair.
@@ -39,6 +43,11 @@ pub struct Inquiry {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
+    /// The next wave is waiting for its convoy.
+    Holding {
+        until: Time,
+        again: bool,
+    },
     Collecting {
         review_at: Time,
     },
@@ -102,7 +111,7 @@ impl Inquiry {
             ),
             pace: Pace::new(now, budget.min(QUERY_LIFETIME), registered, lookout.usual_silence),
             look,
-            stage: Stage::Collecting { review_at: now + REVIEW_GAP },
+            stage: Stage::Holding { until: now, again: false },
             asked_at_unix_ms: unix_ms,
             asked_at: now,
             round: 0,
@@ -110,10 +119,20 @@ impl Inquiry {
         }
     }
 
-    pub fn next_wave(&mut self, again: bool, quarantine_epoch: u64) -> Wave {
+    /// A wave is not held so long that it has too little time to come back.
+    fn hold(&mut self, now: Time, again: bool, convoys: &Convoys) {
+        let latest = now + (self.pace.deadline() - now) / 2;
+        let until = convoys.departure(now, self.pace.share_asked()).min(latest);
+        self.stage = Stage::Holding { until, again };
+    }
+
+    pub fn depart(&mut self, now: Time, again: bool, quarantine_epoch: u64) -> Wave {
+        self.pace.depart(now);
+        self.stage = Stage::Collecting { review_at: now + REVIEW_GAP };
+        self.reviewed_at = now;
         let (round, query, width) = (self.round, self.collection.query.clone(), self.pace.width);
         self.round = round.saturating_add(1);
-        Wave { round, query, width, again, quarantine_epoch }
+        Wave { round, query, width, again, every_path: self.pace.every_path, quarantine_epoch }
     }
 
     pub fn wake_at(&self) -> Time {
@@ -124,17 +143,27 @@ impl Inquiry {
                 review_at.min(self.reviewed_at + REVIEW_GAP)
             }
             Stage::Collecting { review_at } => review_at,
-            Stage::Lingering { until } => until,
+            Stage::Holding { until, .. } | Stage::Lingering { until } => until,
         }
     }
 
-    pub fn review(&mut self, now: Time) -> (Step, Progress) {
+    pub fn review(
+        &mut self,
+        now: Time,
+        convoys: &mut Convoys,
+    ) -> (Step, Progress, Option<ConvoyNote>) {
         self.collection.call_roll(self.pace.width);
         let progress = self.collection.progress(self.pace.width, self.pace.narrower);
+        let took = self.pace.take_timing(now, &progress);
+        let note = took.and_then(|took| convoys.time(self.pace.share_asked(), took));
         let step = self.pace.step(now, &progress);
-        let review_at = if let Step::WaitUntil(time) = step { time } else { now + REVIEW_GAP };
-        (self.stage, self.reviewed_at) = (Stage::Collecting { review_at }, now);
-        (step, progress)
+        self.reviewed_at = now;
+        match step {
+            Step::WaitUntil(review_at) => self.stage = Stage::Collecting { review_at },
+            Step::Widen | Step::Repeat => self.hold(now, step == Step::Repeat, convoys),
+            Step::Finish { .. } => self.stage = Stage::Lingering { until: now + LINGER },
+        }
+        (step, progress, note)
     }
 
     /// `None` for a store check.

@@ -5,7 +5,8 @@ use tallyproof_registry::RelayId;
 use tallyproof_sketch::Proof;
 
 use super::{
-    droppers::Droppers, note::Note, recall::Recall, roster::Roster, store_watch::StoreWatch,
+    convoy::Convoys, droppers::Droppers, note::Note, recall::Recall, roster::Roster,
+    store_watch::StoreWatch,
 };
 use crate::Time;
 
@@ -18,6 +19,7 @@ pub struct Lookout {
     pub recall: Recall,
     pub stores: StoreWatch,
     pub droppers: Droppers,
+    pub convoys: Convoys,
     pub quarantine_epoch: u64,
     pub quarantined: BTreeMap<RelayId, Proof>,
     pub usual_silence: f64,
@@ -29,6 +31,7 @@ impl Lookout {
             recall: Recall::default(),
             stores: StoreWatch::new(now, rng),
             droppers: Droppers::default(),
+            convoys: Convoys::default(),
             quarantine_epoch: 0,
             quarantined: BTreeMap::new(),
             usual_silence: 0.0,
@@ -38,6 +41,7 @@ impl Lookout {
     pub fn apply(&mut self, now: Time, notes: &[Note], roster: &Roster, rng: &mut impl Rng) {
         for note in notes {
             match note {
+                Note::Convoy(note) => self.convoys.apply(now, note),
                 Note::Recall(note) => self.recall.apply(now, note),
                 Note::Stores(note) => self.stores.apply(now, note, roster, rng),
                 Note::Relays(note) => self.droppers.apply(now, note, &roster.registry),

@@ -1,6 +1,7 @@
 //! The querier: asks, decides when it has heard enough, and keeps watch on the fleet.
 
 mod collection;
+mod convoy;
 mod droppers;
 mod inquiry;
 mod lookout;
@@ -32,7 +33,6 @@ use crate::{
 const MAX_COLLECTING: usize = 100;
 
 const CHECK_BUDGET: Duration = Duration::from_millis(3500);
-const LINGER: Duration = Duration::from_millis(400);
 
 /// As many as fit a bulletin. The rest are still named, and their reports still rejected.
 const MAX_QUARANTINED_IN_BULLETIN: usize = 350;
@@ -72,7 +72,7 @@ pub struct Health {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this querier has too many questions in flight; try again shortly, or ask another")]
+#[error("the fleet has too many questions in flight; try again shortly")]
 pub struct Overloaded;
 
 impl Querier {
@@ -109,11 +109,13 @@ impl Querier {
         budget: Duration,
         out: &mut Outbox,
     ) -> Result<QueryId, Overloaded> {
-        let is_collecting = |inquiry: &&Inquiry| matches!(inquiry.stage, Stage::Collecting { .. });
+        let is_collecting = |inquiry: &&Inquiry| !matches!(inquiry.stage, Stage::Lingering { .. });
         let oldest = self.inquiries.iter().find(is_collecting);
         let span =
             |oldest: &Inquiry| self.next_serial.number - oldest.collection.query.serial.number;
-        if oldest.is_some_and(|oldest| span(oldest) as usize >= MAX_COLLECTING) {
+        if oldest.is_some_and(|oldest| span(oldest) as usize >= MAX_COLLECTING)
+            || self.lookout.convoys.is_jammed(now)
+        {
             return Err(Overloaded);
         }
         self.last_expression_bytes = expression.len();
@@ -173,13 +175,15 @@ impl Querier {
         if !self.lookout.quarantined.is_empty() {
             self.announce(self.roster.registry.version, out);
         }
-        self.send_wave(self.inquiries.len() - 1, false, out);
+        self.send_wave(now, self.inquiries.len() - 1, false, out);
         id
     }
 
-    fn send_wave(&mut self, at: usize, again: bool, out: &mut Outbox) {
-        let wave = self.inquiries[at].next_wave(again, self.lookout.quarantine_epoch);
+    fn send_wave(&mut self, now: Time, at: usize, again: bool, out: &mut Outbox) {
+        let wave = self.inquiries[at].depart(now, again, self.lookout.quarantine_epoch);
         self.send_down(&Down::Wave(wave.signed(&self.fleet)), out);
+        let leaving = self.lookout.convoys.leaving(self.inquiries[at].pace.share_asked());
+        self.share(now, leaving.map(Note::Convoy).as_slice(), out);
     }
 
     fn send_down(&self, message: &Down, out: &mut Outbox) {
@@ -206,11 +210,10 @@ impl Querier {
     }
 
     fn review(&mut self, now: Time, at: usize, out: &mut Outbox) {
-        match self.inquiries[at].review(now) {
-            (Step::WaitUntil(_), _) => {}
-            (Step::Widen, _) => self.send_wave(at, false, out),
-            (Step::Repeat, _) => self.send_wave(at, true, out),
-            (Step::Finish { complete }, progress) => self.finish(now, at, complete, &progress, out),
+        let (step, progress, note) = self.inquiries[at].review(now, &mut self.lookout.convoys);
+        self.share(now, note.map(Note::Convoy).as_slice(), out);
+        if let Step::Finish { complete } = step {
+            self.finish(now, at, complete, &progress, out);
         }
     }
 
@@ -229,10 +232,13 @@ impl Querier {
         let silence = progress.missing as f64 / progress.summoned.max(1) as f64;
         self.lookout.learn_silence(silence, &self.roster);
 
-        let inquiry = &mut self.inquiries[at];
-        inquiry.stage = Stage::Lingering { until: now + LINGER };
-        let result =
-            inquiry.conclude(now, complete, progress.is_alarming, &self.fleet, &self.lookout);
+        let result = self.inquiries[at].conclude(
+            now,
+            complete,
+            progress.is_alarming,
+            &self.fleet,
+            &self.lookout,
+        );
         self.events.extend(result.map(|(answer, evidence)| Event::Answered {
             id: answer.id,
             answer,
@@ -278,10 +284,12 @@ impl Node for Querier {
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         self.now = now;
         for at in (0..self.inquiries.len()).rev() {
-            match self.inquiries[at].stage {
-                _ if now < self.inquiries[at].wake_at() => {}
-                Stage::Collecting { .. } => self.review(now, at, out),
-                Stage::Lingering { .. } => self.close(now, at, out),
+            while self.inquiries.get(at).is_some_and(|inquiry| inquiry.wake_at() <= now) {
+                match self.inquiries[at].stage {
+                    Stage::Holding { again, .. } => self.send_wave(now, at, again, out),
+                    Stage::Collecting { .. } => self.review(now, at, out),
+                    Stage::Lingering { .. } => self.close(now, at, out),
+                }
             }
         }
         if self.lookout.stores.check_at() <= now {

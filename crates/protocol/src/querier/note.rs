@@ -1,6 +1,8 @@
 //! What queriers tell each other, so that five of them watch the fleet as one. A lost note only
 //! means that some of the watching is done twice, so notes are neither confirmed nor saved.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
 use tallyproof_sketch::Cutoff;
@@ -15,6 +17,7 @@ pub enum Note {
     Recall(RecallNote),
     Stores(StoreNote),
     Relays(RelayNote),
+    Convoy(ConvoyNote),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +47,16 @@ pub enum RelayNote {
     Heard(RelayId),
     /// It had this many chances to report, and took none.
     Silent(RelayId, u8),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ConvoyNote {
+    /// A wide wave has just left, and will keep the relays busy for this long.
+    Leaving(Duration),
+    /// A sweep of the whole fleet took this much longer than a round trip.
+    Swept(Duration),
+    /// Take no new questions for this long.
+    Jammed(Duration),
 }
 
 /// Splits `notes` into runs that each fit a datagram.

@@ -53,6 +53,13 @@ pub struct Progress {
     pub last_news_at: Time,
 }
 
+impl Progress {
+    /// The share of the latest wave's calls that are in.
+    fn arrived(&self) -> f64 {
+        1.0 - self.newly_missing as f64 / self.newly_summoned.max(1) as f64
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     WaitUntil(Time),
@@ -69,6 +76,8 @@ pub struct Pace {
     pub width: Cutoff,
     /// The width before the last widening.
     pub narrower: Option<Cutoff>,
+    /// Set once the answer may be exact, so that no witness can be spared, or some have been lost.
+    pub every_path: bool,
     registered: u32,
     /// The share of calls that have lately gone unanswered however often they were asked.
     usual_silence: f64,
@@ -88,6 +97,7 @@ struct WaveClock {
     fewest_missing: Option<(usize, Time)>,
     /// Since when no more have been missing than usual.
     all_in_at: Option<Time>,
+    has_bulk: bool,
 }
 
 impl Pace {
@@ -95,6 +105,7 @@ impl Pace {
         Self {
             width: Self::first_width(registered),
             narrower: None,
+            every_path: Self::first_width(registered) == Cutoff::ALL,
             registered,
             usual_silence,
             asked_at: now,
@@ -110,9 +121,35 @@ impl Pace {
         width_of(FIRST_WAVE_SKETCHES * sketch_size(registered) as f64, registered)
     }
 
+    /// The latest wave, which has been held back, leaves now.
+    pub fn depart(&mut self, now: Time) {
+        self.wave = WaveClock::new(now);
+    }
+
+    /// The share of the fleet that the latest wave asks.
+    pub fn share_asked(&self) -> f64 {
+        let skipped = self.narrower.filter(|_| self.missing_before.is_none());
+        self.width.share() - skipped.map_or(0.0, Cutoff::share)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    /// How long the bulk of the latest wave took, at the moment that it has come back.
+    pub fn take_timing(&mut self, now: Time, progress: &Progress) -> Option<Duration> {
+        let is_news = !self.wave.has_bulk && self.can_time(progress) && progress.arrived() >= BULK;
+        self.wave.has_bulk |= is_news;
+        is_news.then(|| now - self.wave.sent_at)
+    }
+
+    fn can_time(&self, progress: &Progress) -> bool {
+        self.missing_before.is_none() && progress.newly_summoned >= CALLS_TO_TIME_BY
+    }
+
     pub fn step(&mut self, now: Time, progress: &Progress) -> Step {
         let is_wide_enough = progress.is_full || self.width == Cutoff::ALL;
-        let arrived = 1.0 - progress.newly_missing as f64 / progress.newly_summoned.max(1) as f64;
+        let arrived = progress.arrived();
         if now >= self.deadline {
             return Step::Finish { complete: is_wide_enough };
         }
@@ -121,7 +158,7 @@ impl Pace {
             let since_repeat = (now - self.wave.sent_at).max(ROUND_TRIP_GUESS);
             self.round_trip.get_or_insert((now - self.asked_at).min(since_repeat));
         }
-        let can_time = self.missing_before.is_none() && progress.newly_summoned >= CALLS_TO_TIME_BY;
+        let can_time = self.can_time(progress);
 
         // The stragglers are not worth waiting for if the bulk shows that they will not be enough.
         if !is_wide_enough && can_time && arrived >= BULK {
@@ -139,7 +176,8 @@ impl Pace {
         }
 
         let heard = 1.0 - progress.missing as f64 / progress.summoned.max(1) as f64;
-        if heard == 0.0 {
+        // A wave that is widened on the word of a few may be far too wide.
+        if heard == 0.0 || (heard < BULK && !self.every_path) {
             self.repeat(now, progress)
         } else if !is_wide_enough {
             self.widen(now, progress, self.width.share(), heard)
@@ -159,7 +197,7 @@ impl Pace {
         can_time: bool,
         arrived: f64,
     ) -> Time {
-        let WaveClock { sent_at, fewest_missing, all_in_at } = &mut self.wave;
+        let WaveClock { sent_at, fewest_missing, all_in_at, .. } = &mut self.wave;
         let round_trip = self.round_trip.unwrap_or(ROUND_TRIP_GUESS);
         let fewest = fewest_missing.get_or_insert((progress.missing, now));
         if progress.missing < fewest.0 {
@@ -195,14 +233,16 @@ impl Pace {
         if self.deadline - now < self.round_trip.unwrap_or(ROUND_TRIP_GUESS) {
             return Step::Finish { complete: false };
         }
-        // A wave that falls short costs a round trip, so assume few matches: two standard errors
-        // fewer than were seen.
-        let matches = ((progress.matches as f64).sqrt() - 1.0).max(0.0).powi(2);
+        // A wave that falls short costs a round trip, so assume fewer matches than were seen:
+        // few enough to be right nine times in ten.
+        let matches = ((progress.matches as f64).sqrt() - 0.7).max(0.0).powi(2);
         let agents = self.width.share() * f64::from(self.registered);
         let [least, most] = [1.2, (MAX_GROWTH * heard).max(4.0)]
             .map(|growth| width_of(agents * growth, self.registered));
         self.narrower = Some(self.width);
         self.width = self.width_for(matches / sampled, heard).clamp(least, most);
+        self.every_path |= self.width == Cutoff::ALL
+            && matches / sampled < sketch_size(self.registered) as f64 / 2.0;
         (self.wave, self.missing_before, self.vain_repeats) = (WaveClock::new(now), None, 0);
         Step::Widen
     }
@@ -237,13 +277,14 @@ impl Pace {
 
     fn repeat(&mut self, now: Time, progress: &Progress) -> Step {
         (self.wave, self.missing_before) = (WaveClock::new(now), Some(progress.missing));
+        self.every_path = true;
         Step::Repeat
     }
 }
 
 impl WaveClock {
     fn new(sent_at: Time) -> Self {
-        Self { sent_at, fewest_missing: None, all_in_at: None }
+        Self { sent_at, fewest_missing: None, all_in_at: None, has_bulk: false }
     }
 }
 

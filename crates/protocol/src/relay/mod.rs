@@ -135,7 +135,7 @@ impl Relay {
         let taken = passing.intake.take(child, news, &self.chart, &mut self.rng);
         passing.queue(&taken);
         let accusation = Up { query, news: News::Accusation(taken.accusation?) };
-        self.neighbours.send_up(passing, &accusation, out);
+        self.neighbours.send_up(passing, true, &accusation, out);
         Some(())
     }
 
@@ -188,7 +188,12 @@ impl Node for Relay {
             if passing.report_at().is_some_and(|due| due <= now) {
                 let query = passing.wave.query.id;
                 for news in passing.reports(now, &self.key, self.chart.relay) {
-                    self.neighbours.send_up(passing, &Up { query, news }, out);
+                    self.neighbours.send_up(
+                        passing,
+                        passing.wave.every_path,
+                        &Up { query, news },
+                        out,
+                    );
                 }
             }
         }

@@ -6,7 +6,7 @@ use super::passing::Passing;
 use crate::{
     Outbox,
     allowance::Allowance,
-    copies,
+    copies, first_parent,
     wire::{Down, Frame, Kind, LinkKey, Up},
 };
 
@@ -71,14 +71,19 @@ impl Neighbours {
         }
     }
 
-    /// Parents that are known to be alive get the copies of those that are not.
-    pub fn send_up(&self, passing: &Passing, message: &Up, out: &mut Outbox) {
-        let asker = passing.wave.query.serial.querier;
-        let alive = if self.parents.is_empty() { self.paths } else { passing.brought_by.len() };
-        let copies = copies::per_path(copies::BETWEEN_RELAYS, alive);
-        let querier = self.queriers.iter().filter(|link| link.id == u32::from(asker.0));
-        for parent in self.parents.iter().chain(querier) {
-            out.write(parent.address, copies, |buffer| {
+    /// Only parents that brought the query are known to be alive, so they get all the copies.
+    pub fn send_up(&self, passing: &Passing, every_path: bool, message: &Up, out: &mut Outbox) {
+        let query = &passing.wave.query;
+        let first = first_parent(&query.id, self.relay, self.parents.len());
+        let in_turn = self.parents[first..].iter().chain(&self.parents[..first]);
+        let alive = in_turn.filter(|parent| passing.brought_by.contains(&parent.id));
+        let chosen = alive.take(if every_path { usize::MAX } else { 1 });
+        let asker =
+            self.queriers.iter().filter(|link| link.id == u32::from(query.serial.querier.0));
+
+        let paths = if self.parents.is_empty() { self.paths } else { passing.brought_by.len() };
+        for parent in chosen.chain(asker) {
+            out.write(parent.address, copies::per_path(copies::BETWEEN_RELAYS, paths), |buffer| {
                 parent.key.write(buffer, Kind::FromChild, self.relay.0, message);
             });
         }

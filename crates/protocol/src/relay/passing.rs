@@ -17,6 +17,10 @@ const REPORT_GAP: Duration = Duration::from_millis(8);
 /// A witness's room in a datagram holds this many relay IDs, and a full report has that to spare.
 const RELAYS_PER_WITNESS: usize = 17;
 
+/// When a query turns to every path, what has climbed only one is sent up the others too, unless
+/// it came from less than this share of the fleet.
+const WORTH_REPORTING_AGAIN: f64 = 0.01;
+
 /// A query on its way through a relay.
 pub struct Passing {
     pub wave: Wave,
@@ -50,9 +54,10 @@ impl Passing {
     }
 
     pub fn begin_round(&mut self, signed: &Signed<Wave>) {
-        self.wave = signed.content.clone();
+        let earlier = std::mem::replace(&mut self.wave, signed.content.clone());
         self.sweep.begin_round(signed);
-        if self.wave.again {
+        let has_new_paths = self.wave.every_path && !earlier.every_path;
+        if self.wave.again || (has_new_paths && earlier.width.share() > WORTH_REPORTING_AGAIN) {
             self.unreported = self.intake.sketch.iter().map(|(_, witness)| witness.agent).collect();
             self.unreported_relays = self.intake.heard.iter().copied().collect();
         }

@@ -145,7 +145,7 @@ impl Stores {
                     let rank = Rank::of(&plan.query, member.agent);
                     if plan.scouts.is_some_and(|scouts| scouts.covers(rank)) {
                         out.write(address, plan.copies, |buffer| {
-                            let ask = Ask { cookie, copies: plan.copies, scout: true };
+                            let ask = Ask { cookie, scout: true };
                             wire::write_ask(buffer, member.agent, ask, &[plan.bytes]);
                         });
                     } else if plan.width.covers(rank) && !plan.asked.is_some_and(|a| a.covers(rank))
@@ -160,7 +160,7 @@ impl Stores {
                         rest = wire::write_ask(
                             buffer,
                             member.agent,
-                            Ask { cookie, copies, scout: false },
+                            Ask { cookie, scout: false },
                             rest,
                         );
                     });

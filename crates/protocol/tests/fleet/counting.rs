@@ -41,9 +41,18 @@ fn a_store_with_one_live_path_is_still_counted_exactly() {
     assert_exactly(&world.ask(&format!("n % {STORES} == 0 && n < 1200")), 100);
 }
 
+/// Six copies miss one of 100 matches in about one question in 150, so one draw shows nothing.
 #[test]
-fn a_tree_counts_exactly_too() {
-    assert_exactly(&World::new(2000, 60, 1, 8).ask("n < 100"), 100);
+fn a_tree_counts_100_exactly_95_times_in_100() {
+    let mut world = World::new(2000, 60, 1, 8);
+    let mut short = 0;
+    for n in 0..40 {
+        let answer = world.ask(&format!("n >= {n} && n < {n} + 100"));
+        let missed = u64::from(answer.count != Some(100));
+        assert_exactly(&answer, 100 - missed);
+        short += missed;
+    }
+    assert!(short <= 2, "{short} of 40 were short");
 }
 
 #[test]
