@@ -61,17 +61,33 @@ fn look_up<Id: Ord + Copy>(keys: &[(Id, PublicKey)], id: Id) -> Option<PublicKey
     keys.binary_search_by_key(&id, |&(id, _)| id).ok().map(|at| keys[at].1)
 }
 
-/// The registry's paths turned to point downward, from which any relay's chart is quick to draw.
+/// Draws the chart of any relay in one registry.
 pub struct Charts<'a> {
     registry: &'a Registry,
-    paths: u8,
+    atlas: Atlas,
+}
+
+impl<'a> Charts<'a> {
+    pub fn new(registry: &'a Registry) -> Self {
+        Self { registry, atlas: Atlas::new(registry) }
+    }
+
+    pub fn of(&self, relay: RelayId) -> Chart {
+        self.atlas.chart(self.registry, relay)
+    }
+}
+
+/// One version's paths turned to point downward, from which any relay's chart is quick to draw.
+/// It takes four bytes an agent, so a querier can keep those of recent versions.
+pub struct Atlas {
+    pub version: u32,
     children: Vec<Vec<RelayId>>,
     stores: Vec<Vec<StoreId>>,
     agents: Vec<Vec<AgentId>>,
 }
 
-impl<'a> Charts<'a> {
-    pub fn new(registry: &'a Registry) -> Self {
+impl Atlas {
+    pub fn new(registry: &Registry) -> Self {
         let mut children = vec![Vec::new(); registry.relays.len()];
         for (id, relay) in registry.serving() {
             relay.parents.iter().for_each(|parent| children[parent.index()].push(id));
@@ -82,32 +98,33 @@ impl<'a> Charts<'a> {
         }
         let mut agents = vec![Vec::new(); registry.stores.len()];
         registry.members().for_each(|(id, agent)| agents[agent.store.index()].push(id));
-        let paths = registry.stores.first().map_or(1, |store| store.relays.len() as u8);
-        Self { registry, paths, children, stores, agents }
+        Self { version: registry.version, children, stores, agents }
     }
 
-    pub fn of(&self, relay: RelayId) -> Chart {
-        let registry = self.registry;
-        let mut below = Vec::new();
-        let mut layer = vec![relay];
-        while !layer.is_empty() {
-            layer = union(&layer, |relay| &self.children[relay.index()]);
-            below.extend(&layer);
-        }
-        below.sort_unstable();
-        let stores = union(&[&below[..], &[relay]].concat(), |relay| &self.stores[relay.index()]);
-        let agents = union(&stores, |store| &self.agents[store.index()]);
+    /// `registry` must be the one that this atlas was made from.
+    pub fn chart(&self, registry: &Registry, relay: RelayId) -> Chart {
+        let agents = union(&self.stores_below(relay), |store| &self.agents[store.index()]);
+        self.chart_with(registry, relay, &agents)
+    }
 
+    /// The relay's chart, with only `agents` in `agents_below`.
+    pub(crate) fn chart_with(
+        &self,
+        registry: &Registry,
+        relay: RelayId,
+        agents: &[AgentId],
+    ) -> Chart {
         let served = |&store: &StoreId| ServedStore {
             store,
             relays: registry.stores[store.index()].relays.clone(),
             agents: self.agents[store.index()].clone(),
         };
+        let below = self.relays_below(relay);
         Chart {
             version: registry.version,
             relay,
             fleet_key: registry.fleet_key,
-            paths: self.paths,
+            paths: registry.stores.first().map_or(1, |store| store.relays.len() as u8),
             queriers: registry.queriers.iter().map(|querier| querier.address).collect(),
             parents: registry.neighbours(&registry.relays[relay.index()].parents),
             children: registry.neighbours(&self.children[relay.index()]),
@@ -115,6 +132,32 @@ impl<'a> Charts<'a> {
             relays_below: below.iter().map(|&id| (id, registry.relays[id.index()].key)).collect(),
             agents_below: agents.iter().map(|&id| (id, registry.agents[id.index()].key)).collect(),
         }
+    }
+
+    pub(crate) fn knows(&self, relay: RelayId) -> bool {
+        relay.index() < self.children.len()
+    }
+
+    /// In order of ID.
+    pub(crate) fn agents_in(&self, store: StoreId) -> &[AgentId] {
+        &self.agents[store.index()]
+    }
+
+    /// In order of ID.
+    pub(crate) fn stores_below(&self, relay: RelayId) -> Vec<StoreId> {
+        let relays = [&self.relays_below(relay)[..], &[relay]].concat();
+        union(&relays, |relay| &self.stores[relay.index()])
+    }
+
+    fn relays_below(&self, relay: RelayId) -> Vec<RelayId> {
+        let mut below = Vec::new();
+        let mut layer = vec![relay];
+        while !layer.is_empty() {
+            layer = union(&layer, |relay| &self.children[relay.index()]);
+            below.extend(&layer);
+        }
+        below.sort_unstable();
+        below
     }
 }
 

@@ -3,17 +3,21 @@
 //! Queriers hold the whole [`Registry`]. A relay holds only its [`Chart`], and an agent only its
 //! [`Credentials`]. Nothing here does I/O.
 
+mod amendment;
 mod bytes;
 mod chart;
 mod credentials;
+mod delta;
 mod ids;
 mod keys;
 mod layout;
 mod registry;
 
+pub use amendment::{Amendment, Edit};
 pub use bytes::Bytes;
-pub use chart::{Chart, Charts, Neighbour, ServedStore};
+pub use chart::{Atlas, Chart, Charts, Neighbour, ServedStore};
 pub use credentials::{Card, Credentials};
+pub use delta::{ChartDelta, DeltaError};
 pub use ids::{AgentId, QuerierId, RelayId, StoreId};
 pub use keys::{PublicKey, Secret, SecretKey, Signature, verify_all};
 pub use registry::{

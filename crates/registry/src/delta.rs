@@ -1,0 +1,179 @@
+//! Bringing a relay's chart up to date. A top relay's chart has the keys of half the fleet, which
+//! is megabytes, while a minute's changes to it are kilobytes.
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{AgentId, Atlas, Chart, Registry, RelayId, SecretKey, Signature};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChartDelta {
+    /// The version that it applies to, or `None` if it stands alone.
+    from: Option<u32>,
+    /// The new chart, with only the newcomers in `agents_below`.
+    chart: Chart,
+    /// The agents that are no longer below, in order of ID.
+    gone: Vec<AgentId>,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum DeltaError {
+    #[error("the chart update is malformed")]
+    Malformed,
+    #[error("the chart update is not signed by this fleet")]
+    BadSignature,
+    #[error("the chart update is for another relay or another version")]
+    DoesNotApply,
+}
+
+impl ChartDelta {
+    /// Takes a relay from `old` to `new`, which is the atlas of `registry`. Without `old`, the
+    /// delta is the whole chart.
+    pub fn new(registry: &Registry, new: &Atlas, old: Option<&Atlas>, relay: RelayId) -> Self {
+        let Some(old) = old.filter(|old| old.knows(relay)) else {
+            return Self { from: None, chart: new.chart(registry, relay), gone: Vec::new() };
+        };
+        let chart = new.chart_with(registry, relay, &only_in(new, old, relay));
+        Self { from: Some(old.version), chart, gone: only_in(old, new, relay) }
+    }
+
+    pub fn to_signed_bytes(&self, fleet: &SecretKey) -> Vec<u8> {
+        let body = postcard::to_stdvec(self).expect("a delta always encodes");
+        [&fleet.sign(&signed_bytes(&body)).0[..], &body].concat()
+    }
+}
+
+impl Chart {
+    /// The chart that a signed delta makes of this one.
+    pub fn updated(&self, signed_delta: &[u8]) -> Result<Self, DeltaError> {
+        let (signature, body) = signed_delta.split_first_chunk().ok_or(DeltaError::Malformed)?;
+        let signature: Signature = crate::Bytes(*signature);
+        if !self.fleet_key.verify(&signed_bytes(body), &signature) {
+            return Err(DeltaError::BadSignature);
+        }
+        let ChartDelta { from, mut chart, gone } =
+            postcard::from_bytes(body).map_err(|_| DeltaError::Malformed)?;
+        let fits = from.is_none_or(|from| from == self.version);
+        if !fits || chart.relay != self.relay || chart.version <= self.version {
+            return Err(DeltaError::DoesNotApply);
+        }
+        if from.is_some() {
+            let stayed = self.agents_below.iter().filter(|(id, _)| gone.binary_search(id).is_err());
+            chart.agents_below.reserve_exact(self.agents_below.len().saturating_sub(gone.len()));
+            chart.agents_below.extend(stayed);
+            // Two sorted runs, which the stable sort merges in one pass.
+            chart.agents_below.sort_by_key(|&(id, _)| id);
+        }
+        Ok(chart)
+    }
+}
+
+/// The agents that are below `relay` in `this` atlas and not in the `other`.
+fn only_in(this: &Atlas, other: &Atlas, relay: RelayId) -> Vec<AgentId> {
+    let others_stores = other.stores_below(relay);
+    let mut agents = Vec::new();
+    for store in this.stores_below(relay) {
+        let shared = others_stores.binary_search(&store).is_ok();
+        let (here, there) =
+            (this.agents_in(store), if shared { other.agents_in(store) } else { &[] });
+        if here != there {
+            agents.extend(here.iter().filter(|agent| there.binary_search(agent).is_err()));
+        }
+    }
+    agents.sort_unstable();
+    agents
+}
+
+fn signed_bytes(body: &[u8]) -> Vec<u8> {
+    [b"tallyproof chart delta v1".as_slice(), &Sha256::digest(body)].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::{Edit, Settings};
+
+    fn fleet() -> SecretKey {
+        SecretKey::from_seed([1; 32])
+    }
+
+    fn random_edit(registry: &Registry, rng: &mut StdRng) -> Edit {
+        let key = crate::PublicKey(crate::Bytes(rng.random()));
+        let name = format!("n{}", rng.random::<u32>());
+        let (agents, relays) = (registry.agents.len() as u32, registry.relays.len() as u32);
+        match rng.random_range(0..10) {
+            0 | 1 => Edit::AddRelay { name, key, address: ([127, 0, 0, 1], 1).into() },
+            2 if relays > 0 => Edit::RemoveRelay(RelayId(rng.random_range(0..relays))),
+            3 | 4 if agents > 0 => Edit::RemoveAgent(AgentId(rng.random_range(0..agents))),
+            _ => {
+                let store = format!("s{}", rng.random_range(0..40));
+                Edit::AddAgent { host: name, store, region: "west".into(), key }
+            }
+        }
+    }
+
+    /// A fleet that grows from nothing, with every version kept.
+    fn history() -> Vec<(Registry, Atlas)> {
+        let mut rng = StdRng::seed_from_u64(7);
+        let mut registry = Registry::new(fleet().public(), Settings::default());
+        let mut next = |_| {
+            let edits: Vec<_> = (0..12).map(|_| random_edit(&registry, &mut rng)).collect();
+            registry.amend(registry.amendment(&edits));
+            (registry.clone(), Atlas::new(&registry))
+        };
+        (0..40).map(&mut next).collect()
+    }
+
+    #[test]
+    fn a_delta_gives_the_same_chart_as_drawing_it_afresh() {
+        for versions in history().windows(3) {
+            let (old_registry, old) = &versions[0];
+            for (registry, new) in &versions[1..] {
+                for (relay, _) in old_registry.serving() {
+                    for base in [Some(old), None] {
+                        let delta = ChartDelta::new(registry, new, base, relay);
+                        let updated = old
+                            .chart(old_registry, relay)
+                            .updated(&delta.to_signed_bytes(&fleet()));
+                        assert_eq!(updated, Ok(new.chart(registry, relay)));
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn the_newest_registry_still_knows_who_counted_in_every_version() {
+        let history = history();
+        let (newest, _) = history.last().unwrap();
+        assert_eq!(&Registry::from_bytes(&newest.to_bytes()).unwrap(), newest);
+        for (registry, _) in &history {
+            assert_eq!(newest.registered_in(registry.version) as usize, registry.members().count());
+        }
+    }
+
+    #[test]
+    fn a_forged_replayed_or_misdirected_delta_is_refused() {
+        let history = history();
+        let [.., (older_registry, older), (old_registry, old), (registry, new)] = &history[..]
+        else {
+            unreachable!()
+        };
+        let delta = ChartDelta::new(registry, new, Some(old), RelayId(0));
+        let chart = old.chart(old_registry, RelayId(0));
+        let forged = delta.to_signed_bytes(&SecretKey::from_seed([2; 32]));
+        assert_eq!(chart.updated(&forged), Err(DeltaError::BadSignature));
+
+        let signed = delta.to_signed_bytes(&fleet());
+        let wrong = [
+            chart.updated(&signed).unwrap(),
+            old.chart(old_registry, RelayId(1)),
+            older.chart(older_registry, RelayId(0)),
+        ];
+        for chart in wrong {
+            assert_eq!(chart.updated(&signed), Err(DeltaError::DoesNotApply));
+        }
+    }
+}
