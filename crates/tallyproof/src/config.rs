@@ -72,6 +72,23 @@ pub struct RelayConfig {
     pub ca_cert: PathBuf,
 }
 
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct AgentConfig {
+    pub key_file: PathBuf,
+    /// What it was given when it enrolled. It holds secrets.
+    pub credentials_file: PathBuf,
+    /// Holds only the newest list of its store's relays.
+    pub data_dir: PathBuf,
+    /// Any port will do, since the agent opens every link itself.
+    pub listen_udp: SocketAddr,
+    /// The queriers' URLs, where it checks in now and then.
+    pub queriers: Vec<String>,
+    pub ca_cert: PathBuf,
+    #[serde(default)]
+    pub facts: tallyproof_facts::Config,
+}
+
 #[derive(Clone, Default, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClientConfig {
@@ -105,6 +122,20 @@ impl RelayConfig {
         let mut config: Self = load(path, "TALLYPROOF_RELAY_")?;
         let Self { key_file, chart_file, data_dir, ca_cert, .. } = &mut config;
         resolve(path, [key_file, chart_file, data_dir, ca_cert]);
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        files::write(path, toml::to_string(self)?.as_bytes())
+    }
+}
+
+impl AgentConfig {
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = load(path, "TALLYPROOF_AGENT_")?;
+        let Self { key_file, credentials_file, data_dir, ca_cert, .. } = &mut config;
+        resolve(path, [key_file, credentials_file, data_dir, ca_cert]);
+        resolve(path, config.facts.paths_mut());
         Ok(config)
     }
 
@@ -214,6 +245,15 @@ mod tests {
         assert_eq!(with("T_LISTEN_UDP", "127.0.0.1:9").unwrap().listen_udp.port(), 9);
         assert_eq!(with("T_DATA_DIR", "123").unwrap().data_dir, Path::new("123"));
         assert_eq!(with("T_QUERIERS", r#"["https://a"]"#).unwrap().queriers, ["https://a"]);
+    }
+
+    #[test]
+    fn the_sample_configs_load() {
+        let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging/config");
+        AgentConfig::load(&samples.join("agent.toml")).unwrap();
+        ClientConfig::load(&samples.join("client.toml")).unwrap();
+        QuerierConfig::load(&samples.join("querier.toml")).unwrap();
+        RelayConfig::load(&samples.join("relay.toml")).unwrap();
     }
 
     #[test]

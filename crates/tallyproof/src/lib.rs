@@ -1,10 +1,13 @@
-//! The shipped program: the querier and relay services, a client for the API, and the command line.
+//! The shipped program: the agent, relay and querier services, a client for the API, and the command line.
 //!
 //! The services take their links as arguments, so that a test rig can run them over bad ones.
 
+pub mod agent;
 pub mod cli;
 pub mod client;
 pub mod config;
+pub mod enrolment;
+mod errand;
 mod files;
 pub mod logging;
 pub mod querier;

@@ -1,9 +1,12 @@
 //! The command line.
 
+mod access;
 mod analyst;
 mod facts;
 mod ledger;
 mod manual;
+mod members;
+mod setup;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -14,8 +17,8 @@ use clap::{Args, Parser, Subcommand};
 use tallyproof_ledger::OpenGate;
 
 use crate::client::Client;
-use crate::config::{ClientConfig, QuerierConfig, RelayConfig};
-use crate::{logging, querier, relay};
+use crate::config::{AgentConfig, ClientConfig, QuerierConfig, RelayConfig};
+use crate::{agent, logging, querier, relay};
 
 /// Ask a question of a whole fleet, and get a count that no relay can fake.
 #[derive(Parser)]
@@ -31,8 +34,19 @@ enum Command {
     Analyst(analyst::Command),
     Facts(facts::ShowFacts),
     Ledger(ledger::Ledger),
+    Init(setup::Init),
+    Certify(setup::Certify),
+    Enrol(setup::Enrol),
+    Host(members::Host),
+    RemoveRelay(members::RemoveRelay),
+    MoveQuerier(members::MoveQuerier),
+    Lift(members::Lift),
+    Token(access::Token),
+    Audit(access::Audit),
     /// Run a querier
     Querier(Service),
+    /// Run an agent
+    Agent(Service),
     /// Run a relay
     Relay(Service),
     /// Print the API's OpenAPI document
@@ -71,10 +85,20 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Analyst(command) => return command.run(),
         Command::Ledger(ledger) => ledger.run()?,
+        Command::Init(init) => init.run()?,
+        Command::Certify(certify) => certify.run()?,
+        Command::Enrol(enrol) => enrol.run()?,
+        Command::Host(host) => host.run()?,
+        Command::RemoveRelay(remove) => remove.run()?,
+        Command::MoveQuerier(querier) => querier.run()?,
+        Command::Lift(lift) => lift.run()?,
+        Command::Token(token) => token.run()?,
+        Command::Audit(audit) => audit.run()?,
         Command::Querier(service) => {
             let config = QuerierConfig::load(&service.start("querier"))?;
             querier::run(config, |link| link, Arc::new(OpenGate))?;
         }
+        Command::Agent(service) => agent::run(AgentConfig::load(&service.start("agent"))?)?,
         Command::Relay(service) => {
             let config = RelayConfig::load(&service.start("relay"))?;
             relay::run(config, |link| link, |relay, _, _| relay)?;

@@ -4,7 +4,7 @@ mod failover;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
@@ -20,6 +20,7 @@ use crate::files;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The registry of a large fleet is tens of megabytes.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_REPLY_BYTES: u64 = 1 << 30;
 
 /// Cheap to clone. Clones share connections.
@@ -104,6 +105,30 @@ impl Client {
 
     pub fn lift_all_quarantines(&self) -> Result<()> {
         self.delete("/v1/quarantine")?.success().map(drop)
+    }
+
+    /// Repeats a request to change the registry until the change has taken effect.
+    pub fn until_done(&self, request: impl Fn(&Self) -> Result<Reply>) -> Result<Reply> {
+        let deadline = Instant::now() + CHANGE_TIMEOUT;
+        let (mut accepted, mut pause) = (false, Duration::from_millis(300));
+        loop {
+            let outcome = request(self);
+            match &outcome {
+                Ok(reply) if reply.status == 202 => accepted = true,
+                Ok(reply) if matches!(reply.status, 429 | 503) => {}
+                // Before any reply, a failure is more likely a mistake in the settings.
+                Err(_) if accepted => {}
+                _ => return outcome?.success(),
+            }
+            if Instant::now() >= deadline {
+                outcome?.success()?;
+                bail!("the change is saved but has not taken effect yet: run this again to check");
+            }
+            std::thread::sleep(pause.mul_f64(rand::random_range(0.75..1.25)));
+            // Thousands may be waiting, and a querier in trouble must not be hurried by them.
+            let healthy = outcome.is_ok_and(|reply| reply.status == 202);
+            pause = pause.mul_f64(1.5).min(Duration::from_secs(if healthy { 2 } else { 15 }));
+        }
     }
 
     /// Tries `querier` first from now on, so that many clients can spread themselves out.

@@ -3,11 +3,14 @@
 mod admission;
 mod api;
 mod asking;
+mod check_ins;
+mod edits;
 mod fleet;
 mod metrics;
 mod overlay;
 mod quarantine;
 mod refusal;
+mod rollout;
 mod tables;
 mod tokens;
 
@@ -23,9 +26,12 @@ use tallyproof_ledger::{Gate, Ledger, PeerTls};
 use tallyproof_net::{Link, UdpLink};
 use tallyproof_registry::{QuerierId, Registry, SecretKey};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Semaphore;
 
 use self::admission::Admission;
 pub use self::api::openapi;
+use self::check_ins::CheckIns;
+use self::edits::Backlog;
 use self::fleet::Fleet;
 use self::metrics::Metrics;
 use self::overlay::Overlay;
@@ -61,22 +67,44 @@ struct Service {
     ledger: Ledger,
     overlay: Overlay,
     fleet: Fleet,
+    check_ins: CheckIns,
+    backlog: Backlog,
     admission: Admission,
     metrics: Metrics,
 }
 
 impl Service {
+    /// The name of the ledger's leader, as far as this querier knows.
+    fn leader(&self) -> Option<&str> {
+        let leader = self.ledger.status().leader?;
+        (1..).zip(&self.config.peers).find(|(id, _)| *id == leader).map(|(_, peer)| &*peer.name)
+    }
+
     /// Waits a little for this querier to learn what it has missed. Until then its disk may be an
     /// old one, on which a revoked token or host still counts.
     async fn caught_up(&self) -> Result<(), Refusal> {
-        if !self.ledger.status().caught_up {
-            tokio::time::timeout(Duration::from_millis(500), self.ledger.ready()).await.ok();
-        }
-        match self.ledger.status() {
-            status if status.caught_up => Ok(()),
-            status => Err(Refusal::not_ready(status.reason)),
-        }
+        tokio::time::timeout(Duration::from_millis(500), self.fleet.settled())
+            .await
+            .map_err(|_| Refusal::not_ready(self.ledger.status().reason))
     }
+}
+
+/// Runs work that takes milliseconds, off the threads that serve requests.
+async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and will drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Like [`aside`], for work that thousands of nodes may ask for at once. They take turns, so that
+/// questions always find a free thread and a free core.
+async fn chore<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    static TURNS: Semaphore = Semaphore::const_new(2);
+    let turn = TURNS.acquire().await;
+    aside(move || (work(), turn).0).await
 }
 
 fn ledger_deadline() -> Instant {
@@ -107,10 +135,15 @@ async fn serve<L: Link>(
         ledger,
         overlay,
         fleet: Fleet::new(key, registry),
+        check_ins: CheckIns::default(),
+        backlog: Backlog::default(),
         admission: Admission::new(config.max_in_flight),
         metrics: Metrics::new(),
         config,
     });
+    tokio::spawn(rollout::follow(service.clone()));
+    tokio::spawn(edits::publish(service.clone()));
+    tokio::spawn(check_ins::save(service.clone()));
     tokio::spawn(quarantine::record(service.clone(), proofs));
     tokio::spawn(quarantine::enforce(service.clone()));
 

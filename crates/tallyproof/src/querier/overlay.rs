@@ -29,6 +29,8 @@ enum Command {
     Ask { expression: String, until: Instant, reply: oneshot::Sender<Answered> },
     Health(oneshot::Sender<Health>),
     SetQuarantine { epoch: u64, proofs: Vec<Proof> },
+    Announce { version: u32 },
+    SetRegistry(Arc<Registry>),
 }
 
 impl Overlay {
@@ -67,6 +69,15 @@ impl Overlay {
 
     pub async fn set_quarantine(&self, epoch: u64, proofs: Vec<Proof>) {
         self.send(Command::SetQuarantine { epoch, proofs }).await;
+    }
+
+    /// Tells the relays that there is a new registry, so that they fetch it before it is used.
+    pub async fn announce(&self, version: u32) {
+        self.send(Command::Announce { version }).await;
+    }
+
+    pub async fn set_registry(&self, registry: Arc<Registry>) {
+        self.send(Command::SetRegistry(registry)).await;
     }
 
     /// Resolves if the thread ends.
@@ -119,6 +130,10 @@ impl<L: Link> Thread<L> {
                     Err(_) => drop(reply.send(Err(Refusal::overloaded()))),
                 }
             }
+            Command::Announce { version } => {
+                self.driver.act(|_, out| self.querier.announce(version, out));
+            }
+            Command::SetRegistry(registry) => self.querier.set_registry(registry),
             Command::Health(reply) => drop(reply.send(self.querier.health())),
             Command::SetQuarantine { epoch, proofs } => self.querier.set_quarantine(epoch, proofs),
         }

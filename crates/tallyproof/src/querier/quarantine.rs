@@ -6,7 +6,6 @@ use std::time::Duration;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::Change;
-
 use tallyproof_sketch::Proof;
 use tokio::sync::mpsc;
 use utoipa::ToSchema;

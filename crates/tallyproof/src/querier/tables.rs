@@ -16,6 +16,12 @@ pub const TOKEN_NAMES: &str = "token-names";
 pub const QUARANTINE: &str = "quarantine";
 /// By the question's name.
 pub const QUESTIONS: &str = "questions";
+/// By the version that each makes.
+pub const AMENDMENTS: &str = "amendments";
+/// Edits that are waiting for the next version, by what they are about.
+pub const PENDING: &str = "pending-edits";
+/// When each agent last checked in, by its ID.
+pub const CHECK_INS: &str = "check-ins";
 pub const AUDIT: &str = "audit";
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -1,5 +1,7 @@
 //! The relay service: one thread, one socket, and no secret but its own key.
 
+mod chart;
+
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -8,14 +10,15 @@ use tallyproof_net::{Driver, Link, UdpLink};
 use tallyproof_protocol::{Node, Relay};
 use tallyproof_registry::{Chart, SecretKey};
 
+use self::chart::ChartKeeper;
 use crate::config::RelayConfig;
 use crate::files;
 use crate::stop::Stop;
 
-/// How often agents' addresses go to the disk if they have changed. It starts short, while agents
-/// are still arriving, and doubles.
-const FIRST_SAVE: Duration = Duration::from_secs(2);
-const SAVE_EVERY: Duration = Duration::from_secs(30);
+/// Agents' addresses go to the disk when they have changed. The pause between looks is short
+/// while agents are arriving, and doubles once they stop.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 /// A relay, or something that wraps one.
 pub trait RelayNode: Node {
@@ -35,13 +38,12 @@ pub fn run<L: Link, N: RelayNode>(
     wrap_node: impl FnOnce(Relay, &SecretKey, &Chart) -> N,
 ) -> Result<()> {
     let key = files::read_key(&config.key_file)?;
-    let chart = Chart::from_bytes(&files::read(&config.chart_file)?).with_context(|| {
-        format!("{} is not a chart: enrol this relay again", config.chart_file.display())
-    })?;
+    let chart = chart::load(&config)?;
     let mut link = UdpLink::bind(config.listen_udp)
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
     let stop = Stop::on_signal(&link.waker())?;
+    let mut keeper = ChartKeeper::new(&config, &key, &chart, link.waker());
     let mut driver = Driver::new(wrap_link(link));
 
     let mut relay = Relay::new(key.clone(), chart.clone(), driver.now());
@@ -55,26 +57,32 @@ pub fn run<L: Link, N: RelayNode>(
     drop(chart);
 
     let mut saved = Vec::new();
-    let mut pause = FIRST_SAVE;
+    let mut pause = SHORTEST_PAUSE;
     let mut save_at = Instant::now() + pause;
     while !stop.requested() {
-        driver.turn_until(&mut node, Some(save_at)).context("the relay's socket failed")?;
+        let until = keeper.due().map_or(save_at, |due| due.min(save_at));
+        driver.turn_until(&mut node, Some(until)).context("the relay's socket failed")?;
+        keeper.tend(node.relay());
         if Instant::now() >= save_at {
-            save_addresses(node.relay(), &addresses, &mut saved);
-            pause = SAVE_EVERY.min(pause * 2);
+            let changed = save_addresses(node.relay(), &addresses, &mut saved);
+            pause = if changed { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
             save_at = Instant::now() + pause;
         }
     }
     save_addresses(node.relay(), &addresses, &mut saved);
+    keeper.save(node.relay().chart());
     Ok(())
 }
 
-fn save_addresses(relay: &Relay, path: &Path, saved: &mut Vec<u8>) {
+/// Returns whether they had changed.
+fn save_addresses(relay: &Relay, path: &Path, saved: &mut Vec<u8>) -> bool {
     let bytes = postcard::to_stdvec(&relay.addresses()).expect("addresses always encode");
-    if bytes != *saved {
+    let changed = bytes != *saved;
+    if changed {
         if let Err(error) = files::write(path, &bytes) {
             tracing::warn!("{error:#}; a restart will take longer to find its agents");
         }
         *saved = bytes;
     }
+    changed
 }

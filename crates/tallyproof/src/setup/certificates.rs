@@ -20,10 +20,19 @@ pub struct Pem {
 
 impl Authority {
     pub fn generate() -> Result<Self> {
+        Self::with_key(KeyPair::generate()?)
+    }
+
+    /// Its name never changes, so the key is all that it takes to issue under the first `ca.pem`.
+    pub fn open(key_pem: &[u8]) -> Result<Self> {
+        let key = KeyPair::from_pem(&String::from_utf8_lossy(key_pem));
+        Self::with_key(key.context("ca.key is not a PEM private key")?)
+    }
+
+    fn with_key(key: KeyPair) -> Result<Self> {
         let mut params = params("Tallyproof fleet authority", Vec::new())?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate()?;
         let pem = Pem { cert: params.self_signed(&key)?.pem(), key: key.serialize_pem() };
         Ok(Self { issuer: Issuer::new(params, key), pem })
     }

@@ -1,6 +1,7 @@
 //! Creating the files that a new fleet starts from.
 
 mod certificates;
+mod enrol;
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -9,6 +10,8 @@ use anyhow::{Context, Result, ensure};
 use tallyproof_registry::{Chart, Registry, SecretKey};
 
 use self::certificates::Authority;
+pub(crate) use self::enrol::any_address;
+pub use self::enrol::{enrol_agent, enrol_relay};
 use crate::config::{self, ClientConfig, Peer, QuerierConfig, RelayConfig};
 use crate::{files, token};
 
@@ -91,6 +94,14 @@ pub fn create_fleet(
     let url = peers.into_iter().map(|peer| peer.url).collect();
     ClientConfig { url, token, ca_cert: Some("ca.pem".into()) }.save(&dir.join("client.toml"))?;
     open_fleet(dir)?.context("the new fleet has vanished")
+}
+
+/// Gives the querier `name` a new certificate and key, in its directory under `dir`.
+pub fn renew_certificate(dir: &Path, name: &str, host: &str) -> Result<()> {
+    let config = QuerierConfig::load(&dir.join(name).join("querier.toml"))?;
+    let tls = Authority::open(&files::read(&dir.join("ca.key"))?)?.certify(name, host)?;
+    files::write_secret(&config.tls_cert, tls.cert.as_bytes())?;
+    files::write_secret(&config.tls_key, tls.key.as_bytes())
 }
 
 /// The fleet that [`create_fleet`] made in `dir`, if any.

@@ -8,6 +8,7 @@ use axum::http::{StatusCode, header};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
+use crate::enrolment::{Badge, Member};
 use crate::querier::{Refusal, Service, tokens};
 use crate::token::{Role, Token};
 
@@ -36,6 +37,11 @@ macro_rules! role {
 role!(Reader, Role::Reader);
 role!(Analyst, Role::Analyst);
 role!(Admin, Role::Admin);
+role!(NewAgent, Role::Agent);
+role!(NewRelay, Role::Relay);
+
+/// An agent or relay that is in the registry, and has shown its badge.
+pub struct Enrolled(pub Member);
 
 /// A JSON body, whatever its `Content-Type`, so that plain `curl -d` works.
 pub struct Body<T>(pub T);
@@ -45,7 +51,7 @@ pub struct Query<T>(pub T);
 /// The one parameter in a route's path.
 pub struct Path(pub String);
 
-pub fn bearer(parts: &Parts) -> Result<&str, Refusal> {
+fn bearer(parts: &Parts) -> Result<&str, Refusal> {
     let value = parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match value.and_then(|value| value.split_once(' ')) {
         Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => Ok(secret.trim()),
@@ -77,6 +83,33 @@ async fn authorize(parts: &Parts, service: &Service, needed: Role) -> Result<Tok
     tracing::warn!(token = token.name, path = parts.uri.path(), "refused for lack of a role");
     let reason = format!("this needs the {needed} role, and {} has {role}", token.name);
     Err(Refusal::new(StatusCode::FORBIDDEN, reason))
+}
+
+impl FromRequestParts<Arc<Service>> for Enrolled {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        service: &Arc<Service>,
+    ) -> Result<Self, Refusal> {
+        let stranger = || Refusal::unauthorized("this route is for enrolled agents and relays");
+        let badge: Badge = bearer(parts)?.parse().map_err(|()| stranger())?;
+        service.caught_up().await?;
+        let registry = service.fleet.registry();
+        let entry = match badge.member {
+            Member::Agent(id) => {
+                registry.agents.get(id.index()).map(|a| (a.key, a.until.is_some()))
+            }
+            Member::Relay(id) => registry.relays.get(id.index()).map(|r| (r.key, r.removed)),
+        };
+        match entry.filter(|(key, _)| badge.is_signed_by(*key, registry.fleet_key)) {
+            Some((_, false)) => Ok(Self(badge.member)),
+            Some((_, true)) => Err(Refusal::unauthorized(
+                "this key has been taken out of the fleet: enrol again with a new one",
+            )),
+            None => Err(stranger()),
+        }
+    }
 }
 
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {

@@ -33,13 +33,12 @@ pub struct QuerierStatus {
 pub async fn status(State(service): App, _: Reader) -> Json<QuerierStatus> {
     let (ledger, registry) = (service.ledger.status(), service.fleet.registry());
     let peers = &service.config.peers;
-    let leader = (1..).zip(peers).find(|(id, _)| Some(*id) == ledger.leader);
     Json(QuerierStatus {
         querier: service.config.name.clone(),
         version: env!("CARGO_PKG_VERSION"),
         ready: ledger.ready,
         reason: ledger.reason,
-        leader: leader.map(|(_, peer)| peer.name.clone()),
+        leader: service.leader().map(Into::into),
         queriers: peers.iter().map(|peer| peer.url.clone()).collect(),
         registry_version: registry.version,
         registered: registry.registered_in(registry.version),
@@ -59,7 +58,7 @@ pub async fn healthz() -> &'static str {
     responses((status = 200, description = "It can.", body = String)))]
 pub async fn readyz(State(service): App) -> Result<&'static str, Refusal> {
     match service.ledger.status() {
-        ledger if ledger.ready => Ok("ready\n"),
+        ledger if ledger.ready && service.fleet.in_force().is_some() => Ok("ready\n"),
         ledger => Err(Refusal::not_ready(ledger.reason)),
     }
 }

@@ -2,9 +2,11 @@
 
 mod access;
 mod console;
+mod enrol;
 mod extract;
 mod fleet;
 mod health;
+mod members;
 mod places;
 mod queries;
 mod questions;
@@ -70,7 +72,14 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(questions::list))
         .routes(routes!(questions::name, questions::forget))
         .routes(routes!(fleet::registry))
-        .routes(routes!(fleet::relays))
+        .routes(routes!(fleet::relays, enrol::relay))
+        .routes(routes!(members::remove_relay))
+        .routes(routes!(enrol::agent))
+        .routes(routes!(members::host, members::revoke_host))
+        .routes(routes!(members::expire_hosts))
+        .routes(routes!(members::move_querier))
+        .routes(routes!(enrol::chart))
+        .routes(routes!(enrol::card))
         .routes(routes!(fleet::stores))
         .routes(routes!(fleet::quarantined, fleet::lift_all))
         .routes(routes!(fleet::proof, fleet::lift))
@@ -102,6 +111,13 @@ async fn around_every_request(State(service): App, mut request: Request, next: N
 /// JSON that must reach the client exactly as it was stored.
 fn json_bytes(json: Bytes) -> Response {
     ([(header::CONTENT_TYPE, "application/json")], json).into_response()
+}
+
+/// The reply to a change that is saved but has not taken effect.
+fn pending() -> Response {
+    let headers = [(header::RETRY_AFTER, "1")];
+    (StatusCode::ACCEPTED, headers, axum::Json(serde_json::json!({ "status": "pending" })))
+        .into_response()
 }
 
 async fn freshen(service: &Service) {

@@ -1,0 +1,62 @@
+//! The agent service: answers signed questions from facts that are gathered in the background.
+
+mod card;
+
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tallyproof_net::{Driver, UdpLink};
+use tallyproof_protocol::{Agent, Reader};
+use tallyproof_question::Host;
+use tallyproof_registry::Credentials;
+
+use self::card::CardKeeper;
+use crate::config::AgentConfig;
+use crate::files;
+use crate::stop::Stop;
+
+/// What the querier gives an agent that enrols, and what the agent keeps in `credentials_file`.
+#[derive(Serialize, Deserialize)]
+pub struct Identity {
+    pub host: String,
+    pub store: String,
+    pub region: String,
+    pub credentials: Credentials,
+}
+
+/// Answers until SIGTERM or SIGINT.
+pub fn run(config: AgentConfig) -> Result<()> {
+    let key = files::read_key(&config.key_file)?;
+    let Identity { host, store, region, mut credentials } =
+        serde_json::from_slice(&files::read(&config.credentials_file)?).with_context(|| {
+            format!("{} is damaged: enrol this host again", config.credentials_file.display())
+        })?;
+    let link = UdpLink::bind(config.listen_udp)
+        .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
+    let stop = Stop::on_signal(&link.waker())?;
+    let mut keeper = CardKeeper::new(&config, &key, &mut credentials, link.waker());
+    tracing::info!(host, store, "answering");
+
+    let newest = Arc::new(Mutex::new(None));
+    let (slot, waker) = (newest.clone(), link.waker());
+    let _watcher = tallyproof_facts::watch(config.facts, move |facts| {
+        let host = Arc::new(Host::new(&host, &store, &region, facts));
+        *slot.lock().expect("nothing panics while holding the facts") = Some(host);
+        waker.wake();
+    })
+    .context("cannot gather facts")?;
+    let new_facts = || newest.lock().expect("nothing panics while holding the facts").take();
+
+    let mut driver = Driver::new(link);
+    let host = new_facts().expect("the first facts come before `watch` returns");
+    let mut agent = Agent::new(key, credentials, host, Reader::new(), rand::random(), driver.now());
+    while !stop.requested() {
+        driver.turn_until(&mut agent, keeper.due()).context("the agent's socket failed")?;
+        if let Some(host) = new_facts() {
+            agent.set_host(host);
+        }
+        keeper.tend(&mut agent);
+    }
+    Ok(())
+}

@@ -1,0 +1,118 @@
+//! An admin's commands for tokens and the audit log.
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde_json::{Value, json};
+
+use super::{Connection, escaped, seconds};
+use crate::token::{self, Role};
+
+/// Create, list and revoke tokens
+#[derive(Args)]
+#[command(after_help = "Examples:
+  tallyproof token create ann --role analyst
+  tallyproof token create rollout --role agent --expires-in 7d")]
+pub struct Token {
+    #[command(subcommand)]
+    action: TokenAction,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum TokenAction {
+    /// Print a new token. It cannot be shown again
+    Create {
+        /// What answers and the audit log will call it
+        name: String,
+        #[arg(long)]
+        role: Role,
+        /// Such as 12h or 90d [default: never]
+        #[arg(long, value_parser = seconds, value_name = "TIME")]
+        expires_in: Option<u32>,
+    },
+    /// List every token that there has been
+    List {
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stop a token from working
+    Revoke { name: String },
+}
+
+/// Print the audit log, newest first
+#[derive(Args)]
+pub struct Audit {
+    #[arg(long, default_value_t = 100)]
+    limit: usize,
+    /// Print one JSON object a line
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Token {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.client()?;
+        match self.action {
+            TokenAction::Create { name, role, expires_in } => {
+                let new = json!({ "name": name, "role": role, "expires_in_s": expires_in });
+                let created: Value = client.post("/v1/tokens", &new)?.success()?.json()?;
+                println!("{}", text(&created["token"]));
+            }
+            TokenAction::List { json } => {
+                let mut listed: Value = client.get("/v1/tokens")?.success()?.json()?;
+                if json {
+                    println!("{listed}");
+                } else {
+                    let tokens: Vec<_> = serde_json::from_value(listed["tokens"].take())?;
+                    tokens.iter().for_each(print_token);
+                }
+            }
+            TokenAction::Revoke { name } => {
+                client.delete(&format!("/v1/tokens/{}", escaped(&name)))?.success()?;
+                println!("revoked {name}");
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Audit {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.client()?;
+        let (mut left, mut before) = (self.limit, String::new());
+        while left > 0 {
+            let page = client.get(&format!("/v1/audit?limit={left}{before}"))?;
+            let page: Value = page.success()?.json()?;
+            for entry in page["entries"].as_array().into_iter().flatten().take(left) {
+                left -= 1;
+                let [at, by, action, subject] =
+                    ["at", "by", "action", "subject"].map(|field| text(&entry[field]));
+                if self.json {
+                    println!("{entry}");
+                } else {
+                    println!("{at}  {by:<16} {action:<18} {subject}");
+                }
+            }
+            let Some(next) = page["next"].as_str() else { break };
+            before = format!("&before={}", escaped(next));
+        }
+        Ok(())
+    }
+}
+
+fn print_token(token: &token::Token) {
+    let state = match (token.revoked_at, token.expires_at) {
+        (Some(at), _) => format!("revoked {at}"),
+        (None, Some(at)) if at <= jiff::Timestamp::now() => format!("expired {at}"),
+        (None, Some(at)) => format!("expires {at}"),
+        (None, None) => "active".into(),
+    };
+    println!("{:<24} {:<8} {state}", token.name, token.role.name());
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().unwrap_or_default().escape_debug().to_string()
+}

@@ -1,0 +1,193 @@
+//! The commands that make a fleet, and join one.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use tallyproof_registry::{MAX_PATHS, QuerierEntry, Registry, SecretKey, Settings};
+
+use super::Connection;
+use crate::config::ClientConfig;
+use crate::setup::{self, QuerierSite, any_address};
+
+const DEFAULT_PORT: u16 = 7441;
+/// Leaves room for several queriers on one machine, on ports in a row.
+const LEDGER_PORT_OFFSET: u16 = 100;
+
+/// Create a fleet's keys, certificates and querier configs
+#[derive(Args)]
+#[command(
+    after_help = "Example:\n  tallyproof init fleet q1.example.com q2.example.com q3.example.com"
+)]
+pub struct Init {
+    /// Where to put them. It will hold the fleet's secrets
+    dir: PathBuf,
+    /// Each querier, as HOST or HOST:PORT. It takes HTTPS and UDP on the port, 7441 by default,
+    /// and talks to the other queriers on the port 100 above
+    #[arg(required = true, num_args = 3..=9, value_name = "QUERIER")]
+    queriers: Vec<String>,
+    /// Each querier keeps its answers in a directory of its own name under this one
+    #[arg(long, default_value = "/var/lib/tallyproof/querier", value_name = "DIR")]
+    data_dir: PathBuf,
+    /// How many relays each store reports to
+    #[arg(long, default_value_t = Settings::default().paths,
+        value_parser = clap::value_parser!(u8).range(1..=MAX_PATHS as i64))]
+    paths: u8,
+    /// The share of hosts that may be silent before an answer is suspect
+    #[arg(long, default_value_t = Settings::default().tolerated_offline, value_name = "SHARE")]
+    tolerated_offline: f64,
+    /// How often agents refresh their links. Keep it below the stores' NAT timeout
+    #[arg(long, default_value_t = Settings::default().keepalive_s, value_name = "SECONDS",
+        value_parser = clap::value_parser!(u16).range(1..))]
+    keepalive_s: u16,
+}
+
+/// Give a querier a new HTTPS certificate and key
+#[derive(Args)]
+#[command(after_help = "Example:\n  tallyproof certify fleet q2 q2.example.com")]
+pub struct Certify {
+    /// The directory that `init` made
+    dir: PathBuf,
+    querier: String,
+    /// The name or address by which clients reach it
+    host: String,
+}
+
+/// Join a fleet, with a key that is made here and never leaves
+#[derive(Args)]
+#[command(after_help = "Examples:
+  tallyproof enrol agent --store s0017 --region west
+  tallyproof enrol relay r0042 192.0.2.42:7442")]
+pub struct Enrol {
+    #[command(subcommand)]
+    role: Newcomer,
+    /// For the key and config [default: /etc/tallyproof/ROLE]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
+    /// For what the service writes [default: /var/lib/tallyproof/ROLE, or DIR/data with --dir]
+    #[arg(long, global = true, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum Newcomer {
+    /// Enrol this host. Needs a token with the agent role
+    Agent {
+        /// [default: this machine's host name]
+        #[arg(long)]
+        host: Option<String>,
+        /// The site that it is in. Hosts of one store share their relays
+        #[arg(long)]
+        store: String,
+        #[arg(long, default_value = "default")]
+        region: String,
+    },
+    /// Enrol a relay. Needs a token with the relay role
+    Relay {
+        name: String,
+        /// The IP address and UDP port at which everyone can reach it
+        address: SocketAddr,
+    },
+}
+
+impl Init {
+    pub fn run(self) -> Result<()> {
+        let Self { paths, tolerated_offline, keepalive_s, .. } = self;
+        ensure!(
+            (0.0..1.0).contains(&tolerated_offline),
+            "--tolerated-offline is a share, such as 0.02"
+        );
+        let key = SecretKey::generate();
+        let mut registry =
+            Registry::new(key.public(), Settings { paths, tolerated_offline, keepalive_s });
+        let mut sites = Vec::new();
+        for (number, querier) in (1..).zip(&self.queriers) {
+            let name = format!("q{number}");
+            let (host, address) = locate(querier)?;
+            ensure!(
+                registry.queriers.iter().all(|other| other.address != address),
+                "two queriers are both at {address}: give them different ports"
+            );
+            let listen = |port| any_address(address.is_ipv6(), port);
+            let ledger_port = address.port().checked_add(LEDGER_PORT_OFFSET);
+            sites.push(QuerierSite {
+                name: name.clone(),
+                host,
+                listen_https: listen(address.port()),
+                listen_udp: listen(address.port()),
+                listen_ledger: listen(ledger_port.context("choose a port below 65436")?),
+                data_dir: self.data_dir.join(&name),
+            });
+            registry.queriers.push(QuerierEntry { name, address });
+        }
+        setup::create_fleet(&self.dir, &key, &registry, &sites)?;
+
+        let dir = self.dir.display();
+        println!("Created a fleet in {dir}. Next:");
+        for QuerierSite { name, host, .. } in &sites {
+            println!(
+                "  copy {dir}/{name} to /etc/tallyproof/querier on {host}, and start it there"
+            );
+        }
+        println!("  export TALLYPROOF_CONFIG={dir}/client.toml   # it has the first admin token");
+        println!("  tallyproof token create rollout --role agent --expires-in 7d");
+        Ok(())
+    }
+}
+
+impl Certify {
+    pub fn run(self) -> Result<()> {
+        setup::renew_certificate(&self.dir, &self.querier, &self.host)?;
+        let dir = self.dir.join(&self.querier);
+        println!(
+            "Copy tls.pem and tls.key from {} to {}, and restart it.",
+            dir.display(),
+            self.host
+        );
+        Ok(())
+    }
+}
+
+impl Enrol {
+    pub fn run(self) -> Result<()> {
+        let fleet = ClientConfig::discover(self.connection.config.as_deref())?;
+        let role = match self.role {
+            Newcomer::Agent { .. } => "agent",
+            Newcomer::Relay { .. } => "relay",
+        };
+        let data_dir = (self.data_dir.or_else(|| self.dir.as_ref().map(|dir| dir.join("data"))))
+            .unwrap_or_else(|| format!("/var/lib/tallyproof/{role}").into());
+        let dir = self.dir.unwrap_or_else(|| format!("/etc/tallyproof/{role}").into());
+        let config = match self.role {
+            Newcomer::Agent { host, store, region } => {
+                let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+                let labels = [host.unwrap_or_else(own_name), store, region];
+                setup::enrol_agent(&dir, &data_dir, &fleet, labels)?
+            }
+            Newcomer::Relay { name, address } => {
+                setup::enrol_relay(&dir, &data_dir, &fleet, name, address)?
+            }
+        };
+        println!("Enrolled. Start it now: tallyproof {role} --config {}", config.display());
+        Ok(())
+    }
+}
+
+/// The host part of `HOST` or `HOST:PORT`, and the address that relays will send to.
+fn locate(querier: &str) -> Result<(String, SocketAddr)> {
+    let is_bare_ipv6 = querier.parse::<std::net::Ipv6Addr>().is_ok();
+    let (host, port) = match querier.rsplit_once(':') {
+        Some((host, port)) if !is_bare_ipv6 && !querier.ends_with(']') => {
+            (host, port.parse().with_context(|| format!("{querier} has no valid port"))?)
+        }
+        _ => (querier, DEFAULT_PORT),
+    };
+    let host = host.trim_matches(['[', ']']);
+    let found =
+        (host, port).to_socket_addrs().ok().and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
+    let address = found.with_context(|| format!("cannot resolve {host}: give its IP address"))?;
+    Ok((host.into(), address))
+}

@@ -1,0 +1,142 @@
+//! What a new agent or relay sends to join, and how it proves who it is from then on.
+//!
+//! A node makes its own key and signs its application with it. Without that, anyone with an
+//! enrolment token could repeat another host's application and be given that host's secret.
+
+use std::net::SocketAddr;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::{AgentId, Card, PublicKey, RelayId, SecretKey, Signature};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AgentApplication {
+    pub host: String,
+    pub store: String,
+    pub region: String,
+    /// Ed25519, in hex.
+    #[schema(value_type = String, pattern = "^[0-9a-f]{64}$")]
+    pub key: PublicKey,
+    /// By `key`, over the lines `tallyproof enrol agent v1`, `host`, `store` and `region`.
+    #[schema(value_type = String, pattern = "^[0-9a-f]{128}$")]
+    pub signature: Signature,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RelayApplication {
+    pub name: String,
+    /// Where agents, relays and queriers can send it datagrams.
+    #[schema(value_type = String, example = "192.0.2.7:7442")]
+    pub address: SocketAddr,
+    /// Ed25519, in hex.
+    #[schema(value_type = String, pattern = "^[0-9a-f]{64}$")]
+    pub key: PublicKey,
+    /// By `key`, over the lines `tallyproof enrol relay v1`, `name` and `address`.
+    #[schema(value_type = String, pattern = "^[0-9a-f]{128}$")]
+    pub signature: Signature,
+}
+
+/// The reply to an agent's check-in.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CheckIn {
+    #[schema(value_type = Object)]
+    pub card: Card,
+    /// When to come again. It grows with the fleet, so that the queriers' load does not.
+    pub again_in_s: u32,
+}
+
+/// The reply to a relay that asks whether its chart has changed. It travels as postcard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChartNews {
+    pub signed_delta: Option<Vec<u8>>,
+    /// When to ask again unprompted, in case no word of a new version can reach it.
+    pub again_in_s: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Member {
+    Agent(AgentId),
+    Relay(RelayId),
+}
+
+/// An enrolled node's bearer token. It is a signature, so queriers have nothing to store, and it
+/// stops working when the node leaves the registry.
+#[derive(Clone, Copy, Debug)]
+pub struct Badge {
+    pub member: Member,
+    signature: Signature,
+}
+
+impl AgentApplication {
+    pub fn new(key: &SecretKey, host: String, store: String, region: String) -> Self {
+        let signature = key.sign(&Self::signed_bytes(&host, &store, &region));
+        Self { host, store, region, key: key.public(), signature }
+    }
+
+    pub fn is_genuine(&self) -> bool {
+        let signed = Self::signed_bytes(&self.host, &self.store, &self.region);
+        self.key.is_sound() && self.key.verify(&signed, &self.signature)
+    }
+
+    fn signed_bytes(host: &str, store: &str, region: &str) -> Vec<u8> {
+        format!("tallyproof enrol agent v1\n{host}\n{store}\n{region}\n").into()
+    }
+}
+
+impl RelayApplication {
+    pub fn new(key: &SecretKey, name: String, address: SocketAddr) -> Self {
+        let signature = key.sign(&Self::signed_bytes(&name, address));
+        Self { name, address, key: key.public(), signature }
+    }
+
+    pub fn is_genuine(&self) -> bool {
+        let signed = Self::signed_bytes(&self.name, self.address);
+        self.key.is_sound() && self.key.verify(&signed, &self.signature)
+    }
+
+    fn signed_bytes(name: &str, address: SocketAddr) -> Vec<u8> {
+        format!("tallyproof enrol relay v1\n{name}\n{address}\n").into()
+    }
+}
+
+impl Badge {
+    pub fn new(member: Member, key: &SecretKey, fleet_key: PublicKey) -> Self {
+        Self { member, signature: key.sign(&Self::signed_bytes(member, fleet_key)) }
+    }
+
+    pub fn is_signed_by(&self, key: PublicKey, fleet_key: PublicKey) -> bool {
+        key.verify(&Self::signed_bytes(self.member, fleet_key), &self.signature)
+    }
+
+    pub fn token(&self) -> String {
+        format!("{}_{}", self.member.label(), self.signature)
+    }
+
+    fn signed_bytes(member: Member, fleet_key: PublicKey) -> Vec<u8> {
+        format!("tallyproof badge v1\n{}\n{}\n", fleet_key.0, member.label()).into()
+    }
+}
+
+impl FromStr for Badge {
+    type Err = ();
+
+    fn from_str(token: &str) -> Result<Self, ()> {
+        let (label, signature) = token.rsplit_once('_').ok_or(())?;
+        let member = match label.split_once('_').map(|(kind, id)| (kind, id.parse())) {
+            Some(("agent", Ok(id))) => Member::Agent(AgentId(id)),
+            Some(("relay", Ok(id))) => Member::Relay(RelayId(id)),
+            _ => return Err(()),
+        };
+        Ok(Self { member, signature: signature.parse().map_err(drop)? })
+    }
+}
+
+impl Member {
+    fn label(self) -> String {
+        match self {
+            Self::Agent(id) => format!("agent_{}", id.0),
+            Self::Relay(id) => format!("relay_{}", id.0),
+        }
+    }
+}

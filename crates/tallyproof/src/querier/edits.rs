@@ -1,0 +1,183 @@
+//! Edits to the registry wait in the ledger, and its leader turns them into versions in batches.
+//!
+//! Every relay has to fetch every version, so a large fleet gets at most one in ten seconds,
+//! however many hosts come and go.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tallyproof_ledger::{Change, Row, Scan};
+use tallyproof_registry::{AgentId, Edit, Registry};
+
+use super::tables::{self, AMENDMENTS, PENDING};
+use super::{Refusal, Service, aside, check_ins, chore, ledger_deadline, rollout};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// The time between versions, for each relay that must fetch them.
+const PACE_PER_RELAY: Duration = Duration::from_micros(3300);
+/// And for each agent, since every querier copies the registry to make a version.
+const PACE_PER_AGENT: Duration = Duration::from_micros(20);
+const MAX_EDITS_PER_VERSION: usize = 10_000;
+
+#[derive(Serialize, Deserialize)]
+pub struct Pending {
+    pub edit: Edit,
+    /// These three go to the audit log when the edit is made.
+    pub by: String,
+    pub action: String,
+    pub subject: String,
+}
+
+/// Whether a whole version's worth of edits is already waiting.
+#[derive(Default)]
+pub struct Backlog(AtomicBool);
+
+/// What is known of one host, relay or querier. Only one edit to it can wait at a time.
+pub struct Subject {
+    key: String,
+    pub pending: Option<Edit>,
+    /// Has every edit to the subject that is no longer pending.
+    pub registry: Arc<Registry>,
+    /// If the subject is a host, every agent that has had its name, oldest first.
+    pub agents: Vec<AgentId>,
+}
+
+impl Subject {
+    pub async fn look_up(service: &Arc<Service>, kind: &str, name: &str) -> Result<Self, Refusal> {
+        let key = pending_key(kind, name);
+        // Most requests are repeats, and "still waiting" need not be checked with the leader.
+        if !service.ledger.status().ready || service.ledger.get(PENDING, &key)?.is_none() {
+            service.ledger.sync(ledger_deadline()).await?;
+        }
+        // In this order, an edit that is being made at this moment is seen in one or both.
+        let pending = tables::get(&service.ledger, PENDING, &key)?.map(|row: Pending| row.edit);
+        let registry = current(service).await;
+        let agents = match kind {
+            "host" => {
+                let (service, registry, host) =
+                    (service.clone(), registry.clone(), name.to_owned());
+                chore(move || service.fleet.agents_named(&registry, &host)).await
+            }
+            _ => Vec::new(),
+        };
+        Ok(Self { key, pending, registry, agents })
+    }
+
+    /// Saves an edit for the next version, unless another is waiting. The caller's client repeats
+    /// its request until it sees the outcome, so losing that race is no error.
+    pub async fn submit(&self, service: &Service, pending: Pending) -> Result<(), Refusal> {
+        if self.pending.is_some() {
+            return Ok(());
+        }
+        // A flood of newcomers must not keep an admin from throwing anyone out.
+        let joins = matches!(pending.edit, Edit::AddAgent { .. } | Edit::AddRelay { .. });
+        if joins && service.backlog.0.load(Ordering::Relaxed) {
+            let reason = "many hosts are waiting to enrol: try again in a few seconds";
+            return Err(Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason));
+        }
+        let change = Change::new().expect(PENDING, &self.key, None);
+        let change = change.put(PENDING, &self.key, tables::encode(&pending));
+        service.ledger.change(change, ledger_deadline()).await?;
+        Ok(())
+    }
+}
+
+pub fn pending_key(kind: &str, name: &str) -> String {
+    format!("{kind}/{name}")
+}
+
+/// The registry with every amendment that this querier's ledger has.
+pub async fn current(service: &Service) -> Arc<Registry> {
+    let revision = *service.ledger.watch(AMENDMENTS).borrow();
+    service.fleet.reflecting(revision).await
+}
+
+/// Any querier could do this safely. Leaving it to the leader only saves wasted work.
+pub async fn publish(service: Arc<Service>) {
+    service.fleet.settled().await;
+    let revisions = service.ledger.watch(PENDING);
+    let mut empty_at = None;
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let revision = *revisions.borrow();
+        if empty_at == Some(revision) {
+            continue;
+        }
+        let scan = Scan { limit: MAX_EDITS_PER_VERSION, ..Scan::default() };
+        let ledger = service.ledger.clone();
+        let Ok(rows) = aside(move || ledger.scan(PENDING, scan)).await else { continue };
+        service.backlog.0.store(rows.len() == MAX_EDITS_PER_VERSION, Ordering::Relaxed);
+        if rows.is_empty() {
+            empty_at = Some(revision);
+        } else if service.leader() == Some(&service.config.name)
+            && Instant::now() >= next_version_due(&service)
+            && let Err(refusal) = make_version(&service, rows).await
+        {
+            tracing::warn!(refusal.reason, "cannot amend the registry yet");
+        }
+    }
+}
+
+fn next_version_due(service: &Service) -> Instant {
+    let newest = service.fleet.newest();
+    let relays = newest.registry.serving().count() as u32;
+    newest.arrived + (PACE_PER_RELAY * relays).max(PACE_PER_AGENT * newest.registered)
+}
+
+async fn make_version(service: &Arc<Service>, rows: Vec<Row>) -> Result<(), Refusal> {
+    let (registry, shared) = (current(service).await, service.clone());
+    let change = aside(move || plan(&shared, &registry, &rows)).await?;
+    // After a conflict the rows are still there, or another querier has dealt with them.
+    service.ledger.change(change, ledger_deadline()).await?;
+    Ok(())
+}
+
+fn plan(service: &Service, registry: &Registry, rows: &[Row]) -> Result<Change, Refusal> {
+    let version = rollout::key(registry.version + 1);
+    let mut change = Change::new().expect(AMENDMENTS, &version, None);
+    let mut edits = Vec::new();
+    let mut next_agent = registry.agents.len() as u32;
+    for row in rows {
+        change = change.expect(PENDING, &row.key, Some(row.revision)).delete(PENDING, &row.key);
+        let Pending { edit, by, action, subject } = tables::decode(row)?;
+        if !still_applies(service, registry, &edit) {
+            continue;
+        }
+        change = match edit {
+            Edit::AddAgent { .. } => {
+                next_agent += 1;
+                check_ins::note(change, AgentId(next_agent - 1))
+            }
+            Edit::RemoveAgent(agent) => check_ins::forget(change, agent),
+            _ => change,
+        };
+        change = tables::also_audited(change, &by, &action, &subject);
+        edits.push(edit);
+    }
+    if edits.is_empty() {
+        return Ok(change);
+    }
+    Ok(change.put(AMENDMENTS, &version, tables::encode(&registry.amendment(&edits))))
+}
+
+/// An edit was checked when it was submitted, but another may have been made in between.
+fn still_applies(service: &Service, registry: &Registry, edit: &Edit) -> bool {
+    match edit {
+        Edit::AddAgent { host, key, .. } => {
+            let mut earlier = service.fleet.agents_named(registry, host).into_iter();
+            earlier.all(|id| {
+                let agent = &registry.agents[id.index()];
+                agent.until.is_some() && agent.key != *key
+            })
+        }
+        Edit::RemoveAgent(id) => registry.agents.get(id.index()).is_some_and(|a| a.until.is_none()),
+        Edit::AddRelay { name, .. } => registry.relays.iter().all(|relay| relay.name != *name),
+        Edit::RemoveRelay(id) => {
+            registry.relays.get(id.index()).is_some_and(|relay| !relay.removed)
+        }
+        Edit::MoveQuerier(id, address) => registry.queriers[id.index()].address != *address,
+    }
+}

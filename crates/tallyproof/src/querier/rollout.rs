@@ -1,0 +1,112 @@
+//! Bringing each new registry version from the ledger into use, while questions continue.
+//!
+//! A version is first announced, so that relays fetch their part of it, and only then named in
+//! queries. Otherwise the first question after each change would miss the hosts that it added.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tallyproof_ledger::Scan;
+use tallyproof_registry::{Amendment, Registry};
+use tokio::time::{sleep, sleep_until};
+
+use super::fleet::Edition;
+use super::tables::{self, AMENDMENTS};
+use super::{Refusal, Service, aside};
+
+/// From announcing a version to using it.
+const GRACE: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// Bounds the memory that a long history takes while it is replayed.
+const AMENDMENTS_AT_ONCE: usize = 256;
+
+pub fn key(version: u32) -> String {
+    format!("{version:010}")
+}
+
+pub async fn follow(service: Arc<Service>) {
+    // What is on the disk is replayed while the ledger finds out what is not.
+    advance(&service).await;
+    while !service.ledger.status().caught_up {
+        tokio::time::timeout(RETRY_AFTER, service.ledger.ready()).await.ok();
+    }
+    // Whatever came while this querier was away is in force elsewhere already.
+    let mut revisions = service.ledger.watch(AMENDMENTS);
+    advance(&service).await;
+    put_in_force(&service, service.fleet.registry()).await;
+
+    let mut in_force = service.fleet.registry();
+    // The pace of versions keeps this short.
+    let mut announced: VecDeque<(Instant, Arc<Registry>)> = VecDeque::new();
+    loop {
+        let due = announced.front().map_or_else(Instant::now, |(due, _)| *due);
+        tokio::select! {
+            () = sleep_until(due.into()), if !announced.is_empty() => {
+                let (_, registry) = announced.pop_front().expect("it is not empty");
+                put_in_force(&service, registry.clone()).await;
+                tokio::spawn(retire(std::mem::replace(&mut in_force, registry)));
+            }
+            Ok(()) = revisions.changed() => {
+                let before = service.fleet.registry().version;
+                advance(&service).await;
+                let newest = service.fleet.registry();
+                if newest.version > before {
+                    service.overlay.announce(newest.version).await;
+                    announced.push_back((Instant::now() + GRACE, newest));
+                }
+            }
+            else => return,
+        }
+    }
+}
+
+async fn put_in_force(service: &Service, registry: Arc<Registry>) {
+    let version = registry.version;
+    service.overlay.set_registry(registry).await;
+    service.fleet.set_in_force(version);
+    tracing::info!(version, "queries now use this registry");
+}
+
+/// Outlives the queries that use it, so that freeing it does not fall to the protocol's thread.
+async fn retire(registry: Arc<Registry>) {
+    sleep(Duration::from_secs(6)).await;
+    aside(move || drop(registry)).await;
+}
+
+/// Applies every amendment that the ledger has here.
+async fn advance(service: &Arc<Service>) {
+    loop {
+        let service = service.clone();
+        match aside(move || amended(&service).map(|next| service.fleet.set_newest(next))).await {
+            Ok(()) => return,
+            Err(refusal) => tracing::warn!(refusal.reason, "cannot read the registry's changes"),
+        }
+        sleep(RETRY_AFTER * 4).await;
+    }
+}
+
+fn amended(service: &Service) -> Result<Edition, Refusal> {
+    let revision = *service.ledger.watch(AMENDMENTS).borrow();
+    let old = service.fleet.newest();
+    let mut registry = old.registry.clone();
+    loop {
+        let after = Some(key(registry.version));
+        let scan = Scan { after, limit: AMENDMENTS_AT_ONCE, ..Scan::default() };
+        let rows = service.ledger.scan(AMENDMENTS, scan)?;
+        for row in &rows {
+            let amendment: Amendment = tables::decode(row)?;
+            if amendment.version != registry.version + 1 {
+                return Err(Refusal::unavailable(
+                    "`registry_file` does not belong with this ledger",
+                ));
+            }
+            Arc::make_mut(&mut registry).amend(amendment);
+        }
+        if rows.len() < AMENDMENTS_AT_ONCE {
+            break;
+        }
+    }
+    let unchanged = registry.version == old.registry.version;
+    Ok(Edition { revision, ..if unchanged { old } else { Edition::new(registry, old.atlases) } })
+}

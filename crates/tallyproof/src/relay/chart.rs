@@ -1,0 +1,113 @@
+//! Keeping a relay's chart current.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tallyproof_net::Waker;
+use tallyproof_protocol::Relay;
+use tallyproof_registry::{Chart, SecretKey};
+
+use crate::client::Reply;
+use crate::config::{ClientConfig, RelayConfig};
+use crate::enrolment::{Badge, ChartNews, Member};
+use crate::errand::Errand;
+use crate::files;
+
+/// Spreads out the requests of relays that all start, or all hear of a new version, at once.
+const SPREAD: Duration = Duration::from_secs(1);
+/// Questions may be going unheard while the chart is stale, so the pause stays short.
+const RETRY_AT_MOST: Duration = Duration::from_secs(10);
+/// A large chart is megabytes, and an old copy only means a longer delta after a restart.
+const SAVE_AT_MOST_EVERY: Duration = Duration::from_secs(60);
+
+pub struct ChartKeeper {
+    errand: Errand,
+    path: PathBuf,
+    saved_version: u32,
+    save_after: Instant,
+}
+
+/// The newest chart on this relay's disk.
+pub fn load(config: &RelayConfig) -> Result<Chart> {
+    let first = Chart::from_bytes(&files::read(&config.chart_file)?).with_context(|| {
+        format!("{} is not a chart: enrol this relay again", config.chart_file.display())
+    })?;
+    let newer = files::read(&path(config)).ok().and_then(|bytes| intact(&bytes)).filter(|newer| {
+        (newer.fleet_key, newer.relay) == (first.fleet_key, first.relay)
+            && newer.version > first.version
+    });
+    Ok(newer.unwrap_or(first))
+}
+
+impl ChartKeeper {
+    pub fn new(config: &RelayConfig, key: &SecretKey, chart: &Chart, waker: Waker) -> Self {
+        let client = ClientConfig {
+            url: config.queriers.clone(),
+            token: Badge::new(Member::Relay(chart.relay), key, chart.fleet_key).token(),
+            ca_cert: Some(config.ca_cert.clone()),
+        };
+        Self {
+            errand: Errand::new(client, waker, SPREAD),
+            path: path(config),
+            saved_version: chart.version,
+            save_after: Instant::now(),
+        }
+    }
+
+    pub fn due(&self) -> Option<Instant> {
+        self.errand.due()
+    }
+
+    pub fn tend(&mut self, relay: &mut Relay) {
+        if relay.wanted_version().is_some() {
+            self.errand.hasten(SPREAD, RETRY_AT_MOST);
+        }
+        let path = || format!("/v1/chart?have={}", relay.chart().version);
+        let Some(reply) = self.errand.poll(path) else { return };
+        match reply.and_then(|reply| apply(relay, &reply)) {
+            Ok((_, again)) if relay.wanted_version().is_none() => self.errand.rest(again),
+            Ok((true, _)) => self.errand.rest(SPREAD),
+            // That querier has not heard of the version yet.
+            Ok((false, _)) => self.errand.back_off(),
+            Err(error) => {
+                tracing::info!("cannot check for a newer chart: {error:#}");
+                self.errand.back_off();
+            }
+        }
+        if Instant::now() >= self.save_after {
+            self.save(relay.chart());
+        }
+    }
+
+    pub fn save(&mut self, chart: &Chart) {
+        if chart.version > self.saved_version {
+            let bytes = chart.to_bytes();
+            let checked = [blake3::hash(&bytes).as_bytes(), &bytes[..]].concat();
+            files::write(&self.path, &checked).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            self.saved_version = chart.version;
+            self.save_after = Instant::now() + SAVE_AT_MOST_EVERY;
+        }
+    }
+}
+
+/// Returns whether the chart changed, and when to look again.
+fn apply(relay: &mut Relay, reply: &Reply) -> Result<(bool, Duration)> {
+    let ChartNews { signed_delta, again_in_s } = postcard::from_bytes(&reply.body)?;
+    if let Some(delta) = &signed_delta {
+        let chart = relay.chart().updated(delta)?;
+        tracing::debug!(version = chart.version, bytes = delta.len(), "updated the chart");
+        relay.update(chart);
+    }
+    Ok((signed_delta.is_some(), Duration::from_secs(again_in_s.into())))
+}
+
+/// A key that the disk has damaged would be carried forward by every delta, hence the hash.
+fn intact(file: &[u8]) -> Option<Chart> {
+    let (hash, bytes) = file.split_first_chunk::<32>()?;
+    (blake3::hash(bytes) == *hash).then(|| Chart::from_bytes(bytes).ok())?
+}
+
+fn path(config: &RelayConfig) -> PathBuf {
+    config.data_dir.join("newest-chart.bin")
+}

@@ -1,0 +1,94 @@
+//! Joining a fleet, from the side of the new agent or relay.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tallyproof_registry::{Chart, SecretKey};
+
+use crate::agent::Identity;
+use crate::client::Client;
+use crate::config::{AgentConfig, ClientConfig, RelayConfig};
+use crate::enrolment::{AgentApplication, RelayApplication};
+use crate::files;
+
+/// Makes a key in `dir`, enrols it, and writes the agent's config beside it unless there is one.
+/// `labels` are the host's name, store and region. Safe to repeat.
+pub fn enrol_agent(
+    dir: &Path,
+    data_dir: &Path,
+    fleet: &ClientConfig,
+    labels: [String; 3],
+) -> Result<PathBuf> {
+    let key = own_key(&dir.join("agent.key"))?;
+    let [host, store, region] = labels;
+    let application = AgentApplication::new(&key, host, store, region);
+    let reply = join(dir, fleet)?.until_done(|client| client.post("/v1/hosts", &application))?;
+    let Identity { credentials, .. } = reply.json()?;
+    files::write_secret(&dir.join("credentials.json"), &reply.body)?;
+
+    let relay = credentials.card.relays.first().map(|relay| relay.address);
+    let config = AgentConfig {
+        key_file: "agent.key".into(),
+        credentials_file: "credentials.json".into(),
+        data_dir: std::path::absolute(data_dir)?,
+        listen_udp: any_address(relay.is_some_and(|relay| relay.is_ipv6()), 0),
+        queriers: fleet.url.clone(),
+        ca_cert: "ca.pem".into(),
+        facts: Default::default(),
+    };
+    let path = dir.join("agent.toml");
+    if !path.exists() {
+        config.save(&path)?;
+    }
+    Ok(path)
+}
+
+/// Like [`enrol_agent`], for a relay that others can reach at `address`.
+pub fn enrol_relay(
+    dir: &Path,
+    data_dir: &Path,
+    fleet: &ClientConfig,
+    name: String,
+    address: SocketAddr,
+) -> Result<PathBuf> {
+    let key = own_key(&dir.join("relay.key"))?;
+    let application = RelayApplication::new(&key, name, address);
+    let reply = join(dir, fleet)?.until_done(|client| client.post("/v1/relays", &application))?;
+    files::write_secret(&dir.join("chart.bin"), &reply.json::<Chart>()?.to_bytes())?;
+
+    let config = RelayConfig {
+        key_file: "relay.key".into(),
+        chart_file: "chart.bin".into(),
+        data_dir: std::path::absolute(data_dir)?,
+        listen_udp: any_address(address.is_ipv6(), address.port()),
+        udp_offload: false,
+        queriers: fleet.url.clone(),
+        ca_cert: "ca.pem".into(),
+    };
+    let path = dir.join("relay.toml");
+    if !path.exists() {
+        config.save(&path)?;
+    }
+    Ok(path)
+}
+
+pub fn any_address(ipv6: bool, port: u16) -> SocketAddr {
+    if ipv6 { (Ipv6Addr::UNSPECIFIED, port).into() } else { (Ipv4Addr::UNSPECIFIED, port).into() }
+}
+
+/// The key is on the disk before anyone hears of it, so that an enrolment cut short can go on.
+fn own_key(path: &Path) -> Result<SecretKey> {
+    if !path.exists() {
+        files::write_key(path, &SecretKey::generate())?;
+    }
+    files::read_key(path)
+}
+
+fn join(dir: &Path, fleet: &ClientConfig) -> Result<Client> {
+    let client = Client::new(fleet)?;
+    client.prefer(rand::random::<u8>().into());
+    let ca_cert = fleet.ca_cert.as_ref().context("set TALLYPROOF_CA_CERT to the fleet's ca.pem")?;
+    files::write(&dir.join("ca.pem"), &files::read(ca_cert)?)?;
+    Ok(client)
+}

@@ -1,0 +1,67 @@
+use serde_json::{Value, json};
+
+use crate::rig::{Rig, eventually};
+
+#[test]
+fn every_route_but_the_health_checks_needs_a_token() {
+    let rig = Rig::start(3, 0, 0);
+    let document: Value = rig.client.get("/openapi.json").unwrap().json().unwrap();
+    let mut open = Vec::new();
+    for stranger in [rig.client_with(""), rig.client_with("tp_00")] {
+        for (path, methods) in document["paths"].as_object().unwrap() {
+            let url = path.replace(['{', '}'], "");
+            for method in methods.as_object().unwrap().keys() {
+                let reply = match method.as_str() {
+                    "get" => stranger.get(&url),
+                    "post" => stranger.post(&url, &json!({})),
+                    "put" => stranger.put(&url, &json!({})),
+                    _ => stranger.delete(&url),
+                };
+                if reply.unwrap().status != 401 {
+                    open.push(path.as_str());
+                }
+            }
+        }
+    }
+    assert_eq!(open, ["/healthz", "/readyz", "/healthz", "/readyz"]);
+}
+
+#[test]
+fn a_token_does_only_what_its_role_allows_until_it_is_revoked() {
+    let rig = Rig::start(3, 0, 0);
+    let secrets = ["reader", "analyst", "agent"]
+        .map(|role| rig.run(&["token", "create", &format!("an-{role}"), "--role", role]));
+    let [reader, analyst, agent] = secrets.each_ref().map(|secret| rig.client_with(secret));
+
+    assert_eq!(reader.get_at(2, "/v1/queries").unwrap().status, 200);
+    assert_eq!(reader.ask_at(1, "true", None).unwrap().status, 403);
+    assert_eq!(agent.get("/v1/fleet").unwrap().status, 403);
+    assert_eq!(analyst.get("/v1/tokens").unwrap().status, 403);
+    assert_eq!(analyst.ask("true").unwrap().json::<Value>().unwrap()["asked_by"], "an-analyst");
+    analyst.put("/v1/questions/all", &json!({ "where": "true" })).unwrap().success().unwrap();
+    let named: Value = reader.get("/v1/questions").unwrap().json().unwrap();
+    assert_eq!(named["questions"][0]["where"], "true");
+
+    rig.run(&["token", "revoke", "an-analyst"]);
+    eventually("the revoked token fails everywhere", || {
+        (0..3).all(|querier| analyst.get_at(querier, "/v1/whoami").unwrap().status == 401)
+    });
+    let audit = rig.run(&["audit"]);
+    let actions: Vec<_> = audit.lines().filter_map(|line| line.split_whitespace().nth(2)).collect();
+    assert_eq!(actions[..3], ["token.revoke", "question.name", "token.create"]);
+    assert!(!(audit + &rig.run(&["token", "list", "--json"])).contains(&secrets[1]));
+}
+
+#[test]
+fn the_first_token_and_a_certificate_can_be_replaced() {
+    let mut rig = Rig::start(3, 0, 0);
+    rig.run(&["certify", "fleet", "q1", "127.0.0.1"]);
+    assert!(rig.stop("q1", rustix::process::Signal::TERM));
+    rig.launch("q1");
+    rig.await_ready(0);
+
+    assert_eq!(rig.client.delete("/v1/tokens/admin").unwrap().status, 409);
+    let second = rig.client_with(&rig.run(&["token", "create", "ann", "--role", "admin"]));
+    second.delete("/v1/tokens/admin").unwrap().success().unwrap();
+    eventually("the first token fails", || rig.client.get("/v1/whoami").unwrap().status == 401);
+}

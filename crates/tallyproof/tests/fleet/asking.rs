@@ -1,0 +1,59 @@
+use std::{fs, thread};
+
+use serde_json::{Value, json};
+
+use crate::rig::{QUESTION, Rig};
+
+#[test]
+fn an_answer_is_saved_reads_back_the_same_everywhere_and_verifies_offline() {
+    let rig = Rig::start(3, 3, 4);
+    let reply = rig.client.ask_at(0, QUESTION, None).unwrap();
+    let answer: Value = reply.json().unwrap();
+    assert_eq!((&answer["status"], &answer["count"]), (&json!("verified"), &json!(2)), "{answer}");
+    assert_eq!((&answer["saved"], &answer["asked_by"]), (&json!(true), &json!("admin")));
+
+    let id = answer["id"].as_str().unwrap();
+    for querier in 0..3 {
+        assert_eq!(
+            rig.client.get_at(querier, &format!("/v1/queries/{id}")).unwrap().body,
+            reply.body
+        );
+        assert_eq!(rig.client.get_at(querier, "/v1/queries/00").unwrap().status, 404);
+    }
+    let found: Value = rig.client.get("/v1/queries?text=PATCH").unwrap().json().unwrap();
+    assert_eq!(found["answers"], json!([answer]));
+
+    let mut evidence: Value =
+        rig.client.get(&format!("/v1/queries/{id}/evidence")).unwrap().json().unwrap();
+    fs::write(rig.path("fleet.json"), rig.client.get("/v1/fleet").unwrap().body).unwrap();
+    let verify = |evidence: &Value| {
+        fs::write(rig.path("evidence.json"), format!("{evidence:#}")).unwrap();
+        let mut command = rig.command(&["verify", "evidence.json", "--fleet", "fleet.json"]);
+        command.output().unwrap().status.code()
+    };
+    assert_eq!(verify(&evidence), Some(0));
+    evidence["witnesses"][0]["signature"] = evidence["witnesses"][1]["signature"].clone();
+    assert_eq!(verify(&evidence), Some(1));
+
+    assert_eq!(rig.ask(QUESTION).0, 0);
+    let (code, refusal) = rig.ask("patch == ");
+    assert_eq!((code, &refusal["status"], &refusal["line"]), (5, &json!("refused"), &json!(1)));
+}
+
+#[test]
+fn racing_repeats_of_an_idempotency_key_save_one_answer() {
+    let rig = Rig::start(3, 3, 2);
+    let client = &rig.client;
+    let replies: Vec<_> = thread::scope(|scope| {
+        let ask =
+            |n: usize| scope.spawn(move || client.ask_at(n % 3, QUESTION, Some("k")).unwrap().body);
+        (0..9).map(ask).collect::<Vec<_>>().into_iter().map(|ask| ask.join().unwrap()).collect()
+    });
+    assert!(replies.iter().all(|reply| *reply == replies[0]));
+    assert_eq!(client.ask_at(2, QUESTION, Some("k")).unwrap().body, replies[0]);
+    let found: Value = client.get("/v1/queries?text=patch").unwrap().json().unwrap();
+    assert_eq!(found["answers"].as_array().unwrap().len(), 1);
+
+    let other = client.ask_at(1, "false", Some("k")).unwrap();
+    assert_eq!((other.status, &other.json::<Value>().unwrap()["status"]), (422, &json!("refused")));
+}

@@ -1,0 +1,7 @@
+//! The shipped program, driven from outside as an operator or an analyst would.
+
+mod access;
+mod asking;
+mod failover;
+mod membership;
+mod rig;

@@ -1,0 +1,66 @@
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tallyproof::enrolment::AgentApplication;
+use tallyproof_registry::SecretKey;
+
+use crate::rig::{QUESTION, Rig};
+
+#[test]
+fn a_revoked_host_counts_for_nothing_and_old_evidence_still_verifies() {
+    let mut rig = Rig::start(3, 3, 3);
+    let (_, before) = rig.ask(QUESTION);
+    rig.run(&["host", "revoke", "h0"]);
+    let (code, after) = rig.ask(QUESTION);
+    assert_eq!((code, &after["hosts"], &after["registered"]), (0, &json!(["h1"]), &json!(2)));
+    assert_eq!(after["named_relays"], json!([]));
+
+    let again = ["enrol", "agent", "--host", "h0", "--store", "s0", "--dir", "h0"];
+    let refused = rig.command(&again).output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("revoked"));
+    rig.stop("h0", Signal::TERM);
+    fs::remove_dir_all(rig.path("h0")).unwrap();
+    rig.add(&["h0".into()]);
+    rig.await_hosts(0, 3);
+
+    let evidence = format!("/v1/queries/{}/evidence", before["id"].as_str().unwrap());
+    fs::write(rig.path("evidence.json"), rig.client.get(&evidence).unwrap().body).unwrap();
+    fs::write(rig.path("fleet.json"), rig.client.get("/v1/fleet").unwrap().body).unwrap();
+    let verified = rig.run(&["verify", "evidence.json", "--fleet", "fleet.json", "--json"]);
+    assert_eq!(serde_json::from_str::<Value>(&verified).unwrap()["count"], 2);
+}
+
+#[test]
+fn agents_follow_their_stores_when_every_relay_is_replaced() {
+    let mut rig = Rig::start(3, 2, 2);
+    rig.add(&["r2".into(), "r3".into()]);
+    for old in ["r0", "r1"] {
+        rig.run(&["remove-relay", old]);
+        assert!(rig.stop(old, Signal::TERM));
+    }
+    rig.await_hosts(0, 2);
+
+    // All that they have left is the chart from before their stores came to them.
+    for relay in ["r2", "r3"] {
+        rig.stop(relay, Signal::KILL);
+        fs::remove_dir_all(rig.path(relay).join("data")).unwrap();
+        rig.launch(relay);
+    }
+    rig.await_hosts(1, 2);
+}
+
+#[test]
+fn an_enrolment_token_cannot_take_a_hosts_name_or_secret() {
+    let rig = Rig::start(3, 1, 1);
+    let thief = rig.client_with(&rig.run(&["token", "create", "rollout", "--role", "agent"]));
+    let mut application =
+        AgentApplication::new(&SecretKey::generate(), "h0".into(), "s0".into(), "default".into());
+    assert_eq!(thief.post("/v1/hosts", &application).unwrap().status, 409);
+
+    let host: Value = rig.client.get("/v1/hosts/h0").unwrap().json().unwrap();
+    application.key = serde_json::from_value(host["key"].clone()).unwrap();
+    assert_eq!(thief.post("/v1/hosts", &application).unwrap().status, 400);
+    let badge = format!("agent_0_{}", application.signature);
+    assert_eq!(rig.client_with(&badge).get("/v1/card").unwrap().status, 401);
+}

@@ -1,0 +1,188 @@
+//! A small fleet of real processes on loopback, set up with the commands that an operator uses.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::{TcpListener, UdpSocket};
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tallyproof::client::Client;
+use tallyproof::config::{AgentConfig, ClientConfig};
+use tempfile::TempDir;
+
+/// Matches `h0` and `h1`, and no other host.
+pub const QUESTION: &str = r#"patch == "7.2""#;
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Rig {
+    dir: TempDir,
+    processes: BTreeMap<String, Child>,
+    pub client: Client,
+}
+
+impl Rig {
+    /// Starts queriers `q1`.., relays `r0`.. and agents `h0`.., and waits until all are heard.
+    pub fn start(queriers: usize, relays: usize, agents: usize) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let mut init = Command::new(env!("CARGO_BIN_EXE_tallyproof"));
+        init.current_dir(&dir).args(["init", "fleet", "--data-dir", "data", "--keepalive-s", "2"]);
+        init.args((0..queriers).map(|_| format!("127.0.0.1:{}", free_port())));
+        succeeded(init.output().unwrap());
+        let config = ClientConfig::load(&dir.path().join("fleet/client.toml")).unwrap();
+        let mut rig =
+            Self { dir, processes: BTreeMap::new(), client: Client::new(&config).unwrap() };
+        (1..=queriers).for_each(|n| rig.launch(&format!("q{n}")));
+        (0..queriers).for_each(|querier| rig.await_ready(querier));
+        rig.add(&(0..relays).map(|n| format!("r{n}")).collect::<Vec<_>>());
+        rig.add(&(0..agents).map(|n| format!("h{n}")).collect::<Vec<_>>());
+        if agents > 0 {
+            (0..queriers).for_each(|querier| rig.await_hosts(querier, agents));
+        }
+        rig
+    }
+
+    /// Enrols and starts relays and agents, which are told apart by their first letter.
+    pub fn add(&mut self, names: &[String]) {
+        thread::scope(|scope| names.iter().for_each(|name| drop(scope.spawn(|| self.enrol(name)))));
+        names.iter().for_each(|name| self.launch(name));
+    }
+
+    pub fn launch(&mut self, name: &str) {
+        let (role, dir) = match &name[..1] {
+            "q" => ("querier", format!("fleet/{name}")),
+            "r" => ("relay", name.into()),
+            _ => ("agent", name.into()),
+        };
+        let log = File::options().create(true).append(true).open(self.path(&format!("{name}.log")));
+        let mut command = self.command(&[role, "--config", &format!("{dir}/{role}.toml")]);
+        let child = command.stdout(Stdio::null()).stderr(log.unwrap()).spawn().unwrap();
+        self.processes.insert(name.into(), child);
+    }
+
+    pub fn signal(&self, name: &str, signal: Signal) {
+        kill_process(Pid::from_child(&self.processes[name]), signal).unwrap();
+    }
+
+    /// Returns whether it exited with success.
+    pub fn stop(&mut self, name: &str, signal: Signal) -> bool {
+        self.signal(name, signal);
+        self.processes.remove(name).unwrap().wait().unwrap().success()
+    }
+
+    /// The shipped program, with the admin's config.
+    pub fn command(&self, args: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tallyproof"));
+        command.env_clear().env("TALLYPROOF_CONFIG", "fleet/client.toml");
+        command.current_dir(&self.dir).args(args);
+        command
+    }
+
+    /// Runs a command that must succeed, and returns what it printed.
+    pub fn run(&self, args: &[&str]) -> String {
+        succeeded(self.command(args).output().unwrap())
+    }
+
+    /// The exit code and JSON of `tallyproof ask`.
+    pub fn ask(&self, expression: &str) -> (i32, Value) {
+        let output = self.command(&["ask", expression, "--json"]).output().unwrap();
+        (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
+    }
+
+    pub fn client_with(&self, token: &str) -> Client {
+        let config = ClientConfig::load(&self.path("fleet/client.toml")).unwrap();
+        Client::new(&ClientConfig { token: token.into(), ..config }).unwrap()
+    }
+
+    pub fn path(&self, relative: &str) -> PathBuf {
+        self.dir.path().join(relative)
+    }
+
+    pub fn await_ready(&self, querier: usize) {
+        eventually("a querier is ready", || {
+            self.client.get_at(querier, "/readyz").is_ok_and(|reply| reply.status == 200)
+        });
+    }
+
+    /// Waits until exactly this many hosts are registered, and all of them are heard.
+    pub fn await_hosts(&self, querier: usize, hosts: usize) {
+        eventually("every host is heard", || {
+            let reply = self.client.ask_at(querier, "true", None).and_then(|reply| reply.json());
+            reply.is_ok_and(|answer: Value| {
+                answer["count"] == hosts && answer["registered"] == hosts && answer["saved"] == true
+            })
+        });
+    }
+
+    fn enrol(&self, name: &str) {
+        if name.starts_with('r') {
+            self.run(&[
+                "enrol",
+                "relay",
+                name,
+                &format!("127.0.0.1:{}", free_port()),
+                "--dir",
+                name,
+            ]);
+            return;
+        }
+        let number: usize = name[1..].parse().unwrap();
+        let store = format!("s{}", number % 2);
+        self.run(&["enrol", "agent", "--host", name, "--store", &store, "--dir", name]);
+
+        let facts = self.path(name).join("facts");
+        fs::create_dir_all(&facts).unwrap();
+        let patch = json!({ "patch": if number < 2 { "7.2" } else { "7.3" } });
+        fs::write(facts.join("till.json"), patch.to_string()).unwrap();
+        let path = self.path(name).join("agent.toml");
+        let mut config = AgentConfig::load(&path).unwrap();
+        config.facts.directory = facts;
+        config.save(&path).unwrap();
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        for child in self.processes.values_mut() {
+            child.kill().and_then(|()| child.wait()).ok();
+        }
+        if thread::panicking() {
+            self.dir.disable_cleanup(true);
+            eprintln!("the fleet's logs are in {}", self.dir.path().display());
+        }
+    }
+}
+
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(200));
+    }
+}
+
+fn succeeded(output: Output) -> String {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+/// A port below the kernel's ephemeral range, with the ledger's port above it free too.
+fn free_port() -> u16 {
+    static GIVEN: std::sync::Mutex<Vec<u16>> = std::sync::Mutex::new(Vec::new());
+    let mut given = GIVEN.lock().unwrap();
+    loop {
+        let port = rand::random_range(24_000..32_000);
+        let free = |port| {
+            !given.contains(&port)
+                && TcpListener::bind(("0.0.0.0", port)).is_ok()
+                && UdpSocket::bind(("0.0.0.0", port)).is_ok()
+        };
+        if free(port) && free(port + 100) {
+            given.extend([port, port + 100]);
+            return port;
+        }
+    }
+}
