@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 use crate::{
-    Fault, Lab, Options, Seed, archive, bench, demo, inventory, larkspur, node, supervisor,
+    Fault, Lab, Options, Seed, archive, bench, churn, demo, inventory, larkspur, node, supervisor,
 };
 
 /// Runs a whole Tallyproof fleet on lossy links, breaks it, and measures it.
@@ -52,6 +52,8 @@ enum Command {
     Bench(bench::Settings),
     /// Save a great many answers, and report restart, read and refill times, and memory
     Archive(archive::Settings),
+    /// Enrol and revoke hosts at a steady rate, and check that every answer keeps up
+    Churn(churn::Settings),
     /// Print what each process of a running fleet has used so far, as JSON
     Meter {
         #[arg(long)]
@@ -90,6 +92,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Fault { dir, fault } => Lab::attach(&dir)?.fault(fault)?,
         Command::Bench(settings) => return bench::run(&settings),
         Command::Archive(settings) => archive::run(&settings)?,
+        Command::Churn(settings) => return churn::run(&settings),
         Command::Meter { dir } => {
             serde_json::to_writer(io::stdout().lock(), &Lab::attach(&dir)?.meter()?)?;
         }

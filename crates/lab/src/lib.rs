@@ -14,6 +14,7 @@
 
 mod archive;
 pub mod bench;
+mod churn;
 pub mod cli;
 mod demo;
 mod fault;

@@ -5,4 +5,5 @@ mod api;
 mod faults;
 mod ledger;
 mod lifecycle;
+mod real_agent;
 mod rig;

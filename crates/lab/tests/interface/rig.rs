@@ -15,7 +15,7 @@ use tempfile::TempDir;
 pub const LAB: &str = env!("CARGO_BIN_EXE_tallyproof-lab");
 
 /// Cargo tells a test only of its own package's programs, and builds only those for `test -p`.
-static TALLYPROOF: LazyLock<PathBuf> = LazyLock::new(|| {
+pub static TALLYPROOF: LazyLock<PathBuf> = LazyLock::new(|| {
     let path = Path::new(LAB).with_file_name("tallyproof");
     if !path.exists() {
         let profile = if cfg!(debug_assertions) { "dev" } else { "release" };

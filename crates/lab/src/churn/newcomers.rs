@@ -1,0 +1,78 @@
+//! Agents that enrol through the API while a fleet runs, all on one thread.
+
+use std::{
+    collections::HashMap,
+    io::Write,
+    os::{fd::AsFd, unix::net::UnixStream},
+    sync::{Arc, mpsc},
+    thread,
+};
+
+use anyhow::{Result, anyhow};
+use tallyproof::{agent::Identity, client::Client, enrolment::AgentApplication};
+use tallyproof_net::{Clock, UdpLink};
+use tallyproof_protocol::{Agent, Node, Outbox, Reader, addressee};
+use tallyproof_question::Host;
+use tallyproof_registry::SecretKey;
+
+use crate::{Weather, link::LossyLink};
+
+const MAX_WAITING: usize = 1024;
+
+/// Dropping it stops them all.
+pub(super) struct Newcomers {
+    arrivals: mpsc::SyncSender<(SecretKey, Identity)>,
+    /// A byte for each arrival, so that the thread can wait for them and for datagrams at once.
+    bell: UnixStream,
+}
+
+impl Newcomers {
+    pub fn start(weather: Weather) -> Result<Self> {
+        let socket = UdpLink::bind(([127, 0, 0, 1], 0).into())?;
+        let (arrivals, arrived) = mpsc::sync_channel(MAX_WAITING);
+        let (bell, rung) = UnixStream::pair()?;
+        thread::spawn(move || run(LossyLink::new(vec![socket], weather), &arrived, rung));
+        Ok(Self { arrivals, bell })
+    }
+
+    /// Returns once the host has its credentials, and its agent is starting.
+    pub fn enrol(&self, client: &Client, host: &str, store: &str) -> Result<()> {
+        let key = SecretKey::generate();
+        let application = AgentApplication::new(&key, host.into(), store.into(), "new".into());
+        let identity =
+            client.until_done(|client| client.post("/v1/hosts", &application))?.json()?;
+        self.arrivals.send((key, identity)).map_err(|_| anyhow!("the newcomers have stopped"))?;
+        Ok((&self.bell).write_all(&[0])?)
+    }
+}
+
+fn run(
+    mut link: LossyLink,
+    arrived: &mpsc::Receiver<(SecretKey, Identity)>,
+    mut bell: UnixStream,
+) -> Result<()> {
+    let (clock, reader, mut outbox) = (Clock::start(), Reader::new(), Outbox::default());
+    let mut agents = HashMap::new();
+    loop {
+        let due = agents.values().filter_map(Agent::wake_at).min();
+        if link.wait(due.map(|due| clock.instant(due)), bell.as_fd())? {
+            std::io::Read::read_exact(&mut bell, &mut [0])?;
+            let (key, Identity { host, store, region, credentials }) = arrived.recv()?;
+            let host = Arc::new(Host::new(&host, &store, &region, Default::default()));
+            let (id, seed) = (credentials.agent, rand::random());
+            agents
+                .insert(id, Agent::new(key, credentials, host, reader.clone(), seed, clock.now()));
+        }
+        let now = clock.now();
+        link.deliver(|from, datagram| {
+            if let Some(agent) = addressee(datagram).and_then(|id| agents.get_mut(&id)) {
+                agent.receive(now, from, datagram, &mut outbox);
+            }
+        });
+        for agent in agents.values_mut().filter(|it| it.wake_at().is_some_and(|due| due <= now)) {
+            agent.wake(now, &mut outbox);
+        }
+        link.send(0, 0, &outbox);
+        outbox.clear();
+    }
+}
