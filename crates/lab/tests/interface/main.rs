@@ -1,6 +1,7 @@
 //! What outside scripts rely on, tested the way they use it: through the two programs, `lab.json`
 //! and HTTPS.
 
+mod analyst;
 mod api;
 mod faults;
 mod ledger;

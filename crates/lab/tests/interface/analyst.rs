@@ -1,0 +1,53 @@
+//! What the analyst's commands say to a person.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::rig::{Rig, eventually, list, text};
+
+#[test]
+fn the_commands_tell_no_match_from_no_answer() {
+    let rig = Rig::with_inventory(&[]);
+    let says = |words: &[&str], code, expected: &[&str]| {
+        let output = rig.tallyproof(words);
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_eq!(output.status.code(), Some(code), "{words:?}: {said}");
+        assert!(expected.iter().all(|part| said.contains(part)), "{words:?}: {said}");
+        assert!(!said.contains('\x1b'), "{words:?} sent an escape to a pipe: {said:?}");
+        said
+    };
+
+    says(&["ask", "n < 0"], 0, &["VERIFIED  No host matches", "Saved as"]);
+    says(&["ask", "n < 12"], 0, &["12 hosts match", "west  s0  h0\n", "and 2 more"]);
+    says(&["ask", "n < 12", "--all"], 0, &["west  s9  h9\n"]);
+    says(&["ask", "evne"], 0, &["failed on nearly every host", "Did you mean `even`?"]);
+    says(&["ask", "n = 1"], 5, &["refused:", "\n  n = 1\n    ^\n"]);
+    says(&["ask", "--named", "absent"], 1, &["no question is named"]);
+    says(&["watch", "n = 1"], 5, &["^"]);
+    let watched = says(&["watch", "n < 3", "--every", "1s", "--times", "2"], 0, &["NO ANSWER"]);
+    assert_eq!(watched.matches("verified").count(), 2);
+
+    let id = rig.verified("n == 7 && host != '\x1b[2J'")["id"].clone();
+    says(&["show", text(&id)], 0, &["\\u{1b}[2J", "by admin", "1 host matches"]);
+    says(&["evidence", text(&id), "-o", "evidence.json", "--fleet", "fleet.json"], 0, &[]);
+    says(&["verify", "evidence.json", "--fleet", "fleet.json"], 0, &["Valid evidence", "h7"]);
+    fs::write(rig.dir.path().join("evidence.json"), "{}").unwrap();
+    says(&["verify", "evidence.json", "--fleet", "fleet.json"], 1, &["rejected:"]);
+    let found = says(&["history", "N == 7 &&", "--by", "admin", "--json"], 0, &[]);
+    assert_eq!(serde_json::from_str::<Value>(&found).unwrap()["id"], id);
+    assert_eq!(says(&["history", "-n", "3"], 0, &["QUESTION"]).lines().count(), 4);
+
+    says(&["relays"], 0, &["0 quarantined"]);
+    says(&["stores", "s3"], 0, &["10 stores: 0 out of reach", "s3     ok     west"]);
+    says(&["stores", "s33"], 1, &["--all lists them"]);
+    rig.fault(&["offline", "s0", "s1", "s2", "s3", "s4"]);
+    says(&["ask", "n < 0"], 3, &["SUSPECT  No answer from", "not as clean"]);
+    says(&["history", "--status", "suspect"], 0, &["n < 0"]);
+    eventually("the silent stores are listed", || {
+        rig.ask("n < 0");
+        let listed: Value = serde_json::from_str(&says(&["stores", "--json"], 0, &[])).unwrap();
+        list(&listed["stores"]).iter().filter(|store| store["state"] == json!("unheard")).count()
+            == 5
+    });
+}

@@ -1,0 +1,278 @@
+// The console in a real browser, against real queriers, relays and agents on lossy links.
+//
+// The tests share one fleet and run in order, with those that break it last. Any script error,
+// breach of the content security policy or request to a stranger fails the test that caused it.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, afterEach, before, beforeEach, test } from "node:test";
+import { startBrowser, startLab } from "./lab.js";
+
+/** Far more than anything needs, even on a busy machine. */
+const PATIENCE_MS = 60_000;
+const HOSTILE = ["<script>alert(1)</script>", '"><img src=x onerror=alert(2)>', "=1+1", "a\u202eb"];
+const HOSTS = Array.from({ length: 1200 }, (_, n) => ({
+  host: HOSTILE[n] ?? `till-${n}`,
+  store: `s${n % 12}`,
+  region: n % 12 < 6 ? "west" : "east",
+  facts: { n, patch: n % 100 === 7 ? "7.2" : "7.3", infected: n === 50 },
+}));
+
+let lab, browser, context, page, mishaps;
+
+before(async () => {
+  [lab, browser] = await Promise.all([startLab(HOSTS), startBrowser()]);
+});
+
+after(() => Promise.all([browser?.close(), lab?.stop()]));
+
+beforeEach(async () => {
+  context = await browser.newContext({ ignoreHTTPSErrors: true });
+  context.setDefaultTimeout(PATIENCE_MS);
+  page = await context.newPage();
+  mishaps = [];
+  page.on("pageerror", (error) => mishaps.push(error.message));
+  page.on("dialog", (dialog) => {
+    if (dialog.type() !== "confirm") mishaps.push(`a script ran: ${dialog.message()}`);
+    dialog.accept();
+  });
+  page.on("request", (request) => {
+    if (!lab.queriers.some(({ url }) => request.url().includes(url))) mishaps.push(request.url());
+  });
+  await page.exposeFunction("breached", (directive) => mishaps.push(directive));
+  await page.addInitScript(() => {
+    addEventListener("securitypolicyviolation", (event) => breached(event.violatedDirective));
+  });
+  await page.goto(lab.queriers[0].url);
+  await signIn(lab.token);
+  await page.getByLabel("How many hosts match").waitFor();
+});
+
+afterEach(async () => {
+  await context.close();
+  assert.deepEqual(mishaps, []);
+});
+
+test("a verified answer names its hosts, has a link, and has evidence that verifies", async () => {
+  assert.equal(await ask('patch == "7.2"'), "12 hosts match");
+  assert.deepEqual(await badges(), ["Verified", "Saved"]);
+  assert.deepEqual(await figures(), ["12", "1,188", "None seen", "None seen"]);
+  await see(".hosts h2", "all");
+  await see(".regions section", /^east8 in 2 stores.*s7.*till-7(?!\d)/);
+
+  await lab.tallyproof("evidence", page.url().slice(-32), "--fleet", "fleet.json");
+  const evidence = await download("Download evidence");
+  const { stdout } = await lab.tallyproof("verify", evidence, "--fleet", "fleet.json");
+  assert.match(stdout, /12 hosts match/);
+
+  await page.goto(page.url().replace(lab.queriers[0].url, lab.queriers[2].url));
+  await signIn(lab.token);
+  await see(".headline", "12 hosts match");
+});
+
+test("a common answer has an interval, and its hosts are labelled as a sample", async () => {
+  assert.match(await ask("n >= 100"), /^About 1,\d\d\d hosts match$/);
+  await see("[data-part=matched]", /\d to 1,\d\d\d, 95% sure/);
+  await see(".hosts h2", "sample");
+});
+
+test("no match, failure and silence each read differently", async () => {
+  assert.equal(await ask("n < 0"), "No host matches");
+  assert.equal(await ask('pacth == "7.2"'), "The question failed on nearly every host");
+  assert.deepEqual(await figures(), ["0", "None seen", "≈ 1,200", "None seen"]);
+  await page.locator(".slips").getByRole("button", { name: "patch" }).click();
+  assert.equal(await page.locator("#where").inputValue(), 'patch == "7.2"');
+
+  const { usual, cases } = JSON.parse(readFileSync(new URL("readings.json", import.meta.url)));
+  const read = async (answer) => {
+    const { headline, split } = await import("/console/reading.js");
+    return { headline: headline(answer), split: Object.values(split(answer)) };
+  };
+  for (const { answer, ...expected } of cases) {
+    assert.deepEqual(await page.evaluate(read, { ...usual, ...answer }), expected);
+  }
+});
+
+test("a syntax error is marked in place, before and after asking", async () => {
+  const mistaken = 'host != "😀" &&\n  n = 1';
+  await page.locator("#where").fill(mistaken);
+  await see("[data-flaw=mistake] .note", "Line 2, column 5");
+  const marked = await page
+    .locator("mark")
+    .evaluate((mark) => mark.previousSibling.data + mark.innerText);
+  assert.equal(marked, 'host != "😀" &&\n  n =');
+  assert.equal(await ask(mistaken), "Not asked: the expression has a mistake");
+  assert.equal(await page.locator(".tile").count(), 0);
+});
+
+test("a script tag in a host name or an expression is only ever text", async () => {
+  const expression = `n < 4 && host != "<img src=x onerror=alert(3)>"`;
+  assert.equal(await ask(expression), "4 hosts match");
+  await see(".regions li", "script");
+  const shown = await page.locator(".regions li").allTextContents();
+  assert.deepEqual(shown.sort(), [...HOSTILE.slice(0, 3), "a\\u{202e}b"].sort());
+  const csv = readFileSync(await download("Download CSV"), "utf8");
+  assert.match(csv, /^"'=1\+1","s2","west","every match heard","verified",/m);
+  assert.match(csv, /^"""><img src=x onerror=alert\(2\)>","s1"/m);
+  await go("History");
+  await see(".saved td", expression);
+  assert.equal(await page.locator("main img, main script").count(), 0);
+});
+
+test("the policy would stop markup and strangers even if the console tried them", async () => {
+  await assert.rejects(
+    page.evaluate(() => (document.body.innerHTML = "<b>")),
+    /TrustedHTML/,
+  );
+  await page.evaluate(async () => {
+    const stopped = new Promise((resolve) => {
+      addEventListener(
+        "securitypolicyviolation",
+        (event) => event.violatedDirective === "connect-src" && resolve(),
+      );
+    });
+    await Promise.allSettled([fetch("https://127.0.0.1:1/"), stopped]);
+    await breached("done");
+  });
+  assert.deepEqual(mishaps.splice(0), ["require-trusted-types-for", "connect-src", "done"]);
+});
+
+test("history finds answers by text, asker and status, and keeps named questions", async () => {
+  await ask("n == 77");
+  await press("Name this question");
+  await page.keyboard.type("lucky\n");
+  await see("[role=status]", "Named lucky");
+  assert.match((await lab.tallyproof("ask", "--named", "lucky")).stdout, /till-77/);
+
+  await go("History");
+  await see(".questions tr", /lucky.*n == 77/);
+  await page.keyboard.type("N == 77");
+  await page.keyboard.press("Tab");
+  await page.keyboard.type("admin\n");
+  await page.waitForURL(/asked_by=admin/);
+  await see(".saved tbody", /^(?!.*patch).*n == 77.*n == 77/);
+  await page.getByLabel("Status").selectOption("suspect");
+  await press("Search");
+  await see(".saved", "No saved answer fits.");
+  await press("Forget");
+  await see(".questions", "None yet");
+});
+
+test("a watch shows growth, and silence is marked instead of passing for a cure", async () => {
+  await go("Watch");
+  await page.getByLabel("How often").selectOption("2");
+  await page.locator("#where").fill("infected");
+  await press("Start");
+  await see(".headline", "1 host matches");
+  const stricken = HOSTS.slice(100, 130);
+  await lab.setFacts(
+    stricken.map((host) => ({ ...host, facts: { ...host.facts, infected: true } })),
+  );
+  await see(".advice", /Growing: from 1 at .* to 31 at/);
+  await lab.fault("offline", ...lab.stores.map(({ name }) => name));
+  await page.locator(".chart .doubtful").first().waitFor();
+  await see(".advice", "Growing");
+  await press("Stop");
+  await heal();
+});
+
+test("a wrong token is turned away, and signing out forgets the right one", async () => {
+  await press("Sign out");
+  await page.reload();
+  await signIn("tp_wrong");
+  await see("[role=alert]", /token/);
+  assert.equal(await page.evaluate(() => localStorage.length + sessionStorage.length), 0);
+});
+
+test("a forger is named, its proof is a click away, and an admin can lift its quarantine", async () => {
+  const [forger] = lab.stores[0].relays;
+  await lab.fault("corrupt", "forge", forger);
+  await until(async () => {
+    assert.equal(await ask('patch == "7.2"'), "12 hosts match");
+    return (await page.getByText("Proven: signed a forged witness").count()) > 0;
+  });
+  await page.getByRole("link", { name: forger }).click();
+  await see(".detail pre", /"signature": "[0-9a-f]{128}"/);
+  assert.equal(await page.locator(".map .quarantined").count(), 1);
+  // It would only be shut out again while it is still lying.
+  await lab.fault("pause", forger);
+  await press("Lift quarantine");
+  await see(".detail .badge", /^(ok|accused)$/);
+  await lab.fault("resume", forger);
+  await heal();
+});
+
+test("when relays drop, the answer is suspect and leads with the silence", async () => {
+  const cutOff = lab.stores.slice(0, 4);
+  await lab.fault("corrupt", "drop", ...new Set(cutOff.flatMap(({ relays }) => relays)));
+  assert.match(
+    await ask("n < 0"),
+    /^No answer from [\d.]+% of the fleet; no match among the rest$/,
+  );
+  assert.deepEqual(await badges(), ["Suspect", "Saved"]);
+  assert.match((await figures())[3], /^≈ /);
+  await until(async () => {
+    await ask("n < 0");
+    return (
+      (await page
+        .locator(".trouble")
+        .getByRole("link", { name: cutOff[0].name, exact: true })
+        .count()) > 0
+    );
+  });
+  await page.getByRole("link", { name: "See who is out of reach" }).click();
+  await page.locator(`.map .unheard[title^="${cutOff[0].name}:"]`).click();
+  await see(".detail", /Store s\d+unheard/);
+  await heal();
+});
+
+test("a dead or frozen querier is worked around, and with none left there is no count", async () => {
+  await lab.fault("kill", "q1");
+  await lab.fault("pause", "q2");
+  assert.equal(await ask('patch == "7.2"'), "12 hosts match");
+  assert.deepEqual(await badges(), ["Verified", "Saved"]);
+  await see("#session", "Switched to");
+
+  await lab.fault("kill", "q2", "q3");
+  assert.equal(await ask('patch == "7.2"'), "12 hosts match");
+  assert.deepEqual(await badges(), ["Verified", "Not saved"]);
+  assert.equal(await page.getByText("Permanent link").count(), 0);
+
+  await lab.fault("kill", "q4", "q5");
+  assert.equal(await ask('patch == "7.2"'), "No answer");
+  assert.deepEqual(await figures(), []);
+});
+
+async function signIn(token) {
+  await page.getByLabel("Token").waitFor();
+  await page.keyboard.type(`${token}\n`);
+}
+
+/** Asks from the keyboard, and returns the headline. */
+async function ask(expression) {
+  await page.locator("#where").fill(expression);
+  await page.keyboard.press("Enter");
+  return page.locator(".headline").textContent();
+}
+
+const go = (name) => page.getByRole("navigation").getByRole("link", { name }).click();
+const press = (name) => page.getByRole("button", { name, exact: true }).click();
+const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+const badges = () => page.locator(".answer .badge").allInnerTexts();
+const figures = () => page.locator(".tile .figure").allTextContents();
+
+async function download(name) {
+  const [file] = await Promise.all([page.waitForEvent("download"), press(name)]);
+  return file.path();
+}
+
+async function heal() {
+  await lab.fault("heal");
+  const isWhole = ({ stdout }) => JSON.parse(stdout).silent_share === 0;
+  await until(() => lab.tallyproof("ask", "n < 0", "--json").then(isWhole, () => false));
+}
+
+async function until(holds) {
+  const deadline = Date.now() + PATIENCE_MS;
+  while (!(await holds())) assert.ok(Date.now() < deadline, `gave up waiting for ${holds}`);
+}

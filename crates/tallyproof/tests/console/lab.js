@@ -1,0 +1,61 @@
+// A small fleet in `tallyproof-lab`, and a headless Chromium to point at it.
+
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { chromium } from "playwright-core";
+
+const ROOT = new URL("../../../..", import.meta.url).pathname;
+const PROGRAMS = resolve(ROOT, process.env.CARGO_TARGET_DIR ?? "target", "debug");
+const BROWSERS = ["chromium", "chromium-browser", "google-chrome"];
+
+const run = promisify(execFile);
+
+export async function startLab(hosts) {
+  const dir = mkdtempSync(join(tmpdir(), "tallyproof-console-"));
+  const [program, manifestFile] = [join(PROGRAMS, "tallyproof-lab"), join(dir, "lab.json")];
+  const inventory = (name, entries) => {
+    writeFileSync(join(dir, name), entries.map((entry) => `${JSON.stringify(entry)}\n`).join(""));
+    return join(dir, name);
+  };
+  const flags = ["--dir", dir, "--inventory", inventory("hosts.jsonl", hosts), "--relays", "24"];
+  const up = spawn(program, ["up", ...flags], { stdio: ["ignore", "ignore", "inherit"] });
+  const ended = once(up, "exit");
+  process.on("exit", () => up.kill());
+  while (!existsSync(manifestFile)) {
+    if (await Promise.race([ended, sleep(100)])) throw new Error("the lab did not start");
+  }
+
+  const manifest = JSON.parse(readFileSync(manifestFile));
+  const env = {
+    TALLYPROOF_URL: manifest.queriers.map(({ url }) => url).join(","),
+    TALLYPROOF_TOKEN: manifest.token,
+    TALLYPROOF_CA_CERT: manifest.ca_cert,
+  };
+  const fault = (...words) => run(program, ["fault", "--dir", dir, ...words]);
+  return {
+    ...manifest,
+    fault,
+    setFacts: (entries) => fault("facts", inventory("changed.jsonl", entries)),
+    tallyproof: (...words) => run(join(PROGRAMS, "tallyproof"), words, { env, cwd: dir }),
+    async stop() {
+      up.kill();
+      await ended;
+      rmSync(dir, { recursive: true });
+    },
+  };
+}
+
+export function startBrowser() {
+  const places = process.env.PATH.split(delimiter);
+  const found = BROWSERS.flatMap((name) => places.map((place) => join(place, name))).find(
+    existsSync,
+  );
+  const executablePath = process.env.CHROMIUM ?? found;
+  if (!executablePath) throw new Error("install Chromium, or set CHROMIUM to its path");
+  return chromium.launch({ executablePath, args: ["--no-proxy-server"] });
+}
