@@ -2,8 +2,8 @@
 
 import { sleep } from "./dom.js";
 
-/** A querier promises a reply within 5 s. */
-const REPLY_WITHIN_MS = 6000;
+/** A querier promises a reply within 5 s, and a long one still has to travel. */
+const REPLY_WITHIN_MS = 10_000;
 /** While a reply is awaited, the querier must show this often that it has not frozen. */
 const PROBE_EVERY_MS = 1000;
 
@@ -107,10 +107,9 @@ async function send(method, path, { body, headers, settles = () => true } = {}) 
 async function attempt(origin, path, request, hasAlternative) {
   const wait = new AbortController();
   if (hasAlternative) abortIfFrozen(origin, wait);
-  const timer = setTimeout(() => wait.abort(), REPLY_WITHIN_MS);
+  setTimeout(() => wait.abort(), REPLY_WITHIN_MS);
   try {
     const response = await fetch(origin + path, { ...request, signal: wait.signal });
-    clearTimeout(timer);
     return { ok: response.ok, code: response.status, text: await response.text() };
   } catch {
     return null;

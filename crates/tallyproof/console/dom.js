@@ -26,6 +26,11 @@ export function fill(element, ...children) {
   return element;
 }
 
+/** The API's messages put code between backticks. */
+export function withCode(message) {
+  return message.split("`").map((part, n) => (n % 2 ? h("code", part) : part));
+}
+
 export function link(page, parameters = {}) {
   const given = Object.entries(parameters).filter(([, value]) => value);
   return `#/${page}${given.length ? `?${new URLSearchParams(given)}` : ""}`;

@@ -1,8 +1,12 @@
 export const number = (value) => value.toLocaleString("en-US");
 
+/** For figures scaled up from a few hundred hosts, whose last digits mean nothing. */
+export const roughly = (value) => number(Number(value.toPrecision(3)));
+
 export const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
 
-export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1).replace(/\.?$/, ".");
+export const sentence = (text) =>
+  text.charAt(0).toUpperCase() + text.slice(1).replace(/(?<![.?])$/, ".");
 
 /** Never rounds some down to none, or most up to all. */
 export function percent(share) {

@@ -7,7 +7,7 @@ const NEARLY_ALL = 0.9;
 
 export const OFFENCES = {
   forged_witness: "signed a forged witness",
-  dropped_witnesses: "passes on nothing from below: hostile, or down",
+  dropped_witnesses: "is down, or drops witnesses",
 };
 
 /** The registered hosts, by what they said. The last three are scaled up from the roll call. */
@@ -55,9 +55,10 @@ export function advice(answer) {
   if (failsNearlyEverywhere(answer)) {
     return "A host that fails is not a host that said no. Check the facts’ names and types.";
   }
-  if (answer.status === "verified")
-    return "Every witness is valid, and the fleet is accounted for.";
-  return "Do not rely on this count.";
+  if (answer.status !== "verified") return "Do not rely on this count.";
+  return answer.silent_share > 0
+    ? "Every witness is valid, and no more hosts are silent than may be offline at any time."
+    : "Every witness is valid, and the fleet is accounted for.";
 }
 
 /** Compares the first and last verified answers. Hosts that fall silent were not cured. */

@@ -25,9 +25,9 @@ export function historyPage({ text = "", asked_by = "", status = "" }) {
   const footer = h("p.quiet", { role: "status" }, "Searching…");
 
   async function load(before) {
-    const search = new URLSearchParams({ text, asked_by, status, limit: PAGE_SIZE });
-    if (before != null) search.set("before", before);
-    const { answers, next } = await get(`/v1/queries?${search}`);
+    const query = new URLSearchParams({ text, asked_by, status, limit: PAGE_SIZE });
+    if (before != null) query.set("before", before);
+    const { answers, next } = await get(`/v1/queries?${query}`);
     rows.append(...answers.map(row));
     if (next != null)
       fill(
@@ -41,7 +41,7 @@ export function historyPage({ text = "", asked_by = "", status = "" }) {
   const option = (value) => h("option", { value, selected: value === status }, value || "any");
   const filters = form(
     ".row.filters",
-    (fields) => (location.hash = link("history", fields)),
+    search,
     h(
       "label.wide",
       "Part of a question, or an ID",
@@ -63,6 +63,12 @@ export function historyPage({ text = "", asked_by = "", status = "" }) {
     footer,
   );
   return [h("h1.unseen", "History"), questionsView(), saved];
+}
+
+/** Searching for the same again is how one looks for newer answers, so it must not be ignored. */
+function search(fields) {
+  history.pushState(null, "", link("history", fields));
+  dispatchEvent(new HashChangeEvent("hashchange"));
 }
 
 function row(answer) {

@@ -24,6 +24,6 @@ export function signInPage(problem) {
     ),
     failure,
     h("button.primary", "Sign in"),
-    h("p.quiet.small", "An admin makes tokens with ", h("code", "tallyproof token create"), "."),
+    h("p.quiet.small", "Admins make them: ", h("code", "tallyproof token create"), "."),
   );
 }

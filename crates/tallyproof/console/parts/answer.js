@@ -1,11 +1,11 @@
 // One answer. It leads with what is known, and never lets silence pass for "no".
 
 import { file, mayAsk, post, session } from "../api.js";
-import { button, download, fill, h, link } from "../dom.js";
-import { csv, moment, number, percent, plural, sentence } from "../format.js";
+import { button, download, fill, h, link, withCode } from "../dom.js";
+import { csv, moment, number, percent, plural, roughly, sentence } from "../format.js";
 import * as reading from "../reading.js";
 import { slip } from "./editor.js";
-import { hostsView, placesOf } from "./hosts.js";
+import { hostsView, nameList, placesOf } from "./hosts.js";
 import { namingForm } from "./questions.js";
 
 const NAMES_SHOWN = 24;
@@ -44,7 +44,11 @@ export function refusalView(refusal) {
     "article.card.answer.bad",
     h("div.row", h("span.badge.bad", refusal.code ? "refused" : "unreachable")),
     h("h2.headline", refusal.line ? "Not asked: the expression has a mistake" : "No answer"),
-    h("p.advice", sentence(refusal.message), " This says nothing about whether any host matches."),
+    h(
+      "p.advice",
+      withCode(sentence(refusal.message)),
+      " This says nothing about whether any host matches.",
+    ),
     refusal.code === 0 && unreachable,
   );
 }
@@ -63,10 +67,8 @@ export function bar(answer) {
 function breakdown(answer) {
   const { matched, notMatched, failed, unheard } = reading.split(answer);
   const share = (hosts) => `${percent(hosts / Math.max(1, answer.registered))} of the fleet`;
-  const estimate = (hosts) => (hosts ? `≈ ${number(hosts)}` : "None seen");
+  const estimate = (hosts) => (hosts ? `≈ ${roughly(hosts)}` : "None seen");
   const allHeard = answer.exact && failed + unheard === 0;
-  const [low, high] = answer.interval ?? [];
-  const interval = low < high ? `${number(low)} to ${number(high)}, 95% sure` : "an exact count";
   const tile = (kind, label, hosts, figure, remark) =>
     h(
       `div.tile${hosts ? "" : ".empty"}`,
@@ -76,13 +78,7 @@ function breakdown(answer) {
       h("dd.quiet", remark),
     );
   const answered = [
-    tile(
-      "matched",
-      "Matched",
-      true,
-      reading.count(answer),
-      answer.interval ? interval : "no count",
-    ),
+    tile("matched", "Matched", true, reading.count(answer), certainty(answer)),
     tile(
       "notMatched",
       "Did not match",
@@ -118,6 +114,15 @@ function breakdown(answer) {
   ];
 }
 
+/** The interval assumes that silent hosts are like the rest, which a suspect answer puts in doubt. */
+function certainty({ status, interval, exact }) {
+  if (!interval) return "no count";
+  if (status === "suspect") return "and any number of the silent";
+  const [low, high] = interval;
+  if (low < high) return `${number(low)} to ${number(high)}, 95% sure`;
+  return exact ? "an exact count" : "estimated from a sample";
+}
+
 function savedBadge({ saved }) {
   if (saved) return h("span.badge", "saved");
   return [
@@ -135,7 +140,7 @@ function provenance({ asked_at, answered_at, asked_by, witnesses, registered }) 
 }
 
 function whoIsSilent() {
-  return [" ", h("a", { href: link("fleet") }, "See who is out of reach"), ", or ask again."];
+  return [" ", h("a", { href: link("fleet") }, "See who is out of reach"), "."];
 }
 
 function slips(answer, reword) {
@@ -215,21 +220,6 @@ function trouble({ named_relays, unheard_stores, silent_hosts = [] }) {
 
 function names(title, remark, items, proven = false) {
   if (items.length === 0) return false;
-  const list = h("ul.names");
-  const show = (count) =>
-    fill(
-      list,
-      items.slice(0, count).map((item) => h("li", item)),
-    );
-  show(NAMES_SHOWN);
-  const more = items.length - NAMES_SHOWN;
-  if (more > 0)
-    list.append(
-      h(
-        "li",
-        button(".plain", `${number(more)} more`, () => show()),
-      ),
-    );
   const heading = h("h2", title, h(`span.badge.${proven ? "bad" : "warn"}`, number(items.length)));
-  return h("section.card", heading, h("p.quiet", remark), list);
+  return h("section.card", heading, h("p.quiet", remark), nameList(items, NAMES_SHOWN));
 }

@@ -20,7 +20,7 @@ export function chart(points) {
     1,
     ...points.map((p) => (isVerified(p) ? p.interval[1] : (p.count ?? 0))),
   );
-  const step = roundStep(highest / 4);
+  const step = roundStep(highest / 5);
   const steps = Math.floor(highest / step) + 1;
   const y = (hosts) => Math.max(TOP, BOTTOM - (hosts / (step * steps)) * (BOTTOM - TOP));
 

@@ -1,7 +1,7 @@
 // The expression box. The querier checks each draft, so there is no second parser here.
 
 import { get, mayAsk, post } from "../api.js";
-import { button, fill, form, h } from "../dom.js";
+import { button, fill, form, h, withCode } from "../dom.js";
 import { sentence } from "../format.js";
 
 const CHECK_AFTER_MS = 450;
@@ -91,7 +91,7 @@ export function editor({ where = "", controls, onSubmit }) {
     const before = [...(lines[line - 1] ?? "")].slice(0, column - 1).join("");
     const start = [...lines.slice(0, line - 1), before].join("\n").length;
     const [word] = input.value.slice(start).match(/^(\w+|.|)/u);
-    mark("mistake", sentence(message), start, start + word.length);
+    mark("mistake", withCode(sentence(message)), start, start + word.length);
   }
 
   function mark(kind, message, start = -1, end = start) {

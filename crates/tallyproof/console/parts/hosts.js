@@ -4,7 +4,8 @@ import { post } from "../api.js";
 import { button, fill, h } from "../dom.js";
 import { number, plural } from "../format.js";
 
-const STORES_SHOWN = 6;
+const STORES_SHOWN = 5;
+const HOSTS_SHOWN = 3;
 
 /** If no querier says where hosts are, they are still listed. */
 export async function placesOf(hosts) {
@@ -42,6 +43,16 @@ export function hostsView({ hosts, exact, count }) {
   );
 }
 
+/** The first few of `names`, and a button for the rest unless it would save only one. */
+export function nameList(names, few) {
+  const list = h("ul.names");
+  const item = (name) => h("li", name);
+  const showAll = () => fill(list, names.map(item));
+  if (names.length <= few + 1) return showAll();
+  const more = button(".plain", `${number(names.length - few)} more`, showAll);
+  return fill(list, [...names.slice(0, few), more].map(item));
+}
+
 function regionView([region, places]) {
   const stores = largestFirst(places, "store");
   const list = h("dl");
@@ -49,9 +60,9 @@ function regionView([region, places]) {
     h("dt", store, h("span.quiet", number(hosts.length))),
     h(
       "dd",
-      h(
-        "ul.names",
-        hosts.map(({ host }) => h("li", host)),
+      nameList(
+        hosts.map(({ host }) => host),
+        HOSTS_SHOWN,
       ),
     ),
   ];

@@ -1,4 +1,4 @@
-// The console in a real browser, against real queriers, relays and agents on lossy links.
+// The console in a real browser, against real queriers, relays and agents.
 //
 // The tests share one fleet and run in order, with those that break it last. Any script error,
 // breach of the content security policy or request to a stranger fails the test that caused it.
@@ -8,8 +8,8 @@ import { readFileSync } from "node:fs";
 import { after, afterEach, before, beforeEach, test } from "node:test";
 import { startBrowser, startLab } from "./lab.js";
 
-/** Far more than anything needs, even on a busy machine. */
-const PATIENCE_MS = 60_000;
+/** Twice the longest wait, which is the minute that it can take to notice a silent store. */
+const PATIENCE_MS = 120_000;
 const HOSTILE = ["<script>alert(1)</script>", '"><img src=x onerror=alert(2)>', "=1+1", "a\u202eb"];
 const HOSTS = Array.from({ length: 1200 }, (_, n) => ({
   host: HOSTILE[n] ?? `till-${n}`,

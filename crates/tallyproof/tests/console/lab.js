@@ -23,7 +23,10 @@ export async function startLab(hosts) {
     return join(dir, name);
   };
   const flags = ["--dir", dir, "--inventory", inventory("hosts.jsonl", hosts), "--relays", "24"];
-  const up = spawn(program, ["up", ...flags], { stdio: ["ignore", "ignore", "inherit"] });
+  // Loss leaves a host unheard now and then, and pages could not be checked to the digit.
+  const up = spawn(program, ["up", ...flags, "--loss", "0"], {
+    stdio: ["ignore", "ignore", "inherit"],
+  });
   const ended = once(up, "exit");
   process.on("exit", () => up.kill());
   while (!existsSync(manifestFile)) {

@@ -9,7 +9,8 @@ use tallyproof_sketch::{Answer, Status};
 
 use super::reading::{self, Split};
 use super::terminal::{
-    BLUE, BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, number, paint, percent, print, wrap,
+    BLUE, BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, number, paint, percent, print, roughly,
+    table, wrap,
 };
 use crate::client::Client;
 
@@ -82,7 +83,9 @@ fn summary(answer: &Answer) -> Vec<String> {
     let status = paint(tone(answer).bold(), reading::status(answer).to_uppercase());
     let mut lines = vec![format!("{status}  {}", paint(BOLD, reading::headline(answer)))];
     let mut text = String::new();
-    if let Some([low, high]) = answer.interval.filter(|[low, high]| low < high) {
+    // The interval assumes that silent hosts are like the rest, which suspicion puts in doubt.
+    let interval = answer.interval.filter(|_| answer.status != Status::Suspect);
+    if let Some([low, high]) = interval.filter(|[low, high]| low < high) {
         text += &format!("95% interval: {} to {}. ", number(low), number(high));
     }
     if let Some(reason) = &answer.reason {
@@ -116,7 +119,8 @@ fn bar(answer: &Answer) -> Vec<String> {
         let figure = match hosts {
             _ if exact => number(hosts),
             0 => "none seen".into(),
-            _ => format!("~{}", number(hosts)),
+            _ if label == "matched" => count(answer),
+            _ => format!("~{}", roughly(hosts)),
         };
         let share = paint(DIM, format!("{:>7}", percent(hosts as f64 / registered as f64)));
         legend.push(format!("  {} {label:<14}{figure:>10} {share}", paint(style, mark)));
@@ -138,7 +142,9 @@ fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> 
     }
 
     let title = if answer.exact { "Hosts that match" } else { "A random sample of the matches" };
-    let shown = &answer.hosts[..answer.hosts.len().min(limit)];
+    // Names are sorted, so the first few would all be from one store.
+    let (total, few) = (answer.hosts.len(), answer.hosts.len().min(limit));
+    let shown: Vec<_> = (0..few).map(|n| &answer.hosts[n * total / few]).collect();
     let places = client.filter(|_| !shown.is_empty()).and_then(|client| {
         client.post("/v1/places", &json!({ "hosts": shown })).ok()?.json::<Places>().ok()
     });
@@ -150,7 +156,7 @@ fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> 
             [(DIM, format!("  {}", place.region)), (DIM, place.store), (PLAIN, place.host)]
         })
         .collect();
-    section(title, super::terminal::table(&rows), answer.hosts.len(), limit)
+    section(title, table(&rows), total, limit)
 }
 
 fn names(title: &str, names: &[String], limit: usize) -> Vec<String> {

@@ -73,6 +73,9 @@ pub fn advice(answer: &Answer) -> &'static str {
         _ if fails_nearly_everywhere(answer) => {
             "A host that fails is not a host that said no. Check the facts' names and types."
         }
+        Status::Verified if answer.silent_share > 0.0 => {
+            "Every witness is valid, and no more hosts are silent than may be offline at any time."
+        }
         Status::Verified => "Every witness is valid, and the fleet is accounted for.",
         Status::Incomplete | Status::Refused => "Do not rely on this count.",
     }
@@ -81,7 +84,7 @@ pub fn advice(answer: &Answer) -> &'static str {
 pub fn offence(offence: Offence) -> &'static str {
     match offence {
         Offence::ForgedWitness => "signed a forged witness",
-        Offence::DroppedWitnesses => "passes on nothing from below: hostile, or down",
+        Offence::DroppedWitnesses => "is down, or drops witnesses",
     }
 }
 

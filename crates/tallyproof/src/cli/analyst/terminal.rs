@@ -103,6 +103,12 @@ pub fn number(value: u64) -> String {
     }
 }
 
+/// For figures scaled up from a few hundred hosts, whose last digits mean nothing.
+pub fn roughly(value: u64) -> String {
+    let unit = 10_u64.pow(value.max(1).ilog10().saturating_sub(2));
+    number((value + unit / 2) / unit * unit)
+}
+
 /// Never rounds some down to none, or most up to all.
 pub fn percent(share: f64) -> String {
     match share * 100.0 {
