@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use super::note::ConvoyNote;
+use super::note::{AdmissionNote, ConvoyNote, Note};
 use crate::Time;
 
 /// A wave that asks less of the fleet than this is not worth holding back.
@@ -17,9 +17,6 @@ const WIDE: f64 = 0.2;
 const TAILGATE: Duration = Duration::from_millis(15);
 
 const LONGEST_WAIT: Duration = Duration::from_millis(1200);
-
-/// A narrow wave that is this late has been queueing behind more work than the relays can do.
-const JAM: Duration = Duration::from_millis(900);
 
 /// How far one sweep moves the estimate of how long they take.
 const SMOOTHING: f64 = 0.3;
@@ -31,7 +28,6 @@ pub struct Convoys {
     /// How much longer than a round trip a sweep of the whole fleet has lately taken.
     sweep: Duration,
     fastest_round_trip: Option<Duration>,
-    jammed_until: Time,
 }
 
 impl Convoys {
@@ -43,25 +39,25 @@ impl Convoys {
 
     /// What to tell the others when such a wave leaves.
     pub fn leaving(&self, share: f64) -> Option<ConvoyNote> {
-        (share >= WIDE).then(|| ConvoyNote::Leaving(self.sweep.mul_f64(share).min(LONGEST_WAIT)))
+        (share >= WIDE).then(|| ConvoyNote::Leaving(self.sweep().mul_f64(share)))
     }
 
     /// What there is to learn from a wave that asked `share` of the fleet, and whose bulk `took`
     /// this long to come back.
-    pub fn time(&mut self, share: f64, took: Duration) -> Option<ConvoyNote> {
+    pub fn time(&mut self, share: f64, took: Duration) -> Vec<Note> {
         let fastest = self.fastest_round_trip.map_or(took, |fastest| fastest.min(took));
         self.fastest_round_trip = Some(fastest);
-        let lag = (took - fastest).min(2 * LONGEST_WAIT);
-        if share >= WIDE {
-            Some(ConvoyNote::Swept(lag.div_f64(share.sqrt())))
-        } else {
-            (lag > JAM).then(|| ConvoyNote::Jammed(lag - JAM / 2))
-        }
+        let lag = took - fastest;
+        let is_late = lag > if share >= WIDE { LONGEST_WAIT } else { LONGEST_WAIT / 2 };
+        let verdict = if is_late { AdmissionNote::Late } else { AdmissionNote::Prompt };
+        // Part of the lag is the same for any width, so it is not scaled up in full.
+        let swept = (share >= WIDE).then(|| ConvoyNote::Swept(lag.div_f64(share.sqrt())));
+        swept.map(Note::Convoy).into_iter().chain([Note::Admission(verdict)]).collect()
     }
 
-    /// Whether even narrow waves are so slow that another question would only make them all late.
-    pub fn is_jammed(&self, now: Time) -> bool {
-        now < self.jammed_until
+    /// How long any wave may find itself queued behind a sweep.
+    pub fn sweep(&self) -> Duration {
+        self.sweep.min(LONGEST_WAIT)
     }
 
     pub fn apply(&mut self, now: Time, note: &ConvoyNote) {
@@ -75,7 +71,6 @@ impl Convoys {
             ConvoyNote::Swept(took) => {
                 self.sweep = self.sweep.mul_f64(1.0 - SMOOTHING) + took.mul_f64(SMOOTHING);
             }
-            ConvoyNote::Jammed(time) => self.jammed_until = self.jammed_until.max(now + time),
         }
     }
 }

@@ -10,7 +10,7 @@ use super::{
     collection::Collection,
     convoy::Convoys,
     lookout::Lookout,
-    note::ConvoyNote,
+    note::Note,
     pace::{Pace, Progress, Step},
     roster::Roster,
     store_watch::Look,
@@ -147,23 +147,19 @@ impl Inquiry {
         }
     }
 
-    pub fn review(
-        &mut self,
-        now: Time,
-        convoys: &mut Convoys,
-    ) -> (Step, Progress, Option<ConvoyNote>) {
+    pub fn review(&mut self, now: Time, convoys: &mut Convoys) -> (Step, Progress, Vec<Note>) {
         self.collection.call_roll(self.pace.width);
         let progress = self.collection.progress(self.pace.width, self.pace.narrower);
         let took = self.pace.take_timing(now, &progress);
-        let note = took.and_then(|took| convoys.time(self.pace.share_asked(), took));
-        let step = self.pace.step(now, &progress);
+        let notes = took.map_or_else(Vec::new, |took| convoys.time(self.pace.share_asked(), took));
+        let step = self.pace.step(now, &progress, convoys.sweep());
         self.reviewed_at = now;
         match step {
             Step::WaitUntil(review_at) => self.stage = Stage::Collecting { review_at },
             Step::Widen | Step::Repeat => self.hold(now, step == Step::Repeat, convoys),
             Step::Finish { .. } => self.stage = Stage::Lingering { until: now + LINGER },
         }
-        (step, progress, note)
+        (step, progress, notes)
     }
 
     /// `None` for a store check.

@@ -5,8 +5,8 @@ use tallyproof_registry::RelayId;
 use tallyproof_sketch::Proof;
 
 use super::{
-    convoy::Convoys, droppers::Droppers, note::Note, recall::Recall, roster::Roster,
-    store_watch::StoreWatch,
+    admission::Admission, convoy::Convoys, droppers::Droppers, note::Note, recall::Recall,
+    roster::Roster, store_watch::StoreWatch,
 };
 use crate::Time;
 
@@ -20,18 +20,20 @@ pub struct Lookout {
     pub stores: StoreWatch,
     pub droppers: Droppers,
     pub convoys: Convoys,
+    pub admission: Admission,
     pub quarantine_epoch: u64,
     pub quarantined: BTreeMap<RelayId, Proof>,
     pub usual_silence: f64,
 }
 
 impl Lookout {
-    pub fn new(now: Time, rng: &mut impl Rng) -> Self {
+    pub fn new(now: Time, registered: u32, rng: &mut impl Rng) -> Self {
         Self {
             recall: Recall::default(),
             stores: StoreWatch::new(now, rng),
             droppers: Droppers::default(),
             convoys: Convoys::default(),
+            admission: Admission::new(registered),
             quarantine_epoch: 0,
             quarantined: BTreeMap::new(),
             usual_silence: 0.0,
@@ -41,6 +43,7 @@ impl Lookout {
     pub fn apply(&mut self, now: Time, notes: &[Note], roster: &Roster, rng: &mut impl Rng) {
         for note in notes {
             match note {
+                Note::Admission(note) => self.admission.apply(now, note),
                 Note::Convoy(note) => self.convoys.apply(now, note),
                 Note::Recall(note) => self.recall.apply(now, note),
                 Note::Stores(note) => self.stores.apply(now, note, roster, rng),

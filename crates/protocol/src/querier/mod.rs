@@ -1,5 +1,6 @@
 //! The querier: asks, decides when it has heard enough, and keeps watch on the fleet.
 
+mod admission;
 mod collection;
 mod convoy;
 mod droppers;
@@ -20,7 +21,7 @@ use tallyproof_sketch::{Answer, Evidence, NamedRelay, Proof, QueryId, Serial};
 use self::{
     inquiry::{Inquiry, Request, Stage},
     lookout::Lookout,
-    note::{Note, StoreNote},
+    note::{AdmissionNote, Note, StoreNote},
     pace::{Progress, Step},
     roster::Roster,
 };
@@ -85,11 +86,12 @@ impl Querier {
         now: Time,
     ) -> Self {
         let mut rng = StdRng::from_seed(seed);
+        let roster = Arc::new(Roster::new(&fleet, registry, None));
         Self {
             peer_key: LinkKey(fleet.derive("tallyproof querier notes v1")),
             next_serial: Serial { querier: id, boot: Bytes(rng.random()), number: 0 },
-            roster: Arc::new(Roster::new(&fleet, registry, None)),
-            lookout: Lookout::new(now, &mut rng),
+            lookout: Lookout::new(now, roster.registered(), &mut rng),
+            roster,
             inquiries: Vec::new(),
             events: VecDeque::new(),
             last_expression_bytes: 0,
@@ -109,12 +111,11 @@ impl Querier {
         budget: Duration,
         out: &mut Outbox,
     ) -> Result<QueryId, Overloaded> {
-        let is_collecting = |inquiry: &&Inquiry| !matches!(inquiry.stage, Stage::Lingering { .. });
-        let oldest = self.inquiries.iter().find(is_collecting);
+        let oldest = self.in_flight().next();
         let span =
             |oldest: &Inquiry| self.next_serial.number - oldest.collection.query.serial.number;
         if oldest.is_some_and(|oldest| span(oldest) as usize >= MAX_COLLECTING)
-            || self.lookout.convoys.is_jammed(now)
+            || !self.lookout.admission.has_room(now)
         {
             return Err(Overloaded);
         }
@@ -172,11 +173,21 @@ impl Querier {
             Inquiry::new(now, request, &self.fleet, &self.roster, &self.lookout, &mut self.rng);
 
         self.inquiries.push(inquiry);
+        self.share(now, &[self.in_flight_note()], out);
         if !self.lookout.quarantined.is_empty() {
             self.announce(self.roster.registry.version, out);
         }
         self.send_wave(now, self.inquiries.len() - 1, false, out);
         id
+    }
+
+    fn in_flight(&self) -> impl Iterator<Item = &Inquiry> {
+        self.inquiries.iter().filter(|inquiry| !matches!(inquiry.stage, Stage::Lingering { .. }))
+    }
+
+    fn in_flight_note(&self) -> Note {
+        let queries = self.in_flight().count() as u8;
+        Note::Admission(AdmissionNote::InFlight(self.next_serial.querier, queries))
     }
 
     fn send_wave(&mut self, now: Time, at: usize, again: bool, out: &mut Outbox) {
@@ -210,8 +221,8 @@ impl Querier {
     }
 
     fn review(&mut self, now: Time, at: usize, out: &mut Outbox) {
-        let (step, progress, note) = self.inquiries[at].review(now, &mut self.lookout.convoys);
-        self.share(now, note.map(Note::Convoy).as_slice(), out);
+        let (step, progress, notes) = self.inquiries[at].review(now, &mut self.lookout.convoys);
+        self.share(now, &notes, out);
         if let Step::Finish { complete } = step {
             self.finish(now, at, complete, &progress, out);
         }
@@ -228,6 +239,7 @@ impl Querier {
         let Inquiry { collection, look, pace, .. } = &self.inquiries[at];
         let mut notes = self.lookout.stores.notes(look, collection, pace.width);
         notes.extend(self.lookout.recall.notes(collection, collection.view(pace.width).cutoff));
+        notes.push(self.in_flight_note());
         self.share(now, &notes, out);
         let silence = progress.missing as f64 / progress.summoned.max(1) as f64;
         self.lookout.learn_silence(silence, &self.roster);

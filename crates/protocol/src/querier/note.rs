@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
+use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId, StoreId};
 use tallyproof_sketch::Cutoff;
 
 use crate::wire::MAX_BODY_BYTES;
@@ -18,6 +18,7 @@ pub enum Note {
     Stores(StoreNote),
     Relays(RelayNote),
     Convoy(ConvoyNote),
+    Admission(AdmissionNote),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,8 +56,14 @@ pub enum ConvoyNote {
     Leaving(Duration),
     /// A sweep of the whole fleet took this much longer than a round trip.
     Swept(Duration),
-    /// Take no new questions for this long.
-    Jammed(Duration),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdmissionNote {
+    InFlight(QuerierId, u8),
+    /// A wave has come back, after queueing for too long or without.
+    Late,
+    Prompt,
 }
 
 /// Splits `notes` into runs that each fit a datagram.

@@ -147,7 +147,8 @@ impl Pace {
         self.missing_before.is_none() && progress.newly_summoned >= CALLS_TO_TIME_BY
     }
 
-    pub fn step(&mut self, now: Time, progress: &Progress) -> Step {
+    /// `queueing` is how long a wave may have to wait behind other queries' work.
+    pub fn step(&mut self, now: Time, progress: &Progress, queueing: Duration) -> Step {
         let is_wide_enough = progress.is_full || self.width == Cutoff::ALL;
         let arrived = progress.arrived();
         if now >= self.deadline {
@@ -170,7 +171,7 @@ impl Pace {
         }
 
         let is_all_in = !progress.is_alarming && progress.missing <= self.usually_missing(progress);
-        let settled_at = self.settled_at(now, progress, is_all_in, can_time, arrived);
+        let settled_at = self.settled_at(now, progress, is_all_in, queueing);
         if now < settled_at {
             return Step::WaitUntil(settled_at.min(self.deadline));
         }
@@ -194,9 +195,9 @@ impl Pace {
         now: Time,
         progress: &Progress,
         is_all_in: bool,
-        can_time: bool,
-        arrived: f64,
+        queueing: Duration,
     ) -> Time {
+        let (can_time, arrived) = (self.can_time(progress), progress.arrived());
         let WaveClock { sent_at, fewest_missing, all_in_at, .. } = &mut self.wave;
         let round_trip = self.round_trip.unwrap_or(ROUND_TRIP_GUESS);
         let fewest = fewest_missing.get_or_insert((progress.missing, now));
@@ -216,8 +217,8 @@ impl Pace {
             if is_timed { lull_ends } else { lull_ends.max(*sent_at + round_trip + 2 * SHORT_LULL) }
         } else {
             // A wave of which little has come back is more likely slow than lost.
-            let trips = if arrived < 0.5 && self.round_trip.is_some() { 3 } else { 1 };
-            let last = fewest.1.max(*sent_at + round_trip * trips);
+            let slack = if arrived < BULK { round_trip + queueing } else { Duration::ZERO };
+            let last = fewest.1.max(*sent_at + round_trip + slack);
             last + LONG_LULL.max((last - *sent_at) / 2)
         }
     }

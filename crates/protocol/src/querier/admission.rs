@@ -1,0 +1,82 @@
+//! Refuses questions that the fleet has no time for, before they make the others late.
+//!
+//! The queriers share one window of questions in flight, as TCP does of packets. It shrinks when
+//! waves come back late, and grows while they do not.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyproof_registry::QuerierId;
+
+use super::note::AdmissionNote;
+use crate::{QUERY_LIFETIME, Time};
+
+/// Until the relays have shown what they can do, they get this many agents' worth of questions.
+const FIRST_WINDOW_AGENTS: f64 = 8e6;
+const SMALLEST_FIRST_WINDOW: f64 = 20.0;
+const SMALLEST_WINDOW: f64 = 8.0;
+const LARGEST_WINDOW: f64 = 500.0;
+
+const SHRINK: f64 = 0.85;
+const GROW: f64 = 0.25;
+
+/// Waves that were late together are one piece of news.
+const SHRINK_GAP: Duration = Duration::from_millis(500);
+
+pub struct Admission {
+    window: f64,
+    shrunk_at: Time,
+    /// How many each querier has in flight, and when it said so.
+    in_flight: BTreeMap<QuerierId, (u8, Time)>,
+}
+
+impl Admission {
+    pub fn new(registered: u32) -> Self {
+        let window = FIRST_WINDOW_AGENTS / f64::from(registered.max(1));
+        let window = window.clamp(SMALLEST_FIRST_WINDOW, LARGEST_WINDOW);
+        Self { window, shrunk_at: Time::default(), in_flight: BTreeMap::new() }
+    }
+
+    pub fn has_room(&self, now: Time) -> bool {
+        self.in_flight(now) < self.window
+    }
+
+    pub fn apply(&mut self, now: Time, note: &AdmissionNote) {
+        match *note {
+            AdmissionNote::InFlight(querier, queries) => {
+                self.in_flight.insert(querier, (queries, now));
+            }
+            // Lateness with little in flight has some other cause, which refusing will not cure.
+            AdmissionNote::Late if self.in_flight(now) < SMALLEST_WINDOW => {}
+            AdmissionNote::Late if now - self.shrunk_at < SHRINK_GAP => {}
+            AdmissionNote::Late => {
+                self.window = (self.window.min(self.in_flight(now)) * SHRINK).max(SMALLEST_WINDOW);
+                self.shrunk_at = now;
+            }
+            AdmissionNote::Prompt => self.window = (self.window + GROW).min(LARGEST_WINDOW),
+        }
+    }
+
+    /// A querier that has said nothing for a query's lifetime has none in flight, or is dead.
+    fn in_flight(&self, now: Time) -> f64 {
+        let current = self.in_flight.values().filter(|&&(_, at)| now - at < QUERY_LIFETIME);
+        current.map(|&(queries, _)| f64::from(queries)).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lateness_closes_the_window_and_it_opens_as_soon_as_questions_finish() {
+        let now = Duration::from_secs(1).into();
+        let mut admission = Admission::new(400_000);
+        (0..4).for_each(|id| admission.apply(now, &AdmissionNote::InFlight(QuerierId(id), 4)));
+        assert!(admission.has_room(now));
+        admission.apply(now, &AdmissionNote::Late);
+        assert!(!admission.has_room(now));
+        assert!(admission.has_room(now + QUERY_LIFETIME));
+        admission.apply(now, &AdmissionNote::InFlight(QuerierId(0), 0));
+        assert!(admission.has_room(now));
+    }
+}
