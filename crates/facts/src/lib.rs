@@ -11,11 +11,15 @@ mod stamp;
 mod tail;
 mod watch;
 
+use std::collections::BTreeMap;
+
+use tallyproof_question::Fact;
+
 pub use config::{Config, OsqueryConfig, SuricataConfig, YaraConfig};
 pub use watch::{Watcher, watch};
 
 /// Facts by name.
-pub type Facts = serde_json::Map<String, serde_json::Value>;
+pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
 pub const KNOWN: [(&str, &str); 11] = [
@@ -33,7 +37,7 @@ pub const KNOWN: [(&str, &str); 11] = [
 ];
 
 /// Reads every source once, and waits for all of them. Those that fail are logged and left out.
-pub fn collect(config: &Config) -> Facts {
+pub fn collect(config: &Config) -> serde_json::Map<String, serde_json::Value> {
     let read = |mut source: sources::Source| {
         let facts = source.reader.read();
         if let Err(error) = &facts {
@@ -41,5 +45,9 @@ pub fn collect(config: &Config) -> Facts {
         }
         merge::Part { owns: source.owns, facts: facts.ok() }
     };
-    merge::merge(&sources::configured(config).into_iter().map(read).collect::<Vec<_>>())
+    to_json(merge::merge(&sources::configured(config).into_iter().map(read).collect::<Vec<_>>()))
+}
+
+fn to_json(facts: Facts) -> serde_json::Map<String, serde_json::Value> {
+    facts.into_iter().map(|(name, fact)| (name, fact.to_json())).collect()
 }

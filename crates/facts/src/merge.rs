@@ -1,8 +1,9 @@
 //! One set of facts from many sources.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use serde_json::Value;
+use tallyproof_question::Fact;
 
 use crate::Facts;
 
@@ -11,7 +12,7 @@ pub struct Part {
     /// Names that no dropped file may take, even while this source has nothing under them.
     pub owns: &'static [&'static str],
     /// `None` when the source has failed or gone stale.
-    pub facts: Option<Arc<Facts>>,
+    pub facts: Option<Facts>,
 }
 
 pub fn merge(parts: &[Part]) -> Facts {
@@ -28,17 +29,19 @@ pub fn merge(parts: &[Part]) -> Facts {
             if !may_give || !is_whole {
                 continue;
             }
-            match (merged.get_mut(name), fact) {
-                (Some(Value::Array(all)), Value::Array(more)) => {
-                    all.extend(more.iter().cloned());
-                    all.sort_by(|left, right| left.as_str().cmp(&right.as_str()));
-                    all.dedup();
-                }
-                _ => drop(merged.insert(name.clone(), fact.clone())),
-            }
+            merged
+                .entry(name.clone())
+                .and_modify(|all| *all = union(all, fact))
+                .or_insert_with(|| fact.clone());
         }
     }
     merged
+}
+
+fn union(left: &Fact, right: &Fact) -> Fact {
+    let lists = [left.to_json(), right.to_json()];
+    let names = lists.iter().filter_map(Value::as_array).flatten().filter_map(Value::as_str);
+    BTreeSet::from_iter(names).into_iter().map(Value::from).collect()
 }
 
 #[cfg(test)]
@@ -48,14 +51,19 @@ mod tests {
     use super::*;
 
     fn part(owns: &'static [&'static str], facts: Value) -> Part {
-        Part { owns, facts: facts.as_object().cloned().map(Arc::new) }
+        Part {
+            owns,
+            facts: facts.as_object().map(|facts| {
+                facts.iter().map(|(name, fact)| (name.clone(), fact.clone().into())).collect()
+            }),
+        }
     }
 
     #[test]
     fn a_shared_list_is_the_union_of_its_sources_or_is_missing() {
         let yara = || part(&["signatures"], json!({"signatures": ["b", "c"]}));
         let suricata = part(&["signatures"], json!({"signatures": ["a", "b"]}));
-        assert_eq!(merge(&[yara(), suricata])["signatures"], json!(["a", "b", "c"]));
+        assert_eq!(merge(&[yara(), suricata])["signatures"].to_json(), json!(["a", "b", "c"]));
         assert!(merge(&[yara(), part(&["signatures"], Value::Null)]).is_empty());
     }
 
@@ -64,6 +72,6 @@ mod tests {
         let dropped = part(&[], json!({"packages": {}, "kernel": "9", "patch": "7.2"}));
         let kernel = part(&["kernel"], json!({"kernel": "6"}));
         let merged = merge(&[kernel, part(&["packages"], Value::Null), dropped]);
-        assert_eq!(Value::Object(merged), json!({"kernel": "6", "patch": "7.2"}));
+        assert_eq!(Value::Object(crate::to_json(merged)), json!({"kernel": "6", "patch": "7.2"}));
     }
 }

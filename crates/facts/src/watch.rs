@@ -1,6 +1,5 @@
 //! Keeps the facts fresh in the background.
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -55,7 +54,7 @@ fn watch_sources(
 
 struct Reading {
     source: usize,
-    facts: Option<Arc<Facts>>,
+    facts: Option<Facts>,
     stale_at: Instant,
 }
 
@@ -77,10 +76,11 @@ fn keep_reading(
             None => tracing::info!("facts from {} are back", source.name),
         }
         last_problem = problem;
+        let interval = source.interval * source.reader.slowdown();
         // The next reading may take twice as long as this one did before it counts as stuck.
-        let stale_at = Instant::now() + 2 * (source.interval + start.elapsed()) + grace;
+        let stale_at = Instant::now() + 2 * (interval + start.elapsed()) + grace;
         if readings.send(Reading { source: index, facts: facts.ok(), stale_at }).is_err()
-            || stopped.recv_timeout(source.interval) != Err(RecvTimeoutError::Timeout)
+            || stopped.recv_timeout(interval) != Err(RecvTimeoutError::Timeout)
         {
             return;
         }
@@ -161,7 +161,7 @@ mod tests {
     struct Fed(&'static str, Receiver<Result<i32>>);
 
     impl Reader for Fed {
-        fn read(&mut self) -> Result<Arc<Facts>> {
+        fn read(&mut self) -> Result<Facts> {
             Ok(facts([(self.0, self.1.recv()??.into())]))
         }
     }
@@ -176,7 +176,9 @@ mod tests {
         let (sender, changes) = mpsc::sync_channel(64);
         let watcher = watch_sources(sources, grace, move |facts| drop(sender.send(facts))).unwrap();
         let await_facts = move |wanted: Value| {
-            while Value::Object(changes.recv_timeout(GRACE).expect("a change")) != wanted {}
+            while Value::Object(crate::to_json(changes.recv_timeout(GRACE).expect("a change")))
+                != wanted
+            {}
         };
         (watcher, await_facts)
     }

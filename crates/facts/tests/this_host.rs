@@ -9,8 +9,10 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
-use tallyproof_facts::{Config, Facts, KNOWN, collect};
+use tallyproof_facts::{Config, KNOWN, collect};
 use tallyproof_question::{Host, Question, compare_versions};
+
+type Facts = serde_json::Map<String, Value>;
 
 fn holds(expression: &str, facts: Facts) -> bool {
     Question::compile(expression).unwrap().evaluate(&Host::new("h", "s", "r", facts)).unwrap()

@@ -1,9 +1,11 @@
 //! What a question is asked of.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use smallvec::SmallVec;
 
+use crate::Fact;
 use crate::packed::{self, PackedMap};
 
 /// A dozen small facts fit in the host itself, which saves an evaluation one cache miss.
@@ -29,7 +31,25 @@ impl Host {
         for (name, label) in Self::LABELS.into_iter().zip([host, store, region]) {
             facts.insert(name.into(), label.into());
         }
-        Self { packed: packed::pack(&facts).as_slice().into() }
+        let mut out = Vec::with_capacity(INLINE_BYTES);
+        packed::write_entries(&facts, packed::write_value, &mut out);
+        Self { packed: out.as_slice().into() }
+    }
+
+    /// Like [`Host::new`], for facts that are too large to hold as JSON.
+    pub fn from_facts(
+        host: &str,
+        store: &str,
+        region: &str,
+        mut facts: BTreeMap<String, Fact>,
+    ) -> Self {
+        for (name, label) in Self::LABELS.into_iter().zip([host, store, region]) {
+            facts.insert(name.into(), serde_json::Value::from(label).into());
+        }
+        let mut out = Vec::new();
+        packed::write_entries(&facts, |fact, out| out.extend(fact.packed()), &mut out);
+        out.shrink_to_fit();
+        Self { packed: out.into() }
     }
 
     /// The names of the labels and facts, in alphabetical order.

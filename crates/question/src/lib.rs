@@ -18,6 +18,7 @@
 mod cost;
 mod error;
 mod evaluate;
+mod fact;
 mod functions;
 mod host;
 mod library;
@@ -33,6 +34,7 @@ mod value;
 mod version;
 
 pub use error::{EvalError, QuestionError};
+pub use fact::Fact;
 pub use host::Host;
 pub use suggest::nearest;
 pub use version::compare_versions;

@@ -10,6 +10,7 @@
 //! Counts, lengths and offsets take 4 bytes, and an offset is from the start of its list or map.
 //! These bytes never leave the process, so the readers trust them.
 
+use std::borrow::Borrow;
 use std::cmp::Ordering;
 
 use serde_json::Value as Json;
@@ -27,13 +28,6 @@ const LIST: u8 = 7;
 const MAP: u8 = 8;
 
 const WORD: usize = 4;
-
-/// Lays out an object for [`PackedMap::new`].
-pub fn pack(object: &serde_json::Map<String, Json>) -> Vec<u8> {
-    let mut out = Vec::with_capacity(1024);
-    write_map(object, &mut out);
-    out
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct PackedMap<'a>(&'a [u8]);
@@ -87,42 +81,7 @@ impl<'a> PackedList<'a> {
     }
 }
 
-#[inline(always)]
-fn read_value(bytes: &[u8]) -> Value<'_> {
-    let rest = &bytes[1..];
-    match bytes[0] {
-        NULL => Value::Null,
-        FALSE => Value::Bool(false),
-        TRUE => Value::Bool(true),
-        INT => Value::Int(i64::from_le_bytes(read_array(rest))),
-        UINT => Value::Uint(u64::from_le_bytes(read_array(rest))),
-        DOUBLE => Value::Double(f64::from_le_bytes(read_array(rest))),
-        TEXT => Value::Text(read_text(rest).0),
-        LIST => Value::List(List::Packed(PackedList(rest))),
-        MAP => Value::Map(Map::Packed(PackedMap(rest))),
-        tag => unreachable!("`pack` never writes the tag {tag}"),
-    }
-}
-
-/// The text, and whatever follows it.
-fn read_text(bytes: &[u8]) -> (&[u8], &[u8]) {
-    bytes[WORD..].split_at(read_word(bytes, 0))
-}
-
-fn read_word(bytes: &[u8], index: usize) -> usize {
-    u32::from_le_bytes(read_array(&bytes[WORD * index..])) as usize
-}
-
-fn read_array<const N: usize>(bytes: &[u8]) -> [u8; N] {
-    *bytes.first_chunk().expect("`pack` writes whole values")
-}
-
-/// Orders as the keys do, so most steps of a search need not fetch the key itself.
-fn prefix(key: &[u8]) -> u32 {
-    u32::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)))
-}
-
-fn write_value(value: &Json, out: &mut Vec<u8>) {
+pub fn write_value(value: &Json, out: &mut Vec<u8>) {
     match value {
         Json::Null => out.push(NULL),
         Json::Bool(truth) => out.push(if *truth { TRUE } else { FALSE }),
@@ -139,41 +98,101 @@ fn write_value(value: &Json, out: &mut Vec<u8>) {
             out.push(TEXT);
             write_text(text, out);
         }
-        Json::Array(items) => {
-            out.push(LIST);
-            let start = write_index(items.len(), WORD, out);
-            for (index, item) in items.iter().enumerate() {
-                let offset = word(out.len() - start);
-                out[start + WORD * (1 + index)..][..WORD].copy_from_slice(&offset);
-                write_value(item, out);
-            }
-        }
+        Json::Array(items) => write_list(items, out),
         Json::Object(object) => {
             out.push(MAP);
-            write_map(object, out);
+            write_entries(object, write_value, out);
         }
     }
 }
 
-fn write_map(object: &serde_json::Map<String, Json>, out: &mut Vec<u8>) {
+pub fn write_list(items: impl IntoIterator<Item = impl Borrow<Json>>, out: &mut Vec<u8>) {
+    out.push(LIST);
+    let start = out.len();
+    let mut offsets = Vec::new();
+    for item in items {
+        offsets.push(out.len() - start);
+        write_value(item.borrow(), out);
+    }
+    let index_bytes = WORD * (1 + offsets.len());
+    let index = offsets.iter().flat_map(|offset| word(index_bytes + offset));
+    out.splice(start..start, word(offsets.len()).into_iter().chain(index));
+}
+
+/// Writes a map without its tag, for [`PackedMap::new`].
+pub fn write_entries<'a, V: 'a>(
+    entries: impl IntoIterator<Item = (&'a String, &'a V)>,
+    write: impl Fn(&V, &mut Vec<u8>),
+    out: &mut Vec<u8>,
+) {
     // Any crate in the build can turn on serde_json's `preserve_order`.
-    let mut entries: Vec<_> = object.iter().collect();
+    let mut entries: Vec<_> = entries.into_iter().collect();
     entries.sort_unstable_by_key(|&(key, _)| key);
-    let start = write_index(entries.len(), 2 * WORD, out);
+    let start = out.len();
+    out.extend(word(entries.len()));
+    out.resize(out.len() + 2 * WORD * entries.len(), 0);
     for (index, (key, value)) in entries.into_iter().enumerate() {
         let row = [prefix(key.as_bytes()).to_be_bytes(), word(out.len() - start)];
         out[start + WORD * (1 + 2 * index)..][..2 * WORD].copy_from_slice(row.as_flattened());
         write_text(key, out);
-        write_value(value, out);
+        write(value, out);
     }
 }
 
-/// Writes a count and that many blank rows, and returns where they start.
-fn write_index(count: usize, row_bytes: usize, out: &mut Vec<u8>) -> usize {
-    let start = out.len();
-    out.extend(word(count));
-    out.resize(out.len() + count * row_bytes, 0);
-    start
+/// The JSON that [`write_value`] was given.
+pub fn unpack(packed: &[u8]) -> Json {
+    to_json(read_value(packed))
+}
+
+fn to_json(value: Value<'_>) -> Json {
+    match value {
+        Value::Bool(truth) => truth.into(),
+        Value::Int(int) => int.into(),
+        Value::Uint(uint) => uint.into(),
+        Value::Double(double) => double.into(),
+        Value::Text(text) => String::from_utf8_lossy(text).into(),
+        Value::List(list) => list.items().map(to_json).collect(),
+        Value::Map(Map::Packed(map)) => {
+            let entries = (0..map.len()).map(|index| map.entry(index));
+            entries.map(|(key, value)| (String::from_utf8_lossy(key), to_json(value))).collect()
+        }
+        _ => Json::Null,
+    }
+}
+
+#[inline(always)]
+fn read_value(bytes: &[u8]) -> Value<'_> {
+    let rest = &bytes[1..];
+    match bytes[0] {
+        NULL => Value::Null,
+        FALSE => Value::Bool(false),
+        TRUE => Value::Bool(true),
+        INT => Value::Int(i64::from_le_bytes(read_array(rest))),
+        UINT => Value::Uint(u64::from_le_bytes(read_array(rest))),
+        DOUBLE => Value::Double(f64::from_le_bytes(read_array(rest))),
+        TEXT => Value::Text(read_text(rest).0),
+        LIST => Value::List(List::Packed(PackedList(rest))),
+        MAP => Value::Map(Map::Packed(PackedMap(rest))),
+        tag => unreachable!("nothing writes the tag {tag}"),
+    }
+}
+
+/// The text, and whatever follows it.
+fn read_text(bytes: &[u8]) -> (&[u8], &[u8]) {
+    bytes[WORD..].split_at(read_word(bytes, 0))
+}
+
+fn read_word(bytes: &[u8], index: usize) -> usize {
+    u32::from_le_bytes(read_array(&bytes[WORD * index..])) as usize
+}
+
+fn read_array<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    *bytes.first_chunk().expect("values are written whole")
+}
+
+/// Orders as the keys do, so most steps of a search need not fetch the key itself.
+fn prefix(key: &[u8]) -> u32 {
+    u32::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)))
 }
 
 fn write_text(text: &str, out: &mut Vec<u8>) {

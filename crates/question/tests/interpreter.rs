@@ -6,7 +6,7 @@ use cel::{Context, Env};
 use proptest::prelude::*;
 use proptest::sample::select;
 use serde_json::{Value, json};
-use tallyproof_question::{Host, Question};
+use tallyproof_question::{Fact, Host, Question};
 
 static FACTS: LazyLock<Value> = LazyLock::new(|| {
     json!({
@@ -62,6 +62,20 @@ fn theirs(expression: &str) -> Option<bool> {
         Ok(cel::Value::Bool(truth)) => Some(truth),
         _ => None,
     }
+}
+
+#[test]
+fn facts_packed_one_by_one_make_the_same_host_and_unpack_unchanged() {
+    let json = FACTS.as_object().unwrap();
+    let facts = json.iter().map(|(name, fact)| (name.clone(), Fact::from(fact.clone())));
+    assert_eq!(
+        Host::from_facts("h", "s", "r", facts.collect()),
+        Host::new("h", "s", "r", json.clone())
+    );
+    assert_eq!(
+        Fact::from_iter([FACTS.clone(), json!(u64::MAX)]).to_json(),
+        json!([*FACTS, u64::MAX])
+    );
 }
 
 proptest! {

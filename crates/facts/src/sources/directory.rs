@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
@@ -25,7 +24,7 @@ pub struct Directory {
 struct Loaded {
     stamp: Stamp,
     next_expiry: Timestamp,
-    facts: Arc<Facts>,
+    facts: Facts,
 }
 
 impl Directory {
@@ -35,12 +34,12 @@ impl Directory {
 }
 
 impl Reader for Directory {
-    fn read(&mut self) -> Result<Arc<Facts>> {
+    fn read(&mut self) -> Result<Facts> {
         let files = json_files(&self.path).with_context(cannot_read(&self.path))?;
         let (stamp, now) = (Stamp::of(&files), Timestamp::now());
         let unchanged = self.last.take().filter(|it| it.stamp == stamp && now < it.next_expiry);
         let loaded = self.last.insert(unchanged.unwrap_or_else(|| load(&files, stamp, now)));
-        Ok(Arc::clone(&loaded.facts))
+        Ok(loaded.facts.clone())
     }
 }
 
@@ -72,16 +71,18 @@ fn load(files: &[PathBuf], stamp: Stamp, now: Timestamp) -> Loaded {
             Err(error) => tracing::warn!("no facts from {}: {error:#}", path.display()),
         }
     }
-    Loaded { stamp, next_expiry, facts: Arc::new(facts) }
+    Loaded { stamp, next_expiry, facts }
 }
 
 fn parse(path: &Path, bytes_left: &mut usize) -> Result<(Facts, Timestamp)> {
     let mut bytes = Vec::new();
     File::open(path)?.take(*bytes_left as u64 + 1).read_to_end(&mut bytes)?;
     ensure!(bytes.len() <= *bytes_left, "the files may hold {MAX_BYTES} bytes in all; shorten it");
-    let mut facts: Facts = serde_json::from_slice(&bytes).context("it must be one JSON object")?;
+    let mut facts: serde_json::Map<_, _> =
+        serde_json::from_slice(&bytes).context("it must be one JSON object")?;
     let expiry = facts.remove(EXPIRY).map(serde_json::from_value).transpose();
     let expiry = expiry.with_context(|| format!("write `{EXPIRY}` like 2027-01-31T12:00:00Z"))?;
     *bytes_left -= bytes.len();
+    let facts = facts.into_iter().map(|(name, fact)| (name, fact.into())).collect();
     Ok((facts, expiry.unwrap_or(Timestamp::MAX)))
 }

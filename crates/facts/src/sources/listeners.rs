@@ -5,12 +5,11 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::{Reader, cannot_read, facts};
+use super::{Reader, cannot_read};
 use crate::Facts;
 
 pub const NAMES: &[&str] = &["ports", "listeners"];
@@ -22,7 +21,7 @@ const PROTOCOLS: [(&str, &str); 2] = [("tcp", "0A"), ("udp", "07")];
 pub struct Listeners(pub PathBuf);
 
 impl Reader for Listeners {
-    fn read(&mut self) -> Result<Arc<Facts>> {
+    fn read(&mut self) -> Result<Facts> {
         let mut listeners = BTreeSet::new();
         for (protocol, listening) in PROTOCOLS {
             let ipv4 = self.0.join("proc/net").join(protocol);
@@ -39,10 +38,8 @@ impl Reader for Listeners {
         let described = listeners.iter().map(|(protocol, port, address)| {
             json!({"protocol": protocol, "address": address, "port": port})
         });
-        Ok(facts([
-            ("ports", json!(BTreeSet::from_iter(ports))),
-            ("listeners", described.collect()),
-        ]))
+        let ports = BTreeSet::from_iter(ports).into_iter().map(Value::from).collect();
+        Ok(Facts::from([("ports".into(), ports), ("listeners".into(), described.collect())]))
     }
 }
 

@@ -11,7 +11,6 @@ mod yara;
 
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -29,8 +28,13 @@ pub struct Source {
 }
 
 pub trait Reader: Send {
-    /// The facts as they are now. Returning the last `Arc` again is a cheap way to say "no change".
-    fn read(&mut self) -> Result<Arc<Facts>>;
+    /// The facts as they are now.
+    fn read(&mut self) -> Result<Facts>;
+
+    /// How many intervals to wait after the last reading, for a source whose cost grows with the host.
+    fn slowdown(&self) -> u32 {
+        1
+    }
 }
 
 pub fn configured(config: &Config) -> Vec<Source> {
@@ -39,7 +43,7 @@ pub fn configured(config: &Config) -> Vec<Source> {
     let mut sources = vec![
         source("the system", system::NAMES, 60, system::System(root())),
         source("packages", &["packages"], 10, packages::Packages::new(root())),
-        source("processes", &["processes"], process_interval_s, processes::Processes(root())),
+        source("processes", &["processes"], process_interval_s, processes::Processes::new(root())),
         source("sockets", listeners::NAMES, process_interval_s, listeners::Listeners(root())),
         source("dropped files", &[], 2, directory::Directory::new(config.directory.clone())),
     ];
@@ -56,8 +60,8 @@ pub fn configured(config: &Config) -> Vec<Source> {
     sources
 }
 
-pub fn facts<const N: usize>(named: [(&str, Value); N]) -> Arc<Facts> {
-    Arc::new(named.into_iter().map(|(name, fact)| (name.into(), fact)).collect())
+pub fn facts<const N: usize>(named: [(&str, Value); N]) -> Facts {
+    named.into_iter().map(|(name, fact)| (name.into(), fact.into())).collect()
 }
 
 fn source(

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
@@ -24,7 +23,7 @@ pub struct Osquery {
     max_age_s: i64,
     tables: Tables,
     /// The facts last given and the queries in them, until another line is read.
-    last: Option<(Vec<String>, Arc<Facts>)>,
+    last: Option<(Vec<String>, Facts)>,
 }
 
 impl Osquery {
@@ -35,7 +34,7 @@ impl Osquery {
 }
 
 impl Reader for Osquery {
-    fn read(&mut self) -> Result<Arc<Facts>> {
+    fn read(&mut self) -> Result<Facts> {
         for log in &mut self.logs {
             let read = log.read(|line| {
                 if let Ok(line) = serde_json::from_slice(line) {
@@ -65,7 +64,7 @@ impl Reader for Osquery {
             let tables = fresh.map(|(name, rows)| (name.clone(), Value::from(rows.clone())));
             (names, facts([("osquery", tables.collect())]))
         }));
-        Ok(Arc::clone(facts))
+        Ok(facts.clone())
     }
 }
 

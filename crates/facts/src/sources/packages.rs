@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tallyproof_question::compare_versions;
@@ -19,9 +18,11 @@ const RPM_DIRECTORIES: [&str; 2] = ["usr/lib/sysimage/rpm", "var/lib/rpm"];
 const RPM_FILES: [&str; 4] = ["rpmdb.sqlite", "Packages.db", "Packages", "rpmdb.sqlite-wal"];
 const RPM_FORMAT: &str = r"%{NAME} %|EPOCH?{%{EPOCH}:}:{}|%{VERSION}-%{RELEASE}\n";
 
+type Versions = serde_json::Map<String, serde_json::Value>;
+
 pub struct Packages {
     root: PathBuf,
-    last: Option<(Stamp, Arc<Facts>)>,
+    last: Option<(Stamp, Facts)>,
 }
 
 impl Packages {
@@ -31,7 +32,7 @@ impl Packages {
 }
 
 impl Reader for Packages {
-    fn read(&mut self) -> Result<Arc<Facts>> {
+    fn read(&mut self) -> Result<Facts> {
         let dpkg = Some(self.root.join(DPKG_STATUS)).filter(|status| status.exists());
         let mut rpm_directories = RPM_DIRECTORIES.iter().map(|directory| self.root.join(directory));
         let rpm = rpm_directories.find(|directory| rpm_files(directory).next().is_some());
@@ -39,9 +40,9 @@ impl Reader for Packages {
 
         let stamp = Stamp::of(rpm.iter().flat_map(|it| rpm_files(it)).chain(dpkg.clone()));
         if let Some((_, facts)) = self.last.as_ref().filter(|last| last.0 == stamp) {
-            return Ok(Arc::clone(facts));
+            return Ok(facts.clone());
         }
-        let mut packages = Facts::new();
+        let mut packages = Versions::new();
         if let Some(status) = dpkg {
             read_dpkg(&status, &mut packages).with_context(cannot_read(&status))?;
         }
@@ -49,13 +50,13 @@ impl Reader for Packages {
             read_rpm(&directory, &mut packages)?;
         }
         let facts = facts([("packages", packages.into())]);
-        self.last = Some((stamp, Arc::clone(&facts)));
+        self.last = Some((stamp, facts.clone()));
         Ok(facts)
     }
 }
 
 /// A package counts if any of its programs may be on disk, so a half-installed one does.
-fn read_dpkg(status: &Path, packages: &mut Facts) -> io::Result<()> {
+fn read_dpkg(status: &Path, packages: &mut Versions) -> io::Result<()> {
     let (mut name, mut version, mut is_on_disk) = (None, None, false);
     let closing_blank_line = Ok(Vec::new());
     for line in BufReader::new(File::open(status)?).split(b'\n').chain([closing_blank_line]) {
@@ -80,7 +81,7 @@ fn read_dpkg(status: &Path, packages: &mut Facts) -> io::Result<()> {
 }
 
 /// rpm has had three binary formats, so it is left to read its own.
-fn read_rpm(directory: &Path, packages: &mut Facts) -> Result<()> {
+fn read_rpm(directory: &Path, packages: &mut Versions) -> Result<()> {
     let mut rpm = Command::new("rpm");
     rpm.arg("--dbpath").arg(path::absolute(directory)?);
     rpm.args(["--query", "--all", "--nodigest", "--nosignature", "--queryformat", RPM_FORMAT]);
@@ -100,7 +101,7 @@ fn rpm_files(directory: &Path) -> impl Iterator<Item = PathBuf> {
 }
 
 /// Of two versions installed at once the older is kept, since questions hunt for what is unpatched.
-fn add(packages: &mut Facts, name: &str, version: &str) {
+fn add(packages: &mut Versions, name: &str, version: &str) {
     let kept = packages.get(name).and_then(|kept| kept.as_str());
     if kept.is_none_or(|kept| compare_versions(version, kept).is_some_and(|order| order.is_lt())) {
         packages.insert(name.into(), version.into());

@@ -3,42 +3,57 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
-use super::{Reader, cannot_read, facts};
+use super::{Reader, cannot_read};
 use crate::Facts;
 
 const MAX_PROCESSES: usize = 32_768;
+/// Listing this many a minute takes about half of the 0.1% of a core that an idle agent may use.
+const PROCESSES_AN_INTERVAL: usize = 1_000;
 const MAX_COMMAND_BYTES: usize = 1024;
 /// Enough for the lines that we need, which come first.
 const STATUS_BYTES: usize = 512;
 const ESRCH: i32 = 3;
 
-/// Holds the root of the host's file system.
-pub struct Processes(pub PathBuf);
+pub struct Processes {
+    proc: PathBuf,
+    last_count: usize,
+}
+
+impl Processes {
+    pub fn new(root: PathBuf) -> Self {
+        Self { proc: root.join("proc"), last_count: 0 }
+    }
+}
 
 impl Reader for Processes {
-    fn read(&mut self) -> Result<Arc<Facts>> {
-        let proc = self.0.join("proc");
+    fn read(&mut self) -> Result<Facts> {
+        let proc = &self.proc;
         ensure!(
             proc.join("1/status").exists(),
             "other users' processes are hidden; add the agent to the group named by /proc's `gid=`"
         );
-        let mut processes = Vec::new();
-        for entry in fs::read_dir(&proc).with_context(cannot_read(&proc))? {
-            let entry = entry?;
-            let Ok(pid) = entry.file_name().to_string_lossy().parse() else { continue };
-            match describe(pid, &entry.path()) {
-                Ok(process) => processes.extend(process),
-                Err(error) if has_exited(&error) => {}
-                Err(error) => return Err(error).with_context(cannot_read(&entry.path())),
+        let entries = fs::read_dir(proc).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let entries = entries.with_context(cannot_read(proc))?.into_iter();
+        let pids: Vec<u32> =
+            entries.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect();
+        self.last_count = pids.len();
+        ensure!(pids.len() <= MAX_PROCESSES, "there are over {MAX_PROCESSES} processes");
+        let processes = pids.into_iter().filter_map(|pid| {
+            let directory = proc.join(pid.to_string());
+            match describe(pid, &directory) {
+                Err(error) if has_exited(&error) => None,
+                process => process.with_context(cannot_read(&directory)).transpose(),
             }
-            ensure!(processes.len() <= MAX_PROCESSES, "there are over {MAX_PROCESSES} processes");
-        }
-        Ok(facts([("processes", processes.into())]))
+        });
+        Ok(Facts::from([("processes".into(), processes.collect::<Result<_>>()?)]))
+    }
+
+    fn slowdown(&self) -> u32 {
+        1 + (self.last_count / PROCESSES_AN_INTERVAL) as u32
     }
 }
 

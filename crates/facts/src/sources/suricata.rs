@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, Timestamp};
@@ -36,7 +35,7 @@ impl Suricata {
 }
 
 impl Reader for Suricata {
-    fn read(&mut self) -> Result<Arc<Facts>> {
+    fn read(&mut self) -> Result<Facts> {
         let oldest = Timestamp::now().checked_sub(self.window)?;
         self.last_seen.retain(|_, seen| *seen >= oldest);
         let read = self.log.read(|line| {

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
@@ -17,7 +16,7 @@ pub const NAMES: &[&str] = &["os", "kernel", "arch", "hostname", "booted_at"];
 pub struct System(pub PathBuf);
 
 impl Reader for System {
-    fn read(&mut self) -> Result<Arc<Facts>> {
+    fn read(&mut self) -> Result<Facts> {
         let read = |path| {
             let path = self.0.join(path);
             fs::read_to_string(&path).with_context(cannot_read(&path))

@@ -5,7 +5,6 @@
 
 use std::env;
 use std::process::Command;
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
 
@@ -15,7 +14,7 @@ use crate::{Facts, YaraConfig};
 pub struct Yara(pub YaraConfig);
 
 impl Reader for Yara {
-    fn read(&mut self) -> Result<Arc<Facts>> {
+    fn read(&mut self) -> Result<Facts> {
         let mut scanner = Command::new(match &self.0.program {
             Some(program) => program.clone(),
             None => env::current_exe()?.with_file_name("tallyproof-yara"),

@@ -41,7 +41,7 @@ pub fn run(config: AgentConfig) -> Result<()> {
     let newest = Arc::new(Mutex::new(None));
     let (slot, waker) = (newest.clone(), link.waker());
     let _watcher = tallyproof_facts::watch(config.facts, move |facts| {
-        let host = Arc::new(Host::new(&host, &store, &region, facts));
+        let host = Arc::new(Host::from_facts(&host, &store, &region, facts));
         *slot.lock().expect("nothing panics while holding the facts") = Some(host);
         waker.wake();
     })

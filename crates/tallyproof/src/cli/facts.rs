@@ -7,13 +7,14 @@ use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tallyproof_facts::Facts;
 use tallyproof_question::{EvalError, Host, Question, nearest};
 
 use crate::{config, files, logging};
 
 const AGENT_CONFIG: &str = "/etc/tallyproof/agent/agent.toml";
 const MAX_SUMMARY_BYTES: usize = 90;
+
+type Facts = serde_json::Map<String, Value>;
 
 /// Show this host's facts, or try a question on them
 #[derive(Args)]

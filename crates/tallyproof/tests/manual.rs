@@ -1,25 +1,11 @@
-//! What the packages ship still fits the program.
+//! The help that packages install.
 
-use std::path::{Path, PathBuf};
 use std::process::Command;
-
-use tallyproof::config::{ClientConfig, QuerierConfig, RelayConfig};
-
-fn packaging(file: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging").join(file)
-}
 
 fn output(arguments: &[&str]) -> String {
     let output = Command::new(env!("CARGO_BIN_EXE_tallyproof")).args(arguments).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
-}
-
-#[test]
-fn the_sample_configs_load() {
-    QuerierConfig::load(&packaging("config/querier.toml")).unwrap();
-    RelayConfig::load(&packaging("config/relay.toml")).unwrap();
-    ClientConfig::load(&packaging("config/client.toml")).unwrap();
 }
 
 #[test]

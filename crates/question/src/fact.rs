@@ -1,0 +1,46 @@
+//! One fact, held compactly.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde_json::Value as Json;
+
+use crate::packed;
+
+/// A JSON value in the form that a [`Host`](crate::Host) keeps, which is several times smaller
+/// than a tree of values and is free to clone.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Fact(Arc<[u8]>);
+
+impl Fact {
+    pub fn to_json(&self) -> Json {
+        packed::unpack(&self.0)
+    }
+
+    pub(crate) fn packed(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl From<Json> for Fact {
+    fn from(json: Json) -> Self {
+        let mut out = Vec::new();
+        packed::write_value(&json, &mut out);
+        Self(out.into())
+    }
+}
+
+/// Makes a list, without ever holding all its items as trees.
+impl FromIterator<Json> for Fact {
+    fn from_iter<I: IntoIterator<Item = Json>>(items: I) -> Self {
+        let mut out = Vec::new();
+        packed::write_list(items, &mut out);
+        Self(out.into())
+    }
+}
+
+impl fmt::Debug for Fact {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.to_json())
+    }
+}
