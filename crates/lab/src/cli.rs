@@ -6,7 +6,8 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 use crate::{
-    Fault, Lab, Options, Seed, archive, bench, churn, demo, inventory, larkspur, node, supervisor,
+    Fault, Lab, Options, Seed, archive, bench, check, churn, demo, inventory, larkspur, node,
+    supervisor,
 };
 
 /// Runs a whole Tallyproof fleet on lossy links, breaks it, and measures it.
@@ -50,6 +51,8 @@ enum Command {
     },
     /// Ask questions at a steady rate, check every answer, and report waits and costs
     Bench(bench::Settings),
+    /// Strike faults under load, record what clients see, and hold that against each promise
+    Check(check::Settings),
     /// Save a great many answers, and report restart, read and refill times, and memory
     Archive(archive::Settings),
     /// Enrol and revoke hosts at a steady rate, and check that every answer keeps up
@@ -91,6 +94,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Down { dir } => Lab::attach(&dir)?.stop()?,
         Command::Fault { dir, fault } => Lab::attach(&dir)?.fault(fault)?,
         Command::Bench(settings) => return bench::run(&settings),
+        Command::Check(settings) => return check::run(&settings),
         Command::Archive(settings) => archive::run(&settings)?,
         Command::Churn(settings) => return churn::run(&settings),
         Command::Meter { dir } => {

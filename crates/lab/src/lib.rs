@@ -14,8 +14,10 @@
 
 mod archive;
 pub mod bench;
+mod check;
 mod churn;
 pub mod cli;
+mod clock;
 mod demo;
 mod fault;
 pub mod hostile;

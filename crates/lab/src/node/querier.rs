@@ -12,6 +12,9 @@ use super::{Faults, Wiring};
 use crate::link::Cuts;
 
 pub(super) fn run(config: &Path, addresses: Vec<SocketAddr>, wiring: Wiring) -> Result<()> {
+    crate::clock::tidy();
+    // A limit on file size stands in for a full disk, so a write must fail and not kill.
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     let config = QuerierConfig::load(config)?;
     let cuts = Mutex::new(wiring.faults.cuts.clone());
     let gate = Arc::new(CutGate { own: config.listen_udp, addresses, cuts });

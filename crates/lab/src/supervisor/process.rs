@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
-    Weather, lines,
+    Weather, clock, lines,
     manifest::State,
     meter::{Role, Usage},
     node::{Faults, Job, Order, Receipt, Start},
@@ -70,6 +70,9 @@ impl Process {
         let mut command = Command::new(own_program()?);
         std::os::unix::process::CommandExt::arg0(&mut command, "tallyproof-lab");
         command.args(["node", &self.name]).stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
+        if let Some(lab_dir) = self.log.ancestors().nth(2) {
+            clock::wire(&mut command, lab_dir, &self.name);
+        }
         let child = command.stderr(log).spawn().with_context(|| {
             format!("cannot start {}: raise `ulimit -u`, or use fewer relays", self.name)
         })?;

@@ -3,6 +3,7 @@
 
 mod analyst;
 mod api;
+mod check;
 mod faults;
 mod ledger;
 mod lifecycle;

@@ -1,0 +1,151 @@
+//! The requests that clients make. Each is recorded here, whatever comes of it.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::{Mutex, MutexGuard, PoisonError},
+};
+
+use anyhow::Result;
+use tallyproof::client::{Client, Reply};
+use tallyproof_registry::Registry;
+
+use super::{
+    examiner,
+    history::{self, Ask, Event, Exchange, Read, Recorder},
+};
+use crate::{
+    Lab,
+    larkspur::{Fleet, Probe, Profile},
+};
+
+pub struct Clients<'a> {
+    lab: &'a Lab,
+    recorder: &'a Recorder,
+    registry: Registry,
+    hosts: HashMap<String, &'a Profile>,
+    /// Each querier's name, and our connections to it.
+    lines: Vec<(String, Mutex<Client>)>,
+    /// The ID of every answer so far, saved or not.
+    ids: Mutex<Vec<String>>,
+    examined: Mutex<HashSet<String>>,
+}
+
+/// Where a question goes.
+#[derive(Clone, Copy)]
+pub enum Route<'a> {
+    To {
+        querier: usize,
+        key: Option<&'a str>,
+    },
+    /// As `tallyproof ask` does.
+    Failover {
+        first: usize,
+    },
+}
+
+impl<'a> Clients<'a> {
+    pub fn connect(lab: &'a Lab, recorder: &'a Recorder, fleet: &'a Fleet) -> Result<Self> {
+        let line =
+            |querier: crate::manifest::Querier| Ok((querier.name, Mutex::new(lab.client()?)));
+        Ok(Self {
+            registry: Registry::from_signed_json(&lab.client()?.get("/v1/fleet")?.success()?.body)?,
+            hosts: fleet.hosts.iter().map(|host| (host.name(), host)).collect(),
+            lines: lab.manifest()?.queriers.into_iter().map(line).collect::<Result<_>>()?,
+            ids: Mutex::default(),
+            examined: Mutex::default(),
+            lab,
+            recorder,
+        })
+    }
+
+    pub fn queriers(&self) -> usize {
+        self.lines.len()
+    }
+
+    pub fn ids(&self) -> MutexGuard<'_, Vec<String>> {
+        lock(&self.ids)
+    }
+
+    /// Returns the answer, or `Null` if there was none.
+    pub fn ask(&self, route: Route, probe: &Probe) -> serde_json::Value {
+        let matches = |host: &str| self.hosts.get(host).is_some_and(|h| probe.condition.holds(h));
+        self.ask_about(route, &probe.condition.to_string(), probe.truth, matches)
+    }
+
+    pub fn ask_about(
+        &self,
+        route: Route,
+        expression: &str,
+        truth: usize,
+        matches: impl Fn(&str) -> bool,
+    ) -> serde_json::Value {
+        let (exchange, key) = match route {
+            Route::To { querier, key } => {
+                (self.exchange_at(querier, |client| client.ask_at(querier, expression, key)), key)
+            }
+            Route::Failover { first } => {
+                // A new client each time, as a command has.
+                let client = self.lab.client().inspect(|client| client.prefer(first));
+                (self.exchange(None, || client?.ask(expression)), None)
+            }
+        };
+        let answer = if exchange.code == Some(200) { exchange.json() } else { Default::default() };
+        let listed = answer["hosts"].as_array().into_iter().flatten().filter_map(|h| h.as_str());
+        self.recorder.record(Event::Ask(Ask {
+            exchange,
+            expression: expression.into(),
+            key: key.map(Into::into),
+            truth: truth as u64,
+            false_hosts: listed.filter(|host| !matches(host)).map(Into::into).collect(),
+        }));
+        self.ids().extend(answer["id"].as_str().map(Into::into));
+        answer
+    }
+
+    /// Says whether the querier gave a definite reply: the bytes, or that there are none.
+    pub fn read(&self, querier: usize, id: &str, evidence: bool) -> bool {
+        let path = format!("/v1/queries/{id}{}", if evidence { "/evidence" } else { "" });
+        let mut exchange = self.exchange_at(querier, |client| client.get_at(querier, &path));
+        let definite = matches!(exchange.code, Some(200 | 404));
+        let body = (exchange.code == Some(200)).then(|| std::mem::take(&mut exchange.text));
+        let digest = body.as_ref().map(|body| history::digest(body.as_bytes()));
+        let is_new = |digest: &String| lock(&self.examined).insert(format!("{id} {digest}"));
+        let shows = body.filter(|_| evidence && digest.as_ref().is_some_and(is_new)).map(|body| {
+            examiner::examine(body.as_bytes(), &self.registry).map_err(|error| format!("{error:#}"))
+        });
+        self.recorder.record(Event::Read(Read {
+            exchange,
+            id: id.into(),
+            evidence,
+            digest,
+            shows,
+        }));
+        definite
+    }
+
+    fn exchange_at(&self, querier: usize, send: impl FnOnce(Client) -> Result<Reply>) -> Exchange {
+        let (name, line) = &self.lines[querier];
+        let client = lock(line).clone();
+        let exchange = self.exchange(Some(name.clone()), || send(client));
+        // A machine that lost power leaves idle connections that would each fail once, much later.
+        if exchange.code.is_none()
+            && let Ok(fresh) = self.lab.client()
+        {
+            *lock(line) = fresh;
+        }
+        exchange
+    }
+
+    fn exchange(&self, querier: Option<String>, send: impl FnOnce() -> Result<Reply>) -> Exchange {
+        let (sent_ms, reply, ended_ms) = (self.recorder.now_ms(), send(), self.recorder.now_ms());
+        let (code, text) = match reply {
+            Ok(reply) => (Some(reply.status), String::from_utf8_lossy(&reply.body).into()),
+            Err(error) => (None, format!("{error:#}")),
+        };
+        Exchange { querier, sent_ms, ended_ms, code, text }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,64 @@
+//! Duplicates, retries and replays never change a result. With honest relays, 95% of answers are
+//! within 15%.
+
+use std::collections::{HashMap, HashSet};
+
+use super::{Ask, Finding, Record, Told};
+use crate::check::history::Harm;
+
+pub fn rule(record: &Record) -> Finding {
+    let (mut finding, mut far) = (Finding::default(), Finding::default());
+    let repeats = check_repeats(record, &mut finding);
+    let (mut seen, mut counted) = (HashSet::new(), 0);
+    for (ask, told) in record.answers().filter(|(_, told)| seen.insert(&told.shown.id)) {
+        let (id, truth, count) = (&told.shown.id, ask.truth, told.shown.count.unwrap_or(0));
+        let listed = told.hosts.iter().collect::<HashSet<_>>().len();
+        if listed != told.hosts.len() || told.exact && (count != listed as u64 || count > truth) {
+            let what = format!("{id} counts {count} from {listed} hosts, when {truth} match");
+            finding.add(&ask.exchange, what);
+        }
+        // Any other status says itself that the count is not to be relied on.
+        let mut injuries = record.touching(&ask.exchange);
+        if told.is_verified() && !injuries.any(|injury| matches!(injury.harm, Harm::Hostile(_))) {
+            counted += 1;
+            if count.abs_diff(truth) * 100 > truth * 15 {
+                far.add(&ask.exchange, format!("{id} counts {count}, when {truth} match"));
+            }
+        }
+    }
+    let close = counted - far.violations.len();
+    finding.basis = format!("{repeats} repeats; {close} of {counted} verified counts within 15%");
+    finding.allow_one_in_twenty(far, counted);
+    finding
+}
+
+/// Returns how many answers came under a key that already had a saved one.
+fn check_repeats(record: &Record, finding: &mut Finding) -> usize {
+    // An answer that came as not saved may have been saved all the same, and a read then finds it.
+    let found: HashSet<_> =
+        record.reads.iter().filter(|read| read.digest.is_some()).map(|read| &read.id).collect();
+    let (mut first_by_key, mut repeats) = (HashMap::<_, (&Ask, &Told)>::new(), 0);
+    for (ask, told) in record.answers() {
+        let (Some(key), id) = (&ask.key, &told.shown.id) else { continue };
+        let is_kept = told.saved || found.contains(id);
+        let Some((first, first_told)) = first_by_key.get(key) else {
+            first_by_key.extend(is_kept.then_some((key, (ask, told))));
+            continue;
+        };
+        repeats += 1;
+        let first_id = &first_told.shown.id;
+        if is_kept && id != first_id {
+            finding.add(&ask.exchange, format!("both {first_id} and {id} are saved under {key}"));
+        } else if told.saved && first_told.saved && ask.exchange.text != first.exchange.text {
+            finding.add(&ask.exchange, format!("a repeat under {key} changed {id}"));
+        } else if id != first_id
+            && first_told.saved
+            && first.exchange.ended_ms < ask.exchange.sent_ms
+            // One that is out of touch with the others cannot know, and says `saved: false`.
+            && !record.touching(&ask.exchange).any(|injury| record.strikes_queriers(injury))
+        {
+            finding.add(&ask.exchange, format!("a repeat under {key} gave {id}, not {first_id}"));
+        }
+    }
+    repeats
+}

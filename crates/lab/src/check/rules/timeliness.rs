@@ -1,0 +1,67 @@
+//! Every query returns within 5 seconds, as an answer or an explicit "incomplete" or "refused",
+//! never a silent stale value.
+
+use std::collections::HashMap;
+
+use super::{Exchange, Finding, Record};
+
+const LIMIT_MS: u64 = 5000;
+
+pub fn rule(record: &Record) -> Finding {
+    let mut finding = Finding::default();
+    let asks = record.asks.iter().map(|(ask, _)| &ask.exchange);
+    let exchanges = asks.chain(record.reads.iter().map(|read| &read.exchange));
+    let (mut owed, mut slowest_ms) = (0, 0);
+    for exchange in exchanges.filter(|exchange| !was_stopped(record, exchange)) {
+        (owed, slowest_ms) = (owed + 1, slowest_ms.max(exchange.wait_ms()));
+        if exchange.wait_ms() > LIMIT_MS {
+            finding.add(exchange, format!("a request took {} ms", exchange.wait_ms()));
+        }
+        let reply = || exchange.json();
+        let is_refusal = || reply()["status"] == "refused" && reply()["reason"].is_string();
+        match exchange.code {
+            Some(200) => {}
+            Some(400..500 | 503) if is_refusal() => {}
+            // With nobody to ask, ending in time with an error is all that a client can do.
+            None if exchange.querier.is_none() && all_were_stopped(record, exchange) => {}
+            code => finding.add(exchange, format!("no proper reply: {code:?} {}", exchange.text)),
+        }
+    }
+
+    let mut keys_by_id = HashMap::new();
+    for (ask, told) in record.asks.iter().filter(|(ask, _)| ask.exchange.code == Some(200)) {
+        let mut stale = |what| finding.add(&ask.exchange, what);
+        let Some(told) = told else {
+            stale(format!("this is no answer: {}", ask.exchange.text));
+            continue;
+        };
+        let id = &told.shown.id;
+        if !["verified", "suspect", "incomplete"].contains(&told.shown.status.as_str()) {
+            stale(format!("{id} has the status {:?}", told.shown.status));
+        }
+        if told.shown.expression != ask.expression {
+            stale(format!("{id} answers {:?}, not {:?}", told.shown.expression, ask.expression));
+        }
+        if let Some(host) = ask.false_hosts.first() {
+            stale(format!("{id} lists {host}, which did not match when it was asked"));
+        }
+        if keys_by_id.insert(id, &ask.key).is_some_and(|key| key.is_none() || *key != ask.key) {
+            stale(format!("{id} was already the answer to another request"));
+        }
+    }
+    finding.basis = format!("{owed} requests to running queriers, slowest {slowest_ms} ms");
+    finding
+}
+
+/// A querier that is dead or frozen owes nothing. A client that may fail over is never excused.
+fn was_stopped(record: &Record, exchange: &Exchange) -> bool {
+    exchange.querier.as_ref().is_some_and(|querier| is_stopped(record, exchange, querier))
+}
+
+fn all_were_stopped(record: &Record, exchange: &Exchange) -> bool {
+    record.queriers.iter().all(|querier| is_stopped(record, exchange, querier))
+}
+
+fn is_stopped(record: &Record, exchange: &Exchange, querier: &String) -> bool {
+    record.touching(exchange).any(|injury| injury.harm.stops() && injury.nodes.contains(querier))
+}

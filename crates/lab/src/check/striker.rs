@@ -1,0 +1,239 @@
+//! Carries out the schedule, and records each fault as it really happened.
+
+use std::{
+    fs,
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use rand::{RngExt, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+
+use super::{
+    disk,
+    history::{Event, Harm, Injury, Recorder},
+    schedule::{Episode, Victims},
+    victims,
+};
+use crate::{Fault, Lab, Manifest, Seed, clock, manifest::State};
+
+/// Seconds, an hour, a day and a month. Each may go either way.
+const CLOCK_JUMPS_S: [i64; 4] = [7, 3600, 86_400, 30 * 86_400];
+/// How long the queriers may take to be ready once nothing is wrong.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Striker<'a> {
+    lab: &'a Lab,
+    recorder: &'a Recorder,
+    manifest: Manifest,
+    rng: Xoshiro256PlusPlus,
+}
+
+impl<'a> Striker<'a> {
+    pub fn new(lab: &'a Lab, recorder: &'a Recorder, seed: Seed) -> Result<Self> {
+        Ok(Self { lab, recorder, manifest: lab.manifest()?, rng: seed.rng("check victims", 0) })
+    }
+
+    /// Copies each querier's disk, for it to go back to. A kill keeps a later copy now and then.
+    pub fn keep_old_disks(&self) -> Result<()> {
+        self.lab.fault(Fault::Pause { nodes: self.queriers() })?;
+        let kept = self.queriers().iter().try_for_each(|querier| self.keep_old_disk(querier));
+        self.lab.fault(Fault::Resume { nodes: self.queriers() }).and(kept)
+    }
+
+    /// Stops early if the queriers do not recover, since more harm could then lose answers fairly.
+    pub fn play_all(&mut self, episodes: &[Episode]) -> Result<()> {
+        for episode in episodes {
+            if !episode.hasty && !self.await_recovery()? {
+                break;
+            }
+            thread::sleep(Duration::from_millis(self.rng.random_range(0..1000)));
+            self.play(episode)?;
+        }
+        Ok(())
+    }
+
+    /// Says whether every querier became ready.
+    pub fn await_recovery(&self) -> Result<bool> {
+        let (client, from_ms, start) = (self.lab.client()?, self.recorder.now_ms(), Instant::now());
+        let complaint = |(position, name)| {
+            let error =
+                client.get_at(position, "/readyz").and_then(|reply| reply.success()).err()?;
+            Some(format!("{name}: {error:#}"))
+        };
+        loop {
+            self.revive_crashed()?;
+            let unready: Vec<_> = (0..).zip(self.queriers()).filter_map(complaint).collect();
+            if unready.is_empty() || start.elapsed() > RECOVERY_PATIENCE {
+                let (recovered, until_ms) = (unready.is_empty(), self.recorder.now_ms());
+                self.recorder.record(Event::Recovery { from_ms, until_ms, unready });
+                return Ok(recovered);
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    fn play(&mut self, episode: &Episode) -> Result<()> {
+        let mut order = episode.order;
+        if let Some(leader) = episode.leader_first.then(|| self.lab.leader().ok()).flatten() {
+            order.sort_by_key(|&querier| querier != leader);
+        }
+        let order = order.map(|querier| self.manifest.queriers[querier].name.clone());
+        let mut steps = Vec::new();
+        for (number, blow) in episode.blows.iter().enumerate() {
+            // Healing comes last, since lifting a quarantine needs the queriers back.
+            steps.push((blow.during_ms.start, 0, number));
+            steps.push((blow.during_ms.end, 1 + u8::from(blow.harm.heals()), number));
+        }
+        steps.sort_unstable();
+
+        let (mut open, mut clock_ms) = (Vec::<(usize, Injury)>::new(), 0);
+        for (at_ms, phase, number) in steps {
+            thread::sleep(Duration::from_millis(at_ms - std::mem::replace(&mut clock_ms, at_ms)));
+            let blow = &episode.blows[number];
+            if phase == 0 {
+                let nodes = match &blow.victims {
+                    Victims::Queriers(positions) => order[positions.clone()].to_vec(),
+                    Victims::SomeRelays => victims::a_tenth(&self.manifest, &mut self.rng),
+                    Victims::AllRelays => victims::all(&self.manifest),
+                    Victims::HidingRelays => victims::hiding_a_fifth(&self.manifest, &mut self.rng),
+                };
+                open.push((number, self.strike(blow.harm, nodes)?));
+            } else {
+                // One `heal` ends every fault of its kind.
+                let ends = |(other, injury): &mut (usize, Injury)| {
+                    *other == number || blow.harm.heals() && injury.harm.heals()
+                };
+                self.mend(open.extract_if(.., ends).map(|(_, injury)| injury).collect())?;
+            }
+        }
+        self.revive_crashed()
+    }
+
+    fn strike(&mut self, harm: Harm, nodes: Vec<String>) -> Result<Injury> {
+        let began_ms = self.recorder.now_ms();
+        let others: Vec<_> = self.queriers().into_iter().filter(|q| !nodes.contains(q)).collect();
+        let cut = |from: &[String], to: &[String]| {
+            let cut = |from: &String| Fault::Cut { from: from.clone(), to: to.to_vec() };
+            from.iter().try_for_each(|from| self.lab.fault(cut(from)))
+        };
+        match harm {
+            Harm::PowerCut => bail!("the lab cannot cut a machine's power"),
+            Harm::Kill | Harm::EmptyDisk | Harm::OldDisk | Harm::Damage => {
+                self.lab.fault(Fault::Kill { nodes: nodes.clone() })?;
+            }
+            Harm::Pause => self.lab.fault(Fault::Pause { nodes: nodes.clone() })?,
+            Harm::Isolate => self.lab.fault(Fault::Isolate { nodes: nodes.clone() })?,
+            Harm::Split => cut(&nodes, &others).and_then(|()| cut(&others, &nodes))?,
+            Harm::Mute => cut(&nodes, &others)?,
+            Harm::Deafen => cut(&others, &nodes)?,
+            Harm::Hostile(mode) => {
+                self.lab.fault(Fault::Corrupt { mode, relays: nodes.clone() })?
+            }
+            Harm::FullDisk | Harm::Rot | Harm::ClockJump => {}
+        }
+        let details = nodes.iter().map(|node| self.strike_one(harm, node));
+        let details = details.filter_map(Result::transpose).collect::<Result<Vec<_>>>()?;
+        let (detail, in_force_ms) = (details.join("; "), self.recorder.now_ms());
+        let more =
+            if nodes.len() > 5 { format!(" and {} more", nodes.len() - 5) } else { "".into() };
+        eprintln!("  {harm}: {}{more}  {detail}", nodes[..nodes.len().min(5)].join(" "));
+        Ok(Injury {
+            hidden_share: victims::hidden_share(&self.manifest, &nodes),
+            possibly_ms: [began_ms; 2],
+            surely_ms: [in_force_ms; 2],
+            harm,
+            nodes,
+            detail,
+        })
+    }
+
+    fn strike_one(&mut self, harm: Harm, node: &str) -> Result<Option<String>> {
+        let dir = self.data_dir(node);
+        match harm {
+            Harm::Kill if self.is_querier(node) && self.rng.random() => self.keep_old_disk(node)?,
+            Harm::EmptyDisk => disk::empty(&dir)?,
+            Harm::OldDisk => disk::copy(&self.old_disk(node), &dir)?,
+            Harm::Damage | Harm::Rot => return disk::damage(&dir, &mut self.rng).map(Some),
+            Harm::FullDisk => {
+                let filled = self.pid(node)?.map(|pid| disk::fill(&dir, pid).map(Into::into));
+                return filled.transpose();
+            }
+            Harm::ClockJump => {
+                let jump_s = CLOCK_JUMPS_S.choose(&mut self.rng).context("there are jumps")?;
+                let jump_s = if self.rng.random() { *jump_s } else { -jump_s };
+                clock::set(self.lab.dir(), node, jump_s)?;
+                return Ok(Some(format!("{jump_s:+} s")));
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// A clock is not set back: it stays wrong until its next jump.
+    fn mend(&self, injuries: Vec<Injury>) -> Result<()> {
+        let Some(Injury { harm, nodes, .. }) = injuries.first().cloned() else { return Ok(()) };
+        let began_ms = self.recorder.now_ms();
+        let mended = match harm {
+            Harm::Pause => self.lab.fault(Fault::Resume { nodes }),
+            Harm::FullDisk => (nodes.iter())
+                .try_for_each(|node| disk::make_room(&self.data_dir(node), self.pid(node)?)),
+            _ if harm.kills() => self.lab.fault(Fault::Start { nodes }),
+            _ if harm.heals() => self.lab.fault(Fault::Heal),
+            _ => Ok(()),
+        };
+        // A node that will not start, or a ledger that stays down, is for the rules to judge.
+        if let Err(error) = mended {
+            eprintln!("warning: {error:#}");
+        }
+        for mut injury in injuries {
+            (injury.surely_ms[1], injury.possibly_ms[1]) = (began_ms, self.recorder.now_ms());
+            self.recorder.record(Event::Fault(injury));
+        }
+        Ok(())
+    }
+
+    /// Only for when no fault is keeping a node down.
+    fn revive_crashed(&self) -> Result<()> {
+        let Manifest { queriers, relays, .. } = self.lab.manifest()?;
+        let nodes = (queriers.into_iter().map(|querier| (querier.name, querier.state)))
+            .chain(relays.into_iter().map(|relay| (relay.name, relay.state)));
+        for (node, _) in nodes.filter(|(_, state)| *state == State::Down) {
+            let log = fs::read(self.lab.dir().join(format!("logs/{node}.log"))).unwrap_or_default();
+            let last_words = String::from_utf8_lossy(&log[log.len().saturating_sub(400)..]).into();
+            let _ = self.lab.fault(Fault::Start { nodes: vec![node.clone()] });
+            self.recorder.record(Event::Crash { at_ms: self.recorder.now_ms(), node, last_words });
+            thread::sleep(Duration::from_millis(500));
+        }
+        Ok(())
+    }
+
+    fn keep_old_disk(&self, querier: &str) -> Result<()> {
+        disk::copy(&self.data_dir(querier), &self.old_disk(querier))
+    }
+
+    fn old_disk(&self, querier: &str) -> PathBuf {
+        self.lab.dir().join("old-disks").join(querier)
+    }
+
+    fn data_dir(&self, node: &str) -> PathBuf {
+        let queriers = self.manifest.queriers.iter().map(|q| (&q.name, &q.data_dir));
+        let mut all = queriers.chain(self.manifest.relays.iter().map(|r| (&r.name, &r.data_dir)));
+        all.find(|(name, _)| *name == node).expect("victims come from the manifest").1.clone()
+    }
+
+    /// `None` unless it is running, since its number may by now be another process's.
+    fn pid(&self, querier: &str) -> Result<Option<u32>> {
+        let mut queriers = self.lab.manifest()?.queriers.into_iter();
+        Ok(queriers.find(|q| q.name == querier && q.state == State::Running).and_then(|q| q.pid))
+    }
+
+    fn queriers(&self) -> Vec<String> {
+        self.manifest.queriers.iter().map(|querier| querier.name.clone()).collect()
+    }
+
+    fn is_querier(&self, node: &str) -> bool {
+        self.manifest.queriers.iter().any(|querier| querier.name == node)
+    }
+}
