@@ -42,6 +42,11 @@ pub enum Event {
         until_ms: u64,
         unready: Vec<String>,
     },
+    /// The queriers asked for an operator, and we set these queriers' damaged stores aside.
+    Operator {
+        at_ms: u64,
+        damaged: Vec<String>,
+    },
     /// From here on there are no faults, and every querier is asked for every answer.
     Calm {
         at_ms: u64,

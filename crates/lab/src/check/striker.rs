@@ -22,6 +22,7 @@ use crate::{Fault, Lab, Manifest, Seed, clock, manifest::State};
 const CLOCK_JUMPS_S: [i64; 4] = [7, 3600, 86_400, 30 * 86_400];
 /// How long the queriers may take to be ready once nothing is wrong.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(90);
+const CALL_FOR_OPERATOR: &str = "move the `damaged` directory";
 
 pub struct Striker<'a> {
     lab: &'a Lab,
@@ -70,7 +71,20 @@ impl<'a> Striker<'a> {
                 self.recorder.record(Event::Recovery { from_ms, until_ms, unready });
                 return Ok(recovered);
             }
+            if unready.iter().all(|why| why.contains(CALL_FOR_OPERATOR)) {
+                self.act_as_operator();
+            }
             thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    /// Damage can lie unseen until a restart, so three disks may turn out damaged at once.
+    fn act_as_operator(&self) {
+        let mut damaged = self.queriers();
+        damaged
+            .retain(|querier| fs::remove_dir_all(self.data_dir(querier).join("damaged")).is_ok());
+        if !damaged.is_empty() {
+            self.recorder.record(Event::Operator { at_ms: self.recorder.now_ms(), damaged });
         }
     }
 

@@ -49,6 +49,8 @@ pub struct Record {
     pub crashes: Vec<(u64, String)>,
     /// When each began, how long it took, and who never became ready.
     pub recoveries: Vec<(u64, u64, Vec<String>)>,
+    /// When an operator was needed, and whose disks were damaged.
+    pub rescues: Vec<(u64, Vec<String>)>,
     pub calm_ms: Option<u64>,
 }
 
@@ -91,6 +93,7 @@ impl Record {
                 Event::Recovery { from_ms, until_ms, unready } => {
                     record.recoveries.push((from_ms, until_ms - from_ms, unready));
                 }
+                Event::Operator { at_ms, damaged } => record.rescues.push((at_ms, damaged)),
                 Event::Calm { at_ms } => record.calm_ms = Some(at_ms),
             }
         }

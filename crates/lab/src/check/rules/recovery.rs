@@ -1,13 +1,19 @@
-//! No fault crashes a node or needs an operator. Without this rule, a fleet that refused every
-//! question would keep all the other promises.
+//! No fault crashes a node, and only three damaged disks need an operator. Without this rule, a
+//! fleet that refused every question would keep all the other promises.
 
 use super::{Finding, Record};
+use crate::check::history::Harm;
 
 pub fn rule(record: &Record) -> Finding {
     let mut finding = Finding { violations: record.crashes.clone(), ..Finding::default() };
     for (at_ms, took_ms, unready) in &record.recoveries {
         let stuck = |why| (*at_ms, format!("not ready after {took_ms} ms without faults: {why}"));
         finding.violations.extend(unready.iter().map(stuck));
+    }
+    for (at_ms, damaged) in &record.rescues {
+        if damaged.iter().filter(|querier| may_be_damaged(record, querier, *at_ms)).count() < 3 {
+            finding.violations.push((*at_ms, format!("an operator was needed for {damaged:?}")));
+        }
     }
     let calm_ms = record.calm_ms.unwrap_or(u64::MAX);
     for querier in &record.queriers {
@@ -21,6 +27,19 @@ pub fn rule(record: &Record) -> Finding {
         }
     }
     let slowest_ms = record.recoveries.iter().map(|&(_, took_ms, _)| took_ms).max().unwrap_or(0);
-    finding.basis = format!("{} recoveries, slowest {slowest_ms} ms", record.recoveries.len());
+    let (recoveries, rescues) = (record.recoveries.len(), record.rescues.len());
+    finding.basis =
+        format!("{recoveries} recoveries, slowest {slowest_ms} ms, {rescues} with an operator");
     finding
+}
+
+/// An old disk may be a copy of one that was damaged.
+fn may_be_damaged(record: &Record, querier: &String, at_ms: u64) -> bool {
+    let harms: Vec<_> = (record.injuries.iter())
+        .filter(|injury| injury.possibly_ms[0] < at_ms && injury.nodes.contains(querier))
+        .map(|injury| injury.harm)
+        .filter(|harm| harm.loses_data())
+        .collect();
+    harms.last() != Some(&Harm::EmptyDisk)
+        && harms.iter().any(|harm| matches!(harm, Harm::Damage | Harm::Rot))
 }

@@ -166,6 +166,15 @@ fn a_crash_or_a_querier_that_stays_out_breaks_the_sixth_promise() {
 }
 
 #[test]
+fn needing_an_operator_breaks_the_sixth_promise_unless_three_disks_were_damaged() {
+    let rescue = || Event::Operator { at_ms: 9500, damaged: QUERIERS.map(Into::into).into() };
+    let rot = |nodes| fault(Harm::Rot, nodes);
+    assert_eq!(broken([rot(&QUERIERS[..3]), rescue()]), [0; 0]);
+    assert_eq!(broken([rot(&QUERIERS[..2]), rescue()]), [6]);
+    assert_eq!(broken([rot(&QUERIERS[..3]), fault(Harm::EmptyDisk, &["q1"]), rescue()]), [6]);
+}
+
+#[test]
 fn a_history_in_which_nothing_was_answered_does_not_pass() {
     assert_eq!(broken_by(vec![begin(), Event::Calm { at_ms: CALM_MS }]), [6]);
 }
