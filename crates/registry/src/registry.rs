@@ -28,13 +28,14 @@ pub struct Settings {
     pub paths: u8,
     /// The share of hosts that may be silent before an answer is suspect.
     pub tolerated_offline: f64,
-    /// How often an agent refreshes its links. Keep it below the stores' NAT timeout.
+    /// How often an agent refreshes its links. Keep it below the stores' NAT timeout, which
+    /// RFC 4787 says is at least two minutes.
     pub keepalive_s: u16,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { paths: 3, tolerated_offline: 0.02, keepalive_s: 50 }
+        Self { paths: 3, tolerated_offline: 0.02, keepalive_s: 100 }
     }
 }
 

@@ -201,7 +201,7 @@ impl Agent {
     }
 
     fn set_timer(&mut self) {
-        let hellos = self.uplinks.iter().map(|uplink| uplink.hello_at);
+        let hellos = self.uplinks.iter().map(Uplink::hello_at);
         self.wake_at = hellos.chain(self.open.iter().filter_map(|open| open.scout_at)).min();
     }
 }
@@ -214,6 +214,7 @@ impl Node for Agent {
                 let Some((ask, waves)) = frame.ask() else { return };
                 let path = self.uplinks.iter().position(|uplink| uplink.cookie == ask.cookie);
                 if let Some(path) = path {
+                    self.uplinks[path].heard_at = now;
                     waves.for_each(|wave| self.take_wave(now, path, ask, wave, out));
                 }
             }
@@ -229,7 +230,7 @@ impl Node for Agent {
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         let Credentials { agent, card, .. } = &self.credentials;
-        for uplink in self.uplinks.iter_mut().filter(|uplink| uplink.hello_at <= now) {
+        for uplink in self.uplinks.iter_mut().filter(|uplink| uplink.hello_at() <= now) {
             uplink.say_hello(now, *agent, card.keepalive_s, &mut self.rng, out);
         }
         for at in 0..self.open.len() {

@@ -15,6 +15,10 @@ const FIRST_HELLO_WITHIN: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(300);
 const SLOWEST_RETRY: Duration = Duration::from_secs(10);
 
+/// Queriers ask the whole fleet something every ten seconds or less. After twice that with no word,
+/// the relay has probably lost our address, or the NAT has given us another.
+const TOO_QUIET: Duration = Duration::from_secs(22);
+
 /// At 20% loss, this many hellos go unanswered by chance about once in 100 million.
 const UNANSWERED_WHEN_DOWN: u8 = 5;
 
@@ -22,7 +26,9 @@ const UNANSWERED_WHEN_DOWN: u8 = 5;
 pub struct Uplink {
     pub cookie: Cookie,
     pub allowance: Allowance,
-    pub hello_at: Time,
+    /// When the relay last sent anything.
+    pub heard_at: Time,
+    next_hello_at: Time,
     pub relay: Neighbour,
     key: LinkKey,
     welcomed: bool,
@@ -35,7 +41,8 @@ impl Uplink {
         Some(Self {
             cookie: key.cookie(),
             allowance: Allowance::default(),
-            hello_at: now + FIRST_HELLO_WITHIN.mul_f64(rng.random()),
+            heard_at: now,
+            next_hello_at: now + FIRST_HELLO_WITHIN.mul_f64(rng.random()),
             relay,
             key,
             welcomed: false,
@@ -45,6 +52,13 @@ impl Uplink {
 
     pub fn is_up(&self) -> bool {
         self.welcomed && self.unanswered <= UNANSWERED_WHEN_DOWN
+    }
+
+    pub fn hello_at(&self) -> Time {
+        match self.unanswered {
+            0 => self.next_hello_at.min(self.heard_at + TOO_QUIET),
+            _ => self.next_hello_at,
+        }
     }
 
     pub fn send(&self, agent: AgentId, message: &FromAgent, copies: u8, out: &mut Outbox) {
@@ -63,7 +77,7 @@ impl Uplink {
     ) {
         self.send(agent, &FromAgent::Hello { keepalive_s }, copies::ON_ONE_PATH, out);
         let pause = FIRST_RETRY.mul_f64(1.5_f64.powi(self.unanswered.min(16).into()));
-        self.hello_at = now + pause.min(SLOWEST_RETRY).mul_f64(rng.random_range(0.75..1.25));
+        self.next_hello_at = now + pause.min(SLOWEST_RETRY).mul_f64(rng.random_range(0.75..1.25));
         self.unanswered = self.unanswered.saturating_add(1);
     }
 
@@ -75,7 +89,8 @@ impl Uplink {
         {
             let keepalive = Duration::from_secs(keepalive_s.max(1).into());
             let asked = Duration::from_millis(next_hello_ms.into());
-            self.hello_at = now + asked.clamp(keepalive / 10, keepalive + keepalive / 10);
+            self.heard_at = now;
+            self.next_hello_at = now + asked.clamp(keepalive / 10, keepalive + keepalive / 10);
             (self.welcomed, self.unanswered) = (true, 0);
         }
     }

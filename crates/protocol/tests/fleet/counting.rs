@@ -107,7 +107,7 @@ fn an_agent_keeps_its_verdict_when_its_facts_change_between_retries() {
 }
 
 #[test]
-fn restarted_relays_answer_at_once_with_their_disks_and_within_a_minute_without() {
+fn restarted_relays_answer_at_once_with_their_disks_and_within_half_a_minute_without() {
     let mut world = World::new(120, 9, 3, 7);
     for has_disk in [true, false] {
         let charts = Charts::new(&world.registry);
@@ -116,7 +116,7 @@ fn restarted_relays_answer_at_once_with_their_disks_and_within_a_minute_without(
             *relay = Relay::new(key(1 + id.index()), charts.of(id), world.now);
             relay.restore(addresses);
         }
-        world.wait(if has_disk { 0 } else { 60 });
+        world.wait(if has_disk { 0 } else { 30 });
         assert_exactly(&world.ask("n < 30"), 30);
     }
 }

@@ -48,7 +48,7 @@ pub fn run<L: Link, N: RelayNode>(
 
     let mut relay = Relay::new(key.clone(), chart.clone(), driver.now());
     let addresses = config.data_dir.join("addresses.bin");
-    // Without them, agents are out of reach only until their next keepalive.
+    // Without them, agents are out of reach until they notice the silence and say hello.
     if let Some(known) = files::read(&addresses).ok().and_then(|b| postcard::from_bytes(&b).ok()) {
         relay.restore(known);
     }
