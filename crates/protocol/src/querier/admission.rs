@@ -37,7 +37,11 @@ impl Admission {
     }
 
     pub fn has_room(&self, now: Time) -> bool {
-        self.in_flight(now) < self.window
+        self.room(now) > 0
+    }
+
+    pub fn room(&self, now: Time) -> usize {
+        (self.window - self.in_flight(now)).ceil() as usize
     }
 
     pub fn apply(&mut self, now: Time, note: &AdmissionNote) {

@@ -123,6 +123,11 @@ impl Querier {
         Ok(self.begin(now, expression, Some(unix_ms), budget, out))
     }
 
+    /// How many more questions the fleet has time for, among all the queriers.
+    pub fn room(&self, now: Time) -> usize {
+        self.lookout.admission.room(now)
+    }
+
     pub fn poll(&mut self) -> Option<Event> {
         self.events.pop_front()
     }

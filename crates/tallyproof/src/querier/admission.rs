@@ -3,6 +3,9 @@
 //! A token is let in while it holds fewer places than are free. Alone it can fill half of them;
 //! two greedy tokens get a third each, and so on. So there is always room for a newcomer, nothing
 //! queues, and a place is free again the moment its question ends.
+//!
+//! A large or struggling fleet has time for fewer questions than there are places. The protocol
+//! measures that, and [`is_fair_share`] divides it in the same way.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -14,6 +17,8 @@ pub struct Admission(Arc<Mutex<Places>>);
 pub struct Permit {
     admission: Admission,
     token: String,
+    /// How many places its token held already.
+    pub others_held: usize,
 }
 
 struct Places {
@@ -28,12 +33,13 @@ impl Admission {
 
     pub fn admit(&self, token: &str) -> Option<Permit> {
         let mut places = self.places();
-        if places.held.get(token).copied().unwrap_or(0) >= places.free {
+        let others_held = places.held.get(token).copied().unwrap_or(0);
+        if others_held >= places.free {
             return None;
         }
         places.free -= 1;
         *places.held.entry(token.to_owned()).or_default() += 1;
-        Some(Permit { admission: self.clone(), token: token.to_owned() })
+        Some(Permit { admission: self.clone(), token: token.to_owned(), others_held })
     }
 
     pub fn in_flight(&self) -> usize {
@@ -43,6 +49,12 @@ impl Admission {
     fn places(&self) -> MutexGuard<'_, Places> {
         self.0.lock().expect("nothing panics while holding the places")
     }
+}
+
+/// Whether a token with `held` questions in flight may take some of the fleet's `room`. That is
+/// scarce, so a token may hold four times what is left, but the last of it is for those with none.
+pub fn is_fair_share(held: usize, room: usize) -> bool {
+    held == 0 || held < 4 * room.saturating_sub(1)
 }
 
 impl Drop for Permit {
@@ -74,6 +86,14 @@ mod tests {
         drop(greedy);
         assert_eq!(admission.in_flight(), 0);
         assert_eq!(grab(&admission, "script").len(), 48);
+    }
+
+    #[test]
+    fn one_token_can_use_most_of_the_fleets_time_but_never_all() {
+        for window in 8..500 {
+            let held = (0..).find(|&held| !is_fair_share(held, window - held)).unwrap();
+            assert!(held * 10 >= window * 7 && held < window, "{held} of {window}");
+        }
     }
 
     #[test]

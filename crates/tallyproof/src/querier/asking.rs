@@ -48,11 +48,12 @@ pub async fn answer(service: Arc<Service>, request: Request) -> Result<Bytes, Re
 }
 
 async fn collect(service: &Service, request: &Request) -> Result<(Answer, Evidence), Refusal> {
-    let _place = service.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
+    let place = service.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
     Question::compile(&request.expression)?;
     let allowed = request.deadline - request.received;
     let until = request.deadline - KEPT_FOR_SAVING.min(allowed / 5);
-    timeout_at(request.deadline.into(), service.overlay.ask(request.expression.clone(), until))
+    let asked = service.overlay.ask(request.expression.clone(), place.others_held, until);
+    timeout_at(request.deadline.into(), asked)
         .await
         .map_err(|_| Refusal::unavailable("this querier is too busy to answer: ask another"))?
 }

@@ -13,6 +13,7 @@ use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Refusal;
+use super::admission::is_fair_share;
 
 const MAX_WAITING_COMMANDS: usize = 1024;
 /// A proof that does not fit is dropped. Its relay stays at large only until it offends again.
@@ -26,7 +27,7 @@ pub struct Overlay {
 type Answered = Result<(Answer, Evidence), Refusal>;
 
 enum Command {
-    Ask { expression: String, until: Instant, reply: oneshot::Sender<Answered> },
+    Ask { expression: String, held: usize, until: Instant, reply: oneshot::Sender<Answered> },
     Health(oneshot::Sender<Health>),
     SetQuarantine { epoch: u64, proofs: Vec<Proof> },
     Announce { version: u32 },
@@ -54,10 +55,11 @@ impl Overlay {
         Ok((Self { commands, waker }, proofs))
     }
 
-    /// Puts a question to the fleet, and collects witnesses no later than `until`.
-    pub async fn ask(&self, expression: String, until: Instant) -> Answered {
+    /// Puts a question to the fleet, and collects witnesses no later than `until`. Whoever asks
+    /// has `held` others in flight.
+    pub async fn ask(&self, expression: String, held: usize, until: Instant) -> Answered {
         let (reply, answered) = oneshot::channel();
-        self.send(Command::Ask { expression, until, reply }).await;
+        self.send(Command::Ask { expression, held, until, reply }).await;
         answered.await.map_err(|_| stopped())?
     }
 
@@ -121,7 +123,12 @@ impl<L: Link> Thread<L> {
         match command {
             // Whoever asked has since found a saved answer, or has run out of time.
             Command::Ask { reply, .. } if reply.is_closed() => {}
-            Command::Ask { expression, until, reply } => {
+            Command::Ask { held, reply, .. }
+                if !is_fair_share(held, self.querier.room(self.driver.now())) =>
+            {
+                drop(reply.send(Err(Refusal::overloaded())));
+            }
+            Command::Ask { expression, until, reply, .. } => {
                 let budget = until.saturating_duration_since(Instant::now());
                 let unix_ms = jiff::Timestamp::now().as_millisecond().max(0) as u64;
                 let Self { driver, querier, .. } = self;
