@@ -1,0 +1,76 @@
+//! The same question asked again and again, past relays that learn who keeps testifying. Which
+//! earlier matches are recalled is modelled here, after the querier's rule. Judging their silence
+//! is the shipped code.
+
+use std::collections::{BTreeSet, HashMap};
+
+use rand::{
+    rngs::StdRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use rayon::prelude::*;
+use tallyproof_registry::AgentId;
+use tallyproof_sketch::Cutoff;
+
+use crate::{
+    sketches::{Outcome, sealed},
+    table::{heading, percent, row},
+    trial::{Agent, Bench, Case, Outcomes, Trial},
+};
+
+const ASKINGS: usize = 50;
+const SERIES: u32 = 200;
+
+/// How many earlier matches each query recalls.
+const RECALLS: [usize; 4] = [0, 24, 40, 48];
+
+/// The relays own half of the matches, and silence this many of every 40 once they know them.
+const SILENCED_OF_40: [u32; 7] = [8, 10, 11, 12, 13, 15, 20];
+
+pub fn run(bench: &Bench) {
+    // Each series draws its queries from one pool, since a fresh one takes a pass over the fleet.
+    let numbers = (0..bench.trials.max(ASKINGS as u32)).into_par_iter();
+    let pool: Vec<_> = numbers.map(|number| bench.trial(number).abridged()).collect();
+    let title = "Sealed, asked 50 times past relays that learn: flagged or within 25% (%)";
+    heading(title, "Matches silenced (%)", SILENCED_OF_40.map(|n| 2.5 * f64::from(n)));
+    for (matches, recalls) in [40, 400, 1_000].into_iter().flat_map(|n| RECALLS.map(|r| (n, r))) {
+        let safe = |silenced| {
+            let series = |n| series(&pool, matches, recalls, silenced, &mut bench.rng(n));
+            percent(Outcomes((0..SERIES).into_par_iter().flat_map(series).collect()).safe())
+        };
+        row(&format!("{matches} matches, {recalls} recalled"), SILENCED_OF_40.map(safe));
+    }
+}
+
+fn series(
+    pool: &[Trial],
+    matches: u32,
+    recalls: usize,
+    silenced_of_40: u32,
+    rng: &mut StdRng,
+) -> Vec<Outcome> {
+    let case = Case::honest(matches);
+    let mut sightings = HashMap::<AgentId, u32>::new();
+    let (mut earlier_matches, mut last_cutoff) = (BTreeSet::new(), Cutoff::ALL);
+    let mut outcomes = Vec::new();
+    for trial in pool.sample(rng, ASKINGS) {
+        let recallable = trial.testifying(&case).filter(|agent| last_cutoff.covers(agent.rank));
+        let recallable = recallable.map(|agent| agent.id).filter(|id| earlier_matches.contains(id));
+        let recalled = recallable.sample(rng, recalls);
+
+        // Being called twice is rare, so whoever has testified twice matches.
+        let hidden = |agent: &Agent| {
+            agent.id.0 % 40 < silenced_of_40 && sightings.get(&agent.id) >= Some(&2)
+        };
+        let sample = sealed::collect(trial, &case, &recalled, hidden);
+        outcomes.push(sealed::conclude(&sample, &case));
+
+        last_cutoff = sample.cutoff;
+        let sampled = trial.testifying(&case).filter(|agent| last_cutoff.covers(agent.rank));
+        let heard = sampled.filter(|agent| case.is_match(agent) && !hidden(agent));
+        earlier_matches.extend(heard.map(|agent| agent.id));
+        // The worst case: relays see every witness, and the querier only those under the cutoff.
+        trial.testifying(&case).for_each(|agent| *sightings.entry(agent.id).or_default() += 1);
+    }
+    outcomes
+}
