@@ -1,0 +1,77 @@
+"""Runs the example against a small live fleet. `scripts/test-python` runs this."""
+
+import copy
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from ask import ask
+from verify import Rejected, verify
+
+LAB = os.environ["TALLYPROOF_LAB"]
+
+
+class ExampleTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        directory = tempfile.TemporaryDirectory()
+        cls.addClassCleanup(directory.cleanup)
+        cls.dir = directory.name
+        lab = subprocess.Popen([LAB, "up", "--dir", cls.dir, "--agents", "2000", "--seed", "1"])
+        cls.addClassCleanup(lab.wait)
+        cls.addClassCleanup(lab.terminate)
+        manifest, deadline = Path(cls.dir, "lab.json"), time.monotonic() + 180
+        while not manifest.exists():
+            assert lab.poll() is None and time.monotonic() < deadline, "the lab did not start"
+            time.sleep(0.2)
+        cls.lab = json.loads(manifest.read_text())
+        os.environ["TALLYPROOF_URL"] = cls.lab["queriers"][0]["url"]
+        os.environ["TALLYPROOF_TOKEN"] = cls.lab["token"]
+        os.environ["TALLYPROOF_CA_CERT"] = cls.lab["ca_cert"]
+
+    def fault(self, *words):
+        command = [LAB, "fault", "--dir", self.dir]
+        self.addCleanup(subprocess.run, [*command, "heal"], check=True)
+        subprocess.run([*command, *words], check=True)
+
+    def test_the_command_prints_a_count_that_it_checked(self):
+        script = Path(__file__).with_name("ask.py")
+        output = subprocess.check_output([sys.executable, script, "true"])
+        self.assertRegex(output.decode(), r"^verified: about \d+ of 2000 hosts match")
+
+    def test_exact_sampled_and_failing_questions_all_check_out(self):
+        self.assertTrue(ask("role == 'server'")[0]["exact"])
+        self.assertFalse(ask("role != 'pos'")[0]["exact"])
+        self.assertEqual(ask("no_such_fact ==\t'é \"\\n😀'")[0]["error_share"], 1)
+
+    def test_dark_stores_make_both_verifiers_say_suspect(self):
+        self.fault("offline", *(store["name"] for store in self.lab["stores"][::2]))
+        self.assertEqual(ask("role == 'kiosk'")[0]["status"], "suspect")
+
+    def test_the_proof_against_a_forger_holds_until_it_is_altered(self):
+        self.fault("corrupt", "forge", self.lab["stores"][0]["relays"][0])
+        asked = (ask("role == 'scale'") for _ in range(10))
+        _, evidence, registry = next(found for found in asked if found[1]["proofs"])
+        evidence["proofs"][0]["report"]["relay"] = 0
+        self.assertRaisesRegex(Rejected, "no offence", verify, evidence, registry)
+
+    def test_each_alteration_is_rejected_for_its_own_reason(self):
+        _, evidence, registry = ask("role != 'camera'")
+        for reason, alter in [
+            ("did not say that", lambda it: it.update(where="true")),
+            ("did not say that", lambda it: it["witnesses"][0].update(verdict="error")),
+            ("misnamed", lambda it: it["witnesses"][0].update(host="another")),
+            ("listed twice", lambda it: it["witnesses"].append(it["witnesses"][0])),
+            ("not in the sample", lambda it: it.update(cutoff="00" * 8)),
+            ("another ID", lambda it: it.update(id="00" * 16)),
+            ("result is wrong", lambda it: it.update(count=it["count"] + 1)),
+            ("no querier signed", lambda it: it.update(asked_at="yesterday")),
+        ]:
+            altered = copy.deepcopy(evidence)
+            alter(altered)
+            self.assertRaisesRegex(Rejected, reason, verify, altered, registry)
