@@ -48,7 +48,7 @@ had a seed of its own. A reply that is not verified and saved is a miss.
   Asking only eight agents again in a store that had said nothing was meant to prevent this, and was not enough.
 - **"Send when complete" makes every layer wait for its unluckiest link.** 10,000 agents took 2 s with CPU to spare.
 - **The open check lets wrong small counts through.** At 50,000 agents, two answers were `verified` and `exact` with
-  one match missing (24 of 25, 90 of 91): a few percent of hosts had timed out, which is well inside the noise of
+  one match missing (24 of 25, 90 of 91): a loss of a few percent of hosts is well inside the noise of
   the complement. [sketches.md](sketches.md) measures that weakness, and what replaced it.
 - **A wrong guess.** We expected 50 CPU-seconds a question from the cost of signatures, and so a lone question to fit.
   It was twice that.

@@ -1,0 +1,68 @@
+# Paths: trees, cells or a mesh
+
+Relays die, or turn hostile and drop, so each store needs several paths. With three relays for each store, how should
+the relays above be wired? An answer turns suspect once more than 2% of the fleet is silent, so that is the line to watch.
+
+    cargo run --release -p tallyproof-experiments
+
+All three layouts use the same 3,000 relays in layers of 24, 276 and 2,700, and the same 2,100 stores, the largest 20
+times the smallest. Each figure is 2,000 draws of lost relays on one layout.
+
+- **Trees:** three that share no relay. A store has one relay in each.
+- **Cells:** one tree of cells of three relays. Each relay reports to all three of the cell above.
+- **Mesh:** any three relays of the layer above. This one is the shipped `Registry::lay_paths`.
+
+![Agents cut off against relays lost](plots/cut-off-against-lost-relays.svg)
+
+Mean share of agents cut off (%):
+
+| Relays lost (%) | 0 | 1 | 5 | 10 | 15 | 20 | 25 | 33 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| trees | 0.00 | 0.00 | 0.32 | 2.0 | 5.7 | 11.5 | 19.2 | 34.2 |
+| cells | 0.00 | 0.00 | 0.07 | 0.32 | 1.00 | 2.3 | 4.6 | 10.4 |
+| mesh | 0.00 | 0.00 | 0.01 | 0.10 | 0.36 | 0.89 | 1.8 | 4.7 |
+
+Trials that cut off more than the tolerated 2% (%):
+
+| Relays lost (%) | 0 | 1 | 5 | 10 | 15 | 20 | 25 | 33 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| trees | 0.00 | 0.00 | 1.7 | 36.4 | 96.0 | 100.0 | 100.0 | 100.0 |
+| cells | 0.00 | 0.00 | 0.35 | 1.4 | 6.7 | 33.7 | 80.0 | 100.0 |
+| mesh | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.05 | 33.2 | 100.0 |
+
+What each layout costs:
+
+| Layout | Links between relays | Most agents under a top relay | Under a middle one |
+|---|--:|--:|--:|
+| trees | 2976 | 54216 | 5720 |
+| cells | 8928 | 54216 | 5720 |
+| mesh | 8928 | 291000 | 14044 |
+
+**We ship the mesh.** With a tenth of the relays lost, trees cross the line one time in three, and the mesh never did.
+Cells have as many links as the mesh and a mean not much worse, but they fail in lumps: three top relays take an eighth
+of the fleet with them. In a mesh no three relays matter much.
+
+The mesh has two costs. It has three times the links of the trees, which is why a relay reports a sampled wave to one
+parent only, and turns to the others when something is missing. And a top relay has up to 291,000 agents below it
+instead of 54,000, so it holds five times the keys and sees more of the witnesses.
+
+These figures are for relays lost at random, with every path in use. Someone who can choose needs only the three relays
+of a store, in any layout.
+
+## Why relays cannot just add
+
+An exact count would be simpler than a sketch: each relay adds up its children. But a host is then counted once for every
+route from it to the top.
+
+Exact sum over all paths, as a multiple of the truth:
+
+| Relays lost (%) | 0 | 1 | 5 | 10 | 15 | 20 | 25 | 33 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| trees | 3.00 | 2.91 | 2.57 | 2.19 | 1.84 | 1.54 | 1.27 | 0.90 |
+| cells | 27.00 | 26.19 | 23.13 | 19.67 | 16.60 | 13.84 | 11.41 | 8.11 |
+| mesh | 27.00 | 26.19 | 23.13 | 19.67 | 16.60 | 13.84 | 11.41 | 8.12 |
+
+Three trees triple the count, and three parents at each of three layers multiply it by 27. Dividing by that works only
+while nothing is lost: with 5% of relays gone it is 14% low, although the mesh still hears 99.99% of the hosts. Nor can
+anyone check a sum, so one hostile relay could add what it liked. A sketch is a set of signed witnesses, which counts a
+host once however many routes it takes.
