@@ -19,6 +19,8 @@ pub enum Role {
     Querier,
     Relay,
     Agents,
+    /// Only its memory counts. All that it does during a run is read meters.
+    Supervisor,
 }
 
 /// One process, over all of its restarts.

@@ -1,6 +1,7 @@
 //! Runs a protocol state machine on a UDP socket: one thread, blocking, and no work while idle.
 
 mod driver;
+mod send;
 mod udp;
 mod waker;
 

@@ -5,7 +5,8 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use nix::sys::socket::{setsockopt, sockopt};
+use quinn_udp::{RecvMeta, UdpSocketState};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno,
@@ -13,7 +14,7 @@ use rustix::{
 use tallyproof_protocol::{Datagram, Outbox};
 
 use crate::{
-    Link,
+    Link, send,
     waker::{self, Bell, Waker},
 };
 
@@ -25,17 +26,17 @@ const SLOTS: usize = 16;
 /// Ends a round even under a flood, so that timers still fire.
 const MAX_BATCHES_PER_DRAIN: usize = 64;
 /// Keeps a send of full-sized copies under the 64 KiB that the kernel accepts.
-const MAX_COPIES_PER_SEND: usize = 32;
+const MAX_COPIES_PER_PACKET: u8 = 32;
+const MAX_PACKETS_PER_SEND: usize = 64;
 /// How long one outbox may wait in all for room in the kernel's send buffer.
 const MAX_SEND_WAIT: Duration = Duration::from_millis(20);
 
-/// A UDP socket that receives in batches, and can send all copies of a datagram in one system call.
+/// A UDP socket that sends and receives in batches.
 pub struct UdpLink {
     socket: UdpSocket,
     state: UdpSocketState,
     slots: Vec<u8>,
-    copies: Vec<u8>,
-    copies_per_send: usize,
+    copies_per_packet: u8,
     waker: Waker,
     bell: Bell,
     unsent: u64,
@@ -45,7 +46,7 @@ pub struct UdpLink {
 pub struct Arrival<'a> {
     pub from: SocketAddr,
     pub bytes: &'a [u8],
-    /// When it reached the socket, where the system records that.
+    /// When it reached the socket, if [`UdpLink::record_arrival_times`] was called.
     pub at: Option<SystemTime>,
 }
 
@@ -53,28 +54,30 @@ impl UdpLink {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = UdpSocket::bind(address)?;
         let state = UdpSocketState::new((&socket).into())?;
-        // Linux trims these to its limit. Other systems refuse, and their default has to do.
-        let _ = state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES);
-        let _ = state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES);
+        // These are on for QUIC's sake. We would never read them, and they cost on every datagram.
+        let _ = setsockopt(&socket, sockopt::Ipv4PacketInfo, &false);
+        let _ = setsockopt(&socket, sockopt::IpRecvTos, &false);
+        setsockopt(&socket, sockopt::ReceiveTimestampns, &false)?;
+        // Only a privileged process may pass the system's limit. Others are trimmed to it.
+        if setsockopt(&socket, sockopt::RcvBufForce, &SOCKET_BUFFER_BYTES).is_err() {
+            state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+        }
+        state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
         let (waker, bell) = waker::pair()?;
         let slots = vec![0; SLOTS * SLOT_BYTES];
-        Ok(Self {
-            socket,
-            state,
-            slots,
-            copies: Vec::new(),
-            copies_per_send: 1,
-            waker,
-            bell,
-            unsent: 0,
-        })
+        Ok(Self { socket, state, slots, copies_per_packet: 1, waker, bell, unsent: 0 })
+    }
+
+    pub fn record_arrival_times(&mut self) -> io::Result<()> {
+        Ok(setsockopt(&self.socket, sockopt::ReceiveTimestampns, &true)?)
     }
 
     /// Hands the kernel all copies of a datagram as one packet, to be split as late as it can. That
     /// saves CPU, but a firewall or queue that drops the packet first drops every copy, and on
     /// virtual interfaces it is never split. So it is off at first.
     pub fn set_offload(&mut self, offload: bool) {
-        self.copies_per_send = if offload { MAX_COPIES_PER_SEND } else { 1 };
+        let possible = self.state.max_gso_segments() > 1;
+        self.copies_per_packet = if offload && possible { MAX_COPIES_PER_PACKET } else { 1 };
     }
 
     pub fn local_address(&self) -> io::Result<SocketAddr> {
@@ -96,27 +99,20 @@ impl UdpLink {
     }
 
     pub fn send_all<'a>(&mut self, datagrams: impl IntoIterator<Item = Datagram<'a>>) {
-        let mut deadline = None;
-        for Datagram { to, bytes, copies } in datagrams {
-            let mut left = usize::from(copies);
-            while left > 0 {
-                let count = left.min(self.state.max_gso_segments()).min(self.copies_per_send);
-                match self.try_send(to, bytes, count) {
-                    Ok(()) => {}
-                    Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                        let until = *deadline.get_or_insert_with(|| Instant::now() + MAX_SEND_WAIT);
-                        if self.wait_for_room(until) {
-                            continue;
-                        }
-                        self.unsent += count as u64;
-                    }
-                    // The interface cannot split sends after all, so go again one at a time.
-                    Err(_) if count > self.state.max_gso_segments() => continue,
-                    Err(_) => self.unsent += count as u64,
+        let (mut batch, mut deadline) = (Vec::new(), None);
+        for mut datagram in datagrams {
+            while datagram.copies > 0 {
+                let most = if datagram.bytes.is_empty() { 1 } else { self.copies_per_packet };
+                let copies = datagram.copies.min(most);
+                datagram.copies -= copies;
+                batch.push(Datagram { copies, ..datagram });
+                if batch.len() == MAX_PACKETS_PER_SEND {
+                    self.send_batch(&batch, &mut deadline);
+                    batch.clear();
                 }
-                left -= count;
             }
         }
+        self.send_batch(&batch, &mut deadline);
     }
 
     /// Waits for a wake-up, for `until`, or for one of `sources` to have something to read, and
@@ -163,17 +159,27 @@ impl UdpLink {
         Ok(false)
     }
 
-    fn try_send(&mut self, to: SocketAddr, bytes: &[u8], count: usize) -> io::Result<()> {
-        let (contents, segment_size) = if count == 1 {
-            (bytes, None)
-        } else {
-            self.copies.clear();
-            (0..count).for_each(|_| self.copies.extend_from_slice(bytes));
-            (&self.copies[..], Some(bytes.len()))
-        };
-        let transmit =
-            Transmit { destination: to, ecn: None, contents, segment_size, src_ip: None };
-        self.state.try_send((&self.socket).into(), &transmit)
+    fn send_batch(&mut self, mut batch: &[Datagram<'_>], deadline: &mut Option<Instant>) {
+        while let Some(&first) = batch.first() {
+            let done = match send::some(&self.socket, batch) {
+                Ok(sent) => sent,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    let until = *deadline.get_or_insert_with(|| Instant::now() + MAX_SEND_WAIT);
+                    if self.wait_for_room(until) {
+                        continue;
+                    }
+                    self.unsent += u64::from(first.copies);
+                    1
+                }
+                Err(_) => {
+                    // Perhaps the interface cannot split packets, so try without.
+                    let mut plain = |_: &u8| self.socket.send_to(first.bytes, first.to).is_err();
+                    self.unsent += (0..first.copies).filter(&mut plain).count() as u64;
+                    1
+                }
+            };
+            batch = &batch[done..];
+        }
     }
 
     fn wait_for_room(&self, until: Instant) -> bool {

@@ -40,6 +40,19 @@ fn every_copy_arrives_as_a_datagram_of_its_own() {
 }
 
 #[test]
+fn datagrams_of_mixed_sizes_keep_their_bounds_in_one_batch() {
+    let ((mut sender, from), (mut receiver, to)) = (bind(), bind());
+    sender.set_offload(true);
+    let (mut outbox, mut expected) = (Outbox::default(), Vec::new());
+    for (size, copies) in [(9, 1), (50, 1), (50, 3), (50, 1), (700, 1), (9, 2), (9, 1), (30, 1)] {
+        outbox.push(to, &vec![copies; size], copies);
+        expected.extend(vec![(from, vec![copies; size]); copies.into()]);
+    }
+    sender.send(&outbox);
+    assert_eq!(collect(&mut receiver, expected.len()), expected);
+}
+
+#[test]
 fn a_datagram_that_cannot_be_sent_does_not_hold_up_the_rest() {
     let ((mut sender, from), (mut receiver, to)) = (bind(), bind());
     let mut outbox = Outbox::default();

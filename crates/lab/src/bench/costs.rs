@@ -123,7 +123,12 @@ impl Spent {
             let own = self.readings.iter().filter(|reading| reading.role == role);
             own.fold(0.0, |sum, reading| sum + amount(reading)) / per
         });
-        ByRole { total: queriers + relays + agents, queriers, relays, agents }
+        ByRole {
+            total: self.readings.iter().map(amount).sum::<f64>() / per,
+            queriers,
+            relays,
+            agents,
+        }
     }
 }
 

@@ -1,5 +1,5 @@
 //! Datagrams that have arrived and are not yet due: a timing wheel with a slot for each
-//! millisecond, whose buffers are used again and again.
+//! tick, whose buffers are used again and again.
 
 use std::{collections::VecDeque, net::SocketAddr, ops::Range};
 
@@ -9,9 +9,9 @@ const MAX_PAGES: usize = (256 << 20) / PAGE_BYTES;
 
 #[derive(Default)]
 pub(super) struct Hold {
-    /// The first is due at `first_ms`.
+    /// The first is due at `first_tick`.
     slots: VecDeque<Vec<Held>>,
-    first_ms: u64,
+    first_tick: u64,
     held: usize,
     /// In order of arrival. The first has the number `first_page`.
     pages: VecDeque<Page>,
@@ -30,20 +30,20 @@ struct Held {
 
 struct Page {
     bytes: Vec<u8>,
-    last_due_ms: u64,
+    last_due_tick: u64,
 }
 
 impl Hold {
-    /// `now_ms` must not go back from one call to the next. Returns false if there is no room.
-    pub fn insert(&mut self, now_ms: u64, due_ms: u64, from: SocketAddr, bytes: &[u8]) -> bool {
+    /// `now_tick` must not go back from one call to the next. Returns false if there is no room.
+    pub fn insert(&mut self, now_tick: u64, due_tick: u64, from: SocketAddr, bytes: &[u8]) -> bool {
         if self.held == 0 {
-            self.first_ms = now_ms;
+            self.first_tick = now_tick;
         }
-        let due_ms = due_ms.max(self.first_ms);
+        let due_tick = due_tick.max(self.first_tick);
         let Some(page) = self.store(bytes) else { return false };
-        page.last_due_ms = page.last_due_ms.max(due_ms);
+        page.last_due_tick = page.last_due_tick.max(due_tick);
 
-        let slot = (due_ms - self.first_ms) as usize;
+        let slot = (due_tick - self.first_tick) as usize;
         if slot >= self.slots.len() {
             self.slots.resize_with(slot + 1, Vec::new);
         }
@@ -54,24 +54,25 @@ impl Hold {
         true
     }
 
-    pub fn next_due_ms(&self) -> Option<u64> {
+    pub fn next_due_tick(&self) -> Option<u64> {
         let slot =
             (self.held > 0).then(|| self.slots.iter().position(|slot| !slot.is_empty()))??;
-        Some(self.first_ms + slot as u64)
+        Some(self.first_tick + slot as u64)
     }
 
-    /// Hands over everything that is due by `now_ms`.
-    pub fn release(&mut self, now_ms: u64, mut each: impl FnMut(SocketAddr, &[u8])) {
-        while self.held > 0 && self.first_ms <= now_ms {
+    /// Hands over everything that is due by `now_tick`.
+    pub fn release(&mut self, now_tick: u64, mut each: impl FnMut(SocketAddr, &[u8])) {
+        while self.held > 0 && self.first_tick <= now_tick {
             self.held -= self.slots[0].len();
             for Held { from, page, start, len } in self.slots[0].drain(..) {
                 let page = &self.pages[page.wrapping_sub(self.first_page) as usize];
                 each(from, &page.bytes[usize::from(start)..][..usize::from(len)]);
             }
             self.slots.rotate_left(1);
-            self.first_ms += 1;
+            self.first_tick += 1;
         }
-        while let Some(page) = self.pages.pop_front_if(|page| page.last_due_ms < self.first_ms) {
+        while let Some(page) = self.pages.pop_front_if(|page| page.last_due_tick < self.first_tick)
+        {
             self.first_page = self.first_page.wrapping_add(1);
             self.spare_pages.push(page);
         }
@@ -89,7 +90,7 @@ impl Hold {
             let spare = self.spare_pages.pop().map(|page| page.bytes);
             let mut bytes = spare.unwrap_or_else(|| Vec::with_capacity(PAGE_BYTES));
             bytes.clear();
-            self.pages.push_back(Page { bytes, last_due_ms: 0 });
+            self.pages.push_back(Page { bytes, last_due_tick: 0 });
         }
         let page = self.pages.back_mut()?;
         self.latest = page.bytes.len()..page.bytes.len() + bytes.len();
@@ -108,21 +109,21 @@ mod tests {
     #[test]
     fn every_datagram_comes_out_once_unchanged_and_as_soon_as_it_is_due() {
         let mut rng = Seed(1).rng("hold", 0);
-        let (mut hold, mut waiting, mut now_ms) = (Hold::default(), Vec::new(), 0);
+        let (mut hold, mut waiting, mut now_tick) = (Hold::default(), Vec::new(), 0);
         for round in 0..2000 {
             let bytes = vec![rng.random::<u8>(); rng.random_range(0..20_000)];
             for port in 0..if round < 1900 { rng.random_range(0..4) } else { 0 } {
                 let from = SocketAddr::from(([127, 0, 0, 1], port));
-                let due_ms = now_ms + rng.random_range(1..30);
-                assert!(hold.insert(now_ms, due_ms, from, &bytes));
-                waiting.push((due_ms, from, bytes.clone()));
+                let due_tick = now_tick + rng.random_range(1..30);
+                assert!(hold.insert(now_tick, due_tick, from, &bytes));
+                waiting.push((due_tick, from, bytes.clone()));
             }
-            waiting.sort_by_key(|&(due_ms, ..)| due_ms);
-            assert_eq!(hold.next_due_ms(), waiting.first().map(|&(due_ms, ..)| due_ms));
+            waiting.sort_by_key(|&(due_tick, ..)| due_tick);
+            assert_eq!(hold.next_due_tick(), waiting.first().map(|&(due_tick, ..)| due_tick));
 
-            now_ms += if rng.random_bool(0.02) { 500 } else { rng.random_range(0..3) };
-            let mut due = waiting.drain(..waiting.partition_point(|held| held.0 <= now_ms));
-            hold.release(now_ms, |from, bytes| {
+            now_tick += if rng.random_bool(0.02) { 500 } else { rng.random_range(0..3) };
+            let mut due = waiting.drain(..waiting.partition_point(|held| held.0 <= now_tick));
+            hold.release(now_tick, |from, bytes| {
                 assert!(due.next().is_some_and(|due| due.1 == from && due.2 == bytes));
             });
             assert_eq!(due.len(), 0);

@@ -21,6 +21,9 @@ pub use self::weather::Weather;
 use self::{hold::Hold, weather::Dice};
 use crate::meter::{Flow, Traffic};
 
+/// A socket with less might overflow if it were left unread for the length of the delay.
+const ROOMY_BUFFER_BYTES: usize = 4 << 20;
+
 pub struct LossyLink {
     /// Never empty. Simulated agents need several, because one socket's buffer is too small.
     sockets: Vec<UdpLink>,
@@ -28,8 +31,11 @@ pub struct LossyLink {
     dice: Dice,
     hold: Hold,
     start: Instant,
+    tick_us: u64,
     /// Whatever arrived before this has been taken from the sockets.
-    drained_at: Instant,
+    drained_at_us: u64,
+    /// How many ticks the sockets may be left unread.
+    patience_ticks: u64,
     readable: Vec<bool>,
     pub cuts: Cuts,
     pub traffic: Traffic,
@@ -56,16 +62,30 @@ impl Cuts {
 
 impl LossyLink {
     pub fn new(mut sockets: Vec<UdpLink>, weather: Weather) -> Self {
-        // Loss is drawn for each copy before it is sent, so offload cannot change it.
-        sockets.iter_mut().for_each(|socket| socket.set_offload(weather.offload));
-        let start = Instant::now();
+        for socket in &mut sockets {
+            // Loss is drawn for each copy before it is sent, so offload cannot change it.
+            socket.set_offload(weather.offload);
+            if !weather.longest_delay().is_zero() {
+                // Without them, delay counts from when a datagram is read, and is only longer.
+                let _ = socket.record_arrival_times();
+            }
+        }
+        let roomy =
+            sockets[0].receive_buffer_bytes().is_ok_and(|bytes| bytes >= ROOMY_BUFFER_BYTES);
+        let patience_ticks = match sockets.len() {
+            1 if roomy => 10,
+            1 => 0,
+            _ => 1,
+        };
         Self {
             sockets,
             weather,
             dice: Dice::new(weather),
             hold: Hold::default(),
-            start,
-            drained_at: start,
+            start: Instant::now(),
+            tick_us: weather.tick_us(),
+            drained_at_us: 0,
+            patience_ticks,
             readable: Vec::new(),
             cuts: Cuts::default(),
             traffic: Traffic::default(),
@@ -94,18 +114,16 @@ impl LossyLink {
 
     /// Waits no longer than `until`, and takes in what has arrived. Says if `also` is readable.
     pub fn wait(&mut self, until: Option<Instant>, also: BorrowedFd<'_>) -> io::Result<bool> {
-        let due = self.hold.next_due_ms().map(|ms| self.start + Duration::from_millis(ms));
-        let until = until.into_iter().chain(due).min();
-        // Nothing that is still to be read can be due before this. If we are to wake sooner anyway,
-        // being woken by its arrival would only add a cost that a real network does not have.
-        let delay = Duration::from_millis(self.weather.delay_ms.into());
-        let deaf = until.is_some_and(|until| until.max(Instant::now()) < self.drained_at + delay);
+        let due = self.hold.next_due_tick().map(|tick| self.instant(tick));
+        // Being woken by each arrival of a burst is a cost that a real network does not have, and
+        // there is no need for it until something that is still unread could be due.
+        let deaf_until = self.read_by().filter(|_| due.is_some());
+        let until = [until, due, deaf_until].into_iter().flatten().min();
 
-        let watched = self.sockets.iter().filter(|_| !deaf).map(AsFd::as_fd);
+        let watched = self.sockets.iter().filter(|_| deaf_until.is_none()).map(AsFd::as_fd);
         self.readable.clear();
         self.readable.extend(self.sockets[0].wait([also].into_iter().chain(watched), until)?);
-        // Reading well ahead of time keeps a burst from piling up and then coming out late.
-        if !deaf || self.drained_at.elapsed() > delay / 4 {
+        if deaf_until.is_none_or(|read_by| read_by <= Instant::now()) {
             self.readable.resize(1 + self.sockets.len(), true);
             self.drain()?;
         }
@@ -115,8 +133,7 @@ impl LossyLink {
     /// Hands over the datagrams that are due.
     pub fn deliver(&mut self, mut each: impl FnMut(SocketAddr, &[u8])) {
         let Self { hold, cuts, traffic, .. } = self;
-        let now_ms = self.start.elapsed().as_millis() as u64;
-        hold.release(now_ms, |from, bytes| {
+        hold.release(self.start.elapsed().as_micros() as u64 / self.tick_us, |from, bytes| {
             if cuts.hears(from) {
                 traffic.received += Flow::of(bytes, 1);
                 each(from, bytes);
@@ -124,12 +141,24 @@ impl LossyLink {
         });
     }
 
+    /// When the sockets must next be read, unless they must be watched all the time.
+    fn read_by(&self) -> Option<Instant> {
+        let delay_us = u64::from(self.weather.delay_ms) * 1000;
+        let first_due = (self.drained_at_us + delay_us).div_ceil(self.tick_us);
+        let tick = first_due.min(self.drained_at_us / self.tick_us + self.patience_ticks);
+        (delay_us > 0 && self.patience_ticks > 0).then(|| self.instant(tick))
+    }
+
+    fn instant(&self, tick: u64) -> Instant {
+        self.start + Duration::from_micros(tick * self.tick_us)
+    }
+
     fn drain(&mut self) -> io::Result<()> {
         let Self { sockets, dice, hold, start, traffic, .. } = self;
         // Read in this order, the two clocks can make a datagram seem newer but never older.
         let (wall, now) = (SystemTime::now(), Instant::now());
         let now_us = (now - *start).as_micros() as u64;
-        let instant = self.weather.longest_delay().is_zero();
+        let (now_tick, undelayed) = (now_us / self.tick_us, self.weather.longest_delay().is_zero());
         let mut emptied = true;
         for (socket, _) in sockets.iter_mut().zip(&self.readable[1..]).filter(|(_, is)| **is) {
             emptied &= socket.drain(|arrival| {
@@ -137,14 +166,14 @@ impl LossyLink {
                     Some(age) => now_us.saturating_sub(age.as_micros() as u64),
                     None => start.elapsed().as_micros() as u64,
                 };
-                let due_ms = if instant { 0 } else { dice.due_ms(sent_us + 1) };
-                if !hold.insert(now_us / 1000, due_ms, arrival.from, arrival.bytes) {
+                let due_tick = if undelayed { 0 } else { dice.due_tick(sent_us + 1) };
+                if !hold.insert(now_tick, due_tick, arrival.from, arrival.bytes) {
                     traffic.overflowed += 1;
                 }
             })?;
         }
         if emptied {
-            self.drained_at = now;
+            self.drained_at_us = now_us;
         }
         Ok(())
     }

@@ -22,6 +22,7 @@ pub struct Weather {
 /// Draws the fate of datagrams.
 pub(super) struct Dice {
     weather: Weather,
+    tick_us: u64,
     rng: SmallRng,
     outages: RandomState,
 }
@@ -29,6 +30,12 @@ pub(super) struct Dice {
 impl Weather {
     pub const LARKSPUR: Self =
         Self { loss: 0.2, duplicate: 0.0, delay_ms: 20, jitter_ms: 10, burst_ms: 0, offload: true };
+
+    /// Links deliver on ticks, so that a node wakes a few times for a burst and not for each
+    /// datagram. Waiting for the tick is part of the jitter, never more than half of it.
+    pub(super) fn tick_us(&self) -> u64 {
+        (u64::from(self.jitter_ms) * 500).clamp(250, 5000)
+    }
 
     /// The longest that a datagram is held.
     pub fn longest_delay(&self) -> Duration {
@@ -38,7 +45,12 @@ impl Weather {
 
 impl Dice {
     pub fn new(weather: Weather) -> Self {
-        Self { weather, rng: rand::make_rng(), outages: RandomState::new() }
+        Self {
+            weather,
+            tick_us: weather.tick_us(),
+            rng: rand::make_rng(),
+            outages: RandomState::new(),
+        }
     }
 
     /// How many of `copies` get through, and how many duplicates the link adds to those.
@@ -58,13 +70,13 @@ impl Dice {
         (kept, self.successes(kept, duplicate).min(u8::MAX - kept))
     }
 
-    /// The millisecond at which to deliver a datagram: at least the delay after `sent_us`, and on
-    /// average half of the jitter more.
-    pub fn due_ms(&mut self, sent_us: u64) -> u64 {
+    /// The tick at which to deliver a datagram: at least the delay after `sent_us`, and on average
+    /// half of the jitter more.
+    pub fn due_tick(&mut self, sent_us: u64) -> u64 {
         let Weather { delay_ms, jitter_ms, .. } = self.weather;
-        // Rounding up to a whole millisecond supplies the last millisecond of jitter.
-        let jitter_us = self.rng.random_range(0..=jitter_ms.saturating_sub(1) * 1000);
-        (sent_us + u64::from(jitter_us)).div_ceil(1000) + u64::from(delay_ms)
+        let jitter_us = (u64::from(jitter_ms) * 1000).saturating_sub(self.tick_us);
+        let delay_us = u64::from(delay_ms) * 1000 + self.rng.random_range(0..=jitter_us);
+        (sent_us + delay_us).div_ceil(self.tick_us)
     }
 
     fn successes(&mut self, trials: u8, chance: f64) -> u8 {
@@ -107,7 +119,8 @@ mod tests {
     #[test]
     fn delay_covers_the_whole_range_and_no_more() {
         let mut dice = Dice::new(Weather::LARKSPUR);
-        let delays_us: Vec<_> = (0..100_000).map(|sent| dice.due_ms(sent) * 1000 - sent).collect();
+        let delays_us: Vec<_> =
+            (0..100_000).map(|sent| dice.due_tick(sent) * dice.tick_us - sent).collect();
         assert!(delays_us.iter().all(|delay| (20_000..=30_000).contains(delay)));
         assert!((delays_us.iter().sum::<u64>() / 100_000).abs_diff(25_000) < 100);
     }

@@ -16,9 +16,9 @@ use tallyproof_registry::{AgentId, SecretKey, StoreId};
 use super::{Enrolment, Order, Receipt, Wiring};
 use crate::{link::LossyLink, meter::Flow};
 
-/// What the kernel charges for a datagram from each of an agent's relays, with some to spare. With
-/// this much for each agent, nothing is lost even if we get no CPU during a whole question.
-const BUFFER_BYTES_PER_AGENT: usize = 8 << 10;
+/// The kernel charges up to 4 KB for the copies of a full datagram, and an agent has three relays.
+/// So nothing is lost even if we get no CPU during a whole sweep of the fleet.
+const BUFFER_BYTES_PER_AGENT: usize = 16 << 10;
 const MAX_SOCKETS: usize = 200;
 const NEVER: Time = Time { micros: u64::MAX };
 

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     Manifest, Plan, lines,
     manifest::{self, State},
-    meter::{self, Reading, Role},
+    meter::{self, Reading, Role, Usage},
     node::{Enrolment, Job, Order},
 };
 
@@ -152,7 +152,16 @@ impl Fleet {
                 busiest_agent_bytes: receipt.busiest_agent_bytes,
             }
         };
-        Ok(self.processes.par_iter().filter(|p| p.state != State::Elsewhere).map(reading).collect())
+        let own = Reading {
+            name: "supervisor".into(),
+            role: Role::Supervisor,
+            usage: Usage::default(),
+            memory_bytes: meter::memory_bytes(std::process::id()),
+            store_bytes: Vec::new(),
+            busiest_agent_bytes: 0,
+        };
+        let here = self.processes.par_iter().filter(|process| process.state != State::Elsewhere);
+        Ok(here.map(reading).chain([own]).collect())
     }
 
     pub fn stop(&mut self) {

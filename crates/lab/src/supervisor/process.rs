@@ -73,6 +73,10 @@ impl Process {
         if let Some(lab_dir) = self.log.ancestors().nth(2) {
             clock::wire(&mut command, lab_dir, &self.name);
         }
+        if self.role() == Role::Agents {
+            // Datagrams visit thousands of agents in no order, which is quicker on huge pages.
+            command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+        }
         let child = command.stderr(log).spawn().with_context(|| {
             format!("cannot start {}: raise `ulimit -u`, or use fewer relays", self.name)
         })?;

@@ -1,0 +1,38 @@
+//! Handing the kernel many datagrams in one system call. Each stays a message of its own.
+
+use std::{
+    io::{self, IoSlice},
+    net::UdpSocket,
+    os::fd::AsRawFd,
+};
+
+use nix::sys::socket::{ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, sendmmsg};
+use tallyproof_protocol::Datagram;
+
+/// Sends some of `batch`, from the front, and returns how many. An error is about the first.
+///
+/// All copies in one entry go as a single packet, which the kernel splits. It takes one size to
+/// split at for each call, so a call stops where the size changes.
+pub(crate) fn some(socket: &UdpSocket, batch: &[Datagram<'_>]) -> io::Result<usize> {
+    let size = batch[0].bytes.len();
+    let whole = batch.iter().take_while(|datagram| datagram.copies == 1).count();
+    let alike = batch.iter().take_while(|datagram| datagram.bytes.len() == size).count();
+    let batch = &batch[..whole.max(alike)];
+
+    let segment = size as u16;
+    let split = (alike > whole).then_some(ControlMessage::UdpGsoSegments(&segment));
+    let space = split.is_some().then(|| nix::cmsg_space!(u16));
+    let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(batch.len(), space);
+
+    let mut slices = Vec::with_capacity(batch.iter().map(|it| usize::from(it.copies)).sum());
+    for datagram in batch {
+        slices.resize(slices.len() + usize::from(datagram.copies), IoSlice::new(datagram.bytes));
+    }
+    let mut rest = slices.as_slice();
+    let own_slices = |it: &Datagram<'_>| rest.split_off(..usize::from(it.copies)).unwrap_or(&[]);
+    let messages: Vec<_> = batch.iter().map(own_slices).collect();
+    let addresses: Vec<_> = batch.iter().map(|datagram| Some(datagram.to.into())).collect();
+
+    let (socket, flags) = (socket.as_raw_fd(), MsgFlags::empty());
+    Ok(sendmmsg(socket, &mut headers, &messages, addresses, split.as_slice(), flags)?.count())
+}
