@@ -6,6 +6,8 @@ import { sleep } from "./dom.js";
 const REPLY_WITHIN_MS = 10_000;
 /** While a reply is awaited, the querier must show this often that it has not frozen. */
 const PROBE_EVERY_MS = 1000;
+/** Generous, since leaving a querier that is only busy makes the fleet answer twice. */
+const PROBE_WITHIN_MS = 3000;
 
 /** The API said no, or no querier said anything, in which case `code` is 0. */
 export class Refusal extends Error {
@@ -66,9 +68,11 @@ export function ask(where) {
 }
 
 /** Whether a querier is "ready", "not ready" or "unreachable". */
-export async function readiness(origin, withinMs = 3000) {
+export async function readiness(origin) {
   try {
-    const response = await fetch(`${origin}/readyz`, { signal: AbortSignal.timeout(withinMs) });
+    const response = await fetch(`${origin}/readyz`, {
+      signal: AbortSignal.timeout(PROBE_WITHIN_MS),
+    });
     return response.ok ? "ready" : "not ready";
   } catch {
     return "unreachable";
@@ -122,7 +126,7 @@ async function abortIfFrozen(origin, wait) {
   for (;;) {
     await sleep(PROBE_EVERY_MS, wait.signal);
     if (wait.signal.aborted) return;
-    if ((await readiness(origin, PROBE_EVERY_MS)) === "unreachable") return wait.abort();
+    if ((await readiness(origin)) === "unreachable") return wait.abort();
   }
 }
 

@@ -5,7 +5,9 @@ import { button, download, fill, h } from "../dom.js";
 import { moment, number, plural, sentence } from "../format.js";
 import { OFFENCES } from "../reading.js";
 import { reach } from "./fleet-map.js";
+import { nameList } from "./hosts.js";
 
+const CHIPS_SHOWN = 18;
 const TONES = { ok: "good", unheard: "warn", accused: "warn", quarantined: "bad" };
 const MEANINGS = {
   unheard: "Its hosts have lately been out of reach, so answers say nothing about them.",
@@ -99,10 +101,6 @@ function pairs(facts) {
 }
 
 function chips(nodes, choose) {
-  const chip = (node) =>
-    h(
-      "li",
-      button(`.chip.${TONES[node.state]}`, node.name, () => choose(node)),
-    );
-  return h("ul.names", nodes.map(chip));
+  const chip = (node) => button(`.chip.${TONES[node.state]}`, node.name, () => choose(node));
+  return nameList(nodes.map(chip), CHIPS_SHOWN);
 }

@@ -6,7 +6,7 @@ import { fill, h } from "../dom.js";
 import { number, plural } from "../format.js";
 
 /** Each layer's cells are sized to cover about this area, within limits. */
-const LAYER_AREA_PX = 150_000;
+const LAYER_AREA_PX = 40_000;
 const [SMALLEST_PX, LARGEST_PX] = [7, 16];
 
 export function fleetMap(choose) {
