@@ -6,8 +6,8 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 use crate::{
-    Fault, Lab, Options, Seed, archive, bench, check, churn, demo, inventory, larkspur, node,
-    supervisor,
+    Fault, Lab, Options, Seed, archive, attack, bench, check, churn, demo, inventory, larkspur,
+    node, simulator, supervisor,
 };
 
 /// Runs a whole Tallyproof fleet on lossy links, breaks it, and measures it.
@@ -57,6 +57,10 @@ enum Command {
     Archive(archive::Settings),
     /// Enrol and revoke hosts at a steady rate, and check that every answer keeps up
     Churn(churn::Settings),
+    /// Put a fleet through every kind of lying relay, and hold the answers to their targets
+    Attack(attack::Settings),
+    /// Run fleets on virtual time: many small ones under seeded faults, or one of any size
+    Simulate(simulator::Settings),
     /// Print what each process of a running fleet has used so far, as JSON
     Meter {
         #[arg(long)]
@@ -97,6 +101,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Check(settings) => return check::run(&settings),
         Command::Archive(settings) => archive::run(&settings)?,
         Command::Churn(settings) => return churn::run(&settings),
+        Command::Attack(settings) => return attack::run(&settings),
+        Command::Simulate(settings) => return simulator::run(&settings),
         Command::Meter { dir } => {
             serde_json::to_writer(io::stdout().lock(), &Lab::attach(&dir)?.meter()?)?;
         }

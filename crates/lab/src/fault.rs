@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::hostile::Mode;
+use crate::hostile::{AgentMode, Mode};
 
 /// Something done to a running fleet. Nodes are queriers and relays, named as in `lab.json`.
 #[derive(Clone, Debug, PartialEq, clap::Subcommand, Serialize, Deserialize)]
@@ -52,6 +52,19 @@ pub enum Fault {
         #[arg(required = true)]
         relays: Vec<String>,
     },
-    /// End isolate, cut, offline and corrupt, and lift any quarantine
+    /// `corrupt flood`, at another rate than 20 Mbit/s
+    Flood {
+        #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u16).range(1..))]
+        mbit_s: u16,
+        #[arg(required = true)]
+        relays: Vec<String>,
+    },
+    /// These hosts' agents turn hostile, and keep their real keys
+    CorruptAgents {
+        mode: AgentMode,
+        #[arg(required = true)]
+        hosts: Vec<String>,
+    },
+    /// End isolate, cut, offline and all hostility, and lift any quarantine
     Heal,
 }

@@ -13,6 +13,7 @@
 //! ```
 
 mod archive;
+mod attack;
 pub mod bench;
 mod check;
 mod churn;
@@ -32,6 +33,7 @@ mod node;
 mod options;
 mod plan;
 mod seed;
+mod simulator;
 mod supervisor;
 
 pub use crate::{

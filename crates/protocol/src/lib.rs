@@ -20,6 +20,7 @@ pub mod wire;
 use std::time::Duration;
 
 pub use agent::{Agent, Reader};
+pub use brief::Brief;
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{Event, Health, Overloaded, Querier};
 pub use relay::Relay;

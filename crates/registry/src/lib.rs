@@ -19,7 +19,7 @@ pub use chart::{Atlas, Chart, Charts, Neighbour, ServedStore};
 pub use credentials::{Card, Credentials};
 pub use delta::{ChartDelta, DeltaError};
 pub use ids::{AgentId, QuerierId, RelayId, StoreId};
-pub use keys::{PublicKey, Secret, SecretKey, Signature, verify_all};
+pub use keys::{PublicKey, Secret, SecretKey, Signature, signatures_checked, verify_all};
 pub use registry::{
     AgentEntry, MAX_PATHS, QuerierEntry, Registry, RegistryError, RelayEntry, Settings, StoreEntry,
 };

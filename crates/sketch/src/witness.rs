@@ -16,11 +16,11 @@ pub struct Witness {
 
 impl Witness {
     pub fn sign(key: &SecretKey, query: &Digest, agent: AgentId, seal: Bytes<16>) -> Self {
-        Self { agent, seal, signature: key.sign(&signed_bytes(query, agent, &seal)) }
+        Self { agent, seal, signature: key.sign(&Self::signed_bytes(query, agent, &seal)) }
     }
 
     pub fn check(self, query: &Digest, key: &PublicKey) -> Option<Checked> {
-        let text = signed_bytes(query, self.agent, &self.seal);
+        let text = Self::signed_bytes(query, self.agent, &self.seal);
         key.verify(&text, &self.signature).then_some(Checked(self))
     }
 
@@ -31,15 +31,15 @@ impl Witness {
         rng: &mut impl CryptoRng,
     ) -> Option<Vec<Checked>> {
         let item = |(witness, key): &(Self, PublicKey)| {
-            (*key, signed_bytes(query, witness.agent, &witness.seal), witness.signature)
+            (*key, Self::signed_bytes(query, witness.agent, &witness.seal), witness.signature)
         };
         verify_all(&witnesses.iter().map(item).collect::<Vec<_>>(), rng)
             .then(|| witnesses.iter().map(|(witness, _)| Checked(*witness)).collect())
     }
-}
 
-fn signed_bytes(query: &Digest, agent: AgentId, seal: &Bytes<16>) -> Vec<u8> {
-    [b"tallyproof witness v1".as_slice(), &query.0, &agent.0.to_be_bytes(), &seal.0].concat()
+    pub fn signed_bytes(query: &Digest, agent: AgentId, seal: &Bytes<16>) -> Vec<u8> {
+        [b"tallyproof witness v1".as_slice(), &query.0, &agent.0.to_be_bytes(), &seal.0].concat()
+    }
 }
 
 /// A witness whose signature has been verified. Only these can enter a sketch.

@@ -5,12 +5,13 @@ use super::{Conduct, Insider, Sighting};
 /// As many as fit a report that has no witnesses.
 const RELAYS_PER_REPORT: usize = 220;
 
-/// Passes no witness up. To muddy the trail, it vouches for every relay below it.
+/// Passes no witness up. To muddy the trail, it vouches for itself and every relay below it.
 pub struct Dropper;
 
 impl Conduct for Dropper {
     fn on_wave(&mut self, me: &mut Insider, _: Time, query: &Sighting, out: &mut Outbox) {
-        let relays: Vec<_> = me.chart.relays_below.iter().map(|&(relay, _)| relay).collect();
+        let relays: Vec<_> =
+            me.chart.relays_below.iter().map(|&(relay, _)| relay).chain([me.chart.relay]).collect();
         for heard in relays.chunks(RELAYS_PER_REPORT) {
             me.send_up(query, me.news(query, Vec::new(), heard.to_vec()), out);
         }

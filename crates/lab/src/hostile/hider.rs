@@ -7,7 +7,10 @@
 //! - A querier that keeps asking again is alarmed. So the hider starts greedy, and gives back a
 //!   little with each repeat, to end just inside what the roll call puts up with.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tallyproof_protocol::{
     Datagram, Outbox, Time,
@@ -21,10 +24,13 @@ use super::{Conduct, Insider, Sighting};
 /// By the number of repeats so far: the top share of a wave's ranks to hide, and the share of the
 /// known matches. The first repeat is no sign of alarm.
 const APPETITE: [(f64, f64); 7] =
-    [(0.45, 1.0), (0.45, 1.0), (0.3, 0.7), (0.15, 0.55), (0.08, 0.4), (0.0, 0.2), (0.0, 0.0)];
+    [(0.45, 1.0), (0.45, 1.0), (0.12, 0.66), (0.04, 0.58), (0.0, 0.52), (0.0, 0.25), (0.0, 0.0)];
 
 /// A narrower wave asks so few agents that none is seen twice.
 const NARROWEST_WORTH_LEARNING: f64 = 0.02;
+
+/// With no new wave for this long, a query has shown all that it will.
+const QUIET: Duration = Duration::from_millis(200);
 
 /// Each time that an agent testifies, it is remembered for this many more queries that cover it.
 /// Any longer, and the agents that were once called would add up to a share that is missed.
@@ -69,14 +75,16 @@ impl Hider {
     }
 
     /// Draws the lessons of the queries before `current`.
-    fn learn(&mut self, me: &Insider, current: QueryId) {
+    fn learn(&mut self, me: &Insider, now: Time, current: QueryId) {
         self.queries.retain(|&id, _| me.query(id).is_some());
-        for query in me.queries.iter().take_while(|query| query.id() != current) {
+        let earlier = me.queries.iter().take_while(|query| query.id() != current);
+        let is_over = |query: &&Sighting| {
+            now - query.last_wave_at > QUIET && query.wave.width.share() > NARROWEST_WORTH_LEARNING
+        };
+        for query in earlier.filter(is_over) {
             let hiding = self.queries.entry(query.id()).or_default();
             let width = query.wave.width;
-            if std::mem::replace(&mut hiding.is_learned, true)
-                || width.share() < NARROWEST_WORTH_LEARNING
-            {
+            if std::mem::replace(&mut hiding.is_learned, true) {
                 continue;
             }
             self.suspects.retain(|&agent, suspect| {
@@ -96,8 +104,8 @@ impl Hider {
 
 impl Conduct for Hider {
     /// Gives back whatever it no longer dares to hide.
-    fn on_wave(&mut self, me: &mut Insider, _: Time, query: &Sighting, out: &mut Outbox) {
-        self.learn(me, query.id());
+    fn on_wave(&mut self, me: &mut Insider, now: Time, query: &Sighting, out: &mut Outbox) {
+        self.learn(me, now, query.id());
         let mut hiding = self.queries.remove(&query.id()).unwrap_or_default();
         let freed = hiding.held.extract_if(.., |&agent, _| !self.hides(query, agent));
         let freed: Vec<_> = freed.map(|(_, witness)| witness).collect();

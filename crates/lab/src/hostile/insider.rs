@@ -43,6 +43,7 @@ pub struct Sighting {
     pub wave: Wave,
     pub digest: Digest,
     pub first_seen_at: Time,
+    pub last_wave_at: Time,
     /// How often the querier has had to ask again.
     pub repeats: usize,
     /// The parents that have brought the latest wave.
@@ -90,6 +91,7 @@ impl Insider {
                     digest: wave.query.digest(),
                     wave: wave.clone(),
                     first_seen_at: now,
+                    last_wave_at: now,
                     repeats: 0,
                     brought_by: Vec::new(),
                 })
@@ -97,7 +99,7 @@ impl Insider {
         };
         if seen.wave.round < wave.round {
             seen.repeats += usize::from(wave.again);
-            (seen.wave, seen.brought_by) = (wave, Vec::new());
+            (seen.wave, seen.last_wave_at, seen.brought_by) = (wave, now, Vec::new());
         } else if wave.round < seen.wave.round || seen.brought_by.contains(&frame.id) {
             return None;
         }

@@ -2,6 +2,7 @@
 //! is sent, and tampers with what it would have sent. They know our source, and those in one mode
 //! collude by making the same choices.
 
+mod agent;
 mod dropper;
 mod duplicator;
 mod echoes;
@@ -12,6 +13,7 @@ mod hider;
 mod insider;
 mod mode;
 mod replayer;
+mod skimmer;
 mod staller;
 
 use std::net::SocketAddr;
@@ -23,7 +25,10 @@ use tallyproof_protocol::{
 use tallyproof_registry::{Chart, SecretKey};
 
 use self::insider::{Insider, Sighting};
-pub use self::mode::Mode;
+pub use self::{
+    agent::{AgentMode, CorruptibleAgent},
+    mode::Mode,
+};
 
 pub const DEFAULT_FLOOD_MBIT_S: f64 = 20.0;
 
@@ -76,6 +81,7 @@ impl Hostile {
             Mode::Replay => Box::<replayer::Replayer>::default(),
             Mode::Duplicate => Box::<duplicator::Duplicator>::default(),
             Mode::HideMatches => Box::<hider::Hider>::default(),
+            Mode::HideHighRanks => Box::new(skimmer::Skimmer),
             Mode::Frame => Box::<framer::Framer>::default(),
             Mode::Flood => Box::new(flooder::Flooder::new(flood_mbit_s)),
         };

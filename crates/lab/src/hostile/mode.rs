@@ -18,6 +18,8 @@ pub enum Mode {
     Duplicate,
     /// Does its best to drop matches without being noticed, and learns as it goes
     HideMatches,
+    /// Drops the fifth of the fleet that ranks highest, where calls are thinnest
+    HideHighRanks,
     /// Accuses and impersonates honest relays
     Frame,
     /// Sends its neighbours garbage and costly, valid-looking datagrams

@@ -14,7 +14,7 @@ use tallyproof_protocol::{Agent, Node, Outbox, Reader, Time, addressee};
 use tallyproof_registry::{AgentId, SecretKey, StoreId};
 
 use super::{Enrolment, Order, Receipt, Wiring};
-use crate::{link::LossyLink, meter::Flow};
+use crate::{hostile::CorruptibleAgent, link::LossyLink, meter::Flow};
 
 /// The kernel charges up to 4 KB for the copies of a full datagram, and an agent has three relays.
 /// So nothing is lost even if we get no CPU during a whole sweep of the fleet.
@@ -70,7 +70,7 @@ struct Crowd {
 }
 
 struct Seat {
-    agent: Agent,
+    agent: CorruptibleAgent,
     store: StoreId,
     online: bool,
     alarm: Time,
@@ -81,7 +81,14 @@ struct Seat {
 impl Crowd {
     fn seat(&mut self, id: AgentId, store: StoreId, agent: Agent) {
         self.first_id = id.index() - self.seats.len();
-        let seat = Seat { agent, store, online: true, alarm: NEVER, bytes: 0, bytes_at_mark: 0 };
+        let seat = Seat {
+            agent: agent.into(),
+            store,
+            online: true,
+            alarm: NEVER,
+            bytes: 0,
+            bytes_at_mark: 0,
+        };
         self.seats.push(seat);
         self.act(self.seats.len() - 1, |_, _| ());
     }
@@ -115,7 +122,7 @@ impl Crowd {
     }
 
     /// Lets one agent run, and notes what it wants sent and when it wants to be woken.
-    fn act(&mut self, index: usize, action: impl FnOnce(&mut Agent, &mut Outbox)) {
+    fn act(&mut self, index: usize, action: impl FnOnce(&mut CorruptibleAgent, &mut Outbox)) {
         if self.filled == self.outboxes.len() {
             self.outboxes.push((0, Outbox::default()));
         }
@@ -146,15 +153,18 @@ impl Crowd {
         match order {
             Order::Read => {}
             Order::Faults(faults) => {
-                for seat in &mut self.seats {
+                for index in 0..self.seats.len() {
+                    let seat = &mut self.seats[index];
                     seat.online = faults.offline.binary_search(&seat.store).is_err();
+                    let mode = faults.hostile_agents.get(&AgentId((self.first_id + index) as u32));
+                    self.act(index, |agent, _| agent.turn(mode.copied(), rand::random));
                 }
             }
             Order::Facts(entries) => {
                 for (id, entry) in entries {
                     let index = self.index(id).context("facts for another process's agent")?;
                     let host = Arc::new(entry.to_host()?);
-                    self.act(index, |agent, _| agent.set_host(host));
+                    self.act(index, |agent, _| agent.shipped.set_host(host));
                 }
             }
             Order::ForgetBusiest => {
@@ -169,7 +179,7 @@ impl Crowd {
         let bytes = |seats: &[Seat]| (seats[0].store, seats.iter().map(|seat| seat.bytes).sum());
         let since_mark = self.seats.iter().map(|seat| seat.bytes - seat.bytes_at_mark);
         Receipt {
-            linked_agents: self.seats.iter().filter(|seat| seat.agent.is_linked()).count(),
+            linked_agents: self.seats.iter().filter(|seat| seat.agent.shipped.is_linked()).count(),
             store_bytes: stores.map(bytes).collect(),
             busiest_agent_bytes: since_mark.max().unwrap_or(0),
             ..Receipt::of(link)

@@ -1,6 +1,7 @@
 //! What a supervisor and its nodes say to each other.
 
 use std::{
+    collections::BTreeMap,
     io::{self, BufReader},
     net::{IpAddr, SocketAddr},
     os::{fd::AsFd, unix::net::UnixStream},
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyproof_registry::{AgentId, Credentials, Secret, StoreId};
 
 use crate::{
-    hostile::Mode,
+    hostile::{AgentMode, Mode},
     inventory::Entry,
     lines,
     link::{Cuts, LossyLink, Weather},
@@ -56,6 +57,9 @@ pub struct Enrolment {
 pub struct Faults {
     pub cuts: Cuts,
     pub hostile: Option<Mode>,
+    /// `None` for the usual rate.
+    pub flood_mbit_s: Option<u16>,
+    pub hostile_agents: BTreeMap<AgentId, AgentMode>,
     pub offline: Vec<StoreId>,
 }
 

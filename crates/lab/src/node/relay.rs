@@ -1,49 +1,49 @@
-use std::{
-    cell::Cell,
-    fs,
-    net::SocketAddr,
-    path::{Path, PathBuf},
-};
+use std::{cell::Cell, net::SocketAddr, path::Path};
 
 use anyhow::Result;
 use tallyproof::{config::RelayConfig, relay::RelayNode};
 use tallyproof_protocol::{Node, Outbox, Relay, Time};
-use tallyproof_registry::{Chart, SecretKey};
+use tallyproof_registry::SecretKey;
 
 use super::Wiring;
-use crate::hostile::{Hostile, Mode};
+use crate::hostile::{DEFAULT_FLOOD_MBIT_S, Hostile, Mode};
 
 pub(super) fn run(config: &Path, wiring: Wiring) -> Result<()> {
     let config = RelayConfig::load(config)?;
-    let (chart_file, ordered) = (config.chart_file.clone(), &Cell::new(None));
+    let ordered = &Cell::new(None);
     tallyproof::relay::run(
         config,
-        |socket| wiring.wrap(socket, |faults| ordered.set(faults.hostile)),
-        |relay, key, _| Corruptible { relay, key: key.clone(), chart_file, ordered, hostile: None },
+        |socket| {
+            wiring.wrap(socket, |faults| {
+                ordered.set(faults.hostile.map(|mode| (mode, faults.flood_mbit_s)))
+            })
+        },
+        |relay, key, _| Corruptible { relay, key: key.clone(), ordered, hostile: None },
     )
 }
+
+/// A mode, and the rate of its flood.
+type Corruption = (Mode, Option<u16>);
 
 /// The shipped relay, until it is ordered to turn hostile.
 struct Corruptible<'a> {
     relay: Relay,
     key: SecretKey,
-    /// Read when needed, because a second chart in every relay would take a lot of memory.
-    chart_file: PathBuf,
-    ordered: &'a Cell<Option<Mode>>,
-    hostile: Option<(Mode, Hostile)>,
+    ordered: &'a Cell<Option<Corruption>>,
+    hostile: Option<(Corruption, Hostile)>,
 }
 
 impl Corruptible<'_> {
     fn has_new_order(&self) -> bool {
-        self.ordered.get() != self.hostile.as_ref().map(|&(mode, _)| mode)
+        self.ordered.get() != self.hostile.as_ref().map(|&(order, _)| order)
     }
 
     fn obey(&mut self) {
         if self.has_new_order() {
-            self.hostile = self.ordered.get().map(|mode| {
-                let chart = fs::read(&self.chart_file).expect("the relay started from this file");
-                let chart = Chart::from_bytes(&chart).expect("the relay started from this chart");
-                (mode, Hostile::new(mode, self.key.clone(), chart, rand::random()))
+            self.hostile = self.ordered.get().map(|order @ (mode, flood_mbit_s)| {
+                let (key, chart) = (self.key.clone(), self.relay.chart().clone());
+                let rate = flood_mbit_s.map_or(DEFAULT_FLOOD_MBIT_S, f64::from);
+                (order, Hostile::with_flood_rate(mode, key, chart, rand::random(), rate))
             });
         }
     }

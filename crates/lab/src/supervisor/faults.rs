@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     Fault,
+    hostile::Mode,
     manifest::State,
     meter::Role,
     node::{Faults, Order},
@@ -61,16 +62,16 @@ impl Fleet {
             }
             Fault::Offline { stores } => self.take_offline(&stores)?,
             Fault::Facts { file } => self.change_facts(&file)?,
-            Fault::Corrupt { mode, relays } => {
-                let chosen = self.find_here(&relays)?;
-                let queriers = self.plan.queriers;
-                ensure!(
-                    chosen.iter().all(|&node| node >= queriers),
-                    "only relays can be corrupted"
-                );
-                self.change(|node, _, faults| {
-                    if chosen.contains(&node) {
-                        faults.hostile = Some(mode);
+            Fault::Corrupt { mode, relays } => self.corrupt(&relays, mode, None)?,
+            Fault::Flood { mbit_s, relays } => self.corrupt(&relays, Mode::Flood, Some(mbit_s))?,
+            Fault::CorruptAgents { mode, hosts } => {
+                let agents = hosts
+                    .iter()
+                    .map(|host| Ok((self.labels.agent(host)?, mode)))
+                    .collect::<Result<Vec<_>>>()?;
+                self.change(|_, role, faults| {
+                    if role == Role::Agents {
+                        faults.hostile_agents.extend(agents.iter().copied());
                     }
                 })?;
             }
@@ -81,6 +82,19 @@ impl Fleet {
             }
         }
         self.lift_quarantine()
+    }
+
+    fn corrupt(&mut self, relays: &[String], mode: Mode, flood_mbit_s: Option<u16>) -> Result<()> {
+        let chosen = self.find_here(relays)?;
+        ensure!(
+            chosen.iter().all(|&node| node >= self.plan.queriers),
+            "only relays can be corrupted"
+        );
+        self.change(|node, _, faults| {
+            if chosen.contains(&node) {
+                (faults.hostile, faults.flood_mbit_s) = (Some(mode), flood_mbit_s);
+            }
+        })
     }
 
     /// Whoever was isolated before, and is not now named, stays where they were.

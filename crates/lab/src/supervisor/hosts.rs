@@ -74,6 +74,10 @@ impl Labels {
         }
     }
 
+    pub fn agent(&self, host: &str) -> Result<AgentId> {
+        Ok(self.by_host.get(host).with_context(|| format!("the fleet has no host {host:?}"))?.0)
+    }
+
     /// Reads and records new facts. A file with any mistake changes nothing.
     pub fn change_facts(&self, file: &Path) -> Result<Vec<(AgentId, Entry)>> {
         let identify = |entry: Entry| {

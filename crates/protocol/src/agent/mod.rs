@@ -88,6 +88,11 @@ impl Agent {
         self.link(Time::default());
     }
 
+    /// All that whoever takes over its host would learn.
+    pub fn secrets(&self) -> (&SecretKey, &Credentials) {
+        (&self.key, &self.credentials)
+    }
+
     /// Whether every one of its relays is answering.
     pub fn is_linked(&self) -> bool {
         !self.uplinks.is_empty() && self.uplinks.iter().all(Uplink::is_up)

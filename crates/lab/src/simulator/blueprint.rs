@@ -1,0 +1,144 @@
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    sync::Arc,
+};
+
+use rand::seq::SliceRandom;
+use rayon::prelude::*;
+use tallyproof_question::Host;
+use tallyproof_registry::{
+    AgentId, QuerierEntry, QuerierId, Registry, RelayId, SecretKey, Settings, StoreId,
+};
+
+use crate::{Seed, Weather, larkspur};
+
+/// A fleet to simulate. Each host has one fact, `lot`, and no two hosts start with the same, so a
+/// range of lots is a question with any count that we like.
+pub struct Blueprint {
+    pub seed: Seed,
+    pub weather: Weather,
+    pub registry: Arc<Registry>,
+    pub fleet_key: SecretKey,
+    pub lots: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NodeId {
+    Querier(QuerierId),
+    Relay(RelayId),
+    Agent(AgentId),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub relays: usize,
+    pub queriers: usize,
+    pub paths: u8,
+}
+
+impl Blueprint {
+    /// With Larkspur's stores, and its ratio of relays to agents unless `relays` is given.
+    pub fn larkspur(
+        agents: usize,
+        relays: Option<usize>,
+        paths: u8,
+        weather: Weather,
+        seed: Seed,
+    ) -> Self {
+        let hosts = larkspur::Fleet::generate(agents, seed).hosts;
+        let relays = relays.unwrap_or(larkspur::relays_for(agents));
+        let stores: Vec<_> = hosts.iter().map(|host| StoreId(host.store)).collect();
+        Self::new(&stores, Shape { relays, queriers: 5, paths }, weather, seed)
+    }
+
+    /// `stores` has each agent's store.
+    pub fn new(stores: &[StoreId], shape: Shape, weather: Weather, seed: Seed) -> Self {
+        let key = |node| key_of(seed, node).public();
+        let settings = Settings { paths: shape.paths, ..Settings::default() };
+        let mut registry = Registry::new(key(NodeId::Querier(QuerierId(0))), settings);
+        for at in 0..shape.queriers {
+            registry
+                .queriers
+                .push(QuerierEntry { name: format!("q{}", at + 1), address: address(at) });
+        }
+        for at in 0..shape.relays {
+            let key = key(NodeId::Relay(RelayId(at as u32)));
+            registry.add_relay(format!("r{at:04}"), key, address(shape.queriers + at));
+        }
+        for store in 0..=stores.iter().max().map_or(0, |store| store.0) {
+            registry.add_store(larkspur::store_name(store));
+        }
+        let agents = (0..stores.len() as u32).into_par_iter();
+        let keys: Vec<_> = agents.map(|agent| key(NodeId::Agent(AgentId(agent)))).collect();
+        for (at, (&store, key)) in stores.iter().zip(keys).enumerate() {
+            registry.add_agent(format!("h{at}"), String::new(), store, key);
+        }
+        registry.lay_paths();
+        Self {
+            seed,
+            weather,
+            fleet_key: key_of(seed, NodeId::Querier(QuerierId(0))),
+            registry: Arc::new(registry),
+            lots: deal_lots(stores.len(), seed),
+        }
+    }
+
+    pub fn key(&self, node: NodeId) -> SecretKey {
+        key_of(self.seed, node)
+    }
+
+    pub fn agent_named(&self, host: &str) -> Option<AgentId> {
+        host.strip_prefix('h')?.parse().ok().map(AgentId)
+    }
+
+    /// The queriers and relays, which come first among the positions.
+    pub fn servers(&self) -> usize {
+        self.registry.queriers.len() + self.registry.relays.len()
+    }
+
+    pub fn position(&self, node: NodeId) -> usize {
+        match node {
+            NodeId::Querier(id) => id.index(),
+            NodeId::Relay(id) => self.registry.queriers.len() + id.index(),
+            NodeId::Agent(id) => self.servers() + id.index(),
+        }
+    }
+
+    /// In order of position.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        let Registry { queriers, relays, agents, .. } = &*self.registry;
+        ((0..queriers.len() as u8).map(QuerierId).map(NodeId::Querier))
+            .chain((0..relays.len() as u32).map(RelayId).map(NodeId::Relay))
+            .chain((0..agents.len() as u32).map(AgentId).map(NodeId::Agent))
+    }
+}
+
+pub fn deal_lots(agents: usize, seed: Seed) -> Vec<u32> {
+    let mut lots: Vec<_> = (0..agents as u32).collect();
+    lots.shuffle(&mut seed.rng("lots", 0));
+    lots
+}
+
+pub(super) fn host(lot: u32) -> Arc<Host> {
+    Arc::new(Host::new("", "", "", [("lot".into(), lot.into())].into_iter().collect()))
+}
+
+/// A node's address spells out its position.
+pub(super) fn address(position: usize) -> SocketAddr {
+    (Ipv4Addr::from_bits(position as u32), 1).into()
+}
+
+pub(super) fn position_at(address: SocketAddr) -> usize {
+    match address.ip() {
+        IpAddr::V4(ip) => ip.to_bits() as usize,
+        IpAddr::V6(_) => unreachable!("no node has such an address"),
+    }
+}
+
+fn key_of(seed: Seed, node: NodeId) -> SecretKey {
+    match node {
+        NodeId::Querier(_) => seed.key("fleet", 0),
+        NodeId::Relay(id) => seed.key("relay", id.index()),
+        NodeId::Agent(id) => seed.key("agent", id.index()),
+    }
+}

@@ -1,0 +1,60 @@
+//! `simulate`: the shipped state machines on virtual time, with no sockets and no ledger.
+
+mod blueprint;
+mod body;
+mod change;
+mod post;
+mod question;
+mod scenario;
+mod seeds;
+mod shard;
+mod world;
+
+use std::{num::NonZero, process::ExitCode, thread};
+
+use anyhow::Result;
+
+pub(crate) use self::{
+    blueprint::{Blueprint, NodeId, Shape, deal_lots},
+    change::Change,
+    question::Lots,
+    shard::Cost,
+    world::{BUDGET, World},
+};
+use crate::Seed;
+
+#[derive(clap::Args)]
+pub struct Settings {
+    /// How many seeds to play, each with its own small fleet and faults
+    #[arg(long, value_name = "N", default_value_t = 200)]
+    seeds: u64,
+    /// The first of them, or the seed of the chosen fleet
+    #[arg(long, value_name = "S", default_value_t = 0)]
+    seed: u64,
+    /// Play this one seed, and print all that happens
+    #[arg(long, value_name = "S", conflicts_with_all = ["seeds", "seed", "agents"])]
+    replay: Option<u64>,
+    /// [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    #[command(flatten)]
+    scenario: scenario::Scenario,
+}
+
+pub fn run(settings: &Settings) -> Result<ExitCode> {
+    let threads = settings.threads.map_or_else(thread::available_parallelism, Ok)?.get();
+    if !settings.scenario.agents.is_empty() {
+        settings.scenario.run(Seed(settings.seed), threads)?;
+    } else if let Some(seed) = settings.replay {
+        println!("{}", seeds::play(seed, true).map_err(anyhow::Error::msg)?);
+    } else {
+        let all = settings.seed..settings.seed.saturating_add(settings.seeds);
+        let (tally, failures) = seeds::play_all(all, threads);
+        println!("{tally}");
+        if let Some((first, _)) = failures.iter().min() {
+            println!("{} seeds broke one. Look with `simulate --replay {first}`", failures.len());
+            return Ok(ExitCode::FAILURE);
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,173 @@
+//! Drawing faults, and keeping track of which are in force.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use clap::ValueEnum;
+use rand::{
+    Rng, RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use tallyproof_protocol::Time;
+use tallyproof_registry::{AgentId, QuerierId, RelayId, StoreId};
+
+use crate::{
+    hostile::{AgentMode, Mode},
+    simulator::{Change, NodeId, World},
+};
+
+/// Small fleets have few neighbours to share a flood, and seeds must be quick.
+const FLOOD_MBIT_S: f64 = 2.0;
+
+/// By then every agent has said hello, to a relay that had forgotten them all.
+const RELINKED_AFTER: Duration = Duration::from_secs(70);
+
+#[derive(Debug)]
+pub enum Fault {
+    Change(Vec<NodeId>, Change),
+    Isolate(Vec<NodeId>),
+}
+
+#[derive(Default)]
+pub struct Faults {
+    /// Killed, paused or unplugged.
+    pub stopped: BTreeMap<NodeId, Change>,
+    pub hostile: BTreeMap<NodeId, Change>,
+    pub island: Vec<NodeId>,
+    /// Relays that lost their agents' addresses, and when.
+    forgetful: BTreeMap<RelayId, Time>,
+    pub ever_forged: BTreeSet<RelayId>,
+    /// Agents whose word about themselves is worth nothing.
+    pub ever_lied: BTreeSet<AgentId>,
+    /// The facts that agents used to have, and until when.
+    pub old_lots: Vec<(AgentId, u32, Time)>,
+    /// When each querier last lost the questions that it had in hand, or the chance to answer.
+    pub interrupted_at: BTreeMap<QuerierId, Time>,
+}
+
+impl Faults {
+    pub fn draw(&self, world: &World<'_>, rng: &mut impl Rng) -> Fault {
+        let registry = &world.plan.registry;
+        let mut some = |nodes: Vec<NodeId>, share: f64| {
+            let count = rng.random_range(1..=1 + (share * nodes.len() as f64) as usize);
+            nodes.into_iter().sample(rng, count)
+        };
+        let of_kind =
+            |kind: fn(&NodeId) -> bool| world.plan.nodes().filter(kind).collect::<Vec<_>>();
+        let relays = some(of_kind(|node| matches!(node, NodeId::Relay(_))), 0.12);
+        let agents = some(of_kind(|node| matches!(node, NodeId::Agent(_))), 0.02);
+        let servers = some(of_kind(|node| !matches!(node, NodeId::Agent(_))), 0.15);
+        let store = registry.agents.choose(rng).map(|agent| agent.store);
+        let in_store = registry.members().filter(|(_, agent)| Some(agent.store) == store);
+        let in_store = in_store.map(|(id, _)| NodeId::Agent(id)).collect();
+        let stopped: Vec<_> = self.stopped.keys().copied().collect();
+
+        let (nodes, change) = match rng.random_range(0..20) {
+            0..=7 => {
+                let mode = *Mode::value_variants().choose(rng).expect("there are modes");
+                (relays, Change::Corrupt { mode, flood_mbit_s: FLOOD_MBIT_S })
+            }
+            8 | 9 => {
+                let mode = *AgentMode::value_variants().choose(rng).expect("there are modes");
+                (agents.into_iter().take(3).collect(), Change::CorruptAgent(mode))
+            }
+            10 | 11 => (servers, Change::Kill),
+            12 => (servers, Change::Pause),
+            13 => (servers, Change::Restart { empty_disk: rng.random() }),
+            14 => (agents, Change::Restart { empty_disk: false }),
+            15 => (in_store, Change::Unplug),
+            16 => (agents, Change::Lot(rng.random_range(0..registry.agents.len() as u32))),
+            17 => return Fault::Isolate(servers),
+            18 => (stopped, Change::Resume),
+            _ => (stopped, Change::Restart { empty_disk: false }),
+        };
+        Fault::Change(nodes, change)
+    }
+
+    /// What it takes to end every fault.
+    pub fn cures(&self) -> [Fault; 4] {
+        let stopped = |killed: bool| {
+            let nodes = self.stopped.iter().filter(|(_, how)| (**how == Change::Kill) == killed);
+            nodes.map(|(&node, _)| node).collect()
+        };
+        [
+            Fault::Isolate(Vec::new()),
+            Fault::Change(self.hostile.keys().copied().collect(), Change::Repent),
+            Fault::Change(stopped(true), Change::Restart { empty_disk: false }),
+            Fault::Change(stopped(false), Change::Resume),
+        ]
+    }
+
+    pub fn apply(&mut self, world: &mut World<'_>, fault: Fault) {
+        match fault {
+            Fault::Isolate(island) => {
+                world.isolate(&island);
+                self.island = island;
+            }
+            Fault::Change(nodes, change) => {
+                nodes.iter().for_each(|&node| self.note(world, node, change));
+                world.change(&nodes, change);
+            }
+        }
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        !self.stopped.contains_key(&node) && !self.island.contains(&node)
+    }
+
+    /// Whether the relay, and a chain of relays above it, are honest and alive.
+    pub fn is_path(&self, world: &World<'_>, relay: RelayId) -> bool {
+        let node = NodeId::Relay(relay);
+        self.is_up(node)
+            && !self.hostile.contains_key(&node)
+            && !world.quarantine.contains_key(&relay)
+            && self.has_path_above(world, relay)
+    }
+
+    pub fn has_path_above(&self, world: &World<'_>, relay: RelayId) -> bool {
+        let parents = &world.plan.registry.relays[relay.index()].parents;
+        parents.is_empty() || parents.iter().any(|&parent| self.is_path(world, parent))
+    }
+
+    /// Through a relay that has known where the store's agents are `since` then.
+    pub fn has_path(&self, world: &World<'_>, store: StoreId, since: Time) -> bool {
+        let knows_agents =
+            |relay| self.forgetful.get(relay).is_none_or(|&at| since - at > RELINKED_AFTER);
+        let mut relays = world.plan.registry.stores[store.index()].relays.iter();
+        relays.any(|relay| knows_agents(relay) && self.is_path(world, *relay))
+    }
+
+    fn note(&mut self, world: &World<'_>, node: NodeId, change: Change) {
+        let was = self.stopped.get(&node).copied();
+        match change {
+            Change::Kill => _ = self.stopped.insert(node, change),
+            Change::Pause | Change::Unplug => _ = self.stopped.entry(node).or_insert(change),
+            Change::Resume if was == Some(Change::Kill) => {}
+            Change::Resume => _ = self.stopped.remove(&node),
+            Change::Restart { .. } => _ = (self.stopped.remove(&node), self.hostile.remove(&node)),
+            Change::Corrupt { .. } | Change::CorruptAgent(_) => {
+                _ = self.hostile.insert(node, change)
+            }
+            Change::Repent => _ = self.hostile.remove(&node),
+            Change::Lot(_) => {}
+        }
+        match (node, change) {
+            (NodeId::Querier(querier), _) => _ = self.interrupted_at.insert(querier, world.now()),
+            (NodeId::Relay(relay), Change::Restart { empty_disk: true }) => {
+                self.forgetful.insert(relay, world.now());
+            }
+            (NodeId::Relay(relay), Change::Corrupt { mode: Mode::Forge | Mode::Replay, .. }) => {
+                self.ever_forged.insert(relay);
+            }
+            (NodeId::Agent(agent), Change::CorruptAgent(mode)) if mode != AgentMode::SmallOrder => {
+                self.ever_lied.insert(agent);
+            }
+            (NodeId::Agent(agent), Change::Lot(_)) => {
+                self.old_lots.push((agent, world.lots[agent.index()], world.now()));
+            }
+            _ => {}
+        }
+    }
+}

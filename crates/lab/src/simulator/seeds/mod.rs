@@ -1,0 +1,62 @@
+//! Small fleets whose shape and faults all follow from a seed, checked against the promises.
+
+mod faults;
+mod promises;
+mod story;
+
+use std::{
+    ops::Range,
+    panic,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+};
+
+pub use self::promises::Tally;
+use crate::Seed;
+
+/// Plays each seed, and returns those that broke a promise, and which.
+pub fn play_all(seeds: Range<u64>, threads: usize) -> (Tally, Vec<(u64, String)>) {
+    let (next, results) = (AtomicU64::new(seeds.start), Mutex::new((Tally::default(), Vec::new())));
+    let work = || {
+        let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        for seed in numbers.take_while(|seed| seeds.contains(seed)) {
+            let result = play(seed, false);
+            let (total, failures) = &mut *results.lock().expect("no thread has panicked");
+            match result {
+                Ok(tally) => total.add(&tally),
+                Err(broken) => {
+                    eprintln!("seed {seed}: {broken}");
+                    failures.push((seed, broken));
+                }
+            }
+        }
+    };
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    results.into_inner().expect("no thread has panicked")
+}
+
+/// With `narrate`, prints every fault and answer on the way.
+pub fn play(seed: u64, narrate: bool) -> Result<Tally, String> {
+    let result = panic::catch_unwind(|| story::tell(Seed(seed), narrate));
+    result.unwrap_or(Err(anyhow::anyhow!("a node panicked"))).map_err(|error| format!("{error:#}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_seeds_keep_every_promise() {
+        let (tally, failures) = play_all(0..24, 2);
+        assert_eq!(failures, []);
+        assert!(tally.promised_verified > 0 && tally.suspect > 0 && tally.forgers_proven > 0);
+    }
+
+    #[test]
+    fn a_seed_replays_exactly() {
+        assert_eq!(play(3, false), play(3, false));
+    }
+}

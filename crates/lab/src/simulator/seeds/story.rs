@@ -1,0 +1,191 @@
+//! One seed's run: storms, in which faults strike among the questions, each followed by a calm in
+//! which the faults stay as they are and more is promised. At the end everything is mended.
+
+use std::{collections::BTreeMap, fmt::Arguments, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use rand::{RngExt, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+use tallyproof_registry::{QuerierId, StoreId};
+use tallyproof_sketch::QueryId;
+
+use super::{
+    faults::{Fault, Faults},
+    promises::{self, Asked, Tally},
+};
+use crate::{
+    Seed, Weather,
+    simulator::{BUDGET, Blueprint, Lots, NodeId, Shape, World},
+};
+
+const STEP: Duration = Duration::from_millis(50);
+
+/// For the last datagrams of a query, and any proof among them.
+const SETTLE: Duration = Duration::from_millis(800);
+
+const STORES_LISTED_WITHIN: Duration = Duration::from_secs(60);
+
+struct Story<'w, 'p> {
+    world: &'w mut World<'p>,
+    rng: Xoshiro256PlusPlus,
+    faults: Faults,
+    open: BTreeMap<QueryId, Asked>,
+    last_question: Option<Lots>,
+    tally: Tally,
+    narrate: bool,
+}
+
+pub fn tell(seed: Seed, narrate: bool) -> Result<Tally> {
+    let plan = draw_fleet(seed, narrate);
+    World::run(&plan, 1, |world| {
+        let (rng, tally) = (seed.rng("story", 0), Tally { seeds: 1, ..Tally::default() });
+        let (faults, open, last_question) = Default::default();
+        let mut story = Story { world, rng, faults, open, last_question, tally, narrate };
+        story.unfold().with_context(|| format!("at {} ms", story.world.now().micros / 1000))?;
+        Ok(story.tally)
+    })
+}
+
+/// Mostly tiny, which is quick and where corners are. A few are large enough for several waves.
+fn draw_fleet(seed: Seed, narrate: bool) -> Blueprint {
+    let mut rng = seed.rng("fleet shape", 0);
+    let is_large = rng.random_bool(0.04);
+    let agents =
+        if is_large { rng.random_range(1700..4000) } else { 150_f64.powf(rng.random()) as u32 };
+    let stores = rng.random_range(1..=agents.min(40));
+    let store = |_| StoreId((f64::from(stores) * rng.random::<f64>().powi(2)) as u32);
+    let stores: Vec<_> = (0..agents).map(store).collect();
+    let shape = Shape {
+        // From 66 up there are three layers.
+        relays: if rng.random_bool(0.15) {
+            rng.random_range(66..90)
+        } else {
+            rng.random_range(1..24)
+        },
+        queriers: rng.random_range(1..=5),
+        paths: *[1, 2, 3, 3, 3, 4].choose(&mut rng).expect("there are choices"),
+    };
+    let mut pick = |choices: &[u32]| *choices.choose(&mut rng).expect("there are choices");
+    let weather = Weather {
+        loss: f64::from(pick(&[0, 5, 20, 20, 20])) / 100.0,
+        duplicate: f64::from(pick(&[0, 0, 10])) / 100.0,
+        delay_ms: pick(&[2, 20, 20, 50]),
+        jitter_ms: pick(&[0, 10, 10, 40]),
+        burst_ms: pick(&[0, 0, 0, 0, 5, 100]),
+        ..Weather::LARKSPUR
+    };
+    if narrate {
+        println!("{agents} agents, {shape:?}, {weather:?}");
+    }
+    Blueprint::new(&stores, shape, weather, seed)
+}
+
+impl Story<'_, '_> {
+    fn unfold(&mut self) -> Result<()> {
+        for _ in 0..self.rng.random_range(1..=2) {
+            self.storm()?;
+            self.calm()?;
+        }
+        self.faults.cures().into_iter().for_each(|cure| self.strike(cure));
+        self.wait(SETTLE)?;
+        self.world.lift_quarantine();
+        self.calm()?;
+        ensure!(self.world.spins() == 0, "a node was due again as soon as it had been woken");
+        Ok(())
+    }
+
+    fn storm(&mut self) -> Result<()> {
+        for _ in 0..self.rng.random_range(2..8) {
+            if self.rng.random_bool(0.6) {
+                let fault = self.faults.draw(self.world, &mut self.rng);
+                self.strike(fault);
+            } else {
+                self.ask(false);
+            }
+            let gap = Duration::from_millis(self.rng.random_range(0..300));
+            self.wait(gap)?;
+        }
+        self.await_answers()
+    }
+
+    fn calm(&mut self) -> Result<()> {
+        let since = self.world.now();
+        self.wait(SETTLE)?;
+        let mut from_mainland = 0;
+        for _ in 0..2 {
+            from_mainland += usize::from(self.ask(true));
+            self.await_answers()?;
+        }
+        self.wait(SETTLE)?;
+        if from_mainland == 2 {
+            self.tally.check_blame(self.world, &self.faults)?;
+        }
+        if self.rng.random_bool(0.15) {
+            self.wait((since + STORES_LISTED_WITHIN) - self.world.now())?;
+            self.tally.check_stores(self.world, &self.faults, since)?;
+        }
+        Ok(())
+    }
+
+    fn strike(&mut self, fault: Fault) {
+        self.say(format_args!("{fault:?}"));
+        self.faults.apply(self.world, fault);
+        self.tally.faults += 1;
+    }
+
+    /// Returns whether a querier that is not cut off has taken the question.
+    fn ask(&mut self, is_calm: bool) -> bool {
+        let registry = &self.world.plan.registry;
+        let querier = QuerierId(self.rng.random_range(0..registry.queriers.len() as u8));
+        let agents = registry.agents.len();
+        let count = (agents as f64 + 2.0).powf(self.rng.random()) as usize - 1;
+        let repeated = self.last_question.take().filter(|_| self.rng.random());
+        let question = repeated.unwrap_or_else(|| Lots::draw(count, agents, &mut self.rng));
+        self.last_question = Some(question.clone());
+
+        let Some(id) = self.world.ask(querier, &question.to_string()) else { return false };
+        let must_verify = is_calm && promises::is_whole(self.world, &self.faults, querier);
+        self.say(format_args!("{querier:?} asks {id}: {question}"));
+        self.open.insert(id, Asked { querier, question, at: self.world.now(), must_verify });
+        self.faults.is_up(NodeId::Querier(querier))
+    }
+
+    /// The questions of a querier that has been stopped are not waited for.
+    fn await_answers(&mut self) -> Result<()> {
+        loop {
+            let interrupted_at = &self.faults.interrupted_at;
+            let is_owed =
+                |it: &&Asked| interrupted_at.get(&it.querier).is_none_or(|&at| at < it.at);
+            let Some(asked_at) = self.open.values().filter(is_owed).map(|it| it.at).min() else {
+                return Ok(());
+            };
+            ensure!(self.world.now() - asked_at <= BUDGET + STEP, "a question has no answer");
+            self.wait(STEP)?;
+        }
+    }
+
+    fn wait(&mut self, span: Duration) -> Result<()> {
+        self.world.wait(span);
+        for reply in std::mem::take(&mut self.world.replies) {
+            let (at, answer, _) = &reply;
+            let asked = self.open.remove(&answer.id).context("a question has two answers")?;
+            self.say(format_args!(
+                "{} is {:?} after {:?}: {:?}, {:.2} silent, named {:?}, unheard {:?}",
+                answer.id,
+                answer.status,
+                *at - asked.at,
+                answer.count,
+                answer.silent_share,
+                answer.named_relays,
+                answer.unheard_stores
+            ));
+            self.tally.check_answer(self.world, &self.faults, &asked, &reply)?;
+        }
+        Ok(())
+    }
+
+    fn say(&self, line: Arguments<'_>) {
+        if self.narrate {
+            println!("{:>7} ms  {line}", self.world.now().micros / 1000);
+        }
+    }
+}
