@@ -21,6 +21,8 @@ pub struct Intake {
     pub sketch: Sketch,
     /// The relays that have reported, by their parents' word.
     pub heard: BTreeSet<RelayId>,
+    /// What children that have yet to send a witness have said that they heard.
+    hearsay: BTreeMap<RelayId, BTreeSet<RelayId>>,
     /// Children that have shown themselves hostile in this query.
     caught: BTreeSet<RelayId>,
     accused: BTreeMap<RelayId, (Doubt, Signature)>,
@@ -47,6 +49,7 @@ enum Doubt {
 pub trait Keys {
     fn agent(&self, agent: AgentId) -> Option<PublicKey>;
     fn relay(&self, relay: RelayId) -> Option<PublicKey>;
+    fn is_child(&self, relay: RelayId) -> bool;
 }
 
 impl Intake {
@@ -55,6 +58,7 @@ impl Intake {
             digest: query.digest(),
             sketch: Sketch::new(query.id, query.keep.into()),
             heard: BTreeSet::new(),
+            hearsay: BTreeMap::new(),
             caught: BTreeSet::new(),
             accused: BTreeMap::new(),
             idle_accusations: BTreeMap::new(),
@@ -119,9 +123,7 @@ impl Intake {
         };
         witnesses.retain(|&witness| self.insert(witness));
 
-        let sender = (!report.witnesses.is_empty()).then_some(report.relay);
-        let mut heard: Vec<_> = heard.into_iter().chain(sender).collect();
-        heard.retain(|&relay| keys.relay(relay).is_some() && self.heard.insert(relay));
+        let heard = self.take_heard(&report, heard, keys);
 
         let mut accusation = None;
         if !all_known && !self.accused.contains_key(&report.relay) {
@@ -132,6 +134,25 @@ impl Intake {
             }
         }
         Taken { witnesses, heard, accusation }
+    }
+
+    /// Returns the relays that are newly heard. A child can vouch only for those further down, and
+    /// only once it has sent a witness, or a dropper could clear itself and its accomplices.
+    fn take_heard(
+        &mut self,
+        report: &Report,
+        claimed: Vec<RelayId>,
+        keys: &impl Keys,
+    ) -> Vec<RelayId> {
+        let is_further_down =
+            |&relay: &RelayId| keys.relay(relay).is_some() && !keys.is_child(relay);
+        let hearsay = self.hearsay.entry(report.relay).or_default();
+        hearsay.extend(claimed.into_iter().filter(is_further_down));
+        if report.witnesses.is_empty() && !self.heard.contains(&report.relay) {
+            return Vec::new();
+        }
+        let heard = std::mem::take(hearsay).into_iter().chain([report.relay]);
+        heard.filter(|&relay| self.heard.insert(relay)).collect()
     }
 
     fn take_accusation(
@@ -176,6 +197,10 @@ impl Keys for Chart {
     fn relay(&self, relay: RelayId) -> Option<PublicKey> {
         self.relay_key(relay)
     }
+
+    fn is_child(&self, relay: RelayId) -> bool {
+        self.children.iter().any(|child| child.relay == relay)
+    }
 }
 
 impl Keys for Registry {
@@ -185,5 +210,9 @@ impl Keys for Registry {
 
     fn relay(&self, relay: RelayId) -> Option<PublicKey> {
         self.relays.get(relay.index()).map(|entry| entry.key)
+    }
+
+    fn is_child(&self, relay: RelayId) -> bool {
+        self.relays.get(relay.index()).is_some_and(|entry| entry.parents.is_empty())
     }
 }
