@@ -4,10 +4,7 @@ use chacha20::{ChaCha20, KeyIvInit, cipher::StreamCipher};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 use tallyproof_registry::{Bytes, Secret, StoreId};
-use tallyproof_sketch::{QueryId, RecallTag};
-
-/// Always this many, with random bytes in the unused ones, so that the length gives nothing away.
-pub const RECALL_TAGS: usize = 28;
+use tallyproof_sketch::{QueryId, Summons};
 
 /// The stores are dealt into this many groups, one for each bit of [`Brief::store_groups`].
 pub const STORE_GROUPS: usize = 64;
@@ -24,7 +21,7 @@ pub struct Brief {
     #[serde(with = "postcard::fixint::be")]
     pub store_groups: u64,
     /// These agents must testify.
-    pub recalled: [RecallTag; RECALL_TAGS],
+    pub summons: Summons,
     pub expression: String,
 }
 
@@ -32,7 +29,7 @@ impl Brief {
     pub fn encrypt(&self, secret: &Secret, query: &QueryId) -> Vec<u8> {
         let mut bytes = postcard::to_stdvec(self).expect("a brief always encodes");
         // The last two are for the length of the expression, which needs one when it is short.
-        let fixed = 4 + 8 + size_of_val(&self.recalled) + 2;
+        let fixed = 4 + 8 + size_of_val(&self.summons) + 2;
         let padded = self.expression.len().next_multiple_of(PADDING_BYTES).max(2 * PADDING_BYTES);
         bytes.resize(fixed + padded, 0);
         apply_keystream(&mut bytes, secret, query);
@@ -85,8 +82,8 @@ mod tests {
     const QUERY: QueryId = Bytes([2; 16]);
 
     fn brief(expression: &str) -> Brief {
-        let recalled = [[7; 3]; RECALL_TAGS];
-        Brief { registered: 400_000, store_groups: 0, recalled, expression: expression.into() }
+        let summons = Summons::default();
+        Brief { registered: 400_000, store_groups: 0, summons, expression: expression.into() }
     }
 
     #[test]

@@ -45,18 +45,16 @@ impl CallKey {
 
     pub fn draw(&self, query: &QueryId) -> Draw {
         let (lot, tag) = SipHasher24::new_with_key(&self.0).hash(&query.0).as_u64();
-        Draw { lot, tag: Bytes::truncated(&tag.to_le_bytes()).0 }
+        Draw { lot, tag }
     }
 }
-
-/// Names an agent in one query, to that agent alone. A rare clash only costs a spare witness.
-pub type RecallTag = [u8; 3];
 
 /// One agent's secret luck in one query.
 #[derive(Clone, Copy)]
 pub struct Draw {
     lot: u64,
-    pub tag: RecallTag,
+    /// Names the agent in a [`Summons`](crate::Summons).
+    pub(crate) tag: u64,
 }
 
 impl Draw {

@@ -148,7 +148,7 @@ impl Agent {
         let Credentials { seat, card, .. } = &self.credentials;
         let draw = self.call_key.draw(id);
         draw.is_called(rank, brief.registered)
-            || brief.recalled.contains(&draw.tag)
+            || brief.summons.names(&draw)
             || (brief.store_groups & self.store_group != 0
                 && self.lots.seat(id, card.store, card.seats) == *seat)
     }

@@ -2,9 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rand::{Rng, RngExt};
-use tallyproof_registry::SecretKey;
-use tallyproof_sketch::{Answer, Evidence, Query, QueryId, Serial, Statement, sketch_size};
+use rand::Rng;
+use tallyproof_registry::{AgentId, SecretKey};
+use tallyproof_sketch::{
+    Answer, Evidence, Query, QueryId, RECALLED, Serial, Statement, Summons, sketch_size,
+};
 
 use super::{
     collection::Collection,
@@ -15,10 +17,7 @@ use super::{
     roster::Roster,
     store_watch::Look,
 };
-use crate::{
-    QUERY_LIFETIME, Time, Wave,
-    brief::{Brief, RECALL_TAGS},
-};
+use crate::{QUERY_LIFETIME, Time, Wave, brief::Brief};
 
 /// While witnesses pour in, progress is reviewed no more often than this.
 const REVIEW_GAP: Duration = Duration::from_millis(4);
@@ -77,20 +76,18 @@ impl Inquiry {
     ) -> Self {
         let Request { id, expression, unix_ms, budget, serial } = request;
 
-        let recalled = lookout.recall.choose(now, expression, &id, roster, rng);
-        let look = lookout.stores.look(now, roster, RECALL_TAGS - recalled.len(), rng);
+        let mut summons = Summons::default();
+        let draw = |agent: AgentId| roster.call_keys[agent.index()].draw(&id);
+        let earlier_matches =
+            lookout.recall.candidates(now, expression, &id, roster, rng).into_iter();
+        let recalled: Vec<_> =
+            earlier_matches.filter(|&agent| summons.add(&draw(agent))).take(RECALLED).collect();
+        let room = summons.room();
+        let look = lookout.stores.look(now, roster, room, |agent| summons.add(&draw(agent)), rng);
 
-        let mut tags = std::array::from_fn(|_| rng.random());
-        for (tag, agent) in tags.iter_mut().zip(recalled.iter().chain(&look.named)) {
-            *tag = roster.call_keys[agent.index()].draw(&id).tag;
-        }
         let registered = roster.registered();
-        let brief = Brief {
-            registered,
-            store_groups: look.groups,
-            recalled: tags,
-            expression: expression.into(),
-        };
+        let brief =
+            Brief { registered, store_groups: look.groups, summons, expression: expression.into() };
 
         let speakers = roster.stores.iter().filter(|store| store.group & look.groups != 0).count();
         let query = Query {

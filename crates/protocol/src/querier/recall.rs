@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use rand::{Rng, seq::IteratorRandom};
+use rand::{Rng, seq::SliceRandom};
 use tallyproof_registry::{AgentId, Bytes};
 use tallyproof_sketch::{Cutoff, QueryId, Rank, Verdict};
 
@@ -16,9 +16,6 @@ use super::{
     roster::Roster,
 };
 use crate::Time;
-
-/// Enough to notice the loss of a third of the earlier matches 98 times in 100.
-const RECALLED: usize = 24;
 
 const MAX_QUESTIONS: usize = 512;
 const MAX_MATCHES: usize = 1024;
@@ -42,9 +39,9 @@ struct Matches {
 }
 
 impl Recall {
-    /// Drawn at random from those likely to rank under the cutoff. Were it the lowest-ranked, a
-    /// relay could let just them through.
-    pub fn choose(
+    /// Those likely to rank under the cutoff, in random order. Were the lowest-ranked recalled
+    /// first, a relay could let just them through.
+    pub fn candidates(
         &self,
         now: Time,
         expression: &str,
@@ -54,11 +51,13 @@ impl Recall {
     ) -> Vec<AgentId> {
         let Some(matches) = self.questions.get(&fingerprint(expression)) else { return Vec::new() };
         let recent = matches.agents.iter().filter(|&(_, &at)| now - at < MEMORY);
-        (recent.map(|(&agent, _)| agent))
+        let mut agents: Vec<_> = (recent.map(|(&agent, _)| agent))
             .filter(|&agent| {
                 matches.cutoff.covers(Rank::of(query, agent)) && roster.is_member(agent)
             })
-            .sample(rng, RECALLED)
+            .collect();
+        agents.shuffle(rng);
+        agents
     }
 
     pub fn notes(&self, collection: &Collection, cutoff: Cutoff) -> Vec<Note> {

@@ -14,7 +14,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 use tallyproof_registry::{AgentId, StoreId};
-use tallyproof_sketch::Cutoff;
+use tallyproof_sketch::{Cutoff, SUMMONS_SLOTS};
 
 use super::{
     collection::Collection,
@@ -22,10 +22,7 @@ use super::{
     pace::Pace,
     roster::Roster,
 };
-use crate::{
-    Time,
-    brief::{RECALL_TAGS, STORE_GROUPS},
-};
+use crate::{Time, brief::STORE_GROUPS};
 
 /// Every store has a turn about this often, and none waits longer than `LONGEST_TURN`. With two
 /// second looks, a store that goes dark just after its turn is still listed within a minute.
@@ -101,8 +98,16 @@ impl StoreWatch {
         due.max(self.checking_until) + spread.mul_f64(self.jitter)
     }
 
-    /// The same rule serves questions and checks, so that their witnesses are as dense.
-    pub fn look(&self, now: Time, roster: &Roster, spare_tags: usize, rng: &mut impl Rng) -> Look {
+    /// The same rule serves questions and checks, so that their witnesses are as dense. `summon`
+    /// may turn an agent down, even while there is `room`.
+    pub fn look(
+        &self,
+        now: Time,
+        roster: &Roster,
+        room: usize,
+        mut summon: impl FnMut(AgentId) -> bool,
+        rng: &mut impl Rng,
+    ) -> Look {
         let mut oldest_first: Vec<_> = self.turns.iter().zip(0..).collect();
         oldest_first.sort_unstable();
         let owed = (now - self.last_turn_at).div_duration_f64(ROTATION) * STORE_GROUPS as f64;
@@ -115,23 +120,21 @@ impl StoreWatch {
                 self.doubts.iter().filter(move |(_, d)| d.wants_second_look == second_look);
             doubts.map(|(&id, _)| id).filter(|&id| has_members(roster, id))
         };
-        let room = spare_tags / AGENTS_PER_SECOND_LOOK;
+        let room = room / AGENTS_PER_SECOND_LOOK;
         let mut stores = doubted(true).sample(rng, room);
         stores.extend(doubted(false).sample(rng, room - stores.len()));
-        let named = stores.iter().flat_map(|id| {
-            roster.stores[id.index()]
-                .members
-                .sample(rng, AGENTS_PER_SECOND_LOOK)
-                .copied()
-                .collect::<Vec<_>>()
-        });
+        let mut named = Vec::new();
+        for id in stores {
+            let members = roster.stores[id.index()].members.sample(rng, SUMMONS_SLOTS).copied();
+            named.extend(members.filter(|&agent| summon(agent)).take(AGENTS_PER_SECOND_LOOK));
+        }
 
         // After an outage there are too many to name, so their groups are asked again whole.
         let mut again = 0_u64;
-        if doubted(true).count() > 2 * RECALL_TAGS / AGENTS_PER_SECOND_LOOK {
+        if doubted(true).count() > SUMMONS_SLOTS / AGENTS_PER_SECOND_LOOK {
             doubted(true).for_each(|id| again |= roster.stores[id.index()].group);
         }
-        Look { turn, groups: turn | again, named: named.collect() }
+        Look { turn, groups: turn | again, named }
     }
 
     /// What a finished query shows about the stores that it looked at.
