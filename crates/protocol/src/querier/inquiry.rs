@@ -144,9 +144,15 @@ impl Inquiry {
         }
     }
 
-    pub fn review(&mut self, now: Time, convoys: &mut Convoys) -> (Step, Progress, Vec<Note>) {
+    pub fn review(
+        &mut self,
+        now: Time,
+        rivals: u32,
+        convoys: &mut Convoys,
+    ) -> (Step, Progress, Vec<Note>) {
         self.collection.call_roll(self.pace.width);
-        let progress = self.collection.progress(self.pace.width, self.pace.narrower);
+        let progress =
+            Progress { rivals, ..self.collection.progress(self.pace.width, self.pace.narrower) };
         let took = self.pace.take_timing(now, &progress);
         let notes = took.map_or_else(Vec::new, |took| convoys.time(self.pace.share_asked(), took));
         let step = self.pace.step(now, &progress, convoys.sweep());

@@ -226,7 +226,9 @@ impl Querier {
     }
 
     fn review(&mut self, now: Time, at: usize, out: &mut Outbox) {
-        let (step, progress, notes) = self.inquiries[at].review(now, &mut self.lookout.convoys);
+        let rivals = self.inquiries.len() as u32 - 1;
+        let (step, progress, notes) =
+            self.inquiries[at].review(now, rivals, &mut self.lookout.convoys);
         self.share(now, &notes, out);
         if let Step::Finish { complete } = step {
             self.finish(now, at, complete, &progress, out);

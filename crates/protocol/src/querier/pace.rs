@@ -35,6 +35,14 @@ const LONG_LULL: Duration = Duration::from_millis(100);
 /// How often to ask again in vain before calling an answer suspect.
 const VAIN_REPEATS_WHEN_ALARMED: u8 = 2;
 
+/// A suspect answer is of little use, so slow witnesses are given this share of the budget.
+const LAST_HOPE: f64 = 0.6;
+
+/// A link that is out for a moment loses all the copies of a datagram, and a small fleet may have
+/// no other path. But it costs little to ask, so while alarmed it is asked again this often.
+const SMALL_FLEET: u32 = 5000;
+const INSIST_GAP: Duration = Duration::from_millis(60);
+
 /// What has come in from under the cutoff.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
@@ -51,6 +59,8 @@ pub struct Progress {
     pub is_alarming: bool,
     /// When any witness last came in.
     pub last_news_at: Time,
+    /// How many other queries this querier has in hand.
+    pub rivals: u32,
 }
 
 impl Progress {
@@ -170,6 +180,10 @@ impl Pace {
             }
         }
 
+        if let Some(due) = self.insist_at(progress, queueing).filter(|_| is_wide_enough) {
+            return if now < due { Step::WaitUntil(due) } else { self.repeat(now, progress) };
+        }
+
         let is_all_in = !progress.is_alarming && progress.missing <= self.usually_missing(progress);
         let settled_at = self.settled_at(now, progress, is_all_in, queueing);
         if now < settled_at {
@@ -187,6 +201,21 @@ impl Pace {
         } else {
             self.repeat_or_give_up(now, progress)
         }
+    }
+
+    /// Rivals share the pace, so that together they stay well inside a relay's allowance.
+    fn insist_at(&self, progress: &Progress, queueing: Duration) -> Option<Time> {
+        let is_stuck = progress.is_alarming && self.missing_before.is_some();
+        let due = self.wave.sent_at + INSIST_GAP * (1 + progress.rivals) + queueing;
+        (is_stuck
+            && self.registered <= SMALL_FLEET
+            && progress.rivals <= 2
+            && due < self.last_hope())
+        .then_some(due)
+    }
+
+    fn last_hope(&self) -> Time {
+        self.asked_at + (self.deadline - self.asked_at).mul_f64(LAST_HOPE)
     }
 
     /// When there will have been a lull long enough to say that this wave has brought all it will.
@@ -268,10 +297,8 @@ impl Pace {
             self.vain_repeats = vain_repeats;
             return self.repeat(now, progress);
         }
-        // A suspect answer is of little use, so slow witnesses are given a good while longer.
-        let last_hope = self.asked_at + (self.deadline - self.asked_at).mul_f64(0.6);
-        if progress.is_alarming && now < last_hope {
-            return Step::WaitUntil(last_hope);
+        if progress.is_alarming && now < self.last_hope() {
+            return Step::WaitUntil(self.last_hope());
         }
         Step::Finish { complete: true }
     }
