@@ -14,7 +14,7 @@ use self::{neighbours::Neighbours, passing::Passing, stores::Stores};
 use crate::{
     Bulletin, Node, Outbox, QUERY_LIFETIME, Signed, Time, Wave, copies,
     freshness::Freshness,
-    wire::{Down, Frame, FromAgent, Kind, News, Up},
+    wire::{Down, Frame, FromAgent, Kind, Up},
 };
 
 /// More than its parents' allowances let in during one query's lifetime.
@@ -124,7 +124,7 @@ impl Relay {
         self.queries.push_back(Passing::new(now, signed, parent));
     }
 
-    fn take_up(&mut self, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
+    fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
         let (child, Up { query, news }) = (RelayId(frame.id), self.neighbours.open_up(frame)?);
         let passing = find(&mut self.queries, query)?;
         if passing.wave.quarantine_epoch == self.news.quarantine_epoch
@@ -133,9 +133,7 @@ impl Relay {
             return None;
         }
         let taken = passing.intake.take(child, news, &self.chart, &mut self.rng);
-        passing.queue(&taken);
-        let accusation = Up { query, news: News::Accusation(taken.accusation?) };
-        self.neighbours.send_up(passing, true, &accusation, out);
+        passing.queue(now, taken);
         Some(())
     }
 
@@ -177,7 +175,7 @@ impl Node for Relay {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
         Frame::parse(datagram).and_then(|frame| match frame.kind {
             Kind::FromParent | Kind::FromQuerier => self.take_down(now, frame, out),
-            Kind::FromChild => self.take_up(frame, out),
+            Kind::FromChild => self.take_up(now, frame),
             Kind::FromAgent => self.take_from_agent(now, from, frame, out),
             Kind::Ask | Kind::Welcome | Kind::FromPeer => None,
         });
@@ -185,8 +183,11 @@ impl Node for Relay {
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         for passing in &mut self.queries {
+            let query = passing.wave.query.id;
+            while let Some(news) = passing.next_accusation(now) {
+                self.neighbours.send_up(passing, true, &Up { query, news }, out);
+            }
             if passing.report_at().is_some_and(|due| due <= now) {
-                let query = passing.wave.query.id;
                 for news in passing.reports(now, &self.key, self.chart.relay) {
                     self.neighbours.send_up(
                         passing,
@@ -209,6 +210,6 @@ impl Node for Relay {
         let due = |passing: &Passing| {
             if passing.sweep.is_due { Some(passing.arrived_at) } else { passing.report_at() }
         };
-        self.queries.iter().filter_map(due).min()
+        self.queries.iter().flat_map(|passing| [due(passing), passing.accuse_at()]).flatten().min()
     }
 }

@@ -1,4 +1,7 @@
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use tallyproof_registry::{AgentId, PublicKey, RelayId, SecretKey};
 use tallyproof_sketch::{Report, Witness};
@@ -21,6 +24,10 @@ const RELAYS_PER_WITNESS: usize = 17;
 /// it came from less than this share of the fleet.
 const WORTH_REPORTING_AGAIN: f64 = 0.01;
 
+/// Nobody asks again for a lost accusation, so it is repeated for as long as a querier listens.
+const ACCUSATION_GAP: Duration = Duration::from_millis(60);
+const ACCUSATION_SENDINGS: u8 = 8;
+
 /// A query on its way through a relay.
 pub struct Passing {
     pub wave: Wave,
@@ -34,6 +41,8 @@ pub struct Passing {
     unreported: Vec<AgentId>,
     unreported_relays: Vec<RelayId>,
     next_report_at: Time,
+    /// When each is next due, and how often it has been sent. Soonest first.
+    accusations: VecDeque<(Time, u8, Report)>,
 }
 
 impl Passing {
@@ -50,6 +59,7 @@ impl Passing {
             unreported: Vec::new(),
             unreported_relays: Vec::new(),
             next_report_at: now,
+            accusations: VecDeque::new(),
         }
     }
 
@@ -77,9 +87,24 @@ impl Passing {
         }
     }
 
-    pub fn queue(&mut self, taken: &Taken) {
+    pub fn queue(&mut self, now: Time, taken: Taken) {
         self.unreported.extend(taken.witnesses.iter().map(|witness| witness.agent));
-        self.unreported_relays.extend(&taken.heard);
+        self.unreported_relays.extend(taken.heard);
+        if let Some(report) = taken.accusation {
+            self.accusations.push_front((now, 0, report));
+        }
+    }
+
+    pub fn accuse_at(&self) -> Option<Time> {
+        self.accusations.front().map(|&(due, ..)| due)
+    }
+
+    pub fn next_accusation(&mut self, now: Time) -> Option<News> {
+        let (_, sent, report) = self.accusations.pop_front_if(|(due, ..)| *due <= now)?;
+        if sent + 1 < ACCUSATION_SENDINGS {
+            self.accusations.push_back((now + ACCUSATION_GAP, sent + 1, report.clone()));
+        }
+        Some(News::Accusation(report))
     }
 
     pub fn report_at(&self) -> Option<Time> {
