@@ -18,7 +18,7 @@ pub struct Post {
     /// By the shard that they are for.
     outgoing: Vec<Parcel>,
     /// By the millisecond at which they arrive.
-    incoming: BTreeMap<u64, Vec<(Rc<Vec<u8>>, Letter)>>,
+    incoming: BTreeMap<u64, Vec<Arrival>>,
 }
 
 /// All that one shard has sent another during a step.
@@ -27,6 +27,9 @@ pub struct Parcel {
     bytes: Vec<u8>,
     letters: Vec<(u64, Letter)>,
 }
+
+/// A letter, with the bytes of its parcel.
+pub type Arrival = (Rc<Vec<u8>>, Letter);
 
 /// A datagram between two positions.
 #[derive(Clone, Copy)]
@@ -85,7 +88,7 @@ impl Post {
     }
 
     /// In order of addressee, which keeps each node in the cache while it reads its post.
-    pub fn arriving(&mut self, now_ms: u64) -> Vec<(Rc<Vec<u8>>, Letter)> {
+    pub fn arriving(&mut self, now_ms: u64) -> Vec<Arrival> {
         let mut letters = self.incoming.remove(&now_ms).unwrap_or_default();
         letters.sort_by_key(|(_, letter)| letter.to);
         letters

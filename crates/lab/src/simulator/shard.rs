@@ -1,7 +1,7 @@
 //! The nodes that one thread runs, a millisecond at a time.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -36,6 +36,8 @@ pub struct Shard {
     alarms: BTreeMap<u64, Vec<u32>>,
     /// Nodes that were due again as soon as they had been woken.
     pub spins: u64,
+    /// Senders and receivers, by position, of datagrams that led to a signature check.
+    pub examined: BTreeSet<(usize, usize)>,
     out: Outbox,
 }
 
@@ -75,6 +77,7 @@ impl Shard {
             events: Vec::new(),
             alarms: BTreeMap::new(),
             spins: 0,
+            examined: BTreeSet::new(),
             out: Outbox::default(),
         }
     }
@@ -112,10 +115,13 @@ impl Shard {
     pub fn deliver(&mut self, now_ms: u64, from: u32, at: usize, bytes: &[u8]) {
         match &mut self.slots[at].state {
             State::Running => {
-                let (now, from) = (time(now_ms), blueprint::address(from as usize));
-                self.act(now_ms, at, |body, out| body.receive(now, from, bytes, out));
+                let (address, checked) = (blueprint::address(from as usize), signatures_checked());
+                self.act(now_ms, at, |body, out| body.receive(time(now_ms), address, bytes, out));
                 if let Some(cost) = self.costs.get_mut(at) {
                     cost.received += 1;
+                    if (from as usize) < self.sides.len() && signatures_checked() > checked {
+                        self.examined.insert((from as usize, at * self.shards + self.index));
+                    }
                 }
             }
             State::Paused(waiting) if waiting.len() < MAX_WAITING => {

@@ -3,7 +3,12 @@
 //! No datagram arrives sooner than the links' delay, so each thread can run its nodes for that
 //! long without hearing from the others. The same seed and number of threads give the same run.
 
-use std::{cell::RefCell, collections::BTreeMap, sync::Mutex, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Mutex,
+    time::Duration,
+};
 
 use tallyproof_protocol::{Event, Health, Outbox, Querier, Time};
 use tallyproof_registry::{Charts, QuerierId, RelayId};
@@ -118,6 +123,11 @@ impl<'a> World<'a> {
         let by_shard = each(|shard| shard.costs.iter_mut().map(std::mem::take).collect::<Vec<_>>());
         let shards = by_shard.len();
         (0..self.plan.servers()).map(|at| by_shard[at % shards][at / shards]).collect()
+    }
+
+    /// Who has sent whom something that was worth a signature check since the last call, by position.
+    pub fn take_examined(&self) -> BTreeSet<(usize, usize)> {
+        each(|shard| std::mem::take(&mut shard.examined)).into_iter().flatten().collect()
     }
 
     /// How often a node would have made its driver spin.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use anyhow::{Result, ensure};
 use tallyproof_protocol::Time;
-use tallyproof_registry::{AgentId, QuerierId, StoreId};
+use tallyproof_registry::{AgentId, QuerierId, RelayId, StoreId};
 use tallyproof_sketch::{Answer, Evidence, Status, Verdict};
 
 use super::faults::Faults;
@@ -115,11 +115,24 @@ impl Tally {
                 "{relay:?} is in quarantine, and never forged"
             );
         }
+        // A link that loses in bursts can swallow every copy of a lie, and then there is no proof.
+        let (plan, examined) = (world.plan, world.take_examined());
+        let has_been_heard = |relay: RelayId| {
+            let from = plan.position(NodeId::Relay(relay));
+            let parents = &plan.registry.relays[relay.index()].parents;
+            let mut listeners = plan.nodes().take(plan.servers()).filter(|node| match node {
+                NodeId::Relay(other) => parents.contains(other) && faults.is_path(world, *other),
+                _ => parents.is_empty(),
+            });
+            plan.weather.burst_ms == 0
+                || listeners.any(|node| examined.contains(&(from, plan.position(node))))
+        };
         for (&node, change) in &faults.hostile {
             if let (NodeId::Relay(relay), Change::Corrupt { mode: Mode::Forge | Mode::Replay, .. }) =
                 (node, change)
                 && faults.is_up(node)
                 && faults.has_path_above(world, relay)
+                && has_been_heard(relay)
             {
                 ensure!(
                     world.quarantine.contains_key(&relay),
