@@ -82,7 +82,7 @@ mod tests {
     const QUERY: QueryId = Bytes([2; 16]);
 
     fn brief(expression: &str) -> Brief {
-        let summons = Summons::default();
+        let summons = tallyproof_sketch::Seating::default().summons();
         Brief { registered: 400_000, store_groups: 0, summons, expression: expression.into() }
     }
 

@@ -21,6 +21,6 @@ pub use rank::{Cutoff, Rank};
 pub use report::{Proof, Report};
 pub use roll_call::{Alarm, RollCall};
 pub use sketch::Sketch;
-pub use summons::{RECALLED, SUMMONS_SLOTS, Summons};
+pub use summons::{RECALLED, SUMMONS_SLOTS, Seating, Summons};
 pub use tally::{Line, Sample, Tally};
 pub use witness::{Checked, Opening, Verdict, Witness};

@@ -11,41 +11,59 @@ pub const SUMMONS_SLOTS: usize = 48;
 /// then noticed 99 times in 100, and a few slots are left for other uses.
 pub const RECALLED: usize = 44;
 
-/// An agent's draw gives it a fingerprint and two slots, and it is summoned if either slot holds
-/// the fingerprint. One agent in 32,768 is so by chance, which only costs a spare witness.
+/// An agent's draw gives it a fingerprint and three slots, and it is summoned if any of them holds
+/// the fingerprint. One agent in 22,000 is so by chance, which only costs a spare witness.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summons(Bytes<{ 2 * SUMMONS_SLOTS }>);
 
-/// Marks a free slot, and is nobody's fingerprint.
-const FREE: [u8; 2] = [0; 2];
-
-impl Default for Summons {
-    fn default() -> Self {
-        Self(Bytes([0; 2 * SUMMONS_SLOTS]))
+impl Summons {
+    pub fn names(&self, draw: &Draw) -> bool {
+        let (slots, _) = self.0.0.as_chunks();
+        choices(draw).into_iter().any(|at| slots[at] == fingerprint(draw))
     }
 }
 
-impl Summons {
-    /// False if both of the agent's slots are taken. Whom that befalls is as secret as the draw.
-    pub fn add(&mut self, draw: &Draw) -> bool {
-        let ((fingerprint, choices), (slots, _)) = (place(draw), self.0.0.as_chunks_mut());
-        let free = choices.into_iter().find(|&at| slots[at] == FREE);
-        free.inspect(|&at| slots[at] = fingerprint).is_some()
-    }
+/// A [`Summons`] in the making.
+pub struct Seating([Option<Draw>; SUMMONS_SLOTS]);
 
-    pub fn names(&self, draw: &Draw) -> bool {
-        let ((fingerprint, choices), (slots, _)) = (place(draw), self.0.0.as_chunks());
-        choices.into_iter().any(|at| slots[at] == fingerprint)
+impl Default for Seating {
+    fn default() -> Self {
+        Self([None; SUMMONS_SLOTS])
+    }
+}
+
+impl Seating {
+    /// False if there is no way to fit the agent in, which is rare until it is nearly full.
+    pub fn add(&mut self, draw: Draw) -> bool {
+        self.seat(draw, &mut [false; SUMMONS_SLOTS])
     }
 
     pub fn room(&self) -> usize {
-        self.0.0.as_chunks().0.iter().filter(|&&slot| slot == FREE).count()
+        self.0.iter().filter(|slot| slot.is_none()).count()
+    }
+
+    pub fn summons(&self) -> Summons {
+        let slots = self.0.map(|slot| slot.as_ref().map_or([0; 2], fingerprint));
+        Summons(Bytes::truncated(slots.as_flattened()))
+    }
+
+    /// Moves others to their other slots if need be, as in cuckoo hashing.
+    fn seat(&mut self, draw: Draw, tried: &mut [bool; SUMMONS_SLOTS]) -> bool {
+        let slot = choices(&draw).into_iter().find(|&at| {
+            !std::mem::replace(&mut tried[at], true)
+                && self.0[at].is_none_or(|other| self.seat(other, tried))
+        });
+        slot.inspect(|&at| self.0[at] = Some(draw)).is_some()
     }
 }
 
-fn place(draw: &Draw) -> ([u8; 2], [usize; 2]) {
-    let part = |at: u32| (draw.tag >> (16 * at)) as u16;
-    (part(0).max(1).to_be_bytes(), [1, 2].map(|at| usize::from(part(at)) % SUMMONS_SLOTS))
+/// Never zero, which marks a free slot.
+fn fingerprint(draw: &Draw) -> [u8; 2] {
+    (draw.tag as u16).max(1).to_be_bytes()
+}
+
+fn choices(draw: &Draw) -> [usize; 3] {
+    [16, 32, 48].map(|shift| usize::from((draw.tag >> shift) as u16) % SUMMONS_SLOTS)
 }
 
 #[cfg(test)]
@@ -55,13 +73,15 @@ mod tests {
 
     #[test]
     fn it_names_all_who_were_added_and_hardly_anyone_else() {
-        let draw = |n: u32| {
-            CallKey::new(&Bytes(blake3::hash(&n.to_be_bytes()).into())).draw(&Bytes([1; 16]))
-        };
-        let mut summons = Summons::default();
-        let added: Vec<_> = (0..200).filter(|&n| summons.add(&draw(n))).collect();
-        assert!(added.len() >= RECALLED && added.len() + summons.room() == SUMMONS_SLOTS);
+        let key = |n: u32| CallKey::new(&Bytes(blake3::hash(&n.to_be_bytes()).into()));
+        let draw = |n| key(n).draw(&Bytes([1; 16]));
+        let mut seating = Seating::default();
+        assert!((0..36).all(|n| seating.add(draw(n))));
+        let added: Vec<_> = (0..36).chain((36..200).filter(|&n| seating.add(draw(n)))).collect();
+        assert_eq!((added.len(), seating.room()), (SUMMONS_SLOTS, 0));
+
+        let summons = seating.summons();
         assert!(added.iter().all(|&n| summons.names(&draw(n))));
-        assert!((200..100_000).filter(|&n| summons.names(&draw(n))).count() < 12);
+        assert!((200..100_000).filter(|&n| summons.names(&draw(n))).count() < 15);
     }
 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use rand::Rng;
 use tallyproof_registry::{AgentId, SecretKey};
 use tallyproof_sketch::{
-    Answer, Evidence, Query, QueryId, RECALLED, Serial, Statement, Summons, sketch_size,
+    Answer, Evidence, Query, QueryId, RECALLED, Seating, Serial, Statement, sketch_size,
 };
 
 use super::{
@@ -76,18 +76,22 @@ impl Inquiry {
     ) -> Self {
         let Request { id, expression, unix_ms, budget, serial } = request;
 
-        let mut summons = Summons::default();
+        let mut seating = Seating::default();
         let draw = |agent: AgentId| roster.call_keys[agent.index()].draw(&id);
         let earlier_matches =
             lookout.recall.candidates(now, expression, &id, roster, rng).into_iter();
         let recalled: Vec<_> =
-            earlier_matches.filter(|&agent| summons.add(&draw(agent))).take(RECALLED).collect();
-        let room = summons.room();
-        let look = lookout.stores.look(now, roster, room, |agent| summons.add(&draw(agent)), rng);
+            earlier_matches.filter(|&agent| seating.add(draw(agent))).take(RECALLED).collect();
+        let room = seating.room();
+        let look = lookout.stores.look(now, roster, room, |agent| seating.add(draw(agent)), rng);
 
         let registered = roster.registered();
-        let brief =
-            Brief { registered, store_groups: look.groups, summons, expression: expression.into() };
+        let brief = Brief {
+            registered,
+            store_groups: look.groups,
+            summons: seating.summons(),
+            expression: expression.into(),
+        };
 
         let speakers = roster.stores.iter().filter(|store| store.group & look.groups != 0).count();
         let query = Query {
