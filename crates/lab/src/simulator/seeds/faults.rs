@@ -36,7 +36,7 @@ pub struct Faults {
     pub stopped: BTreeMap<NodeId, Change>,
     pub hostile: BTreeMap<NodeId, Change>,
     pub island: Vec<NodeId>,
-    /// Relays that lost their agents' addresses, and when.
+    /// Relays that lost their agents' addresses, and since when they have been able to hear them.
     forgetful: BTreeMap<RelayId, Time>,
     pub ever_forged: BTreeSet<RelayId>,
     /// Agents whose word about themselves is worth nothing.
@@ -101,6 +101,11 @@ impl Faults {
     }
 
     pub fn apply(&mut self, world: &mut World<'_>, fault: Fault) {
+        let is_up: Vec<_> =
+            self.forgetful.keys().map(|&it| self.is_up(NodeId::Relay(it))).collect();
+        for (since, _) in self.forgetful.values_mut().zip(is_up).filter(|(_, is_up)| !is_up) {
+            *since = world.now();
+        }
         match fault {
             Fault::Isolate(island) => {
                 world.isolate(&island);
