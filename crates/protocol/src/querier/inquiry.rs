@@ -129,7 +129,7 @@ impl Inquiry {
 
     pub fn depart(&mut self, now: Time, again: bool, quarantine_epoch: u64) -> Wave {
         self.pace.depart(now);
-        self.stage = Stage::Collecting { review_at: now + REVIEW_GAP };
+        self.stage = Stage::Collecting { review_at: self.pace.deadline().min(now + REVIEW_GAP) };
         self.reviewed_at = now;
         let (round, query, width) = (self.round, self.collection.query.clone(), self.pace.width);
         self.round = round.saturating_add(1);

@@ -248,7 +248,10 @@ impl Pace {
             // A wave of which little has come back is more likely slow than lost.
             let slack = if arrived < BULK { round_trip + queueing } else { Duration::ZERO };
             let last = fewest.1.max(*sent_at + round_trip + slack);
-            last + LONG_LULL.max((last - *sent_at) / 2)
+            let lull_ends = last + LONG_LULL.max((last - *sent_at) / 2);
+            // A relay that trickles must not keep the other paths from being tried.
+            let halfway = *sent_at + (self.deadline - *sent_at) / 2;
+            if self.every_path { lull_ends } else { lull_ends.min(halfway) }
         }
     }
 
