@@ -156,6 +156,8 @@ impl Node {
         let life = self.life.borrow();
         let reason = if life.raft.is_none() {
             Some(life.obstacle().reason)
+        } else if life.store.as_ref().is_some_and(|store| store.is_stalled()) {
+            Some("this querier's disk is not finishing its writes".to_string())
         } else if leader.is_none() {
             Some(format!(
                 "no leader is in reach; {} queriers must be up and in touch",

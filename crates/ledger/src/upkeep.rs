@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::consensus::Command;
 use crate::node::Node;
 use crate::peers::{ADDRESSES, Book};
-use crate::store::{Fault, Store, View};
+use crate::store::{Fault, Store, Sweeper, View};
 use crate::supervisor::STORE;
 use crate::{Scan, Unavailable, recovery};
 
@@ -44,15 +44,15 @@ pub fn retention_ms(view: &View) -> Result<Option<u64>, Fault> {
 }
 
 async fn tidy(node: &Node, store: &Arc<Store>) -> Result<Infallible, Fault> {
-    let (mut swept, mut addresses) = (0, node.watches.subscribe(ADDRESSES));
+    let (mut sweeper, mut addresses) = (Sweeper::default(), node.watches.subscribe(ADDRESSES));
     loop {
         learn_addresses(node, &store.view()?)?;
         // Writes to deleted files succeed, and would be acknowledged as if they were on the disk.
         if !node.config.data_dir.join(STORE).exists() {
             return Err(Fault::Disk("the store has been deleted".into()));
         }
-        swept = store
-            .run(move |store| store.retire_journals().and_then(|()| store.sweep(swept)))
+        sweeper = store
+            .run(move |store| store.retire_journals().and_then(|()| sweeper.step(store)))
             .await?;
         _ = tokio::time::timeout(ROUND, addresses.changed()).await;
     }

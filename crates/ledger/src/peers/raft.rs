@@ -58,7 +58,12 @@ impl RaftNetworkFactory<Types> for Network {
 
 impl Client {
     async fn call(&self, request: Request, timeout: Duration) -> Result<Reply, Unreachable<Types>> {
-        self.network.node.peers.call(self.target, &request, timeout).await.map_err(unreachable)
+        let node = &self.network.node;
+        // A leader whose disk hangs finishes nothing. Falling silent lets the others replace it.
+        if node.store().is_ok_and(|store| store.is_stalled()) {
+            return Err(Unreachable::from_string("this querier's disk has stalled"));
+        }
+        node.peers.call(self.target, &request, timeout).await.map_err(unreachable)
     }
 
     async fn canvass(

@@ -136,29 +136,6 @@ impl Store {
         self.sync()
     }
 
-    /// Deletes some expired answers from the disk, starting at `from`. Returns where to go on.
-    pub fn sweep(&self, from: Serial) -> Result<Serial, Fault> {
-        let view = self.view()?;
-        let end = view.head.serials.start.max(from);
-        let expired = keys::numbered(LABEL, from)..keys::numbered(LABEL, end);
-        let mut batch = self.database.batch();
-        let mut next = end;
-        for (swept, entry) in view.snapshot.range(&self.state, expired).enumerate() {
-            let (key, label) = entry.into_inner()?;
-            let serial = keys::number(&key)?;
-            if swept == 1000 {
-                next = serial;
-                break;
-            }
-            let parts = [LABEL, ANSWER, EVIDENCE].map(|kind| keys::numbered(kind, serial));
-            for key in index_keys(&super::decode(&label)?, serial).chain(parts) {
-                batch.remove(&self.state, key);
-            }
-        }
-        batch.commit()?;
-        Ok(next)
-    }
-
     pub(super) fn apply_save(
         &self,
         view: &View,
@@ -191,7 +168,7 @@ impl Store {
     }
 }
 
-fn index_keys(label: &Label, serial: Serial) -> impl Iterator<Item = Vec<u8>> + use<> {
+pub(super) fn index_keys(label: &Label, serial: Serial) -> impl Iterator<Item = Vec<u8>> + use<> {
     let by_key = label.key.as_ref().map(|key| keys::index(BY_KEY, key, serial));
     by_key.into_iter().chain([keys::index(BY_ID, &label.summary.id, serial)])
 }

@@ -5,6 +5,8 @@ use super::{Fault, Serial};
 // In the log keyspace.
 pub const VOTE: &[u8] = b"v";
 pub const PURGED: &[u8] = b"p";
+/// Written only for the sake of writing.
+pub const NUDGE: &[u8] = b"n";
 /// Then the log index.
 pub const ENTRY: u8 = b'l';
 

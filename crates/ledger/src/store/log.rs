@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::{Arc, MutexGuard};
+use std::time::{Duration, Instant};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
@@ -15,6 +16,7 @@ use super::{Fault, Store, decode, encode};
 use crate::consensus::{Entry, LogId, Types, Vote, size_bytes};
 
 const MAX_QUEUED_JOBS: usize = 256;
+const STALL: Duration = Duration::from_secs(2);
 /// How much goes to a follower in one message.
 const BATCH_BYTES: usize = 1 << 20;
 
@@ -32,6 +34,7 @@ pub(super) struct Tail {
     last: Option<LogId>,
     /// Entries that are on their way to the disk.
     queued: BTreeMap<u64, Entry>,
+    writing_since: Option<Instant>,
 }
 
 type Write = dyn FnOnce(&Store) -> Result<(), Fault> + Send;
@@ -77,8 +80,10 @@ fn write_jobs(store: &Store, mut queue: mpsc::Receiver<Job>) {
     while queue.blocking_recv_many(&mut jobs, MAX_QUEUED_JOBS) > 0 {
         let (writes, waiting): (Vec<_>, Vec<_>) =
             jobs.drain(..).map(|job| (job.write, job.synced)).unzip();
+        store.tail().writing_since = Some(Instant::now());
         let result =
             writes.into_iter().try_for_each(|write| write(store)).and_then(|()| store.sync());
+        store.tail().writing_since = None;
         if let Err(fault) = &result {
             store.report(fault);
         }
@@ -162,6 +167,11 @@ impl Store {
         (tail.vote, tail.last)
     }
 
+    /// Whether a write has been under way for longer than any working disk takes.
+    pub fn is_stalled(&self) -> bool {
+        self.tail().writing_since.is_some_and(|since| since.elapsed() > STALL)
+    }
+
     /// Before Raft starts: raises the vote to at least `vote`, and starts an empty log with `first`.
     pub fn prepare(&self, vote: Option<Vote>, first: Option<Entry>) -> Result<(), Fault> {
         if let Some(vote) = vote.filter(|vote| Some(*vote) > self.position().0) {
@@ -188,7 +198,7 @@ impl Store {
             }
             last = Some(log_id);
         }
-        *self.tail() = Tail { vote, purged, last, queued: BTreeMap::new() };
+        *self.tail() = Tail { vote, purged, last, ..Tail::default() };
         // A copy or a restore leaves the state ahead of the log.
         match self.view()?.head.applied {
             Some(applied) if Some(applied.index) > last.index() => self.purge(applied),

@@ -10,6 +10,7 @@ mod log;
 mod machine;
 mod manifests;
 mod rows;
+mod sweeper;
 #[cfg(test)]
 mod tests;
 
@@ -30,6 +31,7 @@ pub use copy::{Intake, Piece, Pieces};
 pub use fault::Fault;
 pub use log::Log;
 pub use machine::{Machine, SnapshotData};
+pub use sweeper::Sweeper;
 
 use crate::consensus::{LogId, Membership};
 use crate::tables::Watches;

@@ -91,14 +91,26 @@ fn a_copy_that_broke_off_is_resumed_and_does_not_change_what_the_log_does() {
 }
 
 #[test]
-fn sweeping_takes_expired_answers_off_the_disk() {
-    let (_dir, store) = fresh();
-    for command in [save(0, "a"), save(1, "b"), Command::Expire { before: 1 }] {
-        apply(&store, &command);
+fn sweeping_gives_the_space_of_expired_answers_back() {
+    let (dir, store) = fresh();
+    let evidence_bytes = || {
+        let files = files_in(dir.path())
+            .into_iter()
+            .filter(|file| file.parent().unwrap().ends_with("blobs"));
+        files.map(|file| file.metadata().unwrap().len()).sum::<u64>()
+    };
+    for number in 0..100 {
+        apply(&store, &save(number, &number.to_string()));
+        if number % 20 == 19 {
+            store.rewrite_journal().unwrap();
+        }
     }
-    assert_eq!(store.sweep(0).unwrap(), 1);
-    // The head, and the five keys of one answer.
-    assert_eq!(store.state.len().unwrap(), 6);
+    let before = evidence_bytes();
+    apply(&store, &Command::Expire { before: 80 });
+    Sweeper::default().step(&store).unwrap();
+    // The head, and the five keys of each answer.
+    assert_eq!(store.state.len().unwrap(), 1 + 20 * 5);
+    assert!(evidence_bytes() < before / 4, "{} of {before} bytes are left", evidence_bytes());
 }
 
 /// A damaged store may fail, or seem older than it was. It may not be wrong, or lack what it claims.
