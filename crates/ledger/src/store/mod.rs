@@ -146,8 +146,9 @@ impl Store {
         self.failure.subscribe()
     }
 
+    /// Without the journal, since asking for its size would wait for any fsync that is under way.
     pub fn disk_bytes(&self) -> u64 {
-        self.database.disk_space().unwrap_or_default()
+        self.log.disk_space() + self.state.disk_space() + self.database.write_buffer_size()
     }
 
     /// Writes everything that is only in the journal to new files. After a failed fsync the kernel
