@@ -48,7 +48,7 @@ pub enum OpenError {
     InUse(PathBuf),
     #[error(
         "{path} belongs to queriers {found:?}, but the config lists {configured:?}; \
-         to change their number, back up and restore"
+         their number cannot change, so fix the list of peers"
     )]
     OtherPeers { path: PathBuf, found: Vec<NodeId>, configured: Vec<NodeId> },
 }
