@@ -1,6 +1,7 @@
 //! The designs that lost, measured beside the ones that we ship. No part of the shipped program.
 
 mod attack;
+mod delivery;
 mod layouts;
 mod plot;
 mod sketches;
@@ -11,13 +12,15 @@ mod trial;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 
 use crate::trial::Bench;
 
-/// Prints the tables of journal/sketches.md and journal/paths.md, and draws their plots.
+/// Prints the tables of three journal entries, and draws their plots.
 #[derive(Parser)]
 struct Arguments {
+    /// Just this entry, instead of all.
+    only: Option<Entry>,
     #[arg(long, default_value_t = 400_000, value_parser = clap::value_parser!(u32).range(10_000..))]
     agents: u32,
     /// How many queries each figure rests on.
@@ -31,14 +34,30 @@ struct Arguments {
     out: PathBuf,
 }
 
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Entry {
+    Sketches,
+    Paths,
+    CopiesOrAcks,
+}
+
 fn main() -> anyhow::Result<()> {
-    let Arguments { agents, trials, seed, out } = Arguments::parse();
+    let Arguments { only, agents, trials, seed, out } = Arguments::parse();
     std::fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
     println!("{agents} agents, {trials} trials for each figure, seed {seed}");
     let bench = Bench::new(agents, trials, seed);
-    studies::accuracy::run(&bench, &out)?;
-    studies::detection::run(&bench, &out)?;
-    studies::promises::run(&bench);
-    studies::learning::run(&bench);
-    studies::paths::run(&bench, &out)
+    let wanted = |entry| only.is_none_or(|only| only == entry);
+    if wanted(Entry::Sketches) {
+        studies::accuracy::run(&bench, &out)?;
+        studies::detection::run(&bench, &out)?;
+        studies::promises::run(&bench);
+        studies::learning::run(&bench);
+    }
+    if wanted(Entry::Paths) {
+        studies::paths::run(&bench, &out)?;
+    }
+    if wanted(Entry::CopiesOrAcks) {
+        studies::delivery::run(&bench);
+    }
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! Each study prints its tables and draws its plot.
 
 pub mod accuracy;
+pub mod delivery;
 pub mod detection;
 pub mod learning;
 pub mod paths;
