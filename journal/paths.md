@@ -3,7 +3,7 @@
 Relays die, or turn hostile and drop, so each store needs several paths. With three relays for each store, how should
 the relays above be wired? An answer turns suspect once more than 2% of the fleet is silent, so that is the line to watch.
 
-    cargo run --release -p tallyproof-experiments
+    cargo run --release -p tallyproof-experiments paths
 
 All three layouts use the same 3,000 relays in layers of 24, 276 and 2,700, and the same 2,100 stores, the largest 20
 times the smallest. Each figure is 2,000 draws of lost relays on one layout.

@@ -3,7 +3,7 @@
 We need a count within 15% from a few hundred signed witnesses, and a warning when relays hide hosts. The
 [baseline](baseline.md) had the first. We doubted that it had the second, so we ran four sketches on the same data.
 
-    cargo run --release -p tallyproof-experiments    # about 20 CPU-minutes; prints these tables, draws these plots
+    cargo run --release -p tallyproof-experiments sketches    # about 20 CPU-minutes; prints these tables, draws these plots
 
 Each figure is 2,000 queries at 400,000 agents. That leaves a standard error of 0.2 points at 99%, and 0.5 at 95%.
 A row's cells share their queries, so they move together. There are no links here, and so no loss: every witness arrives
