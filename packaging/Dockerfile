@@ -3,13 +3,13 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN cargo build --release --locked -p tallyproof && strip target/release/tallyproof
+RUN cargo build --profile dist --locked -p tallyproof
 
 FROM debian:bookworm-slim
 # A new named volume takes its owner from the directory that it covers.
 RUN useradd --uid 10001 --user-group --no-create-home --shell /usr/sbin/nologin tallyproof \
  && install -d -o tallyproof -g tallyproof /etc/tallyproof /var/lib/tallyproof
-COPY --from=build /src/target/release/tallyproof /usr/bin/tallyproof
+COPY --from=build /src/target/dist/tallyproof /usr/bin/tallyproof
 USER 10001:10001
 VOLUME /var/lib/tallyproof
 # A querier's HTTPS and overlay, and its link to the other queriers. A relay's port is chosen when it enrols.

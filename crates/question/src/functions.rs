@@ -53,7 +53,7 @@ static FUNCTIONS: &[Function] = &[
     global("uint", Body::Library),
 ];
 
-/// A timestamp's parts, in UTC or in the time zone given.
+/// A timestamp's parts, in UTC or at the offset given.
 static CALENDAR: [[Function; 2]; 10] = [
     calendar("getFullYear"),
     calendar("getMonth"),

@@ -38,7 +38,7 @@ fn ordinary_questions_are_answered() {
         "int(patch.split('.')[1]) == 10 && string(count) + '!' == '3!'",
         "type(patch) == string && type(ports) == list && note == null",
         "timestamp(seen) + duration('24h') > timestamp('2026-03-02T00:00:00Z')",
-        "timestamp(seen).getHours() == 12 && timestamp(seen).getHours('Asia/Tokyo') == 21",
+        "timestamp(seen).getHours() == 12 && timestamp(seen).getHours('+09:00') == 21",
         "{'a': 1, 2: 'b'}[2] == 'b' && processes[0] == {'uid': 0, 'name': 'sshd'}",
     ]);
 }

@@ -60,7 +60,7 @@ pub fn over_budget() -> Vec<String> {
     let mut questions: Vec<_> =
         in_two_loops.iter().map(|body| format!("p.all(a, p.all(b, {body}))")).collect();
     let in_one_loop = [
-        "timestamp('2026-01-01T00:00:00Z').getDate('America/Argentina/Ushuaia') > 0",
+        "timestamp('2026-01-01T00:00:00Z').getDate('-03:00') > 0",
         "!(-1 in n)",
         "p == p",
         "processes == processes",
