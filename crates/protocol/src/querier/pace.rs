@@ -43,6 +43,9 @@ const LAST_HOPE: f64 = 0.6;
 const SMALL_FLEET: u32 = 5000;
 const INSIST_GAP: Duration = Duration::from_millis(60);
 
+/// With more queries than this in hand, lateness may well be load, which repeats would add to.
+const FEW_RIVALS: u32 = 2;
+
 /// What has come in from under the cutoff.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
@@ -209,7 +212,7 @@ impl Pace {
         let due = self.wave.sent_at + INSIST_GAP * (1 + progress.rivals) + queueing;
         (is_stuck
             && self.registered <= SMALL_FLEET
-            && progress.rivals <= 2
+            && progress.rivals <= FEW_RIVALS
             && due < self.last_hope())
         .then_some(due)
     }
@@ -249,9 +252,11 @@ impl Pace {
             let slack = if arrived < BULK { round_trip + queueing } else { Duration::ZERO };
             let last = fewest.1.max(*sent_at + round_trip + slack);
             let lull_ends = last + LONG_LULL.max((last - *sent_at) / 2);
-            // A relay that trickles must not keep the other paths from being tried.
+            // A relay that trickles must not put off a repeat that has good hope of helping.
+            let is_first_try = progress.is_alarming && self.missing_before.is_none();
+            let may_help = !self.every_path || (is_first_try && progress.rivals <= FEW_RIVALS);
             let halfway = *sent_at + (self.deadline - *sent_at) / 2;
-            if self.every_path { lull_ends } else { lull_ends.min(halfway) }
+            if may_help { lull_ends.min(halfway) } else { lull_ends }
         }
     }
 
