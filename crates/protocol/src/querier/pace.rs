@@ -42,6 +42,7 @@ const LAST_HOPE: f64 = 0.6;
 /// no other path. But it costs little to ask, so while alarmed it is asked again this often.
 const SMALL_FLEET: u32 = 5000;
 const INSIST_GAP: Duration = Duration::from_millis(60);
+const SHORTEST_INSISTENCE: Duration = Duration::from_secs(1);
 
 /// With more queries than this in hand, lateness may well be load, which repeats would add to.
 const FEW_RIVALS: u32 = 2;
@@ -100,6 +101,7 @@ pub struct Pace {
     wave: WaveClock,
     /// How many were missing when the wave was last repeated.
     missing_before: Option<usize>,
+    first_repeated_at: Time,
     vain_repeats: u8,
 }
 
@@ -126,6 +128,7 @@ impl Pace {
             round_trip: None,
             wave: WaveClock::new(now),
             missing_before: None,
+            first_repeated_at: now,
             vain_repeats: 0,
         }
     }
@@ -209,12 +212,11 @@ impl Pace {
     /// Rivals share the pace, so that together they stay well inside a relay's allowance.
     fn insist_at(&self, progress: &Progress, queueing: Duration) -> Option<Time> {
         let is_stuck = progress.is_alarming && self.missing_before.is_some();
+        let until =
+            self.last_hope().max(self.first_repeated_at + SHORTEST_INSISTENCE).min(self.deadline);
         let due = self.wave.sent_at + INSIST_GAP * (1 + progress.rivals) + queueing;
-        (is_stuck
-            && self.registered <= SMALL_FLEET
-            && progress.rivals <= FEW_RIVALS
-            && due < self.last_hope())
-        .then_some(due)
+        (is_stuck && self.registered <= SMALL_FLEET && progress.rivals <= FEW_RIVALS && due < until)
+            .then_some(due)
     }
 
     fn last_hope(&self) -> Time {
@@ -312,6 +314,9 @@ impl Pace {
     }
 
     fn repeat(&mut self, now: Time, progress: &Progress) -> Step {
+        if self.missing_before.is_none() {
+            self.first_repeated_at = now;
+        }
         (self.wave, self.missing_before) = (WaveClock::new(now), Some(progress.missing));
         self.every_path = true;
         Step::Repeat
