@@ -31,8 +31,8 @@ Independent loss:
 | acks, one path to an agent | 444 | 579 | 0.000 | 100.0 | 1.19 | 1.19 | 114 |
 | Reed-Solomon | 192 | 194 | 0.006 | 99.9 | 3.68 | 1.22 | 321 |
 
-**We ship six copies.** Four miss the 95% of exact counts that we promise. Five just make it, with nothing left for a
-dead relay, and a seventh buys under one point. The last witness is in after eight one-way delays, at p99 too.
+**We ship six copies.** Four miss the 95% of exact counts that we promise. Five only just make it,
+and a seventh buys under one point. The last witness is in after eight one-way delays, at p99 too.
 
 - **Acks** on all three paths lose nothing, but take 2.8 times the sends and 140 ms more at p99.
 - **Acks on one path** are the real rival: half the datagrams, a third of the bytes, and as many sends. But the unluckiest of 508

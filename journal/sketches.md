@@ -134,20 +134,18 @@ Sealed, asked 50 times past relays that learn: flagged or within 25% (%):
 |---|--:|--:|--:|--:|--:|--:|--:|
 | 40 matches, 0 recalled | 100.0 | 100.0 | 4.0 | 4.0 | 4.0 | 4.0 | 4.0 |
 | 40 matches, 24 recalled | 100.0 | 100.0 | 98.9 | 99.6 | 99.9 | 100.0 | 100.0 |
-| 40 matches, 40 recalled | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 |
-| 40 matches, 48 recalled | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 |
+| 40 matches, 44 recalled | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 |
 | 400 matches, 0 recalled | 95.1 | 55.5 | 25.6 | 8.2 | 4.7 | 4.0 | 4.0 |
 | 400 matches, 24 recalled | 98.1 | 89.1 | 86.7 | 87.5 | 91.1 | 96.5 | 99.8 |
-| 400 matches, 40 recalled | 99.3 | 97.2 | 97.5 | 98.1 | 98.9 | 99.9 | 100.0 |
-| 400 matches, 48 recalled | 99.5 | 98.2 | 98.6 | 99.2 | 99.5 | 99.9 | 100.0 |
+| 400 matches, 44 recalled | 99.5 | 98.4 | 98.6 | 98.9 | 99.7 | 99.9 | 100.0 |
 | 1000 matches, 0 recalled | 89.8 | 53.1 | 31.0 | 14.2 | 6.3 | 4.1 | 4.0 |
 | 1000 matches, 24 recalled | 92.6 | 71.8 | 62.5 | 59.3 | 62.8 | 74.9 | 94.7 |
-| 1000 matches, 40 recalled | 94.3 | 82.0 | 78.2 | 79.0 | 82.8 | 91.7 | 99.5 |
-| 1000 matches, 48 recalled | 94.1 | 83.0 | 80.4 | 82.4 | 86.9 | 95.1 | 99.9 |
+| 1000 matches, 44 recalled | 95.1 | 86.3 | 83.7 | 85.0 | 88.2 | 95.1 | 99.8 |
 
 **A wrong guess.** We began with 24 recalled, which notices the loss of a third of the matches 98 times in 100. But
 relays need to hide only just over a quarter, and the querier cannot recall a host that was silenced before it was ever
-sampled. With 400 matches that left 87%, and it takes 40 to pass 95%. With 1,000 matches even 48 fall short under this model.
+sampled. With 400 matches that left 87%, so we ship 44, which gives 98%. **With 1,000 matches, 44 still fall short**
+under this model, at 84%.
 
 ## Not measured
 

@@ -10,7 +10,7 @@ use rand::{
 };
 use rayon::prelude::*;
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::Cutoff;
+use tallyproof_sketch::{Cutoff, RECALLED};
 
 use crate::{
     sketches::{Outcome, sealed},
@@ -21,8 +21,8 @@ use crate::{
 const ASKINGS: usize = 50;
 const SERIES: u32 = 200;
 
-/// How many earlier matches each query recalls.
-const RECALLS: [usize; 4] = [0, 24, 40, 48];
+/// How many earlier matches each query recalls: none, our first guess, and the shipped number.
+const RECALLS: [usize; 3] = [0, 24, RECALLED];
 
 /// The relays own half of the matches, and silence this many of every 40 once they know them.
 const SILENCED_OF_40: [u32; 7] = [8, 10, 11, 12, 13, 15, 20];
