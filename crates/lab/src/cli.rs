@@ -20,10 +20,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Start a fleet that fits this machine, show what it can do, and leave it running
+    /// Start a fleet that fits this machine, show what it can do, and leave it running in target/demo
     Demo {
-        #[arg(long, default_value = "target/demo")]
-        dir: PathBuf,
         /// [default: as many as fit, up to 400000]
         #[arg(long, value_name = "N")]
         agents: Option<usize>,
@@ -93,7 +91,7 @@ pub fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Demo { dir, agents } => demo::run(&dir, agents)?,
+        Command::Demo { agents } => demo::run(agents)?,
         Command::Up { dir, options } => supervisor::run(&dir, &options)?,
         Command::Down { dir } => Lab::attach(&dir)?.stop()?,
         Command::Fault { dir, fault } => Lab::attach(&dir)?.fault(fault)?,

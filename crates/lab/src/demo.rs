@@ -13,16 +13,19 @@ use std::{
 use anyhow::{Context, Result};
 
 use crate::{
-    Fault, Lab, Manifest, Plan,
+    Fault, Lab, Manifest,
     hostile::Mode,
     larkspur::{self, Catalogue, Condition, Fleet},
 };
 
+/// Each tour replaces the fleet of the last one.
+const DIR: &str = "target/demo";
 const AGENTS_PER_CORE: usize = 12_500;
 /// About twice what an agent and its share of the relays take.
 const MEMORY_BYTES_PER_AGENT: u64 = 30_000;
 
-pub fn run(dir: &Path, agents: Option<usize>) -> Result<()> {
+pub fn run(agents: Option<usize>) -> Result<()> {
+    let dir = Path::new(DIR);
     let lab = start(dir, agents)?;
     let (plan, manifest) = (lab.plan()?, lab.manifest()?);
     let fleet = Fleet::generate(plan.agents, plan.seed);
@@ -85,8 +88,8 @@ fn start(dir: &Path, agents: Option<usize>) -> Result<Lab> {
     if let Ok(earlier) = Lab::attach(dir) {
         let _ = earlier.stop();
     }
-    let agents =
-        agents.or(Plan::load(dir)?.map(|plan| plan.agents)).unwrap_or_else(agents_that_fit);
+    let _ = fs::remove_dir_all(dir);
+    let agents = agents.unwrap_or_else(agents_that_fit);
     heading(&format!("Starting {agents} agents, on links that lose 20% and take 20-30 ms"));
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let log = dir.join("up.log");
