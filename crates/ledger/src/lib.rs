@@ -24,7 +24,7 @@ pub use backup::{BackupError, restore};
 pub use config::{Config, Gate, NodeId, OpenGate};
 pub use ledger::Ledger;
 pub use operator::Operator;
-pub use peers::PeerTls;
+pub use peers::{PeerTls, decode_peer_frame};
 pub use record::{HistoryFilter, HistoryPage, Keyed, Record, Saved, Summary};
 pub use status::{OpenError, Status, Unavailable};
 pub use tables::{Change, Changed, Revision, Row, Scan};

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use book::{ADDRESSES, Book};
 pub use connection::Connection;
-pub use message::{Hello, Reply, Request};
+pub use message::{Hello, Reply, Request, decode_peer_frame};
 pub use raft::{Network, VOTE_WINDOW};
 pub use server::serve;
 pub use tls::PeerTls;

@@ -1,0 +1,165 @@
+//! What comes over HTTPS or TLS, or is handed to `tallyproof verify`. Where a signature guards a
+//! document, the input is tried as it is, and again with a good signature.
+
+use std::sync::LazyLock;
+
+use serde_json::json;
+use sha2::{Digest, Sha256};
+use tallyproof::enrolment::{AgentApplication, Badge, CheckIn, Member, RelayApplication};
+use tallyproof_protocol::Event;
+use tallyproof_question::{Host, Question};
+use tallyproof_registry::{
+    AgentId, Atlas, Chart, ChartDelta, Charts, Edit, Registry, RelayId, StoreId,
+};
+use tallyproof_sketch::{Evidence, Rejection};
+
+use crate::{
+    Target,
+    fleet::{self, AGENTS, Fleet, RELAYS, address, key},
+};
+
+static GENUINE: LazyLock<Evidence> = LazyLock::new(|| {
+    let mut fleet = Fleet::asking();
+    loop {
+        fleet.step();
+        if let Some(Event::Answered { evidence, .. }) = fleet.events.pop() {
+            return evidence;
+        }
+    }
+});
+
+pub const EXPRESSION: Target = Target {
+    name: "expression",
+    run: |input| {
+        static HOST: LazyLock<Host> = LazyLock::new(|| {
+            let facts = json!({"s": "7.2~é", "n": i64::MIN, "u": u64::MAX, "x": 0.5, "b": true,
+                "t": "2027-01-31T12:00:00Z", "l": [1, "a", null, [2]], "m": {"k": "1:2-3", "l": []}});
+            Host::new("h", "s", "west", facts.as_object().expect("it is an object").clone())
+        });
+        let Ok(expression) = str::from_utf8(input) else { return };
+        match Question::compile(expression) {
+            Ok(question) => assert_eq!(question.evaluate(&HOST), question.evaluate(&HOST)),
+            Err(error) => drop(error.caret(expression)),
+        }
+    },
+    seeds: || {
+        let expressions = [
+            r#"s == "7.2" && !("a" in l) || host.startsWith(r"\h") && region.endsWith('t')"#,
+            "b ? n / -1 + 2 * 3 % 4 - 1 > 0 : u + 1u >= 0x10u || x * 1e308 != double(n)",
+            r#"version(m["k"]) < "1:2-4" || version(s) > version("7.10") || has(m.l)"#,
+            "l.exists(e, e == null) && m.all(k, size(k) > 0) && l.exists_one(e, e == l[3][0])",
+            "l.filter(e, type(e) == int).map(e, [e, {'a': e}])[0][1].a == dyn(1)",
+            r#"s.matches("(?i)^[0-9]+\\.(a|b){2,3}$") || s.lowerAscii().split(".")[1].contains("é")"#,
+            r#"(timestamp(t) - duration("1h30m")).getDayOfWeek("+05:30") == timestamp(t).getHours()"#,
+            r#"int(s.upperAscii()) < int(uint(x)) || bool(string(b"\xff" + bytes(s)))"#,
+            r#"timestamp(n).getFullYear("Europe/Paris") == duration("-1.5s").getMilliseconds()"#,
+        ];
+        expressions.map(Into::into).into()
+    },
+};
+
+pub const EVIDENCE: Target = Target {
+    name: "evidence",
+    run: |input| {
+        let (Ok(evidence), registry) = (Evidence::from_json(input), &*fleet::REGISTRY) else {
+            return;
+        };
+        match evidence.verify(registry) {
+            Ok(_) => assert_eq!(evidence, *GENUINE, "altered evidence was accepted"),
+            Err(Rejection::BadSignature) => {
+                let members = registry.members_in(evidence.statement.registry_version);
+                let (answer, signed) = evidence.statement.conclude(registry, &members, key(0));
+                assert_eq!(signed.verify(registry).map(|again| again.count), Ok(answer.count));
+            }
+            Err(rejection) => drop(rejection.to_string()),
+        }
+    },
+    seeds: || vec![serde_json::to_vec(&*GENUINE).expect("evidence encodes")],
+};
+
+pub const REGISTRY: Target = Target {
+    name: "registry",
+    run: |input| {
+        if let Ok(registry) = Registry::from_signed_json(input) {
+            assert_eq!(registry, **fleet::REGISTRY, "an altered registry was accepted");
+        }
+        let Ok(registry) = Registry::from_bytes(input) else { return };
+        let _ = Registry::from_signed_json(&registry.to_signed_json(key(0)));
+        let _ = GENUINE.verify(&registry);
+        let charts = Charts::new(&registry);
+        registry.serving().for_each(|(relay, _)| drop(charts.of(relay)));
+        registry.members().for_each(|(agent, _)| drop(registry.credentials(key(0), agent)));
+    },
+    seeds: || vec![fleet::REGISTRY.to_bytes(), fleet::REGISTRY.to_signed_json(key(0))],
+};
+
+/// A chart from a relay's disk, or a delta from a querier. The relay must then be able to run on it.
+pub const CHART: Target = Target {
+    name: "chart",
+    run: |input| {
+        let Some((relay, input)) = input.split_first() else { return };
+        let relay = usize::from(*relay) % RELAYS.len();
+        let old = Charts::new(&fleet::REGISTRY).of(RelayId(relay as u32));
+        assert!(old.updated(input).is_err(), "an unsigned delta was accepted");
+        let text = [b"tallyproof chart delta v1".as_slice(), &Sha256::digest(input)].concat();
+        let signed = [&key(0).sign(&text).0, input].concat();
+        for chart in
+            [Chart::from_bytes(input).ok(), old.updated(&signed).ok()].into_iter().flatten()
+        {
+            run_after(|fleet| fleet.relays[relay].update(chart));
+        }
+    },
+    seeds: || {
+        let (old, mut new) = (&*fleet::REGISTRY, Registry::clone(&fleet::REGISTRY));
+        let (host, store, region) = ("new".into(), "s0".into(), "west".into());
+        let newcomer = Edit::AddAgent { host, store, region, key: key(0).public() };
+        new.amend(new.amendment(&[newcomer, Edit::RemoveAgent(AgentId(1))]));
+        let seeds = |(relay, _): (RelayId, _)| {
+            let delta = ChartDelta::new(&new, &Atlas::new(&new), Some(&Atlas::new(old)), relay);
+            let delta = postcard::to_stdvec(&delta).expect("a delta encodes");
+            [Charts::new(old).of(relay).to_bytes(), delta]
+                .map(|s| [vec![relay.0 as u8], s].concat())
+        };
+        old.serving().flat_map(seeds).collect()
+    },
+};
+
+/// What a querier hears from new and old members, and what an agent hears back.
+pub const ENROLMENT: Target = Target {
+    name: "enrolment",
+    run: |input| {
+        if let Ok(Ok(badge)) = str::from_utf8(input).map(str::parse::<Badge>) {
+            badge.is_signed_by(key(AGENTS.start).public(), key(0).public());
+        }
+        let _ = serde_json::from_slice(input).map(|it: AgentApplication| it.is_genuine());
+        let _ = serde_json::from_slice(input).map(|it: RelayApplication| it.is_genuine());
+        if let Ok(CheckIn { card, .. }) = serde_json::from_slice(input) {
+            run_after(|fleet| fleet.agents[0].update(card));
+        }
+    },
+    seeds: || {
+        let own = key(AGENTS.start);
+        let documents = [
+            json!(AgentApplication::new(own, "h0".into(), "s0".into(), "west".into())),
+            json!(RelayApplication::new(own, "r0".into(), address(1))),
+            json!(CheckIn { card: fleet::REGISTRY.card(StoreId(0)), again_in_s: 600 }),
+        ];
+        let badge = Badge::new(Member::Agent(AgentId(0)), own, key(0).public()).token();
+        documents.map(|it| it.to_string()).into_iter().chain([badge]).map(Into::into).collect()
+    },
+};
+
+/// Decoding only. Raft trusts whoever holds the queriers' secret, so what a frame says is believed.
+pub const LEDGER: Target = Target {
+    name: "ledger",
+    run: tallyproof_ledger::decode_peer_frame,
+    seeds: || (0..10).map(|kind| [[kind].as_slice(), &[0, 1].repeat(24)].concat()).collect(),
+};
+
+fn run_after(change: impl FnOnce(&mut Fleet)) {
+    let mut fleet = Fleet::asking();
+    change(&mut fleet);
+    while fleet.answers() == 0 {
+        fleet.step();
+    }
+}

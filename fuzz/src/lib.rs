@@ -1,0 +1,26 @@
+//! A fuzz target for every parser of outside bytes. A target fails by panicking.
+//!
+//! They are plain functions, so that `cargo test` can run them briefly without libFuzzer.
+
+mod datagrams;
+mod documents;
+mod edit;
+mod files;
+mod fleet;
+
+pub use datagrams::{AGENT, FRAME, QUERIER, RELAY};
+pub use documents::{CHART, ENROLMENT, EVIDENCE, EXPRESSION, LEDGER, REGISTRY};
+pub use edit::Edit;
+pub use files::{CONFIG, FACTS, INVENTORY};
+
+pub const TARGETS: [Target; 13] = [
+    AGENT, RELAY, QUERIER, FRAME, EXPRESSION, EVIDENCE, REGISTRY, CHART, ENROLMENT, INVENTORY,
+    CONFIG, FACTS, LEDGER,
+];
+
+pub struct Target {
+    pub name: &'static str,
+    pub run: fn(&[u8]),
+    /// Sound inputs to start from. They are made afresh, so they follow any change of format.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
