@@ -18,8 +18,10 @@ use crate::files;
 
 /// Twice what a querier promises, so that a late reply is seen as late and not as lost.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The registry of a large fleet is tens of megabytes.
+/// The registry of a large fleet is tens of megabytes, and a chart several. Nothing else may take
+/// this long, since a querier that loses power in mid-reply never closes the connection.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
+const DOWNLOADS: [&str; 2] = ["/v1/fleet", "/v1/chart"];
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_REPLY_BYTES: u64 = 1 << 30;
 
@@ -176,12 +178,13 @@ impl Client {
             request = request.header("idempotency-key", key);
         }
         let request = request.body(body).with_context(|| format!("cannot request {url}{path}"))?;
+        let is_download = DOWNLOADS.iter().any(|download| path.starts_with(download));
         let request = self
             .http
             .configure_request(request)
             .timeout_send_body(Some(timeout))
             .timeout_recv_response(Some(timeout))
-            .timeout_recv_body(Some(DOWNLOAD_TIMEOUT))
+            .timeout_recv_body(Some(if is_download { DOWNLOAD_TIMEOUT } else { timeout }))
             .build();
         let exchange = || {
             let mut response = self.http.run(request)?;
