@@ -208,6 +208,12 @@ impl Registry {
         if !paths.into_iter().all(|path| path.len() <= MAX_PATHS && path.iter().all(known)) {
             return Err(RegistryError::Malformed("a path names an unknown relay".into()));
         }
+        let climbs = |relay: &RelayEntry| {
+            relay.parents.iter().all(|parent| self.relays[parent.index()].layer < relay.layer)
+        };
+        if !self.relays.iter().all(climbs) {
+            return Err(RegistryError::Malformed("a relay's parent is not above it".into()));
+        }
         if self.agents.iter().any(|agent| agent.store.index() >= self.stores.len()) {
             return Err(RegistryError::Malformed("an agent names an unknown store".into()));
         }

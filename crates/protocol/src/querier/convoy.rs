@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::note::{AdmissionNote, ConvoyNote, Note};
-use crate::Time;
+use crate::{QUERY_LIFETIME, Time};
 
 /// A wave that asks less of the fleet than this is not worth holding back.
 const WIDE: f64 = 0.2;
@@ -66,10 +66,11 @@ impl Convoys {
                 if now - self.left_at >= TAILGATE {
                     self.left_at = now;
                 }
-                self.next_at = self.next_at.max(self.left_at + busy_for);
+                self.next_at = self.next_at.max(self.left_at + busy_for.min(LONGEST_WAIT));
             }
             ConvoyNote::Swept(took) => {
-                self.sweep = self.sweep.mul_f64(1.0 - SMOOTHING) + took.mul_f64(SMOOTHING);
+                self.sweep = self.sweep.mul_f64(1.0 - SMOOTHING)
+                    + took.min(QUERY_LIFETIME).mul_f64(SMOOTHING);
             }
         }
     }
