@@ -21,6 +21,9 @@ use crate::{Time, first_parent};
 const MISSES_TO_NAME: u8 = 4;
 const MOST_MISSES_PER_QUERY: usize = 2;
 
+/// One hostile parent can deny having heard a relay, so this many must agree.
+const PARENTS_TO_NAME: u32 = 2;
+
 /// A suspect answer names a relay at once if it missed this many chances in that query alone.
 const MISSES_TO_NAME_AT_ONCE: usize = 8;
 
@@ -32,13 +35,24 @@ const MEMORY: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Droppers {
-    /// Misses in a row, and when the last was.
-    misses: BTreeMap<RelayId, (u8, Time)>,
+    misses: BTreeMap<RelayId, Misses>,
+}
+
+#[derive(Default)]
+struct Misses {
+    in_a_row: u8,
+    /// A bit for each parent that should have heard it.
+    parents: u8,
+    last_at: Time,
 }
 
 impl Droppers {
     pub fn named(&self, now: Time) -> BTreeSet<RelayId> {
-        let is_named = |&(misses, at): &(u8, Time)| misses >= MISSES_TO_NAME && now - at < MEMORY;
+        let is_named = |it: &Misses| {
+            it.in_a_row >= MISSES_TO_NAME
+                && it.parents.count_ones() >= PARENTS_TO_NAME
+                && now - it.last_at < MEMORY
+        };
         self.misses.iter().filter(|(_, record)| is_named(record)).map(|(&relay, _)| relay).collect()
     }
 
@@ -62,8 +76,13 @@ impl Droppers {
 
     pub fn notes(&self, collection: &Collection, view: &View) -> Vec<Note> {
         let cleared = self.misses.keys().filter(|relay| collection.intake.heard.contains(relay));
-        let silent =
-            |(relay, n): (_, usize)| RelayNote::Silent(relay, n.min(MOST_MISSES_PER_QUERY) as u8);
+        let silent = |(relay, n): (RelayId, usize)| {
+            let parents = match collection.roster.registry.relays[relay.index()].parents.len() {
+                0 | 1 => u8::MAX,
+                parents => 1 << first_parent(&collection.query.id, relay, parents),
+            };
+            RelayNote::Silent(relay, n.min(MOST_MISSES_PER_QUERY) as u8, parents)
+        };
         (cleared.copied().map(RelayNote::Heard))
             .chain(missed_chances(collection, view).into_iter().map(silent))
             .map(Note::Relays)
@@ -73,9 +92,10 @@ impl Droppers {
     pub fn apply(&mut self, now: Time, note: &RelayNote, registry: &Registry) {
         match *note {
             RelayNote::Heard(relay) => self.forget(relay),
-            RelayNote::Silent(relay, chances) if relay.index() < registry.relays.len() => {
-                let (misses, at) = self.misses.entry(relay).or_insert((0, now));
-                (*misses, *at) = (misses.saturating_add(chances), now);
+            RelayNote::Silent(relay, chances, parents) if relay.index() < registry.relays.len() => {
+                let misses = self.misses.entry(relay).or_default();
+                misses.in_a_row = misses.in_a_row.saturating_add(chances);
+                (misses.parents, misses.last_at) = (misses.parents | parents, now);
             }
             RelayNote::Silent(..) => {}
         }

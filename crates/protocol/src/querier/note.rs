@@ -46,8 +46,8 @@ pub enum StoreNote {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RelayNote {
     Heard(RelayId),
-    /// It had this many chances to report, and took none.
-    Silent(RelayId, u8),
+    /// It had this many chances to report, and took none, by the word of the parents in this mask.
+    Silent(RelayId, u8, u8),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
