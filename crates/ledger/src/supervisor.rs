@@ -133,7 +133,7 @@ async fn take_part(node: &Arc<Node>, store: &Arc<Store>) -> Result<Infallible, F
         config,
         Network::new(node.clone()),
         Log::start(store.clone()),
-        Machine(store.clone()),
+        Machine::start(store.clone()),
     )
     .await
     .map_err(|error| Fault::Damaged(error.to_string()))?;

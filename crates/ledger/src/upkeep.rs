@@ -25,10 +25,11 @@ const PATROL_REST: Duration = Duration::from_secs(3600);
 
 pub async fn run(node: &Node, store: &Arc<Store>) -> Fault {
     tokio::select! {
-        Err(fault) = tidy(node, store) => fault,
-        never = keep_in_touch(node) => match never {},
-        never = patrol(node) => match never {},
-    }
+           Err(fault) = tidy(node, store) => fault,
+           never = keep_in_touch(node) => match never {},
+           never = patrol_answers(node) => match never {},
+    Err(fault) = patrol_indexes(store) => fault,
+       }
 }
 
 pub fn learn_addresses(node: &Node, view: &View) -> Result<(), Fault> {
@@ -94,7 +95,7 @@ async fn expire(node: &Node, now_ms: u64) -> Result<(), Unavailable> {
 }
 
 /// Reads answers that nobody asks for, so that damage is mended while other copies are still good.
-async fn patrol(node: &Node) -> Infallible {
+async fn patrol_answers(node: &Node) -> Infallible {
     loop {
         let serials = node.peek(|view| Ok(view.head.serials.clone())).unwrap_or_default();
         // A random start, or a querier that restarts often would never reach the end.
@@ -114,6 +115,16 @@ async fn patrol(node: &Node) -> Infallible {
             }
         }
         sleep(PATROL_REST).await;
+    }
+}
+
+/// Damage here would otherwise wait for a compaction, or pile up until several queriers restart at once.
+async fn patrol_indexes(store: &Arc<Store>) -> Result<Infallible, Fault> {
+    let mut after = vec![0];
+    loop {
+        let next = store.run(move |store| store.view()?.check_some(&after)).await?;
+        sleep(if next.is_some() { PATROL_PAUSE } else { PATROL_REST }).await;
+        after = next.unwrap_or(vec![0]);
     }
 }
 

@@ -7,13 +7,17 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
+use tokio::sync::{mpsc, oneshot};
 
 use super::{Fault, Head, Intake, Piece, Pieces, Store, View, encode, keys};
 use crate::Changed;
 use crate::consensus::{Command, Entry, LogId, Membership, Outcome, Types};
 
 #[derive(Clone)]
-pub struct Machine(pub Arc<Store>);
+pub struct Machine {
+    store: Arc<Store>,
+    applier: mpsc::Sender<(Entry, oneshot::Sender<Result<Outcome, Fault>>)>,
+}
 
 pub enum SnapshotData {
     /// A store's state, to be read in pieces.
@@ -23,6 +27,21 @@ pub enum SnapshotData {
 }
 
 type Snapshot = SnapshotOf<Types, SnapshotData>;
+
+impl Machine {
+    /// Entries are applied on one thread. On a pool, the allocator came to keep a memtable's worth
+    /// of freed memory for each of its threads.
+    pub fn start(store: Arc<Store>) -> Machine {
+        let (applier, mut queue) = mpsc::channel(1);
+        let machine = Machine { store: store.clone(), applier };
+        std::thread::spawn(move || {
+            while let Some((entry, done)) = queue.blocking_recv() {
+                _ = done.send(store.apply(&entry).inspect_err(|fault| store.report(fault)));
+            }
+        });
+        machine
+    }
+}
 
 impl Head {
     pub fn snapshot_meta(&self) -> SnapshotMetaOf<Types> {
@@ -38,7 +57,7 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotBuilder = Machine;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
-        let head = self.0.run(|store| store.view()).await?.head;
+        let head = self.store.run(|store| store.view()).await?.head;
         Ok((head.applied, head.membership))
     }
 
@@ -48,7 +67,10 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let outcome = self.0.run(move |store| store.apply(&entry)).await?;
+            let (done, applied) = oneshot::channel();
+            // If the thread is gone, `applied` says so.
+            _ = self.applier.send((entry, done)).await;
+            let outcome = applied.await.map_err(io::Error::other)??;
             if let Some(responder) = responder {
                 responder.send(outcome);
             }
@@ -65,7 +87,7 @@ impl RaftStateMachine<Types> for Machine {
         _: &SnapshotMetaOf<Types>,
         data: SnapshotData,
     ) -> io::Result<()> {
-        let installed = self.0.run(|store| match data {
+        let installed = self.store.run(|store| match data {
             SnapshotData::Incoming(intake) => intake.finish(store),
             SnapshotData::Outgoing(view) => store.take_in(view)?.finish(store),
         });
@@ -82,7 +104,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let view = self.0.run(|store| store.view()).await?;
+        let view = self.store.run(|store| store.view()).await?;
         Ok(Snapshot {
             meta: view.head.snapshot_meta(),
             snapshot: SnapshotData::Outgoing(Arc::new(view)),

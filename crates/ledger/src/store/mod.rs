@@ -14,6 +14,7 @@ mod sweeper;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Bound;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -37,6 +38,7 @@ use crate::consensus::{LogId, Membership};
 use crate::tables::Watches;
 
 const POLL: Duration = Duration::from_millis(10);
+const CHECKED_KEYS: usize = 500;
 const CACHE_BYTES: u64 = 16 << 20;
 const MEMTABLE_BYTES: u64 = 8 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
@@ -188,6 +190,17 @@ impl Store {
 }
 
 impl View {
+    /// Reads some index entries and table rows, only for their checksums. Returns where to go on.
+    pub fn check_some(&self, after: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
+        let mut last = None;
+        let range = (Bound::Excluded(after), Bound::Unbounded);
+        for entry in self.snapshot.range::<&[u8], _>(&self.state, range).take(CHECKED_KEYS) {
+            // Reading a key checks its whole block. Only large values lie outside it.
+            last = Some(entry.into_inner_if(|key| key.first() == Some(&keys::ROW))?.0);
+        }
+        Ok(last.map(|key| key.to_vec()))
+    }
+
     fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>, Fault> {
         self.snapshot.get(&self.state, key)?.map(|bytes| decode(&bytes)).transpose()
     }

@@ -18,7 +18,7 @@ struct Fresh;
 impl StoreBuilder<Types, Log, Machine, TempDir> for Fresh {
     async fn build(&self) -> Result<(TempDir, Log, Machine), StorageError<Types>> {
         let (dir, store) = fresh();
-        Ok((dir, Log::start(store.clone()), Machine(store)))
+        Ok((dir, Log::start(store.clone()), Machine::start(store)))
     }
 }
 
@@ -111,6 +111,26 @@ fn sweeping_gives_the_space_of_expired_answers_back() {
     // The head, and the five keys of each answer.
     assert_eq!(store.state.len().unwrap(), 1 + 20 * 5);
     assert!(evidence_bytes() < before / 4, "{} of {before} bytes are left", evidence_bytes());
+}
+
+#[test]
+fn the_patrol_finds_damage_in_an_index_that_nobody_reads() {
+    let (dir, store) = fresh();
+    for number in 0..200 {
+        apply(&store, &save(number, &number.to_string()));
+    }
+    store.rewrite_journal().unwrap();
+    let patrol = || {
+        let mut after = vec![0];
+        while let Some(next) = store.view()?.check_some(&after)? {
+            after = next;
+        }
+        Ok::<_, Fault>(())
+    };
+    let table = files_in(&dir.path().join("keyspaces/2/tables")).pop().unwrap();
+    let middle = table.metadata().unwrap().len() / 2;
+    fs::File::options().write(true).open(table).unwrap().write_all_at(b"rot", middle).unwrap();
+    assert!(matches!(patrol(), Err(Fault::Damaged(_))));
 }
 
 /// A damaged store may fail, or seem older than it was. It may not be wrong, or lack what it claims.
