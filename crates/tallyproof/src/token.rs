@@ -60,6 +60,12 @@ pub(crate) fn generate() -> String {
     format!("{PREFIX}{}", hex::encode(rand::random::<[u8; 32]>()))
 }
 
+pub(crate) fn is_well_formed(secret: &str) -> bool {
+    secret
+        .strip_prefix(PREFIX)
+        .is_some_and(|digits| hex::decode_to_slice(digits, &mut [0; 32]).is_ok())
+}
+
 /// A fast hash is enough, because a token is 256 random bits and not a password.
 pub fn hash(secret: &str) -> String {
     hex::encode(blake3::derive_key("tallyproof token hash v1", secret.as_bytes()))

@@ -11,16 +11,18 @@ use crate::token::{self, FIRST_NAME, Role, Token};
 
 /// A token that we do not know may have been made a moment ago at another querier. Finding out
 /// bothers the leader, so strangers may do only a little of that at once.
-static SECOND_LOOKS: Semaphore = Semaphore::const_new(4);
-const SECOND_LOOK: Duration = Duration::from_millis(300);
+static SECOND_LOOKS: Semaphore = Semaphore::const_new(64);
+const SECOND_LOOK: Duration = Duration::from_millis(1000);
 
 pub async fn authenticate(service: &Service, secret: &str) -> Result<Token, Refusal> {
     let hash = token::hash(secret);
     let mut found = by_hash(service, &hash)?;
-    if found.is_none()
-        && let Ok(_turn) = SECOND_LOOKS.try_acquire()
-    {
-        service.ledger.sync(Instant::now() + SECOND_LOOK).await.ok();
+    if found.is_none() && token::is_well_formed(secret) {
+        // Not being sure is a 503, so that the client turns to a querier that can be.
+        let unsure =
+            || Refusal::unavailable("this querier cannot check that token now: ask another");
+        let _turn = SECOND_LOOKS.try_acquire().map_err(|_| unsure())?;
+        service.ledger.sync(Instant::now() + SECOND_LOOK).await.map_err(|_| unsure())?;
         found = by_hash(service, &hash)?;
     }
     let problem = match found {

@@ -7,7 +7,7 @@ fn every_route_but_the_health_checks_needs_a_token() {
     let rig = Rig::start(3, 0, 0);
     let document: Value = rig.client.get("/openapi.json").unwrap().json().unwrap();
     let mut open = Vec::new();
-    for stranger in [rig.client_with(""), rig.client_with("tp_00")] {
+    for stranger in [rig.client_with(""), rig.client_with(&format!("tp_{:064}", 0))] {
         for (path, methods) in document["paths"].as_object().unwrap() {
             let url = path.replace(['{', '}'], "");
             for method in methods.as_object().unwrap().keys() {

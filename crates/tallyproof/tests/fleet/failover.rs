@@ -26,6 +26,8 @@ fn without_three_queriers_there_is_a_count_but_no_save_and_no_404() {
     assert_eq!((code, &answer["count"], &answer["saved"]), (6, &json!(2), &json!(false)));
     assert_eq!(rig.client.get_at(0, &path).unwrap().body, saved.body);
     assert_eq!(rig.client.get_at(0, "/v1/queries/00").unwrap().status, 503);
+    let perhaps_new = rig.client_with(&format!("tp_{:064}", 0));
+    assert_eq!(perhaps_new.get_at(0, "/v1/whoami").unwrap().status, 503);
 
     // The registry comes back with the answers, since both are in the ledger.
     fs::remove_dir_all(rig.path("data/q3")).unwrap();
