@@ -27,7 +27,7 @@ pub(super) fn derive_from_seed(dir: &Path, plan: &Plan, fleet: &mut Fleet) -> Re
         let config = QuerierConfig::load(path)?;
         let mut params = CertificateParams::new([config.listen_https.ip().to_string()])?;
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         fs::write(&config.tls_cert, params.signed_by(&key, &authority)?.pem())?;
         fs::write(&config.tls_key, key.serialize_pem())?;
         QuerierConfig { first_token_hash: token::hash(&fleet.token), ..config }.save(path)?;

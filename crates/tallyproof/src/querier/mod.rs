@@ -25,6 +25,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tallyproof_ledger::{Gate, Ledger, PeerTls};
 use tallyproof_net::{Link, UdpLink};
 use tallyproof_registry::{QuerierId, Registry, SecretKey};
+use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 
@@ -44,7 +45,11 @@ const REPLY_WITHIN: Duration = Duration::from_millis(4600);
 /// How long a request may wait for the other queriers, other than to save an answer.
 const LEDGER_WAIT: Duration = Duration::from_millis(2000);
 /// The work here is light, and more threads would only wake each other.
-const WORKER_THREADS: usize = 4;
+const API_THREADS: usize = 3;
+const LEDGER_THREADS: usize = 2;
+/// A connection that sends no request for this long is closed, so that idlers cannot pile up.
+const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(10);
+const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(600);
 
 /// Serves until SIGTERM or SIGINT, and then finishes the questions in flight.
 pub fn run<L: Link>(
@@ -52,12 +57,14 @@ pub fn run<L: Link>(
     wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
     gate: Arc<dyn Gate>,
 ) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(WORKER_THREADS)
-        .enable_all()
-        .build()?;
-    let outcome = runtime.block_on(serve(config, wrap_link, gate));
-    runtime.shutdown_timeout(Duration::from_secs(1));
+    let runtime = |name: &str, threads| {
+        Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
+    };
+    // Apart, so that a crowd of TLS handshakes cannot delay a heartbeat and cause an election.
+    let (api, ledger) = (runtime("api", API_THREADS)?, runtime("ledger", LEDGER_THREADS)?);
+    let outcome = api.block_on(serve(config, wrap_link, gate, ledger.handle()));
+    api.shutdown_timeout(Duration::from_secs(1));
+    ledger.shutdown_timeout(Duration::from_secs(1));
     outcome
 }
 
@@ -115,6 +122,7 @@ async fn serve<L: Link>(
     config: QuerierConfig,
     wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
     gate: Arc<dyn Gate>,
+    ledger_runtime: &Handle,
 ) -> Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -128,8 +136,8 @@ async fn serve<L: Link>(
         .await
         .with_context(|| format!("cannot listen on {}", config.listen_https))?;
 
-    let ledger =
-        Ledger::open(tallyproof_ledger::Config { gate, ..ledger_config(&config)? }).await?;
+    let settings = tallyproof_ledger::Config { gate, ..ledger_config(&config)? };
+    let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
     let (overlay, proofs) = Overlay::start(key.clone(), id, registry.clone(), link, wrap_link)?;
     let service = Arc::new(Service {
         ledger,
@@ -149,6 +157,8 @@ async fn serve<L: Link>(
 
     let handle = axum_server::Handle::new();
     let server = axum_server::from_tcp(listener.into_std()?)?.acceptor(tls).handle(handle.clone());
+    let mut server = server.first_request_timeout(FIRST_REQUEST_WITHIN);
+    server.http_builder().http1().header_read_timeout(NEXT_REQUEST_WITHIN);
     let mut serving = tokio::spawn(server.serve(api::router(service.clone()).into_make_service()));
     tracing::info!(name = service.config.name, listen = %service.config.listen_https, "serving");
     let outcome = tokio::select! {

@@ -20,7 +20,7 @@ pub struct Pem {
 
 impl Authority {
     pub fn generate() -> Result<Self> {
-        Self::with_key(KeyPair::generate()?)
+        Self::with_key(new_key()?)
     }
 
     /// Its name never changes, so the key is all that it takes to issue under the first `ca.pem`.
@@ -47,9 +47,14 @@ impl Authority {
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(Pem { cert: params.signed_by(&key, &self.issuer)?.pem(), key: key.serialize_pem() })
     }
+}
+
+/// P-256, because a handshake with rcgen's default, P-384, costs several times as much.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn params(common_name: &str, hosts: Vec<String>) -> Result<CertificateParams> {
