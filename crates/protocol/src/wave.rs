@@ -17,6 +17,8 @@ pub struct Wave {
     /// Whether relays report to all their parents. If not, each reports to its [`first_parent`],
     /// and a witness climbs one chain from each of its store's relays, at a third of the cost.
     pub every_path: bool,
+    /// The time over which relays spread the asking of their stores.
+    pub period_ms: u16,
     /// Which [`Bulletin`]'s quarantine is in force. A relay that has another enforces none, so
     /// that missing a bulletin can never keep an honest relay shut out.
     pub quarantine_epoch: u64,

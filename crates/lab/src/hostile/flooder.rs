@@ -107,6 +107,7 @@ impl Flooder {
                 width,
                 again: true,
                 every_path: true,
+                period_ms: 0,
                 quarantine_epoch: 0,
             },
             signature,

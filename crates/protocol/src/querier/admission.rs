@@ -13,7 +13,7 @@ use crate::{QUERY_LIFETIME, Time};
 /// Until the relays have shown what they can do, they get this many agents' worth of questions.
 const FIRST_WINDOW_AGENTS: f64 = 8e6;
 const SMALLEST_FIRST_WINDOW: f64 = 20.0;
-const SMALLEST_WINDOW: f64 = 8.0;
+const SMALLEST_WINDOW: f64 = 4.0;
 const LARGEST_WINDOW: f64 = 500.0;
 
 const SHRINK: f64 = 0.85;
@@ -22,7 +22,11 @@ const GROW: f64 = 0.25;
 /// Waves that were late together are one piece of news.
 const SHRINK_GAP: Duration = Duration::from_millis(500);
 
+/// With nothing late, the window returns to its first width at this rate, used or not.
+const REOPENING_PER_S: f64 = 1.0;
+
 pub struct Admission {
+    first_window: f64,
     window: f64,
     shrunk_at: Time,
     /// How many each querier has in flight, and when it said so.
@@ -33,7 +37,12 @@ impl Admission {
     pub fn new(registered: u32) -> Self {
         let window = FIRST_WINDOW_AGENTS / f64::from(registered.max(1));
         let window = window.clamp(SMALLEST_FIRST_WINDOW, LARGEST_WINDOW);
-        Self { window, shrunk_at: Time::default(), in_flight: BTreeMap::new() }
+        Self {
+            first_window: window,
+            window,
+            shrunk_at: Time::default(),
+            in_flight: BTreeMap::new(),
+        }
     }
 
     pub fn has_room(&self, now: Time) -> bool {
@@ -41,7 +50,7 @@ impl Admission {
     }
 
     pub fn room(&self, now: Time) -> usize {
-        (self.window - self.in_flight(now)).ceil() as usize
+        (self.window(now) - self.in_flight(now)).ceil() as usize
     }
 
     pub fn apply(&mut self, now: Time, note: &AdmissionNote) {
@@ -53,11 +62,19 @@ impl Admission {
             AdmissionNote::Late if self.in_flight(now) < SMALLEST_WINDOW => {}
             AdmissionNote::Late if now - self.shrunk_at < SHRINK_GAP => {}
             AdmissionNote::Late => {
-                self.window = (self.window.min(self.in_flight(now)) * SHRINK).max(SMALLEST_WINDOW);
+                self.window =
+                    (self.window(now).min(self.in_flight(now)) * SHRINK).max(SMALLEST_WINDOW);
                 self.shrunk_at = now;
             }
+            // A window that is not being used has not been shown to be safe.
+            AdmissionNote::Prompt if self.in_flight(now) < self.window / 2.0 => {}
             AdmissionNote::Prompt => self.window = (self.window + GROW).min(LARGEST_WINDOW),
         }
+    }
+
+    fn window(&self, now: Time) -> f64 {
+        let reopened = self.window + REOPENING_PER_S * (now - self.shrunk_at).as_secs_f64();
+        self.window.max(reopened.min(self.first_window))
     }
 
     /// A querier that has said nothing for a query's lifetime has none in flight, or is dead.

@@ -10,12 +10,12 @@ use tallyproof_sketch::{
 
 use super::{
     collection::Collection,
-    convoy::Convoys,
     lookout::Lookout,
     note::Note,
     pace::{Pace, Progress, Step},
     roster::Roster,
     store_watch::Look,
+    tempo::Tempo,
 };
 use crate::{QUERY_LIFETIME, Time, Wave, brief::Brief};
 
@@ -42,11 +42,6 @@ pub struct Inquiry {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
-    /// The next wave is waiting for its convoy.
-    Holding {
-        until: Time,
-        again: bool,
-    },
     Collecting {
         review_at: Time,
     },
@@ -112,7 +107,7 @@ impl Inquiry {
             ),
             pace: Pace::new(now, budget.min(QUERY_LIFETIME), registered, lookout.usual_silence),
             look,
-            stage: Stage::Holding { until: now, again: false },
+            stage: Stage::Collecting { review_at: now },
             asked_at_unix_ms: unix_ms,
             asked_at: now,
             round: 0,
@@ -120,20 +115,22 @@ impl Inquiry {
         }
     }
 
-    /// A wave is not held so long that it has too little time to come back.
-    fn hold(&mut self, now: Time, again: bool, convoys: &Convoys) {
-        let latest = now + (self.pace.deadline() - now) / 2;
-        let until = convoys.departure(now, self.pace.share_asked()).min(latest);
-        self.stage = Stage::Holding { until, again };
-    }
-
-    pub fn depart(&mut self, now: Time, again: bool, quarantine_epoch: u64) -> Wave {
-        self.pace.depart(now);
+    pub fn next_wave(&mut self, now: Time, again: bool, lookout: &Lookout) -> Wave {
+        let period = lookout.tempo.period_for(self.pace.share_asked());
+        self.pace.begin_wave(now, period);
         self.stage = Stage::Collecting { review_at: self.pace.deadline().min(now + REVIEW_GAP) };
         self.reviewed_at = now;
-        let (round, query, width) = (self.round, self.collection.query.clone(), self.pace.width);
+        let round = self.round;
         self.round = round.saturating_add(1);
-        Wave { round, query, width, again, every_path: self.pace.every_path, quarantine_epoch }
+        Wave {
+            round,
+            query: self.collection.query.clone(),
+            width: self.pace.width,
+            again,
+            every_path: self.pace.every_path,
+            period_ms: self.pace.period().as_millis() as u16,
+            quarantine_epoch: lookout.quarantine_epoch,
+        }
     }
 
     pub fn wake_at(&self) -> Time {
@@ -144,7 +141,7 @@ impl Inquiry {
                 review_at.min(self.reviewed_at + REVIEW_GAP)
             }
             Stage::Collecting { review_at } => review_at,
-            Stage::Holding { until, .. } | Stage::Lingering { until } => until,
+            Stage::Lingering { until } => until,
         }
     }
 
@@ -152,18 +149,18 @@ impl Inquiry {
         &mut self,
         now: Time,
         rivals: u32,
-        convoys: &mut Convoys,
+        tempo: &mut Tempo,
     ) -> (Step, Progress, Vec<Note>) {
         self.collection.call_roll(self.pace.width);
         let progress =
             Progress { rivals, ..self.collection.progress(self.pace.width, self.pace.narrower) };
-        let took = self.pace.take_timing(now, &progress);
-        let notes = took.map_or_else(Vec::new, |took| convoys.time(self.pace.share_asked(), took));
-        let step = self.pace.step(now, &progress, convoys.sweep());
+        let timing = self.pace.take_timing(now, &progress);
+        let notes = timing.map_or_else(Vec::new, |timing| tempo.notes(&timing));
+        let step = self.pace.step(now, &progress, tempo);
         self.reviewed_at = now;
         match step {
             Step::WaitUntil(review_at) => self.stage = Stage::Collecting { review_at },
-            Step::Widen | Step::Repeat => self.hold(now, step == Step::Repeat, convoys),
+            Step::Widen | Step::Repeat => {}
             Step::Finish { .. } => self.stage = Stage::Lingering { until: now + LINGER },
         }
         (step, progress, notes)

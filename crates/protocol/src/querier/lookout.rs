@@ -5,8 +5,8 @@ use tallyproof_registry::RelayId;
 use tallyproof_sketch::Proof;
 
 use super::{
-    admission::Admission, convoy::Convoys, droppers::Droppers, note::Note, recall::Recall,
-    roster::Roster, store_watch::StoreWatch,
+    admission::Admission, droppers::Droppers, note::Note, recall::Recall, roster::Roster,
+    store_watch::StoreWatch, tempo::Tempo,
 };
 use crate::Time;
 
@@ -19,7 +19,7 @@ pub struct Lookout {
     pub recall: Recall,
     pub stores: StoreWatch,
     pub droppers: Droppers,
-    pub convoys: Convoys,
+    pub tempo: Tempo,
     pub admission: Admission,
     pub quarantine_epoch: u64,
     pub quarantined: BTreeMap<RelayId, Proof>,
@@ -32,7 +32,7 @@ impl Lookout {
             recall: Recall::default(),
             stores: StoreWatch::new(now, rng),
             droppers: Droppers::default(),
-            convoys: Convoys::default(),
+            tempo: Tempo::new(registered),
             admission: Admission::new(registered),
             quarantine_epoch: 0,
             quarantined: BTreeMap::new(),
@@ -44,7 +44,7 @@ impl Lookout {
         for note in notes {
             match note {
                 Note::Admission(note) => self.admission.apply(now, note),
-                Note::Convoy(note) => self.convoys.apply(now, note),
+                Note::Period(period) => self.tempo.apply(*period),
                 Note::Recall(note) => self.recall.apply(now, note),
                 Note::Stores(note) => self.stores.apply(now, note, roster, rng),
                 Note::Relays(note) => self.droppers.apply(now, note, &roster.registry),

@@ -2,7 +2,7 @@
 
 mod admission;
 mod collection;
-mod convoy;
+
 mod droppers;
 mod inquiry;
 mod lookout;
@@ -11,6 +11,7 @@ mod pace;
 mod recall;
 mod roster;
 mod store_watch;
+mod tempo;
 
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -196,10 +197,8 @@ impl Querier {
     }
 
     fn send_wave(&mut self, now: Time, at: usize, again: bool, out: &mut Outbox) {
-        let wave = self.inquiries[at].depart(now, again, self.lookout.quarantine_epoch);
+        let wave = self.inquiries[at].next_wave(now, again, &self.lookout);
         self.send_down(&Down::Wave(wave.signed(&self.fleet)), out);
-        let leaving = self.lookout.convoys.leaving(self.inquiries[at].pace.share_asked());
-        self.share(now, leaving.map(Note::Convoy).as_slice(), out);
     }
 
     fn send_down(&self, message: &Down, out: &mut Outbox) {
@@ -228,10 +227,12 @@ impl Querier {
     fn review(&mut self, now: Time, at: usize, out: &mut Outbox) {
         let rivals = self.inquiries.len() as u32 - 1;
         let (step, progress, notes) =
-            self.inquiries[at].review(now, rivals, &mut self.lookout.convoys);
+            self.inquiries[at].review(now, rivals, &mut self.lookout.tempo);
         self.share(now, &notes, out);
-        if let Step::Finish { complete } = step {
-            self.finish(now, at, complete, &progress, out);
+        match step {
+            Step::WaitUntil(_) => {}
+            Step::Widen | Step::Repeat => self.send_wave(now, at, step == Step::Repeat, out),
+            Step::Finish { complete } => self.finish(now, at, complete, &progress, out),
         }
     }
 
@@ -246,6 +247,7 @@ impl Querier {
         let Inquiry { collection, look, pace, .. } = &self.inquiries[at];
         let mut notes = self.lookout.stores.notes(look, collection, pace.width);
         notes.extend(self.lookout.recall.notes(collection, collection.view(pace.width).cutoff));
+        notes.extend(pace.was_crushed(progress).then_some(Note::Admission(AdmissionNote::Late)));
         notes.push(self.in_flight_note());
         self.share(now, &notes, out);
         let silence = progress.missing as f64 / progress.summoned.max(1) as f64;
@@ -305,7 +307,6 @@ impl Node for Querier {
         for at in (0..self.inquiries.len()).rev() {
             while self.inquiries.get(at).is_some_and(|inquiry| inquiry.wake_at() <= now) {
                 match self.inquiries[at].stage {
-                    Stage::Holding { again, .. } => self.send_wave(now, at, again, out),
                     Stage::Collecting { .. } => self.review(now, at, out),
                     Stage::Lingering { .. } => self.close(now, at, out),
                 }

@@ -17,7 +17,8 @@ pub enum Note {
     Recall(RecallNote),
     Stores(StoreNote),
     Relays(RelayNote),
-    Convoy(ConvoyNote),
+    /// How long a sweep of the fleet should be spread over, to judge by one.
+    Period(Duration),
     Admission(AdmissionNote),
 }
 
@@ -51,17 +52,9 @@ pub enum RelayNote {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ConvoyNote {
-    /// A wide wave has just left, and will keep the relays busy for this long.
-    Leaving(Duration),
-    /// A sweep of the whole fleet took this much longer than a round trip.
-    Swept(Duration),
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdmissionNote {
     InFlight(QuerierId, u8),
-    /// A wave has come back, after queueing for too long or without.
+    /// A wave has queued for too long, or been lost in the crush. Or it has not.
     Late,
     Prompt,
 }

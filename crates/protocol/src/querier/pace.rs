@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use tallyproof_sketch::{Cutoff, expected_calls, sketch_size};
 
+use super::tempo::{Tempo, Timing};
 use crate::{SCOUT_PATIENCE, Time};
 
-/// The first wave covers this many sketches' worth of agents. Fewer would tell too little about
+/// The first wave covers this share of the fleet, and between so many sketches' worth of agents.
+/// Fewer would tell too little about
 /// how wide the second must be, and more would be wasted on a question that most hosts match.
-const FIRST_WAVE_SKETCHES: f64 = 2.0;
+const FIRST_WAVE_SHARE: f64 = 1.0 / 160.0;
+const FIRST_WAVE_SKETCHES: [f64; 2] = [2.0, 4.0];
 
 /// However few matches a wave finds, the next is at most this much wider, so that a wrong guess
 /// cannot make the whole of a large fleet testify.
@@ -103,11 +106,15 @@ pub struct Pace {
     missing_before: Option<usize>,
     first_repeated_at: Time,
     vain_repeats: u8,
+    /// Whether any call has come in long after it was due.
+    has_straggled: bool,
 }
 
 #[derive(Clone, Copy)]
 struct WaveClock {
     sent_at: Time,
+    /// The time over which the relays spread it.
+    period: Duration,
     /// The fewest that have been missing, and since when.
     fewest_missing: Option<(usize, Time)>,
     /// Since when no more have been missing than usual.
@@ -126,20 +133,32 @@ impl Pace {
             asked_at: now,
             deadline: now + budget,
             round_trip: None,
-            wave: WaveClock::new(now),
+            wave: WaveClock::new(now, Duration::ZERO),
             missing_before: None,
             first_repeated_at: now,
             vain_repeats: 0,
+            has_straggled: false,
         }
     }
 
     pub fn first_width(registered: u32) -> Cutoff {
-        width_of(FIRST_WAVE_SKETCHES * sketch_size(registered) as f64, registered)
+        let [least, most] = FIRST_WAVE_SKETCHES.map(|n| n * sketch_size(registered) as f64);
+        width_of((f64::from(registered) * FIRST_WAVE_SHARE).clamp(least, most), registered)
     }
 
-    /// The latest wave, which has been held back, leaves now.
-    pub fn depart(&mut self, now: Time) {
-        self.wave = WaveClock::new(now);
+    /// A wave is not spread so thin that it has too little time to come back.
+    pub fn begin_wave(&mut self, now: Time, period: Duration) {
+        self.wave = WaveClock::new(now, period.min((self.deadline - now) / 2));
+    }
+
+    pub fn period(&self) -> Duration {
+        self.wave.period
+    }
+
+    /// Whether an alarm looks like congestion. What is hidden stays hidden, but what is lost in a
+    /// crush comes late, or not at all.
+    pub fn was_crushed(&self, progress: &Progress) -> bool {
+        progress.is_alarming && (self.has_straggled || progress.missing == progress.summoned)
     }
 
     /// The share of the fleet that the latest wave asks.
@@ -153,18 +172,22 @@ impl Pace {
     }
 
     /// How long the bulk of the latest wave took, at the moment that it has come back.
-    pub fn take_timing(&mut self, now: Time, progress: &Progress) -> Option<Duration> {
+    pub fn take_timing(&mut self, now: Time, progress: &Progress) -> Option<Timing> {
         let is_news = !self.wave.has_bulk && self.can_time(progress) && progress.arrived() >= BULK;
         self.wave.has_bulk |= is_news;
-        is_news.then(|| now - self.wave.sent_at)
+        is_news.then(|| Timing {
+            share_asked: self.share_asked(),
+            period: self.wave.period,
+            arrived: progress.arrived(),
+            took: now - self.wave.sent_at,
+        })
     }
 
     fn can_time(&self, progress: &Progress) -> bool {
         self.missing_before.is_none() && progress.newly_summoned >= CALLS_TO_TIME_BY
     }
 
-    /// `queueing` is how long a wave may have to wait behind other queries' work.
-    pub fn step(&mut self, now: Time, progress: &Progress, queueing: Duration) -> Step {
+    pub fn step(&mut self, now: Time, progress: &Progress, tempo: &Tempo) -> Step {
         let is_wide_enough = progress.is_full || self.width == Cutoff::ALL;
         let arrived = progress.arrived();
         if now >= self.deadline {
@@ -173,7 +196,8 @@ impl Pace {
         if arrived >= BULK {
             // After a repeat there is no telling which sending is being answered.
             let since_repeat = (now - self.wave.sent_at).max(ROUND_TRIP_GUESS);
-            self.round_trip.get_or_insert((now - self.asked_at).min(since_repeat));
+            let took = (now - self.asked_at).min(since_repeat);
+            self.round_trip.get_or_insert(took.saturating_sub(self.wave.period.mul_f64(BULK)));
         }
         let can_time = self.can_time(progress);
 
@@ -186,12 +210,12 @@ impl Pace {
             }
         }
 
-        if let Some(due) = self.insist_at(progress, queueing).filter(|_| is_wide_enough) {
+        if let Some(due) = self.insist_at(progress, tempo.period).filter(|_| is_wide_enough) {
             return if now < due { Step::WaitUntil(due) } else { self.repeat(now, progress) };
         }
 
         let is_all_in = !progress.is_alarming && progress.missing <= self.usually_missing(progress);
-        let settled_at = self.settled_at(now, progress, is_all_in, queueing);
+        let settled_at = self.settled_at(now, progress, is_all_in, tempo);
         if now < settled_at {
             return Step::WaitUntil(settled_at.min(self.deadline));
         }
@@ -229,20 +253,25 @@ impl Pace {
         now: Time,
         progress: &Progress,
         is_all_in: bool,
-        queueing: Duration,
+        tempo: &Tempo,
     ) -> Time {
         let (can_time, arrived) = (self.can_time(progress), progress.arrived());
-        let WaveClock { sent_at, fewest_missing, all_in_at, .. } = &mut self.wave;
+        let WaveClock { sent_at, period, fewest_missing, all_in_at, .. } = &mut self.wave;
+        // Waits are measured from when the last store was asked.
+        let sent_at = &(*sent_at + *period);
         let round_trip = self.round_trip.unwrap_or(ROUND_TRIP_GUESS);
+        let fastest = tempo.fastest_round_trip().unwrap_or(round_trip);
         let fewest = fewest_missing.get_or_insert((progress.missing, now));
         if progress.missing < fewest.0 {
             *fewest = (progress.missing, now);
+            self.has_straggled |= now > *sent_at + fastest * 4;
         }
 
         if is_all_in {
             // Whoever can trickle in witnesses must not be able to hold the answer up.
             let all_in_at = *all_in_at.get_or_insert(now);
             let last = progress.last_news_at.min(all_in_at + (all_in_at - *sent_at) / 2);
+            let last = if period.is_zero() { last } else { last.max(*sent_at + fastest) };
             let lull_ends = last + SHORT_LULL + (last - *sent_at) / 10;
             // A relay that its scouts have shown to be alone asks again, and that takes this long.
             let scouts_done = self.asked_at + SCOUT_PATIENCE + round_trip * 3 / 2 + SHORT_LULL;
@@ -251,7 +280,7 @@ impl Pace {
             if is_timed { lull_ends } else { lull_ends.max(*sent_at + round_trip + 2 * SHORT_LULL) }
         } else {
             // A wave of which little has come back is more likely slow than lost.
-            let slack = if arrived < BULK { round_trip + queueing } else { Duration::ZERO };
+            let slack = if arrived < BULK { round_trip + tempo.period } else { Duration::ZERO };
             let last = fewest.1.max(*sent_at + round_trip + slack);
             let lull_ends = last + LONG_LULL.max((last - *sent_at) / 2);
             // A relay that trickles must not put off a repeat that has good hope of helping.
@@ -283,7 +312,7 @@ impl Pace {
         self.width = self.width_for(matches / sampled, heard).clamp(least, most);
         self.every_path |= self.width == Cutoff::ALL
             && matches / sampled < sketch_size(self.registered) as f64 / 2.0;
-        (self.wave, self.missing_before, self.vain_repeats) = (WaveClock::new(now), None, 0);
+        (self.missing_before, self.vain_repeats) = (None, 0);
         Step::Widen
     }
 
@@ -314,18 +343,17 @@ impl Pace {
     }
 
     fn repeat(&mut self, now: Time, progress: &Progress) -> Step {
-        if self.missing_before.is_none() {
+        if self.missing_before.replace(progress.missing).is_none() {
             self.first_repeated_at = now;
         }
-        (self.wave, self.missing_before) = (WaveClock::new(now), Some(progress.missing));
         self.every_path = true;
         Step::Repeat
     }
 }
 
 impl WaveClock {
-    fn new(sent_at: Time) -> Self {
-        Self { sent_at, fewest_missing: None, all_in_at: None, has_bulk: false }
+    fn new(sent_at: Time, period: Duration) -> Self {
+        Self { sent_at, period, fewest_missing: None, all_in_at: None, has_bulk: false }
     }
 }
 

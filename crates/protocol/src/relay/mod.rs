@@ -1,16 +1,18 @@
 //! The relay: passes waves down, and passes up the witnesses that it has verified.
 
+mod carousel;
 mod neighbours;
 mod passing;
 mod stores;
+mod sweep;
 
-use std::{collections::VecDeque, net::SocketAddr};
+use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyproof_registry::{AgentId, Chart, RelayId, SecretKey};
 use tallyproof_sketch::{QueryId, Witness};
 
-use self::{neighbours::Neighbours, passing::Passing, stores::Stores};
+use self::{carousel::Carousel, neighbours::Neighbours, passing::Passing, stores::Stores};
 use crate::{
     Bulletin, Node, Outbox, QUERY_LIFETIME, Signed, Time, Wave, copies,
     freshness::Freshness,
@@ -25,6 +27,7 @@ pub struct Relay {
     chart: Chart,
     neighbours: Neighbours,
     stores: Stores,
+    carousel: Carousel,
     /// Oldest first.
     queries: VecDeque<Passing>,
     seen: Freshness<1024>,
@@ -45,6 +48,7 @@ impl Relay {
             key,
             chart,
             stores,
+            carousel: Carousel::default(),
             queries: VecDeque::new(),
             seen: Freshness::default(),
             news: Bulletin::default(),
@@ -58,6 +62,7 @@ impl Relay {
     pub fn update(&mut self, chart: Chart) {
         self.neighbours = Neighbours::new(&self.key, &chart);
         self.stores.update(&chart);
+        self.queries.iter_mut().for_each(|passing| passing.sweep.keep_only(&self.stores.stores));
         self.chart = chart;
     }
 
@@ -93,6 +98,13 @@ impl Relay {
                 };
                 (is_news && allowance.spend(now) && signed.is_by(fleet)).then_some(())?;
                 self.begin_round(now, signed, frame.id);
+                let carousel =
+                    self.carousel.join(now, Duration::from_millis(signed.content.period_ms.into()));
+                find(&mut self.queries, query.id)?.sweep.begin_round(
+                    signed,
+                    &self.stores.stores,
+                    carousel,
+                );
             }
             Down::Bulletin(signed) => {
                 let Bulletin { registry_version, quarantine_epoch, .. } = signed.content;
@@ -160,7 +172,8 @@ impl Relay {
                     .take_witness(witness, &self.chart.agent_key(agent)?);
             }
             (FromAgent::Missing { query, relays }, _) => {
-                self.stores.take_missing(&mut find(&mut self.queries, query)?.sweep, agent, relays);
+                let sweep = &mut find(&mut self.queries, query)?.sweep;
+                sweep.take_missing(now, self.stores.of(agent)?, agent, relays);
             }
         }
         Some(())
@@ -200,16 +213,12 @@ impl Node for Relay {
         }
         // Left until now so that waves which arrived together share their datagrams.
         let sweeps = self.queries.iter_mut().map(|passing| &mut passing.sweep);
-        let mut due: Vec<_> = sweeps.filter(|sweep| sweep.is_due).collect();
-        if !due.is_empty() {
-            self.stores.ask(&mut due, out);
-        }
+        let mut unfinished: Vec<_> = sweeps.filter(|sweep| sweep.due_at().is_some()).collect();
+        sweep::ask(now, &self.stores.stores, &mut unfinished, out);
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let due = |passing: &Passing| {
-            if passing.sweep.is_due { Some(passing.arrived_at) } else { passing.report_at() }
-        };
-        self.queries.iter().flat_map(|passing| [due(passing), passing.accuse_at()]).flatten().min()
+        let timers = |p: &Passing| [p.sweep.due_at(), p.report_at(), p.accuse_at()];
+        self.queries.iter().flat_map(timers).flatten().min()
     }
 }

@@ -6,7 +6,7 @@ use std::{
 use tallyproof_registry::{AgentId, PublicKey, RelayId, SecretKey};
 use tallyproof_sketch::{Report, Witness};
 
-use super::stores::Sweep;
+use super::sweep::Sweep;
 use crate::{
     Signed, Time, Wave,
     intake::{Intake, Taken},
@@ -47,12 +47,10 @@ pub struct Passing {
 
 impl Passing {
     pub fn new(now: Time, signed: &Signed<Wave>, parent: u32) -> Self {
-        let mut sweep = Sweep::default();
-        sweep.begin_round(signed);
         Self {
             wave: signed.content.clone(),
             intake: Intake::new(&signed.content.query),
-            sweep,
+            sweep: Sweep::new(signed.content.query.id),
             caught: Vec::new(),
             arrived_at: now,
             brought_by: [parent].into(),
@@ -65,7 +63,7 @@ impl Passing {
 
     pub fn begin_round(&mut self, signed: &Signed<Wave>) {
         let earlier = std::mem::replace(&mut self.wave, signed.content.clone());
-        self.sweep.begin_round(signed);
+
         let has_new_paths = self.wave.every_path && !earlier.every_path;
         if self.wave.again || (has_new_paths && earlier.width.share() > WORTH_REPORTING_AGAIN) {
             self.unreported = self.intake.sketch.iter().map(|(_, witness)| witness.agent).collect();
