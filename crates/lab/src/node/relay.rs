@@ -8,6 +8,10 @@ use tallyproof_registry::SecretKey;
 use super::Wiring;
 use crate::hostile::{DEFAULT_FLOOD_MBIT_S, Hostile, Mode};
 
+/// The relays that serve stores are nine in ten processes, and are busy all at once. At equal
+/// priority they starve the few that must read what they send, which a real fleet's do not.
+const SWEEPING_NICENESS: i32 = 12;
+
 pub(super) fn run(config: &Path, wiring: Wiring) -> Result<()> {
     let config = RelayConfig::load(config)?;
     let ordered = &Cell::new(None);
@@ -18,7 +22,13 @@ pub(super) fn run(config: &Path, wiring: Wiring) -> Result<()> {
                 ordered.set(faults.hostile.map(|mode| (mode, faults.flood_mbit_s)))
             })
         },
-        |relay, key, _| Corruptible { relay, key: key.clone(), ordered, hostile: None },
+        |relay, key, _| {
+            if !relay.chart().stores.is_empty() {
+                // Only slower without it, so it does not matter if this fails.
+                let _ = rustix::process::nice(SWEEPING_NICENESS);
+            }
+            Corruptible { relay, key: key.clone(), ordered, hostile: None }
+        },
     )
 }
 

@@ -11,8 +11,8 @@ use super::note::AdmissionNote;
 use crate::{QUERY_LIFETIME, Time};
 
 /// Until the relays have shown what they can do, they get this many agents' worth of questions.
-const FIRST_WINDOW_AGENTS: f64 = 8e6;
-const SMALLEST_FIRST_WINDOW: f64 = 20.0;
+const FIRST_WINDOW_AGENTS: f64 = 6.4e6;
+const SMALLEST_FIRST_WINDOW: f64 = 16.0;
 const SMALLEST_WINDOW: f64 = 4.0;
 const LARGEST_WINDOW: f64 = 500.0;
 
@@ -92,7 +92,7 @@ mod tests {
     fn lateness_closes_the_window_and_it_opens_as_soon_as_questions_finish() {
         let now = Duration::from_secs(1).into();
         let mut admission = Admission::new(400_000);
-        (0..4).for_each(|id| admission.apply(now, &AdmissionNote::InFlight(QuerierId(id), 4)));
+        (0..4).for_each(|id| admission.apply(now, &AdmissionNote::InFlight(QuerierId(id), 3)));
         assert!(admission.has_room(now));
         admission.apply(now, &AdmissionNote::Late);
         assert!(!admission.has_room(now));

@@ -16,10 +16,11 @@ use super::{
 };
 use crate::{Time, first_parent};
 
-/// A relay is named after missing this many chances in a row. An honest one misses about one
-/// query in 300, so one query counts for no more than half.
+/// A relay is named after missing this many queries in a row. An honest one misses one in 150.
 const MISSES_TO_NAME: u8 = 4;
-const MOST_MISSES_PER_QUERY: usize = 2;
+
+/// A query counts twice if the relay had this many witnesses to report, and so several reports.
+const CHANCES_THAT_COUNT_TWICE: usize = 5;
 
 /// One hostile parent can deny having heard a relay, so this many must agree.
 const PARENTS_TO_NAME: u32 = 2;
@@ -81,7 +82,7 @@ impl Droppers {
                 0 | 1 => u8::MAX,
                 parents => 1 << first_parent(&collection.query.id, relay, parents),
             };
-            RelayNote::Silent(relay, n.min(MOST_MISSES_PER_QUERY) as u8, parents)
+            RelayNote::Silent(relay, 1 + u8::from(n >= CHANCES_THAT_COUNT_TWICE), parents)
         };
         (cleared.copied().map(RelayNote::Heard))
             .chain(missed_chances(collection, view).into_iter().map(silent))

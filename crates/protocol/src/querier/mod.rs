@@ -249,8 +249,8 @@ impl Querier {
         notes.extend(self.lookout.recall.notes(collection, collection.view(pace.width).cutoff));
         notes.extend(pace.was_crushed(progress).then_some(Note::Admission(AdmissionNote::Late)));
         notes.push(self.in_flight_note());
+        let silence = pace.lasting_silence(progress);
         self.share(now, &notes, out);
-        let silence = progress.missing as f64 / progress.summoned.max(1) as f64;
         self.lookout.learn_silence(silence, &self.roster);
 
         let result = self.inquiries[at].conclude(

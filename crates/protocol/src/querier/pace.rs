@@ -183,6 +183,13 @@ impl Pace {
         })
     }
 
+    /// The share of calls that asking again would not bring in. The one call that is let go without
+    /// asking again must not count, or each such loss would excuse a greater one.
+    pub fn lasting_silence(&self, progress: &Progress) -> f64 {
+        let let_go = usize::from(self.missing_before.is_none());
+        progress.missing.saturating_sub(let_go) as f64 / progress.summoned.max(1) as f64
+    }
+
     fn can_time(&self, progress: &Progress) -> bool {
         self.missing_before.is_none() && progress.newly_summoned >= CALLS_TO_TIME_BY
     }
@@ -293,7 +300,7 @@ impl Pace {
 
     fn usually_missing(&self, progress: &Progress) -> usize {
         let mean = self.usual_silence * progress.summoned as f64;
-        (1.0 + mean + 2.5 * mean.sqrt()) as usize
+        (1.0 + mean + 3.0 * mean.sqrt()) as usize
     }
 
     /// `sampled` is the share of the fleet that the matches came from, and `heard` the share of

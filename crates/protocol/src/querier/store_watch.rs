@@ -33,6 +33,9 @@ const LONGEST_TURN: Duration = Duration::from_secs(38);
 const IDLE_WAIT: Duration = Duration::from_secs(7);
 const SECOND_LOOK_WAIT: Duration = Duration::from_secs(1);
 
+/// One second look settles this many doubts, so they can wait longer for a question to come by.
+const FEW_DOUBTS: usize = 8;
+
 /// A third of the stores, which bounds the witnesses that one query carries for them.
 const MAX_GROUPS: usize = 22;
 
@@ -92,8 +95,10 @@ impl StoreWatch {
         let oldest_turn = *self.turns.iter().min().expect("there are groups");
         let mut due = (self.last_turn_at + IDLE_WAIT).min(oldest_turn + LONGEST_TURN);
         let mut spread = Duration::from_secs(2);
-        if self.doubts.values().any(|doubt| doubt.wants_second_look) {
-            (due, spread) = (due.min(self.last_turn_at + SECOND_LOOK_WAIT), SECOND_LOOK_WAIT / 2);
+        let doubts = self.doubts.values().filter(|doubt| doubt.wants_second_look).count();
+        if doubts > 0 {
+            let wait = SECOND_LOOK_WAIT * if doubts <= FEW_DOUBTS { 3 } else { 1 };
+            (due, spread) = (due.min(self.last_turn_at + wait), SECOND_LOOK_WAIT / 2);
         }
         due.max(self.checking_until) + spread.mul_f64(self.jitter)
     }
@@ -111,7 +116,7 @@ impl StoreWatch {
         let mut oldest_first: Vec<_> = self.turns.iter().zip(0..).collect();
         oldest_first.sort_unstable();
         let owed = (now - self.last_turn_at).div_duration_f64(ROTATION) * STORE_GROUPS as f64;
-        let overdue = self.turns.iter().filter(|&&turn| now - turn >= LONGEST_TURN - IDLE_WAIT / 2);
+        let overdue = self.turns.iter().filter(|&&turn| now - turn >= ROTATION);
         let groups = (owed as usize + 1).max(overdue.count()).min(MAX_GROUPS);
         let turn = oldest_first[..groups].iter().fold(0, |mask, (_, group)| mask | 1 << group);
 
