@@ -2,7 +2,7 @@
 
 **Problem.** No signed question may cost an agent more than 10 ms or 10 MB, and the lab evaluates each question up to
 400,000 times on hosts that are not in any cache. The first version (622ffc3) handed both jobs to the `cel`
-crate's interpreter. Figures here are from a shared 32-core machine with a load average between 5 and 25.
+crate's interpreter. Figures here are from a shared 32-core machine with a load average between 5 and 25, unless they say otherwise.
 
     cargo run --release -p tallyproof-question --example evaluation_speed
     cargo run --release -p tallyproof-question --example worst_questions
@@ -43,8 +43,8 @@ took off another 15% or so.
 
 Each is compiled and evaluated in a fresh process, on a host with 3,000 packages, a list of 50,000 and a string of 200 kB.
 With 250,000 steps and one step for each pair of values compared, `processes == processes` in a loop took 10.3 ms and
-a shared tree of lists 8.0 ms. Comparing lists and maps now costs more, and the budget is 200,000. The slowest of the 44
-then took **4.9 ms** (median of five), and none needed over **2.6 MB**. The bound is in steps, so a processor
+a shared tree of lists 8.0 ms. Comparing lists and maps now costs more, and the budget is 200,000. The slowest of the 45
+now takes **4.6 ms** (median of five, on a very busy machine), and none needs over **2.5 MB**. The bound is in steps, so a processor
 less than half as fast as this one could pass 10 ms.
 
 ## Patterns
