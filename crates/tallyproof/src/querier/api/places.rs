@@ -15,6 +15,7 @@ pub const MAX_BODY_BYTES: usize = 256 << 10;
 
 #[derive(Deserialize, ToSchema)]
 pub struct Hosts {
+    #[schema(value_type = Vec<String>)]
     hosts: HashSet<String>,
 }
 
