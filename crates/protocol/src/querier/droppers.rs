@@ -22,8 +22,10 @@ const MISSES_TO_NAME: u8 = 4;
 /// A query counts twice if the relay had this many witnesses to report, and so several reports.
 const CHANCES_THAT_COUNT_TWICE: usize = 5;
 
-/// One hostile parent can deny having heard a relay, so this many must agree.
+/// One hostile parent can deny having heard a relay, so this many must agree. One is believed
+/// only after a run so long that any other parent that works would have broken it.
 const PARENTS_TO_NAME: u32 = 2;
+const MISSES_TO_NAME_BY_ONE: u8 = 12;
 
 /// A suspect answer names a relay at once if it missed this many chances in that query alone.
 const MISSES_TO_NAME_AT_ONCE: usize = 8;
@@ -50,9 +52,9 @@ struct Misses {
 impl Droppers {
     pub fn named(&self, now: Time) -> BTreeSet<RelayId> {
         let is_named = |it: &Misses| {
-            it.in_a_row >= MISSES_TO_NAME
-                && it.parents.count_ones() >= PARENTS_TO_NAME
-                && now - it.last_at < MEMORY
+            let agree = it.parents.count_ones() >= PARENTS_TO_NAME;
+            let needed = if agree { MISSES_TO_NAME } else { MISSES_TO_NAME_BY_ONE };
+            it.in_a_row >= needed && now - it.last_at < MEMORY
         };
         self.misses.iter().filter(|(_, record)| is_named(record)).map(|(&relay, _)| relay).collect()
     }
