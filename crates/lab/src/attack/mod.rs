@@ -77,3 +77,23 @@ impl Settings {
         Ok(if all_met { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_simulated_fleet_flags_hiding_and_names_its_liars() {
+        let settings = Settings {
+            trials: vec![Trial::AllModes, Trial::Subtree, Trial::DarkStores],
+            agents: 5000,
+            paths: 3,
+            questions: NonZero::new(4).unwrap(),
+            analysts: NonZero::new(2).unwrap(),
+            seed: Some(1),
+            simulated: true,
+            threads: NonZero::new(2),
+        };
+        assert_eq!(run(&settings).unwrap(), ExitCode::SUCCESS);
+    }
+}

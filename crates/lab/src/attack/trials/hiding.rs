@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tallyproof_sketch::Status;
 
 use super::{Figure, Range, Shot, suspect};
@@ -86,9 +86,12 @@ impl Range<'_> {
     pub(super) fn dark_stores(&mut self) -> Result<Vec<Figure>> {
         let registry = self.registry.clone();
         let mesh = Mesh(&registry);
-        let listed = self.rig.unheard_stores()?;
+        let give_up_at = self.rig.wait(Duration::ZERO) + LONGEST_WATCH;
+        while !self.rig.unheard_stores()?.is_empty() {
+            let now = self.rig.wait(Duration::from_secs(1));
+            ensure!(now < give_up_at, "stores that are in reach stay listed as unheard");
+        }
         let mut stores = mesh.stores(&mut self.rng);
-        stores.retain(|store| !listed.contains(&store.name));
         stores.truncate((2 * DARK_STORES).min(stores.len() / 2));
         stores.extend(registry.stores.iter().min_by_key(|store| store.seats));
         let (hidden, cut_off) = stores.split_at(stores.len() / 2);
