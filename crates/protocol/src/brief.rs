@@ -43,8 +43,9 @@ impl Brief {
     }
 }
 
-fn apply_keystream(bytes: &mut [u8], secret: &Secret, query: &QueryId) {
-    let key: [u8; 32] = blake3::keyed_hash(&secret.0, &query.0).into();
+/// `nonce` must never be used twice with one `secret`.
+pub(crate) fn apply_keystream(bytes: &mut [u8], secret: &Secret, nonce: &Bytes<16>) {
+    let key: [u8; 32] = blake3::keyed_hash(&secret.0, &nonce.0).into();
     ChaCha20::new(&key.into(), &[0; 12].into()).apply_keystream(bytes);
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::CryptoRng;
-use tallyproof_registry::{AgentId, Chart, PublicKey, Registry, RelayId, Signature};
+use tallyproof_registry::{AgentId, Chart, PublicKey, RelayId, Signature};
 use tallyproof_sketch::{Checked, Digest, Query, Report, Sketch, Witness};
 
 use crate::wire::{News, WITNESSES_PER_REPORT};
@@ -200,19 +200,5 @@ impl Keys for Chart {
 
     fn is_child(&self, relay: RelayId) -> bool {
         self.children.iter().any(|child| child.relay == relay)
-    }
-}
-
-impl Keys for Registry {
-    fn agent(&self, agent: AgentId) -> Option<PublicKey> {
-        self.agents.get(agent.index()).map(|entry| entry.key)
-    }
-
-    fn relay(&self, relay: RelayId) -> Option<PublicKey> {
-        self.relays.get(relay.index()).map(|entry| entry.key)
-    }
-
-    fn is_child(&self, relay: RelayId) -> bool {
-        self.relays.get(relay.index()).is_some_and(|entry| entry.parents.is_empty())
     }
 }

@@ -34,7 +34,7 @@ pub enum Kind {
     FromQuerier,
     /// [`Up`], from the relay with this ID.
     FromChild,
-    /// Notes from one querier to another.
+    /// Encrypted notes from one querier to another.
     FromPeer,
 }
 

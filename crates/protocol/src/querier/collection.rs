@@ -83,10 +83,9 @@ impl Collection {
         rng: &mut impl CryptoRng,
     ) -> Option<&Proof> {
         let registry = &*self.roster.registry;
-        let taken = self.intake.take(child, news, registry, rng);
+        let taken = self.intake.take(child, news, &*self.roster, rng);
         let digest = self.intake.digest;
-        for witness in taken.witnesses.iter().filter(|witness| self.roster.is_member(witness.agent))
-        {
+        for witness in &taken.witnesses {
             let (agent, secret) = (witness.agent, fleet.agent_secret(witness.agent));
             let entry = self.entries.entry((Rank::of(&self.query.id, agent), agent)).or_default();
             entry.opening = Opening::of(witness, &secret, &digest, &self.expression);

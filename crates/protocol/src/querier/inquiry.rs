@@ -73,8 +73,10 @@ impl Inquiry {
 
         let mut seating = Seating::default();
         let draw = |agent: AgentId| roster.call_keys[agent.index()].draw(&id);
-        let earlier_matches =
-            lookout.recall.candidates(now, expression, &id, roster, rng).into_iter();
+        // Only a liar has ever matched a store check.
+        let earlier_matches = (lookout.recall.candidates(now, expression, &id, roster, rng))
+            .into_iter()
+            .filter(|_| unix_ms.is_some());
         let recalled: Vec<_> =
             earlier_matches.filter(|&agent| seating.add(draw(agent))).take(RECALLED).collect();
         let room = seating.room();

@@ -8,6 +8,7 @@ mod inquiry;
 mod lookout;
 mod note;
 mod pace;
+mod peers;
 mod recall;
 mod roster;
 mod store_watch;
@@ -24,11 +25,12 @@ use self::{
     lookout::Lookout,
     note::{AdmissionNote, Note, StoreNote},
     pace::{Progress, Step},
+    peers::Peers,
     roster::Roster,
 };
 use crate::{
     Bulletin, Node, Outbox, Signable, Time, copies,
-    wire::{Down, Frame, Kind, LinkKey, Up},
+    wire::{Down, Frame, Kind, Up},
 };
 
 /// Fewer than the window in which agents tell new queries from old.
@@ -41,7 +43,7 @@ const MAX_QUARANTINED_IN_BULLETIN: usize = 350;
 
 pub struct Querier {
     fleet: SecretKey,
-    peer_key: LinkKey,
+    peers: Peers,
     next_serial: Serial,
     roster: Arc<Roster>,
     lookout: Lookout,
@@ -89,7 +91,7 @@ impl Querier {
         let mut rng = StdRng::from_seed(seed);
         let roster = Arc::new(Roster::new(&fleet, registry, None));
         Self {
-            peer_key: LinkKey(fleet.derive("tallyproof querier notes v1")),
+            peers: Peers::new(&fleet, id, &seed),
             next_serial: Serial { querier: id, boot: Bytes(rng.random()), number: 0 },
             lookout: Lookout::new(now, roster.registered(), &mut rng),
             roster,
@@ -276,16 +278,7 @@ impl Querier {
     /// Takes note, and tells the other queriers.
     fn share(&mut self, now: Time, notes: &[Note], out: &mut Outbox) {
         self.lookout.apply(now, notes, &self.roster, &mut self.rng);
-        let own = self.next_serial.querier;
-        for batch in note::batches(notes) {
-            for (_, peer) in
-                (0..).zip(&self.roster.registry.queriers).filter(|(id, _)| *id != own.0)
-            {
-                out.write(peer.address, 1, |buffer| {
-                    self.peer_key.write(buffer, Kind::FromPeer, own.0.into(), &batch);
-                });
-            }
-        }
+        self.peers.send(notes, &self.roster.registry.queriers, out);
     }
 }
 
@@ -294,7 +287,7 @@ impl Node for Querier {
         Frame::parse(datagram).and_then(|frame| match frame.kind {
             Kind::FromChild => self.take_up(now, frame),
             Kind::FromPeer => {
-                let notes: Vec<Note> = self.peer_key.open(frame)?;
+                let notes = self.peers.open(frame)?;
                 self.lookout.apply(now, &notes, &self.roster, &mut self.rng);
                 Some(())
             }

@@ -7,8 +7,6 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId, StoreId};
 use tallyproof_sketch::Cutoff;
 
-use crate::wire::MAX_BODY_BYTES;
-
 /// The most IDs in one note, so that it fits a datagram.
 pub const IDS_PER_NOTE: usize = 200;
 
@@ -57,18 +55,4 @@ pub enum AdmissionNote {
     /// A wave has queued for too long, or been lost in the crush. Or it has not.
     Late,
     Prompt,
-}
-
-/// Splits `notes` into runs that each fit a datagram.
-pub fn batches(notes: &[Note]) -> impl Iterator<Item = &[Note]> {
-    let size = |note: &Note| postcard::to_stdvec(note).expect("notes always encode").len();
-    let mut rest = notes;
-    std::iter::from_fn(move || {
-        let mut bytes = 2;
-        let fits = |note: &&Note| {
-            bytes += size(note);
-            bytes <= MAX_BODY_BYTES
-        };
-        rest.split_off(..rest.iter().take_while(fits).count()).filter(|batch| !batch.is_empty())
-    })
 }

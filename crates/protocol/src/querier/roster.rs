@@ -1,9 +1,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyproof_registry::{AgentId, Registry, RelayId, SecretKey};
+use tallyproof_registry::{AgentId, PublicKey, Registry, RelayId, SecretKey};
 use tallyproof_sketch::CallKey;
 
-use crate::{brief::StoreLots, wire::LinkKey};
+use crate::{brief::StoreLots, intake::Keys, wire::LinkKey};
 
 /// One version of the registry, with what a querier works out from it once instead of per query.
 pub struct Roster {
@@ -53,5 +53,21 @@ impl Roster {
 
     pub fn is_member(&self, agent: AgentId) -> bool {
         self.members.binary_search(&agent).is_ok()
+    }
+}
+
+impl Keys for Roster {
+    /// Members only, or the keys of revoked hosts could still fill the sketch.
+    fn agent(&self, agent: AgentId) -> Option<PublicKey> {
+        let entry = self.registry.agents.get(agent.index())?;
+        entry.counts_in(self.registry.version).then_some(entry.key)
+    }
+
+    fn relay(&self, relay: RelayId) -> Option<PublicKey> {
+        self.registry.relays.get(relay.index()).map(|entry| entry.key)
+    }
+
+    fn is_child(&self, relay: RelayId) -> bool {
+        self.registry.relays.get(relay.index()).is_some_and(|entry| entry.parents.is_empty())
     }
 }

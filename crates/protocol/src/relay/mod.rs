@@ -1,6 +1,7 @@
 //! The relay: passes waves down, and passes up the witnesses that it has verified.
 
 mod carousel;
+mod early;
 mod neighbours;
 mod passing;
 mod stores;
@@ -12,7 +13,9 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyproof_registry::{AgentId, Chart, RelayId, SecretKey};
 use tallyproof_sketch::{QueryId, Witness};
 
-use self::{carousel::Carousel, neighbours::Neighbours, passing::Passing, stores::Stores};
+use self::{
+    carousel::Carousel, early::Early, neighbours::Neighbours, passing::Passing, stores::Stores,
+};
 use crate::{
     Bulletin, Node, Outbox, QUERY_LIFETIME, Signed, Time, Wave, copies,
     freshness::Freshness,
@@ -30,6 +33,7 @@ pub struct Relay {
     carousel: Carousel,
     /// Oldest first.
     queries: VecDeque<Passing>,
+    early: Early,
     seen: Freshness<1024>,
     /// The newest of each thing that any bulletin or query has said.
     news: Bulletin,
@@ -50,6 +54,7 @@ impl Relay {
             stores,
             carousel: Carousel::default(),
             queries: VecDeque::new(),
+            early: Early::default(),
             seen: Freshness::default(),
             news: Bulletin::default(),
         }
@@ -91,7 +96,7 @@ impl Relay {
                 let Wave { query, round, .. } = &signed.content;
                 let is_news = match find(&mut self.queries, query.id) {
                     Some(passing) => {
-                        passing.brought_by.insert(frame.id);
+                        passing.note_parent(frame.id);
                         passing.wave.round < *round
                     }
                     None => self.seen.is_new(query.serial),
@@ -133,7 +138,12 @@ impl Relay {
         if self.queries.len() == MAX_QUERIES {
             self.queries.pop_front();
         }
-        self.queries.push_back(Passing::new(now, signed, parent));
+        let passing = self.queries.push_back_mut(Passing::new(now, signed, parent));
+        for witness in self.early.take(now, query.id) {
+            if let Some(key) = self.chart.agent_key(witness.agent) {
+                passing.take_witness(witness, &key);
+            }
+        }
     }
 
     fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
@@ -168,8 +178,10 @@ impl Relay {
             }
             (FromAgent::Witness { query, seal, signature }, _) => {
                 let witness = Witness { agent, seal, signature };
-                find(&mut self.queries, query)?
-                    .take_witness(witness, &self.chart.agent_key(agent)?);
+                match find(&mut self.queries, query) {
+                    Some(passing) => passing.take_witness(witness, &self.chart.agent_key(agent)?),
+                    None => self.early.hold(now, query, witness),
+                }
             }
             (FromAgent::Missing { query, relays }, _) => {
                 let sweep = &mut find(&mut self.queries, query)?.sweep;

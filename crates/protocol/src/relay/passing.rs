@@ -66,9 +66,21 @@ impl Passing {
 
         let has_new_paths = self.wave.every_path && !earlier.every_path;
         if self.wave.again || (has_new_paths && earlier.width.share() > WORTH_REPORTING_AGAIN) {
-            self.unreported = self.intake.sketch.iter().map(|(_, witness)| witness.agent).collect();
-            self.unreported_relays = self.intake.heard.iter().copied().collect();
+            self.report_again();
         }
+    }
+
+    /// A parent that brings the query late has missed the reports so far. They are sent again, or
+    /// a hostile parent could make itself the only path just by being quick.
+    pub fn note_parent(&mut self, parent: u32) {
+        if self.brought_by.insert(parent) && self.wave.every_path {
+            self.report_again();
+        }
+    }
+
+    fn report_again(&mut self) {
+        self.unreported = self.intake.sketch.iter().map(|(_, witness)| witness.agent).collect();
+        self.unreported_relays = self.intake.heard.iter().copied().collect();
     }
 
     /// Takes a witness from the agent itself.

@@ -1,3 +1,4 @@
+mod attacks;
 mod counting;
 mod evidence;
 mod watching;

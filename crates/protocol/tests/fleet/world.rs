@@ -186,7 +186,12 @@ impl World {
         });
     }
 
-    fn tick(&mut self) {
+    /// Hands `bytes` to the node at port `to` on the next tick, whatever the network's luck.
+    pub fn inject(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
+        self.in_flight.entry(to).or_default().push((self.now, from, bytes));
+    }
+
+    pub fn tick(&mut self) {
         self.now = self.now + TICK;
         let (now, relays, mut out) = (self.now, self.relays.len(), Outbox::default());
         for port in 0..=relays + self.agents.len() {
