@@ -4,6 +4,7 @@ mod admission;
 mod api;
 mod asking;
 mod check_ins;
+mod downloads;
 mod edits;
 mod fleet;
 mod metrics;
@@ -32,6 +33,7 @@ use tokio::sync::Semaphore;
 use self::admission::Admission;
 pub use self::api::openapi;
 use self::check_ins::CheckIns;
+use self::downloads::Downloads;
 use self::edits::Backlog;
 use self::fleet::Fleet;
 use self::metrics::Metrics;
@@ -75,6 +77,7 @@ struct Service {
     overlay: Overlay,
     fleet: Fleet,
     check_ins: CheckIns,
+    downloads: Downloads,
     backlog: Backlog,
     admission: Admission,
     metrics: Metrics,
@@ -144,6 +147,7 @@ async fn serve<L: Link>(
         overlay,
         fleet: Fleet::new(key, registry),
         check_ins: CheckIns::default(),
+        downloads: Downloads::default(),
         backlog: Backlog::default(),
         admission: Admission::new(config.max_in_flight),
         metrics: Metrics::new(),

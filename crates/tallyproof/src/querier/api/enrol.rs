@@ -9,7 +9,7 @@ use tallyproof_registry::{ChartDelta, Edit};
 use utoipa::IntoParams;
 
 use super::extract::{Body, Enrolled, NewAgent, NewRelay, Query, check_name};
-use super::{App, pending};
+use super::{App, json_bytes, pending};
 use crate::agent::Identity;
 use crate::enrolment::{AgentApplication, ChartNews, CheckIn, Member, RelayApplication};
 use crate::querier::edits::{self, Pending, Subject};
@@ -95,9 +95,9 @@ pub async fn relay(
         (entry.key, entry.address) == (key, address)
     };
     if let Some(id) = known.registry.relay_named(&name).filter(same) {
-        let newest = service.fleet.newest();
-        let draw = move || Json(newest.atlases[0].chart(&newest.registry, id)).into_response();
-        return Ok(chore(draw).await);
+        let (download, newest) = (service.downloads.begin(id)?, service.fleet.newest());
+        let draw = move || serde_json::to_vec(&newest.atlases[0].chart(&newest.registry, id));
+        return Ok(json_bytes(download.of(chore(draw).await.expect("a chart always encodes"))));
     }
     // Saved answers and the quarantine blame relays by name.
     if known.registry.relays.iter().any(|relay| relay.name == name) {
@@ -124,6 +124,7 @@ pub async fn chart(
     Query(Have { have }): Query<Have>,
 ) -> Result<Response, Refusal> {
     let Member::Relay(relay) = member else { return Err(not_yours()) };
+    let download = service.downloads.begin(relay)?;
     let behind = have < edits::current(&service).await.version;
     let (newest, key) = (service.fleet.newest(), service.fleet.key.clone());
     let again_in_s =
@@ -135,7 +136,7 @@ pub async fn chart(
     let signed_delta = if behind { Some(chore(draw).await) } else { None };
     let news = postcard::to_stdvec(&ChartNews { signed_delta, again_in_s });
     let format = [(header::CONTENT_TYPE, "application/octet-stream")];
-    Ok((format, news.expect("news always encodes")).into_response())
+    Ok((format, download.of(news.expect("news always encodes"))).into_response())
 }
 
 /// Check in, and fetch the caller's card

@@ -1,0 +1,65 @@
+//! A chart can be megabytes, and any relay may ask for its own. One that asked on many connections
+//! and read none of the replies could otherwise fill the querier's memory, and take all its turns
+//! at chores.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use axum::http::StatusCode;
+use bytes::Bytes;
+use tallyproof_registry::RelayId;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::Refusal;
+
+/// An honest relay needs one, and a spare for when its last connection has died unnoticed.
+const MAX_PER_RELAY: usize = 2;
+
+/// Only enrolled relays get in, which bounds it.
+#[derive(Default)]
+pub struct Downloads(Mutex<HashMap<RelayId, Arc<Semaphore>>>);
+
+/// Lasts until the last byte of its body has been sent, or the connection has closed.
+pub struct Download {
+    body: Vec<u8>,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Downloads {
+    pub fn begin(&self, relay: RelayId) -> Result<Download, Refusal> {
+        let mut relays = self.0.lock().expect("nothing panics while holding the downloads");
+        let places = relays.entry(relay).or_insert_with(|| Semaphore::new(MAX_PER_RELAY).into());
+        let reason = "this relay is fetching its chart already: read that reply first";
+        let place = (places.clone().try_acquire_owned())
+            .map_err(|_| Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason))?;
+        Ok(Download { body: Vec::new(), _place: place })
+    }
+}
+
+impl Download {
+    pub fn of(self, body: Vec<u8>) -> Bytes {
+        Bytes::from_owner(Self { body, ..self })
+    }
+}
+
+impl AsRef<[u8]> for Download {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_that_leaves_its_charts_unread_gets_no_more_and_others_still_do() {
+        let downloads = Downloads::default();
+        let fetch = |relay| downloads.begin(RelayId(relay)).ok().map(|it| it.of(vec![0; 100]));
+        let mut unread: Vec<_> = (0..10).filter_map(|_| Some(fetch(1)?.slice(99..))).collect();
+        assert_eq!(unread.len(), MAX_PER_RELAY);
+        assert!(fetch(2).is_some());
+        unread.pop();
+        assert!(fetch(1).is_some());
+    }
+}
