@@ -5,7 +5,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tallyproof_protocol::{Event, MAX_DATAGRAM_BYTES, Node, Outbox, Reader, Time};
+use tallyproof_protocol::{
+    Event, MAX_DATAGRAM_BYTES, Node, Outbox, Reader, Time,
+    wire::{Frame, Kind},
+};
 use tallyproof_registry::signatures_checked;
 
 use super::{
@@ -36,8 +39,8 @@ pub struct Shard {
     alarms: BTreeMap<u64, Vec<u32>>,
     /// Nodes that were due again as soon as they had been woken.
     pub spins: u64,
-    /// Senders and receivers, by position, of datagrams that led to a signature check.
-    pub examined: BTreeSet<(usize, usize)>,
+    /// Senders and receivers, by position, of the reports that have arrived.
+    pub reports: BTreeSet<(usize, usize)>,
     out: Outbox,
 }
 
@@ -77,7 +80,7 @@ impl Shard {
             events: Vec::new(),
             alarms: BTreeMap::new(),
             spins: 0,
-            examined: BTreeSet::new(),
+            reports: BTreeSet::new(),
             out: Outbox::default(),
         }
     }
@@ -115,12 +118,12 @@ impl Shard {
     pub fn deliver(&mut self, now_ms: u64, from: u32, at: usize, bytes: &[u8]) {
         match &mut self.slots[at].state {
             State::Running => {
-                let (address, checked) = (blueprint::address(from as usize), signatures_checked());
+                let address = blueprint::address(from as usize);
                 self.act(now_ms, at, |body, out| body.receive(time(now_ms), address, bytes, out));
                 if let Some(cost) = self.costs.get_mut(at) {
                     cost.received += 1;
-                    if (from as usize) < self.sides.len() && signatures_checked() > checked {
-                        self.examined.insert((from as usize, at * self.shards + self.index));
+                    if Frame::parse(bytes).is_some_and(|frame| frame.kind == Kind::FromChild) {
+                        self.reports.insert((from as usize, at * self.shards + self.index));
                     }
                 }
             }

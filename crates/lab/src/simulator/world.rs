@@ -125,9 +125,9 @@ impl<'a> World<'a> {
         (0..self.plan.servers()).map(|at| by_shard[at % shards][at / shards]).collect()
     }
 
-    /// Who has sent whom something that was worth a signature check since the last call, by position.
-    pub fn take_examined(&self) -> BTreeSet<(usize, usize)> {
-        each(|shard| std::mem::take(&mut shard.examined)).into_iter().flatten().collect()
+    /// Whose reports have reached whom since the last call, by position.
+    pub fn take_reports(&self) -> BTreeSet<(usize, usize)> {
+        each(|shard| std::mem::take(&mut shard.reports)).into_iter().flatten().collect()
     }
 
     /// How often a node would have made its driver spin.

@@ -8,7 +8,7 @@ use crate::rig::{Rig, eventually, list, text};
 
 #[test]
 fn the_commands_tell_no_match_from_no_answer() {
-    let rig = Rig::with_inventory(&["--loss", "0"]);
+    let rig = Rig::with_inventory(&[]);
     let says = |words: &[&str], code, expected: &[&str]| {
         let output = rig.tallyproof(words);
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();

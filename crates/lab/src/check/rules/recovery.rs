@@ -33,13 +33,15 @@ pub fn rule(record: &Record) -> Finding {
     finding
 }
 
-/// An old disk may be a copy of one that was damaged.
+/// A rescue puts an end to earlier damage, but an old disk may be a copy of one that was damaged.
 fn may_be_damaged(record: &Record, querier: &String, at_ms: u64) -> bool {
-    let harms: Vec<_> = (record.injuries.iter())
-        .filter(|injury| injury.possibly_ms[0] < at_ms && injury.nodes.contains(querier))
-        .map(|injury| injury.harm)
-        .filter(|harm| harm.loses_data())
+    let injuries = record.injuries.iter().filter(|injury| injury.nodes.contains(querier));
+    let rescues = record.rescues.iter().filter(|(_, damaged)| damaged.contains(querier));
+    let mut harms: Vec<_> = (injuries.map(|injury| (injury.possibly_ms[0], injury.harm)))
+        .chain(rescues.map(|&(rescued_ms, _)| (rescued_ms, Harm::EmptyDisk)))
+        .filter(|&(from_ms, harm)| from_ms < at_ms && harm.loses_data())
         .collect();
-    harms.last() != Some(&Harm::EmptyDisk)
-        && harms.iter().any(|harm| matches!(harm, Harm::Damage | Harm::Rot))
+    harms.sort_by_key(|&(from_ms, _)| from_ms);
+    harms.last().is_some_and(|&(_, harm)| harm != Harm::EmptyDisk)
+        && harms.iter().any(|(_, harm)| matches!(harm, Harm::Damage | Harm::Rot))
 }

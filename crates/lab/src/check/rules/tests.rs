@@ -172,6 +172,8 @@ fn needing_an_operator_breaks_the_sixth_promise_unless_three_disks_were_damaged(
     assert_eq!(broken([rot(&QUERIERS[..3]), rescue()]), [0; 0]);
     assert_eq!(broken([rot(&QUERIERS[..2]), rescue()]), [6]);
     assert_eq!(broken([rot(&QUERIERS[..3]), fault(Harm::EmptyDisk, &["q1"]), rescue()]), [6]);
+    let second = Event::Operator { at_ms: 9600, damaged: QUERIERS.map(Into::into).into() };
+    assert_eq!(broken([rot(&QUERIERS[..3]), rescue(), second]), [6]);
 }
 
 #[test]

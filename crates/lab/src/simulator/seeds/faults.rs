@@ -101,10 +101,13 @@ impl Faults {
     }
 
     pub fn apply(&mut self, world: &mut World<'_>, fault: Fault) {
-        let is_up: Vec<_> =
-            self.forgetful.keys().map(|&it| self.is_up(NodeId::Relay(it))).collect();
-        for (since, _) in self.forgetful.values_mut().zip(is_up).filter(|(_, is_up)| !is_up) {
-            *since = world.now();
+        // One that is down starts its wait again. One that has relinked gets no second excuse.
+        for (relay, since) in std::mem::take(&mut self.forgetful) {
+            if !self.is_up(NodeId::Relay(relay)) {
+                self.forgetful.insert(relay, world.now());
+            } else if world.now() - since <= RELINKED_AFTER {
+                self.forgetful.insert(relay, since);
+            }
         }
         match fault {
             Fault::Isolate(island) => {

@@ -116,7 +116,7 @@ impl Tally {
             );
         }
         // A link that loses in bursts can swallow every copy of a lie, and then there is no proof.
-        let (plan, examined) = (world.plan, world.take_examined());
+        let (plan, reports) = (world.plan, world.take_reports());
         let has_been_heard = |relay: RelayId| {
             let from = plan.position(NodeId::Relay(relay));
             let parents = &plan.registry.relays[relay.index()].parents;
@@ -125,7 +125,7 @@ impl Tally {
                 _ => parents.is_empty(),
             });
             plan.weather.burst_ms == 0
-                || listeners.any(|node| examined.contains(&(from, plan.position(node))))
+                || listeners.any(|node| reports.contains(&(from, plan.position(node))))
         };
         for (&node, change) in &faults.hostile {
             if let (NodeId::Relay(relay), Change::Corrupt { mode: Mode::Forge | Mode::Replay, .. }) =

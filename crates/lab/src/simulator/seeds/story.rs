@@ -110,7 +110,7 @@ impl Story<'_, '_> {
     fn calm(&mut self) -> Result<()> {
         let since = self.world.now();
         self.wait(SETTLE)?;
-        self.world.take_examined();
+        self.world.take_reports();
         let mut from_mainland = 0;
         for _ in 0..2 {
             from_mainland += usize::from(self.ask(true));
