@@ -31,6 +31,7 @@ pub struct Plan {
     pub seed: Seed,
     pub weather: Weather,
     pub sharing: bool,
+    pub asks_per_s: Option<u32>,
     pub machines: Vec<IpAddr>,
     /// Which of them this is.
     pub machine: usize,
@@ -51,6 +52,7 @@ impl Plan {
             seed: options.seed.map_or_else(Seed::fresh, Seed),
             weather: Weather::LARKSPUR,
             sharing: true,
+            asks_per_s: None,
             machines: resolve(&options.machines)?,
             machine: options.machine.unwrap_or(0),
             first_port: options.first_port.unwrap_or(if spread { USUAL_FIRST_PORT } else { 0 }),
@@ -107,6 +109,7 @@ impl Plan {
             offload: !options.no_offload,
         };
         self.sharing = !options.no_sharing;
+        self.asks_per_s = options.asks_per_s;
         Ok(())
     }
 

@@ -7,20 +7,22 @@ use tallyproof_registry::SecretKey;
 
 use super::Wiring;
 use crate::hostile::{DEFAULT_FLOOD_MBIT_S, Hostile, Mode};
+use crate::link::Paced;
 
 /// The relays that serve stores are nine in ten processes, and are busy all at once. At equal
 /// priority they starve the few that must read what they send, which a real fleet's do not.
 const SWEEPING_NICENESS: i32 = 12;
 
-pub(super) fn run(config: &Path, wiring: Wiring) -> Result<()> {
+pub(super) fn run(config: &Path, asks_per_s: Option<u32>, wiring: Wiring) -> Result<()> {
     let config = RelayConfig::load(config)?;
     let ordered = &Cell::new(None);
     tallyproof::relay::run(
         config,
         |socket| {
-            wiring.wrap(socket, |faults| {
+            let link = wiring.wrap(socket, |faults| {
                 ordered.set(faults.hostile.map(|mode| (mode, faults.flood_mbit_s)))
-            })
+            });
+            Paced::new(link, asks_per_s)
         },
         |relay, key, _| {
             if !relay.chart().stores.is_empty() {
