@@ -17,8 +17,8 @@ use tallyproof_protocol::{
 
 /// How far ahead of its rate a relay may send. It wakes once for each half of this.
 const BURST: Duration = Duration::from_millis(10);
-/// By then the question is over, so a longer queue would only delay the next one.
-const MAX_BACKLOG: Duration = Duration::from_secs(4);
+/// With two copies of each ask, a longer queue would outlast the question.
+const MAX_BACKLOG: Duration = Duration::from_secs(2);
 
 pub struct Paced<L> {
     link: L,
@@ -58,8 +58,8 @@ impl<L: Link> Link for Paced<L> {
 
 struct Pacer {
     gap: Duration,
-    /// Each with the time at which it would leave an interface of that speed.
-    waiting: VecDeque<(Instant, SocketAddr, Vec<u8>, u8)>,
+    waiting: VecDeque<(SocketAddr, Vec<u8>, u8)>,
+    /// When an interface of that speed would finish with what has left the queue.
     idle_at: Instant,
 }
 
@@ -71,23 +71,27 @@ impl Pacer {
 
     /// Takes `offered`, and adds to `ready` all that may be sent now.
     fn pass(&mut self, now: Instant, offered: &Outbox, ready: &mut Outbox) {
-        self.idle_at = self.idle_at.max(now);
         for Datagram { to, bytes, copies } in offered.iter() {
-            if Frame::parse(bytes).is_none_or(|frame| frame.kind != Kind::Ask) {
-                ready.push(to, bytes, copies);
-            } else if self.idle_at < now + MAX_BACKLOG {
-                self.waiting.push_back((self.idle_at, to, bytes.to_vec(), copies));
-                self.idle_at += self.gap * copies.into();
+            let frame = Frame::parse(bytes).filter(|frame| frame.kind == Kind::Ask);
+            match frame.and_then(Frame::ask).map(|(ask, _)| ask.scout) {
+                None => ready.push(to, bytes, copies),
+                Some(_) if self.gap * self.waiting.len() as u32 > MAX_BACKLOG => {}
+                // Scouts time one path against another, and would take this queue for a dead path.
+                Some(true) => self.waiting.push_front((to, bytes.to_vec(), copies)),
+                Some(false) => self.waiting.push_back((to, bytes.to_vec(), copies)),
             }
         }
-        while let Some((_, to, bytes, copies)) = self.waiting.pop_front_if(|it| it.0 <= now + BURST)
+        self.idle_at = self.idle_at.max(now);
+        while self.idle_at <= now + BURST
+            && let Some((to, bytes, copies)) = self.waiting.pop_front()
         {
             ready.push(to, &bytes, copies);
+            self.idle_at += self.gap * copies.into();
         }
     }
 
     fn wake_at(&self) -> Option<Instant> {
-        self.waiting.front().map(|&(at, ..)| at - BURST / 2)
+        (!self.waiting.is_empty()).then(|| self.idle_at - BURST / 2)
     }
 }
 
@@ -97,17 +101,19 @@ mod tests {
 
     #[test]
     fn asks_leave_at_the_given_rate_and_nothing_else_waits() {
-        let (start, to) = (Instant::now(), SocketAddr::from(([127, 0, 0, 1], 9)));
-        let (mut offered, mut ready) = (Outbox::default(), Outbox::default());
-        (0..500).for_each(|_| offered.push(to, &[Kind::Ask as u8; 9], 2));
-        offered.push(to, &[Kind::FromChild as u8; 9], 2);
+        let (mut now, to) = (Instant::now(), SocketAddr::from(([127, 0, 0, 1], 9)));
+        let (start, mut offered, mut ready) = (now, Outbox::default(), Outbox::default());
+        (0..500).for_each(|_| offered.push(to, &[Kind::Ask as u8; 40], 2));
+        offered.push(to, &[Kind::FromChild as u8; 40], 2);
 
-        let mut pacer = Pacer::new(1000, start);
-        pacer.pass(start, &offered, &mut ready);
+        let mut pacer = Pacer::new(1000, now);
+        pacer.pass(now, &offered, &mut ready);
         assert_eq!(ready.iter().len(), 1 + 6);
-        pacer.pass(start + Duration::from_millis(500), &Outbox::default(), &mut ready);
-        assert_eq!(ready.iter().len(), 1 + 256);
-        pacer.pass(start + Duration::from_secs(1), &Outbox::default(), &mut ready);
-        assert_eq!((ready.iter().len(), pacer.wake_at()), (501, None));
+        while let Some(due) = pacer.wake_at() {
+            now = due;
+            pacer.pass(now, &Outbox::default(), &mut ready);
+        }
+        assert_eq!(ready.iter().len(), 1 + 500);
+        assert!((980..1000).contains(&(now - start).as_millis()));
     }
 }
