@@ -7,7 +7,7 @@ use std::{
 
 use serde::Serialize;
 use tallyproof_protocol::{
-    Node, Outbox, Querier, Signed, Time, Wave,
+    Agent, Node, Outbox, Querier, Reader, Signed, Time, Wave,
     wire::{self, Ask, Down, Frame, FromAgent, Kind, LinkKey, News, Up, WITNESSES_PER_REPORT},
 };
 use tallyproof_registry::{AgentId, Charts, Edit, QuerierEntry, QuerierId, RelayId};
@@ -27,10 +27,7 @@ fn asking_an_agent_ahead_of_its_honest_relays_does_not_hide_it() {
     let waves = tap(&mut world, Some(rusher));
     let answer = world.ask_while("n == 0", |world| {
         for wave in waves.try_iter() {
-            let (mut bytes, cookie) = (Vec::new(), link(rusher, victim).cookie());
-            let ask = Ask { cookie, scout: false };
-            wire::write_ask(&mut bytes, AgentId(0), ask, &[&wave.to_bytes()]);
-            world.inject(rusher, victim, bytes);
+            world.inject(rusher, victim, ask(rusher, victim, AgentId(0), &wave));
         }
     });
     assert_exactly(&answer, 1);
@@ -175,6 +172,43 @@ fn limit_a_hello_replayed_from_elsewhere_diverts_that_path_until_the_next() {
     assert_exactly(&world.ask("n == 0"), 1);
 }
 
+#[test]
+fn limit_two_relays_that_ask_only_the_scouts_cost_their_store_a_few_matches() {
+    let mut world = World::with_stores(6000, 60, 150, 3, 29);
+    let hostile = world.registry.stores[0].relays[..2].to_vec();
+    world.meddle = Box::new(move |port, out| {
+        if hostile.iter().any(|relay| port == 1 + relay.index()) {
+            for sent in std::mem::take(out).iter() {
+                let frame = Frame::parse(sent.bytes).unwrap();
+                if frame.kind != Kind::Ask || frame.ask().unwrap().0.scout {
+                    out.push(sent.to, sent.bytes, sent.copies);
+                }
+            }
+        }
+    });
+    let answers = (1..=10).map(|n| world.ask(&format!("n % 60 == 0 && n > -{n}")));
+    let verified = answers.inspect(|answer| assert_eq!(answer.status, Status::Verified));
+    let lost: u64 = verified.map(|answer| 100 - answer.count.unwrap()).sum();
+    assert!((1..=60).contains(&lost), "{lost} of 1,000");
+}
+
+#[test]
+fn limit_an_agent_answers_an_old_query_again_only_after_a_restart() {
+    let mut world = World::new(12, 3, 3, 30);
+    let (waves, agent) = (tap(&mut world, None), agent_port(&world, 0));
+    world.ask("true");
+    world.wait(10);
+    let replay = ask(1, agent, AgentId(0), &waves.recv().unwrap());
+
+    let credentials = world.registry.credentials(&key(0), AgentId(0));
+    let restarted = Agent::new(key(agent), credentials, host(0), Reader::new(), 0, world.now);
+    for (mut agent, testifies) in [(world.agents.remove(0), false), (restarted, true)] {
+        let mut out = Outbox::default();
+        agent.receive(world.now, address(1), &replay, &mut out);
+        assert_eq!(!out.is_empty(), testifies);
+    }
+}
+
 fn agent_port(world: &World, n: u32) -> usize {
     1 + world.relays.len() + n as usize
 }
@@ -186,6 +220,12 @@ fn link(from: usize, to: usize) -> LinkKey {
 fn datagram(from: usize, to: usize, kind: Kind, id: u32, message: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
     link(from, to).write(&mut bytes, kind, id, message);
+    bytes
+}
+
+fn ask(from: usize, to: usize, agent: AgentId, wave: &Signed<Wave>) -> Vec<u8> {
+    let (mut bytes, ask) = (Vec::new(), Ask { cookie: link(from, to).cookie(), scout: false });
+    wire::write_ask(&mut bytes, agent, ask, &[&wave.to_bytes()]);
     bytes
 }
 
