@@ -1,0 +1,70 @@
+# An independent attack
+
+Someone who had written none of Tallyproof read the source and tried to break it, in fleets held in memory. Each attack was first
+written as a test and seen to succeed, unless it says "by reading". The tests are in
+[attacks.rs](../crates/protocol/tests/fleet/attacks.rs); those named `limit_` show an attack that still works.
+
+    cargo test -p tallyproof-protocol --test fleet attacks
+
+Nothing made a count too high beyond sampling error, convicted an honest relay, panicked a node or got past a token.
+
+## Worked, and fixed
+
+| Attack | What happened | Fix |
+|---|---|---|
+| Listen between queriers | Notes had a MAC and no encryption. They list the hosts that matched, beside an unkeyed hash of the question, so a guess at the question could be confirmed. | Notes are encrypted. |
+| Replay a note | A querier believed it again, and lost room for questions. Other notes put off store checks, or count against a relay. | Notes are numbered. |
+| Ask an agent before its honest relays have the query | They dropped its witness, and it saw no reason to send it again. With two honest paths alive, the one match was lost. | Relays hold early witnesses. |
+| The same, one layer up | A relay reports only to parents that have brought the query, so the quickest got everything. | It reports again to a late parent, when every path is wanted. |
+| Testify with revoked keys, through one top relay | They were left out of the count but kept their places in the sketch. 2,700 of them turned an exact 20 into a verified estimate of 28. | Only members take a place. |
+| Two hosts claim to match `false`, then go silent | They were recalled in every store check, which was then repeated 30 times in a small fleet, with no answer to name them in. | Checks recall nobody. |
+| Ask for a whole chart on many connections, and read none (by reading) | Megabytes stay in the querier's memory for each, and other relays' charts queue behind. | Two downloads for each relay. Only the limiter has a test. |
+
+For early witnesses we also weighed having the agent send again to each relay that asks. That would triple the sending in every
+honest query, while holding costs nothing unless a witness is early.
+
+The fixes cost nothing that we could see. `tallyproof-lab simulate --agents 20000 --questions 40`, in virtual time:
+
+| Matches | Wait p50, most (ms) | Querier's signature checks | Busiest relay's datagrams out |
+|---|---|---|---|
+| 40, before | 405, 413 | 332 | 2,186 |
+| 40, after | 404, 414 | 332 | 2,181 |
+| 2,000, before | 415, 588 | 737 | 1,628 |
+| 2,000, after | 415, 590 | 732 | 1,605 |
+
+## Worked, and now stated in the [threat model](../docs/threat-model.md#limits)
+
+| Attack | Result | Why it stays |
+|---|---|---|
+| Two of a store's relays ask only the scouts | 40 of 1,000 matches in that store were lost over ten answers, all `verified`, with an honest path left. | Six copies on every path would triple the cost of a sweep. |
+| Tell a store check from a question | A check comes only after seven quiet seconds. | Checks at random times would be sweeps that nobody needs, and passing one witness a store would still do. |
+| Two hosts match, then go silent | That question is `suspect`, and the answer names them. | It is just what hiding them looks like. |
+| Replay an old wave to a restarted agent | It testifies again. | Refusing takes a clock or a disk that we would have to trust. |
+| Replay an overheard hello from another address | That relay sends there until it next hears the agent. | Checking a new address takes a round trip and a change to the wire. Worth doing. |
+
+By reading only: relays that are much quicker than the honest paths can close an answer ahead of a match that they know of; an agent
+can get its relays suspected; a cut-off querier honours a revoked token; strangers can use up TCP connections. And after a restore from
+backup, agents' numbers are handed out again, which is the one way we found for an honest relay to be convicted.
+
+## Wrong guesses
+
+- *Get an honest relay to sign for one query what it checked for another.* The digest is inside both signatures.
+- *Make a batch and a single check disagree, or enrol a victim's key plus a small-order point.* ZIP-215 covers the first, and the second needs the victim's secret.
+- *Reflect a datagram to its sender.* Each direction has its own kind, under the MAC.
+- *Use up an honest parent's allowance, or push a live query out of an agent's window of 128.* Only new, signed waves are passed on, and a querier has at most 100 open.
+- *Make an honest relay's datagram too long with a crafted accusation.* Twelve witnesses with the longest IDs still fit.
+- *Panic in `Pace::widen`'s `clamp`, or in `Collection::view`'s count of room.* The bounds are ordered, and the loop ends at zero.
+- *Find a route without a role, or get a host's secret by repeating its enrolment.* There is none, and the application is signed by the host's key.
+
+## Fault tests that had been changed
+
+| Change | Verdict |
+|---|---|
+| A tree counts exactly: 40 draws with two allowed short, in place of one draw | Right. It is the stricter for any system that misses more than about one question in 80. |
+| Under bursts, expect a proof only if the lie was heard | Right, but "heard" meant that the receiver checked a signature, so a receiver that ignored lies excused itself. It now means that the report arrived. |
+| Count a relay's time to relearn its agents only while it is up | Right, but a relay that had long since relinked was excused for 70 s after every later stop. No longer. |
+| The check acts as the operator when three disks are damaged | Right, since the storage page promises no more and every answer must still come back. Old damage excused any number of rescues, and now excuses one. Damage that has healed unseen still counts. |
+| The commands' test ran without loss | Weaker, and not needed for counts of 12. It has 20% loss again. |
+| The browser tests run without loss | Weaker, and left so: they check pages to the digit, which loss does not promise, and the API's tests run under loss. |
+
+With these, `tallyproof-lab simulate --seeds 1000` kept every promise.
