@@ -19,9 +19,9 @@ use crate::{
 const SETTLE: Duration = Duration::from_millis(500);
 
 const HEADING: &str = "\
-| Agents | Relays | Matches | Verified | Within 15% | Witnesses | Wait p50, most (ms) \
+| Agents | Relays | Matches | Verified | Within 15% | Exactly right | Witnesses | Wait p50, most (ms) \
 | Querier: datagrams in, checks, ms | Busiest relay: datagrams in, out, checks, ms |\n\
-|---|---|---|---|---|---|---|---|---|";
+|---|---|---|---|---|---|---|---|---|---|";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "One chosen fleet, instead of seeds")]
@@ -88,7 +88,7 @@ impl Scenario {
     fn measure(&self, world: &mut World<'_>, count: usize) -> Result<()> {
         let (registry, mut rng) = (&world.plan.registry, world.plan.seed.rng("questions", count));
         let (mut waits, mut costs) = (Vec::new(), Vec::new());
-        let (mut verified, mut close, mut witnesses) = (0, 0, 0);
+        let (mut verified, mut close, mut right, mut witnesses) = (0, 0, 0, 0);
         for _ in 0..self.questions {
             let question = Lots::draw(count, registry.agents.len(), &mut rng).to_string();
             world.take_costs();
@@ -101,6 +101,7 @@ impl Scenario {
             world.wait(SETTLE);
             let (at, answer, _) = world.replies.remove(0);
             verified += u32::from(answer.status == Status::Verified);
+            right += u32::from(answer.count == Some(count as u64));
             close += u32::from(
                 answer.count.is_some_and(|n| n.abs_diff(count as u64) * 100 <= 15 * count as u64),
             );
@@ -119,7 +120,7 @@ impl Scenario {
         let relay = |figure| typical(registry.queriers.len()..world.plan.servers(), figure);
         let busy_ms = |cost: &Cost| cost.busy.as_millis() as u64;
         println!(
-            "| {} | {} | {count} | {verified}/{asked} | {close}/{asked} | {witnesses} | {}, {} | {}, {}, {} | {}, {}, {}, {} |",
+            "| {} | {} | {count} | {verified}/{asked} | {close}/{asked} | {right}/{asked} | {witnesses} | {}, {} | {}, {}, {} | {}, {}, {}, {} |",
             registry.agents.len(),
             registry.relays.len(),
             median(waits.clone()),

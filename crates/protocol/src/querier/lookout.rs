@@ -52,9 +52,7 @@ impl Lookout {
         }
     }
 
-    /// An outage must not teach the querier to put up with more than the fleet tolerates.
-    pub fn learn_silence(&mut self, share: f64, roster: &Roster) {
-        let share = share.min(roster.registry.settings.tolerated_offline);
+    pub fn learn_silence(&mut self, share: f64) {
         self.usual_silence += SILENCE_SMOOTHING * (share - self.usual_silence);
     }
 

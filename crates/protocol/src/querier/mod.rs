@@ -253,7 +253,9 @@ impl Querier {
         notes.push(self.in_flight_note());
         let silence = pace.lasting_silence(progress);
         self.share(now, &notes, out);
-        self.lookout.learn_silence(silence, &self.roster);
+        if let Some(share) = silence {
+            self.lookout.learn_silence(share);
+        }
 
         let result = self.inquiries[at].conclude(
             now,

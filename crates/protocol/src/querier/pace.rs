@@ -183,11 +183,12 @@ impl Pace {
         })
     }
 
-    /// The share of calls that asking again would not bring in. The one call that is let go without
-    /// asking again must not count, or each such loss would excuse a greater one.
-    pub fn lasting_silence(&self, progress: &Progress) -> f64 {
-        let let_go = usize::from(self.missing_before.is_none());
-        progress.missing.saturating_sub(let_go) as f64 / progress.summoned.max(1) as f64
+    /// The share of calls that asking again would not bring in, if this query shows it. Silence
+    /// that was let go unchallenged must not count, or each loss would excuse a greater one.
+    pub fn lasting_silence(&self, progress: &Progress) -> Option<f64> {
+        let share = progress.missing.saturating_sub(1) as f64 / progress.summoned.max(1) as f64;
+        let is_telling = self.missing_before.is_some() || share < self.usual_silence / 4.0;
+        (is_telling && !progress.is_alarming && !self.has_straggled).then_some(share)
     }
 
     fn can_time(&self, progress: &Progress) -> bool {
@@ -279,7 +280,9 @@ impl Pace {
             let all_in_at = *all_in_at.get_or_insert(now);
             let last = progress.last_news_at.min(all_in_at + (all_in_at - *sent_at) / 2);
             let last = if period.is_zero() { last } else { last.max(*sent_at + fastest) };
-            let lull_ends = last + SHORT_LULL + (last - *sent_at) / 10;
+            // The later a wave is, the longer its tail.
+            let lateness = last - (*sent_at + 2 * fastest);
+            let lull_ends = last + SHORT_LULL + (last - *sent_at) / 10 + lateness / 2;
             // A relay that its scouts have shown to be alone asks again, and that takes this long.
             let scouts_done = self.asked_at + SCOUT_PATIENCE + round_trip * 3 / 2 + SHORT_LULL;
             let lull_ends = if progress.is_full { lull_ends } else { lull_ends.max(scouts_done) };
