@@ -36,7 +36,7 @@ pub struct Statement {
     pub registry_version: u32,
     pub tolerated_offline_ppm: u32,
     pub cutoff: Cutoff,
-    /// False if time ran out before the cutoff was as wide as the question needed.
+    /// False if time ran out on too small a sample, or with witnesses still on their way.
     pub complete: bool,
     pub witnesses: Vec<Testimony>,
     pub silent: Vec<Absence>,
@@ -112,7 +112,10 @@ impl Statement {
         let (status, reason) = match tally.roll_call.alarm {
             Some(alarm) => (Status::Suspect, Some(format!("{alarm}, so the count may be low"))),
             None if self.complete => (Status::Verified, None),
-            None => (Status::Incomplete, Some("time ran out on a small sample; ask again".into())),
+            None => (
+                Status::Incomplete,
+                Some("time ran out before the fleet had answered; ask again".into()),
+            ),
         };
         let matches = self.witnesses.iter().filter(|witness| witness.verdict == Verdict::Match);
         let recalled = self.silent.iter().filter(|absence| absence.recalled);

@@ -7,7 +7,7 @@ use std::{net::SocketAddr, sync::Arc};
 
 use rand::{SeedableRng, rngs::SmallRng};
 use tallyproof_question::Host;
-use tallyproof_registry::{Card, Credentials, MAX_PATHS, SecretKey};
+use tallyproof_registry::{AgentId, Card, Credentials, MAX_PATHS, SecretKey};
 use tallyproof_sketch::{CallKey, Opening, QueryId, Rank, Verdict, Witness};
 
 pub use self::reader::Reader;
@@ -48,6 +48,8 @@ struct OpenQuery {
     /// With the round in which it was first sent.
     witness: Option<(u8, FromAgent)>,
     scout_at: Option<Time>,
+    /// Whether it has said that some relay is not delivering.
+    has_complained: bool,
 }
 
 impl Agent {
@@ -176,6 +178,10 @@ impl Agent {
             let copies = copies::per_path(copies::FROM_AGENT, self.uplinks.len());
             self.uplinks[path].send(self.credentials.agent, witness, copies, out);
         }
+        // It was only slow. Making up for it would add to the queue that it is stuck in.
+        if open.has_complained && last.is_none() && heading.round == 0 {
+            open.scout(self.credentials.agent, &self.uplinks, out);
+        }
     }
 
     fn open(&mut self, now: Time, heading: Heading, path: usize) -> &mut OpenQuery {
@@ -187,27 +193,34 @@ impl Agent {
             let mut rounds = [None; MAX_PATHS];
             rounds[path] = Some(round);
             self.open.reserve_exact(1);
-            self.open.push(OpenQuery { id, opened_at: now, rounds, witness: None, scout_at: None });
+            self.open.push(OpenQuery {
+                id,
+                opened_at: now,
+                rounds,
+                witness: None,
+                scout_at: None,
+                has_complained: false,
+            });
         }
         self.open.iter_mut().rfind(|open| open.id == id).expect("it was just opened")
-    }
-
-    /// Tells the relays that brought the query which ones did not.
-    fn scout(&self, open: &OpenQuery, out: &mut Outbox) {
-        let (brought, missing): (Vec<_>, Vec<_>) =
-            self.uplinks.iter().zip(open.rounds).partition(|(_, round)| round.is_some());
-        if !missing.is_empty() {
-            let relays = missing.iter().map(|(uplink, _)| uplink.relay.relay).collect();
-            let message = FromAgent::Missing { query: open.id, relays };
-            for (uplink, _) in brought {
-                uplink.send(self.credentials.agent, &message, copies::ON_ONE_PATH, out);
-            }
-        }
     }
 
     fn set_timer(&mut self) {
         let hellos = self.uplinks.iter().map(Uplink::hello_at);
         self.wake_at = hellos.chain(self.open.iter().filter_map(|open| open.scout_at)).min();
+    }
+}
+
+impl OpenQuery {
+    /// Tells the relays that have brought the query which ones have not.
+    fn scout(&self, agent: AgentId, uplinks: &[Uplink], out: &mut Outbox) {
+        let (brought, missing): (Vec<_>, Vec<_>) =
+            uplinks.iter().zip(self.rounds).partition(|(_, round)| round.is_some());
+        let relays = missing.iter().map(|(uplink, _)| uplink.relay.relay).collect();
+        let message = FromAgent::Missing { query: self.id, relays };
+        for (uplink, _) in brought {
+            uplink.send(agent, &message, copies::ON_ONE_PATH, out);
+        }
     }
 }
 
@@ -238,9 +251,11 @@ impl Node for Agent {
         for uplink in self.uplinks.iter_mut().filter(|uplink| uplink.hello_at() <= now) {
             uplink.say_hello(now, *agent, card.keepalive_s, &mut self.rng, out);
         }
-        for at in 0..self.open.len() {
-            if self.open[at].scout_at.take_if(|due| *due <= now).is_some() {
-                self.scout(&self.open[at], out);
+        for open in &mut self.open {
+            let is_due = open.scout_at.take_if(|due| *due <= now).is_some();
+            if is_due && open.rounds[..self.uplinks.len()].contains(&None) {
+                open.has_complained = true;
+                open.scout(*agent, &self.uplinks, out);
             }
         }
         self.set_timer();

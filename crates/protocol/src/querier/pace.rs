@@ -35,6 +35,9 @@ const SHORT_LULL: Duration = Duration::from_millis(20);
 /// With calls missing, they are given this long, or half the wave's time if that is more.
 const LONG_LULL: Duration = Duration::from_millis(100);
 
+/// At the deadline, a wave is unfinished if calls are missing and one came in this recently.
+const STILL_ARRIVING: Duration = Duration::from_millis(500);
+
 /// How often to ask again in vain before calling an answer suspect.
 const VAIN_REPEATS_WHEN_ALARMED: u8 = 2;
 
@@ -199,7 +202,11 @@ impl Pace {
         let is_wide_enough = progress.is_full || self.width == Cutoff::ALL;
         let arrived = progress.arrived();
         if now >= self.deadline {
-            return Step::Finish { complete: is_wide_enough };
+            // A sample can do without its stragglers, but they may hold most of an exact count.
+            let last_call_at = self.wave.fewest_missing.map_or(now, |(_, at)| at);
+            let is_arriving = progress.missing > self.usually_missing(progress)
+                && (now - last_call_at < STILL_ARRIVING || self.missing_before.is_none());
+            return Step::Finish { complete: progress.is_full || (is_wide_enough && !is_arriving) };
         }
         if arrived >= BULK {
             // After a repeat there is no telling which sending is being answered.

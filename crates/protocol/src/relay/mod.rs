@@ -185,7 +185,7 @@ impl Relay {
             }
             (FromAgent::Missing { query, relays }, _) => {
                 let sweep = &mut find(&mut self.queries, query)?.sweep;
-                sweep.take_missing(now, self.stores.of(agent)?, agent, relays);
+                sweep.take_missing(now, self.stores.of(agent)?, agent, &relays);
             }
         }
         Some(())

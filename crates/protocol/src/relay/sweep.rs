@@ -34,8 +34,8 @@ pub struct Sweep {
 struct StoreSweep {
     asked: Option<Cutoff>,
     due: Option<Time>,
-    /// Each scout, and the relays that it has missed. Empty until the store is first asked.
-    scouts: Vec<(AgentId, Vec<RelayId>)>,
+    /// Each scout, and the relays that it misses if it has spoken. Empty until the store is asked.
+    scouts: Vec<(AgentId, Option<Vec<RelayId>>)>,
 }
 
 /// Whom one query is about to be put to, in one store.
@@ -111,19 +111,12 @@ impl Sweep {
     }
 
     /// If that leaves fewer paths into the scout's store, the store is asked again, more loudly.
-    pub fn take_missing(
-        &mut self,
-        now: Time,
-        store: &Store,
-        scout: AgentId,
-        mut relays: Vec<RelayId>,
-    ) {
+    pub fn take_missing(&mut self, now: Time, store: &Store, scout: AgentId, relays: &[RelayId]) {
         let Some(state) = self.stores.get_mut(&store.id) else { return };
         let before = state.copies(store);
-        let unheard = |(agent, missed): &&mut (_, Vec<_>)| *agent == scout && missed.is_empty();
-        if let Some((_, missed)) = state.scouts.iter_mut().find(unheard) {
-            relays.retain(|relay| store.other_relays.contains(relay));
-            *missed = relays;
+        if let Some((_, missed)) = state.scouts.iter_mut().find(|(agent, _)| *agent == scout) {
+            // A scout may take back what it said, but not add to it.
+            missed.get_or_insert_with(|| store.other_relays.clone()).retain(|r| relays.contains(r));
         }
         if state.copies(store) > before {
             (state.asked, state.due) = (None, state.due.or(Some(now)));
@@ -140,7 +133,7 @@ impl Sweep {
         if state.scouts.is_empty() && !store.other_relays.is_empty() {
             let chosen = lowest_ranked(&self.query, store);
             scouts = chosen.last().map(|&(rank, _)| Cutoff::from(rank));
-            state.scouts = chosen.into_iter().map(|(_, agent)| (agent, Vec::new())).collect();
+            state.scouts = chosen.into_iter().map(|(_, agent)| (agent, None)).collect();
         }
         let (query, width, asked, copies) =
             (self.query, self.width, state.asked, state.copies(store));
@@ -167,7 +160,8 @@ impl StoreSweep {
     fn copies(&self, store: &Store) -> u8 {
         let convincing = SCOUTS_THAT_CONVINCE.min(self.scouts.len()).max(1);
         let is_delivering = |relay: &&RelayId| {
-            self.scouts.iter().filter(|(_, missed)| missed.contains(relay)).count() < convincing
+            self.scouts.iter().flat_map(|(_, missed)| missed).filter(|m| m.contains(relay)).count()
+                < convincing
         };
         let paths = 1 + store.other_relays.iter().filter(is_delivering).count();
         copies::per_path(copies::TO_AGENT, paths)
