@@ -38,8 +38,16 @@ both the certificate and the key exchange, on the same threads as Raft's heartbe
 X25519, a querier's CPU at 600 relays fell from 2.2 s to 1.25 s in every 10. The ledger also got
 threads of its own, and waiting clients now back off.
 
-The next run had 2,000 changes, all of which took effect, but the machine was still saturated and 31 of
-100 questions were missed or named a relay without proof. It has yet to be run on a quiet one.
+**Where it stands**, with 3,000 relays, 1,000 changes and 50 questions a minute:
+
+| Hosts | The 32-core machine | For | Answered rightly | Worst answer | Enrolment, median | Revocation, median |
+|---|---|---|---|---|---|---|
+| 400,000 | quiet | 60 s | 50 of 50, no relay named | 0.98 s | 6.2 s | 9.6 s |
+| 40,000 | busy | 90 s | 75 of 75, no relay named | 2.6 s | 6.8 s | 9.4 s |
+| 400,000 | saturated by other work | 120 s | 69 of 100, and one relay named without proof | | 8.0 s | 11.1 s |
+
+A second run on the saturated machine did not finish, with saves failing at its end. We did not
+separate what the changes cost there from what the lack of CPU did, and the quiet run is one minute long.
 
 **Copies that were lost together.** The namespace test, with the shipped program and nftables
 dropping 20%, once returned a verified, exact count of 2 where 3 hosts matched. The socket handed the
