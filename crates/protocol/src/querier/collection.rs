@@ -9,7 +9,7 @@ use tallyproof_sketch::{
     sketch_size,
 };
 
-use super::{pace::Progress, roster::Roster};
+use super::{progress::Progress, roster::Roster};
 use crate::{Time, intake::Intake, wire::News};
 
 pub struct Collection {

@@ -12,7 +12,8 @@ use super::{
     collection::Collection,
     lookout::Lookout,
     note::Note,
-    pace::{Pace, Progress, Step},
+    pace::{Pace, Step},
+    progress::Progress,
     roster::Roster,
     store_watch::Look,
     tempo::Tempo,
@@ -133,6 +134,10 @@ impl Inquiry {
             period_ms: self.pace.period().as_millis() as u16,
             quarantine_epoch: lookout.quarantine_epoch,
         }
+    }
+
+    pub fn is_check(&self) -> bool {
+        self.asked_at_unix_ms.is_none()
     }
 
     pub fn wake_at(&self) -> Time {

@@ -9,10 +9,12 @@ mod lookout;
 mod note;
 mod pace;
 mod peers;
+mod progress;
 mod recall;
 mod roster;
 mod store_watch;
 mod tempo;
+mod width;
 
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -24,8 +26,9 @@ use self::{
     inquiry::{Inquiry, Request, Stage},
     lookout::Lookout,
     note::{AdmissionNote, Note, StoreNote},
-    pace::{Progress, Step},
+    pace::Step,
     peers::Peers,
+    progress::Progress,
     roster::Roster,
 };
 use crate::{
@@ -194,7 +197,8 @@ impl Querier {
     }
 
     fn in_flight_note(&self) -> Note {
-        let queries = self.in_flight().count() as u8;
+        // Checks are left out, so that they never turn an analyst away.
+        let queries = self.in_flight().filter(|inquiry| !inquiry.is_check()).count() as u8;
         Note::Admission(AdmissionNote::InFlight(self.next_serial.querier, queries))
     }
 

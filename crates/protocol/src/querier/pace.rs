@@ -5,20 +5,14 @@
 
 use std::time::Duration;
 
-use tallyproof_sketch::{Cutoff, expected_calls, sketch_size};
+use tallyproof_sketch::Cutoff;
 
-use super::tempo::{Tempo, Timing};
+use super::{
+    progress::Progress,
+    tempo::{Tempo, Timing},
+    width::{self, Finding},
+};
 use crate::{SCOUT_PATIENCE, Time};
-
-/// The first wave covers this share of the fleet, and between so many sketches' worth of agents.
-/// Fewer would tell too little about
-/// how wide the second must be, and more would be wasted on a question that most hosts match.
-const FIRST_WAVE_SHARE: f64 = 1.0 / 160.0;
-const FIRST_WAVE_SKETCHES: [f64; 2] = [2.0, 4.0];
-
-/// However few matches a wave finds, the next is at most this much wider, so that a wrong guess
-/// cannot make the whole of a large fleet testify.
-const MAX_GROWTH: f64 = 512.0;
 
 /// A wave has arrived in bulk once this share of its calls is in.
 const BULK: f64 = 0.7;
@@ -52,33 +46,6 @@ const SHORTEST_INSISTENCE: Duration = Duration::from_secs(1);
 
 /// With more queries than this in hand, lateness may well be load, which repeats would add to.
 const FEW_RIVALS: u32 = 2;
-
-/// What has come in from under the cutoff.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Progress {
-    /// Agents that had to testify, and those of them that have not.
-    pub summoned: usize,
-    pub missing: usize,
-    /// The same, among the ranks that the latest wave was the first to cover.
-    pub newly_summoned: usize,
-    pub newly_missing: usize,
-    pub matches: usize,
-    /// Whether the sketch is full, so that a wider wave could not change it.
-    pub is_full: bool,
-    /// Whether the answer would be suspect.
-    pub is_alarming: bool,
-    /// When any witness last came in.
-    pub last_news_at: Time,
-    /// How many other queries this querier has in hand.
-    pub rivals: u32,
-}
-
-impl Progress {
-    /// The share of the latest wave's calls that are in.
-    fn arrived(&self) -> f64 {
-        1.0 - self.newly_missing as f64 / self.newly_summoned.max(1) as f64
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -128,9 +95,9 @@ struct WaveClock {
 impl Pace {
     pub fn new(now: Time, budget: Duration, registered: u32, usual_silence: f64) -> Self {
         Self {
-            width: Self::first_width(registered),
+            width: width::first(registered),
             narrower: None,
-            every_path: Self::first_width(registered) == Cutoff::ALL,
+            every_path: width::first(registered) == Cutoff::ALL,
             registered,
             usual_silence,
             asked_at: now,
@@ -142,11 +109,6 @@ impl Pace {
             vain_repeats: 0,
             has_straggled: false,
         }
-    }
-
-    pub fn first_width(registered: u32) -> Cutoff {
-        let [least, most] = FIRST_WAVE_SKETCHES.map(|n| n * sketch_size(registered) as f64);
-        width_of((f64::from(registered) * FIRST_WAVE_SHARE).clamp(least, most), registered)
     }
 
     /// A wave is not spread so thin that it has too little time to come back.
@@ -214,14 +176,14 @@ impl Pace {
             let took = (now - self.asked_at).min(since_repeat);
             self.round_trip.get_or_insert(took.saturating_sub(self.wave.period.mul_f64(BULK)));
         }
-        let can_time = self.can_time(progress);
 
         // The stragglers are not worth waiting for if the bulk shows that they will not be enough.
-        if !is_wide_enough && can_time && arrived >= BULK {
+        if !is_wide_enough && self.can_time(progress) && arrived >= BULK {
             let earlier = self.narrower.map_or(0.0, Cutoff::share);
             let sampled = earlier + (self.width.share() - earlier) * arrived;
-            if self.width_for(progress.matches as f64 / sampled, 1.0) > self.width {
-                return self.widen(now, progress, sampled, 1.0);
+            let finding = self.finding(progress, sampled, 1.0);
+            if finding.enough() > self.width {
+                return self.widen(now, finding);
             }
         }
 
@@ -240,7 +202,7 @@ impl Pace {
         if heard == 0.0 || (heard < BULK && !self.every_path) {
             self.repeat(now, progress)
         } else if !is_wide_enough {
-            self.widen(now, progress, self.width.share(), heard)
+            self.widen(now, self.finding(progress, self.width.share(), heard))
         } else if is_all_in {
             Step::Finish { complete: true }
         } else {
@@ -313,36 +275,19 @@ impl Pace {
         (1.0 + mean + 3.0 * mean.sqrt()) as usize
     }
 
-    /// `sampled` is the share of the fleet that the matches came from, and `heard` the share of
-    /// the fleet that answers at all.
-    fn widen(&mut self, now: Time, progress: &Progress, sampled: f64, heard: f64) -> Step {
+    fn finding(&self, progress: &Progress, sampled: f64, heard: f64) -> Finding {
+        Finding { registered: self.registered, matches: progress.matches as f64, sampled, heard }
+    }
+
+    fn widen(&mut self, now: Time, finding: Finding) -> Step {
         if self.deadline - now < self.round_trip.unwrap_or(ROUND_TRIP_GUESS) {
             return Step::Finish { complete: false };
         }
-        // A wave that falls short costs a round trip, so assume fewer matches than were seen:
-        // few enough to be right nine times in ten.
-        let matches = ((progress.matches as f64).sqrt() - 0.7).max(0.0).powi(2);
-        let agents = self.width.share() * f64::from(self.registered);
-        let [least, most] = [1.2, (MAX_GROWTH * heard).max(4.0)]
-            .map(|growth| width_of(agents * growth, self.registered));
-        self.narrower = Some(self.width);
-        self.width = self.width_for(matches / sampled, heard).clamp(least, most);
-        self.every_path |= self.width == Cutoff::ALL
-            && matches / sampled < sketch_size(self.registered) as f64 / 2.0;
+        let finding = finding.cautious();
+        (self.narrower, self.width) = (Some(self.width), finding.next_after(self.width));
+        self.every_path |= self.width == Cutoff::ALL && finding.may_be_exact();
         (self.missing_before, self.vain_repeats) = (None, 0);
         Step::Widen
-    }
-
-    /// The width that fills the sketch if the whole fleet has this many `matches`.
-    fn width_for(&self, matches: f64, heard: f64) -> Cutoff {
-        let registered = f64::from(self.registered);
-        let (share, wanted) =
-            ((matches / registered).min(1.0), sketch_size(self.registered) as f64);
-        let witnesses = |agents| share * agents + (heard - share).max(0.0) * expected_calls(agents);
-        let mut widths = std::iter::successors(Some(wanted), |agents| Some(agents * 1.03));
-        let enough =
-            widths.find(|&n| n >= registered || witnesses(n) >= wanted + 2.0 * wanted.sqrt());
-        width_of(enough.expect("the widths grow without end"), self.registered)
     }
 
     fn repeat_or_give_up(&mut self, now: Time, progress: &Progress) -> Step {
@@ -372,10 +317,4 @@ impl WaveClock {
     fn new(sent_at: Time, period: Duration) -> Self {
         Self { sent_at, period, fewest_missing: None, all_in_at: None, has_bulk: false }
     }
-}
-
-/// Most of the fleet is rounded up to all of it, which is exact and checks on the stores too.
-fn width_of(agents: f64, registered: u32) -> Cutoff {
-    let share = agents / f64::from(registered.max(1));
-    if share > 0.7 { Cutoff::ALL } else { Cutoff::at_share(share) }
 }

@@ -19,8 +19,8 @@ use tallyproof_sketch::{Cutoff, SUMMONS_SLOTS};
 use super::{
     collection::Collection,
     note::{Note, StoreNote},
-    pace::Pace,
     roster::Roster,
+    width,
 };
 use crate::{Time, brief::STORE_GROUPS};
 
@@ -162,7 +162,7 @@ impl StoreWatch {
 
         // Every query begins with the same narrow wave, so a relay could let that through and
         // hide a store from rare questions alone. A witness from that wave lifts no doubt.
-        let first = Pace::first_width(roster.registered());
+        let first = width::first(roster.registered());
         let (mut answered, mut heard) = (BTreeSet::new(), BTreeSet::new());
         for (rank, agent, _) in collection.verdicts() {
             let store = store_of(agent);

@@ -1,0 +1,28 @@
+use crate::Time;
+
+/// What has come in from under the cutoff.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    /// Agents that had to testify, and those of them that have not.
+    pub summoned: usize,
+    pub missing: usize,
+    /// The same, among the ranks that the latest wave was the first to cover.
+    pub newly_summoned: usize,
+    pub newly_missing: usize,
+    pub matches: usize,
+    /// Whether the sketch is full, so that a wider wave could not change it.
+    pub is_full: bool,
+    /// Whether the answer would be suspect.
+    pub is_alarming: bool,
+    /// When any witness last came in.
+    pub last_news_at: Time,
+    /// How many other queries this querier has in hand.
+    pub rivals: u32,
+}
+
+impl Progress {
+    /// The share of the latest wave's calls that are in.
+    pub fn arrived(&self) -> f64 {
+        1.0 - self.newly_missing as f64 / self.newly_summoned.max(1) as f64
+    }
+}
