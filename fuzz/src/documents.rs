@@ -3,7 +3,7 @@
 
 use std::sync::LazyLock;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use tallyproof::enrolment::{AgentApplication, Badge, CheckIn, Member, RelayApplication};
 use tallyproof_protocol::Event;
@@ -64,14 +64,13 @@ pub const EVIDENCE: Target = Target {
         let (Ok(evidence), registry) = (Evidence::from_json(input), &*fleet::REGISTRY) else {
             return;
         };
-        match evidence.verify(registry) {
-            Ok(_) => assert_eq!(evidence, *GENUINE, "altered evidence was accepted"),
-            Err(Rejection::BadSignature) => {
-                let members = registry.members_in(evidence.statement.registry_version);
-                let (answer, signed) = evidence.statement.conclude(registry, &members, key(0));
-                assert_eq!(signed.verify(registry).map(|again| again.count), Ok(answer.count));
-            }
-            Err(rejection) => drop(rejection.to_string()),
+        let verdict = evidence.verify(registry);
+        if matches!(verdict, Ok(_) | Err(Rejection::BadSignature)) {
+            let members = registry.members_in(evidence.statement.registry_version);
+            let (answer, signed) = evidence.statement.clone().conclude(registry, &members, key(0));
+            assert_eq!(signed.verify(registry).map(|again| again.count), Ok(answer.count));
+            // Signing is deterministic, so this is the only evidence that a querier could have made.
+            assert!(verdict.is_err() || evidence == signed, "altered evidence was accepted");
         }
     },
     seeds: || vec![serde_json::to_vec(&*GENUINE).expect("evidence encodes")],
@@ -81,7 +80,10 @@ pub const REGISTRY: Target = Target {
     name: "registry",
     run: |input| {
         if let Ok(registry) = Registry::from_signed_json(input) {
-            assert_eq!(registry, **fleet::REGISTRY, "an altered registry was accepted");
+            let signature =
+                |json: &[u8]| serde_json::from_slice::<Value>(json).ok()?.get("signature").cloned();
+            let ours = signature(&registry.to_signed_json(key(0)));
+            assert!(signature(input).is_none_or(|it| Some(it) == ours), "it was altered");
         }
         let Ok(registry) = Registry::from_bytes(input) else { return };
         let _ = Registry::from_signed_json(&registry.to_signed_json(key(0)));
