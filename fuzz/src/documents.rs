@@ -80,8 +80,10 @@ pub const REGISTRY: Target = Target {
     name: "registry",
     run: |input| {
         if let Ok(registry) = Registry::from_signed_json(input) {
-            let signature =
-                |json: &[u8]| serde_json::from_slice::<Value>(json).ok()?.get("signature").cloned();
+            let signature = |json: &[u8]| {
+                let document: Value = serde_json::from_slice(json).ok()?;
+                document["signature"].as_str().map(str::to_lowercase)
+            };
             let ours = signature(&registry.to_signed_json(key(0)));
             assert!(signature(input).is_none_or(|it| Some(it) == ours), "it was altered");
         }
