@@ -1,4 +1,6 @@
-use crate::trial::Agent;
+//! Ways for relays to hide agents.
+
+use crate::agent::Agent;
 
 /// What colluding relays do with the agents whose every path they own.
 #[derive(Clone, Copy, PartialEq)]

@@ -1,8 +1,10 @@
 //! The designs that lost, measured beside the ones that we ship. No part of the shipped program.
 
+mod agent;
 mod attack;
 mod delivery;
 mod layouts;
+mod outcomes;
 mod plot;
 mod sketches;
 mod studies;

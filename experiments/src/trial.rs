@@ -1,14 +1,10 @@
 //! The data that every sketch is given: the shipped ranks and calls of a whole fleet.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use rayon::prelude::*;
 use tallyproof_registry::{AgentId, Bytes, SecretKey};
 use tallyproof_sketch::{CallKey, Rank};
 
-use crate::{
-    attack::Attack,
-    sketches::{Design, Outcome},
-};
+use crate::{agent::Agent, attack::Attack};
 
 /// The fleet's default setting.
 pub const TOLERATED_OFFLINE: f64 = 0.02;
@@ -29,19 +25,6 @@ pub struct Trial {
     /// In order of rank.
     pub agents: Vec<Agent>,
     notable: Vec<Agent>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Agent {
-    pub id: AgentId,
-    pub rank: Rank,
-    /// How many agents rank lower.
-    pub position: u32,
-    pub called: bool,
-    /// From 0 to 1. The agents with the least are the first to be offline.
-    uptime: f32,
-    /// From 0 to 1. Hostile relays own the agents up to some point.
-    pub place: f32,
 }
 
 /// What is asked, and what stands in the way.
@@ -78,18 +61,6 @@ impl Bench {
         let notable = agents.iter().filter(|it| it.called || it.id.0 < RARE).copied().collect();
         Trial { registered: self.agents, agents, notable }
     }
-
-    /// The outcomes of each run, over the same trials.
-    pub fn measure(&self, runs: &[(Design, Case)]) -> Vec<Outcomes> {
-        let by_trial: Vec<Vec<_>> = (0..self.trials)
-            .into_par_iter()
-            .map(|number| {
-                let trial = self.trial(number);
-                runs.iter().map(|(design, case)| design.run(&trial, case)).collect()
-            })
-            .collect();
-        (0..runs.len()).map(|run| Outcomes(by_trial.iter().map(|all| all[run]).collect())).collect()
-    }
 }
 
 impl Trial {
@@ -116,36 +87,5 @@ impl Case {
 
     pub fn is_online(&self, agent: &Agent) -> bool {
         f64::from(agent.uptime) >= self.offline
-    }
-}
-
-pub struct Outcomes(pub Vec<Outcome>);
-
-impl Outcomes {
-    pub fn share(&self, which: impl Fn(&Outcome) -> bool) -> f64 {
-        self.0.iter().filter(|outcome| which(outcome)).count() as f64 / self.0.len() as f64
-    }
-
-    pub fn flagged(&self) -> f64 {
-        self.share(|outcome| outcome.suspect)
-    }
-
-    pub fn within(&self, error: f64) -> f64 {
-        self.share(|outcome| outcome.error() <= error)
-    }
-
-    /// How often the analyst is not misled: the answer is flagged, or within 25% of the truth.
-    pub fn safe(&self) -> f64 {
-        self.share(|outcome| outcome.suspect || outcome.error() <= 0.25)
-    }
-
-    pub fn error_at(&self, quantile: f64) -> f64 {
-        let mut errors: Vec<_> = self.0.iter().map(Outcome::error).collect();
-        errors.sort_by(f64::total_cmp);
-        errors[((errors.len() - 1) as f64 * quantile) as usize]
-    }
-
-    pub fn most_witnesses(&self) -> usize {
-        self.0.iter().map(|outcome| outcome.witnesses).max().unwrap_or(0)
     }
 }

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::config::STORE;
 use crate::consensus::{self, Membership, Vote};
 use crate::peers::{ADDRESSES, Book};
 use crate::store::{Fault, Head, Intake, Piece, Store};
-use crate::supervisor::STORE;
 use crate::{NodeId, Scan, Unavailable};
 
 const MAGIC: &[u8] = b"tallyproof backup 1\n";

@@ -7,6 +7,10 @@ use std::sync::Arc;
 
 use crate::PeerTls;
 
+/// The directories inside `data_dir`.
+pub const STORE: &str = "ledger";
+pub const DAMAGED: &str = "damaged";
+
 /// A querier's number. A machine that replaces another takes over its number.
 pub type NodeId = u64;
 

@@ -8,8 +8,7 @@ use openraft::alias::{EntryOf, LogIdOf, StoredMembershipOf, VoteOf};
 use openraft::{EmptyNode, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 
-use crate::record::Packed;
-use crate::store::{Machine, Serial};
+use crate::record::{Packed, Serial};
 use crate::{Change, Changed, NodeId, Unavailable};
 
 /// How long a leader may go unheard before it is doubted. An election follows 300 to 600 ms later.
@@ -18,7 +17,6 @@ pub const LEASE: Duration = Duration::from_millis(600);
 
 openraft::declare_raft_types!(pub Types: D = Command, R = Outcome, Node = EmptyNode);
 
-pub type Raft = openraft::Raft<Types, Machine>;
 pub type Entry = EntryOf<Types>;
 pub type LogId = LogIdOf<Types>;
 pub type Vote = VoteOf<Types>;

@@ -7,8 +7,8 @@ use openraft::rt::{Instant as _, WatchReceiver};
 use serde::{Deserialize, Serialize};
 use tokio::time::{timeout, timeout_at};
 
-use crate::consensus::{Command, LEASE, Outcome, Raft};
-use crate::node::Node;
+use crate::consensus::{Command, LEASE, Outcome};
+use crate::node::{Node, Raft};
 use crate::peers::{Reply, Request, patience};
 use crate::store::{Found, Lookup};
 use crate::{NodeId, Unavailable};

@@ -14,6 +14,8 @@ mod operator;
 mod peers;
 mod record;
 mod recovery;
+mod retention;
+mod standing;
 mod status;
 mod store;
 mod supervisor;

@@ -8,14 +8,17 @@ use futures_util::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
 use tokio::sync::watch;
 
-use crate::consensus::{LogId, Raft};
+use crate::consensus::{LogId, Types};
 use crate::peers::{Peers, Reply, Request};
-use crate::recovery::Standing;
-use crate::store::{Fault, Serial, Store, View};
+use crate::retention::retention_ms;
+use crate::standing::Standing;
+use crate::store::{Fault, Machine, Serial, Store, View};
 use crate::tables::Watches;
-use crate::{Config, NodeId, Status, Unavailable, upkeep};
+use crate::{Config, NodeId, Status, Unavailable};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub type Raft = openraft::Raft<Types, Machine>;
 
 pub struct Node {
     pub config: Config,
@@ -151,7 +154,7 @@ impl Node {
 
     pub fn status(&self) -> Status {
         let head = self.peek(|view| Ok(view.head.clone())).unwrap_or_default();
-        let retention_ms = self.peek(upkeep::retention_ms).unwrap_or_default();
+        let retention_ms = self.peek(retention_ms).unwrap_or_default();
         let leader = *self.leader.borrow();
         let life = self.life.borrow();
         let reason = if life.raft.is_none() {

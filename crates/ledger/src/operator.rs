@@ -11,8 +11,8 @@ use crate::backup::BackupWriter;
 use crate::consensus::Command;
 use crate::leader::Task;
 use crate::peers::{ADDRESSES, Connection, Hello, PIECE_TIMEOUT, Reply, Request, within};
+use crate::retention::{RETENTION_MS, SETTINGS};
 use crate::store::Piece;
-use crate::upkeep::{RETENTION_MS, SETTINGS};
 use crate::{BackupError, Change, NodeId, PeerTls, Status, Unavailable};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);

@@ -5,6 +5,9 @@ use std::io::{self, Write};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// An answer's place in the order of saving: 0, 1, 2 and so on, the same on every querier.
+pub type Serial = u64;
+
 /// An answer to save. The ledger does not look inside `answer` or `evidence`.
 #[derive(Clone, Debug)]
 pub struct Record {

@@ -9,31 +9,14 @@ use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use serde::{Deserialize, Serialize};
 
+use crate::Unavailable;
 use crate::consensus::{LogId, Vote};
 use crate::node::Node;
 use crate::peers::{Reply, Request, VOTE_WINDOW};
-use crate::{NodeId, Unavailable};
+use crate::standing::Standing;
 
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// One querier's reply to a survey.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Standing {
-    pub id: NodeId,
-    pub members: Vec<NodeId>,
-    pub origin: Option<u128>,
-    pub vote: Option<Vote>,
-    pub last_log_id: Option<LogId>,
-    /// It has reached its own floors, so it holds all that it ever promised to hold.
-    pub sure: bool,
-    pub leading: bool,
-    /// It has set a damaged store aside, so its empty disk does not mean that there was nothing.
-    pub damaged: bool,
-    /// For retention, which no single clock may decide.
-    pub unix_ms: u64,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Floors {
@@ -135,6 +118,7 @@ fn check_same_cluster(own: &Standing, other: &Standing) -> Result<(), Unavailabl
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::NodeId;
 
     fn standing(id: NodeId, term: u64, index: u64) -> Standing {
         let vote = Vote::new_committed(term, 2);

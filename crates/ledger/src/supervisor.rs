@@ -15,16 +15,14 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::consensus::{self, Entry, LEASE, LogId, Raft, Vote};
-use crate::node::{Life, Node};
+use crate::config::{DAMAGED, STORE};
+use crate::consensus::{self, Entry, LEASE, LogId, Vote};
+use crate::node::{Life, Node, Raft};
 use crate::peers::{self, Network};
-use crate::recovery::{Floors, Standing, survey};
+use crate::recovery::{Floors, survey};
+use crate::standing::Standing;
 use crate::store::{Fault, Log, Machine, Store};
 use crate::{NodeId, Unavailable, upkeep};
-
-/// The directories inside `data_dir`.
-pub const STORE: &str = "ledger";
-const DAMAGED: &str = "damaged";
 
 const POLL: Duration = Duration::from_millis(50);
 const DISK_RETRY: Duration = Duration::from_secs(1);

@@ -7,16 +7,13 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use tokio::time::sleep;
 
+use crate::config::STORE;
 use crate::consensus::Command;
 use crate::node::Node;
 use crate::peers::{ADDRESSES, Book};
+use crate::retention::retention_ms;
 use crate::store::{Fault, Store, Sweeper, View};
-use crate::supervisor::STORE;
 use crate::{Scan, Unavailable, recovery};
-
-pub const SETTINGS: &str = "ledger.settings";
-/// In decimal. Without this row, nothing is ever deleted.
-pub const RETENTION_MS: &str = "retention_ms";
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A pause after each answer keeps the patrol to about 1 MB/s: a year's answers in two weeks.
@@ -25,23 +22,17 @@ const PATROL_REST: Duration = Duration::from_secs(3600);
 
 pub async fn run(node: &Node, store: &Arc<Store>) -> Fault {
     tokio::select! {
-           Err(fault) = tidy(node, store) => fault,
-           never = keep_in_touch(node) => match never {},
-           never = patrol_answers(node) => match never {},
-    Err(fault) = patrol_indexes(store) => fault,
-       }
+        Err(fault) = tidy(node, store) => fault,
+        never = keep_in_touch(node) => match never {},
+        never = patrol_answers(node) => match never {},
+        Err(fault) = patrol_indexes(store) => fault,
+    }
 }
 
 pub fn learn_addresses(node: &Node, view: &View) -> Result<(), Fault> {
     let recorded = Book::from_rows(view.scan(ADDRESSES, &Scan::default())?);
     node.peers.book().merge(recorded);
     Ok(())
-}
-
-pub fn retention_ms(view: &View) -> Result<Option<u64>, Fault> {
-    Ok(view
-        .row(SETTINGS, RETENTION_MS)?
-        .and_then(|row| str::from_utf8(&row.value).ok()?.parse().ok()))
 }
 
 async fn tidy(node: &Node, store: &Arc<Store>) -> Result<Infallible, Fault> {

@@ -6,7 +6,8 @@
 use crate::functions::Body;
 use crate::library;
 use crate::operators::Operator;
-use crate::plan::{Goal, Literal, MAX_NESTED_LOOPS, Node};
+use crate::plan::{Goal, MAX_NESTED_LOOPS, Node};
+use crate::value::Literal;
 
 /// The assumed length of every string, list and map among the facts.
 const SMALL_FACT_LENGTH: f64 = 8.0;

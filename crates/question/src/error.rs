@@ -1,6 +1,6 @@
 //! The two ways to fail: an expression is refused, or it has no verdict on one host.
 
-use crate::value::Kind;
+use crate::kind::Kind;
 
 /// Why an expression is refused, and where.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,13 +1,15 @@
 //! Walks a plan over one host's facts.
 
 use crate::error::{EvalError, Failure, Outcome};
-use crate::functions::{Function, MAX_ARGUMENTS};
+use crate::functions::Function;
 use crate::host::Host;
+use crate::kind::Kind;
+use crate::library::MAX_ARGUMENTS;
 use crate::meter::Meter;
 use crate::operators;
 use crate::packed::PackedMap;
 use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
-use crate::value::{Kind, List, Map, Value};
+use crate::value::{List, Map, Value};
 
 pub fn verdict(plan: &Node, host: &Host) -> Result<bool, EvalError> {
     let meter = Meter::new();

@@ -9,8 +9,6 @@ use crate::value::Value::{Bool, Bytes, Double, Int, Text};
 use crate::value::{List, Value};
 use crate::{library, nearest, version};
 
-pub const MAX_ARGUMENTS: usize = 2;
-
 /// For work that looks at each byte by itself.
 const SCANNED_BYTES_PER_STEP: usize = 4;
 const SEARCH_SETUP_STEPS: usize = 4;

@@ -21,6 +21,7 @@ mod evaluate;
 mod fact;
 mod functions;
 mod host;
+mod kind;
 mod library;
 mod lower;
 mod meter;

@@ -8,10 +8,11 @@ use cel::common::ast::{CallExpr, Expr};
 use cel::{Context, Env, ExecutionError, IdedExpr};
 
 use crate::error::{Failure, Outcome};
-use crate::functions::MAX_ARGUMENTS;
 use crate::meter::Meter;
 use crate::value::Value;
 
+/// Of any function, here or in `functions.rs`.
+pub const MAX_ARGUMENTS: usize = 2;
 pub const CALL_STEPS: usize = 100;
 const STEPS_PER_BYTE: usize = 4;
 

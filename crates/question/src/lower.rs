@@ -6,10 +6,11 @@ use cel::common::ast::{
 };
 
 use crate::functions;
+use crate::kind::Kind;
 use crate::operators::Operator;
 use crate::pattern::PatternBudget;
-use crate::plan::{Goal, Literal, Loop, MAX_NESTED_LOOPS, Node};
-use crate::value::Kind;
+use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
+use crate::value::Literal;
 
 pub const TOO_DEEP: &str = "the question is nested too deeply; flatten it";
 

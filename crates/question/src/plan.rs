@@ -3,7 +3,7 @@
 use crate::functions::Function;
 use crate::operators::Operator;
 use crate::pattern::Pattern;
-use crate::value::{Kind, Value};
+use crate::value::Literal;
 
 /// Loops within loops, which is also how many loop variables can be live at once.
 pub const MAX_NESTED_LOOPS: usize = 8;
@@ -57,33 +57,6 @@ impl Goal {
             Self::Exists => "exists",
             Self::ExistsOne => "exists_one",
             Self::Collect(_) => "filter or map",
-        }
-    }
-}
-
-#[derive(Debug)]
-pub enum Literal {
-    Null,
-    Bool(bool),
-    Int(i64),
-    Uint(u64),
-    Double(f64),
-    Text(Box<str>),
-    Bytes(Box<[u8]>),
-    Type(Kind),
-}
-
-impl Literal {
-    pub fn value(&self) -> Value<'_> {
-        match self {
-            Self::Null => Value::Null,
-            Self::Bool(truth) => Value::Bool(*truth),
-            Self::Int(int) => Value::Int(*int),
-            Self::Uint(uint) => Value::Uint(*uint),
-            Self::Double(double) => Value::Double(*double),
-            Self::Text(text) => Value::Text(text.as_bytes()),
-            Self::Bytes(bytes) => Value::Bytes(bytes),
-            Self::Type(kind) => Value::Type(*kind),
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use chrono::{DateTime, FixedOffset, TimeDelta};
 
+use crate::kind::Kind;
 use crate::packed::{PackedList, PackedMap};
-use crate::plan::Literal;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Value<'a> {
@@ -100,47 +100,30 @@ impl<'a> Map<'a> {
     }
 }
 
-/// A value's type.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
+/// A value that is written out in the question, and owned by its plan.
+#[derive(Debug)]
+pub enum Literal {
     Null,
-    Bool,
-    Int,
-    Uint,
-    Double,
-    Text,
-    Bytes,
-    List,
-    Map,
-    Version,
-    Timestamp,
-    Duration,
-    Type,
+    Bool(bool),
+    Int(i64),
+    Uint(u64),
+    Double(f64),
+    Text(Box<str>),
+    Bytes(Box<[u8]>),
+    Type(Kind),
 }
 
-impl Kind {
-    /// The type that a CEL identifier stands for.
-    pub fn named(name: &str) -> Option<Self> {
-        use Kind::*;
-        let kinds = [Null, Bool, Int, Uint, Double, Text, Bytes, List, Map, Type];
-        kinds.into_iter().find(|kind| kind.name() == name)
-    }
-
-    pub fn name(self) -> &'static str {
+impl Literal {
+    pub fn value(&self) -> Value<'_> {
         match self {
-            Self::Null => "null_type",
-            Self::Bool => "bool",
-            Self::Int => "int",
-            Self::Uint => "uint",
-            Self::Double => "double",
-            Self::Text => "string",
-            Self::Bytes => "bytes",
-            Self::List => "list",
-            Self::Map => "map",
-            Self::Version => "version",
-            Self::Timestamp => "timestamp",
-            Self::Duration => "duration",
-            Self::Type => "type",
+            Self::Null => Value::Null,
+            Self::Bool(truth) => Value::Bool(*truth),
+            Self::Int(int) => Value::Int(*int),
+            Self::Uint(uint) => Value::Uint(*uint),
+            Self::Double(double) => Value::Double(*double),
+            Self::Text(text) => Value::Text(text.as_bytes()),
+            Self::Bytes(bytes) => Value::Bytes(bytes),
+            Self::Type(kind) => Value::Type(*kind),
         }
     }
 }

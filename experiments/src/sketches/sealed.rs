@@ -6,8 +6,9 @@ use tallyproof_sketch::{Cutoff, Line, Sample, Verdict, sketch_size};
 
 use super::Outcome;
 use crate::{
+    agent::Agent,
     attack::{Attack, View},
-    trial::{Agent, Case, TOLERATED_OFFLINE, Trial},
+    trial::{Case, TOLERATED_OFFLINE, Trial},
 };
 
 pub fn run(trial: &Trial, case: &Case) -> Outcome {

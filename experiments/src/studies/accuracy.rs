@@ -5,9 +5,10 @@ use std::path::Path;
 use plotters::prelude::{IntoLogRange, SeriesLabelPosition};
 
 use crate::{
+    outcomes::Outcomes,
     plot::Plot,
     table::{heading, percent, row},
-    trial::{Bench, Case, Outcomes},
+    trial::{Bench, Case},
 };
 
 pub fn run(bench: &Bench, out: &Path) -> anyhow::Result<()> {

@@ -6,9 +6,10 @@ use plotters::prelude::SeriesLabelPosition;
 
 use crate::{
     attack::{Attack, Owned},
+    outcomes::Outcomes,
     plot::Plot,
     table::{heading, percent, row},
-    trial::{Bench, Case, Outcomes},
+    trial::{Bench, Case},
 };
 
 const HIDDEN_PERCENT: [f64; 13] =

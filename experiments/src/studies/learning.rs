@@ -13,9 +13,11 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Cutoff, RECALLED};
 
 use crate::{
+    agent::Agent,
+    outcomes::Outcomes,
     sketches::{Outcome, sealed},
     table::{heading, percent, row},
-    trial::{Agent, Bench, Case, Outcomes, Trial},
+    trial::{Bench, Case, Trial},
 };
 
 const ASKINGS: usize = 50;

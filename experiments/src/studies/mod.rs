@@ -8,8 +8,9 @@ pub mod paths;
 pub mod promises;
 
 use crate::{
+    outcomes::Outcomes,
     sketches::Design,
-    trial::{Bench, Case, Outcomes},
+    trial::{Bench, Case},
 };
 
 /// Each design's outcomes in each case, on the same trials.

@@ -2,9 +2,10 @@
 
 use crate::{
     attack::{Attack, Owned},
+    outcomes::Outcomes,
     sketches::{Design, Outcome},
     table::{heading, percent, row},
-    trial::{Bench, Case, Outcomes},
+    trial::{Bench, Case},
 };
 
 const ATTACKS: [(&str, Attack); 5] = [

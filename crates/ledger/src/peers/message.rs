@@ -11,7 +11,7 @@ use super::Book;
 use crate::consensus::{Types, Vote};
 use crate::leader::{Done, Task};
 use crate::record::Packed;
-use crate::recovery::Standing;
+use crate::standing::Standing;
 use crate::store::{Head, Piece, Serial};
 use crate::{NodeId, Status, Unavailable};
 

@@ -35,6 +35,7 @@ pub use machine::{Machine, SnapshotData};
 pub use sweeper::Sweeper;
 
 use crate::consensus::{LogId, Membership};
+pub use crate::record::Serial;
 use crate::tables::Watches;
 
 const POLL: Duration = Duration::from_millis(10);
@@ -42,9 +43,6 @@ const CHECKED_KEYS: usize = 500;
 const CACHE_BYTES: u64 = 16 << 20;
 const MEMTABLE_BYTES: u64 = 8 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
-
-/// An answer's place in the order of saving: 0, 1, 2 and so on, the same on every querier.
-pub type Serial = u64;
 
 pub struct Store {
     database: Database,
