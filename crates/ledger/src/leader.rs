@@ -197,9 +197,13 @@ impl Node {
         if self.commit_is_saved() {
             return Ok(());
         }
-        let heard = raft.metrics().borrow_watched().heartbeat.clone().unwrap_or_default();
-        let in_touch =
-            |id: &NodeId| heard.get(id).copied().flatten().is_some_and(|at| at.elapsed() < LEASE);
+        let metrics = raft.metrics().borrow_watched().clone();
+        let in_touch = |id: &NodeId| {
+            let heard = metrics.heartbeat.as_ref().and_then(|all| *all.get(id)?);
+            // One that is being refilled answers heartbeats, but has matched nothing yet.
+            let matched = metrics.replication.as_ref().and_then(|all| *all.get(id)?);
+            matched.is_some() && heard.is_some_and(|at| at.elapsed() < LEASE)
+        };
         (self.config.others().filter(in_touch).count() + 1 >= COPIES)
             .then_some(())
             .ok_or_else(too_few_disks)

@@ -19,6 +19,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use fjall::config::PartitioningPolicy;
 use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
     Readable,
@@ -90,7 +91,14 @@ impl Store {
             // With more, one of them spins for as long as another compacts.
             .worker_threads(1)
             .open()?;
-        let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+        // A large table's whole filter or index does not stay in the cache, and would be read again
+        // for every lookup. In small parts, they do.
+        let options = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+                .index_block_partitioning_policy(PartitioningPolicy::all(true))
+        };
         // Evidence goes to blob files, which compaction does not rewrite.
         let blobs = KvSeparationOptions::default().compression(CompressionType::None);
         let store = Store {
