@@ -1,0 +1,41 @@
+# The simulator, and what it found
+
+The protocol's own tests each play one story that we thought of. We wanted the stories that we had not, so
+`tallyproof-lab simulate` draws a fleet, its links and its faults from a seed, and checks [the promises](../docs/lab.md#simulate-it).
+
+## Choices
+
+**Real signatures.** Faking them would make a seed several times quicker, but forgery, framing and small-order parts are
+what we most need to test. So fleets are small instead: 96 seeds in 100 have under 150 agents, and the rest 1,700 to 4,000,
+which is enough for several waves. A seed takes about 0.4 CPU-seconds.
+
+**Threads without losing determinism.** No datagram arrives sooner than the links' delay, so each thread runs its nodes for that
+long alone, and then they swap their post. The same code thus runs one agent or four million. On a busy machine, though, every
+step waits for the thread that the scheduler kept waiting.
+
+**No ledger.** A table stands in for the quarantine. Saved answers are checked on real disks, by `tallyproof-lab check`.
+
+## What it found
+
+| Seen | Cause | Change |
+|---|---|---|
+| 22 of the first 1,700 seeds were falsely suspect, all with bursty loss and few paths | Copies leave together, so a burst takes them all, and the querier gave up after two vain repeats | A fleet of up to 5,000 is asked again every 60 ms while the answer would be suspect |
+| 4 of them let a forger go unproven, all with bursty loss | The lie was lost, or the one sending of the accusation could be | Accusations are sent eight times, 60 ms apart |
+| Two seeds in 10,000 were suspect at the deadline | A stalling relay's trickle looked like progress, and put off the repeat | A wave is repeated by halfway to the deadline, and then for at least a second |
+| One answer was 3 ms late | A wave sent just before the deadline was not reviewed until after it | The review is never later than the deadline |
+
+Larger fleets do not insist, since each repeat there wakes thousands of relays. With one path and bursty loss they can still be
+falsely suspect.
+
+## Where the checker was wrong
+
+Two promises assumed something that was not so. The seeds, their faults and the time limits stayed as they were.
+
+- It demanded a proof against every forger within two questions. Under bursty loss the lie itself may never arrive. There, it now
+  demands the proof whenever an honest listener examined something from the forger. Under independent loss it is still unconditional.
+- It counted a relay as a live path 70 s after it lost its disk, even if it had been dead for all that time, and so had heard no
+  agent's hello. The 70 s now start when it is up.
+
+## Result
+
+RESULT
