@@ -77,14 +77,21 @@ impl Droppers {
         named
     }
 
-    pub fn notes(&self, collection: &Collection, view: &View) -> Vec<Note> {
+    pub fn notes(&self, collection: &Collection, view: &View, every_path: bool) -> Vec<Note> {
         let cleared = self.misses.keys().filter(|relay| collection.intake.heard.contains(relay));
         let silent = |(relay, n): (RelayId, usize)| {
-            let parents = match collection.roster.registry.relays[relay.index()].parents.len() {
+            let all = &collection.roster.registry.relays[relay.index()].parents;
+            let had_many = n >= CHANCES_THAT_COUNT_TWICE;
+            let parents = match all.len() {
                 0 | 1 => u8::MAX,
+                // With only a few, all might have come before the query turned to every path.
+                _ if every_path && had_many => {
+                    let heard = all.iter().map(|parent| collection.intake.heard.contains(parent));
+                    heard.rfold(0, |mask, is_heard| mask << 1 | u8::from(is_heard))
+                }
                 parents => 1 << first_parent(&collection.query.id, relay, parents),
             };
-            RelayNote::Silent(relay, 1 + u8::from(n >= CHANCES_THAT_COUNT_TWICE), parents)
+            RelayNote::Silent(relay, 1 + u8::from(had_many), parents)
         };
         (cleared.copied().map(RelayNote::Heard))
             .chain(missed_chances(collection, view).into_iter().map(silent))

@@ -277,7 +277,8 @@ impl Querier {
 
     fn close(&mut self, now: Time, at: usize, out: &mut Outbox) {
         let Inquiry { collection, pace, .. } = self.inquiries.remove(at);
-        let notes = self.lookout.droppers.notes(&collection, &collection.view(pace.width));
+        let notes =
+            self.lookout.droppers.notes(&collection, &collection.view(pace.width), pace.every_path);
         self.share(now, &notes, out);
     }
 
