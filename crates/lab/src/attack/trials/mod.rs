@@ -47,6 +47,7 @@ pub struct Range<'a> {
     questions: usize,
     analysts: usize,
     rng: Xoshiro256PlusPlus,
+    unanswered: usize,
 }
 
 /// A question, and what became of it.
@@ -62,11 +63,11 @@ impl<'a> Range<'a> {
         analysts: usize,
         rng: Xoshiro256PlusPlus,
     ) -> Self {
-        Self { registry: rig.registry(), rig, questions, analysts, rng }
+        Self { registry: rig.registry(), rig, questions, analysts, rng, unanswered: 0 }
     }
 
     pub fn run(mut self, trial: Trial) -> Result<Vec<Figure>> {
-        let figures = match trial {
+        let mut figures = match trial {
             Trial::Honest => self.honest(),
             Trial::Offline => self.offline(),
             Trial::HostileAgents => self.hostile_agents(),
@@ -80,6 +81,12 @@ impl<'a> Range<'a> {
             Trial::Subtree => self.subtree(),
             Trial::Fifth => self.fifth(),
         }?;
+        if self.unanswered > 0 {
+            figures.push(Figure::number(
+                "refused or unanswered, and counted against",
+                self.unanswered,
+            ));
+        }
         self.rig.fault(Fault::Heal)?;
         Ok(figures)
     }
@@ -112,6 +119,7 @@ impl<'a> Range<'a> {
 
     fn ask_these(&mut self, questions: Vec<Lots>, analysts: usize) -> Vec<Shot> {
         let answers = self.rig.ask_all(&questions, analysts);
+        self.unanswered += answers.iter().filter(|answer| answer.is_none()).count();
         questions
             .into_iter()
             .zip(answers)
