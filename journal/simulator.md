@@ -38,4 +38,8 @@ Two promises assumed something that was not so. The seeds, their faults and the 
 
 ## Result
 
-RESULT
+    tallyproof-lab simulate --seeds 10000
+
+All 10,000 kept every promise, at commit 47c8f73. They held 80,638 faults and 73,787 answers, of which 10,370 were suspect.
+34,350 answers had to be verified and were, 34,086 of them within 15%. 5,255 forgers had to be proven, and 2,177 dark stores listed.
+An earlier run of the same seeds found the table's last two rows, and the checker's second mistake. `cargo test` plays the first 24.

@@ -1,0 +1,92 @@
+# Lying relays, against the whole system
+
+[The sketch's figures](sketches.md) are 2,000 trials each, but have no links, waves or blame in them, and their relays fix a plan in
+advance. Here the hostile relays run the real protocol and react to it. `tallyproof-lab attack` prints every figure below.
+
+## The attackers
+
+Each wraps the shipped relay and keeps its key. We tried to make each as strong as its brief allows.
+
+| Mode | What makes it strong |
+|---|---|
+| `drop` | Passes queries down, so that nobody covers for it, and claims to have heard itself and everyone below. |
+| `stall` | Asks only the scouts, who would give it away, and lets a witness up every 18 ms so that there is never a lull. |
+| `forge`, `replay` | Answer the moment a wave arrives, ahead of any real witness, for the lowest ranks. With nothing recorded yet, `replay` invents. |
+| `hide-matches` | Hides the top ranks, and agents that keep testifying. Keeps hiding those that it has never let through, whom nobody can recall. Takes repeats as a sign of alarm, and gives back until they stop. |
+| `frame` | Accuses with invented, spoiled, stale and valid reports, impersonates, forges bulletins, and denies having heard anyone. |
+| `flood` | Sends what passes the MAC and fails only a signature check, and signs nothing that could convict it. |
+
+## Results at 400,000 agents
+
+"Running" is the Larkspur lab on a quiet 32-core machine, at commit 1111aaf. "Simulated" is the same trial on virtual time, on later commits. Each is
+100 questions with true counts from none to all, at 20% loss. That confirms a rate, and cannot tell 99% from 100%.
+
+| Trial | Target | Running | Simulated |
+|---|---|---|---|
+| Honest relays: verified, saved and within 15% | 97% | 100/100 | |
+| … counts up to 100 exact, with their hosts | 95% | 37/37 | |
+| … most witnesses | 600 | 592 | |
+| … falsely suspect; and with 2% offline | 1% | 0/100; 0/100 | |
+| 32 hostile agents: good answers; relays proven | | 100/100; 0 | |
+| A tenth of relays in all modes: good answers | 95% | 100/100 | 100/100 |
+| … forgers and replayers proven, of those with an honest path up | all | 67/67 | 67/67 |
+| … honest relays proven; and with a tenth in `frame` | 0 | 0; 0 | 0 |
+| Masked droppers over 5,000 agents, named within 10 questions | all | **19/20**, under the second rule below | **18/20** |
+| … in the lowest layer, within 100 | all | **166/168**, likewise | 169/169 |
+| One dropper with `--paths 1`: suspect; named | 95% | not run | 100/100; 100/100, and no other (53,029 hosts) |
+| 21 stores cut off or hidden, nobody asking: all listed within | 60 s | not run | 31 s, on an earlier commit |
+| `hide-matches` on half: flagged or within 25% (40, 400, 4,000) | 95% | **20/34, 19/33, 19/33** | not run |
+
+**The last row is a miss.** The answers that were verified averaged 37, 402 and 3,984, so we put the misses down to refusals: the
+repeats that the hiders cause made the queriers close their window on new questions. That run did not count refusals apart. The
+window has since been changed.
+
+**Naming large droppers within 10 questions is a miss too,** in both runs. Every dropper in the lowest layer is now named within 100.
+A sixteenth of each layer drops at once in this trial, and a query that sends a dropper's reports to another dropper counts against the
+higher one only. We think that is the cause, and have not confirmed it. The simulator also loses a fifth of the notes between queriers.
+
+The trials `fifth`, `high-ranks`, `subtree` with three paths, and `learning` have not been run at this size, either way.
+
+## Results on smaller fleets
+
+These are from earlier commits, and a busy machine.
+
+| Trial | Fleet | Result |
+|---|---|---|
+| `hide-matches` on half: flagged or within 25% | 40,000, running | 34/34, 33/33, 33/33 |
+| A fifth of the fleet dropped: suspect | 20,000, simulated | 100/100 |
+| The top fifth of the ranks dropped: suspect | 20,000, simulated | 99/100 |
+| A subtree behind 11 relays (22% of this fleet): suspect | 20,000, simulated | 100/100 |
+
+The same question asked 50 times past `hide-matches` on half of the fleet, at 20,000 agents, simulated, four series each:
+
+| Matches | Recalled | Flagged or within 25% | Flagged | Mean verified count | Names silent matches |
+|--:|--:|--:|--:|--:|--:|
+| 40 | 24 | 195/200 | 30 | 36 | 118 |
+| 40 | up to 44 | 197/200 | 21 | 36 | 114 |
+| 400 | 24 | **179/200** | 44 | 357 | 143 |
+| 400 | up to 44 | 196/200 | 26 | 376 | 102 |
+
+The hider is seldom flagged, because it backs off, and it takes up to a tenth off the count. An answer names silent matches only
+when the hider is still holding back one that was recalled. The same trial at 400,000 agents did not finish in 40 CPU-minutes.
+
+## What the attacks changed
+
+**Recall.** 24 recalled hosts were too few, as above. More had to fit in the same room, so three-byte tags became
+[48 slots of two bytes](../crates/sketch/src/summons.rs). Our first version, which the table measures, gave each agent two slots and took
+the first that was free. That could leave out some of even 18 matches, and a test noticed. Now there are three, and agents move aside.
+
+**Vouching.** Parents say whom they have heard, and we believed anyone. One dropper at the top vouched for all below it, and none of
+nine droppers in the lowest layer was ever named. Now a relay must have sent a witness first, and cannot vouch for itself or its peers.
+
+**Whose word names a dropper.** It took three tries.
+
+| Rule | Honest relays suspected, a tenth hostile | Large droppers in 10 | Lowest in 100 |
+|---|--:|--:|--:|
+| Any one parent (simulated) | 59 | 20/20 | 167/167 |
+| Two parents, chosen in turn (running) | 3 | 19/20 | 166/168 |
+| The same, but a query on every path counts for all its parents, and one parent is believed after a long run (simulated) | 4 | **18/20** | 169/169 |
+
+So fewer false suspicions were bought with slower naming. With a tenth of the relays in `frame`, the second rule still had 13 honest relays suspected at some time. None was ever proven.
+
+The simulator's seeds found [other faults](simulator.md). [The threat model](../docs/threat-model.md) says what remains possible.
