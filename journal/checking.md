@@ -22,6 +22,7 @@ The machine was badly overloaded throughout (load 100 to 1,000 on 32 cores), so 
 | `--agents 1000 --seed 2 --rate 300 --faults 250`, disks really filled | 250 | 5,101 | 3,058 | 115,245 | 4,860 ms | 157 of 157 | nothing |
 | `--agents 400000 --seed 3 --rate 25 --faults 24` | 25 | 70 | 38 | 6,484 | 4,853 ms | 3 of 3 | nothing |
 | `--seed 4` (10,000 agents), with the carousel | 200 | 1,747 | 967 | 67,180 | 4,866 ms | 66 of 66 | nothing |
+| `--agents 3000 --seed 1`, at 5a43df5 | 200 | 1,596 | 968 | 66,721 | 4,852 ms | 56 of 56 | nothing |
 
 Once faults were mended, all five queriers were ready within 2.4 s. The run with 400,000 agents shows that the check works at that size, and
 little else: starved of CPU, 20 of its 45 answers were suspect. The seed fixes the schedule but not the timing, so no run repeats exactly.
@@ -72,3 +73,6 @@ The first 10 minutes found two faults, both in input that only a holder of the f
 duration, which overflowed a timer. A registry whose paths went round in a circle hung whoever drew a chart from it. Both are fixed.
 Two later alarms were the targets' own mistakes. One took genuine evidence from an earlier build for altered, and the other
 a registry's signature with a capital letter in its hex.
+
+On the code of 963f53a, all 13 ran for 10 minutes with no failure: about 13,000 scripts for each kind of node, and from 270,000 (`facts`) to
+32 million (`frame`) inputs for the others.
