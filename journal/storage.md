@@ -48,10 +48,35 @@ Five copies of 100,000 did not fit the disk, so that run has four queriers; `sav
 
 
 
+### Many more answers, with small evidence
+
+Real evidence would not fit, so these runs cut it to 1.5 KB, on three queriers that save as fast as they can.
+They test the indexes, not the volume. The load average was anywhere from 60 to 2,000. The first two columns
+each showed a fault, and the table above was measured before either was fixed.
+
+| | At first | Applying on one thread | And with partitioned filters and indexes |
+|---|---|---|---|
+| Heap of one querier at about 100,000 answers | 68 MB | 85 MB | not sampled |
+| at about 580,000 | about 135 MB | 113 MB | 90 MB |
+| at 1,000,000 | stopped: 174 MB at 816,000 | 148 MB, and 55 MB once restarted | stopped at 581,000 |
+| Read p99 at 1,000,000 | | 7.6 ms | |
+| Restart at 1,000,000: one, all | | 0.14 s, 1.14 s | |
+| Refill | | stopped: 365,000 answers in 5 minutes | 581,000 in 14 s |
+
+At first, each thread of the blocking pool kept a memtable's worth of freed memory. Then each lookup in a large
+table read its whole filter and index again, as far as I can tell: that was my guess from `fjall`'s defaults, and
+changing them cured it. Memory is therefore close to flat, but I have not shown that it stops growing.
+
+### Faults under load
+
 With the leader killed halfway through 400 questions at 600 a minute (10,000 agents), all 400 were verified
 and saved: p50 0.48 s, p99 1.29 s, worst 2.10 s.
 
     tallyproof-lab bench --agents 10000 --rate 600 --duration-s 40 --kill-querier --faults-at 0.5
+
+With the leader's file system frozen for 10 s (`fsfreeze`) at the same rate and 2,000 agents, all 300 were saved, the
+slowest in 3.5 s. With one querier's ext4 on a loop device whose backing store ran out, so that writes failed below the
+file system, that querier went out of service and said why, and all 120 were saved.
 
 ## What went wrong
 
@@ -70,5 +95,5 @@ and saved: p50 0.48 s, p99 1.29 s, worst 2.10 s.
 
 ## Not done
 
-The patrol reads answers, not indexes or tables, whose damage is found when they are used. Backups are always
-whole. A failed fsync takes the same path as a full disk, but only the full disk has been produced for real.
+Backups are always whole, never incremental. The patrol does not read the journal. With three queriers, an answer
+that was in flight when one of them failed can be read back, saying `saved`, while it is on only two disks.
