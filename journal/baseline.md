@@ -38,6 +38,25 @@ had a seed of its own. A reply that is not verified and saved is a miss.
 - **A saved answer survives.** At 400,000 agents we killed all five queriers with SIGKILL and started them again.
   They were ready 1.5 s after we began to start them, and each returned the same answer and evidence as before, by SHA-256.
 
+### On a quiet machine
+
+Later we ran it three times on a 32-core EPYC with nothing else to do, on fresh seeds, taking turns with the final
+design. [speed.md](speed.md) compares them.
+
+    target/release/tallyproof-lab bench --agents 50000 --questions 15
+    target/release/tallyproof-lab bench --questions 3 --rate 6
+
+| Agents | A minute | Verified and saved | p50 | Slowest reply | CPU-s a question (above idle) | Datagrams a question | Memory |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 50,000 | 50 | 15 of 15 | 3.06 s | 3.69 s | 18.7 (16.8) | 884,000 | 1.1 GB |
+| 50,000 | 50 | 15 of 15 | 2.72 s | 3.67 s | 17.4 (15.7) | 786,000 | 1.1 GB |
+| 50,000 | 50 | 15 of 15 | 2.17 s | 3.00 s | 16.6 (15.0) | 727,000 | 1.1 GB |
+| 400,000 | 6 | 0 of 3 | miss | 4.09 s | 186 (112) | 9,390,000 | 7.4 GB |
+| 400,000 | 6 | 0 of 3 | miss | 4.46 s | 192 (123) | 10,220,000 | 7.5 GB |
+| 400,000 | 6 | 0 of 3 | miss | 4.14 s | 161 (69) | 8,940,000 | 7.4 GB |
+
+So a quiet machine does hold 50,000 agents at 50 a minute. At 400,000, all nine answers were `suspect`.
+
 ## What it taught us
 
 - **Relays take three quarters of the CPU,** and a question needs 15 to 20 datagrams for each agent, where the floor is
