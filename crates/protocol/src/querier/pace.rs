@@ -29,7 +29,7 @@ const SHORT_LULL: Duration = Duration::from_millis(20);
 /// With calls missing, they are given this long, or half the wave's time if that is more.
 const LONG_LULL: Duration = Duration::from_millis(100);
 
-/// At the deadline, a wave is unfinished if calls are missing and one came in this recently.
+/// At the deadline, a wave with calls missing is unfinished if the roll call has only just passed.
 const STILL_ARRIVING: Duration = Duration::from_millis(500);
 
 /// How often to ask again in vain before calling an answer suspect.
@@ -75,6 +75,9 @@ pub struct Pace {
     /// How many were missing when the wave was last repeated.
     missing_before: Option<usize>,
     first_repeated_at: Time,
+    /// Whether the answer would have been suspect at the last step, and until when it last was.
+    was_alarmed: bool,
+    last_alarmed_at: Time,
     vain_repeats: u8,
     /// Whether any call has come in long after it was due.
     has_straggled: bool,
@@ -106,6 +109,8 @@ impl Pace {
             wave: WaveClock::new(now, Duration::ZERO),
             missing_before: None,
             first_repeated_at: now,
+            was_alarmed: true,
+            last_alarmed_at: now,
             vain_repeats: 0,
             has_straggled: false,
         }
@@ -163,11 +168,15 @@ impl Pace {
     pub fn step(&mut self, now: Time, progress: &Progress, tempo: &Tempo) -> Step {
         let is_wide_enough = progress.is_full || self.width == Cutoff::ALL;
         let arrived = progress.arrived();
+        if std::mem::replace(&mut self.was_alarmed, progress.is_alarming) {
+            self.last_alarmed_at = now;
+        }
         if now >= self.deadline {
             // A sample can do without its stragglers, but they may hold most of an exact count.
-            let last_call_at = self.wave.fewest_missing.map_or(now, |(_, at)| at);
+            // Repeats that came back on time show loss, and no queue with more in it.
             let is_arriving = progress.missing > self.usually_missing(progress)
-                && (now - last_call_at < STILL_ARRIVING || self.missing_before.is_none());
+                && now - self.last_alarmed_at < STILL_ARRIVING
+                && (self.has_straggled || self.missing_before.is_none());
             return Step::Finish { complete: progress.is_full || (is_wide_enough && !is_arriving) };
         }
         if arrived >= BULK {
@@ -263,10 +272,14 @@ impl Pace {
             let last = fewest.1.max(*sent_at + round_trip + slack);
             let lull_ends = last + LONG_LULL.max((last - *sent_at) / 2);
             // A relay that trickles must not put off a repeat that has good hope of helping.
-            let is_first_try = progress.is_alarming && self.missing_before.is_none();
-            let may_help = !self.every_path || (is_first_try && progress.rivals <= FEW_RIVALS);
-            let halfway = *sent_at + (self.deadline - *sent_at) / 2;
-            if may_help { lull_ends.min(halfway) } else { lull_ends }
+            let is_promising = self.missing_before.is_none() || !progress.is_alarming;
+            let may_help = !self.every_path || (is_promising && progress.rivals <= FEW_RIVALS);
+            let mut patience = (self.deadline - *sent_at) / 2;
+            if !progress.is_alarming {
+                // Nearly all of the wave is back, so it is not stuck in a queue.
+                patience = patience.min(3 * round_trip + LONG_LULL).max(round_trip + LONG_LULL);
+            }
+            if may_help { lull_ends.min(*sent_at + patience) } else { lull_ends }
         }
     }
 
