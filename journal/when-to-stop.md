@@ -43,4 +43,7 @@ What went wrong on the way:
   having relays tell each other that they had delivered, but a liar would say so too. Instead four agents in each store get the first wave
   whatever their rank, and say which relays did not bring it. That fits in the round trip before the second wave. Our first test of it
   failed all the same, because reports also had too few copies for a lone path, and a one-wave query ended before the scouts spoke.
-- **A relay that trickles** could put off the first repeat until the deadline. The simulator found that. A wave is now repeated by halfway.
+- **A relay that trickles** could put off the first repeat until the deadline. The simulator found that. A wave is now repeated by halfway,
+  or within three round trips once the roll call passes.
+- **A roll call can pass while an exact count is far short.** On slow machines, 144 matches were `verified` at the deadline where there were 170, since the
+  stores still queued held many of them. Such an answer is now `incomplete`. Our first rule for that, "a call came in lately", let a trickling relay spoil any answer.
