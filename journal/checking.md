@@ -23,7 +23,7 @@ The machine was badly overloaded throughout (load 100 to 1,000 on 32 cores), so 
 | `--agents 400000 --seed 3 --rate 25 --faults 24` | 25 | 70 | 38 | 6,484 | 4,853 ms | 3 of 3 | nothing |
 | `--seed 4` (10,000 agents), with the carousel | 200 | 1,747 | 967 | 67,180 | 4,866 ms | 66 of 66 | nothing |
 | `--agents 3000 --seed 1`, at 5a43df5 | 200 | 1,596 | 968 | 66,721 | 4,852 ms | 56 of 56 | nothing |
-| `--agents 3000 --seed 5`, at 0b309e0, on a quieter machine | 200 | | 969 | 62,546 | 4,851 ms | 65 of 65 | nothing |
+| `--agents 3000 --seed 5`, at 0b309e0, on a quieter machine | 200 | 1,527 | 969 | 62,546 | 4,851 ms | 65 of 65 | nothing |
 
 Once faults were mended, all five queriers were ready within 2.4 s. The run with 400,000 agents shows that the check works at that size, and
 little else: starved of CPU, 20 of its 45 answers were suspect. The seed fixes the schedule but not the timing, so no run repeats exactly.
