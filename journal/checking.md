@@ -42,7 +42,7 @@ and are counted here by machine. Relays' machines kept their power, and nothing 
 
 The third run has a lighter load than the first two, so it does not clear them. They were not repeated.
 
-**The final code has had no power cut.** All three runs came before the last changes to the store and the protocol. We twice tried to get
+**The final code has had no power cut.** All three runs came before the last changes to the store and the protocol. We three times tried to get
 machines for another, at the heavier load and with partitions, and none were to be had. A SIGKILL does not stand in for a cut, since it
 keeps what was not synced.
 
