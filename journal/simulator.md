@@ -44,6 +44,6 @@ All 10,000 kept every promise, at commit 47c8f73. They held 80,638 faults and 73
 34,350 answers had to be verified and were, 34,086 of them within 15%. 5,255 forgers had to be proven, and 2,177 dark stores listed.
 An earlier run of the same seeds found the table's last two rows, and the checker's second mistake. `cargo test` plays the first 24.
 
-**At commit ddb02a5, three of the 10,000 fail:** 8629, 8677 and 9692. In between, an exact count that is still arriving at the deadline
-became `incomplete` instead of `verified`. All three have about 3,000 agents, one working path and bursty loss, and are `incomplete` where
-`verified` is promised. None gives a wrong count as verified. Insisting without an alarm too mended two of them and broke another, so we left it out.
+At commit ddb02a5, three of them failed: 8629, 8677 and 9692. In between, an exact count that is still arriving at the deadline had
+become `incomplete`, and a trickling relay beside one bursty path could make any count look so. It took four tries to tell a queue from a
+trickle ([when-to-stop.md](when-to-stop.md)). **At c441173 all 10,000 keep every promise again,** with 34,092 of 34,350 within 15%.
