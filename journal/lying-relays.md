@@ -18,8 +18,9 @@ Each wraps the shipped relay and keeps its key. We tried to make each as strong 
 
 ## Results at 400,000 agents
 
-"Running" is the Larkspur lab on a quiet 32-core machine, at commit 1111aaf. "Simulated" is the same trial on virtual time, on later commits. Each is
-100 questions with true counts from none to all, at 20% loss. That confirms a rate, and cannot tell 99% from 100%.
+"Running" is the Larkspur lab on a quiet 32-core machine, at commit 1111aaf, or 26ba7d6 where marked †.
+"Simulated" is the same trial on virtual time, on later commits. Each is
+100 questions, unless it says 40, at 20% loss. That confirms a rate, and cannot tell 99% from 100%.
 
 | Trial | Target | Running | Simulated |
 |---|---|---|---|
@@ -34,18 +35,21 @@ Each wraps the shipped relay and keeps its key. We tried to make each as strong 
 | Masked droppers over 5,000 agents, named within 10 questions | all | **19/20**, under the second rule below | **18/20** |
 | … in the lowest layer, within 100 | all | **166/168**, likewise | 169/169 |
 | One dropper with `--paths 1`: suspect; named | 95% | not run | 100/100; 100/100, and no other (53,029 hosts) |
-| 21 stores cut off or hidden, nobody asking: all listed within | 60 s | not run | 31 s, on an earlier commit |
-| `hide-matches` on half: flagged or within 25% (40, 400, 4,000) | 95% | **20/34, 19/33, 19/33** | not run |
+| 21 stores cut off or hidden, nobody asking: all listed within | 60 s | 33 s † | 31 s, on an earlier commit |
+| A fifth of the fleet dropped: suspect | 99% | 40/40 † | not run |
+| The top fifth of the ranks dropped: suspect | 95% | 40/40 † | not run |
+| A subtree of 51,145 hosts dropped, with three paths: suspect | 95% | 40/40 † | not run |
+| `hide-matches` on half: flagged or within 25% (40, 400, 4,000) | 95% | **20/34, 19/33, 19/33**; then 34/34, 33/33, 33/33 † | not run |
 
-**The last row is a miss.** The answers that were verified averaged 37, 402 and 3,984, so we put the misses down to refusals: the
+**The last row was a miss at first.** The answers that were verified averaged 37, 402 and 3,984, so we put the misses down to refusals: the
 repeats that the hiders cause made the queriers close their window on new questions. That run did not count refusals apart. The
-window has since been changed.
+window was then changed, and one run on a fresh seed met the target, with verified counts that averaged 37, 394 and 3,940.
 
 **Naming large droppers within 10 questions is a miss too,** in both runs. Every dropper in the lowest layer is now named within 100.
 A sixteenth of each layer drops at once in this trial, and a query that sends a dropper's reports to another dropper counts against the
 higher one only. We think that is the cause, and have not confirmed it. The simulator also loses a fifth of the notes between queriers.
 
-The trials `fifth`, `high-ranks`, `subtree` with three paths, and `learning` have not been run at this size, either way.
+`learning` has no result at this size. We stopped the running trial after six minutes, before it had printed a figure.
 
 ## Results on smaller fleets
 

@@ -4,7 +4,7 @@ At Larkspur the median wait is 0.85 s and a question costs 11 CPU-seconds. **The
 minute are both missed.** No run below had an answer that `bench` calls wrong.
 
 Every run had a quiet 32-core EPYC virtual machine to itself and a fresh seed, with 20% loss and 20-30 ms on every link.
-Sharing and offload were on, unless a row says otherwise. The commit is `963f53a`, or `1111aaf` where marked †.
+Sharing and offload were on, unless a row says otherwise. The commit is `963f53a`, or `1111aaf` where marked † and `26ba7d6` where marked ‡.
 No finished run is left out. The runs are short: with under 100 questions, p99 is simply the worst wait. Only the
 first two tables of runs were repeated three times. [docs/lab.md](../docs/lab.md) says how each figure is taken.
 
@@ -15,7 +15,7 @@ first two tables of runs were repeated three times. [docs/lab.md](../docs/lab.md
 | ... stalling | 2.58 s † | **missed** |
 | ... flooding | 12 of 40 not verified † | **missed** |
 | ... with the leading querier killed | 2.07 s † | **missed** |
-| 600 a minute for 10 minutes, all within 5 s | 42 of 200 verified in a 20 s run; at 200 a minute, 294 of 300 | **missed** |
+| 600 a minute for 10 minutes, all within 5 s | 42 of 200 verified in a 20 s run; at 200 a minute, 294 of 300. With 100,000 agents, 600 of 600 in one minute ‡ | **missed** |
 | Flat memory under that load | 6.1 to 10.2 GB over 90 s at 200 a minute | **not shown** |
 | A question that reaches every agent: 5 times the floor | 5.1 times, or 4.7 above idle † | **missed**, narrowly |
 | The mix: an eighth of the baseline's CPU | A 13th at 400,000 agents, above idle; 1/7.8 at 50,000 | met at Larkspur |
@@ -85,6 +85,7 @@ the floor fell from 6.9 to 5.3 µs a datagram between the two commits.
 | `--corrupt-relays 0.1 --modes flood` | 28 | 9 of 16 | 3.43 s | miss | miss | 34.6 |
 | `--kill-querier --faults-at 0.4` | 40 | 17 of 17 | 0.86 s | 1.10 s | 2.07 s | 11.0 |
 | No fault, `--mix 40`, 20 questions | 20 of 20 | 20 of 20 | 0.82 s | 1.38 s | 1.42 s | 14.1 (floor 2.74) |
+| No fault, `--no-offload`, 20 questions ‡ | 20 of 20 | 9 of 9 | 1.08 s | 1.45 s | 2.17 s | 15.9 |
 
 Making and receiving the flood took 26 of the 32 cores with no question asked, so that row mostly measures a full
 machine. Its misses were 7 `suspect` and 5 refused, all within 4.1 s.
@@ -98,14 +99,16 @@ machine. Its misses were 7 `suspect` and 5 refused, all within 4.1 s.
 | A minute | For | Verified | Refused | `suspect` or `incomplete` | p50 | p90 | Slowest reply | CPU-s a question asked | Memory (GB) |
 |--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | 50 (medians of three) | 60 s | 50 | 0 | 0 | 0.85 s | 1.16 s | 1.62 s | 11.4 | 5.9 to 7.6 |
+| 100 ‡ | 25 s | 41 | 0 | 0 | 0.86 s | 1.09 s | 1.33 s | 8.4 | 6.2 to 7.3 |
 | 200 | 90 s | 294 | 6 | 0 | 1.27 s | 2.36 s | 3.49 s | 7.4 | 6.1 to 10.2 |
 | 300 | 20 s | 85 | 15 | 0 | 2.29 s | miss | 4.01 s | 6.0 | 5.9 to 9.0 |
 | 600 | 20 s | 42 | 134 | 24 | miss | miss | 4.14 s | 3.4 | 5.8 to 10.6 |
+| 600, with `--agents 100000` ‡ | 60 s | 600 | 0 | 0 | 0.67 s | 0.89 s | 1.41 s | 2.5 | 1.2 to 2.7 |
 
 Questions get cheaper as they share datagrams, but the machine is full at about 250 a minute. Every reply still comes
 within 5 s. A sudden 600 a minute gets half as many verified answers as 300 does: too many are let in at first, and
 7.2 million datagrams overflowed a buffer. Under load a small count is less often exact: 121 of 126 at 200 a minute,
-counting any refusal against it.
+counting any refusal against it. No run was long enough to show whether memory levels off.
 
 ## Beside NATS
 
