@@ -14,6 +14,9 @@ pub const BETWEEN_RELAYS: u8 = 12;
 /// From a querier to each top relay, which has no other way to hear of the query.
 pub const FROM_QUERIER: u8 = 8;
 
+/// Between queriers. One that misses a note sweeps the fleet for nothing, or refuses a question.
+pub const BETWEEN_QUERIERS: u8 = 5;
+
 /// For a datagram that no other path stands in for, but whose loss does little harm.
 pub const ON_ONE_PATH: u8 = 3;
 

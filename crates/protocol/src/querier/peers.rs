@@ -10,6 +10,7 @@ use super::note::Note;
 use crate::{
     Outbox,
     brief::apply_keystream,
+    copies,
     freshness::Freshness,
     wire::{Frame, Kind, LinkKey, MAX_BODY_BYTES},
 };
@@ -51,7 +52,7 @@ impl Peers {
         for batch in batches(notes) {
             let envelope = self.seal(batch);
             for (_, peer) in (0..).zip(queriers).filter(|(id, _)| *id != own) {
-                out.write(peer.address, 1, |buffer| {
+                out.write(peer.address, copies::BETWEEN_QUERIERS, |buffer| {
                     self.link.write(buffer, Kind::FromPeer, own.into(), &envelope);
                 });
             }
