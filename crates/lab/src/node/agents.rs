@@ -73,6 +73,7 @@ struct Seat {
     agent: CorruptibleAgent,
     store: StoreId,
     online: bool,
+    excused: bool,
     alarm: Time,
     bytes: u64,
     bytes_at_mark: u64,
@@ -85,6 +86,7 @@ impl Crowd {
             agent: agent.into(),
             store,
             online: true,
+            excused: false,
             alarm: NEVER,
             bytes: 0,
             bytes_at_mark: 0,
@@ -167,6 +169,11 @@ impl Crowd {
                     self.act(index, |agent, _| agent.shipped.set_host(host));
                 }
             }
+            Order::Excuse(ids) => {
+                for id in ids {
+                    self.index(id).into_iter().for_each(|index| self.seats[index].excused = true);
+                }
+            }
             Order::ForgetBusiest => {
                 self.seats.iter_mut().for_each(|seat| seat.bytes_at_mark = seat.bytes);
             }
@@ -178,8 +185,9 @@ impl Crowd {
         let stores = self.seats.chunk_by(|a, b| a.store == b.store);
         let bytes = |seats: &[Seat]| (seats[0].store, seats.iter().map(|seat| seat.bytes).sum());
         let since_mark = self.seats.iter().map(|seat| seat.bytes - seat.bytes_at_mark);
+        let is_linked = |seat: &&Seat| seat.excused || seat.agent.shipped.is_linked();
         Receipt {
-            linked_agents: self.seats.iter().filter(|seat| seat.agent.shipped.is_linked()).count(),
+            linked_agents: self.seats.iter().filter(is_linked).count(),
             store_bytes: stores.map(bytes).collect(),
             busiest_agent_bytes: since_mark.max().unwrap_or(0),
             ..Receipt::of(link)

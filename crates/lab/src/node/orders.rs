@@ -71,6 +71,8 @@ pub enum Order {
     Read,
     Faults(Faults),
     Facts(Vec<(AgentId, Entry)>),
+    /// These agents can never link, so they are counted as if they had.
+    Excuse(Vec<AgentId>),
     /// Starts afresh the search for the busiest agent.
     ForgetBusiest,
 }

@@ -108,6 +108,14 @@ impl Fleet {
         Ok((self.plan.own_agents().len() - linked, queriers))
     }
 
+    /// Stops waiting for the agents that were revoked in an earlier run. It needs a ready querier.
+    pub fn excuse_revoked(&mut self) -> Result<()> {
+        let registry = Registry::from_signed_json(&self.client.get("/v1/fleet")?.success()?.body)?;
+        let revoked = (0..).zip(&registry.agents).filter(|(_, agent)| agent.until.is_some());
+        let order = Order::Excuse(revoked.map(|(id, _)| AgentId(id)).collect());
+        order_all(self.crowd_processes(), &order)
+    }
+
     pub fn crowd_processes(&mut self) -> &mut [Process] {
         &mut self.processes[self.plan.queriers + self.plan.relays..]
     }

@@ -30,6 +30,8 @@ use crate::{Fault, Options, lines, manifest, meter::Reading, node::Order};
 
 /// If the fleet gets no nearer to ready for this long, the user may as well have it as it is.
 const STALL: Duration = Duration::from_secs(60);
+/// After this long, we fetch the registry to see whether those still missing have been revoked.
+const LULL: Duration = Duration::from_secs(2);
 const MAX_CALL_BYTES: u64 = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -96,6 +98,7 @@ pub(crate) fn stop_when_stdin_closes() {
 /// Returns false if told to stop first.
 fn wait_until_ready(fleet: &mut Fleet, events: &Receiver<Event>) -> Result<bool> {
     let (mut best, mut improved_at, mut told_at) = (usize::MAX, Instant::now(), Instant::now());
+    let mut has_excused = false;
     loop {
         fleet.refresh();
         let (agents, queriers) = fleet.unready()?;
@@ -107,6 +110,9 @@ fn wait_until_ready(fleet: &mut Fleet, events: &Receiver<Event>) -> Result<bool>
             _ if improved_at.elapsed() > STALL => {
                 eprintln!("warning: gave up waiting for {waiting}");
                 return Ok(true);
+            }
+            _ if !has_excused && queriers.is_empty() && improved_at.elapsed() > LULL => {
+                has_excused = fleet.excuse_revoked().is_ok();
             }
             _ => {}
         }
