@@ -156,7 +156,7 @@ pub const ENROLMENT: Target = Target {
 /// Decoding only. Raft trusts whoever holds the queriers' secret, so what a frame says is believed.
 pub const LEDGER: Target = Target {
     name: "ledger",
-    run: tallyproof_ledger::decode_peer_frame,
+    run: tallyproof_ledger::seams::decode_peer_frame,
     seeds: || (0..10).map(|kind| [[kind].as_slice(), &[0, 1].repeat(24)].concat()).collect(),
 };
 

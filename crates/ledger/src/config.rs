@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use crate::PeerTls;
 
@@ -24,7 +23,8 @@ pub struct Config {
     /// `host:port` of every querier, this one included.
     pub peers: BTreeMap<NodeId, String>,
     pub tls: PeerTls,
-    pub gate: Arc<dyn Gate>,
+    #[cfg(feature = "seams")]
+    pub gate: Option<std::sync::Arc<dyn crate::seams::Gate>>,
     /// How much of the Raft log is kept. A querier that is further behind is sent a copy instead.
     pub kept_log_entries: u64,
 }
@@ -37,7 +37,16 @@ impl Config {
         peers: BTreeMap<NodeId, String>,
         tls: PeerTls,
     ) -> Config {
-        Config { id, data_dir, listen, peers, tls, gate: Arc::new(OpenGate), kept_log_entries: 512 }
+        Config {
+            id,
+            data_dir,
+            listen,
+            peers,
+            tls,
+            #[cfg(feature = "seams")]
+            gate: None,
+            kept_log_entries: 512,
+        }
     }
 
     pub(crate) fn majority(&self) -> usize {
@@ -46,22 +55,5 @@ impl Config {
 
     pub(crate) fn others(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.peers.keys().copied().filter(|id| *id != self.id)
-    }
-}
-
-/// Lets tests cut links between queriers, one way or both.
-///
-/// It is asked about every message, by the sender and by the receiver, so it must be cheap.
-pub trait Gate: Send + Sync + 'static {
-    /// `false` drops the message without telling anyone.
-    fn passes(&self, from: NodeId, to: NodeId) -> bool;
-}
-
-/// The gate that drops nothing.
-pub struct OpenGate;
-
-impl Gate for OpenGate {
-    fn passes(&self, _: NodeId, _: NodeId) -> bool {
-        true
     }
 }

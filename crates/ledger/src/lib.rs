@@ -15,6 +15,8 @@ mod peers;
 mod record;
 mod recovery;
 mod retention;
+#[cfg(feature = "seams")]
+pub mod seams;
 mod standing;
 mod status;
 mod store;
@@ -23,10 +25,10 @@ mod tables;
 mod upkeep;
 
 pub use backup::{BackupError, restore};
-pub use config::{Config, Gate, NodeId, OpenGate};
+pub use config::{Config, NodeId};
 pub use ledger::Ledger;
 pub use operator::Operator;
-pub use peers::{PeerTls, decode_peer_frame};
+pub use peers::PeerTls;
 pub use record::{HistoryFilter, HistoryPage, Keyed, Record, Saved, Summary};
 pub use status::{OpenError, Status, Unavailable};
 pub use tables::{Change, Changed, Revision, Row, Scan};

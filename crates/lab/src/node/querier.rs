@@ -6,7 +6,7 @@ use std::{
 
 use anyhow::Result;
 use tallyproof::config::QuerierConfig;
-use tallyproof_ledger::{Gate, NodeId};
+use tallyproof_ledger::{Config, NodeId, seams::Gate};
 
 use super::{Faults, Wiring};
 use crate::link::Cuts;
@@ -24,7 +24,8 @@ pub(super) fn run(config: &Path, addresses: Vec<SocketAddr>, wiring: Wiring) -> 
             gate.cuts.lock().unwrap_or_else(PoisonError::into_inner).clone_from(&faults.cuts);
         }
     };
-    tallyproof::querier::run(config, move |socket| wiring.wrap(socket, on_faults), gate)
+    let with_gate = |ledger| Config { gate: Some(gate), ..ledger };
+    tallyproof::querier::run(config, move |socket| wiring.wrap(socket, on_faults), with_gate)
 }
 
 /// Applies a querier's cuts to the ledger's traffic too.

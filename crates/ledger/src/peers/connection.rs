@@ -1,7 +1,6 @@
 //! One TLS connection that carries messages: a length, then that many bytes of `postcard`.
 
 use std::io;
-use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -10,23 +9,18 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use super::{PeerTls, tls};
-use crate::{Gate, NodeId};
+use crate::NodeId;
+#[cfg(feature = "seams")]
+use crate::seams::Passage;
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 pub struct Connection {
     stream: TlsStream<TcpStream>,
     /// `None` before the hellos, and for an operator.
-    ends: Option<Ends>,
-}
-
-struct Ends {
-    here: NodeId,
-    there: NodeId,
-    address: String,
-    gate: Arc<dyn Gate>,
-    /// TCP delivers nothing past a gap, so one dropped message silences the connection for good.
-    cut: bool,
+    peer: Option<(NodeId, String)>,
+    #[cfg(feature = "seams")]
+    passage: Option<Passage>,
 }
 
 impl Connection {
@@ -34,25 +28,31 @@ impl Connection {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let name = tls::NAME.try_into().expect("the name is a constant");
-        Ok(Connection { stream: tls.connector.connect(name, socket).await?.into(), ends: None })
+        Ok(Connection::over(tls.connector.connect(name, socket).await?.into()))
     }
 
     pub async fn accept(socket: TcpStream, tls: &PeerTls) -> io::Result<Connection> {
         socket.set_nodelay(true)?;
-        Ok(Connection { stream: tls.acceptor.accept(socket).await?.into(), ends: None })
+        Ok(Connection::over(tls.acceptor.accept(socket).await?.into()))
     }
 
-    pub fn identify(&mut self, here: NodeId, there: NodeId, address: String, gate: Arc<dyn Gate>) {
-        self.ends = Some(Ends { here, there, address, gate, cut: false });
+    pub fn identify(&mut self, peer: NodeId, address: String) {
+        self.peer = Some((peer, address));
+    }
+
+    #[cfg(feature = "seams")]
+    pub fn pass_through_gate(&mut self, config: &crate::Config, peer: NodeId) {
+        self.passage = config.gate.clone().map(|gate| Passage::new(gate, config.id, peer));
     }
 
     /// The other end's number, and the address that it believes it has.
     pub fn peer(&self) -> Option<(NodeId, &str)> {
-        self.ends.as_ref().map(|ends| (ends.there, ends.address.as_str()))
+        self.peer.as_ref().map(|(id, address)| (*id, address.as_str()))
     }
 
     pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
-        if self.is_cut(|ends| (ends.here, ends.there)) {
+        #[cfg(feature = "seams")]
+        if self.passage.as_mut().is_some_and(Passage::drops_outgoing) {
             return Ok(());
         }
         let mut frame = postcard::to_extend(message, vec![0; 4]).map_err(io::Error::other)?;
@@ -63,20 +63,23 @@ impl Connection {
     }
 
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        loop {
-            let mut frame = vec![0; check_length(self.stream.read_u32().await? as usize)?];
-            self.stream.read_exact(&mut frame).await?;
-            if !self.is_cut(|ends| (ends.there, ends.here)) {
-                return postcard::from_bytes(&frame).map_err(io::Error::other);
-            }
+        let mut frame = vec![0; check_length(self.stream.read_u32().await? as usize)?];
+        self.stream.read_exact(&mut frame).await?;
+        #[cfg(feature = "seams")]
+        if self.passage.as_mut().is_some_and(Passage::drops_incoming) {
+            tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await?;
+            return Err(io::ErrorKind::UnexpectedEof.into());
         }
+        postcard::from_bytes(&frame).map_err(io::Error::other)
     }
 
-    fn is_cut(&mut self, direction: fn(&Ends) -> (NodeId, NodeId)) -> bool {
-        let Some(ends) = &mut self.ends else { return false };
-        let (from, to) = direction(ends);
-        ends.cut |= !ends.gate.passes(from, to);
-        ends.cut
+    fn over(stream: TlsStream<TcpStream>) -> Connection {
+        Connection {
+            stream,
+            peer: None,
+            #[cfg(feature = "seams")]
+            passage: None,
+        }
     }
 }
 

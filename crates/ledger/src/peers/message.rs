@@ -12,7 +12,7 @@ use crate::consensus::{Types, Vote};
 use crate::leader::{Done, Task};
 use crate::record::Packed;
 use crate::standing::Standing;
-use crate::store::{Head, Piece, Serial};
+use crate::store::{Head, Serial};
 use crate::{NodeId, Status, Unavailable};
 
 /// Opens a connection, from each side. An operator sends `None` in its place.
@@ -71,16 +71,5 @@ impl Reply {
                 io::Error::other("a reply of the wrong kind; do all queriers run the same version?")
             }
         }
-    }
-}
-
-/// For the fuzzer, to which these types are private: decodes a frame as everything that it could be.
-#[doc(hidden)]
-pub fn decode_peer_frame(frame: &[u8]) {
-    _ = postcard::from_bytes::<Option<Hello>>(frame);
-    _ = postcard::from_bytes::<Request>(frame);
-    _ = postcard::from_bytes::<Piece>(frame);
-    if let Ok(Reply::Fetched(packed)) = postcard::from_bytes(frame) {
-        _ = packed.answer.expand();
     }
 }

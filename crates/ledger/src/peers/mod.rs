@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use book::{ADDRESSES, Book};
 pub use connection::Connection;
-pub use message::{Hello, Reply, Request, decode_peer_frame};
+pub use message::{Hello, Reply, Request};
 pub use raft::{Network, VOTE_WINDOW};
 pub use server::serve;
 pub use tls::PeerTls;
@@ -111,7 +111,9 @@ impl Peers {
 
     fn meet(&self, connection: &mut Connection, hello: Hello) -> io::Result<()> {
         self.book().merge(hello.book);
-        connection.identify(self.config.id, hello.id, hello.address, self.config.gate.clone());
+        connection.identify(hello.id, hello.address);
+        #[cfg(feature = "seams")]
+        connection.pass_through_gate(&self.config, hello.id);
         self.check(connection)
     }
 

@@ -34,7 +34,7 @@ pub struct Cluster {
 #[derive(Default)]
 pub struct Cuts(Mutex<HashSet<(NodeId, NodeId)>>);
 
-impl Gate for Cuts {
+impl seams::Gate for Cuts {
     fn passes(&self, from: NodeId, to: NodeId) -> bool {
         !self.0.lock().unwrap().contains(&(from, to))
     }
@@ -96,7 +96,7 @@ impl Cluster {
     pub fn config(&self, id: NodeId) -> Config {
         let listen = self.addresses[&id].parse().unwrap();
         let config = Config::new(id, self.data_dir(id), listen, self.addresses.clone(), tls());
-        Config { gate: self.cuts.clone(), kept_log_entries: 16, ..config }
+        Config { gate: Some(self.cuts.clone()), kept_log_entries: 16, ..config }
     }
 
     pub fn operator(&self) -> Operator {

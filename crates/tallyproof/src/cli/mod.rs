@@ -10,11 +10,9 @@ mod setup;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Arc;
 
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
-use tallyproof_ledger::OpenGate;
 
 use crate::client::Client;
 use crate::config::{AgentConfig, ClientConfig, QuerierConfig, RelayConfig};
@@ -96,7 +94,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Audit(audit) => audit.run()?,
         Command::Querier(service) => {
             let config = QuerierConfig::load(&service.start("querier"))?;
-            querier::run(config, |link| link, Arc::new(OpenGate))?;
+            querier::run(config, |link| link, |ledger| ledger)?;
         }
         Command::Agent(service) => agent::run(AgentConfig::load(&service.start("agent"))?)?,
         Command::Relay(service) => {

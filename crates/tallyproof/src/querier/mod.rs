@@ -23,7 +23,7 @@ use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tallyproof_ledger::{Gate, Ledger, PeerTls};
+use tallyproof_ledger::{Ledger, PeerTls};
 use tallyproof_net::{Link, UdpLink};
 use tallyproof_registry::{QuerierId, Registry, SecretKey};
 use tokio::runtime::{Builder, Handle};
@@ -57,14 +57,14 @@ const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(600);
 pub fn run<L: Link>(
     config: QuerierConfig,
     wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
-    gate: Arc<dyn Gate>,
+    adjust_ledger: impl FnOnce(tallyproof_ledger::Config) -> tallyproof_ledger::Config,
 ) -> Result<()> {
     let runtime = |name: &str, threads| {
         Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
     };
     // Apart, so that a crowd of TLS handshakes cannot delay a heartbeat and cause an election.
     let (api, ledger) = (runtime("api", API_THREADS)?, runtime("ledger", LEDGER_THREADS)?);
-    let outcome = api.block_on(serve(config, wrap_link, gate, ledger.handle()));
+    let outcome = api.block_on(serve(config, wrap_link, adjust_ledger, ledger.handle()));
     api.shutdown_timeout(Duration::from_secs(1));
     ledger.shutdown_timeout(Duration::from_secs(1));
     outcome
@@ -124,7 +124,7 @@ fn ledger_deadline() -> Instant {
 async fn serve<L: Link>(
     config: QuerierConfig,
     wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
-    gate: Arc<dyn Gate>,
+    adjust_ledger: impl FnOnce(tallyproof_ledger::Config) -> tallyproof_ledger::Config,
     ledger_runtime: &Handle,
 ) -> Result<()> {
     let (mut terminate, mut interrupt) =
@@ -139,7 +139,7 @@ async fn serve<L: Link>(
         .await
         .with_context(|| format!("cannot listen on {}", config.listen_https))?;
 
-    let settings = tallyproof_ledger::Config { gate, ..ledger_config(&config)? };
+    let settings = adjust_ledger(ledger_config(&config)?);
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
     let (overlay, proofs) = Overlay::start(key.clone(), id, registry.clone(), link, wrap_link)?;
     let service = Arc::new(Service {
