@@ -15,6 +15,20 @@ gives an honest `incomplete` or `suspect` where another might have done better.
 **Idempotency keys** cost a first asking almost nothing. The local disk is checked before the query,
 and the leader is asked beside it. Saving settles any race.
 
+The audit caught an isolated querier running a repeat afresh, and replying with a new ID and a suspect count of 0 when the
+others had saved the real answer. Our own rule had excused any such reply during a fault. Refusing every key that cannot be
+checked would cure it, but `tallyproof ask` always sends a key, and a minority of queriers still owes a count. So we refuse
+only when no host was heard either, and otherwise the count carries a `key_warning`. The rule now demands exactly that.
+
+**The last call.** Under power cuts and overload, 15 requests ended with no reply from any querier. In each, the question
+took 4 s and its querier died or froze after 3.1 s, too late to ask again. Starting a query with so little time could only save a poor
+answer under the key. So with 0.7 s left, the client asks every other querier whether the key has a saved answer. That costs the fleet
+nothing, finds an answer whose querier died between saving and replying, and otherwise gives an explicit refusal. It cannot bring back a count that was never saved.
+
+**Forgotten connections.** Six more requests failed at a querier that was well again. Its machine had lost power and closed nothing, so
+the client's pooled connection looked open until it was used, and was then reset. The check had been working round that by
+making a new client after each failure. Now the shipped client repeats a read or a question once on a new connection, and the check has no help of its own.
+
 **Admission.** A fixed quota for each token either wastes capacity or fails when there are many
 tokens, and a queue would spend the 5 s. We use the dynamic threshold of Choudhury and Hahne (1998): a
 token is let in while it holds fewer places than are free. With 96 places, one token can hold 48,

@@ -24,7 +24,7 @@ pub struct Clients<'a> {
     registry: Registry,
     hosts: HashMap<String, &'a Profile>,
     /// Each querier's name, and our connections to it.
-    lines: Vec<(String, Mutex<Client>)>,
+    lines: Vec<(String, Client)>,
     /// The ID of every answer so far, saved or not.
     ids: Mutex<Vec<String>>,
     examined: Mutex<HashSet<String>>,
@@ -45,8 +45,7 @@ pub enum Route<'a> {
 
 impl<'a> Clients<'a> {
     pub fn connect(lab: &'a Lab, recorder: &'a Recorder, fleet: &'a Fleet) -> Result<Self> {
-        let line =
-            |querier: crate::manifest::Querier| Ok((querier.name, Mutex::new(lab.client()?)));
+        let line = |querier: crate::manifest::Querier| Ok((querier.name, lab.client()?));
         Ok(Self {
             registry: Registry::from_signed_json(&lab.client()?.get("/v1/fleet")?.success()?.body)?,
             hosts: fleet.hosts.iter().map(|host| (host.name(), host)).collect(),
@@ -123,17 +122,9 @@ impl<'a> Clients<'a> {
         definite
     }
 
-    fn exchange_at(&self, querier: usize, send: impl FnOnce(Client) -> Result<Reply>) -> Exchange {
-        let (name, line) = &self.lines[querier];
-        let client = lock(line).clone();
-        let exchange = self.exchange(Some(name.clone()), || send(client));
-        // A machine that lost power leaves idle connections that would each fail once, much later.
-        if exchange.code.is_none()
-            && let Ok(fresh) = self.lab.client()
-        {
-            *lock(line) = fresh;
-        }
-        exchange
+    fn exchange_at(&self, querier: usize, send: impl FnOnce(&Client) -> Result<Reply>) -> Exchange {
+        let (name, client) = &self.lines[querier];
+        self.exchange(Some(name.clone()), || send(client))
     }
 
     fn exchange(&self, querier: Option<String>, send: impl FnOnce() -> Result<Reply>) -> Exchange {

@@ -1,4 +1,4 @@
-use std::fs;
+use std::{fs, thread, time::Duration};
 
 use serde_json::{Value, json};
 
@@ -98,4 +98,48 @@ fn with_two_queriers_up_a_count_is_verified_but_not_saved() {
         (6, &json!(5), &json!(false)),
         "{answer}"
     );
+}
+
+#[test]
+fn a_querier_that_cannot_check_a_key_never_passes_off_another_answer_as_the_keys() {
+    let rig = Rig::with_inventory(&[]);
+    let client = rig.client();
+    let ask = |querier, key| client.ask_at(querier, "n < 5", Some(key)).unwrap();
+    let save = |key| {
+        eventually("it is saved", || ask(2, key).json::<Value>().unwrap()["saved"] == true);
+        ask(2, key).body
+    };
+    let known = save("known");
+    eventually("q1 has it", || {
+        client.get_at(0, "/v1/status").unwrap().json::<Value>().unwrap()["saved_answers"] == 1
+    });
+    rig.fault(&["isolate", "q1"]);
+    rig.fault(&["cut", "q2", "q3", "q4", "q5"]);
+    ["q3", "q4", "q5"].iter().for_each(|other| rig.fault(&["cut", other, "q2"]));
+    let missed = save("missed");
+
+    assert_eq!(ask(0, "known").body, known);
+    let (deaf, split) = (ask(0, "missed"), ask(1, "missed").json::<Value>().unwrap());
+    assert_eq!(deaf.status, 503);
+    assert!(text(&deaf.json::<Value>().unwrap()["reason"]).contains("ask another querier"));
+    assert_eq!((&split["count"], &split["saved"]), (&json!(5), &json!(false)), "{split}");
+    assert!(text(&split["key_warning"]).contains("could not be checked"));
+    // `ask` tries these two first.
+    assert_eq!(rig.verified("n < 5").get("key_warning"), None);
+
+    rig.fault(&["heal"]);
+    eventually("q2 gives the saved one", || ask(1, "missed").body == missed);
+}
+
+#[test]
+fn a_client_whose_querier_freezes_too_late_to_fail_over_still_hears_from_another() {
+    let rig = Rig::with_inventory(&[]);
+    let client = rig.client();
+    // With nobody to hear from, a query takes all its time.
+    rig.fault(&["offline", "s0", "s1", "s2", "s3", "s4", "s5", "s6", "s7", "s8", "s9"]);
+    let asking = thread::spawn(move || client.ask("true"));
+    thread::sleep(Duration::from_millis(3600));
+    rig.fault(&["pause", "q1"]);
+    let reply: Value = asking.join().unwrap().unwrap().json().unwrap();
+    assert!(reply["reason"].is_string(), "{reply}");
 }

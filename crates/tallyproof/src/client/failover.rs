@@ -3,6 +3,7 @@
 //! A second query costs the whole fleet as much as the first, so slowness alone is no reason to
 //! send one. While we wait we probe the querier instead, and bring in the next only when it fails
 //! to show that it could save an answer. All attempts share an idempotency key, so one is saved.
+//! When it is too late for another, we make a last call: has anyone saved an answer under that key?
 
 use std::sync::mpsc::{self, Sender};
 use std::thread;
@@ -12,7 +13,7 @@ use anyhow::{Result, anyhow};
 use serde_json::{Value, json};
 use ureq::http::Method;
 
-use super::{Client, Reply};
+use super::{Client, QUERIES, Reply};
 
 /// The promise is 5 s, and starting and printing take a little.
 const GIVE_UP_AFTER: Duration = Duration::from_millis(4850);
@@ -20,6 +21,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_millis(4850);
 const TRAVEL: Duration = Duration::from_millis(150);
 /// With less time than this a new attempt could only save a poor answer under our key.
 const LEAST_USEFUL: Duration = Duration::from_millis(1000);
+/// The last call is made with this much left. By then every query has stopped collecting.
+const LAST_CALL: Duration = Duration::from_millis(700);
 /// How often the querier is probed, and how long it has to pass a probe.
 const PROBE_EVERY: Duration = Duration::from_millis(350);
 /// The pause after an attempt fails, once every querier has been tried.
@@ -27,17 +30,25 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
     let deadline = Instant::now() + GIVE_UP_AFTER;
-    let key = hex::encode(rand::random::<[u8; 16]>());
+    let question =
+        Question { expression: expression.into(), key: hex::encode(rand::random::<[u8; 16]>()) };
     let (sender, news) = mpsc::channel();
     let mut turns = client.in_order().collect::<Vec<_>>().into_iter().cycle();
     let mut waiting_on = Vec::new();
     let mut attempts = 0;
     let mut best = Err(anyhow!("no querier replied within 5 s"));
     let mut newest = Watch::Failed { retry_at: Instant::now() };
+    let mut last_calls_open = None;
 
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+        let is_hopeless = left < LEAST_USEFUL && waiting_on.is_empty();
+        if last_calls_open.is_none() && (is_hopeless || left <= LAST_CALL) {
+            let idle = client.in_order().filter(|querier| !waiting_on.contains(querier));
+            let calls = idle.map(|querier| last_call(client, querier, &question, left, &sender));
+            last_calls_open = Some(calls.count());
+        }
         match newest {
-            Watch::Failed { .. } if left < LEAST_USEFUL && waiting_on.is_empty() => break,
+            _ if is_hopeless && last_calls_open == Some(0) => break,
             _ if Instant::now() < newest.due() => {}
             Watch::Trusted { querier, .. } => {
                 probe(client, querier, &sender);
@@ -47,7 +58,7 @@ pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
                 let idle = turns.by_ref().take(client.urls.len()).find(|q| !waiting_on.contains(q));
                 newest = match idle.filter(|_| left >= LEAST_USEFUL) {
                     Some(querier) => {
-                        attempt(client, querier, expression, &key, left, &sender);
+                        attempt(client, querier, &question, left, &sender);
                         waiting_on.push(querier);
                         attempts += 1;
                         Watch::Trusted { querier, probe_at: Instant::now() + PROBE_EVERY }
@@ -56,7 +67,8 @@ pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
                 };
             }
         }
-        let wait = newest.due().min(deadline).saturating_duration_since(Instant::now());
+        let limit = if last_calls_open.is_some() { deadline } else { deadline - LAST_CALL };
+        let wait = newest.due().min(limit).saturating_duration_since(Instant::now());
         match news.recv_timeout(wait) {
             Ok(News::Ready(querier)) if newest.querier() == Some(querier) => {
                 newest = Watch::Trusted { querier, probe_at: newest.due() };
@@ -80,10 +92,24 @@ pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
                     newest = Watch::Failed { retry_at: Instant::now() + pause };
                 }
             }
+            Ok(News::LastCall(outcome)) => {
+                last_calls_open = last_calls_open.map(|open| open - 1);
+                match worth(&outcome) {
+                    Worth::Final => return outcome,
+                    // Why the question itself was refused says more.
+                    _ if outcome.is_ok() && best.is_err() => best = outcome,
+                    _ => {}
+                }
+            }
             Ok(News::Ready(_)) | Err(_) => {}
         }
     }
     best
+}
+
+struct Question {
+    expression: String,
+    key: String,
 }
 
 /// What we think of the newest attempt.
@@ -114,6 +140,7 @@ impl Watch {
 enum News {
     Ready(usize),
     Ended(usize, Result<Reply>),
+    LastCall(Result<Reply>),
 }
 
 /// Outcomes, from the one we would least like to be left with.
@@ -142,19 +169,36 @@ fn worth(outcome: &Result<Reply>) -> Worth {
 fn attempt(
     client: &Client,
     querier: usize,
-    expression: &str,
-    key: &str,
+    question: &Question,
     left: Duration,
     news: &Sender<News>,
 ) {
-    let body = json!({ "where": expression, "timeout_ms": (left - TRAVEL).as_millis() });
-    let (client, key, news) = (client.clone(), key.to_owned(), news.clone());
-    thread::spawn(move || {
-        let body = body.to_string();
-        let reply =
-            client.send(querier, Method::POST, "/v1/queries", body.as_bytes(), Some(&key), left);
-        news.send(News::Ended(querier, reply)).ok();
-    });
+    let body = json!({ "where": question.expression, "timeout_ms": (left - TRAVEL).as_millis() });
+    let (reply, news) = (post(client, querier, question, body, left), news.clone());
+    thread::spawn(move || news.send(News::Ended(querier, reply())).ok());
+}
+
+fn last_call(
+    client: &Client,
+    querier: usize,
+    question: &Question,
+    left: Duration,
+    news: &Sender<News>,
+) {
+    let body = json!({ "where": question.expression, "only_if_saved": true });
+    let (reply, news) = (post(client, querier, question, body, left), news.clone());
+    thread::spawn(move || news.send(News::LastCall(reply())).ok());
+}
+
+fn post(
+    client: &Client,
+    querier: usize,
+    question: &Question,
+    body: Value,
+    timeout: Duration,
+) -> impl FnOnce() -> Result<Reply> + use<> {
+    let (client, key, body) = (client.clone(), question.key.clone(), body.to_string());
+    move || client.send(querier, Method::POST, QUERIES, body.as_bytes(), Some(&key), timeout)
 }
 
 fn probe(client: &Client, querier: usize, news: &Sender<News>) {

@@ -2,6 +2,7 @@
 
 mod failover;
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -22,6 +23,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// this long, since a querier that loses power in mid-reply never closes the connection.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 const DOWNLOADS: [&str; 2] = ["/v1/fleet", "/v1/chart"];
+const QUERIES: &str = "/v1/queries";
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_REPLY_BYTES: u64 = 1 << 30;
 
@@ -81,7 +83,7 @@ impl Client {
     /// Asks one querier once. `querier` is a position in the config's `url`.
     pub fn ask_at(&self, querier: usize, expression: &str, key: Option<&str>) -> Result<Reply> {
         let body = json!({ "where": expression }).to_string();
-        self.send(querier, Method::POST, "/v1/queries", body.as_bytes(), key, REPLY_TIMEOUT)
+        self.send(querier, Method::POST, QUERIES, body.as_bytes(), key, REPLY_TIMEOUT)
     }
 
     pub fn get_at(&self, querier: usize, path: &str) -> Result<Reply> {
@@ -179,19 +181,29 @@ impl Client {
         }
         let request = request.body(body).with_context(|| format!("cannot request {url}{path}"))?;
         let is_download = DOWNLOADS.iter().any(|download| path.starts_with(download));
-        let request = self
-            .http
-            .configure_request(request)
-            .timeout_send_body(Some(timeout))
-            .timeout_recv_response(Some(timeout))
-            .timeout_recv_body(Some(if is_download { DOWNLOAD_TIMEOUT } else { timeout }))
-            .build();
-        let exchange = || {
+        let exchange = |max_idle_age| {
+            let request = self
+                .http
+                .configure_request(request.clone())
+                .max_idle_age(max_idle_age)
+                .timeout_send_body(Some(timeout))
+                .timeout_recv_response(Some(timeout))
+                .timeout_recv_body(Some(if is_download { DOWNLOAD_TIMEOUT } else { timeout }))
+                .build();
             let mut response = self.http.run(request)?;
             let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
-            Ok::<_, ureq::Error>(Reply { status: response.status().as_u16(), body })
+            Ok(Reply { status: response.status().as_u16(), body })
         };
-        exchange().with_context(|| format!("no reply from {url}"))
+        // A machine that lost power closed nothing, and resets its old connections once it is back.
+        // Reading and asking change nothing in the fleet, so they can be sent again on a new one.
+        let may_repeat = request.method() == Method::GET || path == QUERIES;
+        match exchange(self.http.config().max_idle_age()) {
+            Err(ureq::Error::Io(error)) if may_repeat && was_reset(&error) => {
+                exchange(Duration::ZERO)
+            }
+            outcome => outcome,
+        }
+        .with_context(|| format!("no reply from {url}"))
     }
 }
 
@@ -212,6 +224,10 @@ impl Reply {
             None => bail!("the querier replied with HTTP status {}", self.status),
         }
     }
+}
+
+fn was_reset(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe)
 }
 
 fn root_certs(config: &ClientConfig) -> Result<RootCerts> {

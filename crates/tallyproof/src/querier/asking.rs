@@ -1,5 +1,6 @@
 //! From a question to the bytes of its saved answer.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,10 +18,18 @@ const KEPT_FOR_SAVING: Duration = Duration::from_millis(600);
 /// How long a repeat that cannot be run waits to learn whether it was answered before.
 const REFUSED_LOOKUP: Duration = Duration::from_millis(250);
 
+const CUT_OFF: &str = "this querier heard from no host, and cannot check whether an answer is \
+    saved under this Idempotency-Key: ask another querier, with the same key";
+const KEY_WARNING: &str = "the Idempotency-Key could not be checked, so another answer may be \
+    saved under it: ask another querier, with the same key";
+const NOT_FOUND: &str = "no answer to this question is known to have been saved: ask again";
+
 pub struct Request {
     pub expression: String,
     pub asker: String,
     pub idempotency_key: Option<String>,
+    /// Do not put the question to the fleet.
+    pub only_if_saved: bool,
     pub received: Instant,
     pub deadline: Instant,
 }
@@ -29,25 +38,48 @@ pub struct Request {
 pub async fn answer(service: Arc<Service>, request: Request) -> Result<Bytes, Refusal> {
     // A repeat of something on our own disk costs the fleet nothing. Finding out for certain takes
     // a round trip that the first asking should not wait for, so that runs beside the query.
-    if let Some(earlier) = earlier(&service, &request, Instant::now()).await {
+    if let Key::Used(earlier) = look_up(&service, &request, Instant::now()).await {
         return replay(&request, earlier);
     }
-    let collected = tokio::select! {
-        Some(earlier) = earlier(&service, &request, request.deadline) => {
-            return replay(&request, earlier);
+    let (is_unchecked, collected) = {
+        let mut collecting = pin!(collect(&service, &request));
+        tokio::select! {
+            biased;
+            collected = &mut collecting => (request.idempotency_key.is_some(), collected),
+            key = look_up(&service, &request, request.deadline) => match key {
+                Key::Used(earlier) => return replay(&request, earlier),
+                Key::Free => (false, collecting.await),
+                Key::Unchecked => (true, collecting.await),
+            },
         }
-        collected = collect(&service, &request) => collected,
     };
-    match collected {
-        Ok((answer, evidence)) => save(&service, &request, answer, &evidence).await,
-        Err(refusal) => {
-            let until = request.deadline.min(Instant::now() + REFUSED_LOOKUP);
-            replay(&request, earlier(&service, &request, until).await.ok_or(refusal)?)
+    let refusal = match collected {
+        // It says nothing, and must not stand in for what the others may have saved, or yet save.
+        Ok((answer, _)) if is_unchecked && heard_nobody(&answer) => Refusal::unavailable(CUT_OFF),
+        Ok((answer, evidence)) => {
+            return save(&service, &request, answer, &evidence, is_unchecked).await;
         }
+        Err(refusal) => refusal,
+    };
+    match look_up(&service, &request, request.deadline.min(Instant::now() + REFUSED_LOOKUP)).await {
+        Key::Used(earlier) => replay(&request, earlier),
+        Key::Free | Key::Unchecked => Err(refusal),
     }
 }
 
+/// What is known of a request's idempotency key.
+enum Key {
+    Used(Keyed),
+    /// Nothing was saved under it when the request came, or the request has none.
+    Free,
+    /// It is not on our disk, and too few queriers were in reach to be sure.
+    Unchecked,
+}
+
 async fn collect(service: &Service, request: &Request) -> Result<(Answer, Evidence), Refusal> {
+    if request.only_if_saved {
+        return Err(Refusal::unavailable(NOT_FOUND));
+    }
     let place = service.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
     Question::compile(&request.expression)?;
     let allowed = request.deadline - request.received;
@@ -63,6 +95,7 @@ async fn save(
     request: &Request,
     mut answer: Answer,
     evidence: &Evidence,
+    key_is_unchecked: bool,
 ) -> Result<Bytes, Refusal> {
     let collected = Instant::now();
     answer.asked_by = Some(request.asker.clone());
@@ -88,8 +121,13 @@ async fn save(
         Ok(Saved::Earlier { answer, .. }) => return Ok(answer),
         Ok(Saved::Conflict) => return Err(key_taken()),
         Err(error) => {
+            // Our disk may have been sent the key's answer since we first looked.
+            if let Key::Used(earlier) = look_up(service, request, Instant::now()).await {
+                return replay(request, earlier);
+            }
             tracing::warn!(id = %answer.id, %error, "an answer was not saved");
             answer.saved = false;
+            answer.key_warning = key_is_unchecked.then(|| KEY_WARNING.into());
             json(&answer)
         }
     };
@@ -108,9 +146,16 @@ async fn save(
     Ok(reply)
 }
 
-/// What is saved under the request's key. Not knowing is fine, since saving settles any race.
-async fn earlier(service: &Service, request: &Request, until: Instant) -> Option<Keyed> {
-    service.ledger.by_key(&request.scoped_key()?, until).await.ok()?
+async fn look_up(service: &Service, request: &Request, until: Instant) -> Key {
+    let Some(key) = request.scoped_key() else { return Key::Free };
+    match service.ledger.by_key(&key, until).await {
+        Ok(earlier) => earlier.map_or(Key::Free, Key::Used),
+        Err(_) => Key::Unchecked,
+    }
+}
+
+fn heard_nobody(answer: &Answer) -> bool {
+    answer.witnesses == 0 && answer.status != Status::Verified
 }
 
 fn replay(request: &Request, earlier: Keyed) -> Result<Bytes, Refusal> {

@@ -54,6 +54,9 @@ fn racing_repeats_of_an_idempotency_key_save_one_answer() {
     let found: Value = client.get("/v1/queries?text=patch").unwrap().json().unwrap();
     assert_eq!(found["answers"].as_array().unwrap().len(), 1);
 
+    let unasked = client.post("/v1/queries", &json!({"where": QUESTION, "only_if_saved": true}));
+    assert_eq!(unasked.unwrap().status, 503);
+
     let other = client.ask_at(1, "false", Some("k")).unwrap();
     assert_eq!((other.status, &other.json::<Value>().unwrap()["status"]), (422, &json!("refused")));
 }

@@ -1,7 +1,13 @@
-use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::json;
+use tallyproof::client::Client;
+use tallyproof::config::ClientConfig;
 
 use crate::rig::{QUESTION, Rig};
 
@@ -35,4 +41,39 @@ fn without_three_queriers_there_is_a_count_but_no_save_and_no_404() {
     rig.launch("q3");
     rig.await_hosts(2, 2);
     assert_eq!(rig.client.get_at(2, &path).unwrap().body, saved.body);
+}
+
+#[test]
+fn a_connection_that_the_querier_forgot_in_a_power_cut_costs_no_request() {
+    let rig = Rig::start(3, 0, 0);
+    let mut config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
+    let querier = config.url[0].replace("https://", "");
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    config.url = vec![format!("https://{}", proxy.local_addr().unwrap())];
+    let forgotten = Arc::new(AtomicBool::new(false));
+    let forget = forgotten.clone();
+    thread::spawn(move || {
+        for near in proxy.incoming().flatten() {
+            let (near, mut far) = (Arc::new(near), TcpStream::connect(&querier).unwrap());
+            let (back, mut replies) = (Arc::downgrade(&near), far.try_clone().unwrap());
+            thread::spawn(move || {
+                let mut bytes = [0; 4096];
+                while let (Ok(n @ 1..), Some(near)) = (replies.read(&mut bytes), back.upgrade()) {
+                    (&*near).write_all(&bytes[..n]).unwrap();
+                }
+            });
+            // Closing a socket that has unread bytes resets it.
+            let mut bytes = [0; 4096];
+            while let Ok(n @ 1..) = near.peek(&mut bytes)
+                && !forgotten.swap(false, Ordering::Relaxed)
+            {
+                io::copy(&mut (&*near).take(n as u64), &mut far).unwrap();
+            }
+        }
+    });
+
+    let client = Client::new(&config).unwrap();
+    assert_eq!(client.get_at(0, "/healthz").unwrap().status, 200);
+    forget.store(true, Ordering::Relaxed);
+    assert_eq!(client.get_at(0, "/healthz").unwrap().status, 200);
 }

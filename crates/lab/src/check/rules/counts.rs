@@ -54,11 +54,18 @@ fn check_repeats(record: &Record, finding: &mut Finding) -> usize {
         } else if id != first_id
             && first_told.saved
             && first.exchange.ended_ms < ask.exchange.sent_ms
-            // One that is out of touch with the others cannot know, and says `saved: false`.
-            && !record.touching(&ask.exchange).any(|injury| record.strikes_queriers(injury))
+            && !owns_up(record, ask, told)
         {
             finding.add(&ask.exchange, format!("a repeat under {key} gave {id}, not {first_id}"));
         }
     }
     repeats
+}
+
+/// A querier that is out of touch with the others cannot know the key, and still owes a count. It
+/// may answer afresh only if it says so, and has heard from the fleet.
+fn owns_up(record: &Record, ask: &Ask, told: &Told) -> bool {
+    told.key_warning.is_some()
+        && told.shown.witnesses > 0
+        && record.touching(&ask.exchange).any(|injury| record.strikes_queriers(injury))
 }

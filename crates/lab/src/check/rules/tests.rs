@@ -70,9 +70,13 @@ fn a_second_answer_under_one_key_breaks_the_second_promise() {
     assert_eq!(with(vec![keyed(ask("x", 200, json!({"saved": true})))]), [0; 0]);
     assert_eq!(with(vec![keyed(ask("x", 200, json!({"saved": true, "witnesses": 1})))]), [2, 3]);
 
-    let unsaved = || keyed(ask("y", 200, json!({})));
-    assert_eq!(with(vec![unsaved()]), [2]);
-    let mut excused = vec![unsaved(), fault(Harm::Split, &["q1"])];
+    let unsaved = |changes| keyed(ask("y", 200, changes));
+    let split = || fault(Harm::Split, &["q1"]);
+    assert_eq!(with(vec![unsaved(json!({})), split()]), [2]);
+    assert_eq!(with(vec![warned(unsaved(json!({})))]), [2]);
+    let worthless = unsaved(json!({"status": "suspect", "count": 0, "witnesses": 0}));
+    assert_eq!(with(vec![warned(worthless), split()]), [2]);
+    let mut excused = vec![warned(unsaved(json!({}))), split()];
     assert_eq!(with(excused.clone()), [0; 0]);
     excused.extend(saved("y", 200).into_iter().skip(1));
     assert_eq!(with(excused), [2]);
@@ -254,6 +258,11 @@ fn fault(harm: Harm, nodes: &[&str]) -> Event {
     let (nodes, detail) = (nodes.iter().map(|&node| node.into()).collect(), String::new());
     let (possibly_ms, surely_ms) = ([0, 9000], [50, 8000]);
     Event::Fault(Injury { harm, nodes, possibly_ms, surely_ms, hidden_share: 0.0, detail })
+}
+
+fn warned(event: Event) -> Event {
+    let warning = r#""saved":false,"key_warning":"not checked""#;
+    edit(event, |ask| ask.exchange.text = ask.exchange.text.replace(r#""saved":false"#, warning))
 }
 
 fn edit(event: Event, change: impl FnOnce(&mut Ask)) -> Event {

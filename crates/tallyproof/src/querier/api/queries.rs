@@ -28,6 +28,9 @@ pub struct Ask {
     expression: String,
     /// Reply within this long. It is held between 500 ms and the usual limit.
     timeout_ms: Option<u64>,
+    /// Do not ask the fleet: give the answer saved under the Idempotency-Key, or else refuse.
+    #[serde(default)]
+    only_if_saved: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -73,6 +76,7 @@ pub async fn ask(
         expression: ask.expression,
         asker: token.name,
         idempotency_key: idempotency_key(&headers)?,
+        only_if_saved: ask.only_if_saved,
         received,
         deadline: received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN),
     };
