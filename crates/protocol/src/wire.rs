@@ -106,6 +106,11 @@ impl<'a> Frame<'a> {
         (datagram.len() <= MAX_DATAGRAM_BYTES).then_some(Self { kind, id, datagram })
     }
 
+    /// The last bytes, which tell an authenticated datagram from any other.
+    pub fn mac(self) -> Option<Mac> {
+        self.datagram.last_chunk().copied()
+    }
+
     /// An ask, and the bytes of each [`Signed<Wave>`] in it.
     pub fn ask(self) -> Option<(Ask, impl Iterator<Item = &'a [u8]>)> {
         let (ask, mut rest) = postcard::take_from_bytes(&self.datagram[HEAD_BYTES..]).ok()?;
@@ -123,6 +128,8 @@ pub fn addressee(datagram: &[u8]) -> Option<AgentId> {
     let frame = Frame::parse(datagram)?;
     matches!(frame.kind, Kind::Ask | Kind::Welcome).then_some(AgentId(frame.id))
 }
+
+pub type Mac = [u8; MAC_BYTES];
 
 /// Tells an agent which relay an ask is from, and cannot be guessed by any other.
 pub type Cookie = [u8; 8];
@@ -180,7 +187,7 @@ impl LinkKey {
         postcard::from_bytes(text.get(HEAD_BYTES..)?).ok()
     }
 
-    fn mac(&self, text: &[u8]) -> [u8; MAC_BYTES] {
+    fn mac(&self, text: &[u8]) -> Mac {
         Bytes::truncated(blake3::keyed_hash(&self.0.0, text).as_bytes()).0
     }
 }

@@ -1,5 +1,6 @@
 use std::net::SocketAddr;
 
+use serde::de::DeserializeOwned;
 use tallyproof_registry::{Chart, Neighbour, PublicKey, RelayId, SecretKey};
 
 use super::passing::Passing;
@@ -7,7 +8,7 @@ use crate::{
     Outbox,
     allowance::Allowance,
     copies, first_parent,
-    wire::{Down, Frame, Kind, LinkKey, Up},
+    wire::{Down, Frame, Kind, LinkKey, Mac, Up},
 };
 
 /// A relay's links to its parents and children.
@@ -15,6 +16,7 @@ pub struct Neighbours {
     relay: RelayId,
     paths: usize,
     parents: Vec<Link>,
+    /// In order of ID.
     children: Vec<Link>,
     /// Stand in for the parents, at the top.
     queriers: Vec<Link>,
@@ -24,22 +26,34 @@ struct Link {
     id: u32,
     address: SocketAddr,
     key: LinkKey,
+    /// Of the last datagram that was opened. Most that follow are copies of it.
+    last_mac: Option<Mac>,
     allowance: Allowance,
+}
+
+impl Link {
+    /// `None` for a copy, too.
+    fn open<T: DeserializeOwned>(&mut self, frame: Frame<'_>) -> Option<T> {
+        (frame.mac() != self.last_mac).then_some(())?;
+        self.key.open(frame).inspect(|_| self.last_mac = frame.mac())
+    }
 }
 
 impl Neighbours {
     pub fn new(key: &SecretKey, chart: &Chart) -> Self {
         let link = |id, address, theirs: &PublicKey| {
             let key = LinkKey::between(key, theirs)?;
-            Some(Link { id, address, key, allowance: Allowance::default() })
+            Some(Link { id, address, key, last_mac: None, allowance: Allowance::default() })
         };
         let relay = |relay: &Neighbour| link(relay.relay.0, relay.address, &relay.key);
         let queriers = if chart.parents.is_empty() { &chart.queriers[..] } else { &[] };
+        let mut children: Vec<_> = chart.children.iter().filter_map(relay).collect();
+        children.sort_unstable_by_key(|link| link.id);
         Self {
             relay: chart.relay,
             paths: chart.paths.into(),
             parents: chart.parents.iter().filter_map(relay).collect(),
-            children: chart.children.iter().filter_map(relay).collect(),
+            children,
             queriers: (0..)
                 .zip(queriers)
                 .filter_map(|(id, &at)| link(id, at, &chart.fleet_key))
@@ -52,11 +66,12 @@ impl Neighbours {
         let above =
             if frame.kind == Kind::FromQuerier { &mut self.queriers } else { &mut self.parents };
         let link = above.iter_mut().find(|link| link.id == frame.id)?;
-        Some((link.key.open(frame)?, &mut link.allowance))
+        Some((link.open(frame)?, &mut link.allowance))
     }
 
-    pub fn open_up(&self, frame: Frame<'_>) -> Option<Up> {
-        self.children.iter().find(|link| link.id == frame.id)?.key.open(frame)
+    pub fn open_up(&mut self, frame: Frame<'_>) -> Option<Up> {
+        let at = self.children.binary_search_by_key(&frame.id, |link| link.id).ok()?;
+        self.children[at].open(frame)
     }
 
     pub fn send_down(&self, message: &Down, out: &mut Outbox) {
