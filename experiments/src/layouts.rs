@@ -28,7 +28,8 @@ impl Layout {
     /// the stores' sizes matter here, so no agent is enrolled.
     pub fn lay(self, agents: u32, rng: &mut StdRng) -> Registry {
         let key = SecretKey::from_seed([0; 32]).public();
-        let mut registry = Registry::new(key, Settings::default());
+        let mut registry =
+            Registry::new(key, Settings { max_children: 100, ..Settings::default() });
         for _ in 0..agents * 3 / 400 {
             registry.add_relay(String::new(), key, ([127, 0, 0, 1], 0).into());
         }

@@ -26,6 +26,10 @@ pub struct Options {
     /// How many relays each store and each relay reports to [default: 3]
     #[arg(long, value_name = "N", value_parser = count(1, MAX_PATHS))]
     pub paths: Option<usize>,
+    /// If the top relays would each have more children than this, a third layer goes between
+    /// [default: 512]
+    #[arg(long, value_name = "N")]
+    pub max_children: Option<u16>,
     /// Decides keys, stores and facts [default: a fresh one]
     #[arg(long, value_name = "S")]
     pub seed: Option<u64>,

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use tallyproof_registry::Settings;
 
 use crate::{Options, Seed, Weather, larkspur, options::MAX_QUERIERS};
 
@@ -28,6 +29,7 @@ pub struct Plan {
     pub relays: usize,
     pub queriers: usize,
     pub paths: usize,
+    pub max_children: u16,
     pub seed: Seed,
     pub weather: Weather,
     pub sharing: bool,
@@ -49,6 +51,7 @@ impl Plan {
             relays: options.relays.unwrap_or(larkspur::relays_for(agents)),
             queriers: options.queriers.unwrap_or(5),
             paths: options.paths.unwrap_or(3),
+            max_children: options.max_children.unwrap_or(Settings::default().max_children),
             seed: options.seed.map_or_else(Seed::fresh, Seed),
             weather: Weather::LARKSPUR,
             sharing: true,
@@ -83,6 +86,7 @@ impl Plan {
             ("relays", options.relays.map(|n| n as u64), self.relays as u64),
             ("queriers", options.queriers.map(|n| n as u64), self.queriers as u64),
             ("paths", options.paths.map(|n| n as u64), self.paths as u64),
+            ("max-children", options.max_children.map(u64::from), self.max_children.into()),
             ("seed", options.seed, self.seed.0),
             ("machine", options.machine.map(|n| n as u64), self.machine as u64),
             ("first-port", options.first_port.map(u64::from), self.first_port.into()),

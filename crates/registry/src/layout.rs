@@ -37,7 +37,8 @@ impl Registry {
     fn place_relays(&mut self, paths: usize) -> Vec<Vec<RelayId>> {
         let mut waiting: Vec<_> = self.serving().map(|(id, relay)| (id, relay.layer)).collect();
         let mut layers = Vec::new();
-        for (layer, width) in (0..).zip(widths(waiting.len(), paths)) {
+        let widths = widths(waiting.len(), paths, self.settings.max_children.into());
+        for (layer, width) in (0..).zip(widths) {
             // Taking a new relay moves no path, and taking one from below moves several.
             waiting.sort_by_key(|&(id, was)| (was != layer, Reverse(was), id));
             let mut chosen: Vec<_> = waiting.drain(..width).map(|(id, _)| id).collect();
@@ -49,15 +50,15 @@ impl Registry {
     }
 }
 
-/// Layer widths from the top: 24, 276 and 2,700 for 3,000 relays and three paths. Each layer
-/// costs a round trip, so small fleets get fewer.
-fn widths(relays: usize, paths: usize) -> Vec<usize> {
+/// Layer widths from the top: 24 and 2,976 for 3,000 relays and three paths. Each layer adds a
+/// round trip to every wave, so there are as few as will do.
+fn widths(relays: usize, paths: usize, max_children: usize) -> Vec<usize> {
     let per_path = ((relays as f64).sqrt() * 0.146).round() as usize;
     let top = per_path.clamp(1, 8) * paths;
     let middle = relays * 92 / 1000;
     if relays < 3 * top {
         vec![relays]
-    } else if middle < 2 * top {
+    } else if middle < 2 * top || (relays - top) * paths <= top * max_children {
         vec![top, relays - top]
     } else {
         vec![top, middle, relays - top - middle]
@@ -143,14 +144,16 @@ mod tests {
     }
 
     #[test]
-    fn three_thousand_relays_form_the_reference_layers() {
-        assert_eq!(widths(3000, 3), [24, 276, 2700]);
-        assert_eq!(widths(3000, 1)[0], 8);
+    fn a_third_layer_is_added_only_when_the_top_would_have_too_many_children() {
+        assert_eq!(widths(3000, 3, 512), [24, 2976]);
+        assert_eq!(widths(3000, 1, 512), [8, 2992]);
+        assert_eq!(widths(3000, 3, 100), [24, 276, 2700]);
+        assert_eq!(widths(30_000, 3, 512).len(), 3);
     }
 
     #[test]
     fn every_store_has_distinct_paths_to_the_top_at_any_size() {
-        for relays in [1, 2, 3, 8, 9, 30, 100, 400] {
+        for relays in [1, 2, 3, 8, 9, 30, 100, 400, 5000] {
             let registry = laid(relays, 50);
             for store in &registry.stores {
                 let distinct: std::collections::BTreeSet<_> = store.relays.iter().collect();

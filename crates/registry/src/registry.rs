@@ -26,6 +26,8 @@ pub struct Registry {
 pub struct Settings {
     /// How many relays each store, and each relay, reports to.
     pub paths: u8,
+    /// If the top relays would each have more children than this, a third layer goes between.
+    pub max_children: u16,
     /// The share of hosts that may be silent before an answer is suspect.
     pub tolerated_offline: f64,
     /// How often an agent refreshes its links. Keep it below the stores' NAT timeout, which
@@ -35,7 +37,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { paths: 3, tolerated_offline: 0.02, keepalive_s: 100 }
+        Self { paths: 3, max_children: 512, tolerated_offline: 0.02, keepalive_s: 100 }
     }
 }
 

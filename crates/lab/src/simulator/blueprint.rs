@@ -34,6 +34,7 @@ pub struct Shape {
     pub relays: usize,
     pub queriers: usize,
     pub paths: u8,
+    pub max_children: u16,
 }
 
 impl Blueprint {
@@ -48,13 +49,15 @@ impl Blueprint {
         let hosts = larkspur::Fleet::generate(agents, seed).hosts;
         let relays = relays.unwrap_or(larkspur::relays_for(agents));
         let stores: Vec<_> = hosts.iter().map(|host| StoreId(host.store)).collect();
-        Self::new(&stores, Shape { relays, queriers: 5, paths }, weather, seed)
+        let max_children = Settings::default().max_children;
+        Self::new(&stores, Shape { relays, queriers: 5, paths, max_children }, weather, seed)
     }
 
     /// `stores` has each agent's store.
     pub fn new(stores: &[StoreId], shape: Shape, weather: Weather, seed: Seed) -> Self {
         let key = |node| key_of(seed, node).public();
-        let settings = Settings { paths: shape.paths, ..Settings::default() };
+        let Shape { paths, max_children, .. } = shape;
+        let settings = Settings { paths, max_children, ..Settings::default() };
         let mut registry = Registry::new(key(NodeId::Querier(QuerierId(0))), settings);
         for at in 0..shape.queriers {
             registry

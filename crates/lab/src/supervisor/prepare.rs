@@ -99,7 +99,11 @@ fn lock(layout: &Layout) -> Result<File> {
 }
 
 fn register(plan: &Plan, fleet_key: &SecretKey, entries: &[Entry]) -> Registry {
-    let settings = Settings { paths: plan.paths as u8, ..Settings::default() };
+    let settings = Settings {
+        paths: plan.paths as u8,
+        max_children: plan.max_children,
+        ..Settings::default()
+    };
     let mut registry = Registry::new(fleet_key.public(), settings);
     let querier = |q| QuerierEntry { name: querier_name(q), address: plan.querier_address(q) };
     registry.queriers = (0..plan.queriers).map(querier).collect();

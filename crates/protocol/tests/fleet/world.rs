@@ -60,8 +60,9 @@ impl World {
 
     /// Agent `n` is in store `n % stores`.
     pub fn with_stores(agents: usize, stores: usize, relays: usize, paths: u8, seed: u64) -> Self {
-        let mut registry =
-            Registry::new(key(0).public(), Settings { paths, ..Settings::default() });
+        // As many layers as there are relays for.
+        let settings = Settings { paths, max_children: 0, ..Settings::default() };
+        let mut registry = Registry::new(key(0).public(), settings);
         registry.queriers.push(QuerierEntry { name: "q1".into(), address: address(0) });
         for n in 0..relays {
             registry.add_relay(format!("r{n}"), key(1 + n).public(), address(1 + n));

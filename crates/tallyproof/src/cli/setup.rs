@@ -34,6 +34,9 @@ pub struct Init {
     #[arg(long, default_value_t = Settings::default().paths,
         value_parser = clap::value_parser!(u8).range(1..=MAX_PATHS as i64))]
     paths: u8,
+    /// If the top relays would each have more children than this, a third layer goes between
+    #[arg(long, default_value_t = Settings::default().max_children, value_name = "N")]
+    max_children: u16,
     /// The share of hosts that may be silent before an answer is suspect
     #[arg(long, default_value_t = Settings::default().tolerated_offline, value_name = "SHARE")]
     tolerated_offline: f64,
@@ -95,14 +98,16 @@ enum Newcomer {
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let Self { paths, tolerated_offline, keepalive_s, .. } = self;
+        let Self { paths, max_children, tolerated_offline, keepalive_s, .. } = self;
         ensure!(
             (0.0..1.0).contains(&tolerated_offline),
             "--tolerated-offline is a share, such as 0.02"
         );
         let key = SecretKey::generate();
-        let mut registry =
-            Registry::new(key.public(), Settings { paths, tolerated_offline, keepalive_s });
+        let mut registry = Registry::new(
+            key.public(),
+            Settings { paths, max_children, tolerated_offline, keepalive_s },
+        );
         let mut sites = Vec::new();
         for (number, querier) in (1..).zip(&self.queriers) {
             let name = format!("q{number}");

@@ -55,7 +55,8 @@ fn draw_fleet(seed: Seed, narrate: bool) -> Blueprint {
     let store = |_| StoreId((f64::from(stores) * rng.random::<f64>().powi(2)) as u32);
     let stores: Vec<_> = (0..agents).map(store).collect();
     let shape = Shape {
-        // From 66 up there are three layers.
+        // From 66 relays up there are then three layers.
+        max_children: 0,
         relays: if rng.random_bool(0.15) {
             rng.random_range(66..90)
         } else {
