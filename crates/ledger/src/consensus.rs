@@ -87,7 +87,7 @@ pub fn raft_config(kept_log_entries: u64) -> Arc<openraft::Config> {
     let lease_ms = LEASE.as_millis() as u64;
     let config = openraft::Config {
         cluster_name: "tallyproof".into(),
-        heartbeat_interval: lease_ms / 6,
+        heartbeat_interval: lease_ms / 4,
         election_timeout_min: lease_ms / 2,
         election_timeout_max: lease_ms,
         enable_pre_vote: Some(true),

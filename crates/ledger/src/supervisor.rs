@@ -211,7 +211,7 @@ async fn catch_up(node: &Node) {
 async fn track_leader(node: &Node, raft: &Raft) -> Fault {
     let mut changes = raft.metrics();
     loop {
-        let leader = {
+        let (leader, lease_left) = {
             let metrics = changes.borrow_watched();
             if let Err(error) = &metrics.running_state {
                 return Fault::Damaged(error.to_string());
@@ -222,12 +222,13 @@ async fn track_leader(node: &Node, raft: &Raft) -> Fault {
                 metrics.last_leader_contact
             };
             let alone = node.config.peers.len() == 1;
-            metrics.current_leader.filter(|_| alone || heard.is_some_and(|at| at.elapsed() < LEASE))
+            let lease_left = heard.and_then(|at| LEASE.checked_sub(at.elapsed()));
+            (metrics.current_leader.filter(|_| alone || lease_left.is_some()), lease_left)
         };
         if node.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
             tracing::info!(?leader, "the ledger's leader changed");
         }
-        if let Ok(Err(_)) = timeout(POLL, changes.changed()).await {
+        if let Ok(Err(_)) = timeout(lease_left.unwrap_or(LEASE), changes.changed()).await {
             return Fault::Disk("Raft stopped".into());
         }
     }

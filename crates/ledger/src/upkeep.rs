@@ -16,6 +16,8 @@ use crate::store::{Fault, Store, Sweeper, View};
 use crate::{Scan, Unavailable, recovery};
 
 const ROUND: Duration = Duration::from_secs(1);
+/// How rarely a querier that has a leader, and nothing to expire, calls on all the others.
+const ROUNDS_PER_CHAT: u64 = 10;
 /// A pause after each answer keeps the patrol to about 1 MB/s: a year's answers in two weeks.
 const PATROL_PAUSE: Duration = Duration::from_millis(50);
 const PATROL_REST: Duration = Duration::from_secs(3600);
@@ -52,12 +54,19 @@ async fn tidy(node: &Node, store: &Arc<Store>) -> Result<Infallible, Fault> {
 
 /// Followers have no other reason to talk, and this spreads the address book among them.
 async fn keep_in_touch(node: &Node) -> Infallible {
+    let mut round = 0u64;
     loop {
         sleep(ROUND).await;
+        round += 1;
+        let leads = *node.leader.borrow() == Some(node.config.id);
+        let may_expire = leads && matches!(node.peek(retention_ms), Ok(Some(_)));
+        if !may_expire && node.leader.borrow().is_some() && !round.is_multiple_of(ROUNDS_PER_CHAT) {
+            continue;
+        }
         let others: Vec<_> = recovery::ask_everyone(node).collect().await;
         let clocks_ms =
             others.into_iter().chain([node.standing().ok()]).flatten().map(|peer| peer.unix_ms);
-        if *node.leader.borrow() == Some(node.config.id)
+        if may_expire
             && let Some(now_ms) = agreed_time_ms(clocks_ms.collect(), node.config.majority())
             && let Err(reason) = expire(node, now_ms).await
         {

@@ -39,7 +39,11 @@ impl<const N: usize> FromStr for Bytes<N> {
 impl<const N: usize> Serialize for Bytes<N> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
-            return serializer.serialize_str(&hex::encode(self.0));
+            // Several times faster than `hex::encode`, and evidence is mostly this.
+            let mut digits = [[0; 2]; N];
+            let digits = digits.as_flattened_mut();
+            hex::encode_to_slice(self.0, digits).expect("there are two digits for each byte");
+            return serializer.serialize_str(str::from_utf8(digits).expect("hex is ASCII"));
         }
         let mut tuple = serializer.serialize_tuple(N)?;
         self.0.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
