@@ -2,8 +2,6 @@
 //! disagree, a hostile agent could craft a witness that one honest relay accepts and the next
 //! one blames it for.
 
-use std::cell::Cell;
-
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use rand::CryptoRng;
@@ -16,15 +14,6 @@ pub type Signature = Bytes<64>;
 
 /// A symmetric key.
 pub type Secret = Bytes<32>;
-
-thread_local! {
-    static CHECKED: Cell<u64> = const { Cell::new(0) };
-}
-
-/// How many signatures this thread has checked, which is most of what a relay costs.
-pub fn signatures_checked() -> u64 {
-    CHECKED.get()
-}
 
 #[derive(Clone)]
 pub struct SecretKey(Box<SigningKey>);
@@ -77,7 +66,8 @@ pub struct PublicKey(pub Bytes<32>);
 
 impl PublicKey {
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
-        CHECKED.set(CHECKED.get() + 1);
+        #[cfg(feature = "meter")]
+        crate::meter::count(1);
         VerificationKey::try_from(self.0.0)
             .is_ok_and(|key| key.verify(&signature.0.into(), message).is_ok())
     }
@@ -101,7 +91,8 @@ pub fn verify_all<M: AsRef<[u8]>>(
     if items.len() < 2 {
         return items.iter().all(|(key, text, signature)| key.verify(text.as_ref(), signature));
     }
-    CHECKED.set(CHECKED.get() + items.len() as u64);
+    #[cfg(feature = "meter")]
+    crate::meter::count(items.len());
     let mut batch = batch::Verifier::new();
     for (key, text, signature) in items {
         batch.queue((VerificationKeyBytes::from(key.0.0), signature.0.into(), text.as_ref()));

@@ -11,6 +11,8 @@ mod delta;
 mod ids;
 mod keys;
 mod layout;
+#[cfg(feature = "meter")]
+pub mod meter;
 mod registry;
 
 pub use amendment::{Amendment, Edit};
@@ -19,7 +21,7 @@ pub use chart::{Atlas, Chart, Charts, Neighbour, ServedStore};
 pub use credentials::{Card, Credentials};
 pub use delta::{ChartDelta, DeltaError};
 pub use ids::{AgentId, QuerierId, RelayId, StoreId};
-pub use keys::{PublicKey, Secret, SecretKey, Signature, signatures_checked, verify_all};
+pub use keys::{PublicKey, Secret, SecretKey, Signature, verify_all};
 pub use registry::{
     AgentEntry, MAX_PATHS, QuerierEntry, Registry, RegistryError, RelayEntry, Settings, StoreEntry,
 };

@@ -9,7 +9,7 @@ use tallyproof_protocol::{
     Event, MAX_DATAGRAM_BYTES, Node, Outbox, Reader, Time,
     wire::{Frame, Kind},
 };
-use tallyproof_registry::signatures_checked;
+use tallyproof_registry::meter::signatures_checked;
 
 use super::{
     blueprint::{self, Blueprint},
