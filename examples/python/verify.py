@@ -47,6 +47,10 @@ def verify(evidence, registry):
 
     matches = sum(witness["verdict"] == "match" for witness in evidence["witnesses"])
     count = int(matches * len(members) / max(len(sample), 1) + 0.5)
+    if not evidence["complete"] and matches < 100:
+        count = matches
+    if evidence["silent"] and not evidence["witnesses"]:
+        count = None
     status = "verified" if evidence["complete"] else "incomplete"
     if roll_call_fails(evidence, ranks, cutoff):
         status = "suspect"
@@ -63,7 +67,7 @@ def roll_call_fails(evidence, ranks, cutoff):
     offline = evidence["tolerated_offline_ppm"] / 1e6
 
     def call_chance(rank):
-        return 40 / max(40, len(ranks) * rank / 2**64)
+        return min(1, max(40 / max(40, len(ranks) * rank / 2**64), 72 / len(ranks)))
 
     def stands_for(entry):
         return int(12 * call_chance(cutoff) / call_chance(ranks[entry["agent"]]) + 0.5)

@@ -20,7 +20,8 @@ pub struct Answer {
     pub status: Status,
     /// Why the status is not `verified`.
     pub reason: Option<String>,
-    /// How many hosts match, or `None` if nothing was heard.
+    /// How many hosts match, or `None` if nothing was heard. If time ran out on a sample too small
+    /// to scale up, it is the number of matches that were heard.
     pub count: Option<u64>,
     /// Holds the true count 95% of the time.
     pub interval: Option<[u64; 2]>,
@@ -47,6 +48,14 @@ pub struct Answer {
     /// answer may be saved under that key, and is then the one that counts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_warning: Option<String>,
+}
+
+impl Answer {
+    /// Whether `count` is no estimate, but only the matches that were heard in a small sample.
+    pub fn is_floor(&self) -> bool {
+        !self.exact
+            && self.interval.is_some_and(|[low, high]| self.count == Some(low) && low < high)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]

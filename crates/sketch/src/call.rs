@@ -10,6 +10,10 @@ use crate::{QueryId, Rank};
 /// falls, the top fifth of the ranks under it then holds nine calls, enough to notice its loss.
 const CALLS_PER_SCALE: f64 = 40.0;
 
+/// However high the rank, calls are never thinner than this many in the whole fleet would be. That
+/// adds nine, all in the top half, which is where relays would hide a rare question's matches.
+const THINNEST_CALLS: f64 = 72.0;
+
 /// What a sketch holds beyond the calls: 100 matches, and room for chance in the number of calls.
 const ROOM_FOR_MATCHES: usize = 184;
 
@@ -18,10 +22,10 @@ const SMALLEST_SKETCH: usize = 592;
 
 /// The chance that an agent of this rank is called, in a fleet of `registered`.
 pub fn call_chance(rank: Rank, registered: u32) -> f64 {
-    (CALLS_PER_SCALE / (rank.share() * f64::from(registered))).min(1.0)
+    ((CALLS_PER_SCALE / rank.share()).max(THINNEST_CALLS) / f64::from(registered)).min(1.0)
 }
 
-/// How many of the `agents` of lowest rank are called, on average.
+/// How many of the `agents` of lowest rank are called, on average, but for the few extra at the top.
 pub fn expected_calls(agents: f64) -> f64 {
     if agents <= CALLS_PER_SCALE {
         return agents;

@@ -109,12 +109,25 @@ impl Statement {
 
     fn answer(&self, registry: &Registry, members: &[AgentId]) -> Answer {
         let tally = self.sample(members).tally();
+        let heard = (!self.witnesses.is_empty() || self.silent.is_empty()).then_some(tally);
+        let meaning = match heard {
+            None => "there is no count",
+            Some(tally) if tally.is_floor => {
+                "the count is only of the matches heard in a small sample"
+            }
+            Some(_) => "the count may be low",
+        };
         let (status, reason) = match tally.roll_call.alarm {
-            Some(alarm) => (Status::Suspect, Some(format!("{alarm}, so the count may be low"))),
+            Some(alarm) if tally.is_floor && heard.is_some() => {
+                (Status::Suspect, Some(format!("{alarm}, and time ran out, so {meaning}")))
+            }
+            Some(alarm) => (Status::Suspect, Some(format!("{alarm}, so {meaning}"))),
             None if self.complete => (Status::Verified, None),
             None => (
                 Status::Incomplete,
-                Some("time ran out before the fleet had answered; ask again".into()),
+                Some(format!(
+                    "time ran out before the fleet had answered, so {meaning}; ask again"
+                )),
             ),
         };
         let matches = self.witnesses.iter().filter(|witness| witness.verdict == Verdict::Match);
@@ -127,10 +140,10 @@ impl Statement {
             asked_by: None,
             status,
             reason,
-            count: Some(tally.count),
+            count: heard.map(|tally| tally.count),
             interval: Some(tally.interval),
-            exact: tally.exact,
-            complement: Some(tally.complement),
+            exact: heard.is_some_and(|tally| tally.exact),
+            complement: heard.map(|tally| tally.complement),
             registered: members.len() as u64,
             silent_share: tally.roll_call.silent_share(),
             error_share: tally.error_share,
@@ -164,6 +177,7 @@ impl Statement {
             tolerated_offline: f64::from(self.tolerated_offline_ppm) / 1e6,
             cutoff: self.cutoff,
             covered: covered as u32,
+            complete: self.complete,
             lines: heard.chain(silent).collect(),
         }
     }

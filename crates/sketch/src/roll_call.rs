@@ -101,6 +101,7 @@ mod tests {
             tolerated_offline: 0.02,
             cutoff: Cutoff::ALL,
             covered: 400_000,
+            complete: true,
             lines: (0..400).map(line).collect(),
         };
         RollCall::take(&sample).alarm

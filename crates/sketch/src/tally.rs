@@ -5,6 +5,9 @@ use crate::{Cutoff, Rank, RollCall, Verdict};
 /// A little over the 1.96 of a 95% interval, because the cutoff is itself drawn from the sample.
 const STANDARD_ERRORS: f64 = 2.1;
 
+/// A sample that time cut short is scaled up only from this many matches, which is good to a fifth.
+const FEWEST_MATCHES_TO_SCALE: f64 = 100.0;
+
 /// All that is known about the agents under a cutoff. Those without a line do not match.
 #[derive(Clone, Debug)]
 pub struct Sample {
@@ -13,6 +16,8 @@ pub struct Sample {
     pub cutoff: Cutoff,
     /// How many registered agents rank under the cutoff.
     pub covered: u32,
+    /// False if time ran out first.
+    pub complete: bool,
     pub lines: Vec<Line>,
 }
 
@@ -31,6 +36,8 @@ pub struct Tally {
     pub count: u64,
     pub interval: [u64; 2],
     pub exact: bool,
+    /// Whether the sample was too small to scale up, so that `count` is just the matches heard.
+    pub is_floor: bool,
     pub complement: u64,
     pub error_share: f64,
     pub roll_call: RollCall,
@@ -44,7 +51,7 @@ impl Sample {
 
         // Ranks are public, so the size of the sample is known and need not be estimated from the
         // cutoff. That takes all the noise out of a question that nearly every host matches.
-        let count = (matches * registered / covered).round();
+        let estimate = (matches * registered / covered).round();
         let unsampled = 1.0 - covered / registered.max(1.0);
         let [low, high] = wilson(matches, covered, unsampled).map(|share| share * registered);
 
@@ -58,13 +65,17 @@ impl Sample {
             expected + STANDARD_ERRORS * expected.sqrt()
         };
 
+        let exact = self.covered == self.registered;
+        let is_floor = !exact && !self.complete && matches < FEWEST_MATCHES_TO_SCALE;
+        let (count, low) = if is_floor { (matches, matches) } else { (estimate, low.max(matches)) };
+
         let errors = self.count(|line| line.called && line.verdict == Some(Verdict::Error));
         Tally {
             count: count as u64,
-            interval: [low.max(matches), (high + unheard_matches).min(registered)]
-                .map(|end| end.round() as u64),
-            exact: self.covered == self.registered,
-            complement: (registered * (1.0 - roll_call.silent_share()) - count).round() as u64,
+            interval: [low, (high + unheard_matches).min(registered)].map(|end| end.round() as u64),
+            exact,
+            is_floor,
+            complement: (registered * (1.0 - roll_call.silent_share()) - estimate).round() as u64,
             error_share: errors / heard.max(1.0),
             roll_call,
         }
@@ -87,12 +98,23 @@ mod tests {
     use super::*;
 
     fn tally(covered: u32, verdicts: &[(Option<Verdict>, usize)]) -> Tally {
+        sample(covered, verdicts).tally()
+    }
+
+    fn sample(covered: u32, verdicts: &[(Option<Verdict>, usize)]) -> Sample {
         let lines = verdicts.iter().flat_map(|&(verdict, n)| {
             let called = verdict != Some(Verdict::Match);
             vec![Line { rank: Rank(0), verdict, called, recalled: false }; n]
         });
         let (cutoff, lines) = (Cutoff::at_share(f64::from(covered) / 1e5), lines.collect());
-        Sample { registered: 100_000, tolerated_offline: 0.02, cutoff, covered, lines }.tally()
+        Sample {
+            registered: 100_000,
+            tolerated_offline: 0.02,
+            cutoff,
+            covered,
+            complete: true,
+            lines,
+        }
     }
 
     #[test]
@@ -107,6 +129,16 @@ mod tests {
         let tally = tally(1000, &[(Some(Verdict::Match), 400), (Some(Verdict::Error), 100)]);
         assert_eq!((tally.count, tally.exact, tally.error_share), (40_000, false, 1.0));
         assert_eq!(tally.interval, [36_813, 43_274]);
+    }
+
+    #[test]
+    fn a_sample_that_was_cut_short_is_scaled_up_only_from_enough_matches() {
+        let cut_short = |matches| {
+            Sample { complete: false, ..sample(300, &[(Some(Verdict::Match), matches)]) }.tally()
+        };
+        let (few, enough) = (cut_short(4), cut_short(150));
+        assert_eq!((few.count, few.interval, few.is_floor), (4, [4, 3584], true));
+        assert_eq!((enough.count, enough.is_floor), (50_000, false));
     }
 
     #[test]

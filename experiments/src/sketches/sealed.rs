@@ -24,7 +24,7 @@ pub fn collect(
     trial: &Trial,
     case: &Case,
     recalled: &[AgentId],
-    hidden: impl Fn(&Agent) -> bool,
+    mut hidden: impl FnMut(&Agent) -> bool,
 ) -> Sample {
     let registered = trial.registered;
     let mut sample = Sample {
@@ -32,6 +32,7 @@ pub fn collect(
         tolerated_offline: TOLERATED_OFFLINE,
         cutoff: Cutoff::ALL,
         covered: registered,
+        complete: true,
         lines: Vec::new(),
     };
     let mut room = sketch_size(registered);

@@ -199,6 +199,7 @@ impl Collection {
             tolerated_offline: self.roster.registry.settings.tolerated_offline,
             cutoff: view.cutoff,
             covered: 0,
+            complete: false,
             lines: view.entries.iter().map(line).collect(),
         }
     }
