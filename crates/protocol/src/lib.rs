@@ -8,7 +8,7 @@
 mod agent;
 mod allowance;
 mod brief;
-mod copies;
+pub mod copies;
 mod freshness;
 mod intake;
 mod node;
@@ -22,7 +22,7 @@ use std::time::Duration;
 pub use agent::{Agent, Reader};
 pub use brief::Brief;
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
-pub use querier::{Event, Health, Overloaded, Querier};
+pub use querier::{Climb, Droppers, Event, Health, Hearing, Overloaded, Querier};
 pub use relay::Relay;
 pub use wave::{Bulletin, Signable, Signed, Wave, first_parent};
 pub use wire::addressee;

@@ -53,6 +53,12 @@ impl Admission {
         (self.window(now) - self.in_flight(now)).ceil() as usize
     }
 
+    /// When the last question in flight ended, or at the latest will have.
+    pub fn quiet_from(&self) -> Time {
+        let ends = |&(queries, at): &(u8, Time)| if queries > 0 { at + QUERY_LIFETIME } else { at };
+        self.in_flight.values().map(ends).max().unwrap_or_default()
+    }
+
     pub fn apply(&mut self, now: Time, note: &AdmissionNote) {
         match *note {
             AdmissionNote::InFlight(querier, queries) => {

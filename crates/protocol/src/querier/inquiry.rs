@@ -10,8 +10,9 @@ use tallyproof_sketch::{
 
 use super::{
     collection::Collection,
+    hearing::{Climb, Hearing},
     lookout::Lookout,
-    note::Note,
+    note::{Note, Occasion},
     pace::{Pace, Step},
     progress::Progress,
     roster::Roster,
@@ -81,7 +82,9 @@ impl Inquiry {
         let recalled: Vec<_> =
             earlier_matches.filter(|&agent| seating.add(draw(agent))).take(RECALLED).collect();
         let room = seating.room();
-        let look = lookout.stores.look(now, roster, room, |agent| seating.add(draw(agent)), rng);
+        let summon = |agent| seating.add(draw(agent));
+        let occasion = if unix_ms.is_some() { Occasion::Question } else { Occasion::Check };
+        let look = lookout.stores.look(now, occasion, roster, room, summon, rng);
 
         let registered = roster.registered();
         let brief = Brief {
@@ -173,6 +176,25 @@ impl Inquiry {
         (step, progress, notes)
     }
 
+    pub fn hearing(&self) -> Hearing<'_> {
+        let Self { collection, pace, .. } = self;
+        let registry = &*collection.roster.registry;
+        let store_of = |agent: AgentId| registry.agents[agent.index()].store;
+        let climb = |rank| {
+            // What came before the last wave may have come before the query turned to every path.
+            let is_early = pace.narrower.is_some_and(|narrower| narrower.covers(rank));
+            if pace.every_path && !is_early { Climb::EveryPath } else { Climb::Chains }
+        };
+        let witnesses = collection.verdicts().map(|(rank, it, _)| (store_of(it), climb(rank)));
+        Hearing {
+            registry,
+            query: collection.query.id,
+            heard: &collection.intake.heard,
+            witnesses: witnesses.collect(),
+            silent_stores: collection.view(pace.width).silent().map(store_of).collect(),
+        }
+    }
+
     /// `None` for a store check.
     pub fn conclude(
         &self,
@@ -186,7 +208,7 @@ impl Inquiry {
         let Collection { query, expression, roster, proofs, .. } = &self.collection;
         let view = self.collection.view(self.pace.width);
         let (witnesses, silent) = self.collection.witnesses_and_absences(&view);
-        let droppers = lookout.droppers.named_in(now, &self.collection, &view, is_suspect);
+        let droppers = lookout.droppers.named_in(now, &self.hearing(), is_suspect);
         let (proofs, suspected_relays) = lookout.accusations(proofs, droppers, roster);
         let statement = Statement {
             id: query.id,

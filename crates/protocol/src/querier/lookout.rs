@@ -1,7 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use rand::Rng;
-use tallyproof_registry::RelayId;
+use tallyproof_registry::{QuerierId, RelayId};
 use tallyproof_sketch::Proof;
 
 use super::{
@@ -27,10 +26,10 @@ pub struct Lookout {
 }
 
 impl Lookout {
-    pub fn new(now: Time, registered: u32, rng: &mut impl Rng) -> Self {
+    pub fn new(now: Time, own: QuerierId, registered: u32) -> Self {
         Self {
             recall: Recall::default(),
-            stores: StoreWatch::new(now, rng),
+            stores: StoreWatch::new(now, own),
             droppers: Droppers::default(),
             tempo: Tempo::new(registered),
             admission: Admission::new(registered),
@@ -40,16 +39,20 @@ impl Lookout {
         }
     }
 
-    pub fn apply(&mut self, now: Time, notes: &[Note], roster: &Roster, rng: &mut impl Rng) {
+    pub fn apply(&mut self, now: Time, notes: &[Note], roster: &Roster) {
         for note in notes {
             match note {
                 Note::Admission(note) => self.admission.apply(now, note),
                 Note::Period(period) => self.tempo.apply(*period),
                 Note::Recall(note) => self.recall.apply(now, note),
-                Note::Stores(note) => self.stores.apply(now, note, roster, rng),
+                Note::Stores(note) => self.stores.apply(now, note, roster),
                 Note::Relays(note) => self.droppers.apply(now, note, &roster.registry),
             }
         }
+    }
+
+    pub fn check_at(&self) -> Time {
+        self.stores.check_at(self.admission.quiet_from())
     }
 
     pub fn learn_silence(&mut self, share: f64) {

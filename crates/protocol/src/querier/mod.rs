@@ -2,8 +2,8 @@
 
 mod admission;
 mod collection;
-
 mod droppers;
+mod hearing;
 mod inquiry;
 mod lookout;
 mod note;
@@ -12,6 +12,7 @@ mod peers;
 mod progress;
 mod recall;
 mod roster;
+mod rota;
 mod store_watch;
 mod tempo;
 mod width;
@@ -22,6 +23,10 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_registry::{Bytes, QuerierId, Registry, RelayId, SecretKey};
 use tallyproof_sketch::{Answer, Evidence, NamedRelay, Proof, QueryId, Serial};
 
+pub use self::{
+    droppers::Droppers,
+    hearing::{Climb, Hearing},
+};
 use self::{
     inquiry::{Inquiry, Request, Stage},
     lookout::Lookout,
@@ -96,7 +101,7 @@ impl Querier {
         Self {
             peers: Peers::new(&fleet, id, &seed),
             next_serial: Serial { querier: id, boot: Bytes(rng.random()), number: 0 },
-            lookout: Lookout::new(now, roster.registered(), &mut rng),
+            lookout: Lookout::new(now, id, roster.registered()),
             roster,
             inquiries: Vec::new(),
             events: VecDeque::new(),
@@ -276,15 +281,13 @@ impl Querier {
     }
 
     fn close(&mut self, now: Time, at: usize, out: &mut Outbox) {
-        let Inquiry { collection, pace, .. } = self.inquiries.remove(at);
-        let notes =
-            self.lookout.droppers.notes(&collection, &collection.view(pace.width), pace.every_path);
-        self.share(now, &notes, out);
+        let notes = self.lookout.droppers.notes(&self.inquiries.remove(at).hearing());
+        self.share(now, &Vec::from_iter(notes.into_iter().map(Note::Relays)), out);
     }
 
     /// Takes note, and tells the other queriers.
     fn share(&mut self, now: Time, notes: &[Note], out: &mut Outbox) {
-        self.lookout.apply(now, notes, &self.roster, &mut self.rng);
+        self.lookout.apply(now, notes, &self.roster);
         self.peers.send(notes, &self.roster.registry.queriers, out);
     }
 }
@@ -295,7 +298,7 @@ impl Node for Querier {
             Kind::FromChild => self.take_up(now, frame),
             Kind::FromPeer => {
                 let notes = self.peers.open(frame)?;
-                self.lookout.apply(now, &notes, &self.roster, &mut self.rng);
+                self.lookout.apply(now, &notes, &self.roster);
                 Some(())
             }
             _ => None,
@@ -312,7 +315,7 @@ impl Node for Querier {
                 }
             }
         }
-        if self.lookout.stores.check_at() <= now {
+        if self.lookout.check_at() <= now {
             self.share(now, &[Note::Stores(StoreNote::Checking)], out);
             let check = format!("{:1$}", false, self.last_expression_bytes);
             self.begin(now, &check, None, CHECK_BUDGET, out);
@@ -320,6 +323,6 @@ impl Node for Querier {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        self.inquiries.iter().map(Inquiry::wake_at).chain([self.lookout.stores.check_at()]).min()
+        self.inquiries.iter().map(Inquiry::wake_at).chain([self.lookout.check_at()]).min()
     }
 }

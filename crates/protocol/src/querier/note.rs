@@ -33,13 +33,19 @@ pub struct RecallNote {
 pub enum StoreNote {
     /// A check is on its way, so no other querier need start one.
     Checking,
-    /// These groups of stores have had their turn.
-    Asked(u64),
-    Heard(StoreId),
+    /// These groups of stores have had their turn, and the next check can wait this long.
+    Asked(u64, Duration),
+    Heard(StoreId, Occasion),
     /// This many more of the store's agents were asked, and none of its agents was heard.
-    Silent(StoreId, u8),
+    Silent(StoreId, u8, Occasion),
     /// Stores are coming back, so those that are listed deserve another look.
     Recovering,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Occasion {
+    Question,
+    Check,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

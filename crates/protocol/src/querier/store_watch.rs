@@ -10,34 +10,31 @@ use std::{
 };
 
 use rand::{
-    Rng, RngExt,
+    Rng,
     seq::{IndexedRandom, IteratorRandom},
 };
-use tallyproof_registry::{AgentId, StoreId};
+use tallyproof_registry::{AgentId, QuerierId, StoreId};
 use tallyproof_sketch::{Cutoff, SUMMONS_SLOTS};
 
 use super::{
     collection::Collection,
-    note::{Note, StoreNote},
+    note::{Note, Occasion, StoreNote},
     roster::Roster,
+    rota::Rota,
     width,
 };
-use crate::{Time, brief::STORE_GROUPS};
+use crate::Time;
 
-/// Every store has a turn about this often, and none waits longer than `LONGEST_TURN`. With two
-/// second looks, a store that goes dark just after its turn is still listed within a minute.
-const ROTATION: Duration = Duration::from_secs(28);
-const LONGEST_TURN: Duration = Duration::from_secs(38);
-
-/// How long to wait for an analyst's question to do the job, before asking `false`.
-const IDLE_WAIT: Duration = Duration::from_secs(7);
+/// After an outage, second looks follow each other this closely.
 const SECOND_LOOK_WAIT: Duration = Duration::from_secs(1);
 
-/// One second look settles this many doubts, so they can wait longer for a question to come by.
-const FEW_DOUBTS: usize = 8;
+/// One query settles this many doubts, so they can wait for whichever comes by, until their stores
+/// have not been heard for `LONGEST_DOUBT`.
+const FEW_DOUBTS: usize = 20;
+const LONGEST_DOUBT: Duration = Duration::from_secs(42);
 
-/// A third of the stores, which bounds the witnesses that one query carries for them.
-const MAX_GROUPS: usize = 22;
+/// The queriers take a due check in line, this far apart, which is ample for a note to say so.
+const PLACE_IN_LINE: Duration = Duration::from_millis(250);
 
 /// The agents named for a second look at one store.
 const AGENTS_PER_SECOND_LOOK: usize = 2;
@@ -49,25 +46,29 @@ const FALSE_LISTINGS: f64 = 1e-5;
 const SIGNS_OF_RECOVERY: usize = 3;
 
 pub struct StoreWatch {
-    /// When each group last had its turn.
-    turns: [Time; STORE_GROUPS],
+    rota: Rota,
     doubts: BTreeMap<StoreId, Doubt>,
     /// When any querier last finished a turn, or began a check.
     last_turn_at: Time,
     checking_until: Time,
-    /// From 0 to 1. It keeps checks off a regular beat, and queriers from all checking at once.
-    jitter: f64,
+    own: QuerierId,
+    /// How long this querier leaves a check that is due to the others.
+    deference: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Doubt {
     silent_agents: u8,
+    /// Only a question forgives these, so it gains a relay nothing to behave during checks.
+    silent_to_questions: u8,
     wants_second_look: bool,
+    last_heard_at: Time,
 }
 
 /// The stores that one query looks at.
-#[derive(Default)]
 pub struct Look {
+    occasion: Occasion,
+    pause: Duration,
     /// The groups whose turn it is, and those together with any that get a second look.
     turn: u64,
     pub groups: u64,
@@ -75,13 +76,14 @@ pub struct Look {
 }
 
 impl StoreWatch {
-    pub fn new(now: Time, rng: &mut impl Rng) -> Self {
+    pub fn new(now: Time, own: QuerierId) -> Self {
         Self {
-            turns: [now; STORE_GROUPS],
+            rota: Rota::new(now),
             doubts: BTreeMap::new(),
             last_turn_at: now,
             checking_until: now,
-            jitter: rng.random(),
+            own,
+            deference: PLACE_IN_LINE * u32::from(own.0),
         }
     }
 
@@ -91,16 +93,14 @@ impl StoreWatch {
         listed.map(|(id, _)| roster.registry.stores[id.index()].name.clone()).collect()
     }
 
-    pub fn check_at(&self) -> Time {
-        let oldest_turn = *self.turns.iter().min().expect("there are groups");
-        let mut due = (self.last_turn_at + IDLE_WAIT).min(oldest_turn + LONGEST_TURN);
-        let mut spread = Duration::from_secs(2);
-        let doubts = self.doubts.values().filter(|doubt| doubt.wants_second_look).count();
-        if doubts > 0 {
-            let wait = SECOND_LOOK_WAIT * if doubts <= FEW_DOUBTS { 3 } else { 1 };
-            (due, spread) = (due.min(self.last_turn_at + wait), SECOND_LOOK_WAIT / 2);
-        }
-        due.max(self.checking_until) + spread.mul_f64(self.jitter)
+    /// `quiet_from` is when the analysts' questions will be out of the way.
+    pub fn check_at(&self, quiet_from: Time) -> Time {
+        let doubts = || self.doubts.values().filter(|doubt| doubt.wants_second_look);
+        let patience = if doubts().count() <= FEW_DOUBTS { LONGEST_DOUBT } else { Duration::ZERO };
+        let second_look = doubts().map(|doubt| doubt.last_heard_at + patience).min();
+        let second_look = second_look.map(|due| due.max(self.last_turn_at + SECOND_LOOK_WAIT));
+        let due = second_look.into_iter().fold(self.rota.check_at(quiet_from), Time::min);
+        due.max(self.checking_until) + self.deference
     }
 
     /// The same rule serves questions and checks, so that their witnesses are as dense. `summon`
@@ -108,18 +108,12 @@ impl StoreWatch {
     pub fn look(
         &self,
         now: Time,
+        occasion: Occasion,
         roster: &Roster,
         room: usize,
         mut summon: impl FnMut(AgentId) -> bool,
         rng: &mut impl Rng,
     ) -> Look {
-        let mut oldest_first: Vec<_> = self.turns.iter().zip(0..).collect();
-        oldest_first.sort_unstable();
-        let owed = (now - self.last_turn_at).div_duration_f64(ROTATION) * STORE_GROUPS as f64;
-        let overdue = self.turns.iter().filter(|&&turn| now - turn >= ROTATION);
-        let groups = (owed as usize + 1).max(overdue.count()).min(MAX_GROUPS);
-        let turn = oldest_first[..groups].iter().fold(0, |mask, (_, group)| mask | 1 << group);
-
         let doubted = |second_look: bool| {
             let doubts =
                 self.doubts.iter().filter(move |(_, d)| d.wants_second_look == second_look);
@@ -139,7 +133,8 @@ impl StoreWatch {
         if doubted(true).count() > SUMMONS_SLOTS / AGENTS_PER_SECOND_LOOK {
             doubted(true).for_each(|id| again |= roster.stores[id.index()].group);
         }
-        Look { turn, groups: turn | again, named }
+        let (turn, pause) = (self.rota.next_groups(now), Rota::draw_pause(occasion, rng));
+        Look { occasion, pause, turn, groups: turn | again, named }
     }
 
     /// What a finished query shows about the stores that it looked at.
@@ -179,35 +174,53 @@ impl StoreWatch {
         let is_recovering = heard.iter().filter(is_listed).count() >= SIGNS_OF_RECOVERY;
         asked.retain(|store, _| !answered.contains(store));
         (is_recovering.then_some(StoreNote::Recovering).into_iter())
-            .chain([StoreNote::Asked(look.turn)])
-            .chain(heard.into_iter().map(StoreNote::Heard))
-            .chain(asked.into_iter().map(|(store, agents)| StoreNote::Silent(store, agents)))
+            .chain([StoreNote::Asked(look.turn, look.pause)])
+            .chain(heard.into_iter().map(|store| StoreNote::Heard(store, look.occasion)))
+            .chain(asked.into_iter().map(|(store, n)| StoreNote::Silent(store, n, look.occasion)))
             .map(Note::Stores)
             .collect()
     }
 
-    pub fn apply(&mut self, now: Time, note: &StoreNote, roster: &Roster, rng: &mut impl Rng) {
+    pub fn apply(&mut self, now: Time, note: &StoreNote, roster: &Roster) {
         match *note {
             StoreNote::Checking => self.checking_until = now + super::CHECK_BUDGET,
-            StoreNote::Asked(groups) => {
-                let turns = self.turns.iter_mut().zip(0..);
-                turns
-                    .filter(|(_, group)| groups & 1 << group != 0)
-                    .for_each(|(turn, _)| *turn = now);
-                (self.last_turn_at, self.checking_until, self.jitter) = (now, now, rng.random());
+            StoreNote::Asked(groups, pause) => {
+                self.rota.end_turn(now, groups, pause);
+                (self.last_turn_at, self.checking_until) = (now, now);
+                // The pause is a lot that all of them know, and it shuffles the line.
+                let queriers = roster.registry.queriers.len().max(1) as u32;
+                let place = (u32::from(self.own.0) + pause.subsec_micros()) % queriers;
+                self.deference = PLACE_IN_LINE * place;
                 self.doubts.retain(|&store, _| has_members(roster, store));
             }
-            StoreNote::Heard(store) => {
-                self.doubts.remove(&store);
+            StoreNote::Heard(store, occasion) => {
+                let Some(doubt) = self.doubts.remove(&store) else { return };
+                // It takes one more second look to list it, so one offline host cannot.
+                let members = roster.stores.get(store.index()).map_or(0, |it| it.members.len());
+                let most = agents_to_list(roster) - members.min(AGENTS_PER_SECOND_LOOK) as u8;
+                let silent_to_questions = doubt.silent_to_questions.min(most);
+                if occasion == Occasion::Check && silent_to_questions > 0 {
+                    self.doubts.insert(store, Doubt { silent_to_questions, ..Doubt::default() });
+                }
             }
-            StoreNote::Silent(store, agents) if has_members(roster, store) => {
+            StoreNote::Silent(store, agents, occasion) if has_members(roster, store) => {
+                let last_heard_at = self.rota.turn_before_last(roster.stores[store.index()].group);
                 let doubt = self.doubts.entry(store).or_default();
+                if doubt.silent_agents == 0 {
+                    doubt.last_heard_at = last_heard_at;
+                }
                 doubt.silent_agents = doubt.silent_agents.saturating_add(agents);
+                if occasion == Occasion::Question {
+                    doubt.silent_to_questions = doubt.silent_to_questions.saturating_add(agents);
+                    doubt.silent_agents = doubt.silent_agents.max(doubt.silent_to_questions);
+                }
                 doubt.wants_second_look = !doubt.is_listed(roster);
             }
             StoreNote::Silent(..) => {}
             StoreNote::Recovering => {
-                self.doubts.values_mut().for_each(|doubt| doubt.wants_second_look = true);
+                for doubt in self.doubts.values_mut().filter(|doubt| doubt.is_listed(roster)) {
+                    doubt.wants_second_look = true;
+                }
             }
         }
     }
@@ -215,9 +228,13 @@ impl StoreWatch {
 
 impl Doubt {
     fn is_listed(&self, roster: &Roster) -> bool {
-        let offline = roster.registry.settings.tolerated_offline.clamp(0.01, 0.1);
-        offline.powi(self.silent_agents.into()) < FALSE_LISTINGS
+        self.silent_agents >= agents_to_list(roster)
     }
+}
+
+fn agents_to_list(roster: &Roster) -> u8 {
+    let offline = roster.registry.settings.tolerated_offline.clamp(0.01, 0.1);
+    FALSE_LISTINGS.log(offline) as u8 + 1
 }
 
 fn has_members(roster: &Roster, store: StoreId) -> bool {

@@ -15,7 +15,7 @@ use tallyproof_sketch::{CallKey, Opening, Query, Rank, Report, Status, Verdict, 
 
 use crate::{
     counting::assert_exactly,
-    world::{BUDGET, World, address, host, key},
+    world::{BUDGET, STORES, World, address, host, key},
 };
 
 /// A hostile top relay hands a wave straight to a hostile leaf, which then gets to an agent before
@@ -133,7 +133,7 @@ fn hosts_that_claim_to_match_a_store_check_cannot_make_later_checks_repeat() {
         check = next_wave(&mut world, &waves).content;
     }
     world.wait(4);
-    assert_eq!(waves.try_iter().count(), 0);
+    assert_eq!(waves.try_iter().filter(|wave| wave.content.round > 0).count(), 0);
 }
 
 #[test]
@@ -150,16 +150,34 @@ fn limit_two_hosts_that_match_and_go_silent_make_that_question_suspect_but_are_n
 }
 
 #[test]
-fn limit_a_store_check_comes_only_after_seven_quiet_seconds() {
-    let mut world = World::new(240, 12, 3, 27);
+fn no_moment_after_a_store_check_is_safe_from_the_next_and_they_are_no_more_for_that() {
+    let mut world = World::new(24, 3, 3, 27);
     world.loss = 0.0;
-    let waves = tap(&mut world, None);
-    let mut last = Time::default();
-    for _ in 0..5 {
+    let (waves, mut gaps_s) = (tap(&mut world, None), Vec::new());
+    for _ in 0..200 {
+        let last = world.now;
         next_wave(&mut world, &waves);
-        assert!(world.now - last >= Duration::from_secs(7));
-        last = world.now;
+        gaps_s.push((world.now - last).as_secs());
     }
+    assert!((0..14).all(|gap_s| gaps_s.contains(&gap_s)), "{gaps_s:?}");
+    assert!(world.now - Time::default() > 200 * Duration::from_secs(7));
+}
+
+#[test]
+fn a_store_that_is_hidden_from_questions_and_let_through_for_checks_is_listed() {
+    let mut world = World::new(240, 12, 3, 31);
+    let mut ask = |question: &str| {
+        world.unplug(|n| n % STORES == 5);
+        let answer = world.ask(question);
+        world.unplug(|_| false);
+        world.wait(20);
+        assert_eq!(world.querier.health().unheard_stores, [""; 0]);
+        answer.unheard_stores == ["s5"]
+    };
+    // A question takes the turns of a third of the stores at most.
+    assert!((0..20).any(|_| ask("n == 5")));
+    assert!((0..3).all(|_| ask("n == 5")));
+    assert_eq!(world.ask("n == 5").unheard_stores, [""; 0]);
 }
 
 #[test]
@@ -246,7 +264,7 @@ fn tap(world: &mut World, muted: impl IntoIterator<Item = usize>) -> mpsc::Recei
 }
 
 fn next_wave(world: &mut World, waves: &mpsc::Receiver<Signed<Wave>>) -> Signed<Wave> {
-    let until = world.now + 4 * BUDGET;
+    let until = world.now + 5 * BUDGET;
     while world.now < until {
         world.tick();
         if let Ok(wave) = waves.try_recv() {

@@ -1,3 +1,6 @@
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::wire::News;
 use tallyproof_registry::{Bytes, RelayId};
 use tallyproof_sketch::{NamedRelay, Offence, Report, Status};
@@ -102,4 +105,22 @@ fn earlier_matches_that_go_silent_are_named_and_those_that_stop_matching_are_not
     let answer = world.ask(&question);
     assert_eq!(answer.status, Status::Suspect);
     assert_eq!(answer.silent_hosts, ["h6", "h7", "h8", "h9"]);
+}
+
+/// Every query of this small fleet reaches all of it, so each stands for a rare question.
+#[test]
+fn analysts_who_ask_twenty_rare_questions_a_minute_seldom_meet_a_check() {
+    let mut world = World::new(24, 3, 3, 15);
+    let (mut rng, minutes) = (StdRng::seed_from_u64(15), 30);
+    let (serials, serial) = std::sync::mpsc::channel();
+    world.on_query = Box::new(move |query| serials.send(query.serial.number).unwrap());
+    for _ in 0..20 * minutes {
+        let next_at = world.now + Duration::from_secs(3).mul_f64(-rng.random::<f64>().ln());
+        world.ask("n < 3");
+        while world.now < next_at {
+            world.tick();
+        }
+    }
+    let checks = 1 + serial.try_iter().last().unwrap() - 20 * minutes;
+    assert!(checks < minutes / 2, "{checks} checks in {minutes} minutes");
 }
