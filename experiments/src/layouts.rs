@@ -1,7 +1,7 @@
-//! Three ways to give each store three paths, over the same relays in the same layers.
+//! Four ways to give each store three paths, over the same relays.
 
 use rand::{RngExt, rngs::StdRng};
-use tallyproof_registry::{Registry, RelayId, SecretKey, Settings};
+use tallyproof_registry::{Registry, RelayId, SecretKey, Settings, StoreId};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Layout {
@@ -9,27 +9,36 @@ pub enum Layout {
     Trees,
     /// One tree whose nodes are cells of three relays. Each reports to all of the cell above.
     Cells,
-    /// The shipped layout: any three relays of the layer above.
+    /// Any three relays of the layer above, in the same three layers as the first two.
     Mesh,
+    /// The shipped layout: the same mesh, in as few layers as will do.
+    FlatMesh,
 }
 
 impl Layout {
-    pub const ALL: [Self; 3] = [Self::Trees, Self::Cells, Self::Mesh];
+    pub const ALL: [Self; 4] = [Self::Trees, Self::Cells, Self::Mesh, Self::FlatMesh];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Trees => "trees",
             Self::Cells => "cells",
             Self::Mesh => "mesh",
+            Self::FlatMesh => "flat mesh",
         }
     }
 
     /// A fleet in the proportions of 400,000 agents, 2,100 uneven stores and 3,000 relays. Only
     /// the stores' sizes matter here, so no agent is enrolled.
     pub fn lay(self, agents: u32, rng: &mut StdRng) -> Registry {
+        self.lay_with(Settings::default().paths, agents, rng)
+    }
+
+    /// Only a mesh can have other than three `paths`.
+    pub fn lay_with(self, paths: u8, agents: u32, rng: &mut StdRng) -> Registry {
         let key = SecretKey::from_seed([0; 32]).public();
-        let mut registry =
-            Registry::new(key, Settings { max_children: 100, ..Settings::default() });
+        let usual = Settings::default();
+        let max_children = if self == Self::FlatMesh { usual.max_children } else { 100 };
+        let mut registry = Registry::new(key, Settings { paths, max_children, ..usual });
         for _ in 0..agents * 3 / 400 {
             registry.add_relay(String::new(), key, ([127, 0, 0, 1], 0).into());
         }
@@ -41,7 +50,7 @@ impl Layout {
             registry.stores[store.index()].seats = (size * scale).round() as u32;
         }
         registry.lay_paths();
-        if self != Self::Mesh {
+        if matches!(self, Self::Trees | Self::Cells) {
             self.regroup(&mut registry);
         }
         registry
@@ -67,6 +76,15 @@ impl Layout {
 pub fn layers(registry: &Registry) -> Vec<Vec<RelayId>> {
     let layer = |n| registry.serving().filter(move |(_, relay)| relay.layer == n).map(|(id, _)| id);
     (0..).map(|n| layer(n).collect::<Vec<_>>()).take_while(|layer| !layer.is_empty()).collect()
+}
+
+/// How many agents have a path through each relay, by ID.
+pub fn agents_below(registry: &Registry) -> Vec<u32> {
+    let mut below = vec![0; registry.relays.len()];
+    for (id, store) in (0..).map(StoreId).zip(&registry.stores) {
+        registry.relays_above(id).iter().for_each(|relay| below[relay.index()] += store.seats);
+    }
+    below
 }
 
 /// What reaches the queriers when some relays are lost, as multiples of the fleet.
@@ -106,7 +124,7 @@ mod tests {
 
     #[test]
     fn a_sum_counts_a_host_once_for_each_route_and_a_union_counts_it_once() {
-        for (layout, routes) in Layout::ALL.into_iter().zip([3.0, 27.0, 27.0]) {
+        for (layout, routes) in Layout::ALL.into_iter().zip([3.0, 27.0, 27.0, 9.0]) {
             let Arrivals { union, sum } = arrivals(&lay(layout), &[false; 3000]);
             assert_eq!((union, sum), (1.0, routes));
         }

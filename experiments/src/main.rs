@@ -4,6 +4,7 @@ mod agent;
 mod attack;
 mod delivery;
 mod layouts;
+mod network;
 mod outcomes;
 mod plot;
 mod sketches;
@@ -16,9 +17,9 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::{Parser, ValueEnum};
 
-use crate::trial::Bench;
+use crate::{layouts::Layout, trial::Bench};
 
-/// Prints the tables of three journal entries, and draws their plots.
+/// Prints the tables of four journal entries, and draws their plots.
 #[derive(Parser)]
 struct Arguments {
     /// Just this entry, instead of all.
@@ -39,6 +40,7 @@ struct Arguments {
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Entry {
     Sketches,
+    LyingRelays,
     Paths,
     CopiesOrAcks,
 }
@@ -54,6 +56,11 @@ fn main() -> anyhow::Result<()> {
         studies::detection::run(&bench, &out)?;
         studies::promises::run(&bench);
         studies::learning::run(&bench);
+    }
+    if wanted(Entry::LyingRelays) {
+        studies::relays::run(&bench);
+        studies::blame::run(&bench, Layout::FlatMesh);
+        studies::blame::run(&bench, Layout::Mesh);
     }
     if wanted(Entry::Paths) {
         studies::paths::run(&bench, &out)?;

@@ -16,7 +16,7 @@ use crate::{
     agent::Agent,
     outcomes::Outcomes,
     sketches::{Outcome, sealed},
-    table::{heading, percent, row},
+    table::{heading, percent, row, share},
     trial::{Bench, Case, Trial},
 };
 
@@ -29,19 +29,41 @@ const RECALLS: [usize; 3] = [0, 24, RECALLED];
 /// The relays own half of the matches, and silence this many of every 40 once they know them.
 const SILENCED_OF_40: [u32; 7] = [8, 10, 11, 12, 13, 15, 20];
 
+struct Asking {
+    outcome: Outcome,
+    /// `None` unless a tenth of the earlier matches under the cutoff are missing.
+    names_any: Option<bool>,
+}
+
 pub fn run(bench: &Bench) {
     // Each series draws its queries from one pool, since a fresh one takes a pass over the fleet.
     let numbers = (0..bench.trials.max(ASKINGS as u32)).into_par_iter();
     let pool: Vec<_> = numbers.map(|number| bench.trial(number).abridged()).collect();
+    let play = |matches, recalls, silenced| -> Vec<Asking> {
+        let series = |n| series(&pool, matches, recalls, silenced, &mut bench.rng(n));
+        (0..SERIES).into_par_iter().flat_map(series).collect()
+    };
+    let columns = SILENCED_OF_40.map(|n| 2.5 * f64::from(n));
+
     let title = "Sealed, asked 50 times past relays that learn: flagged or within 25% (%)";
-    heading(title, "Matches silenced (%)", SILENCED_OF_40.map(|n| 2.5 * f64::from(n)));
+    heading(title, "Matches silenced (%)", columns);
+    let mut naming = Vec::new();
     for (matches, recalls) in [40, 400, 1_000].into_iter().flat_map(|n| RECALLS.map(|r| (n, r))) {
-        let safe = |silenced| {
-            let series = |n| series(&pool, matches, recalls, silenced, &mut bench.rng(n));
-            percent(Outcomes((0..SERIES).into_par_iter().flat_map(series).collect()).safe())
-        };
-        row(&format!("{matches} matches, {recalls} recalled"), SILENCED_OF_40.map(safe));
+        let played = SILENCED_OF_40.map(|silenced| play(matches, recalls, silenced));
+        let safe = |all: &Vec<Asking>| Outcomes(all.iter().map(|it| it.outcome).collect()).safe();
+        row(
+            &format!("{matches} matches, {recalls} recalled"),
+            played.iter().map(safe).map(percent),
+        );
+        if recalls == RECALLED {
+            naming
+                .push((matches, played.map(|all| share(all.iter().filter_map(|it| it.names_any)))));
+        }
     }
+
+    let title = "Of the answers that lack a tenth of the earlier matches, those that name some (%)";
+    heading(title, "Matches silenced (%)", columns);
+    naming.iter().for_each(|(matches, cells)| row(&format!("{matches} matches"), cells));
 }
 
 fn series(
@@ -50,11 +72,11 @@ fn series(
     recalls: usize,
     silenced_of_40: u32,
     rng: &mut StdRng,
-) -> Vec<Outcome> {
+) -> Vec<Asking> {
     let case = Case::honest(matches);
     let mut sightings = HashMap::<AgentId, u32>::new();
     let (mut earlier_matches, mut last_cutoff) = (BTreeSet::new(), Cutoff::ALL);
-    let mut outcomes = Vec::new();
+    let mut askings = Vec::new();
     for trial in pool.sample(rng, ASKINGS) {
         let recallable = trial.testifying(&case).filter(|agent| last_cutoff.covers(agent.rank));
         let recallable = recallable.map(|agent| agent.id).filter(|id| earlier_matches.contains(id));
@@ -65,14 +87,19 @@ fn series(
             agent.id.0 % 40 < silenced_of_40 && sightings.get(&agent.id) >= Some(&2)
         };
         let sample = sealed::collect(trial, &case, &recalled, hidden);
-        outcomes.push(sealed::conclude(&sample, &case));
-
         last_cutoff = sample.cutoff;
-        let sampled = trial.testifying(&case).filter(|agent| last_cutoff.covers(agent.rank));
-        let heard = sampled.filter(|agent| case.is_match(agent) && !hidden(agent));
+        let sampled = || trial.testifying(&case).filter(|agent| last_cutoff.covers(agent.rank));
+
+        let expected = || sampled().filter(|agent| earlier_matches.contains(&agent.id));
+        let lacks_a_tenth = 10 * expected().filter(|it| hidden(it)).count() > expected().count();
+        let names_any = sample.lines.iter().any(|line| line.recalled && line.verdict.is_none());
+        let outcome = sealed::conclude(&sample, &case);
+        askings.push(Asking { outcome, names_any: lacks_a_tenth.then_some(names_any) });
+
+        let heard = sampled().filter(|agent| case.is_match(agent) && !hidden(agent));
         earlier_matches.extend(heard.map(|agent| agent.id));
         // The worst case: relays see every witness, and the querier only those under the cutoff.
         trial.testifying(&case).for_each(|agent| *sightings.entry(agent.id).or_default() += 1);
     }
-    outcomes
+    askings
 }

@@ -1,11 +1,13 @@
 //! Each study prints its tables and draws its plot.
 
 pub mod accuracy;
+pub mod blame;
 pub mod delivery;
 pub mod detection;
 pub mod learning;
 pub mod paths;
 pub mod promises;
+pub mod relays;
 
 use crate::{
     outcomes::Outcomes,

@@ -5,10 +5,10 @@ use std::path::Path;
 use plotters::prelude::SeriesLabelPosition;
 use rand::RngExt;
 use rayon::prelude::*;
-use tallyproof_registry::{Registry, StoreId};
+use tallyproof_registry::Registry;
 
 use crate::{
-    layouts::{Arrivals, Layout, arrivals, layers},
+    layouts::{Arrivals, Layout, agents_below, arrivals, layers},
     plot::Plot,
     table::{heading, percent, row},
     trial::Bench,
@@ -35,7 +35,8 @@ pub fn run(bench: &Bench, out: &Path) -> anyhow::Result<()> {
         format!("{:.2}", mean(trials, |it| it.sum))
     });
 
-    let columns = ["Links between relays", "Most agents under a top relay", "Under a middle one"];
+    let columns =
+        ["Links between relays", "Most agents under a top relay", "Under one of the next layer"];
     heading("What each layout costs", "Layout", columns);
     for (name, registry) in &fleets {
         let links = registry.relays.iter().map(|relay| relay.parents.len() as u32).sum();
@@ -72,9 +73,6 @@ fn mean(trials: &[Arrivals], value: fn(&Arrivals) -> f64) -> f64 {
 
 /// The most agents whose keys one relay of this layer must hold, and whose witnesses it may see.
 fn most_below(registry: &Registry, layer: usize) -> u32 {
-    let mut below = vec![0; registry.relays.len()];
-    for (id, store) in (0..).map(StoreId).zip(&registry.stores) {
-        registry.relays_above(id).iter().for_each(|relay| below[relay.index()] += store.seats);
-    }
+    let below = agents_below(registry);
     layers(registry)[layer].iter().map(|relay| below[relay.index()]).max().unwrap_or(0)
 }

@@ -5,7 +5,7 @@ mod mesh;
 mod rig;
 mod trials;
 
-use std::{num::NonZero, process::ExitCode, thread};
+use std::{num::NonZero, process::ExitCode, thread, time::Instant};
 
 use anyhow::Result;
 use clap::{ValueEnum, value_parser};
@@ -33,7 +33,7 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value = "100")]
     questions: NonZero<usize>,
     /// How many analysts ask, each as soon as they have their last answer
-    #[arg(long, value_name = "N", default_value = "2")]
+    #[arg(long, value_name = "N", default_value = "3")]
     analysts: NonZero<usize>,
     /// [default: a fresh one]
     #[arg(long, value_name = "S")]
@@ -69,10 +69,12 @@ impl Settings {
             let rng = seed.rng("trial", trial as usize);
             let range = Range::new(rig, self.questions.get(), self.analysts.get(), rng);
             let name = trial.to_possible_value().expect("no trial is hidden");
+            let started = Instant::now();
             for figure in range.run(trial)? {
                 println!("| {} {figure}", name.get_name());
                 all_met &= figure.is_met();
             }
+            eprintln!("{} took {} s", name.get_name(), started.elapsed().as_secs());
         }
         Ok(if all_met { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }

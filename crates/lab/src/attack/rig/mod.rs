@@ -26,3 +26,10 @@ pub trait Rig {
     /// Returns the time since the rig started.
     fn wait(&mut self, span: Duration) -> Duration;
 }
+
+/// A trial can take minutes, so it shows how far it has got.
+fn show_progress(asked: usize, of: usize) {
+    if asked > 0 && asked.is_multiple_of(25) {
+        eprintln!("  {asked} of {of} asked");
+    }
+}

@@ -79,6 +79,7 @@ impl Rig for Running {
         let analyst = || {
             let turns = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
             for at in turns.take_while(|&at| at < questions.len()) {
+                super::show_progress(at, questions.len());
                 let querier = at % self.registry.queriers.len();
                 let reply = self.client.ask_at(querier, &questions[at].to_string(), None);
                 if let Ok(answer) = reply.and_then(|reply| reply.json::<Answer>()) {

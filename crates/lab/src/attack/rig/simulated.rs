@@ -75,6 +75,7 @@ impl Rig for Simulated<'_, '_> {
         let queriers = self.world.plan.registry.queriers.len();
         loop {
             for (at, question) in waiting.by_ref().take(analysts - open.len()) {
+                super::show_progress(at, questions.len());
                 let id = self.world.ask(QuerierId((at % queriers) as u8), &question.to_string());
                 open.extend(id.map(|id| (id, at)));
             }

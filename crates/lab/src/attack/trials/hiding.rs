@@ -1,9 +1,13 @@
 //! Trials in which relays own every path to some hosts, and hide them.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
-use tallyproof_sketch::Status;
+use tallyproof_registry::Registry;
+use tallyproof_sketch::{Rank, Status};
 
 use super::{Figure, Range, Shot, suspect};
 use crate::{
@@ -16,6 +20,15 @@ use crate::{
 const REPEATS: usize = 50;
 const DARK_STORES: usize = 10;
 const LONGEST_WATCH: Duration = Duration::from_secs(120);
+
+/// What one answer of a series says about the hosts that those before it listed.
+struct Recollection {
+    /// Those that rank inside its sample, and those of them that it does not list.
+    expected: usize,
+    missing: usize,
+    /// Those that it names as silent.
+    named: usize,
+}
 
 impl Range<'_> {
     pub(super) fn fifth(&mut self) -> Result<Vec<Figure>> {
@@ -60,24 +73,38 @@ impl Range<'_> {
     pub(super) fn learning(&mut self) -> Result<Vec<Figure>> {
         let mut figures = Vec::new();
         for count in [40, 400] {
-            let mut shots = Vec::new();
+            let (mut shots, mut recollections) = (Vec::new(), Vec::new());
             for _ in 0..self.questions.div_ceil(2 * REPEATS) {
                 self.rig.fault(Fault::Heal)?;
                 self.seize_half()?;
                 let question = Lots::draw(count, self.registry.agents.len(), &mut self.rng);
-                shots.extend(self.ask_these(vec![question; REPEATS], 1));
+                let series = self.ask_these(vec![question; REPEATS], 1);
+                recollections.extend(recollect(&self.registry, &series));
+                shots.extend(series);
             }
             figures.extend(hidden(count, shots.iter()));
-            let names_silent_matches = |shot: &Shot| {
-                let lots = shot
-                    .answer
-                    .iter()
-                    .flat_map(|it| &it.silent_hosts)
-                    .map(|host| self.rig.lot_of(host));
-                lots.flatten().any(|lot| shot.question.0.contains(&lot))
+            let what = |what| format!("{count} matches: {what}");
+            let all = || recollections.iter();
+            let is_frank = |it: &Recollection| it.named > 0 || 10 * it.missing <= it.expected;
+            let strangers = |shot: &Shot| {
+                let silent = shot.answer.iter().flat_map(|answer| &answer.silent_hosts);
+                let matches = |lot| shot.question.0.contains(&lot);
+                silent.filter(|host| !self.rig.lot_of(host).is_some_and(matches)).count()
             };
-            let what = format!("{count} matches: names earlier matches as silent");
-            figures.push(Figure::share(what, shots.iter().map(names_silent_matches)));
+            figures.extend([
+                Figure::share(what("lacks earlier matches"), all().map(|it| it.missing > 0)),
+                Figure::share(
+                    what("names earlier matches as silent"),
+                    all().map(|it| it.named > 0),
+                ),
+                Figure::share(what("names some, or lacks a tenth at most"), all().map(is_frank))
+                    .at_least(95),
+                Figure::number(
+                    what("hosts named that never matched"),
+                    shots.iter().map(strangers).sum(),
+                )
+                .at_most(0),
+            ]);
         }
         Ok(figures)
     }
@@ -126,6 +153,24 @@ impl Range<'_> {
         let what = format!("hosts wholly behind the {} hostile relays", gang.len());
         Figure::number(what, Mesh(&self.registry).owned_by(gang))
     }
+}
+
+fn recollect(registry: &Registry, series: &[Shot]) -> Vec<Recollection> {
+    let ids: HashMap<_, _> = registry.members().map(|(id, agent)| (&agent.host, id)).collect();
+    let mut earlier = BTreeSet::new();
+    let mut recollections = Vec::new();
+    for answer in series.iter().flat_map(|shot| &shot.answer) {
+        let rank = |host: &String| Rank::of(&answer.id, ids[host]);
+        let highest = answer.hosts.iter().map(rank).max();
+        let expected = || earlier.iter().filter(|&&it| answer.exact || Some(rank(it)) <= highest);
+        recollections.push(Recollection {
+            expected: expected().count(),
+            missing: expected().filter(|host| !answer.hosts.contains(host)).count(),
+            named: answer.silent_hosts.iter().filter(|host| earlier.contains(host)).count(),
+        });
+        earlier.extend(&answer.hosts);
+    }
+    recollections
 }
 
 fn hidden<'a>(count: usize, shots: impl Iterator<Item = &'a Shot> + Clone) -> [Figure; 3] {

@@ -38,6 +38,8 @@ pub enum Trial {
     Subtree,
     /// The lowest relays drop a fifth of the fleet
     Fifth,
+    /// A tenth of the relays forge or replay
+    Forgers,
 }
 
 /// A fleet, for the length of one trial.
@@ -79,6 +81,7 @@ impl<'a> Range<'a> {
             Trial::DarkStores => self.dark_stores(),
             Trial::HighRanks => self.high_ranks(),
             Trial::Subtree => self.subtree(),
+            Trial::Forgers => self.tenth_hostile(&[Mode::Forge, Mode::Replay]),
             Trial::Fifth => self.fifth(),
         }?;
         if self.unanswered > 0 {
