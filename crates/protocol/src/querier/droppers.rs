@@ -9,7 +9,7 @@ use std::{
 use tallyproof_registry::{Registry, RelayId};
 
 use super::{
-    hearing::{Hearing, Silence},
+    hearing::{ALL_PARENTS, Hearing, Silence},
     note::RelayNote,
 };
 use crate::Time;
@@ -73,12 +73,16 @@ impl Droppers {
     pub fn apply(&mut self, now: Time, note: &RelayNote, registry: &Registry) {
         match *note {
             RelayNote::Heard(relay) => self.forget(relay),
-            RelayNote::Silent(relay, missed, parents) if relay.index() < registry.relays.len() => {
+            RelayNote::Silent(relay, missed, parents) => {
+                let Some(entry) = registry.relays.get(relay.index()) else { return };
+                // A parent that drops everything will never say either way.
+                let is_named = |it| self.misses.get(it).is_some_and(|it| it.is_named(now));
+                let working = entry.parents.iter().filter(|parent| !is_named(parent)).count();
+                let parents = if working == 1 { ALL_PARENTS } else { parents };
                 let misses = self.misses.entry(relay).or_default();
                 misses.in_a_row = misses.in_a_row.saturating_add(missed);
                 (misses.parents, misses.last_at) = (misses.parents | parents, now);
             }
-            RelayNote::Silent(..) => {}
         }
     }
 

@@ -14,7 +14,7 @@ use crate::first_parent;
 const SILENT_STORES: usize = 3;
 
 /// Stands for all the parents that could have spoken for a relay.
-const ALL_PARENTS: u8 = u8::MAX;
+pub(super) const ALL_PARENTS: u8 = u8::MAX;
 
 pub struct Hearing<'a> {
     pub registry: &'a Registry,

@@ -237,8 +237,10 @@ impl Querier {
 
     fn review(&mut self, now: Time, at: usize, out: &mut Outbox) {
         let rivals = self.inquiries.len() as u32 - 1;
-        let (step, progress, notes) =
-            self.inquiries[at].review(now, rivals, &mut self.lookout.tempo);
+        let inquiry = &mut self.inquiries[at];
+        let width = inquiry.pace.width;
+        let (step, progress, mut notes) = inquiry.review(now, rivals, &mut self.lookout.tempo);
+        notes.extend(self.lookout.recall.first_notes(&inquiry.collection, width, &progress));
         self.share(now, &notes, out);
         match step {
             Step::WaitUntil(_) => {}

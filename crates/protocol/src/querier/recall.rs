@@ -13,6 +13,7 @@ use tallyproof_sketch::{Cutoff, QueryId, Rank, Verdict};
 use super::{
     collection::Collection,
     note::{IDS_PER_NOTE, Note, RecallNote},
+    progress::Progress,
     roster::Roster,
 };
 use crate::Time;
@@ -25,6 +26,9 @@ const MEMORY: Duration = Duration::from_secs(24 * 3600);
 
 /// Under a narrower cutoff, a match so seldom testifies twice that a relay learns next to nothing.
 const NARROWEST_LEARNABLE: f64 = 1.0 / 64.0;
+
+/// With this share of the last wave's calls in, a new question's matches are worth passing on.
+const MOSTLY_IN: f64 = 0.7;
 
 #[derive(Default)]
 pub struct Recall {
@@ -80,6 +84,25 @@ impl Recall {
             notes.extend(agents.chunks(IDS_PER_NOTE).map(note).map(Note::Recall));
         }
         notes
+    }
+
+    /// What is known so far of a question that is new. The last notes leave with the answer, and a
+    /// script that asks again at once, at another querier, would get there before them.
+    pub fn first_notes(
+        &self,
+        collection: &Collection,
+        width: Cutoff,
+        progress: &Progress,
+    ) -> Vec<Note> {
+        let is_mostly_in =
+            progress.is_full || (width == Cutoff::ALL && progress.arrived() >= MOSTLY_IN);
+        if !is_mostly_in
+            || progress.matches == 0
+            || self.questions.contains_key(&fingerprint(&collection.expression))
+        {
+            return Vec::new();
+        }
+        self.notes(collection, collection.view(width).cutoff)
     }
 
     pub fn apply(&mut self, now: Time, note: &RecallNote) {
