@@ -187,7 +187,8 @@ impl Pace {
         }
 
         // The stragglers are not worth waiting for if the bulk shows that they will not be enough.
-        if !is_wide_enough && self.can_time(progress) && arrived >= BULK {
+        // That goes for a repeat too, or a relay that trickles could keep a query narrow to the end.
+        if !is_wide_enough && progress.newly_summoned >= CALLS_TO_TIME_BY && arrived >= BULK {
             let earlier = self.narrower.map_or(0.0, Cutoff::share);
             let sampled = earlier + (self.width.share() - earlier) * arrived;
             let finding = self.finding(progress, sampled, 1.0);
