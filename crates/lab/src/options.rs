@@ -63,6 +63,9 @@ pub struct Options {
     /// Which of --machines this is, from 0
     #[arg(long, value_name = "INDEX", requires = "machines")]
     pub machine: Option<usize>,
+    /// Keep relays and agents off the queriers' machines, however few others there are
+    #[arg(long, requires = "machines")]
+    pub queriers_apart: bool,
     /// Have this machine's relays send their agents no more datagrams than this in all. Use it if
     /// their bursts overrun the network interface that they share
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1000..))]

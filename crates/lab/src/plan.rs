@@ -37,6 +37,8 @@ pub struct Plan {
     pub machines: Vec<IpAddr>,
     /// Which of them this is.
     pub machine: usize,
+    #[serde(default)]
+    pub queriers_apart: bool,
     /// 0 until free ports have been found.
     pub first_port: u16,
 }
@@ -58,10 +60,15 @@ impl Plan {
             asks_per_s: None,
             machines: resolve(&options.machines)?,
             machine: options.machine.unwrap_or(0),
+            queriers_apart: options.queriers_apart,
             first_port: options.first_port.unwrap_or(if spread { USUAL_FIRST_PORT } else { 0 }),
         };
         let machines = plan.machines.len();
         ensure!(plan.machine < machines, "--machine counts from 0, so it must be under {machines}");
+        ensure!(
+            !plan.queriers_apart || machines > plan.queriers,
+            "--queriers-apart needs more machines than queriers"
+        );
         ensure!(
             usize::from(plan.first_port) + plan.ports() <= usize::from(u16::MAX),
             "there are not {} ports on a machine: use fewer relays or more machines",
@@ -152,7 +159,11 @@ impl Plan {
     /// The machines for relays and agents. If there are enough, queriers have theirs to themselves.
     fn field_machines(&self) -> Range<usize> {
         let machines = self.machines.len();
-        if machines > 2 * self.queriers { self.queriers..machines } else { 0..machines }
+        if self.queriers_apart || machines > 2 * self.queriers {
+            self.queriers..machines
+        } else {
+            0..machines
+        }
     }
 
     fn address(&self, machine: usize, offset: usize) -> SocketAddr {
