@@ -5,45 +5,54 @@
 //! joins it where it is. So each is done in one turn, however many there are, and those that
 //! overlap share their datagrams.
 
-use std::time::Duration;
+use std::{f64::consts::SQRT_2, time::Duration};
 
-use tallyproof_registry::StoreId;
-
+use super::stores::PartId;
 use crate::Time;
 
 /// Its multiples fall evenly around a circle, however many are taken.
 const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
+
+const ABOUT_AS_SLOW: f64 = 0.7;
 
 #[derive(Clone, Copy, Default)]
 pub struct Carousel {
     joined_at: Time,
     /// Where the wheel stood then, from 0 to 1.
     angle: f64,
-    period: Duration,
+    pub period: Duration,
 }
 
 impl Carousel {
     /// The wheel as a wave with this `period` finds it. With none, every store is due at once.
     pub fn join(&mut self, now: Time, period: Duration) -> Self {
-        if period.is_zero() {
-            return Self { joined_at: now, ..Self::default() };
-        }
         let turning_for = now - self.joined_at;
         let is_turning = turning_for < self.period;
         let angle =
             if is_turning { self.angle + turning_for.div_duration_f64(self.period) } else { 0.0 };
-        *self = Self { joined_at: now, angle: angle.fract(), period };
-        *self
+        let joined = Self { joined_at: now, angle: angle.fract(), period };
+        if !is_turning || joined.can_carry(self) {
+            *self = joined;
+        }
+        joined
     }
 
-    pub fn turn_of(&self, store: StoreId) -> Time {
-        let place = (f64::from(store.0) * GOLDEN_RATIO).fract();
+    /// Whether a wave of `other` may go early to share this one's datagrams. With a much quicker
+    /// wave it would no longer be spread out.
+    pub fn can_carry(&self, other: &Self) -> bool {
+        self.period >= other.period.mul_f64(ABOUT_AS_SLOW)
+    }
+
+    pub fn turn_of(&self, (store, part): PartId) -> Time {
+        let place = (f64::from(store.0) * GOLDEN_RATIO + f64::from(part) * SQRT_2).fract();
         self.joined_at + self.period.mul_f64((place - self.angle).rem_euclid(1.0))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tallyproof_registry::StoreId;
+
     use super::*;
 
     #[test]
@@ -52,7 +61,7 @@ mod tests {
         let (mut carousel, period) = (Carousel::default(), Duration::from_millis(300));
         let (first, second) = (carousel.join(at(1000), period), carousel.join(at(1100), period));
         let mut shared = 0;
-        for store in (0..300).map(StoreId) {
+        for store in (0..300).map(|store| (StoreId(store), 0)) {
             assert!((at(1100)..=at(1400)).contains(&second.turn_of(store)));
             shared +=
                 u32::from(second.turn_of(store).micros.abs_diff(first.turn_of(store).micros) < 10);

@@ -31,6 +31,9 @@ pub struct Relay {
     neighbours: Neighbours,
     stores: Stores,
     carousel: Carousel,
+    /// What a turn has left undone waits for the next.
+    next_turn_at: Time,
+
     /// Oldest first.
     queries: VecDeque<Passing>,
     early: Early,
@@ -53,6 +56,7 @@ impl Relay {
             chart,
             stores,
             carousel: Carousel::default(),
+            next_turn_at: now,
             queries: VecDeque::new(),
             early: Early::default(),
             seen: Freshness::default(),
@@ -67,7 +71,7 @@ impl Relay {
     pub fn update(&mut self, chart: Chart) {
         self.neighbours = Neighbours::new(&self.key, &chart);
         self.stores.update(&chart);
-        self.queries.iter_mut().for_each(|passing| passing.sweep.keep_only(&self.stores.stores));
+        self.queries.iter_mut().for_each(|passing| passing.sweep.keep_only(&self.stores.parts));
         self.chart = chart;
     }
 
@@ -89,7 +93,7 @@ impl Relay {
     }
 
     fn take_down(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
-        let (message, allowance) = self.neighbours.open_down(frame)?;
+        let (message, allowance) = self.neighbours.open_down(now, frame)?;
         let fleet = &self.chart.fleet_key;
         match &message {
             Down::Wave(signed) => {
@@ -107,7 +111,7 @@ impl Relay {
                     self.carousel.join(now, Duration::from_millis(signed.content.period_ms.into()));
                 find(&mut self.queries, query.id)?.sweep.begin_round(
                     signed,
-                    &self.stores.stores,
+                    &self.stores.parts,
                     carousel,
                 );
             }
@@ -147,7 +151,7 @@ impl Relay {
     }
 
     fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
-        let (child, Up { query, news }) = (RelayId(frame.id), self.neighbours.open_up(frame)?);
+        let (child, Up { query, news }) = (RelayId(frame.id), self.neighbours.open_up(now, frame)?);
         let passing = find(&mut self.queries, query)?;
         if passing.wave.quarantine_epoch == self.news.quarantine_epoch
             && self.news.quarantined.contains(&child)
@@ -226,11 +230,13 @@ impl Node for Relay {
         // Left until now so that waves which arrived together share their datagrams.
         let sweeps = self.queries.iter_mut().map(|passing| &mut passing.sweep);
         let mut unfinished: Vec<_> = sweeps.filter(|sweep| sweep.due_at().is_some()).collect();
-        sweep::ask(now, &self.stores.stores, &mut unfinished, out);
+        sweep::ask(now, &self.stores.parts, &mut unfinished, out);
+        self.next_turn_at = now + Duration::from_micros(1);
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let timers = |p: &Passing| [p.sweep.due_at(), p.report_at(), p.accuse_at()];
+        let ask_at = |p: &Passing| p.sweep.due_at().map(|due| due.max(self.next_turn_at));
+        let timers = |p: &Passing| [ask_at(p), p.report_at(), p.accuse_at()];
         self.queries.iter().flat_map(timers).flatten().min()
     }
 }

@@ -1,15 +1,18 @@
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use serde::de::DeserializeOwned;
 use tallyproof_registry::{Chart, Neighbour, PublicKey, RelayId, SecretKey};
 
 use super::passing::Passing;
 use crate::{
-    Outbox,
+    Outbox, Time,
     allowance::Allowance,
     copies, first_parent,
     wire::{Down, Frame, Kind, LinkKey, Mac, Up},
 };
+
+/// The same bytes after this were sent again, and may be of use where the first were not.
+const COPIES_ARRIVE_WITHIN: Duration = Duration::from_millis(15);
 
 /// A relay's links to its parents and children.
 pub struct Neighbours {
@@ -26,16 +29,19 @@ struct Link {
     id: u32,
     address: SocketAddr,
     key: LinkKey,
-    /// Of the last datagram that was opened. Most that follow are copies of it.
-    last_mac: Option<Mac>,
+    /// The last datagram that was opened, and when. Most that follow are copies of it.
+    last: Option<(Mac, Time)>,
     allowance: Allowance,
 }
 
 impl Link {
     /// `None` for a copy, too.
-    fn open<T: DeserializeOwned>(&mut self, frame: Frame<'_>) -> Option<T> {
-        (frame.mac() != self.last_mac).then_some(())?;
-        self.key.open(frame).inspect(|_| self.last_mac = frame.mac())
+    fn open<T: DeserializeOwned>(&mut self, now: Time, frame: Frame<'_>) -> Option<T> {
+        let mac = frame.mac()?;
+        if self.last.is_some_and(|(last, at)| last == mac && now - at < COPIES_ARRIVE_WITHIN) {
+            return None;
+        }
+        self.key.open(frame).inspect(|_| self.last = Some((mac, now)))
     }
 }
 
@@ -43,7 +49,7 @@ impl Neighbours {
     pub fn new(key: &SecretKey, chart: &Chart) -> Self {
         let link = |id, address, theirs: &PublicKey| {
             let key = LinkKey::between(key, theirs)?;
-            Some(Link { id, address, key, last_mac: None, allowance: Allowance::default() })
+            Some(Link { id, address, key, last: None, allowance: Allowance::default() })
         };
         let relay = |relay: &Neighbour| link(relay.relay.0, relay.address, &relay.key);
         let queriers = if chart.parents.is_empty() { &chart.queriers[..] } else { &[] };
@@ -62,16 +68,16 @@ impl Neighbours {
     }
 
     /// The message, and the allowance of the parent or querier that sent it.
-    pub fn open_down(&mut self, frame: Frame<'_>) -> Option<(Down, &mut Allowance)> {
+    pub fn open_down(&mut self, now: Time, frame: Frame<'_>) -> Option<(Down, &mut Allowance)> {
         let above =
             if frame.kind == Kind::FromQuerier { &mut self.queriers } else { &mut self.parents };
         let link = above.iter_mut().find(|link| link.id == frame.id)?;
-        Some((link.open(frame)?, &mut link.allowance))
+        Some((link.open(now, frame)?, &mut link.allowance))
     }
 
-    pub fn open_up(&mut self, frame: Frame<'_>) -> Option<Up> {
+    pub fn open_up(&mut self, now: Time, frame: Frame<'_>) -> Option<Up> {
         let at = self.children.binary_search_by_key(&frame.id, |link| link.id).ok()?;
-        self.children[at].open(frame)
+        self.children[at].open(now, frame)
     }
 
     pub fn send_down(&self, message: &Down, out: &mut Outbox) {

@@ -11,15 +11,23 @@ use crate::{
 
 const WELCOME_GAP: Duration = Duration::from_millis(100);
 
+/// A larger store is swept in parts, each in its own turn. In one burst it would hold up its relays,
+/// and overrun its own link.
+const MAX_AGENTS_PER_PART: usize = 256;
+
 #[derive(Default)]
 pub struct Stores {
-    pub stores: Vec<Store>,
-    /// Each agent's store and its position there.
+    pub parts: Vec<Part>,
+    /// Each agent's part and its position there.
     places: BTreeMap<AgentId, (usize, usize)>,
 }
 
-pub struct Store {
-    pub id: StoreId,
+/// A store, and which part of it.
+pub type PartId = (StoreId, u32);
+
+/// The agents of one store that are asked together. All its relays divide it alike.
+pub struct Part {
+    pub id: PartId,
     pub other_relays: Vec<RelayId>,
     /// Apart from their links, because a narrow wave ranks them all and sends to few.
     pub agents: Vec<AgentId>,
@@ -34,7 +42,7 @@ struct Link {
     next_welcome_at: Time,
 }
 
-impl Store {
+impl Part {
     /// How to reach the agent at this position, if it has ever said hello.
     pub fn route(&self, at: usize) -> Option<(SocketAddr, Cookie)> {
         let link = &self.links[at];
@@ -46,24 +54,34 @@ impl Stores {
     /// Keeps what is known of the agents that are still served.
     pub fn update(&mut self, chart: &Chart) {
         let old = std::mem::take(self);
-        let known = |agent| old.places.get(agent).map(|&(store, at)| old.stores[store].links[at]);
-        for (at, served) in chart.stores.iter().enumerate() {
-            self.stores.push(Store {
-                id: served.store,
-                other_relays: served.relays.iter().copied().filter(|&r| r != chart.relay).collect(),
-                agents: served.agents.clone(),
-                links: served.agents.iter().map(|agent| known(agent).unwrap_or_default()).collect(),
-            });
-            self.places.extend(served.agents.iter().zip(0..).map(|(&agent, n)| (agent, (at, n))));
+        let known = |agent| old.places.get(agent).map(|&(part, at)| old.parts[part].links[at]);
+        for served in &chart.stores {
+            let size = served.agents.len().max(1);
+            let part_size = size.div_ceil(size.div_ceil(MAX_AGENTS_PER_PART));
+            for (number, agents) in (0..).zip(served.agents.chunks(part_size)) {
+                let at = self.parts.len();
+                self.places.extend(agents.iter().zip(0..).map(|(&agent, n)| (agent, (at, n))));
+                self.parts.push(Part {
+                    id: (served.store, number),
+                    other_relays: served
+                        .relays
+                        .iter()
+                        .copied()
+                        .filter(|&r| r != chart.relay)
+                        .collect(),
+                    agents: agents.to_vec(),
+                    links: agents.iter().map(|agent| known(agent).unwrap_or_default()).collect(),
+                });
+            }
         }
     }
 
-    pub fn of(&self, agent: AgentId) -> Option<&Store> {
-        self.places.get(&agent).map(|&(store, _)| &self.stores[store])
+    pub fn of(&self, agent: AgentId) -> Option<&Part> {
+        self.places.get(&agent).map(|&(part, _)| &self.parts[part])
     }
 
     pub fn addresses(&self) -> Vec<(AgentId, SocketAddr)> {
-        let links = self.stores.iter().flat_map(|store| store.agents.iter().zip(&store.links));
+        let links = self.parts.iter().flat_map(|part| part.agents.iter().zip(&part.links));
         links.filter_map(|(&agent, link)| Some((agent, link.address?))).collect()
     }
 
@@ -94,7 +112,7 @@ impl Stores {
     }
 
     fn link(&mut self, agent: AgentId) -> Option<&mut Link> {
-        self.places.get(&agent).map(|&(store, at)| &mut self.stores[store].links[at])
+        self.places.get(&agent).map(|&(part, at)| &mut self.parts[part].links[at])
     }
 
     fn keyed(

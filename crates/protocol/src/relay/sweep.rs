@@ -1,25 +1,28 @@
 //! Puts waves to agents.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use tallyproof_registry::{AgentId, RelayId, StoreId};
+use tallyproof_registry::{AgentId, RelayId};
 use tallyproof_sketch::{Cutoff, QueryId, Rank};
 
-use super::{carousel::Carousel, stores::Store};
+use super::{
+    carousel::Carousel,
+    stores::{Part, PartId},
+};
 use crate::{
     Outbox, Signed, Time, Wave, copies,
     wire::{self, Ask},
 };
 
-/// How many agents in each store are sent the first wave whatever their rank, to find out which
+/// How many agents in each part of a store are sent the first wave whatever their rank, to find out which
 /// of the store's other relays are not delivering. All its relays choose the same ones.
 const SCOUTS: usize = 4;
 
 /// One scout misses a working path by chance too often to be believed alone.
 const SCOUTS_THAT_CONVINCE: usize = 2;
 
-/// A wave that is due at a store this soon goes with one that is due now.
-const GOES_ALONG: Duration = Duration::from_millis(40);
+/// A relay that is behind sends this much, and then looks for more waves to share datagrams with.
+const ENOUGH_FOR_ONE_TURN_BYTES: usize = 32 << 10;
 
 /// How far one query has been put to a relay's stores.
 pub struct Sweep {
@@ -27,18 +30,19 @@ pub struct Sweep {
     /// The latest wave's width, and its signed bytes.
     width: Cutoff,
     wave: Vec<u8>,
-    stores: BTreeMap<StoreId, StoreSweep>,
+    carousel: Carousel,
+    parts: BTreeMap<PartId, PartSweep>,
 }
 
 #[derive(Default)]
-struct StoreSweep {
+struct PartSweep {
     asked: Option<Cutoff>,
     due: Option<Time>,
     /// Each scout, and the relays that it misses if it has spoken. Empty until the store is asked.
     scouts: Vec<(AgentId, Option<Vec<RelayId>>)>,
 }
 
-/// Whom one query is about to be put to, in one store.
+/// Whom one query is about to be put to, in one part of a store.
 struct Plan<'a> {
     query: QueryId,
     wave: &'a [u8],
@@ -48,23 +52,36 @@ struct Plan<'a> {
     copies: u8,
 }
 
-/// Asks the stores that are due, with as many waves in each datagram as fit.
-pub fn ask(now: Time, stores: &[Store], sweeps: &mut [&mut Sweep], out: &mut Outbox) {
-    for store in stores {
-        if sweeps.iter().any(|sweep| sweep.is_due(store.id, now)) {
-            let due = sweeps.iter_mut().filter(|sweep| sweep.is_due(store.id, now + GOES_ALONG));
-            let plans: Vec<_> = due.filter_map(|sweep| sweep.plan(store)).collect();
-            ask_store(store, &plans, out);
+/// Asks the parts that are due, with as many waves in each datagram as fit. If that is too much for
+/// one turn, those that have waited least are left.
+pub fn ask(now: Time, parts: &[Part], sweeps: &mut [&mut Sweep], out: &mut Outbox) {
+    let due = |part: &Part| {
+        let turns = sweeps.iter().filter_map(|sweep| Some((sweep.turn(part.id)?, sweep.carousel)));
+        let turns = turns.filter(|&(at, _)| at <= now);
+        let since = turns.clone().map(|(at, _)| at).min()?;
+        Some((since, turns.map(|(_, carousel)| carousel).max_by_key(|it| it.period)?))
+    };
+    let mut due: Vec<_> = parts.iter().filter_map(|part| Some((due(part)?, part))).collect();
+    due.sort_by_key(|&((since, _), _)| since);
+
+    let enough = out.bytes() + ENOUGH_FOR_ONE_TURN_BYTES;
+    for ((_, slowest), part) in due {
+        let is_going =
+            |sweep: &Sweep| sweep.turn(part.id).is_some() && slowest.can_carry(&sweep.carousel);
+        let going = sweeps.iter_mut().filter(|sweep| is_going(sweep));
+        ask_part(part, &going.filter_map(|sweep| sweep.plan(part)).collect::<Vec<_>>(), out);
+        if out.bytes() >= enough {
+            return;
         }
     }
 }
 
-fn ask_store(store: &Store, plans: &[Plan<'_>], out: &mut Outbox) {
+fn ask_part(part: &Part, plans: &[Plan<'_>], out: &mut Outbox) {
     let mut waves = Vec::new();
-    for (at, &agent) in store.agents.iter().enumerate() {
+    for (at, &agent) in part.agents.iter().enumerate() {
         let mut send = |mut waves: &[&[u8]], copies, scout| {
             while !waves.is_empty()
-                && let Some((address, cookie)) = store.route(at)
+                && let Some((address, cookie)) = part.route(at)
             {
                 out.write(address, copies, |buffer| {
                     waves = wire::write_ask(buffer, agent, Ask { cookie, scout }, waves);
@@ -89,65 +106,72 @@ fn ask_store(store: &Store, plans: &[Plan<'_>], out: &mut Outbox) {
 
 impl Sweep {
     pub fn new(query: QueryId) -> Self {
-        Self { query, width: Cutoff(0), wave: Vec::new(), stores: BTreeMap::new() }
+        Self {
+            query,
+            width: Cutoff(0),
+            wave: Vec::new(),
+            carousel: Carousel::default(),
+            parts: BTreeMap::new(),
+        }
     }
 
-    pub fn begin_round(&mut self, signed: &Signed<Wave>, stores: &[Store], carousel: Carousel) {
+    pub fn begin_round(&mut self, signed: &Signed<Wave>, parts: &[Part], carousel: Carousel) {
         (self.width, self.wave) = (signed.content.width, signed.to_bytes());
-        for store in stores {
-            let state = self.stores.entry(store.id).or_default();
-            state.due = Some(carousel.turn_of(store.id));
+        self.carousel = carousel;
+        for part in parts {
+            let state = self.parts.entry(part.id).or_default();
+            state.due = Some(carousel.turn_of(part.id));
             state.asked = state.asked.filter(|_| !signed.content.again);
         }
     }
 
     /// Forgets the stores that the relay no longer serves, which would be due for ever.
-    pub fn keep_only(&mut self, stores: &[Store]) {
-        self.stores.retain(|id, _| stores.iter().any(|store| store.id == *id));
+    pub fn keep_only(&mut self, parts: &[Part]) {
+        self.parts.retain(|id, _| parts.iter().any(|part| part.id == *id));
     }
 
     pub fn due_at(&self) -> Option<Time> {
-        self.stores.values().filter_map(|store| store.due).min()
+        self.parts.values().filter_map(|part| part.due).min()
     }
 
     /// If that leaves fewer paths into the scout's store, the store is asked again, more loudly.
-    pub fn take_missing(&mut self, now: Time, store: &Store, scout: AgentId, relays: &[RelayId]) {
-        let Some(state) = self.stores.get_mut(&store.id) else { return };
-        let before = state.copies(store);
+    pub fn take_missing(&mut self, now: Time, part: &Part, scout: AgentId, relays: &[RelayId]) {
+        let Some(state) = self.parts.get_mut(&part.id) else { return };
+        let before = state.copies(part);
         if let Some((_, missed)) = state.scouts.iter_mut().find(|(agent, _)| *agent == scout) {
             // A scout may take back what it said, but not add to it.
-            missed.get_or_insert_with(|| store.other_relays.clone()).retain(|r| relays.contains(r));
+            missed.get_or_insert_with(|| part.other_relays.clone()).retain(|r| relays.contains(r));
         }
-        if state.copies(store) > before {
+        if state.copies(part) > before {
             (state.asked, state.due) = (None, state.due.or(Some(now)));
         }
     }
 
-    fn is_due(&self, store: StoreId, by: Time) -> bool {
-        self.stores.get(&store).and_then(|store| store.due).is_some_and(|due| due <= by)
+    fn turn(&self, part: PartId) -> Option<Time> {
+        self.parts.get(&part)?.due
     }
 
-    fn plan(&mut self, store: &Store) -> Option<Plan<'_>> {
-        let state = self.stores.get_mut(&store.id)?;
+    fn plan(&mut self, part: &Part) -> Option<Plan<'_>> {
+        let state = self.parts.get_mut(&part.id)?;
         let mut scouts = None;
-        if state.scouts.is_empty() && !store.other_relays.is_empty() {
-            let chosen = lowest_ranked(&self.query, store);
+        if state.scouts.is_empty() && !part.other_relays.is_empty() {
+            let chosen = lowest_ranked(&self.query, part);
             scouts = chosen.last().map(|&(rank, _)| Cutoff::from(rank));
             state.scouts = chosen.into_iter().map(|(_, agent)| (agent, None)).collect();
         }
         let (query, width, asked, copies) =
-            (self.query, self.width, state.asked, state.copies(store));
+            (self.query, self.width, state.asked, state.copies(part));
         (state.asked, state.due) = (Some(width), None);
         Some(Plan { query, wave: &self.wave, asked, width, scouts, copies })
     }
 }
 
-fn lowest_ranked(query: &QueryId, store: &Store) -> Vec<(Rank, AgentId)> {
+fn lowest_ranked(query: &QueryId, part: &Part) -> Vec<(Rank, AgentId)> {
     let mut lowest: Vec<(Rank, AgentId)> = Vec::with_capacity(SCOUTS + 1);
-    for (at, &agent) in store.agents.iter().enumerate() {
+    for (at, &agent) in part.agents.iter().enumerate() {
         let rank = Rank::of(query, agent);
         let place = lowest.partition_point(|&(lower, _)| lower < rank);
-        if place < SCOUTS && store.route(at).is_some() {
+        if place < SCOUTS && part.route(at).is_some() {
             lowest.insert(place, (rank, agent));
             lowest.truncate(SCOUTS);
         }
@@ -155,15 +179,15 @@ fn lowest_ranked(query: &QueryId, store: &Store) -> Vec<(Rank, AgentId)> {
     lowest
 }
 
-impl StoreSweep {
+impl PartSweep {
     /// This relay's part of the copies, shared with the relays that the scouts have not missed.
-    fn copies(&self, store: &Store) -> u8 {
+    fn copies(&self, part: &Part) -> u8 {
         let convincing = SCOUTS_THAT_CONVINCE.min(self.scouts.len()).max(1);
         let is_delivering = |relay: &&RelayId| {
             self.scouts.iter().flat_map(|(_, missed)| missed).filter(|m| m.contains(relay)).count()
                 < convincing
         };
-        let paths = 1 + store.other_relays.iter().filter(is_delivering).count();
+        let paths = 1 + part.other_relays.iter().filter(is_delivering).count();
         copies::per_path(copies::TO_AGENT, paths)
     }
 }
