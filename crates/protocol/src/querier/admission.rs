@@ -13,11 +13,22 @@ use crate::{QUERY_LIFETIME, Time};
 /// Until the relays have shown what they can do, they get this many agents' worth of questions.
 const FIRST_WINDOW_AGENTS: f64 = 6.4e6;
 const SMALLEST_FIRST_WINDOW: f64 = 16.0;
-const SMALLEST_WINDOW: f64 = 4.0;
 const LARGEST_WINDOW: f64 = 500.0;
 
+/// A bunch of questions is late for a moment at any rate, so lateness closes the window only so
+/// far. Once answers are being spoiled it closes further.
+const SMALLEST_WHEN_LATE: f64 = 8.0;
+const SMALLEST_WHEN_CRUSHED: f64 = 4.0;
+
+/// A wave that queued for less than the first is prompt, and for more than the second is late.
+const PROMPT: Duration = Duration::from_millis(150);
+const LATE: Duration = Duration::from_millis(300);
+
+/// The fleet counts as congested for this long after a wave has queued among many others.
+const CONGESTION_LASTS: Duration = Duration::from_secs(2);
+
 const SHRINK: f64 = 0.85;
-const GROW: f64 = 0.25;
+const GROW: f64 = 0.1;
 
 /// Waves that were late together are one piece of news.
 const SHRINK_GAP: Duration = Duration::from_millis(500);
@@ -29,6 +40,7 @@ pub struct Admission {
     first_window: f64,
     window: f64,
     shrunk_at: Time,
+    congested_until: Time,
     /// How many each querier has in flight, and when it said so.
     in_flight: BTreeMap<QuerierId, (u8, Time)>,
 }
@@ -41,6 +53,7 @@ impl Admission {
             first_window: window,
             window,
             shrunk_at: Time::default(),
+            congested_until: Time::default(),
             in_flight: BTreeMap::new(),
         }
     }
@@ -59,22 +72,38 @@ impl Admission {
         self.in_flight.values().map(ends).max().unwrap_or_default()
     }
 
+    pub fn is_congested(&self, now: Time) -> bool {
+        now < self.congested_until
+    }
+
     pub fn apply(&mut self, now: Time, note: &AdmissionNote) {
         match *note {
             AdmissionNote::InFlight(querier, queries) => {
                 self.in_flight.insert(querier, (queries, now));
             }
-            // Lateness with little in flight has some other cause, which refusing will not cure.
-            AdmissionNote::Late if self.in_flight(now) < SMALLEST_WINDOW => {}
-            AdmissionNote::Late if now - self.shrunk_at < SHRINK_GAP => {}
-            AdmissionNote::Late => {
-                self.window =
-                    (self.window(now).min(self.in_flight(now)) * SHRINK).max(SMALLEST_WINDOW);
-                self.shrunk_at = now;
-            }
             // A window that is not being used has not been shown to be safe.
-            AdmissionNote::Prompt if self.in_flight(now) < self.window / 2.0 => {}
-            AdmissionNote::Prompt => self.window = (self.window + GROW).min(LARGEST_WINDOW),
+            AdmissionNote::Lag(lag) if lag < PROMPT => {
+                if self.in_flight(now) >= self.window / 2.0 {
+                    self.window = (self.window + GROW).min(LARGEST_WINDOW);
+                }
+            }
+            // Lateness with little in flight has some other cause, which refusing will not cure.
+            _ if self.in_flight(now) < SMALLEST_WHEN_CRUSHED => {}
+            AdmissionNote::Lag(lag) => {
+                self.congested_until = now + CONGESTION_LASTS;
+                if lag > LATE {
+                    self.shrink(now, SMALLEST_WHEN_LATE);
+                }
+            }
+            AdmissionNote::Crushed => self.shrink(now, SMALLEST_WHEN_CRUSHED),
+        }
+    }
+
+    fn shrink(&mut self, now: Time, smallest: f64) {
+        if now - self.shrunk_at >= SHRINK_GAP {
+            let window = self.window(now);
+            self.window = (window.min(self.in_flight(now)) * SHRINK).max(smallest.min(window));
+            self.shrunk_at = now;
         }
     }
 
@@ -84,7 +113,7 @@ impl Admission {
     }
 
     /// A querier that has said nothing for a query's lifetime has none in flight, or is dead.
-    fn in_flight(&self, now: Time) -> f64 {
+    pub fn in_flight(&self, now: Time) -> f64 {
         let current = self.in_flight.values().filter(|&&(_, at)| now - at < QUERY_LIFETIME);
         current.map(|&(queries, _)| f64::from(queries)).sum()
     }
@@ -100,7 +129,7 @@ mod tests {
         let mut admission = Admission::new(400_000);
         (0..4).for_each(|id| admission.apply(now, &AdmissionNote::InFlight(QuerierId(id), 3)));
         assert!(admission.has_room(now));
-        admission.apply(now, &AdmissionNote::Late);
+        admission.apply(now, &AdmissionNote::Lag(2 * LATE));
         assert!(!admission.has_room(now));
         assert!(admission.has_room(now + QUERY_LIFETIME));
         admission.apply(now, &AdmissionNote::InFlight(QuerierId(0), 0));

@@ -111,7 +111,7 @@ impl Inquiry {
                 Arc::clone(roster),
                 &recalled,
             ),
-            pace: Pace::new(now, budget.min(QUERY_LIFETIME), registered, lookout.usual_silence),
+            pace: Pace::new(now, budget.min(QUERY_LIFETIME), registered, lookout.silence),
             look,
             stage: Stage::Collecting { review_at: now },
             asked_at_unix_ms: unix_ms,
@@ -122,7 +122,8 @@ impl Inquiry {
     }
 
     pub fn next_wave(&mut self, now: Time, again: bool, lookout: &Lookout) -> Wave {
-        let period = lookout.tempo.period_for(self.pace.share_asked());
+        let period =
+            lookout.tempo.period_for(self.pace.share_asked(), lookout.admission.in_flight(now));
         self.pace.begin_wave(now, period);
         self.stage = Stage::Collecting { review_at: self.pace.deadline().min(now + REVIEW_GAP) };
         self.reviewed_at = now;
@@ -159,11 +160,15 @@ impl Inquiry {
         &mut self,
         now: Time,
         rivals: u32,
+        is_congested: bool,
         tempo: &mut Tempo,
     ) -> (Step, Progress, Vec<Note>) {
         self.collection.call_roll(self.pace.width);
-        let progress =
-            Progress { rivals, ..self.collection.progress(self.pace.width, self.pace.narrower) };
+        let progress = Progress {
+            rivals,
+            is_congested,
+            ..self.collection.progress(self.pace.width, self.pace.narrower)
+        };
         let timing = self.pace.take_timing(now, &progress);
         let notes = timing.map_or_else(Vec::new, |timing| tempo.notes(&timing));
         let step = self.pace.step(now, &progress, tempo);

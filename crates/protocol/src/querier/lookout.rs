@@ -5,12 +5,9 @@ use tallyproof_sketch::Proof;
 
 use super::{
     admission::Admission, droppers::Droppers, note::Note, recall::Recall, roster::Roster,
-    store_watch::StoreWatch, tempo::Tempo,
+    silence::Silence, store_watch::StoreWatch, tempo::Tempo,
 };
 use crate::Time;
-
-/// How far one answer moves the estimate of how many calls go unanswered.
-const SILENCE_SMOOTHING: f64 = 0.25;
 
 /// What a querier has learned about the fleet from earlier queries. Only the quarantine is kept
 /// on disk, by the ledger. The rest is learned again within a minute or so of a restart.
@@ -22,7 +19,7 @@ pub struct Lookout {
     pub admission: Admission,
     pub quarantine_epoch: u64,
     pub quarantined: BTreeMap<RelayId, Proof>,
-    pub usual_silence: f64,
+    pub silence: Silence,
 }
 
 impl Lookout {
@@ -35,7 +32,7 @@ impl Lookout {
             admission: Admission::new(registered),
             quarantine_epoch: 0,
             quarantined: BTreeMap::new(),
-            usual_silence: 0.0,
+            silence: Silence::default(),
         }
     }
 
@@ -43,7 +40,8 @@ impl Lookout {
         for note in notes {
             match note {
                 Note::Admission(note) => self.admission.apply(now, note),
-                Note::Period(period) => self.tempo.apply(*period),
+                Note::PassingSilence(share) => self.silence.learn_passing(*share),
+                Note::SweepLag(lag) => self.tempo.apply(*lag),
                 Note::Recall(note) => self.recall.apply(now, note),
                 Note::Stores(note) => self.stores.apply(now, note, roster),
                 Note::Relays(note) => self.droppers.apply(now, note, &roster.registry),
@@ -53,10 +51,6 @@ impl Lookout {
 
     pub fn check_at(&self) -> Time {
         self.stores.check_at(self.admission.quiet_from())
-    }
-
-    pub fn learn_silence(&mut self, share: f64) {
-        self.usual_silence += SILENCE_SMOOTHING * (share - self.usual_silence);
     }
 
     pub fn set_quarantine(&mut self, epoch: u64, proofs: Vec<Proof>) {

@@ -13,6 +13,7 @@ mod progress;
 mod recall;
 mod roster;
 mod rota;
+mod silence;
 mod store_watch;
 mod tempo;
 mod width;
@@ -237,9 +238,11 @@ impl Querier {
 
     fn review(&mut self, now: Time, at: usize, out: &mut Outbox) {
         let rivals = self.inquiries.len() as u32 - 1;
+        let is_congested = self.lookout.admission.is_congested(now);
         let inquiry = &mut self.inquiries[at];
         let width = inquiry.pace.width;
-        let (step, progress, mut notes) = inquiry.review(now, rivals, &mut self.lookout.tempo);
+        let (step, progress, mut notes) =
+            inquiry.review(now, rivals, is_congested, &mut self.lookout.tempo);
         notes.extend(self.lookout.recall.first_notes(&inquiry.collection, width, &progress));
         self.share(now, &notes, out);
         match step {
@@ -260,12 +263,13 @@ impl Querier {
         let Inquiry { collection, look, pace, .. } = &self.inquiries[at];
         let mut notes = self.lookout.stores.notes(look, collection, pace.width);
         notes.extend(self.lookout.recall.notes(collection, collection.view(pace.width).cutoff));
-        notes.extend(pace.was_crushed(progress).then_some(Note::Admission(AdmissionNote::Late)));
+        notes.extend(pace.congestion(progress).map(Note::Admission));
         notes.push(self.in_flight_note());
+        notes.extend(pace.passing_silence(progress).map(Note::PassingSilence));
         let silence = pace.lasting_silence(progress);
         self.share(now, &notes, out);
         if let Some(share) = silence {
-            self.lookout.learn_silence(share);
+            self.lookout.silence.learn_lasting(share);
         }
 
         let result = self.inquiries[at].conclude(

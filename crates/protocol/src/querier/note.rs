@@ -15,8 +15,10 @@ pub enum Note {
     Recall(RecallNote),
     Stores(StoreNote),
     Relays(RelayNote),
-    /// How long a sweep of the fleet should be spread over, to judge by one.
-    Period(Duration),
+    /// How long a sweep of the fleet has just queued.
+    SweepLag(Duration),
+    /// The share of a sweep's calls that came in only when they were asked again.
+    PassingSilence(f32),
     Admission(AdmissionNote),
 }
 
@@ -58,7 +60,8 @@ pub enum RelayNote {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdmissionNote {
     InFlight(QuerierId, u8),
-    /// A wave has queued for too long, or been lost in the crush. Or it has not.
-    Late,
-    Prompt,
+    /// A wave has come back, after queueing for this long.
+    Lag(Duration),
+    /// A query has ended in an alarm that looks like congestion.
+    Crushed,
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 use tallyproof_sketch::Cutoff;
 
 use super::{
+    note::AdmissionNote,
     progress::Progress,
+    silence::Silence,
     tempo::{Tempo, Timing},
     width::{self, Finding},
 };
@@ -66,8 +68,7 @@ pub struct Pace {
     /// Set once the answer may be exact, so that no witness can be spared, or some have been lost.
     pub every_path: bool,
     registered: u32,
-    /// The share of calls that have lately gone unanswered however often they were asked.
-    usual_silence: f64,
+    silence: Silence,
     asked_at: Time,
     deadline: Time,
     round_trip: Option<Duration>,
@@ -75,12 +76,14 @@ pub struct Pace {
     /// How many were missing when the wave was last repeated.
     missing_before: Option<usize>,
     first_repeated_at: Time,
+    /// How many were missing after one sending to the whole fleet, on every path.
+    missing_at_first: Option<usize>,
     /// Whether the answer would have been suspect at the last step, and until when it last was.
     was_alarmed: bool,
     last_alarmed_at: Time,
     vain_repeats: u8,
-    /// Whether any call has come in long after it was due.
-    has_straggled: bool,
+    /// How late the last call was that came in long after it was due.
+    straggler_lag: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -96,23 +99,24 @@ struct WaveClock {
 }
 
 impl Pace {
-    pub fn new(now: Time, budget: Duration, registered: u32, usual_silence: f64) -> Self {
+    pub fn new(now: Time, budget: Duration, registered: u32, silence: Silence) -> Self {
         Self {
             width: width::first(registered),
             narrower: None,
             every_path: width::first(registered) == Cutoff::ALL,
             registered,
-            usual_silence,
+            silence,
             asked_at: now,
             deadline: now + budget,
             round_trip: None,
             wave: WaveClock::new(now, Duration::ZERO),
             missing_before: None,
             first_repeated_at: now,
+            missing_at_first: None,
             was_alarmed: true,
             last_alarmed_at: now,
             vain_repeats: 0,
-            has_straggled: false,
+            straggler_lag: None,
         }
     }
 
@@ -125,10 +129,17 @@ impl Pace {
         self.wave.period
     }
 
-    /// Whether an alarm looks like congestion. What is hidden stays hidden, but what is lost in a
-    /// crush comes late, or not at all.
-    pub fn was_crushed(&self, progress: &Progress) -> bool {
-        progress.is_alarming && (self.has_straggled || progress.missing == progress.summoned)
+    /// Any sign of congestion in how the query ended. What is hidden stays hidden, but what is lost
+    /// in a crush comes late, or not at all.
+    pub fn congestion(&self, progress: &Progress) -> Option<AdmissionNote> {
+        if progress.is_alarming && (self.has_straggled() || progress.missing == progress.summoned) {
+            return Some(AdmissionNote::Crushed);
+        }
+        self.straggler_lag.map(AdmissionNote::Lag)
+    }
+
+    fn has_straggled(&self) -> bool {
+        self.straggler_lag.is_some()
     }
 
     /// The share of the fleet that the latest wave asks.
@@ -157,8 +168,24 @@ impl Pace {
     /// that was let go unchallenged must not count, or each loss would excuse a greater one.
     pub fn lasting_silence(&self, progress: &Progress) -> Option<f64> {
         let share = progress.missing.saturating_sub(1) as f64 / progress.summoned.max(1) as f64;
-        let is_telling = self.missing_before.is_some() || share < self.usual_silence / 4.0;
-        (is_telling && !progress.is_alarming && !self.has_straggled).then_some(share)
+        let is_telling = self.missing_before.is_some() || share < self.silence.lasting / 4.0;
+        (is_telling && !progress.is_alarming && !self.has_straggled()).then_some(share)
+    }
+
+    /// The share of calls that only a repeat brought in, if this query shows it.
+    pub fn passing_silence(&self, progress: &Progress) -> Option<f32> {
+        let recovered = self.missing_at_first.unwrap_or(0).saturating_sub(progress.missing);
+        let may_be_late = progress.is_congested || self.has_straggled();
+        (self.width == Cutoff::ALL && self.every_path && !progress.is_alarming && !may_be_late)
+            .then_some(recovered as f32 / progress.summoned.max(1) as f32)
+    }
+
+    /// Whether an exact count has been asked for once, and that has lately been too little.
+    fn needs_second_asking(&self, now: Time, progress: &Progress) -> bool {
+        let has_time = self.deadline - now > now - self.asked_at;
+        let is_affordable = has_time && !progress.is_congested && !self.has_straggled();
+        let is_first_exact = self.missing_before.is_none() && !progress.is_full;
+        is_first_exact && is_affordable && self.silence.may_hide_one_of(progress.matches)
     }
 
     fn can_time(&self, progress: &Progress) -> bool {
@@ -174,9 +201,9 @@ impl Pace {
         if now >= self.deadline {
             // A sample can do without its stragglers, but they may hold most of an exact count.
             // Repeats that came back on time show loss, and no queue with more in it.
-            let is_arriving = progress.missing > self.usually_missing(progress)
+            let is_arriving = !self.has_usual_silence(progress)
                 && now - self.last_alarmed_at < STILL_ARRIVING
-                && (self.has_straggled || self.missing_before.is_none());
+                && (self.has_straggled() || self.missing_before.is_none());
             return Step::Finish { complete: progress.is_full || (is_wide_enough && !is_arriving) };
         }
         if arrived >= BULK {
@@ -201,7 +228,7 @@ impl Pace {
             return if now < due { Step::WaitUntil(due) } else { self.repeat(now, progress) };
         }
 
-        let is_all_in = !progress.is_alarming && progress.missing <= self.usually_missing(progress);
+        let is_all_in = !progress.is_alarming && self.has_usual_silence(progress);
         let settled_at = self.settled_at(now, progress, is_all_in, tempo);
         if now < settled_at {
             return Step::WaitUntil(settled_at.min(self.deadline));
@@ -213,7 +240,10 @@ impl Pace {
             self.repeat(now, progress)
         } else if !is_wide_enough {
             self.widen(now, self.finding(progress, self.width.share(), heard))
-        } else if is_all_in {
+        } else if is_all_in && !self.needs_second_asking(now, progress) {
+            Step::Finish { complete: true }
+        } else if progress.is_congested && progress.is_full && !progress.is_alarming {
+            // A sample has little to gain from a repeat, and the other questions much to lose.
             Step::Finish { complete: true }
         } else {
             self.repeat_or_give_up(now, progress)
@@ -251,7 +281,9 @@ impl Pace {
         let fewest = fewest_missing.get_or_insert((progress.missing, now));
         if progress.missing < fewest.0 {
             *fewest = (progress.missing, now);
-            self.has_straggled |= now > *sent_at + fastest * 4;
+            if now > *sent_at + fastest * 4 {
+                self.straggler_lag = Some(now - (*sent_at + fastest));
+            }
         }
 
         if is_all_in {
@@ -275,6 +307,7 @@ impl Pace {
             // A relay that trickles must not put off a repeat that has good hope of helping.
             let is_promising = self.missing_before.is_none() || !progress.is_alarming;
             let may_help = !self.every_path || (is_promising && progress.rivals <= FEW_RIVALS);
+            let may_help = may_help && !progress.is_congested;
             let mut patience = (self.deadline - *sent_at) / 2;
             if !progress.is_alarming {
                 // Nearly all of the wave is back, so it is not stuck in a queue.
@@ -284,9 +317,8 @@ impl Pace {
         }
     }
 
-    fn usually_missing(&self, progress: &Progress) -> usize {
-        let mean = self.usual_silence * progress.summoned as f64;
-        (1.0 + mean + 3.0 * mean.sqrt()) as usize
+    fn has_usual_silence(&self, progress: &Progress) -> bool {
+        progress.missing <= self.silence.usual_among(progress.summoned)
     }
 
     fn finding(&self, progress: &Progress, sampled: f64, heard: f64) -> Finding {
@@ -300,7 +332,7 @@ impl Pace {
         let finding = finding.cautious();
         (self.narrower, self.width) = (Some(self.width), finding.next_after(self.width));
         self.every_path |= self.width == Cutoff::ALL && finding.may_be_exact();
-        (self.missing_before, self.vain_repeats) = (None, 0);
+        (self.missing_before, self.missing_at_first, self.vain_repeats) = (None, None, 0);
         Step::Widen
     }
 
@@ -321,6 +353,7 @@ impl Pace {
     fn repeat(&mut self, now: Time, progress: &Progress) -> Step {
         if self.missing_before.replace(progress.missing).is_none() {
             self.first_repeated_at = now;
+            self.missing_at_first = self.every_path.then_some(progress.missing);
         }
         self.every_path = true;
         Step::Repeat

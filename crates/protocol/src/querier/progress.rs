@@ -18,6 +18,8 @@ pub struct Progress {
     pub last_news_at: Time,
     /// How many other queries this querier has in hand.
     pub rivals: u32,
+    /// Whether many are queueing in the fleet, so that what is missing is probably only late.
+    pub is_congested: bool,
 }
 
 impl Progress {

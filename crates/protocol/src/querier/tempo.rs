@@ -1,34 +1,39 @@
 //! How fast the relays' carousels should turn, judged from how late waves come back.
 //!
 //! Sweeping the whole fleet is the one costly thing that a query does. Relays that share their
-//! CPUs, and all sweep at once, hold up every other query until they are done. Spread over the
-//! time that it takes anyway, a sweep leaves room for the others, and carries their waves too.
-//! Where relays have CPU to spare, the period falls to nothing.
+//! CPUs, and all sweep at once, hold up every other query until they are done. Spread over a little
+//! more than the time that it takes anyway, a sweep leaves room for the others, and carries their
+//! waves too. Where relays have CPU to spare, the period falls to nothing.
 
 use std::time::Duration;
 
 use super::note::{AdmissionNote, Note};
 
 /// A wave that asks less of the fleet than this goes out at once.
-const WIDE: f64 = 0.1;
+const WIDE: f64 = 0.05;
 
-/// Only a wave this wide shows how long a whole sweep takes.
+/// A wave that asks this much gets the whole period, and shows whether that was enough.
 const TELLING: f64 = 0.6;
 
-/// Until waves have been timed, each agent is allowed this long, up to `LONGEST_FIRST_PERIOD`.
-const FIRST_PERIOD_PER_AGENT: Duration = Duration::from_nanos(600);
-const LONGEST_FIRST_PERIOD: Duration = Duration::from_millis(250);
+/// Until waves have been timed, each agent is allowed this long.
+const FIRST_PERIOD_PER_AGENT: Duration = Duration::from_micros(1);
+const LONGEST_FIRST_PERIOD: Duration = Duration::from_millis(400);
+
+/// The limit on what is learned is low, so that an overload does not slow the questions after it.
+const LONGEST_LEARNED_PERIOD: Duration = Duration::from_millis(500);
 const LONGEST_PERIOD: Duration = Duration::from_millis(1200);
 
-/// A wave may queue for this long before the period grows.
-const HARMLESS_LAG: Duration = Duration::from_millis(20);
+/// Each question in flight beyond so many stretches the period by this much, so that more of them
+/// share each datagram.
+const UNCROWDED: f64 = 3.0;
+const STRETCH: f64 = 0.15;
 
-/// The next period is this much of what a sweep took, so that it shrinks until relays fall behind.
-const URGING: f64 = 0.85;
-const SMOOTHING: f64 = 0.3;
-
-/// A wave that queued for this long shows that the fleet has too much to do.
-const TOO_LATE: Duration = Duration::from_millis(700);
+/// A sweep may queue for this long. The period grows by a share of any more, or else shrinks a
+/// little, so that it settles where only the bunched questions queue.
+const HARMLESS_LAG: Duration = Duration::from_millis(30);
+const GROWTH: f64 = 0.3;
+const LARGEST_STEP: Duration = Duration::from_millis(40);
+const SHRINK: f64 = 0.995;
 
 pub struct Tempo {
     pub period: Duration,
@@ -53,9 +58,11 @@ impl Tempo {
         self.fastest_round_trip
     }
 
-    /// The period for a wave that asks this `share` of the fleet.
-    pub fn period_for(&self, share: f64) -> Duration {
-        if share >= WIDE { self.period } else { Duration::ZERO }
+    /// The period for a wave that asks this `share` of the fleet, among so many questions.
+    pub fn period_for(&self, share: f64, in_flight: f64) -> Duration {
+        let stretch = 1.0 + STRETCH * (in_flight - UNCROWDED).max(0.0);
+        let whole = self.period.mul_f64(stretch).min(LONGEST_PERIOD);
+        if share < WIDE { Duration::ZERO } else { whole.mul_f64((share / TELLING).min(1.0)) }
     }
 
     pub fn notes(&mut self, timing: &Timing) -> Vec<Note> {
@@ -66,19 +73,15 @@ impl Tempo {
             self.fastest_round_trip =
                 Some(self.fastest_round_trip.map_or(round_trip, |f| f.min(round_trip)));
         }
-        let fastest = self.fastest_round_trip.unwrap_or(round_trip);
+        let lag = round_trip.saturating_sub(self.fastest_round_trip.unwrap_or(round_trip));
 
-        let is_late = round_trip > fastest + TOO_LATE;
-        let verdict = if is_late { AdmissionNote::Late } else { AdmissionNote::Prompt };
-        let sweep = took.saturating_sub(fastest + HARMLESS_LAG).div_f64(arrived);
-        let period = (share_asked >= TELLING).then(|| Note::Period(sweep.mul_f64(URGING)));
-        period.into_iter().chain([Note::Admission(verdict)]).collect()
+        let sweep = (share_asked >= TELLING).then_some(Note::SweepLag(lag));
+        sweep.into_iter().chain([Note::Admission(AdmissionNote::Lag(lag))]).collect()
     }
 
-    /// One freak delay moves the period by no more than its own length and a little.
-    pub fn apply(&mut self, wanted: Duration) {
-        let wanted = wanted.min(3 * self.period + LONGEST_FIRST_PERIOD).min(LONGEST_PERIOD);
-        self.period = self.period.mul_f64(1.0 - SMOOTHING) + wanted.mul_f64(SMOOTHING);
+    pub fn apply(&mut self, sweep_lag: Duration) {
+        let step = sweep_lag.saturating_sub(HARMLESS_LAG).mul_f64(GROWTH).min(LARGEST_STEP);
+        self.period = (self.period.mul_f64(SHRINK) + step).min(LONGEST_LEARNED_PERIOD);
     }
 }
 
@@ -92,13 +95,13 @@ mod tests {
         let narrow =
             Timing { share_asked: 0.01, period: Duration::ZERO, arrived: 0.7, took: round_trip };
         tempo.notes(&narrow);
-        for _ in 0..100 {
+        for _ in 0..2000 {
             let period = tempo.period;
             let took = round_trip + period.max(Duration::from_millis(work_ms)).mul_f64(0.7);
-            if let Note::Period(wanted) =
+            if let Note::SweepLag(lag) =
                 tempo.notes(&Timing { share_asked: 1.0, period, took, ..narrow })[0]
             {
-                tempo.apply(wanted);
+                tempo.apply(lag);
             }
         }
         tempo.period.as_millis()
@@ -107,7 +110,15 @@ mod tests {
     #[test]
     fn the_period_follows_what_a_sweep_takes_and_vanishes_on_quick_relays() {
         assert_eq!(settled_ms(5), 0);
-        assert!((450..600).contains(&settled_ms(600)));
-        assert!(settled_ms(10_000) <= LONGEST_PERIOD.as_millis());
+        assert!((330..400).contains(&settled_ms(400)));
+        assert_eq!(settled_ms(10_000), LONGEST_LEARNED_PERIOD.as_millis());
+    }
+
+    #[test]
+    fn a_crowd_stretches_the_period_and_a_narrower_wave_shortens_it() {
+        let tempo = Tempo::new(400_000);
+        let ms = |share, in_flight| tempo.period_for(share, in_flight).as_millis();
+        assert_eq!([ms(0.01, 1.0), ms(0.3, 1.0), ms(1.0, 1.0)], [0, 200, 400]);
+        assert!(ms(1.0, 6.0) > 500 && ms(1.0, 100.0) == LONGEST_PERIOD.as_millis());
     }
 }
