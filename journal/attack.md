@@ -37,7 +37,7 @@ The fixes cost nothing that we could see. `tallyproof-lab simulate --agents 2000
 | Attack | Result | Why it stays |
 |---|---|---|
 | Two of a store's relays ask only the scouts | 40 of 1,000 matches in that store were lost over ten answers, all `verified`, with an honest path left. | Six copies on every path would triple the cost of a sweep. |
-| Tell a store check from a question | A check comes only after seven quiet seconds. | Checks at random times would be sweeps that nobody needs, and passing one witness a store would still do. |
+| Tell a store check from a question | A check comes only after seven quiet seconds. | [Since fixed](dark-stores.md#when-to-check), but passing one witness a store still does. |
 | Two hosts match, then go silent | That question is `suspect`, and the answer names them. | It is just what hiding them looks like. |
 | Replay an old wave to a restarted agent | It testifies again. | Refusing takes a clock or a disk that we would have to trust. |
 | Replay an overheard hello from another address | That relay sends there until it next hears the agent. | Checking a new address takes a round trip and a change to the wire. Worth doing. |

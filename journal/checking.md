@@ -65,7 +65,7 @@ keeps what was not synced.
 5. **Three queriers up is not always enough.** One that has just restarted does not count until it has heard from three that have not, or
    from all. Meanwhile it refuses, and the others answer `saved: false`. That is the price of distrusting disks ([recovery.md](recovery.md)).
 6. **A suspect count can be high.** Its reason says that the count may be low, but if time also ran out it rests on a tiny sample: we saw 1,391,
-   with the interval 509 to 4,284, when 213 matched. Not fixed.
+   with the interval 509 to 4,284, when 213 matched. [Since fixed](sketches.md#a-count-that-was-too-high).
 
 Not covered: clock jumps and full disks on relays and agents, a failing fsync, and changes to the registry during faults.
 

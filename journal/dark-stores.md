@@ -18,7 +18,7 @@ These were weighed by arithmetic. Only the last was built.
 | **Every query summons one seat in each of some stores** | |
 
 Stores are dealt secretly into 64 groups, and the groups take turns. The encrypted part of every query names those whose turn it is, and each agent works out
-whether its seat was drawn. Only a query that reaches the whole fleet uses up a turn. If analysts ask no such question for seven seconds, a querier asks `false`
+whether its seat was drawn. Only a query that reaches the whole fleet uses up a turn. If analysts ask too few such questions, a querier asks `false`
 under the same rule, so a check is in every way a question that no host matches.
 
 A silent store gets a second look, with two of its hosts summoned by name. It is listed when offline hosts would explain its silence less than once in
@@ -38,7 +38,34 @@ the rotation fell behind, and checks made up for it. Now any query takes the gro
 Those sweeps had an unplanned use. Every agent now hears from every relay every few seconds, so 22 s of silence on a path means that it is broken, and the agent says
 hello at once. That let keepalives go from every 50 s to every 100 s, and still halved the time that a relay needs to recover from losing its disk.
 
+## When to check
+
+At first a check came after seven quiet seconds, and within three of any doubt. A relay could tell it by the clock, pass it, and hide the store from
+everything else. Checks also ran into analysts' questions, and one that does sets the p99.
+
+| Option | Verdict |
+|---|---|
+| Memoryless checks, whatever analysts do | Nothing to tell by, but seven sweeps a minute would be in the questions' way. And an unbounded gap breaks both the minute and the agents' 22 s. |
+| Every rare question summons every store | Checks need no disguise, but it is 2,100 more witnesses on the slowest questions. |
+| **A random pause, longer after a question; and only a question forgives silence in a question** | |
+
+The pause is anything up to 16 s after a check, and 14 to 16 s after a question. A check then waits up to 3 s more for questions in flight. A few doubts no longer
+bring a check forward: they wait for the next query, until the store has been unheard for 42 s. One querier draws the pause for all, since the least of five draws
+is much shorter, and they take it in line, 250 ms apart. With a random delay each, two sometimes began together.
+
+Checks a minute, with one querier and a small fleet in memory, on virtual time. The first three rows are an hour each, and the last five minutes of 700 stores.
+
+| | Before | After |
+|---|--:|--:|
+| Nobody asks | 7.3 | 7.4 |
+| 6 rare questions a minute | 4.8 | 2.6 |
+| 20 rare questions a minute | 1.4 | 0.2 |
+| Nobody asks, and 2% of hosts are offline | 15.6 | 12.4 |
+
+The last row surprised us: offline hosts raise doubts in every check, and each doubt used to bring on another. It is still the dearest case.
+The price of all this is that a store is listed later, though within the minute: 41 s in a run with 30,000 agents, where it had been 33 s at 400,000.
+
 ## Limits
 
-A relay that hides a store only now and then is caught in proportion. One that guesses a store's turn from the pattern of its witnesses can pass those, since the order is fixed.
+A relay that hides a store only now and then is caught in proportion. One that passes a witness from the store in every query is never caught by this.
 A fleet that is short of CPU lists stores that are merely late: at a load of 500 on 32 cores, 502 were listed where about 250 were cut off.

@@ -1,7 +1,7 @@
 # Lying relays, against the whole system
 
 [The sketch's figures](sketches.md) are 2,000 trials each, but have no links, waves or blame in them, and their relays fix a plan in
-advance. Here the hostile relays run the real protocol and react to it. `tallyproof-lab attack` prints every figure below.
+advance. Here the links and blame are added, and then hostile relays that run the real protocol and react to it, under `tallyproof-lab attack`.
 
 ## The attackers
 
@@ -15,6 +15,54 @@ Each wraps the shipped relay and keeps its key. We tried to make each as strong 
 | `hide-matches` | Hides the top ranks, and agents that keep testifying. Keeps hiding those that it has never let through, whom nobody can recall. Takes repeats as a sign of alarm, and gives back until they stop. |
 | `frame` | Accuses with invented, spoiled, stale and valid reports, impersonates, forges bulletins, and denies having heard anyone. |
 | `flood` | Sends what passes the MAC and fails only a signature check, and signs nothing that could convict it. |
+
+## Thousands of trials, on the shipped layout
+
+The simulator needs several CPU-seconds for a question at 400,000 agents. So these trials keep the shipped layout, ranks, calls, count, roll call and
+rules of blame, and [model only the links](../experiments/src/network.rs): the same copies and routes, with no clock. Every hostile relay drops everything, which is
+the most that any mode can do to a count. Each figure is 2,000 queries, each with new hostile relays, and targets are in brackets.
+
+    cargo run --release -p tallyproof-experiments lying-relays    # about 30 CPU-minutes
+
+| True count | 0 | 1 | 40 | 100 | 400 | 4000 | 40000 | 200000 | 400000 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| honest: verified and within 15% (97) | 100.0 | 100.0 | 100.0 | 100.0 | 99.8 | 99.2 | 99.8 | 100.0 | 100.0 |
+| honest: exact and right (95, to 100) | 100.0 | 100.0 | 99.7 | 99.4 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 |
+| honest: at most 600 witnesses (100) | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 |
+| honest: suspect (at most 1) | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 |
+| 2% offline: suspect (at most 1) | 0.40 | 0.40 | 0.40 | 0.40 | 0.50 | 0.40 | 0.25 | 0.35 | 0.55 |
+| a tenth of the relays hostile: verified and within 15% (95) | 100.0 | 99.9 | 100.0 | 100.0 | 99.8 | 99.2 | 99.7 | 100.0 | 100.0 |
+| the lowest relays drop a fifth: suspect (99) | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 |
+| upper relays drop an eighth: suspect (95) | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 |
+| one path, one top relay drops: suspect (95) | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 99.7 | 99.0 |
+| … and it alone is named (95) | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 100.0 | 99.7 | 99.0 |
+
+Blame takes a series of questions, so these are 500 series of 100. An answer is given credit only for the queries that began three or more before it.
+The last two columns are means for a series.
+
+|  | Droppers over 1/80 of the fleet, named within 10 | In the lowest layer, within 100 | Honest relays ever named in 100 | … in the last answer |
+|---|--:|--:|--:|--:|
+| nobody lies, counts from none to all |  |  | 0.00 | 0.00 |
+| nobody lies, rare questions |  |  | 0.00 | 0.00 |
+| nobody lies, common questions |  |  | 0.01 | 0.00 |
+| one in each layer drops, counts from none to all | 500/500 | 500/500 | 0.00 | 0.00 |
+| one in each layer drops, rare questions | 500/500 | 500/500 | 0.00 | 0.00 |
+| one in each layer drops, common questions | 500/500 | 500/500 | 0.01 | 0.00 |
+| a sixteenth drop, counts from none to all | 1000/1000 | 92267/92267 | 0.00 | 0.00 |
+| a sixteenth drop, rare questions | 1000/1000 | 92267/92267 | 0.00 | 0.00 |
+| a sixteenth drop, common questions | 1000/1000 | 92267/92267 | 0.00 | 0.00 |
+| a tenth frame, counts from none to all |  |  | 50.88 | 6.11 |
+| a tenth frame, rare questions |  |  | 11.99 | 2.86 |
+| a tenth frame, common questions |  |  | 72.87 | 15.06 |
+
+With three layers of relays (`max_children` of 100), which have twenty times as many large droppers to name, **it is not quite all**. Of 10,000 that a sixteenth
+of the relays come to, all were named within 10 questions if some were rare, but 9,984 if all were common. A common question gives a relay with 5,000 agents
+below it two or three witnesses to carry. All 83,792 in the lowest layer were named.
+
+Forgery needs real signatures, so it is simulated. With a tenth of 3,000 relays forging or replaying, on four seeds of three questions, 1,199 of 1,199 with
+an honest path above them were proven, and no other relay. Four questions past 300 relays in `frame` proved none.
+
+    tallyproof-lab attack --simulated --questions 3 --seed 1 forgers
 
 ## Results at 400,000 agents
 
@@ -45,9 +93,7 @@ Each wraps the shipped relay and keeps its key. We tried to make each as strong 
 repeats that the hiders cause made the queriers close their window on new questions. That run did not count refusals apart. The
 window was then changed, and one run on a fresh seed met the target, with verified counts that averaged 37, 394 and 3,940.
 
-**Naming large droppers within 10 questions is a miss too,** in both runs. Every dropper in the lowest layer is now named within 100.
-A sixteenth of each layer drops at once in this trial, and a query that sends a dropper's reports to another dropper counts against the
-higher one only. We think that is the cause, and have not confirmed it. The simulator also loses a fifth of the notes between queriers.
+**Naming large droppers within 10 questions was a miss too,** in both runs, under rules that have [since changed](#what-the-attacks-changed).
 
 `learning` has no result at this size. We stopped the running trial after six minutes, before it had printed a figure.
 
@@ -83,7 +129,11 @@ the first that was free. That could leave out some of even 18 matches, and a tes
 **Vouching.** Parents say whom they have heard, and we believed anyone. One dropper at the top vouched for all below it, and none of
 nine droppers in the lowest layer was ever named. Now a relay must have sent a witness first, and cannot vouch for itself or its peers.
 
-**Whose word names a dropper.** It took three tries.
+**A race for the second asking.** One answer in every series of 50 lacked earlier matches and named none. The notes on who had matched left with the answer,
+so a script that asked again at once, at another querier, got there first. A new question's matches are now passed on when most of its last wave is in.
+Simulated at 10,000 agents, answers that name some or lack a tenth at most went from 98 of 100 to 100.
+
+**Whose word names a dropper.** It took four tries.
 
 | Rule | Honest relays suspected, a tenth hostile | Large droppers in 10 | Lowest in 100 |
 |---|--:|--:|--:|
@@ -92,5 +142,20 @@ nine droppers in the lowest layer was ever named. Now a relay must have sent a w
 | The same, but a query on every path counts for all its parents, and one parent is believed after a long run (simulated) | 4 | **18/20** | 169/169 |
 
 So fewer false suspicions were bought with slower naming. With a tenth of the relays in `frame`, the second rule still had 13 honest relays suspected at some time. None was ever proven.
+
+We guessed that the large droppers got away because their reports went to other droppers. That explains the misses in the lowest layer, and few of the others.
+The real cause was that blame looked only along each witness's three chains, even when it had been sent up every path, and so threw away two thirds of the evidence.
+A relay that had to report to all its parents now answers for every witness below it, and the word of all the parents that work is enough. In the model, with three layers,
+a sixteenth dropping and 100 series of counts from none to all:
+
+| Rule | Large droppers in 10 | Lowest in 100 | Honest relays ever suspected, if a tenth frame |
+|---|--:|--:|--:|
+| The third | 1,972/2,000 | 16,656/16,726 | 74.9 |
+| … and a parent that is itself named need not agree (the guess) | 1,977/2,000 | 16,724/16,726 | 74.9 |
+| … or instead, blame on every path that was used | 2,000/2,000 | 16,726/16,726 | 75.0 |
+| **Both** | 2,000/2,000 | 16,726/16,726 | 75.0 |
+
+We took the first change out again as useless, and put it back when two layers of relays and only common questions left 72 of 92,267 unnamed without it.
+The false suspicions are mostly of relays with two framers for parents. They come and go, and shut nobody out, but we have not found a cheap way to be rid of them.
 
 The simulator's seeds found [other faults](simulator.md). [The threat model](../docs/threat-model.md) says what remains possible.

@@ -47,3 +47,6 @@ An earlier run of the same seeds found the table's last two rows, and the checke
 At commit ddb02a5, three of them failed: 8629, 8677 and 9692. In between, an exact count that is still arriving at the deadline had
 become `incomplete`, and a trickling relay beside one bursty path could make any count look so. It took four tries to tell a queue from a
 trickle ([when-to-stop.md](when-to-stop.md)). **At c441173 all 10,000 keep every promise again,** with 34,092 of 34,350 within 15%.
+
+Seed 8677 failed once more after an unrelated change had moved its luck. A narrow wave that had been repeated was widened only after a lull, and the
+trickling relay left none. It is now widened as soon as its bulk is in, as a first sending always was.
