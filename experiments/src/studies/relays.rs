@@ -17,9 +17,11 @@ struct Scene {
     paths: u8,
     offline: f64,
     droppers: fn(&Network, &mut StdRng) -> Vec<RelayId>,
-    /// Each with its target in brackets.
-    figures: &'static [(&'static str, fn(&Shot) -> bool)],
+    figures: &'static [Figure],
 }
+
+/// Its name, with its target in brackets, and whether one answer counts toward it.
+type Figure = (&'static str, fn(&Shot) -> bool);
 
 #[derive(Clone, Copy)]
 struct Shot {
