@@ -27,6 +27,10 @@ const LAST_CALL: Duration = Duration::from_millis(700);
 const PROBE_EVERY: Duration = Duration::from_millis(350);
 /// The pause after an attempt fails, once every querier has been tried.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A burst fills the fleet only for a moment, so an overload is tried again after about this long.
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(400);
+/// With less time than this, an overloaded fleet would give only a poor answer.
+const WORTH_QUEUEING: Duration = Duration::from_millis(2500);
 
 pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
     let deadline = Instant::now() + GIVE_UP_AFTER;
@@ -83,12 +87,21 @@ pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
                     best = outcome;
                 }
                 let all_tried = attempts >= client.urls.len();
-                // Asking again would only add to an overload, or count the same hosts again.
-                if all_tried && waiting_on.is_empty() && worth(&best) >= Worth::Overloaded {
+                let pause = match worth(&best) {
+                    _ if !all_tried => Duration::ZERO,
+                    Worth::Overloaded => OVERLOAD_PAUSE.mul_f64(rand::random_range(0.5..1.5)),
+                    _ => RETRY_AFTER,
+                };
+                let is_settled = match worth(&best) {
+                    Worth::NoReply | Worth::NotReady => false,
+                    Worth::Overloaded => Instant::now() + pause + WORTH_QUEUEING > deadline,
+                    // Asking again would only count the same hosts again.
+                    _ => true,
+                };
+                if all_tried && waiting_on.is_empty() && is_settled {
                     break;
                 }
                 if newest.querier() == Some(querier) {
-                    let pause = if all_tried { RETRY_AFTER } else { Duration::ZERO };
                     newest = Watch::Failed { retry_at: Instant::now() + pause };
                 }
             }
