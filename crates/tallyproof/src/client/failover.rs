@@ -27,8 +27,8 @@ const LAST_CALL: Duration = Duration::from_millis(700);
 const PROBE_EVERY: Duration = Duration::from_millis(350);
 /// The pause after an attempt fails, once every querier has been tried.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// A burst fills the fleet only for a moment, so an overload is tried again after about this long.
-const OVERLOAD_PAUSE: Duration = Duration::from_millis(400);
+/// A burst fills the fleet only for a moment, and refusing is cheap, so we try about this often.
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(100);
 /// With less time than this, an overloaded fleet would give only a poor answer.
 const WORTH_QUEUEING: Duration = Duration::from_millis(2500);
 

@@ -2,12 +2,13 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::json;
 use tallyproof::client::Client;
-use tallyproof::config::ClientConfig;
+use tallyproof::config::{ClientConfig, QuerierConfig};
 
 use crate::rig::{QUESTION, Rig};
 
@@ -76,4 +77,32 @@ fn a_connection_that_the_querier_forgot_in_a_power_cut_costs_no_request() {
     assert_eq!(client.get_at(0, "/healthz").unwrap().status, 200);
     forget.store(true, Ordering::Relaxed);
     assert_eq!(client.get_at(0, "/healthz").unwrap().status, 200);
+}
+
+#[test]
+fn ask_waits_out_a_burst_that_fills_every_querier() {
+    let mut rig = Rig::start(3, 3, 2);
+    for querier in ["q1", "q2", "q3"] {
+        let path = rig.path(&format!("fleet/{querier}/querier.toml"));
+        QuerierConfig { max_in_flight: 1, ..QuerierConfig::load(&path).unwrap() }
+            .save(&path)
+            .unwrap();
+        rig.stop(querier, Signal::TERM);
+        rig.launch(querier);
+    }
+    (0..3).for_each(|querier| rig.await_ready(querier));
+    // With nobody to hear from, each question holds its place for all of its time.
+    ["h0", "h1"].iter().for_each(|host| rig.signal(host, Signal::STOP));
+    thread::scope(|scope| {
+        for querier in 0..3 {
+            let client =
+                rig.client_with(&ClientConfig::load(&rig.path("fleet/client.toml")).unwrap().token);
+            client.prefer(querier);
+            scope.spawn(move || {
+                client.post("/v1/queries", &json!({"where": "true", "timeout_ms": 1000}))
+            });
+        }
+        thread::sleep(Duration::from_millis(300));
+        assert_eq!(rig.client.ask("true").unwrap().status, 200);
+    });
 }
