@@ -78,6 +78,8 @@ pub struct Pace {
     first_repeated_at: Time,
     /// How many were missing after one sending to the whole fleet, on every path.
     missing_at_first: Option<usize>,
+    /// How often the wave of this width has been sent.
+    sendings: u8,
     /// Whether the answer would have been suspect at the last step, and until when it last was.
     was_alarmed: bool,
     last_alarmed_at: Time,
@@ -113,6 +115,7 @@ impl Pace {
             missing_before: None,
             first_repeated_at: now,
             missing_at_first: None,
+            sendings: 1,
             was_alarmed: true,
             last_alarmed_at: now,
             vain_repeats: 0,
@@ -180,12 +183,12 @@ impl Pace {
             .then_some(recovered as f32 / progress.summoned.max(1) as f32)
     }
 
-    /// Whether an exact count has been asked for once, and that has lately been too little.
-    fn needs_second_asking(&self, now: Time, progress: &Progress) -> bool {
+    /// Whether an exact count has been asked for less often than has lately been needed.
+    fn needs_another_asking(&self, now: Time, progress: &Progress) -> bool {
         let has_time = self.deadline - now > now - self.asked_at;
         let is_affordable = has_time && !progress.is_congested && !self.has_straggled();
-        let is_first_exact = self.missing_before.is_none() && !progress.is_full;
-        is_first_exact && is_affordable && self.silence.may_hide_one_of(progress.matches)
+        let may_be_short = self.silence.may_hide_one_of(progress.matches, self.sendings);
+        !progress.is_full && is_affordable && may_be_short
     }
 
     fn can_time(&self, progress: &Progress) -> bool {
@@ -240,7 +243,9 @@ impl Pace {
             self.repeat(now, progress)
         } else if !is_wide_enough {
             self.widen(now, self.finding(progress, self.width.share(), heard))
-        } else if is_all_in && !self.needs_second_asking(now, progress) {
+        } else if is_all_in && self.needs_another_asking(now, progress) {
+            self.repeat(now, progress)
+        } else if is_all_in {
             Step::Finish { complete: true }
         } else if progress.is_congested && progress.is_full && !progress.is_alarming {
             // A sample has little to gain from a repeat, and the other questions much to lose.
@@ -296,7 +301,12 @@ impl Pace {
             let lull_ends = last + SHORT_LULL + (last - *sent_at) / 10 + lateness / 2;
             // A relay that its scouts have shown to be alone asks again, and that takes this long.
             let scouts_done = self.asked_at + SCOUT_PATIENCE + round_trip * 3 / 2 + SHORT_LULL;
-            let lull_ends = if progress.is_full { lull_ends } else { lull_ends.max(scouts_done) };
+            let lull_ends = match (progress.is_full, progress.is_congested) {
+                (false, _) => lull_ends.max(scouts_done),
+                (true, false) => lull_ends,
+                // A sample can do without the end of a long tail.
+                (true, true) => all_in_at + SHORT_LULL,
+            };
             let is_timed = can_time || self.missing_before.is_some();
             if is_timed { lull_ends } else { lull_ends.max(*sent_at + round_trip + 2 * SHORT_LULL) }
         } else {
@@ -333,6 +343,7 @@ impl Pace {
         (self.narrower, self.width) = (Some(self.width), finding.next_after(self.width));
         self.every_path |= self.width == Cutoff::ALL && finding.may_be_exact();
         (self.missing_before, self.missing_at_first, self.vain_repeats) = (None, None, 0);
+        self.sendings = 1;
         Step::Widen
     }
 
@@ -355,6 +366,7 @@ impl Pace {
             self.first_repeated_at = now;
             self.missing_at_first = self.every_path.then_some(progress.missing);
         }
+        self.sendings = self.sendings.saturating_add(1);
         self.every_path = true;
         Step::Repeat
     }

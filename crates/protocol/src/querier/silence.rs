@@ -6,7 +6,7 @@ const SMOOTHING: f64 = 0.25;
 /// How many sweeps are remembered.
 const RECENT: usize = 5;
 
-/// An exact count is asked for again if one sending would miss more matches than this, on average.
+/// An exact count is asked for again until it would miss fewer matches than this, on average.
 const TOLERABLE_MISSES: f64 = 0.03;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,9 +36,10 @@ impl Silence {
 
     /// Whether a roll call that looks complete may well have left out one of so many matches. One
     /// bad sweep is not believed, since it would slow down the next few for nothing.
-    pub fn may_hide_one_of(&self, matches: usize) -> bool {
-        let is_too_much =
-            |share: &&f32| f64::from(**share) * (matches + 1) as f64 > TOLERABLE_MISSES;
+    pub fn may_hide_one_of(&self, matches: usize, sendings: u8) -> bool {
+        let is_too_much = |share: &&f32| {
+            f64::from(**share).powi(sendings.into()) * (matches + 1) as f64 > TOLERABLE_MISSES
+        };
         self.passing.iter().filter(is_too_much).count() >= 2
     }
 }
