@@ -2,6 +2,7 @@
 //! from its supervisor on standard input.
 
 mod agents;
+mod manners;
 mod orders;
 mod querier;
 mod relay;
@@ -23,6 +24,9 @@ pub fn run() -> Result<()> {
     let Start { job, weather, faults } = supervisor.read()?;
     let wiring = Wiring { supervisor, weather, faults };
     tallyproof::logging::init(false);
+    if !matches!(job, Job::Querier { .. }) {
+        manners::never_interrupt();
+    }
     match job {
         Job::Querier { config, addresses } => querier::run(&config, addresses, wiring),
         Job::Relay { config, asks_per_s } => relay::run(&config, asks_per_s, wiring),

@@ -5,19 +5,9 @@ use tallyproof::{config::RelayConfig, relay::RelayNode};
 use tallyproof_protocol::{Node, Outbox, Relay, Time};
 use tallyproof_registry::SecretKey;
 
-use super::Wiring;
+use super::{Wiring, manners};
 use crate::hostile::{DEFAULT_FLOOD_MBIT_S, Hostile, Mode};
 use crate::link::Paced;
-
-/// The relays that serve stores are nearly all the processes, and are busy all at once. At equal
-/// priority they starve the few that must read what they send, and those with the largest stores
-/// fall ever further behind. A real fleet's have a core each, so here each gets a small share, in
-/// proportion to its agents.
-fn niceness(agents: usize) -> i32 {
-    const AGENTS_AT_NICEST: f64 = 300.0;
-    const SHARE_PER_STEP: f64 = 1.25;
-    (19.0 - (agents as f64 / AGENTS_AT_NICEST).log(SHARE_PER_STEP)).clamp(5.0, 19.0) as i32
-}
 
 pub(super) fn run(config: &Path, asks_per_s: Option<u32>, wiring: Wiring) -> Result<()> {
     let config = RelayConfig::load(config)?;
@@ -31,11 +21,7 @@ pub(super) fn run(config: &Path, asks_per_s: Option<u32>, wiring: Wiring) -> Res
             Paced::new(link, asks_per_s)
         },
         |relay, key, _| {
-            let agents = relay.chart().stores.iter().map(|store| store.agents.len()).sum();
-            if agents > 0 {
-                // Only slower without it, so it does not matter if this fails.
-                let _ = rustix::process::nice(niceness(agents));
-            }
+            manners::share_for(relay.chart().stores.iter().map(|store| store.agents.len()).sum());
             Corruptible { relay, key: key.clone(), ordered, hostile: None }
         },
     )

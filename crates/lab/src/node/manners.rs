@@ -1,0 +1,33 @@
+//! How thousands of nodes share a few cores, where a real fleet's have one each. The lab is only
+//! slower without any of this, so failures are ignored.
+
+use rustix::process::{getpriority_process, nice, setpriority_process};
+use thread_priority::{
+    NormalThreadSchedulePolicy::Batch, ThreadPriority, ThreadSchedulePolicy,
+    set_thread_priority_and_policy, thread_native_id,
+};
+
+const AGENTS_AT_NICEST: f64 = 300.0;
+
+/// Linux gives this much more CPU for each step of niceness.
+const SHARE_PER_STEP: f64 = 1.25;
+
+/// Has this thread wait its turn when it wakes. A relay that is interrupted in the middle of a
+/// sweep goes to the back of a long queue, and becomes the straggler that an answer waits for.
+pub(super) fn never_interrupt() {
+    let Ok(niceness) = getpriority_process(None) else { return };
+    let policy = ThreadSchedulePolicy::Normal(Batch);
+    // The policy cannot be set without a priority, which is then put back.
+    let _ = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Max, policy);
+    let _ = setpriority_process(None, niceness);
+}
+
+/// The relays that serve stores are nearly all the processes, and are busy all at once. At equal
+/// priority they starve the few that must read what they send, and those with the largest stores
+/// fall ever further behind. So each gets a small share, in proportion to its `agents`.
+pub(super) fn share_for(agents: usize) {
+    if agents > 0 {
+        let steps = (agents as f64 / AGENTS_AT_NICEST).log(SHARE_PER_STEP);
+        let _ = nice((19.0 - steps).clamp(5.0, 19.0) as i32);
+    }
+}
