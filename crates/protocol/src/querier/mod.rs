@@ -11,11 +11,13 @@ mod pace;
 mod peers;
 mod progress;
 mod recall;
+mod repeats;
 mod roster;
 mod rota;
 mod silence;
 mod store_watch;
 mod tempo;
+mod wave_clock;
 mod width;
 
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};

@@ -1,5 +1,5 @@
-//! What queriers tell each other, so that five of them watch the fleet as one. A lost note only
-//! means that some of the watching is done twice, so notes are neither confirmed nor saved.
+//! What queriers tell each other, so that five of them watch the fleet as one. A lost note can
+//! cost a sweep but never change a count, so notes are sent in copies, and not confirmed or saved.
 
 use std::time::Duration;
 

@@ -10,8 +10,10 @@ use tallyproof_sketch::Cutoff;
 use super::{
     note::AdmissionNote,
     progress::Progress,
+    repeats::Repeats,
     silence::Silence,
     tempo::{Tempo, Timing},
+    wave_clock::{LONG_LULL, SHORT_LULL, WaveClock},
     width::{self, Finding},
 };
 use crate::{SCOUT_PATIENCE, Time};
@@ -25,17 +27,8 @@ const CALLS_TO_TIME_BY: usize = 30;
 /// Used until the first wave has shown how long a round trip takes.
 const ROUND_TRIP_GUESS: Duration = Duration::from_millis(300);
 
-/// With the roll call in, the last matches are given this long, and a tenth of the wave's time.
-const SHORT_LULL: Duration = Duration::from_millis(20);
-
-/// With calls missing, they are given this long, or half the wave's time if that is more.
-const LONG_LULL: Duration = Duration::from_millis(100);
-
 /// At the deadline, a wave with calls missing is unfinished if the roll call has only just passed.
 const STILL_ARRIVING: Duration = Duration::from_millis(500);
-
-/// How often to ask again in vain before calling an answer suspect.
-const VAIN_REPEATS_WHEN_ALARMED: u8 = 2;
 
 /// A suspect answer is of little use, so slow witnesses are given this share of the budget.
 const LAST_HOPE: f64 = 0.6;
@@ -73,31 +66,12 @@ pub struct Pace {
     deadline: Time,
     round_trip: Option<Duration>,
     wave: WaveClock,
-    /// How many were missing when the wave was last repeated.
-    missing_before: Option<usize>,
-    first_repeated_at: Time,
-    /// How many were missing after one sending to the whole fleet, on every path.
-    missing_at_first: Option<usize>,
-    /// How often the wave of this width has been sent.
-    sendings: u8,
+    repeats: Repeats,
     /// Whether the answer would have been suspect at the last step, and until when it last was.
     was_alarmed: bool,
     last_alarmed_at: Time,
-    vain_repeats: u8,
     /// How late the last call was that came in long after it was due.
     straggler_lag: Option<Duration>,
-}
-
-#[derive(Clone, Copy)]
-struct WaveClock {
-    sent_at: Time,
-    /// The time over which the relays spread it.
-    period: Duration,
-    /// The fewest that have been missing, and since when.
-    fewest_missing: Option<(usize, Time)>,
-    /// Since when no more have been missing than usual.
-    all_in_at: Option<Time>,
-    has_bulk: bool,
 }
 
 impl Pace {
@@ -112,13 +86,9 @@ impl Pace {
             deadline: now + budget,
             round_trip: None,
             wave: WaveClock::new(now, Duration::ZERO),
-            missing_before: None,
-            first_repeated_at: now,
-            missing_at_first: None,
-            sendings: 1,
+            repeats: Repeats::default(),
             was_alarmed: true,
             last_alarmed_at: now,
-            vain_repeats: 0,
             straggler_lag: None,
         }
     }
@@ -147,7 +117,7 @@ impl Pace {
 
     /// The share of the fleet that the latest wave asks.
     pub fn share_asked(&self) -> f64 {
-        let skipped = self.narrower.filter(|_| self.missing_before.is_none());
+        let skipped = self.narrower.filter(|_| !self.repeats.any());
         self.width.share() - skipped.map_or(0.0, Cutoff::share)
     }
 
@@ -171,13 +141,13 @@ impl Pace {
     /// that was let go unchallenged must not count, or each loss would excuse a greater one.
     pub fn lasting_silence(&self, progress: &Progress) -> Option<f64> {
         let share = progress.missing.saturating_sub(1) as f64 / progress.summoned.max(1) as f64;
-        let is_telling = self.missing_before.is_some() || share < self.silence.lasting / 4.0;
+        let is_telling = self.repeats.any() || share < self.silence.lasting / 4.0;
         (is_telling && !progress.is_alarming && !self.has_straggled()).then_some(share)
     }
 
     /// The share of calls that only a repeat brought in, if this query shows it.
     pub fn passing_silence(&self, progress: &Progress) -> Option<f32> {
-        let recovered = self.missing_at_first.unwrap_or(0).saturating_sub(progress.missing);
+        let recovered = self.repeats.recovered(progress);
         let may_be_late = progress.is_congested || self.has_straggled();
         (self.width == Cutoff::ALL && self.every_path && !progress.is_alarming && !may_be_late)
             .then_some(recovered as f32 / progress.summoned.max(1) as f32)
@@ -187,12 +157,12 @@ impl Pace {
     fn needs_another_asking(&self, now: Time, progress: &Progress) -> bool {
         let has_time = self.deadline - now > now - self.asked_at;
         let is_affordable = has_time && !progress.is_congested && !self.has_straggled();
-        let may_be_short = self.silence.may_hide_one_of(progress.matches, self.sendings);
+        let may_be_short = self.silence.may_hide_one_of(progress.matches, self.repeats.sendings());
         !progress.is_full && is_affordable && may_be_short
     }
 
     fn can_time(&self, progress: &Progress) -> bool {
-        self.missing_before.is_none() && progress.newly_summoned >= CALLS_TO_TIME_BY
+        !self.repeats.any() && progress.newly_summoned >= CALLS_TO_TIME_BY
     }
 
     pub fn step(&mut self, now: Time, progress: &Progress, tempo: &Tempo) -> Step {
@@ -206,7 +176,7 @@ impl Pace {
             // Repeats that came back on time show loss, and no queue with more in it.
             let is_arriving = !self.has_usual_silence(progress)
                 && now - self.last_alarmed_at < STILL_ARRIVING
-                && (self.has_straggled() || self.missing_before.is_none());
+                && (self.has_straggled() || !self.repeats.any());
             return Step::Finish { complete: progress.is_full || (is_wide_enough && !is_arriving) };
         }
         if arrived >= BULK {
@@ -257,12 +227,11 @@ impl Pace {
 
     /// Rivals share the pace, so that together they stay well inside a relay's allowance.
     fn insist_at(&self, progress: &Progress, queueing: Duration) -> Option<Time> {
-        let is_stuck = progress.is_alarming && self.missing_before.is_some();
-        let until =
-            self.last_hope().max(self.first_repeated_at + SHORTEST_INSISTENCE).min(self.deadline);
+        let insist_until = self.repeats.first_at()? + SHORTEST_INSISTENCE;
+        let until = self.last_hope().max(insist_until).min(self.deadline);
         let due = self.wave.sent_at + INSIST_GAP * (1 + progress.rivals) + queueing;
-        (is_stuck && self.registered <= SMALL_FLEET && progress.rivals <= FEW_RIVALS && due < until)
-            .then_some(due)
+        let is_cheap = self.registered <= SMALL_FLEET && progress.rivals <= FEW_RIVALS;
+        (progress.is_alarming && is_cheap && due < until).then_some(due)
     }
 
     fn last_hope(&self) -> Time {
@@ -277,54 +246,43 @@ impl Pace {
         is_all_in: bool,
         tempo: &Tempo,
     ) -> Time {
-        let (can_time, arrived) = (self.can_time(progress), progress.arrived());
-        let WaveClock { sent_at, period, fewest_missing, all_in_at, .. } = &mut self.wave;
-        // Waits are measured from when the last store was asked.
-        let sent_at = &(*sent_at + *period);
         let round_trip = self.round_trip.unwrap_or(ROUND_TRIP_GUESS);
         let fastest = tempo.fastest_round_trip().unwrap_or(round_trip);
-        let fewest = fewest_missing.get_or_insert((progress.missing, now));
-        if progress.missing < fewest.0 {
-            *fewest = (progress.missing, now);
-            if now > *sent_at + fastest * 4 {
-                self.straggler_lag = Some(now - (*sent_at + fastest));
-            }
+        self.straggler_lag = self.wave.note(now, progress.missing, fastest).or(self.straggler_lag);
+        if !is_all_in {
+            return self.patience_ends(progress, round_trip, tempo.period);
         }
 
-        if is_all_in {
-            // Whoever can trickle in witnesses must not be able to hold the answer up.
-            let all_in_at = *all_in_at.get_or_insert(now);
-            let last = progress.last_news_at.min(all_in_at + (all_in_at - *sent_at) / 2);
-            let last = if period.is_zero() { last } else { last.max(*sent_at + fastest) };
-            // The later a wave is, the longer its tail.
-            let lateness = last - (*sent_at + 2 * fastest);
-            let lull_ends = last + SHORT_LULL + (last - *sent_at) / 10 + lateness / 2;
+        let mut settled_at = self.wave.tail_ends(now, progress, fastest);
+        if !progress.is_full {
             // A relay that its scouts have shown to be alone asks again, and that takes this long.
             let scouts_done = self.asked_at + SCOUT_PATIENCE + round_trip * 3 / 2 + SHORT_LULL;
-            let lull_ends = match (progress.is_full, progress.is_congested) {
-                (false, _) => lull_ends.max(scouts_done),
-                (true, false) => lull_ends,
-                // A sample can do without the end of a long tail.
-                (true, true) => all_in_at + SHORT_LULL,
-            };
-            let is_timed = can_time || self.missing_before.is_some();
-            if is_timed { lull_ends } else { lull_ends.max(*sent_at + round_trip + 2 * SHORT_LULL) }
-        } else {
-            // A wave of which little has come back is more likely slow than lost.
-            let slack = if arrived < BULK { round_trip + tempo.period } else { Duration::ZERO };
-            let last = fewest.1.max(*sent_at + round_trip + slack);
-            let lull_ends = last + LONG_LULL.max((last - *sent_at) / 2);
-            // A relay that trickles must not put off a repeat that has good hope of helping.
-            let is_promising = self.missing_before.is_none() || !progress.is_alarming;
-            let may_help = !self.every_path || (is_promising && progress.rivals <= FEW_RIVALS);
-            let may_help = may_help && !progress.is_congested;
-            let mut patience = (self.deadline - *sent_at) / 2;
-            if !progress.is_alarming {
-                // Nearly all of the wave is back, so it is not stuck in a queue.
-                patience = patience.min(3 * round_trip + LONG_LULL).max(round_trip + LONG_LULL);
-            }
-            if may_help { lull_ends.min(*sent_at + patience) } else { lull_ends }
+            settled_at = settled_at.max(scouts_done);
         }
+        if !self.can_time(progress) && !self.repeats.any() {
+            settled_at = settled_at.max(self.wave.swept_at() + round_trip + 2 * SHORT_LULL);
+        }
+        settled_at
+    }
+
+    /// How long to wait for calls that are missing.
+    fn patience_ends(&self, progress: &Progress, round_trip: Duration, queueing: Duration) -> Time {
+        // A wave of which little has come back is more likely slow than lost.
+        let slack = if progress.arrived() < BULK { round_trip + queueing } else { Duration::ZERO };
+        let hope_ends = self.wave.hope_ends(round_trip + slack);
+
+        // A relay that trickles must not put off a repeat that has good hope of helping.
+        let is_promising = !self.repeats.any() || !progress.is_alarming;
+        let may_help = !self.every_path || (is_promising && progress.rivals <= FEW_RIVALS);
+        if !may_help || progress.is_congested {
+            return hope_ends;
+        }
+        let mut patience = (self.deadline - self.wave.swept_at()) / 2;
+        if !progress.is_alarming {
+            // Nearly all of the wave is back, so it is not stuck in a queue.
+            patience = patience.min(3 * round_trip + LONG_LULL).max(round_trip + LONG_LULL);
+        }
+        hope_ends.min(self.wave.swept_at() + patience)
     }
 
     fn has_usual_silence(&self, progress: &Progress) -> bool {
@@ -342,17 +300,12 @@ impl Pace {
         let finding = finding.cautious();
         (self.narrower, self.width) = (Some(self.width), finding.next_after(self.width));
         self.every_path |= self.width == Cutoff::ALL && finding.may_be_exact();
-        (self.missing_before, self.missing_at_first, self.vain_repeats) = (None, None, 0);
-        self.sendings = 1;
+        self.repeats = Repeats::default();
         Step::Widen
     }
 
     fn repeat_or_give_up(&mut self, now: Time, progress: &Progress) -> Step {
-        let was_vain = self.missing_before.is_some_and(|before| progress.missing >= before);
-        let vain_repeats = self.vain_repeats + u8::from(was_vain);
-        let allowed = if progress.is_alarming { VAIN_REPEATS_WHEN_ALARMED } else { 1 };
-        if vain_repeats < allowed {
-            self.vain_repeats = vain_repeats;
+        if self.repeats.take_chance(progress) {
             return self.repeat(now, progress);
         }
         if progress.is_alarming && now < self.last_hope() {
@@ -362,18 +315,8 @@ impl Pace {
     }
 
     fn repeat(&mut self, now: Time, progress: &Progress) -> Step {
-        if self.missing_before.replace(progress.missing).is_none() {
-            self.first_repeated_at = now;
-            self.missing_at_first = self.every_path.then_some(progress.missing);
-        }
-        self.sendings = self.sendings.saturating_add(1);
+        self.repeats.add(now, progress, self.every_path);
         self.every_path = true;
         Step::Repeat
-    }
-}
-
-impl WaveClock {
-    fn new(sent_at: Time, period: Duration) -> Self {
-        Self { sent_at, period, fewest_missing: None, all_in_at: None, has_bulk: false }
     }
 }
