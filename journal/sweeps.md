@@ -50,10 +50,46 @@ We predicted 0.95 s, and were wrong: the machine is 30% busy on average, so a bu
 ordered. The carousel's lead is within the noise of single runs. We kept it because it was ahead in both pairs, and needs no agreement between queriers on
 when to leave. The priority matters as much, and belongs to the lab.
 
-The period is learned from how late wide waves come back. It settled near 400 ms here, rises to 1.2 s under load, so that more questions share each
-datagram, and falls to nothing where relays have CPU to spare. A hostile relay cannot slow it, since it is timed by 70% of the roll call.
+## A second look at the slowest questions
+
+We then traced every wave of a run, which we should have done first. The figures in this section are from 24 cores of a Xeon with 300,000 agents,
+unless they say EPYC, and are single runs.
+
+**Nearly every slow question had a store check beside it.** There were eight checks a minute, where there should have been about one. Queriers tell each other which stores they have
+looked at, and sent each note once, over a link that loses a fifth. So three notes in five failed to reach some querier, which then swept the fleet for nothing. Lost notes also
+left questions counted as in flight after they had ended. We had written that a lost note "only means that some of the watching is done twice", and never asked how often. Notes now go in five copies.
+
+**The period was too short.** It was tuned to the point where the machine is just full, so any second question queued.
+
+| Period | p50 | p90 | Worst |
+|---|--:|--:|--:|
+| Learned at saturation, about 250 ms | 0.72 s | 1.05 s | 2.54 s |
+| Fixed at 400 ms | 0.85 s | 0.92 s | 1.55 s |
+
+Now it shrinks by half a percent after each prompt sweep, and grows quickly after a late one, so it settles where only bunched questions queue. It stretches with the number of questions
+in flight, which needs no learning, and what is learned is capped, so that an overload does not slow the minutes after it. A wave that asks a third of the fleet gets a shorter period, since
+a third wave used to cost a second whole one. A hostile relay cannot lengthen it, since it is timed by 70% of the roll call. On the EPYC, at 90 a minute, periods of 340 ms, 500 ms and the learned 400 gave a worst wait
+of 1.39, 1.47 and 1.57 s, all from one bunch of eight questions. So within that range the period no longer matters, and the work does.
+
+**Large stores made the tail.** Their relays have four times the work, got the same share of CPU, and under load fell ever further behind, holding megabytes of unsent datagrams. A store is now swept in parts of
+up to 256 agents, which also spares its own link a burst, and a relay sends as it goes. In the lab, relays get CPU in proportion to their agents, and do not interrupt each other.
+That last part is the rig's gain and not the protocol's.
+
+| 600 a minute offered, for 40 s | Verified, of 400 | Refused | Neither |
+|---|--:|--:|--:|
+| Lowest relays at a niceness of 12 | 230 | 166 | 4 |
+| At 19 | 278 | 118 | 4 |
+| In proportion, and [fewer repeats](when-to-stop.md#queued-or-lost) | 301 | 99 | 0 |
+
+| Also tried | Result |
+|---|---|
+| [Two layers of relays](layers.md) | Taken: 100 ms, and a tenth of the CPU. |
+| A relay rests for 15 ms after a wave, to wake less often | No gain: 2.15 against 2.28 CPU-s for a narrow question. The cost is cold memory, and not the waking. |
+| Whole-program optimisation | About a tenth less CPU for a sweep, but four minutes to build. Much of it was decoding, so only the protocol is now compiled as one unit. |
+| AVX-512 for signatures | Not kept. A cold check of a wave still took 64 µs, and the EPYC lacks it. |
+| Starting the sweep before the first wave is back | Not built. It saves 150 ms, but wastes half a sweep on a third of the questions, and the slowest are already short of CPU. |
 
 ## What is left
 
-A send costs 5.5 µs on that machine, so the sweep alone is about 7 CPU-seconds, and one for every four questions would fill half of it at 600 a minute.
-The rest is flat: signatures, wake-ups and sends between relays, none over a quarter.
+A send costs 5.3 µs on the EPYC and 3 on the Xeon, so on the EPYC the sweep alone is about 7 CPU-seconds. A bunch of five questions in a second, which is one in a hundred at 50 a minute, is more work
+than that machine does in a second. The rest is flat: signatures, wake-ups and sends between relays, none over a sixth.

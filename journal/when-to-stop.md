@@ -47,3 +47,27 @@ What went wrong on the way:
   or within three round trips once the roll call passes.
 - **A roll call can pass while an exact count is far short.** On slow machines, 144 matches were `verified` at the deadline where there were 170, since the
   stores still queued held many of them. Such an answer is now `incomplete`. Our first rule for that, "a call came in lately", let a trickling relay spoil any answer.
+
+## Queued or lost
+
+A missing call is either queued, and a repeat makes things worse, or lost, and only a repeat helps. Each querier used to guess from its own questions alone.
+Now they share how long each wave queued. If one queued for 150 ms among four or more questions, the fleet counts as congested for two seconds. A sample is then
+not repeated unless it would be suspect, and an exact count waits out its lull first.
+
+The window of questions in flight had one floor, of four, and a bunch at 50 a minute could close it that far. Now lateness closes it to eight, and only spoiled answers close it further.
+
+## Asking again with nothing missing
+
+With loss in bursts of 50 ms, one sending misses about 3% of the agents, and two miss one in a thousand. The roll call then looks complete, while a count of 100 is short one time in ten.
+So queriers note what share of calls only a repeat brought in, and ask for an exact count until fewer than 0.03 of its matches should still be missing.
+
+| 100 matches, bursts of 50 ms | Exactly right |
+|---|--:|
+| One more asking (50,000 agents, running) | 86 of 100 |
+| As many as are needed (20,000, simulated) | 60 of 60 |
+| The same (20,000, running on cores that were busy with other work) | 141 of 150, one refused |
+
+It costs such a fleet three sweeps for a count of 100, and 3 to 5 KB on an agent's link. With independent loss it should never happen, and our first version did: it believed a single
+sweep, and one that was merely slow, at start-up, added 0.6 s to three questions out of the next 110. Now it takes two of the last five, and none under congestion.
+
+We also tried ending a sample the moment that its roll call was in, to save 40 ms. The test that order never changes an answer failed at once, so the lull stays unless the fleet is congested.
