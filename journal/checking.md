@@ -24,44 +24,52 @@ The machine was badly overloaded throughout (load 100 to 1,000 on 32 cores), so 
 | `--seed 4` (10,000 agents), with the carousel | 200 | 1,747 | 967 | 67,180 | 4,866 ms | 66 of 66 | nothing |
 | `--agents 3000 --seed 1`, at 5a43df5 | 200 | 1,596 | 968 | 66,721 | 4,852 ms | 56 of 56 | nothing |
 | `--agents 3000 --seed 5`, at 0b309e0, on a quieter machine | 200 | 1,527 | 969 | 62,546 | 4,851 ms | 65 of 65 | nothing |
+| `--seed 2161536437`, at 68dfb23 | 201 | 1,550 | 899 | 63,728 | 4,854 ms | 55 of 55 | nothing |
+| `--seed 4202229258`, at 5c8bdd4 | 201 | 1,570 | 869 | 61,229 | 4,864 ms | 64 of 64 | nothing |
 
 Once faults were mended, all five queriers were ready within 2.4 s. The run with 400,000 agents shows that the check works at that size, and
 little else: starved of CPU, 20 of its 45 answers were suspect. The seed fixes the schedule but not the timing, so no run repeats exactly.
 
 ## With power cuts
 
-Five virtual machines had a querier each, and six more had the relays, the agents and the client. A cut drops whatever was not synced. A
-file that we appended to without syncing did lose its writes, so the cuts were real. Cuts hit one machine, two, or all five at once,
-and are counted here by machine. Relays' machines kept their power, and nothing was partitioned.
+Five virtual machines of one core had a querier each, and a sixth with six cores had the relays, 6,000 agents and the client
+(`up --queriers-apart`, then `check --attach --rate 180`). A cut drops whatever was not synced. A file that we appended to without
+syncing lost its last writes at every cut, so they were real. Cuts hit one machine, two, or all five at once, and are counted here by
+machine. The relays' machine kept its power. The ledger's code is the same in all three runs.
 
-| Run | Cuts | Then an empty or old disk | Saved | Lost, changed or 404 | Verified | First rule |
-|---|---|---|---|---|---|---|
-| 6,000 agents, `--rate 180`, and 17 pauses and full disks | 92 | 34 | 699 | 0 | 26 of 708 | broken 12 times |
-| the same, disks held to 600 operations a second | 112 | 0 | 691 | 0 | 19 of 693 | broken 9 times |
-| 1,000 agents, `--rate 90`, slow disks, after fix 3 | 97 | 24 | 302 | 0 | all | kept |
+| Run | Faults | Cuts | Of all five; of the leader | Saved | Lost, changed or 404 | Slowest reply | Broken |
+|---|---|---|---|---|---|---|---|
+| `68dfb23`, 600 s | 209 | 191 | 23; 32 | 1,699 | 0 | 4,632 ms | nothing |
+| `2bc10a5`, 360 s, starved | 108 | 94 | 11; 15 | 540 | 0 | 4,851 ms | nothing |
+| `990801c`, 230 s, starved | 68 | 57 | 6; 12 | 313 | 0 | 4,852 ms | nothing |
 
-The third run has a lighter load than the first two, so it does not clear them. They were not repeated.
+In the first, 39 machines came back with an empty disk and 19 with an old one. Four times the leader went first and the rest about one to two seconds
+later. The other faults were 7 partitions, 6 pauses and 5 full disks. Every question sent with failover was verified and saved.
 
-**The final code has had no power cut.** All three runs came before the last changes to the store and the protocol. We three times tried to get
-machines for another, at the heavier load and with partitions, and none were to be had. A SIGKILL does not stand in for a cut, since it
-keeps what was not synced.
+That run was too healthy to test findings 3 and 4 below, which needed questions that take 4 s. So in the other two, the relays and agents shared one
+core with eight busy loops, and the queriers' disks were held to 600 operations a second. Nearly every answer was then suspect, or refused as
+overload. Their other faults were pauses. Ten requests with failover ended in time but with no querier's reply, all while every querier was down for some of it.
+
+Three earlier runs, on older code and with the relays on six machines of one core, lost none of 1,692 answers in 301 cuts. But the two at this
+load were overloaded, and broke the first rule 21 times.
 
 ## What it found
 
 1. **Damage lay unseen.** A bit flipped under a running querier showed only at its next start, when two other disks had been damaged as well.
    All five then stopped for an operator. That is right, since those three might have held the only copies, so the check's premise of
    two bad disks at a time was wrong. With the same schedule, it now does what the message says, and still demands every answer back. It
-   fails if an operator is needed with fewer than three damaged disks. That has not come up again, so only a planted history has exercised the rule.
+   fails if an operator is needed with fewer than three damaged disks. That came up once more, at 68dfb23, and every answer came back.
    Queriers now patrol their indexes as well as their answers.
-2. **Overload fed itself.** In the first two runs with power cuts, the relays' machines had one core each. After 10 s nearly every answer was
+2. **Overload fed itself.** In the earliest runs with power cuts, the relays' machines had one core each. After 10 s nearly every answer was
    suspect, honest relays were named as droppers, and only 16 of 2,426 questions were refused as overload. Admission has since been
    tightened. With a whole lab of 20,000 agents held to one busy core at `--rate 400`, the slowest reply fell from 13 s to 4.5 s and 389 of 553
    questions were refused at once. But 149 of the 160 that were answered were still suspect, so this is only partly cured.
 3. **A read could hang for five minutes.** A querier that loses power in mid-reply never closes the connection, which a SIGKILL does. The client
-   allowed every reply the time that it allows for the registry. Fixed. The hang also kept the check from renewing its connections, which then failed
-   once each: a few of the first rule's violations are those.
-4. **Failover needs a second.** The others are questions that took 4 s because of the overload, and whose querier died or froze near the end.
-   `tallyproof ask` then exits in time with a refusal. The promise allows that, but the rule does not, and we left it strict.
+   allowed every reply the time that it allows for the registry. Fixed. Six of the 21 violations were a cousin of this: an idle connection
+   to a machine that had since lost power. The client now repeats the request on a new one.
+4. **Failover needs a second.** The other 15 were questions that took 4 s because of the overload, and whose querier died or froze near the end.
+   `tallyproof ask` then gave up without a word from any querier. It now makes [a last call](failover-and-admission.md), which
+   finds the answer if it was saved, and otherwise gets a refusal. In the two starved runs, seven requests ended with that refusal.
 5. **Three queriers up is not always enough.** One that has just restarted does not count until it has heard from three that have not, or
    from all. Meanwhile it refuses, and the others answer `saved: false`. That is the price of distrusting disks ([recovery.md](recovery.md)).
 6. **A suspect count can be high.** Its reason says that the count may be low, but if time also ran out it rests on a tiny sample: we saw 1,391,

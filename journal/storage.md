@@ -28,25 +28,43 @@ pre-vote. Shorter would be quicker, but one question can keep every core of a te
 
 ## Figures
 
-One 32-core machine that other work kept busy (load average 55 to 140), one virtual disk, files in the page
-cache. The evidence is that of a real answer from 400,000 agents, saved again and again under new IDs.
-Five copies of 100,000 did not fit the disk, so that run has four queriers; `saved` is still three disks.
+Commit `68dfb23`, on 8 cores of a machine that other work kept busy, with one virtual disk and the files in the page
+cache. The evidence is that of a real answer with 592 witnesses (163 KB), saved again and again under new IDs.
+Five copies of 100,000 take 30 GB, and a million would not have fitted.
 
-    tallyproof-lab archive --answers 100000 --queriers 4 --agents 5000 --evidence evidence.json
+    tallyproof-lab archive --answers 100000 --agents 5000 --evidence evidence.json
 
-| | 10,000 answers, 5 queriers | 100,000 answers, 4 queriers |
+| Five queriers | 10,000 answers | 100,000 answers |
 |---|---|---|
-| Save, one at a time: p50, p99 | 3.6 ms, 26 ms | 3.2 ms, 23 ms |
-| Saves a second, 16 at a time | 485 | 426 |
-| Disk for each querier | 707 MB | 6,077 MB |
-| Read over HTTPS, p99: answer, evidence, 404 | 4.6, 5.6, 5.8 ms | 5.3, 4.8, 5.0 ms |
-| SIGKILL to ready: one querier, all | 0.13 s, 0.90 s | 0.09 s, 1.09 s |
-| Refill an empty querier | 2.4 s | 51 s |
-| Questions saved meanwhile, and their p99 | 10 of 10, 246 ms | 188 of 188, 378 ms |
-| Memory straight after filling | 80 to 82 MB | 112 to 124 MB |
-| Memory after the restart and the refill | 36 to 65 MB | 52 to 101 MB |
+| Save, one at a time: p50, p99 | 4.5 ms, 23 ms | 3.1 ms, 24 ms |
+| Saves a second, 16 at a time | 344 | 421 |
+| Disk for each querier | 642 MB | 5,933 MB |
+| Read over HTTPS, p99: answer, evidence, 404 | 3.8, 4.4, 6.4 ms | 3.5, 4.9, 4.2 ms |
+| SIGKILL to ready: one querier, all | 0.11 s, 1.20 s | 0.07 s, 1.11 s |
+| Refill an empty querier | | 28 s |
+| Questions saved meanwhile, and their p99 | | 74 of 74, 707 ms |
+| Memory after filling and reading, of the four that stayed up | 62 to 69 MB | 94 to 111 MB |
+| Memory after the restart and the refill | | 51, 58, 59, 74 and 154 MB |
 
+### What saving costs a question
 
+Measured with 20,000 agents and 592 witnesses, in runs of 60 questions, two of each build in turn, on the same busy machine.
+CPU is that of all five queriers, read for each thread.
+
+| | Before | `68dfb23` |
+|---|---|---|
+| From the request to the first wave, median: without a key, with one | 0.6 to 0.7 ms, 0.9 ms | 0.5 to 0.6 ms, 0.7 to 0.8 ms |
+| Encoding, compressing and saving, mean | 5.6 to 7.6 ms | 6.3 to 8.6 ms |
+| From the end of collecting to the client, median | 9.1 to 11.6 ms | 9.1 to 11.8 ms |
+| CPU of the API and the ledger for a question: without a key, with one | 8.6 to 9.3 ms, 12 ms | 7.1 to 7.7 ms, 8.9 to 10.7 ms |
+| CPU of the idle ledger, each second | 17 to 20 ms | 9 to 11 ms |
+
+I expected to find the cost in JSON and zstd. They come to about a millisecond, and the wait did not measurably change. In quieter minutes
+saving took 3.3 to 4.3 ms. At 50 questions a minute, doing nothing cost twice as much as saving: every querier checked on the leader each
+50 ms, and called all the others each second. Now the first sleeps until the lease would end, the second is done every 10 s, and
+heartbeats go every 150 ms instead of 100. That takes about 10 ms off a question. The protocol's thread used 42 ms, over half of it on signatures.
+
+One thread for the ledger instead of two made no difference that showed through the noise, and would let one slow read hold up the heartbeats.
 
 ### Many more answers, with small evidence
 
@@ -69,8 +87,25 @@ changing them cured it. Memory is therefore close to flat, but I have not shown 
 
 ### Faults under load
 
-With the leader killed halfway through 400 questions at 600 a minute (10,000 agents), all 400 were verified
-and saved: p50 0.48 s, p99 1.29 s, worst 2.10 s.
+We started `tallyproof ask` 1,200 times in two minutes, at random moments, and killed the leader five times, for 10 s each.
+The aim is that every question is saved within 5 s. **No run met it in full.** None ended late, and nearly all misses were refusals as overload.
+
+| Commit | Agents | Cores | Saved | Refused | Slowest |
+|---|---|---|---|---|---|
+| `68dfb23` | 10,000 | 8, filled by other work | 815 | 384 | 4.62 s |
+| `0d1be32`, twice | 10,000 | 6 of its own, 70 to 80% used | 1,155 and 1,161 | 45 and 39 | 2.80 s |
+| the same, with no kills | | | 1,196 | 4 | 2.13 s |
+| `990801c`: `ask` tries again every 400 ms | 10,000 | the same 6 | 1,199 | 1 | 3.27 s |
+| `5c8bdd4`: every 100 ms | 10,000 | 8, over half used by other work | 1,188 | 12 | 4.25 s |
+| the same | 2,000 | the same 8 | 1,120 | 80 | 4.41 s |
+
+In the first run one answer also came as not saved. A kill makes a burst, since its questions are asked again elsewhere, while the dead
+querier's still count as in flight. `ask` used to give up once all five had refused, with nearly all of its 5 s left. It now keeps
+trying while 2.5 s remain. In the last run every question was verified and saved for 103 s, through four kills. Then a large simulation
+resumed on the same cores, and 41 answers were suspect or incomplete besides the refusals. We take that for the cause, but it was also 3 s after
+the fifth kill, and we did not repeat the run on quiet cores.
+
+On earlier code, all 400 questions of this shorter test were verified and saved, the slowest in 2.10 s:
 
     tallyproof-lab bench --agents 10000 --rate 600 --duration-s 40 --kill-querier --faults-at 0.5
 
