@@ -92,7 +92,8 @@ impl Admission {
             AdmissionNote::Lag(lag) => {
                 self.congested_until = now + CONGESTION_LASTS;
                 if lag > LATE {
-                    self.shrink(now, SMALLEST_WHEN_LATE);
+                    // A wide window takes a few steps, so that one hiccup turns nobody away.
+                    self.shrink(now, SMALLEST_WHEN_LATE.max(self.window(now) / 2.0));
                 }
             }
             AdmissionNote::Crushed => self.shrink(now, SMALLEST_WHEN_CRUSHED),
@@ -122,6 +123,17 @@ impl Admission {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_late_wave_does_not_close_a_small_fleets_window_but_lasting_lateness_does() {
+        let at = |step: u32| Time::from(SHRINK_GAP * step);
+        let mut admission = Admission::new(10_000);
+        admission.apply(at(1), &AdmissionNote::InFlight(QuerierId(0), 12));
+        admission.apply(at(1), &AdmissionNote::Lag(2 * LATE));
+        assert!(admission.room(at(1)) > 100);
+        (2..8).for_each(|step| admission.apply(at(step), &AdmissionNote::Lag(2 * LATE)));
+        assert!(!admission.has_room(at(7)));
+    }
 
     #[test]
     fn lateness_closes_the_window_and_it_opens_as_soon_as_questions_finish() {
