@@ -11,8 +11,8 @@ use crate::{Fault, attack::mesh::Mesh, hostile::AgentMode};
 const HOSTILE_AGENTS: usize = 8;
 
 impl Range<'_> {
-    pub(super) fn honest(&mut self) -> Result<Vec<Figure>> {
-        let shots = self.ask_any();
+    pub(super) fn honest(&mut self, ask: fn(&mut Self) -> Vec<Shot>) -> Result<Vec<Figure>> {
+        let shots = ask(self);
         let is_exact = |shot: &Shot| {
             let matches = |host: &String| {
                 self.rig.lot_of(host).is_some_and(|lot| shot.question.0.contains(&lot))

@@ -40,6 +40,8 @@ pub enum Trial {
     Fifth,
     /// A tenth of the relays forge or replay
     Forgers,
+    /// No liars, and only counts that should be exact
+    SmallCounts,
 }
 
 /// A fleet, for the length of one trial.
@@ -70,7 +72,8 @@ impl<'a> Range<'a> {
 
     pub fn run(mut self, trial: Trial) -> Result<Vec<Figure>> {
         let mut figures = match trial {
-            Trial::Honest => self.honest(),
+            Trial::Honest => self.honest(Self::ask_any),
+            Trial::SmallCounts => self.honest(|range| range.ask(&[0, 5, 40, 100])),
             Trial::Offline => self.offline(),
             Trial::HostileAgents => self.hostile_agents(),
             Trial::MaskedDroppers => self.masked_droppers(),
