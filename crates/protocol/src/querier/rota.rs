@@ -61,7 +61,7 @@ impl Rota {
         for (turns, _) in self.turns.iter_mut().zip(0..).filter(|(_, at)| groups & 1 << at != 0) {
             *turns = [now, turns[0]];
         }
-        self.pause_ends = now + pause;
+        self.pause_ends = now + pause.min(LONGEST_PAUSE);
     }
 
     pub fn check_at(&self, quiet_from: Time) -> Time {
