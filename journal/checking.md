@@ -87,5 +87,5 @@ duration, which overflowed a timer. A registry whose paths went round in a circl
 Two later alarms were the targets' own mistakes. One took genuine evidence from an earlier build for altered, and the other
 a registry's signature with a capital letter in its hex.
 
-On the code of 963f53a, all 13 ran for 10 minutes with no failure: about 13,000 scripts for each kind of node, and from 270,000 (`facts`) to
-32 million (`frame`) inputs for the others.
+On the code of 81e3928, all 13 ran for 10 minutes with no failure, on a busy machine: about 10,000 scripts for each kind of node, and from 240,000 (`facts`) to
+20 million (`evidence`) inputs for the others.

@@ -63,7 +63,7 @@ Checks a minute, with one querier and a small fleet in memory, on virtual time. 
 | Nobody asks, and 2% of hosts are offline | 15.6 | 12.4 |
 
 The last row surprised us: offline hosts raise doubts in every check, and each doubt used to bring on another. It is still the dearest case.
-The price of all this is that a store is listed later, though within the minute: 41 s in a run with 30,000 agents, where it had been 33 s at 400,000.
+The price of all this is that a store is listed later, though within the minute: 39 s at 400,000 agents, where it had been 33 s.
 
 ## Limits
 

@@ -66,36 +66,45 @@ an honest path above them were proven, and no other relay. Four questions past 3
 
 ## Results at 400,000 agents
 
-"Running" is the Larkspur lab on a quiet 32-core machine, at commit 1111aaf, or 26ba7d6 where marked †.
-"Simulated" is the same trial on virtual time, on later commits. Each is
-100 questions, unless it says 40, at 20% loss. That confirms a rate, and cannot tell 99% from 100%.
+"Running" is the Larkspur lab on 24 cores of a machine whose other 8 were busy, with fresh seeds and three analysts who each ask as soon as they are answered.
+It is commit 81e3928, but for two thirds of `hide-matches`, at 6a93aac. All the trials take about 21 minutes. "Simulated" is the same trial on virtual time, at 7dd3e52.
+A hundred questions confirm a rate, and cannot tell 99% from 100%.
+
+    tallyproof-lab attack && tallyproof-lab attack --paths 1 subtree
 
 | Trial | Target | Running | Simulated |
 |---|---|---|---|
-| Honest relays: verified, saved and within 15% | 97% | 100/100 | |
-| … counts up to 100 exact, with their hosts | 95% | 37/37 | |
+| Honest relays: verified, saved and within 15% | 97% | 99/100; 439/440 | |
+| … counts up to 100 exact, with their hosts | 95% | **35/37**; 159/160; 200/200 | |
 | … most witnesses | 600 | 592 | |
-| … falsely suspect; and with 2% offline | 1% | 0/100; 0/100 | |
+| … falsely suspect; and with 2% offline | 1% | 0/740; 0/100 | |
 | 32 hostile agents: good answers; relays proven | | 100/100; 0 | |
-| A tenth of relays in all modes: good answers | 95% | 100/100 | 100/100 |
-| … forgers and replayers proven, of those with an honest path up | all | 67/67 | 67/67 |
-| … honest relays proven; and with a tenth in `frame` | 0 | 0; 0 | 0 |
-| Masked droppers over 5,000 agents, named within 10 questions | all | **19/20**, under the second rule below | **18/20** |
-| … in the lowest layer, within 100 | all | **166/168**, likewise | 169/169 |
-| One dropper with `--paths 1`: suspect; named | 95% | not run | 100/100; 100/100, and no other (53,029 hosts) |
-| 21 stores cut off or hidden, nobody asking: all listed within | 60 s | 33 s † | 31 s, on an earlier commit |
-| A fifth of the fleet dropped: suspect | 99% | 40/40 † | not run |
-| The top fifth of the ranks dropped: suspect | 95% | 40/40 † | not run |
-| A subtree of 51,145 hosts dropped, with three paths: suspect | 95% | 40/40 † | not run |
-| `hide-matches` on half: flagged or within 25% (40, 400, 4,000) | 95% | **20/34, 19/33, 19/33**; then 34/34, 33/33, 33/33 † | not run |
+| A fifth of the fleet dropped: suspect | 99% | 100/100 | |
+| The top fifth of the ranks dropped: suspect | 95% | 100/100 | |
+| One dropper with `--paths 1`, over 53,321 hosts: suspect; it alone named | 95% | 100/100; 100/100 | |
+| 20 top relays drop 69,364 hosts, with three paths: suspect | 95% | 100/100 | |
+| `hide-matches` on half: flagged or within 25% (40, 400, 4,000) | 95% | 101/101, 100/100, 99/99 | |
+| … asked 50 times (40, 400) | 95% | 49/50, 48/50 | |
+| … names silent matches, or lacks a tenth of the earlier ones at most | 95% | 50/50, 48/50 | |
+| A tenth of relays in all modes: good answers | 95% | 100/100 | 996/1,000 |
+| … forgers and replayers proven, of those with an honest path up | all | 67/67 | 134/134 |
+| … honest relays proven; and with a tenth in `frame` | 0 | 0; 0 | 0; 0 |
+| … honest relays suspected in the second half; and in `frame` | | 2; 77 | 6 and 0, in two runs |
+| Masked droppers over 5,000 agents, named within 10 questions | all | 2/2 | 2/2 |
+| … in the lowest layer, within 100 | all | 185/185 | 186/186 |
+| 21 stores cut off or hidden, nobody asking: all listed within | 60 s | 39 s | |
 
-**The last row was a miss at first.** The answers that were verified averaged 37, 402 and 3,984, so we put the misses down to refusals: the
-repeats that the hiders cause made the queriers close their window on new questions. That run did not count refusals apart. The
-window was then changed, and one run on a fresh seed met the target, with verified counts that averaged 37, 394 and 3,940.
+**The first run missed on exact counts,** with 35 of 37, and did not record what was wrong with the two. We then asked 360 more, in the same mix and alone (`small-counts`), and
+one was a host short. That makes 394 of 397, close to the model's rate. We found no cause for the two but chance.
 
-**Naming large droppers within 10 questions was a miss too,** in both runs, under rules that have [since changed](#what-the-attacks-changed).
+**Relays that learn are the closest call.** They were flagged 89 times in 100, and the counts that they got verified averaged 34 of 40 and 335 of 400. The other hiders'
+averaged 37, 395 and 3,920. There is one series for each count, since it must be asked one question at a time, and the hider keeps each answer open for 4 s.
 
-`learning` has no result at this size. We stopped the running trial after six minutes, before it had printed a figure.
+With two layers, only top relays have 5,000 agents below them, so a run has just two large droppers. And the fewest top relays that own an eighth of the fleet own rather more:
+[sketches.md](sketches.md) has exactly an eighth.
+
+Two misses on earlier commits, with three layers, are gone. `hide-matches` once scored 20/34, 19/33 and 19/33, which we put down to refusals: its repeats made the queriers close
+their window on new questions. And large droppers were named in time 19 times in 20, under rules that have [since changed](#what-the-attacks-changed).
 
 ## Results on smaller fleets
 
@@ -118,7 +127,7 @@ The same question asked 50 times past `hide-matches` on half of the fleet, at 20
 | 400 | up to 44 | 196/200 | 26 | 376 | 102 |
 
 The hider is seldom flagged, because it backs off, and it takes up to a tenth off the count. An answer names silent matches only
-when the hider is still holding back one that was recalled. The same trial at 400,000 agents did not finish in 40 CPU-minutes.
+when the hider is still holding back one that was recalled.
 
 ## What the attacks changed
 

@@ -50,3 +50,4 @@ trickle ([when-to-stop.md](when-to-stop.md)). **At c441173 all 10,000 keep every
 
 Seed 8677 failed once more after an unrelated change had moved its luck. A narrow wave that had been repeated was widened only after a lull, and the
 trickling relay left none. It is now widened as soon as its bulk is in, as a first sending always was.
+**At 6a93aac all 10,000 pass,** with 34,163 of 34,350 within 15%.
