@@ -68,3 +68,43 @@ backup, agents' numbers are handed out again, which is the one way we found for 
 | The browser tests run without loss | Weaker, and left so: they check pages to the digit, which loss does not promise, and the API's tests run under loss. |
 
 With these, `tallyproof-lab simulate --seeds 1000` kept every promise.
+
+## A second attack
+
+Another outsider went for what came later: two layers, the filter for copies, sweeps in parts, the notes on load and loss, the new blame, the rota of
+store checks, and keys at a querier that is cut off. What worked nearly all misleads the querier in one query, to profit in the next. The tests are in
+[misleading.rs](../crates/protocol/tests/fleet/misleading.rs), and the times are virtual.
+
+    cargo test -p tallyproof-protocol --test fleet misleading
+
+| Attack | What happened | What was done |
+|---|---|---|
+| Stall one asking, then hide matches from the next | Recall took the stalled first wave's width for the question's cutoff, and recalled only those under it: a fifth of the matches at 6,000 agents, and 1 in 160 at 400,000. With 4 of 24 matches hidden, the answer was `verified`. | Only a full sketch narrows that cutoff. The answer is `suspect`, and names all four. |
+| Slow the first wave that a querier ever times | Under about 24,000 agents the first wave is always spread, so the fastest round trip was never corrected. Every later answer took 750 ms, until a restart. A cold start could do it too. | No round trip is longer than its whole wave took. Later answers take 320 ms. |
+| A top relay vouches for a dropper in another's subtree | The querier believed it about any relay, so one accomplice could keep every dropper from being named. | It is believed only about those below it. |
+| Two recalled hosts answer a second late, with five questions in flight | In 24 s, room for questions fell from 500 to 9, and it came back at one a second. | [Stated](../docs/threat-model.md#limits). Late calls are also how a real overload shows. |
+| Half the fleet sits out the first sending of two sweeps | The next four exact counts took 2.1 s instead of 0.32 s. | Stated. It ends by itself, and is what loss in bursts calls for. |
+| Make twenty sweeps 180 ms late | The next took 360 ms longer than usual. | Stated. The period's cap bounds it. |
+
+The fixes changed no wait and no count of datagrams or signature checks in `tallyproof-lab simulate --agents 20000 --questions 60`, and 300 seeds kept every promise.
+
+Wrong guesses, all by reading:
+
+- *Poison the filter for copies with a forged MAC.* It remembers only a datagram that opened, and each link has its own.
+- *Make a relay spin on a part that is due but that no wave may carry.* The slowest wave that is due carries all the others that are.
+- *Have one parent deny hearing a child in a suspect answer, which names at once.* An alarm brings a repeat on every path, so the other parents hear it.
+- *Take another token's key, with a slash in a name.* Names cannot hold one.
+- *Pass off a null count as a right one.* Every checker reads it as zero.
+
+### Tests that had been changed since
+
+| Change | Verdict |
+|---|---|
+| `true` counts all 6,000: 20 askings with four allowed short, in place of one | The old one was wrong, as about one sound run in 20 falls short. The new one was looser: a system short one time in ten passed 96% of the time, against 90%. It is now 60 askings with seven allowed, which that system passes 75% of the time and a sound one 97%, and each must be `verified`. |
+| Liars cannot make a check repeat: count repeats, and not all waves | Right, since a new check may now follow at once. With the defence taken out it still fails, on 31 repeats. |
+| The test of seven quiet seconds became one that no moment is safe | Right, since that attack is fixed. But its helper now waits 21.5 s for a check instead of 17.2 s, so the test also holds every gap under 17 s. |
+| The period settles within 2,000 sweeps and not 100, for 400 ms of work and not 600 | It follows a new rule with a cap of 500 ms, and its band is narrower. The slow return is real, and is the last limit above. |
+| The checker's rule for a repeated key | Stricter: a fault excused any fresh answer, and now only one that warns and has witnesses. The rule for saved bytes allows for that warning and nothing else. |
+| The checker keeps its client after a failure | No weaker: the shipped client now does the reconnecting, and has a test for it. |
+| The trial of relays that learn | Stricter: it had no target for naming hidden matches, and has two. Trials also run three analysts instead of two. |
+| Seeds and fleets in memory set `max_children` to 0; the layout's tests | The same fleets as before. The old widths are still checked, and three layers at 5,000 relays. |

@@ -49,7 +49,7 @@ enum Doubt {
 pub trait Keys {
     fn agent(&self, agent: AgentId) -> Option<PublicKey>;
     fn relay(&self, relay: RelayId) -> Option<PublicKey>;
-    fn is_child(&self, relay: RelayId) -> bool;
+    fn may_be_below(&self, relay: RelayId, child: RelayId) -> bool;
 }
 
 impl Intake {
@@ -136,7 +136,7 @@ impl Intake {
         Taken { witnesses, heard, accusation }
     }
 
-    /// Returns the relays that are newly heard. A child can vouch only for those further down, and
+    /// Returns the relays that are newly heard. A child can vouch only for those below it, and
     /// only once it has sent a witness, or a dropper could clear itself and its accomplices.
     fn take_heard(
         &mut self,
@@ -144,10 +144,8 @@ impl Intake {
         claimed: Vec<RelayId>,
         keys: &impl Keys,
     ) -> Vec<RelayId> {
-        let is_further_down =
-            |&relay: &RelayId| keys.relay(relay).is_some() && !keys.is_child(relay);
         let hearsay = self.hearsay.entry(report.relay).or_default();
-        hearsay.extend(claimed.into_iter().filter(is_further_down));
+        hearsay.extend(claimed.into_iter().filter(|&relay| keys.may_be_below(relay, report.relay)));
         if report.witnesses.is_empty() && !self.heard.contains(&report.relay) {
             return Vec::new();
         }
@@ -198,7 +196,8 @@ impl Keys for Chart {
         self.relay_key(relay)
     }
 
-    fn is_child(&self, relay: RelayId) -> bool {
-        self.children.iter().any(|child| child.relay == relay)
+    /// A chart says which relays are further down, but not under which child.
+    fn may_be_below(&self, relay: RelayId, _: RelayId) -> bool {
+        self.relay_key(relay).is_some() && self.children.iter().all(|child| child.relay != relay)
     }
 }

@@ -15,7 +15,7 @@ const FIRST_HELLO_WITHIN: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(300);
 const SLOWEST_RETRY: Duration = Duration::from_secs(10);
 
-/// Queriers ask the whole fleet something every ten seconds or less. After twice that with no word,
+/// Queriers ask the whole fleet something every twenty seconds or less. After longer with no word,
 /// the relay has probably lost our address, or the NAT has given us another.
 const TOO_QUIET: Duration = Duration::from_secs(22);
 

@@ -10,7 +10,7 @@ use super::{
 use crate::Time;
 
 /// What a querier has learned about the fleet from earlier queries. Only the quarantine is kept
-/// on disk, by the ledger. The rest is learned again within a minute or so of a restart.
+/// on disk, by the ledger. After a restart, the rest is learned again as questions are asked.
 pub struct Lookout {
     pub recall: Recall,
     pub stores: StoreWatch,

@@ -264,7 +264,7 @@ impl Querier {
     ) {
         let Inquiry { collection, look, pace, .. } = &self.inquiries[at];
         let mut notes = self.lookout.stores.notes(look, collection, pace.width);
-        notes.extend(self.lookout.recall.notes(collection, collection.view(pace.width).cutoff));
+        notes.extend(self.lookout.recall.notes(collection, pace.width));
         notes.extend(pace.congestion(progress).map(Note::Admission));
         notes.push(self.in_flight_note());
         notes.extend(pace.passing_silence(progress).map(Note::PassingSilence));

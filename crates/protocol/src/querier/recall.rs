@@ -64,9 +64,14 @@ impl Recall {
         agents
     }
 
-    pub fn notes(&self, collection: &Collection, cutoff: Cutoff) -> Vec<Note> {
+    pub fn notes(&self, collection: &Collection, width: Cutoff) -> Vec<Note> {
         let question = fingerprint(&collection.expression);
         let known = self.questions.get(&question);
+        let cutoff = match (collection.view(width).cutoff, known) {
+            // Only a full sketch narrows it, or relays could stall one asking to blind the next.
+            (cutoff, Some(known)) if cutoff == width => cutoff.max(known.cutoff),
+            (cutoff, _) => cutoff,
+        };
         if cutoff.share() < NARROWEST_LEARNABLE && known.is_none() {
             return Vec::new();
         }
@@ -102,7 +107,7 @@ impl Recall {
         {
             return Vec::new();
         }
-        self.notes(collection, collection.view(width).cutoff)
+        self.notes(collection, width)
     }
 
     pub fn apply(&mut self, now: Time, note: &RecallNote) {

@@ -1,6 +1,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyproof_registry::{AgentId, PublicKey, Registry, RelayId, SecretKey};
+use tallyproof_registry::{AgentId, PublicKey, Registry, RelayId, SecretKey, StoreId};
 use tallyproof_sketch::CallKey;
 
 use crate::{brief::StoreLots, intake::Keys, wire::LinkKey};
@@ -32,10 +32,8 @@ impl Roster {
 
         let lots = StoreLots::new(&fleet.question_secret());
         let store = |id| Store { group: lots.group(id), members: Vec::new() };
-        let mut stores: Vec<_> = (0..registry.stores.len() as u32)
-            .map(tallyproof_registry::StoreId)
-            .map(store)
-            .collect();
+        let mut stores: Vec<_> =
+            (0..registry.stores.len() as u32).map(StoreId).map(store).collect();
         let mut members = Vec::with_capacity(registry.agents.len());
         for (id, agent) in registry.members() {
             members.push(id);
@@ -67,7 +65,8 @@ impl Keys for Roster {
         self.registry.relays.get(relay.index()).map(|entry| entry.key)
     }
 
-    fn is_child(&self, relay: RelayId) -> bool {
-        self.registry.relays.get(relay.index()).is_some_and(|entry| entry.parents.is_empty())
+    fn may_be_below(&self, relay: RelayId, child: RelayId) -> bool {
+        let parents = self.registry.relays.get(relay.index()).map_or(&[][..], |it| &it.parents);
+        parents.contains(&child) || parents.iter().any(|&parent| self.may_be_below(parent, child))
     }
 }

@@ -72,7 +72,7 @@ pub struct Look {
     /// The groups whose turn it is, and those together with any that get a second look.
     turn: u64,
     pub groups: u64,
-    pub named: Vec<AgentId>,
+    named: Vec<AgentId>,
 }
 
 impl StoreWatch {

@@ -68,12 +68,11 @@ impl Tempo {
     pub fn notes(&mut self, timing: &Timing) -> Vec<Note> {
         let Timing { share_asked, period, arrived, took } = *timing;
         let round_trip = took.saturating_sub(period.mul_f64(arrived));
-        // A spread wave's round trip is only an estimate, and one that is too low would stay.
-        if period.is_zero() || self.fastest_round_trip.is_none() {
-            self.fastest_round_trip =
-                Some(self.fastest_round_trip.map_or(round_trip, |f| f.min(round_trip)));
-        }
-        let lag = round_trip.saturating_sub(self.fastest_round_trip.unwrap_or(round_trip));
+        // A spread wave's round trip is only an estimate, and one that is too low would stay. But
+        // it was no longer than the wave took, and a small fleet has no other waves to learn from.
+        let fastest = self.fastest_round_trip.map_or(round_trip, |fastest| fastest.min(took));
+        self.fastest_round_trip = Some(fastest);
+        let lag = round_trip.saturating_sub(fastest);
 
         let sweep = (share_asked >= TELLING).then_some(Note::SweepLag(lag));
         sweep.into_iter().chain([Note::Admission(AdmissionNote::Lag(lag))]).collect()

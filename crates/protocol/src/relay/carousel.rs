@@ -1,9 +1,9 @@
 //! Gives each store its moment in a sweep of the fleet.
 //!
-//! Every store has a fixed place on a wheel, the same at all its relays. A wide wave starts the
-//! wheel, and waits for each store to come round. One that arrives while the wheel is turning
-//! joins it where it is. So each is done in one turn, however many there are, and those that
-//! overlap share their datagrams.
+//! Every part of a store has a fixed place on a wheel, the same at all its relays. A wide wave
+//! starts the wheel, and waits for each part to come round. One that arrives while the wheel is
+//! turning joins it where it is. So each is done in one turn, however many there are, and those
+//! that overlap share their datagrams.
 
 use std::{f64::consts::SQRT_2, time::Duration};
 
@@ -13,6 +13,7 @@ use crate::Time;
 /// Its multiples fall evenly around a circle, however many are taken.
 const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
 
+/// A wave is about as slow as another if it has this much of its period.
 const ABOUT_AS_SLOW: f64 = 0.7;
 
 #[derive(Clone, Copy, Default)]

@@ -14,8 +14,8 @@ use crate::{
     wire::{self, Ask},
 };
 
-/// How many agents in each part of a store are sent the first wave whatever their rank, to find out which
-/// of the store's other relays are not delivering. All its relays choose the same ones.
+/// How many agents in each part of a store are sent the first wave whatever their rank, to find out
+/// which of the store's other relays are not delivering. All its relays choose the same ones.
 const SCOUTS: usize = 4;
 
 /// One scout misses a working path by chance too often to be believed alone.
@@ -38,7 +38,7 @@ pub struct Sweep {
 struct PartSweep {
     asked: Option<Cutoff>,
     due: Option<Time>,
-    /// Each scout, and the relays that it misses if it has spoken. Empty until the store is asked.
+    /// Each scout, and the relays that it misses if it has spoken. Empty until the part is asked.
     scouts: Vec<(AgentId, Option<Vec<RelayId>>)>,
 }
 
@@ -125,7 +125,7 @@ impl Sweep {
         }
     }
 
-    /// Forgets the stores that the relay no longer serves, which would be due for ever.
+    /// Forgets the parts that the relay no longer serves, which would be due for ever.
     pub fn keep_only(&mut self, parts: &[Part]) {
         self.parts.retain(|id, _| parts.iter().any(|part| part.id == *id));
     }
@@ -134,7 +134,7 @@ impl Sweep {
         self.parts.values().filter_map(|part| part.due).min()
     }
 
-    /// If that leaves fewer paths into the scout's store, the store is asked again, more loudly.
+    /// If that leaves fewer paths into the scout's store, its part is asked again, more loudly.
     pub fn take_missing(&mut self, now: Time, part: &Part, scout: AgentId, relays: &[RelayId]) {
         let Some(state) = self.parts.get_mut(&part.id) else { return };
         let before = state.copies(part);
@@ -180,7 +180,7 @@ fn lowest_ranked(query: &QueryId, part: &Part) -> Vec<(Rank, AgentId)> {
 }
 
 impl PartSweep {
-    /// This relay's part of the copies, shared with the relays that the scouts have not missed.
+    /// This relay's share of the copies, split with the relays that the scouts have not missed.
     fn copies(&self, part: &Part) -> u8 {
         let convincing = SCOUTS_THAT_CONVINCE.min(self.scouts.len()).max(1);
         let is_delivering = |relay: &&RelayId| {

@@ -160,6 +160,7 @@ fn no_moment_after_a_store_check_is_safe_from_the_next_and_they_are_no_more_for_
         gaps_s.push((world.now - last).as_secs());
     }
     assert!((0..14).all(|gap_s| gaps_s.contains(&gap_s)), "{gaps_s:?}");
+    assert!(gaps_s.iter().all(|&gap_s| gap_s <= 16), "{gaps_s:?}");
     assert!(world.now - Time::default() > 200 * Duration::from_secs(7));
 }
 

@@ -22,9 +22,13 @@ fn three_lossy_layers_count_small_numbers_exactly_and_large_ones_closely() {
     assert_exactly(&world.ask("n < 0"), 0);
     assert_exactly(&world.ask("n < 100"), 100);
     // Six copies miss one of a sample's 592 agents in one question of 25, and each stands for ten.
-    let shortfalls = [(); 20].map(|()| 6000 - world.ask("true").count.unwrap());
+    let shortfalls = [(); 60].map(|()| {
+        let answer = world.ask("true");
+        assert_eq!(answer.status, Status::Verified);
+        6000_u64.checked_sub(answer.count.unwrap()).expect("no more than every host matches")
+    });
     assert!(shortfalls.iter().all(|&short| short <= 21), "{shortfalls:?}");
-    assert!(shortfalls.iter().filter(|&&short| short == 0).count() >= 16, "{shortfalls:?}");
+    assert!(shortfalls.iter().filter(|&&short| short > 0).count() <= 7, "{shortfalls:?}");
     let answer = world.ask("n < 1200 || missing");
     assert_eq!((answer.status, answer.witnesses), (Status::Verified, 592));
     assert!(answer.count.unwrap().abs_diff(1200) <= 180);

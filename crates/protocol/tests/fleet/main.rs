@@ -1,5 +1,6 @@
 mod attacks;
 mod counting;
 mod evidence;
+mod misleading;
 mod watching;
 mod world;

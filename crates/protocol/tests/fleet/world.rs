@@ -26,6 +26,8 @@ pub struct World {
     pub agents: Vec<Agent>,
     pub loss: f64,
     pub duplication: f64,
+    /// How long each port holds back what it sends.
+    pub delay: Box<dyn Fn(usize) -> Duration>,
     /// Sees what each port sends, and may change it.
     pub meddle: Meddler,
     /// Sees each query as it is asked.
@@ -91,6 +93,7 @@ impl World {
             evidence: None,
             loss: 0.2,
             duplication: 0.0,
+            delay: Box::new(|_| Duration::ZERO),
             meddle: Box::new(|_, _| {}),
             on_query: Box::new(|_| {}),
             now,
@@ -219,7 +222,7 @@ impl World {
             assert!(datagram.bytes.len() <= MAX_DATAGRAM_BYTES);
             let inbox = self.in_flight.entry(datagram.to.port().into()).or_default();
             let mut arrive = |after_ms| {
-                let due = self.now + Duration::from_millis(after_ms);
+                let due = self.now + (self.delay)(from) + Duration::from_millis(after_ms);
                 inbox.push((due, from, datagram.bytes.to_vec()));
             };
             for _ in 0..datagram.copies {
