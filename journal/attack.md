@@ -108,3 +108,4 @@ Wrong guesses, all by reading:
 | The checker keeps its client after a failure | No weaker: the shipped client now does the reconnecting, and has a test for it. |
 | The trial of relays that learn | Stricter: it had no target for naming hidden matches, and has two. Trials also run three analysts instead of two. |
 | Seeds and fleets in memory set `max_children` to 0; the layout's tests | The same fleets as before. The old widths are still checked, and three layers at 5,000 relays. |
+| In the runs with power cuts, pauses and partitions are read from heartbeats, and not from the plan | As strict. Inferring faults could excuse an outage that the system caused, but the heartbeats come from a separate program, and every pause so found lasts about 2 s and every partition about 6 s, with none of stray length. |
