@@ -71,6 +71,8 @@ in flight, which needs no learning, and what is learned is capped, so that an ov
 a third wave used to cost a second whole one. A hostile relay cannot lengthen it, since it is timed by 70% of the roll call. On the EPYC, at 90 a minute, periods of 340 ms, 500 ms and the learned 400 gave a worst wait
 of 1.39, 1.47 and 1.57 s, all from one bunch of eight questions. So within that range the period no longer matters, and the work does.
 
+The slow shrinking has a price where relays have CPU to spare. The period starts at 400 ms for 400,000 agents and takes about 140 sweeps to halve, so a fresh simulated fleet answers a rare question in 0.69 s, where it took 0.56 s.
+
 **Large stores made the tail.** Their relays have four times the work, got the same share of CPU, and under load fell ever further behind, holding megabytes of unsent datagrams. A store is now swept in parts of
 up to 256 agents, which also spares its own link a burst, and a relay sends as it goes. In the lab, relays get CPU in proportion to their agents, and do not interrupt each other.
 That last part is the rig's gain and not the protocol's.

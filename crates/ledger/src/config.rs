@@ -24,7 +24,7 @@ pub struct Config {
     pub peers: BTreeMap<NodeId, String>,
     pub tls: PeerTls,
     #[cfg(feature = "seams")]
-    pub gate: Option<std::sync::Arc<dyn crate::seams::Gate>>,
+    pub gate: Option<std::sync::Arc<dyn crate::gate::Gate>>,
     /// How much of the Raft log is kept. A querier that is further behind is sent a copy instead.
     pub kept_log_entries: u64,
 }

@@ -7,6 +7,8 @@
 mod backup;
 mod config;
 mod consensus;
+#[cfg(feature = "seams")]
+mod gate;
 mod leader;
 mod ledger;
 mod node;

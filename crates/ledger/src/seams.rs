@@ -1,18 +1,8 @@
 //! Ways in for tests, the lab and the fuzzer.
 
-use std::sync::Arc;
-
-use crate::NodeId;
+pub use crate::gate::Gate;
 use crate::peers::{Hello, Reply, Request};
 use crate::store::Piece;
-
-/// Cuts links between queriers, one way or both.
-///
-/// It is asked about every message, by the sender and by the receiver, so it must be cheap.
-pub trait Gate: Send + Sync + 'static {
-    /// `false` drops the message without telling anyone.
-    fn passes(&self, from: NodeId, to: NodeId) -> bool;
-}
 
 /// Decodes a frame as everything that it could be.
 pub fn decode_peer_frame(frame: &[u8]) {
@@ -21,30 +11,5 @@ pub fn decode_peer_frame(frame: &[u8]) {
     _ = postcard::from_bytes::<Piece>(frame);
     if let Ok(Reply::Fetched(packed)) = postcard::from_bytes(frame) {
         _ = packed.answer.expand();
-    }
-}
-
-/// One connection's way through a gate.
-pub(crate) struct Passage {
-    gate: Arc<dyn Gate>,
-    here: NodeId,
-    there: NodeId,
-    /// TCP delivers nothing past a gap, so one dropped message silences the connection for good.
-    cut: bool,
-}
-
-impl Passage {
-    pub fn new(gate: Arc<dyn Gate>, here: NodeId, there: NodeId) -> Passage {
-        Passage { gate, here, there, cut: false }
-    }
-
-    pub fn drops_outgoing(&mut self) -> bool {
-        self.cut |= !self.gate.passes(self.here, self.there);
-        self.cut
-    }
-
-    pub fn drops_incoming(&mut self) -> bool {
-        self.cut |= !self.gate.passes(self.there, self.here);
-        self.cut
     }
 }

@@ -11,7 +11,7 @@ use tokio_rustls::TlsStream;
 use super::{PeerTls, tls};
 use crate::NodeId;
 #[cfg(feature = "seams")]
-use crate::seams::Passage;
+use crate::gate::Passage;
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
