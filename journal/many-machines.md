@@ -4,6 +4,10 @@
 the leading querier killed. Larkspur's 400,000 hold 15 a minute, and not that with a tenth of the relays gone. The limit was how
 many datagrams each machine's network interface carries. We wanted 30 machines and then 1,000, and 25 were all that could be had.
 
+**These runs are of older code,** commits `963f53a` and `a2097a4`. Since then Larkspur has gone from three relay layers [to two](layers.md), large stores are
+[swept in parts](sweeps.md), and queriers [repeat less when the fleet is congested](when-to-stop.md#queued-or-lost). We meant to measure again,
+and could get no machines for it. So we do not know what the present code holds on many machines, or whether overload still feeds itself there.
+
 ## The setting
 
 Virtual machines on AMD EPYC hosts with other tenants. Five of 2 cores ran a querier each. Twenty (six of 8 cores, fourteen of 4)
@@ -58,7 +62,7 @@ dead. On 21 machines, 400,000 agents then took 6.2 M datagrams a question at 12 
 go first. Even so, under overload a queue is worse than a drop, because it spends the interface on waves whose time has passed: see
 the rows for 200,000.
 
-## What this says about the protocol
+## What this said about the protocol
 
 - **Overload feeds itself.** Once the network is full, repeats keep it full. After the failures at 400,000, traffic rose fourfold and
   had not come down when the run ended 70 s later. Too few questions were refused: at 50 a minute, 9 of 50, while 31 more were not verified.
