@@ -1,58 +1,91 @@
-# An independent audit
+# Two independent audits
 
 **The problem.** [The project's own check](checking.md) shares code with what it checks, and [the attack](attack.md) was made with the source in
 hand. Neither shows that the documents are true for someone who has only the documents.
 
 **The method.** Someone who had read none of the code listed what the five promises, the README and `docs/` say, and wrote a recorder and a
 checker in plain Python. They make their own inventory, and so know every true count. They use only `tallyproof-lab up` and `fault`, the API,
-`ask` and `verify`, and check signatures, ranks and counts from [protocol.md](../docs/protocol.md), which needed no correction. The two were
-kept out of the repository, so these exact runs cannot be repeated from it. [promises.md](../docs/promises.md) has the verdicts.
+`ask` and `verify`, and check evidence from [protocol.md](../docs/protocol.md), which needed no correction. A second person, who had not read
+the code either, reviewed both and audited the final commit. The two programs were kept out of the repository, so these exact runs cannot be
+repeated from it. [promises.md](../docs/promises.md) has the verdicts.
+
+## The first audit, at `c441173`
+
+1. **A repeat could silently get another answer.** Seven keys saved by the majority were repeated at an isolated querier, which said `suspect`, 0,
+   `saved: false`. The project's own rule forbade only two *saved* answers under a key. Since `007006f` such a querier refuses or warns.
+2. **Refusals at the ordinary rate.** 22 requests got a 429, with four to eight others in flight, and four of them while a verified answer was due.
+3. **`exact` can be one short.** At 20,000 agents on an earlier commit and a busy machine, 2 of 149 small counts were 89 for 90, with every path
+   alive. The documents allow it, since `exact` covers only the hosts that were heard.
+
+## What the second audit changed in the checker
+
+- It works out the three tests of the status, and checks the relay's signature and the bad witness in every proof. The first took both from `verify`.
+- A key that is taken with another question is now a violation. It had only been counted. So is an `asked_at` from before the request was sent.
+- Questions asked again after a failover now count among those due a verified answer. They had been left out.
+- It knows the new rules: a null `count`, `key_warning` and `only_if_saved`. It also holds `unheard_stores` against the faults.
+- The first audit's misses no longer depend on luck. Keys are repeated at every cut-off or returning querier, and at once at another. One querier is cut from its
+  peers but not from the fleet. The three bursts that drew 429s are played again, under the same faults, on top of the random arrivals.
+
+One rule is looser: a 503 from a querier that was started under 5 s before is counted apart, since it must catch up first. The final run had none.
+
+To see that it can fail, we planted eight violations in a record, one or more for each promise, and it reported them all. Run by mistake on
+an old build, it found the first audit's silent repeats again.
 
 ## The run
 
-Commit `c441173`, 400,000 agents and 3,000 relays on 32 cores, with 20% loss and 2% duplication. Other work at low priority took up to seven cores.
-Analysts came at random, 50 a minute, and raced and repeated under keys besides. Thirty other hosts came to match a much-asked question every 15 s.
-It was run once. Answers are listed by when they were asked, so a few straddle a change.
+Commit `9c7b5da`, 400,000 agents and 3,000 relays on 32 otherwise idle cores, with 20% loss, 2% duplication and a new seed. Analysts came at random, 50 a minute,
+and raced and repeated under keys besides. Thirty other hosts came to match a much-asked question every 15 s. Answers are listed by when they
+were asked, so a few straddle a change. Most refusals are of the repeats that were aimed at cut-off queriers.
 
-| From (s) | Faults | Verified | Suspect | Incomplete | Refused | Not saved |
-|--:|---|--:|--:|--:|--:|--:|
-| 0 | None | 41 | | | | |
-| 45 | A tenth of relays duplicate; a querier is killed | 24 | | | 2 | |
-| 80 | A tenth forge or replay; a querier is paused | 34 | | | 2 | |
-| 120 | A tenth are killed; two queriers return with an old and an empty disk | 36 | | | | |
-| 162 | A tenth stall or frame; two queriers are isolated | 25 | 10 | | | 10 |
-| 200 | Some relays flood, are paused, or are isolated with a querier | 28 | 8 | 2 | | 8 |
-| 235 | Droppers own every path to just over a fifth | 1 | 52 | | 6 | |
-| 295 | None | 15 | | | | |
-| 310 | `hide-matches` owns half | 18 | 15 | | 4 | |
-| 355 | Just over a fifth is offline | 2 | 20 | | 2 | |
-| 380 | Every top relay drops the highest ranks | 14 | 7 | | 6 | |
-| 405 | Two queriers die, then three, then all; two disks are emptied | 23 | | | | 1 |
-| 445 | A tenth lie in eight modes; queriers are killed in turn | 34 | | | | |
-| 495 | None | 21 | | | | |
+| From (s) | Faults | Verified | Suspect | Refused | Not saved |
+|--:|---|--:|--:|--:|--:|
+| 0 | None | 30 | | | |
+| 45 | A tenth of relays duplicate; a querier is killed; a burst | 34 | | | |
+| 80 | A tenth forge or replay; a querier is paused; two bursts | 49 | | 4 | |
+| 120 | A tenth are killed; two queriers return with an old and an empty disk | 29 | | | |
+| 162 | A tenth stall or frame; two queriers are isolated | 24 | 3 | 19 | 3 |
+| 200 | Some relays flood, are paused, or are isolated with a querier | 28 | 4 | 21 | 4 |
+| 235 | Droppers own every path to just over a fifth | 1 | 32 | | |
+| 275 | Top relays drop over a fifth | 5 | 14 | | |
+| 295 | None, and by chance no new question | | | | |
+| 310 | `hide-matches` owns half | 29 | 11 | | |
+| 355 | Just over a fifth is offline | 2 | 13 | | |
+| 380 | Every top relay drops the highest ranks; from 390, only rare questions | 7 | 30 | 3 | |
+| 420 | A querier hears the fleet, but not its peers | 39 | | 4 | 20 |
+| 452 | Two queriers die, then three, then all; two disks are emptied | 32 | | 1 | 1 |
+| 492 | A tenth lie in eight modes; queriers are killed in turn | 41 | | | |
+| 542 | None | 38 | | | |
 
-All 316 verified answers were within 15% of the truth.
+No answer was `incomplete`. Of 388 verified answers, 385 were within 15% of the truth. The others were 10 for 12 twice, and 25 for 30, behind `hide-matches`.
+
+The same seed was first run on `f292ee0`, and again only because the querier's code had changed. The verdicts were the same: 343 of 347 due answers,
+13 refusals for overload, and 9 warned repeats. There, 15 requests got a 503 from queriers that had just restarted.
 
 ## What it found
 
-1. **A repeat can get another answer.** Seven keys were saved by the majority, and then repeated at an isolated querier. It ran the question again
-   and said `suspect`, 0, `saved: false`, where the saved answer or a 503 was due. Nothing false was verified or saved. The project's own rule
-   forbids only two *saved* answers under a key, so it cannot see this. Not fixed at `c441173`. Refusing a key that cannot be looked up would fix it,
-   but a client that always sends keys would then get no count from a querier that reaches the fleet and not its peers.
-2. **Refusals at the ordinary rate.** 22 requests got a 429, four of them while a verified answer was due. Not fixed.
-3. **`exact` can be one short.** At 20,000 agents on an earlier commit and a busy machine, 2 of 149 small counts were 89 for 90, with every path
-   alive. One had the interval 89 to 89. The documents allow it, since `exact` covers only the hosts that were heard.
+Nothing false was verified, beyond what [the limits](../docs/threat-model.md#limits) allow, and nothing saved was lost or changed. None of these is fixed at `9c7b5da`.
+
+1. **A repeat can still get another count, but no longer silently.** It happened 12 times, unsaved and with a `key_warning`. Two keys were taken with another
+   question in the same way. That is a choice: refusing would give a client that always sends keys no count from a querier that reaches the fleet.
+2. **Bursts are still refused, though it takes more.** While a verified answer was due, a 429 took eight to ten others in flight. The first burst was
+   answered whole. The others came within 2 s of 300 relays turning hostile, and of a frozen querier waking, and lost four requests.
+3. **A cut-off querier can say "overloaded".** It did so to three repeats and two reused keys. "Ask again in a second" keeps a client at the wrong querier.
+4. **A querier that hears nobody lists every store as unheard,** and goes on doing so for some seconds after it rejoins. Five saved answers list stores that
+   had a path throughout, and one of those is `verified`, with six.
 
 ## Wrong guesses
 
 - *Stale answers.* The first trial listed hosts that no longer matched in 38 answers. Our file of new facts had named a host twice, the lab had
-  refused it, and we had carried on. It did show that the checker notices.
-- *Dropping the top ranks goes unflagged.* Seven of eleven such answers were verified. Six were samples that never reach those ranks, so nothing was hidden
-  from them, and we now count those apart. The seventh was a real escape. In 120 more rare questions at 20,000 agents, all were flagged.
+  refused it, and we had carried on.
+- *Dropping the top ranks goes unflagged.* In the first audit's trials, seven of eleven such answers were verified. Six were samples that never reach those ranks, so
+  nothing was hidden from them, and we count those apart. The seventh was a real escape. There was none in the second audit's 60.
 - *A frozen or isolated querier at the head of the list makes `ask` late.* It answered within 1.5 s, six times of six.
+- *A hidden fifth gets through.* In a rehearsal, 9 of 21 answers asked during the dropping were verified. They were still open when it ended, and the querier then heard the missing hosts.
+- *The recorder had stalled,* as no question came for 16 s. The seed's arrivals really have that gap.
 
 ## Not checked
 
-Enrolment, revocation, roles, backups, retention, real agents' facts, the limits on a question's cost, the console, `unheard_stores`, bursty loss,
-damaged or full disks, and power cuts. The status was compared with `verify` and with the faults, but its three tests were not worked out again.
-Nor were the relays' signatures inside proofs: we checked only that each convicted relay had been made to lie.
+Enrolment, revocation, roles, backups, retention, real agents' facts, the limits on a question's cost, the console, bursty loss, hostile agents, damaged or full
+disks, clock jumps and power cuts. Nor the secrecy of questions and verdicts, the registry's own signature, who is named without proof, or that every
+dark store is listed. `interval` was held against the truth and `verify`, but not worked out again. Requests to a querier that was dead or frozen
+at the time are not held to 5 s.
