@@ -40,8 +40,10 @@ export function chart(points) {
   };
   const marker = (point) => {
     const title = svg("title", `${clock(point.asked_at)}, ${point.status}: ${headline(point)}`);
-    const [across, up] = [x(point), y(point.count)];
-    if (point.count == null) return svg("path.gap", { d: `M${across},${TOP}V${BOTTOM}` }, title);
+    // When no host was heard there is no count, but there is an interval, and it is the whole fleet.
+    const hosts = point.count ?? point.interval?.[0];
+    const [across, up] = [x(point), y(hosts)];
+    if (hosts == null) return svg("path.gap", { d: `M${across},${TOP}V${BOTTOM}` }, title);
     if (isVerified(point))
       return svg("circle", { cx: across, cy: up, r: points.length > 100 ? 2 : 4 }, title);
     const whisker = `M${across},${y(point.interval[0])}V${y(point.interval[1])}`;
