@@ -30,6 +30,10 @@ The machine was badly overloaded throughout (load 100 to 1,000 on 32 cores), so 
 Once faults were mended, all five queriers were ready within 2.4 s. The run with 400,000 agents shows that the check works at that size, and
 little else: starved of CPU, 20 of its 45 answers were suspect. The seed fixes the schedule but not the timing, so no run repeats exactly.
 
+At `14d3344`, with seed 882764316, the first five rules held through 200 faults and 967 saved answers, and the sixth was broken: a querier died while it was paused.
+A stopped process runs no code, and it died in the second that the shell which had started the check in the background ended. We saw the same with a stopped `sleep`: it gets a hangup,
+and its running neighbour lives. So start a long check in the foreground, or under `setsid`.
+
 ## With power cuts
 
 Five virtual machines of one core had a querier each, and a sixth with six cores had the relays, 6,000 agents and the client

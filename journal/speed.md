@@ -4,20 +4,20 @@ At Larkspur the median wait is 0.71 s and a question costs 9.2 CPU-seconds. **Th
 the 600 questions a minute by half.** No run below had an answer that `bench` calls wrong.
 
 Every run had a 32-core EPYC virtual machine to itself and a fresh seed, with 20% loss and 20-30 ms on every link.
-Sharing and offload were on. The commit is `87cfeca`; the fixes in `acab147` came later and were not timed.
+Sharing and offload were on. The commit is `87cfeca`; the fixes in `acab147` came later, and have [one run of each kind](#the-final-code).
 No finished run is left out. With under 100 questions, p99 is simply the worst wait.
 [docs/lab.md](../docs/lab.md) says how each figure is taken.
 
 | Target | Measured | |
 |---|---|---|
-| p99 at most 1.0 s | 0.996, 1.085 and 0.906 s; 1.06 s over all 330 questions | **missed**, in one run of three |
-| At most 2 s with a tenth of the relays dead | 1.53 and 1.47 s | met, in two runs |
-| ... stalling | 1.48 and 1.50 s | met, in two runs |
-| ... flooding | 2.13 and 1.90 s, all verified | **missed**, in one run of two |
-| ... with the leading querier and 102 relays killed | 1.60 and 0.91 s | met, in two runs |
+| p99 at most 1.0 s | 0.996, 1.085 and 0.906 s; 1.218 s on the final code | **missed**, in two runs of four |
+| At most 2 s with a tenth of the relays dead | 1.53, 1.47 and 0.80 s | met |
+| ... stalling | 1.48, 1.50 and 2.09 s | **missed**, in one run of three |
+| ... flooding | 2.13, 1.90 and 2.60 s, all verified | **missed**, in two runs of three |
+| ... with the leading querier and 102 relays killed | 1.60, 0.91 and 0.78 s | met |
 | 600 a minute for 10 minutes, all within 5 s | 915 of 1,800 verified in 3 minutes, the rest refused. With 100,000 agents, 5,999 of 6,000 in 10 minutes | **missed** |
 | Flat memory under that load | 5.3 to 12.6 GB in 3 minutes. With 100,000 agents, 1.1 to 2.9 GB. Both still rising | **missed** |
-| A question that reaches every agent: 5 times the floor | 5.01 times, or 4.4 above idle, in one run | **missed**, narrowly |
+| A question that reaches every agent: 5 times the floor | 5.01 and 5.00 times, or 4.4 and 3.5 above idle | **missed**, narrowly |
 | The mix: an eighth of the baseline's CPU | A tenth, at 50,000 agents | met |
 | 100 ms of CPU a question at the querier | 123-127 ms, for all five together with their upkeep. The asking one was not measured apart | **not shown** |
 | 2 KB a question on an agent's link | 1.0 KB on average; the busiest agent 1.5-1.7 KB | met on the mix |
@@ -59,6 +59,22 @@ on an agent's link. In just the 10 s after runs 1 and 2 it used 0.5 cores, 72,00
 
 Two short runs warmed the machine, with five questions each: the worst wait was 1.03 s at Larkspur, and 0.39 s at 50,000 agents.
 
+## The final code
+
+One run of each at `3ed88cf`, in this order. Every answer was verified and saved. The host withheld about 4% of the CPU in the second.
+
+| Flags | Questions | Exact up to 100 | p50 | p90 | p99 | CPU-s a question |
+|---|--:|--:|--:|--:|--:|--:|
+| `--mix 40 --rate 30` (floor 2.87) | 10 | 10 of 10 | 0.77 s | 0.85 s | 1.09 s | 14.3 |
+| None | 110 | 44 of 46 | 0.76 s | 0.91 s | 1.22 s | 9.4 |
+| A tenth dead | 30 | 13 of 13 | 0.73 s | 0.78 s | 0.80 s | 10.0 |
+| A tenth stalling | 30 | 13 of 13 | 0.76 s | 1.45 s | 2.09 s | 12.8 |
+| A tenth flooding | 30 | 10 of 12 | 1.21 s | 1.99 s | 2.60 s | 25.8 |
+| A querier and 102 relays killed | 30 | 12 of 12 | 0.69 s | 0.77 s | 0.78 s | 9.3 |
+
+On a Xeon with 60,000 agents at 600 a minute, the median relay's own memory was 1.29 MB at first, then 1.57, 1.70, 1.85 and 1.96 MB after
+half a minute, two, four and six and a half. So nearly every relay grows, and ever more slowly. That fits buffers that keep their largest size, but we have not shown it.
+
 ## Against the earlier design
 
 `ae3bfc6` has three layers of relays and sweeps each store at once. It took turns with the runs above, but had only
@@ -99,7 +115,7 @@ Some of the gain is the lab's and not the protocol's: the floor fell from 7.4 to
 
     tallyproof-lab bench --questions 30 FLAGS
 
-Each has two runs, where we wanted three. All 240 answers were verified and saved.
+Each has two runs here, and a third [on the final code](#the-final-code). All 240 answers were verified and saved.
 
 | Flags | Within 15% | Exact up to 100 | p50 | p90 | Worst | CPU-s a question |
 |---|--:|--:|--:|--:|--:|--:|

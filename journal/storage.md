@@ -88,7 +88,7 @@ changing them cured it. Memory is therefore close to flat, but I have not shown 
 ### Faults under load
 
 We started `tallyproof ask` 1,200 times in two minutes, at random moments, and killed the leader five times, for 10 s each.
-The aim is that every question is saved within 5 s. **Only the last row met it,** with the final code and cores to spare. No run ended late, and nearly all misses were refusals as overload.
+The aim is that every question is saved within 5 s. **Only the last two rows met it,** with the final code and cores to spare. No run ended late, and nearly all misses were refusals as overload.
 
 | Commit | Agents | Cores | Saved | Refused | Slowest |
 |---|---|---|---|---|---|
@@ -99,6 +99,7 @@ The aim is that every question is saved within 5 s. **Only the last row met it,*
 | `5c8bdd4`: every 100 ms | 10,000 | 8, over half used by other work | 1,188 | 12 | 4.25 s |
 | the same | 2,000 | the same 8 | 1,120 | 80 | 4.41 s |
 | `e020862`: the window closes in steps | 10,000 | 24 of its own | **1,200** | 0 | 1.42 s |
+| `14d3344`, twice | 10,000 | 18 of its own | **1,200** and **1,200** | 0 | 1.52 s |
 
 In the first run one answer also came as not saved. A kill makes a burst, since its questions are asked again elsewhere, while the dead
 querier's still count as in flight. `ask` used to give up once all five had refused, with nearly all of its 5 s left. It now keeps
@@ -107,7 +108,7 @@ resumed on the same cores, and 41 answers were suspect or incomplete besides the
 the fifth kill.
 
 The run with no kills showed that the refusals were not the kills' fault alone. One late wave closed this fleet's window from 500 questions to eight, about as many as
-it has in flight. Now it takes three seconds of lateness to do that. The last row has both that change and quiet cores, so it does not say which mattered more.
+it has in flight. Now it takes three seconds of lateness to do that. Those two rows have both that change and quiet cores, so they do not say which mattered more.
 
 On earlier code, all 400 questions of this shorter test were verified and saved, the slowest in 2.10 s:
 
