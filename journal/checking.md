@@ -32,7 +32,7 @@ little else: starved of CPU, 20 of its 45 answers were suspect. The seed fixes t
 
 At `14d3344`, with seed 882764316, the first five rules held through 200 faults and 967 saved answers, and the sixth was broken: a querier died while it was paused.
 A stopped process runs no code, and it died in the second that the shell which had started the check in the background ended. We saw the same with a stopped `sleep`: it gets a hangup,
-and its running neighbour lives. So start a long check in the foreground, or under `setsid`.
+and its running neighbour lives. So start a long check in the foreground, or under `setsid`. Run once more that way, the same seed broke no rule.
 
 ## With power cuts
 
