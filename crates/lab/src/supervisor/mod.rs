@@ -61,12 +61,13 @@ pub(crate) fn run(dir: &Path, options: &Options) -> Result<()> {
     allow_many_files();
     let prepared = prepare::prepare(dir, options)?;
     let (sender, events) = mpsc::sync_channel(16);
+    let has_past = prepared.has_past;
     let control = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     // Until there are signal handlers, a signal ends us at once, and the kernel ends our children.
     let mut fleet = Fleet::start(prepared, control.local_addr()?)?;
     forward_signals(sender.clone())?;
 
-    let outcome = wait_until_ready(&mut fleet, &events).and_then(|ready| {
+    let outcome = wait_until_ready(&mut fleet, has_past, &events).and_then(|ready| {
         if !ready {
             return Ok(None);
         }
@@ -96,9 +97,10 @@ pub(crate) fn stop_when_stdin_closes() {
 }
 
 /// Returns false if told to stop first.
-fn wait_until_ready(fleet: &mut Fleet, events: &Receiver<Event>) -> Result<bool> {
+fn wait_until_ready(fleet: &mut Fleet, has_past: bool, events: &Receiver<Event>) -> Result<bool> {
     let (mut best, mut improved_at, mut told_at) = (usize::MAX, Instant::now(), Instant::now());
-    let mut has_excused = false;
+    // A new fleet has revoked nobody, and a large registry takes minutes over a lossy network.
+    let mut has_excused = !has_past;
     loop {
         fleet.refresh();
         let (agents, queriers) = fleet.unready()?;

@@ -28,6 +28,8 @@ pub(super) struct Prepared {
     pub setup: setup::Fleet,
     /// In order of agent ID.
     pub entries: Vec<Entry>,
+    /// Whether the directory held this fleet already.
+    pub has_past: bool,
     /// Keep other labs off our directory and our ports.
     pub claims: (File, ports::Claim),
 }
@@ -70,7 +72,9 @@ pub(super) fn prepare(dir: &Path, options: &Options) -> Result<Prepared> {
     let entries = hosts::load(&layout.fleet(), &plan, given)?;
 
     let fleet_key = plan.seed.key("fleet", 0);
-    let (registry, mut setup) = match setup::open_fleet(&layout.fleet())? {
+    let earlier = setup::open_fleet(&layout.fleet())?;
+    let has_past = earlier.is_some();
+    let (registry, mut setup) = match earlier {
         Some(setup) => (setup::first_registry(&setup)?, setup),
         None => {
             eprintln!("Making keys for {} agents, from seed {}", plan.agents, plan.seed.0);
@@ -85,7 +89,16 @@ pub(super) fn prepare(dir: &Path, options: &Options) -> Result<Prepared> {
         trust::derive_from_seed(&layout.fleet(), &plan, &mut setup)?;
     }
     create_missing_relays(&layout, &plan, &registry, &setup)?;
-    Ok(Prepared { layout, plan, fleet_key, registry, setup, entries, claims: (lock, ports) })
+    Ok(Prepared {
+        layout,
+        plan,
+        fleet_key,
+        registry,
+        setup,
+        entries,
+        has_past,
+        claims: (lock, ports),
+    })
 }
 
 fn lock(layout: &Layout) -> Result<File> {
