@@ -98,19 +98,23 @@ impl UdpLink {
         self.unsent
     }
 
+    /// Every datagram's first packet leaves before any second, since a full queue drops neighbours
+    /// together.
     pub fn send_all<'a>(&mut self, datagrams: impl IntoIterator<Item = Datagram<'a>>) {
+        let mut left: Vec<_> = datagrams.into_iter().filter(|it| it.copies > 0).collect();
         let (mut batch, mut deadline) = (Vec::new(), None);
-        for mut datagram in datagrams {
-            while datagram.copies > 0 {
+        while !left.is_empty() {
+            left.retain_mut(|datagram| {
                 let most = if datagram.bytes.is_empty() { 1 } else { self.copies_per_packet };
                 let copies = datagram.copies.min(most);
                 datagram.copies -= copies;
-                batch.push(Datagram { copies, ..datagram });
+                batch.push(Datagram { copies, ..*datagram });
                 if batch.len() == MAX_PACKETS_PER_SEND {
                     self.send_batch(&batch, &mut deadline);
                     batch.clear();
                 }
-            }
+                datagram.copies > 0
+            });
         }
         self.send_batch(&batch, &mut deadline);
     }

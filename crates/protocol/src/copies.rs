@@ -5,8 +5,10 @@
 /// 99 times in 100, and they fit in 2 KB.
 pub const TO_AGENT: u8 = 6;
 
-/// From an agent, over all its paths. Any one of three carries enough by itself.
-pub const FROM_AGENT: u8 = 12;
+/// From an agent, over all its paths: at once, and then in each of two echoes. Any one of three
+/// paths carries enough by itself.
+pub const FROM_AGENT: u8 = 9;
+pub const IN_ECHO: u8 = 3;
 
 /// Between relays, over all the child's paths. One datagram speaks for hundreds of agents.
 pub const BETWEEN_RELAYS: u8 = 12;

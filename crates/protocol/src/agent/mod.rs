@@ -3,7 +3,7 @@
 mod reader;
 mod uplink;
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use rand::{SeedableRng, rngs::SmallRng};
 use tallyproof_question::Host;
@@ -22,6 +22,10 @@ use crate::{
 };
 
 const MAX_OPEN_QUERIES: usize = 256;
+
+/// All of an agent's paths start on one link, whose queue may be full at the moment that it
+/// testifies. So a witness is sent again after each of these pauses.
+const ECHO_PAUSES: [Duration; 2] = [Duration::from_millis(15), Duration::from_millis(45)];
 
 pub struct Agent {
     uplinks: Vec<Uplink>,
@@ -47,6 +51,8 @@ struct OpenQuery {
     rounds: [Option<u8>; MAX_PATHS],
     /// With the round in which it was first sent.
     witness: Option<(u8, FromAgent)>,
+    /// When the witness is next sent again, and how many echoes it has had.
+    echo: Option<(Time, usize)>,
     scout_at: Option<Time>,
     /// Whether it has said that some relay is not delivering.
     has_complained: bool,
@@ -139,7 +145,10 @@ impl Agent {
             let verdict = reading.verdict_on(&self.host);
             if self.is_summoned(&reading, rank) | (verdict == Verdict::Match) {
                 let witness = self.testify(&reading, verdict, out);
-                self.open(now, heading, path).witness = Some((heading.round, witness));
+                let open = self.open(now, heading, path);
+                open.witness = Some((heading.round, witness));
+                open.echo = Some((now + ECHO_PAUSES[0], 0));
+                self.set_timer();
             }
         }
     }
@@ -198,6 +207,7 @@ impl Agent {
                 opened_at: now,
                 rounds,
                 witness: None,
+                echo: None,
                 scout_at: None,
                 has_complained: false,
             });
@@ -207,11 +217,22 @@ impl Agent {
 
     fn set_timer(&mut self) {
         let hellos = self.uplinks.iter().map(Uplink::hello_at);
-        self.wake_at = hellos.chain(self.open.iter().filter_map(|open| open.scout_at)).min();
+        let timers = self.open.iter().flat_map(|open| [open.scout_at, open.echo.map(|(at, _)| at)]);
+        self.wake_at = hellos.chain(timers.flatten()).min();
     }
 }
 
 impl OpenQuery {
+    fn echo_if_due(&mut self, now: Time, agent: AgentId, uplinks: &[Uplink], out: &mut Outbox) {
+        if let Some((_, witness)) = &self.witness
+            && let Some((_, done)) = self.echo.take_if(|(due, _)| *due <= now)
+        {
+            let copies = copies::per_path(copies::IN_ECHO, uplinks.len());
+            uplinks.iter().for_each(|uplink| uplink.send(agent, witness, copies, out));
+            self.echo = ECHO_PAUSES.get(done + 1).map(|&pause| (now + pause, done + 1));
+        }
+    }
+
     /// Tells the relays that have brought the query which ones have not.
     fn scout(&self, agent: AgentId, uplinks: &[Uplink], out: &mut Outbox) {
         let (brought, missing): (Vec<_>, Vec<_>) =
@@ -252,6 +273,7 @@ impl Node for Agent {
             uplink.say_hello(now, *agent, card.keepalive_s, &mut self.rng, out);
         }
         for open in &mut self.open {
+            open.echo_if_due(now, *agent, &self.uplinks, out);
             let is_due = open.scout_at.take_if(|due| *due <= now).is_some();
             if is_due && open.rounds[..self.uplinks.len()].contains(&None) {
                 open.has_complained = true;

@@ -32,6 +32,9 @@ pub struct Part {
     /// Apart from their links, because a narrow wave ranks them all and sends to few.
     pub agents: Vec<AgentId>,
     links: Vec<Link>,
+    /// Where this relay starts asking. Its fellows start elsewhere, so that a store's link, if it
+    /// overflows for a moment, does not lose all that was sent to the same agents.
+    pub first: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -58,6 +61,7 @@ impl Stores {
         for served in &chart.stores {
             let size = served.agents.len().max(1);
             let part_size = size.div_ceil(size.div_ceil(MAX_AGENTS_PER_PART));
+            let place = served.relays.iter().position(|&r| r == chart.relay).unwrap_or(0);
             for (number, agents) in (0..).zip(served.agents.chunks(part_size)) {
                 let at = self.parts.len();
                 self.places.extend(agents.iter().zip(0..).map(|(&agent, n)| (agent, (at, n))));
@@ -69,6 +73,7 @@ impl Stores {
                         .copied()
                         .filter(|&r| r != chart.relay)
                         .collect(),
+                    first: agents.len() * place / served.relays.len().max(1),
                     agents: agents.to_vec(),
                     links: agents.iter().map(|agent| known(agent).unwrap_or_default()).collect(),
                 });

@@ -78,7 +78,8 @@ pub fn ask(now: Time, parts: &[Part], sweeps: &mut [&mut Sweep], out: &mut Outbo
 
 fn ask_part(part: &Part, plans: &[Plan<'_>], out: &mut Outbox) {
     let mut waves = Vec::new();
-    for (at, &agent) in part.agents.iter().enumerate() {
+    for at in (part.first..part.agents.len()).chain(0..part.first) {
+        let agent = part.agents[at];
         let mut send = |mut waves: &[&[u8]], copies, scout| {
             while !waves.is_empty()
                 && let Some((address, cookie)) = part.route(at)
