@@ -7,6 +7,7 @@ mod hearing;
 mod inquiry;
 mod lookout;
 mod note;
+mod overrun;
 mod pace;
 mod peers;
 mod progress;
@@ -268,6 +269,7 @@ impl Querier {
         notes.extend(pace.congestion(progress).map(Note::Admission));
         notes.push(self.in_flight_note());
         notes.extend(pace.passing_silence(progress).map(Note::PassingSilence));
+        notes.extend(pace.sweep_loss(progress).map(Note::SweepLoss));
         let silence = pace.lasting_silence(progress);
         self.share(now, &notes, out);
         if let Some(share) = silence {

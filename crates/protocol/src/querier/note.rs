@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId, StoreId};
 use tallyproof_sketch::Cutoff;
 
+use super::overrun::SweepLoss;
+
 /// The most IDs in one note, so that it fits a datagram.
 pub const IDS_PER_NOTE: usize = 200;
 
@@ -17,9 +19,11 @@ pub enum Note {
     Relays(RelayNote),
     /// How long a sweep of the fleet has just queued.
     SweepLag(Duration),
+
     /// The share of a sweep's calls that came in only when they were asked again.
     PassingSilence(f32),
     Admission(AdmissionNote),
+    SweepLoss(SweepLoss),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

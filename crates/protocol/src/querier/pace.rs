@@ -9,6 +9,7 @@ use tallyproof_sketch::Cutoff;
 
 use super::{
     note::AdmissionNote,
+    overrun::SweepLoss,
     progress::Progress,
     repeats::Repeats,
     silence::Silence,
@@ -66,7 +67,7 @@ pub struct Pace {
     deadline: Time,
     round_trip: Option<Duration>,
     wave: WaveClock,
-    repeats: Repeats,
+    repeats: Option<Repeats>,
     /// Whether the answer would have been suspect at the last step, and until when it last was.
     was_alarmed: bool,
     last_alarmed_at: Time,
@@ -86,7 +87,7 @@ impl Pace {
             deadline: now + budget,
             round_trip: None,
             wave: WaveClock::new(now, Duration::ZERO),
-            repeats: Repeats::default(),
+            repeats: None,
             was_alarmed: true,
             last_alarmed_at: now,
             straggler_lag: None,
@@ -95,7 +96,7 @@ impl Pace {
 
     /// A wave is not spread so thin that it has too little time to come back.
     pub fn begin_wave(&mut self, now: Time, period: Duration) {
-        self.wave = WaveClock::new(now, period.min((self.deadline - now) / 2));
+        self.wave = WaveClock::new(now, period.min((self.deadline - now) * 2 / 3));
     }
 
     pub fn period(&self) -> Duration {
@@ -117,7 +118,7 @@ impl Pace {
 
     /// The share of the fleet that the latest wave asks.
     pub fn share_asked(&self) -> f64 {
-        let skipped = self.narrower.filter(|_| !self.repeats.any());
+        let skipped = self.narrower.filter(|_| self.repeats.is_none());
         self.width.share() - skipped.map_or(0.0, Cutoff::share)
     }
 
@@ -141,28 +142,38 @@ impl Pace {
     /// that was let go unchallenged must not count, or each loss would excuse a greater one.
     pub fn lasting_silence(&self, progress: &Progress) -> Option<f64> {
         let share = progress.missing.saturating_sub(1) as f64 / progress.summoned.max(1) as f64;
-        let is_telling = self.repeats.any() || share < self.silence.lasting / 4.0;
+        let is_telling = self.repeats.is_some() || share < self.silence.lasting / 4.0;
         (is_telling && !progress.is_alarming && !self.has_straggled()).then_some(share)
     }
 
     /// The share of calls that only a repeat brought in, if this query shows it.
     pub fn passing_silence(&self, progress: &Progress) -> Option<f32> {
-        let recovered = self.repeats.recovered(progress);
+        let recovered = self.repeats.as_ref().and_then(|repeats| repeats.recovered(progress));
         let may_be_late = progress.is_congested || self.has_straggled();
         (self.width == Cutoff::ALL && self.every_path && !progress.is_alarming && !may_be_late)
-            .then_some(recovered as f32 / progress.summoned.max(1) as f32)
+            .then_some(recovered.unwrap_or(0.0))
+    }
+
+    /// What a sweep of the whole fleet lost at first, if this query shows it.
+    pub fn sweep_loss(&self, progress: &Progress) -> Option<SweepLoss> {
+        let (share, period) = match &self.repeats {
+            Some(repeats) => (repeats.recovered(progress)?, repeats.first_period),
+            None => self.has_usual_silence(progress).then_some((0.0, self.wave.period))?,
+        };
+        (self.width == Cutoff::ALL && !self.has_straggled()).then_some(SweepLoss { share, period })
     }
 
     /// Whether an exact count has been asked for less often than has lately been needed.
     fn needs_another_asking(&self, now: Time, progress: &Progress) -> bool {
         let has_time = self.deadline - now > now - self.asked_at;
         let is_affordable = has_time && !progress.is_congested && !self.has_straggled();
-        let may_be_short = self.silence.may_hide_one_of(progress.matches, self.repeats.sendings());
+        let sendings = self.repeats.as_ref().map_or(1, Repeats::sendings);
+        let may_be_short = self.silence.may_hide_one_of(progress.matches, sendings);
         !progress.is_full && is_affordable && may_be_short
     }
 
     fn can_time(&self, progress: &Progress) -> bool {
-        !self.repeats.any() && progress.newly_summoned >= CALLS_TO_TIME_BY
+        self.repeats.is_none() && progress.newly_summoned >= CALLS_TO_TIME_BY
     }
 
     pub fn step(&mut self, now: Time, progress: &Progress, tempo: &Tempo) -> Step {
@@ -176,7 +187,7 @@ impl Pace {
             // Repeats that came back on time show loss, and no queue with more in it.
             let is_arriving = !self.has_usual_silence(progress)
                 && now - self.last_alarmed_at < STILL_ARRIVING
-                && (self.has_straggled() || !self.repeats.any());
+                && (self.has_straggled() || self.repeats.is_none());
             return Step::Finish { complete: progress.is_full || (is_wide_enough && !is_arriving) };
         }
         if arrived >= BULK {
@@ -227,7 +238,7 @@ impl Pace {
 
     /// Rivals share the pace, so that together they stay well inside a relay's allowance.
     fn insist_at(&self, progress: &Progress, queueing: Duration) -> Option<Time> {
-        let insist_until = self.repeats.first_at()? + SHORTEST_INSISTENCE;
+        let insist_until = self.repeats.as_ref()?.first_at + SHORTEST_INSISTENCE;
         let until = self.last_hope().max(insist_until).min(self.deadline);
         let due = self.wave.sent_at + INSIST_GAP * (1 + progress.rivals) + queueing;
         let is_cheap = self.registered <= SMALL_FLEET && progress.rivals <= FEW_RIVALS;
@@ -259,7 +270,7 @@ impl Pace {
             let scouts_done = self.asked_at + SCOUT_PATIENCE + round_trip * 3 / 2 + SHORT_LULL;
             settled_at = settled_at.max(scouts_done);
         }
-        if !self.can_time(progress) && !self.repeats.any() {
+        if !self.can_time(progress) && self.repeats.is_none() {
             settled_at = settled_at.max(self.wave.swept_at() + round_trip + 2 * SHORT_LULL);
         }
         settled_at
@@ -272,7 +283,7 @@ impl Pace {
         let hope_ends = self.wave.hope_ends(round_trip + slack);
 
         // A relay that trickles must not put off a repeat that has good hope of helping.
-        let is_promising = !self.repeats.any() || !progress.is_alarming;
+        let is_promising = self.repeats.is_none() || !progress.is_alarming;
         let may_help = !self.every_path || (is_promising && progress.rivals <= FEW_RIVALS);
         if !may_help || progress.is_congested {
             return hope_ends;
@@ -300,12 +311,12 @@ impl Pace {
         let finding = finding.cautious();
         (self.narrower, self.width) = (Some(self.width), finding.next_after(self.width));
         self.every_path |= self.width == Cutoff::ALL && finding.may_be_exact();
-        self.repeats = Repeats::default();
+        self.repeats = None;
         Step::Widen
     }
 
     fn repeat_or_give_up(&mut self, now: Time, progress: &Progress) -> Step {
-        if self.repeats.take_chance(progress) {
+        if self.repeats.as_mut().is_none_or(|repeats| repeats.take_chance(progress)) {
             return self.repeat(now, progress);
         }
         if progress.is_alarming && now < self.last_hope() {
@@ -315,7 +326,12 @@ impl Pace {
     }
 
     fn repeat(&mut self, now: Time, progress: &Progress) -> Step {
-        self.repeats.add(now, progress, self.every_path);
+        match &mut self.repeats {
+            Some(repeats) => repeats.add(progress),
+            None => {
+                self.repeats = Some(Repeats::new(now, progress, self.wave.period, self.every_path))
+            }
+        }
         self.every_path = true;
         Step::Repeat
     }

@@ -7,13 +7,19 @@
 
 use std::time::Duration;
 
-use super::note::{AdmissionNote, Note};
+use super::{
+    note::{AdmissionNote, Note},
+    overrun::{Overrun, SweepLoss},
+};
 
 /// A wave that asks less of the fleet than this goes out at once.
 const WIDE: f64 = 0.05;
 
 /// A wave that asks this much gets the whole period, and shows whether that was enough.
 const TELLING: f64 = 0.6;
+
+/// On a network that a sweep all but fills, a narrower wave goes at this share of a sweep's rate.
+const BESIDE_A_SWEEP: f64 = 0.3;
 
 /// Until waves have been timed, each agent is allowed this long.
 const FIRST_PERIOD_PER_AGENT: Duration = Duration::from_micros(1);
@@ -36,7 +42,9 @@ const LARGEST_STEP: Duration = Duration::from_millis(40);
 const SHRINK: f64 = 0.995;
 
 pub struct Tempo {
+    /// What the relays need. The network may need longer.
     pub period: Duration,
+    overrun: Overrun,
     fastest_round_trip: Option<Duration>,
 }
 
@@ -51,7 +59,7 @@ pub struct Timing {
 impl Tempo {
     pub fn new(registered: u32) -> Self {
         let period = (FIRST_PERIOD_PER_AGENT * registered).min(LONGEST_FIRST_PERIOD);
-        Self { period, fastest_round_trip: None }
+        Self { period, overrun: Overrun::new(registered), fastest_round_trip: None }
     }
 
     pub fn fastest_round_trip(&self) -> Option<Duration> {
@@ -62,7 +70,9 @@ impl Tempo {
     pub fn period_for(&self, share: f64, in_flight: f64) -> Duration {
         let stretch = 1.0 + STRETCH * (in_flight - UNCROWDED).max(0.0);
         let whole = self.period.mul_f64(stretch).min(LONGEST_PERIOD);
-        if share < WIDE { Duration::ZERO } else { whole.mul_f64((share / TELLING).min(1.0)) }
+        let for_relays = whole.mul_f64((share / TELLING).min(1.0));
+        let for_network = self.overrun.least_period.mul_f64((share / BESIDE_A_SWEEP).min(1.0));
+        if share < WIDE { Duration::ZERO } else { for_relays.max(for_network) }
     }
 
     pub fn notes(&mut self, timing: &Timing) -> Vec<Note> {
@@ -78,7 +88,11 @@ impl Tempo {
         sweep.into_iter().chain([Note::Admission(AdmissionNote::Lag(lag))]).collect()
     }
 
-    pub fn apply(&mut self, sweep_lag: Duration) {
+    pub fn learn_loss(&mut self, loss: SweepLoss) {
+        self.overrun.apply(loss, self.period_for(1.0, 1.0));
+    }
+
+    pub fn learn_lag(&mut self, sweep_lag: Duration) {
         let step = sweep_lag.saturating_sub(HARMLESS_LAG).mul_f64(GROWTH).min(LARGEST_STEP);
         self.period = (self.period.mul_f64(SHRINK) + step).min(LONGEST_LEARNED_PERIOD);
     }
@@ -100,7 +114,7 @@ mod tests {
             if let Note::SweepLag(lag) =
                 tempo.notes(&Timing { share_asked: 1.0, period, took, ..narrow })[0]
             {
-                tempo.apply(lag);
+                tempo.learn_lag(lag);
             }
         }
         tempo.period.as_millis()
