@@ -94,9 +94,13 @@ impl Pace {
         }
     }
 
-    /// A wave is not spread so thin that it has too little time to come back.
     pub fn begin_wave(&mut self, now: Time, period: Duration) {
-        self.wave = WaveClock::new(now, period.min((self.deadline - now) * 2 / 3));
+        self.wave = WaveClock::new(now, period.min(self.longest_period(now)));
+    }
+
+    /// A wave is not spread so thin that it has too little time to come back.
+    fn longest_period(&self, now: Time) -> Duration {
+        (self.deadline - now) * 3 / 4
     }
 
     pub fn period(&self) -> Duration {
@@ -142,7 +146,10 @@ impl Pace {
     /// that was let go unchallenged must not count, or each loss would excuse a greater one.
     pub fn lasting_silence(&self, progress: &Progress) -> Option<f64> {
         let share = progress.missing.saturating_sub(1) as f64 / progress.summoned.max(1) as f64;
-        let is_telling = self.repeats.is_some() || share < self.silence.lasting / 4.0;
+        let is_telling = match &self.repeats {
+            Some(repeats) => repeats.is_vain(progress) || share < self.silence.lasting,
+            None => share < self.silence.lasting / 4.0,
+        };
         (is_telling && !progress.is_alarming && !self.has_straggled()).then_some(share)
     }
 
@@ -184,11 +191,8 @@ impl Pace {
         }
         if now >= self.deadline {
             // A sample can do without its stragglers, but they may hold most of an exact count.
-            // Repeats that came back on time show loss, and no queue with more in it.
-            let is_arriving = !self.has_usual_silence(progress)
-                && now - self.last_alarmed_at < STILL_ARRIVING
-                && (self.has_straggled() || self.repeats.is_none());
-            return Step::Finish { complete: progress.is_full || (is_wide_enough && !is_arriving) };
+            let is_whole = is_wide_enough && !self.is_cut_short(now, progress);
+            return Step::Finish { complete: progress.is_full || is_whole };
         }
         if arrived >= BULK {
             // After a repeat there is no telling which sending is being answered.
@@ -231,9 +235,21 @@ impl Pace {
         } else if progress.is_congested && progress.is_full && !progress.is_alarming {
             // A sample has little to gain from a repeat, and the other questions much to lose.
             Step::Finish { complete: true }
+        } else if self.longest_period(now) < tempo.least_period_for(self.width.share()) {
+            // Squeezed into the time that is left, a repeat would crush itself and the others.
+            Step::WaitUntil(self.deadline)
         } else {
             self.repeat_or_give_up(now, progress)
         }
+    }
+
+    /// At the deadline, whether more time would have brought in more.
+    fn is_cut_short(&self, now: Time, progress: &Progress) -> bool {
+        // Repeats that came back on time show loss, and no queue with more in it.
+        let is_queued = now - self.last_alarmed_at < STILL_ARRIVING
+            && (self.has_straggled() || self.repeats.is_none());
+        let is_mending = self.repeats.as_ref().is_some_and(|repeats| repeats.is_mending(progress));
+        !self.has_usual_silence(progress) && (is_queued || is_mending)
     }
 
     /// Rivals share the pace, so that together they stay well inside a relay's allowance.

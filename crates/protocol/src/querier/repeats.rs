@@ -15,6 +15,8 @@ pub struct Repeats {
     /// How many were missing after that sending, if it took every path.
     missing_at_first: Option<usize>,
     missing_at_last: usize,
+    /// Whether that sending lost enough for the answer to be suspect.
+    began_alarmed: bool,
     count: u8,
     /// Those that brought in nothing.
     vain: u8,
@@ -27,6 +29,7 @@ impl Repeats {
             first_period: period,
             missing_at_first: was_on_every_path.then_some(progress.missing),
             missing_at_last: progress.missing,
+            began_alarmed: progress.is_alarming,
             count: 1,
             vain: 0,
         }
@@ -47,9 +50,19 @@ impl Repeats {
         Some(recovered as f32 / progress.summoned.max(1) as f32)
     }
 
+    /// Whether the last one has brought in nothing, so that what is missing will stay so.
+    pub fn is_vain(&self, progress: &Progress) -> bool {
+        progress.missing >= self.missing_at_last
+    }
+
+    /// Whether a heavy loss was still being made good.
+    pub fn is_mending(&self, progress: &Progress) -> bool {
+        self.began_alarmed && !self.is_vain(progress)
+    }
+
     /// Whether there is hope in one more. If so, the last is counted if it was in vain.
     pub fn take_chance(&mut self, progress: &Progress) -> bool {
-        let vain = self.vain + u8::from(progress.missing >= self.missing_at_last);
+        let vain = self.vain + u8::from(self.is_vain(progress));
         let has_hope = vain < if progress.is_alarming { VAIN_REPEATS_WHEN_ALARMED } else { 1 };
         if has_hope {
             self.vain = vain;

@@ -21,6 +21,9 @@ const TELLING: f64 = 0.6;
 /// On a network that a sweep all but fills, a narrower wave goes at this share of a sweep's rate.
 const BESIDE_A_SWEEP: f64 = 0.3;
 
+/// A wave that is short of time may take this share of the period that the network needs.
+const MOST_HURRY: f64 = 0.7;
+
 /// Until waves have been timed, each agent is allowed this long.
 const FIRST_PERIOD_PER_AGENT: Duration = Duration::from_micros(1);
 const LONGEST_FIRST_PERIOD: Duration = Duration::from_millis(400);
@@ -71,8 +74,16 @@ impl Tempo {
         let stretch = 1.0 + STRETCH * (in_flight - UNCROWDED).max(0.0);
         let whole = self.period.mul_f64(stretch).min(LONGEST_PERIOD);
         let for_relays = whole.mul_f64((share / TELLING).min(1.0));
-        let for_network = self.overrun.least_period.mul_f64((share / BESIDE_A_SWEEP).min(1.0));
-        if share < WIDE { Duration::ZERO } else { for_relays.max(for_network) }
+        if share < WIDE { Duration::ZERO } else { for_relays.max(self.for_network(share)) }
+    }
+
+    /// Any faster, and a wave that asks this `share` would lose more than it brought in.
+    pub fn least_period_for(&self, share: f64) -> Duration {
+        self.for_network(share).mul_f64(MOST_HURRY)
+    }
+
+    fn for_network(&self, share: f64) -> Duration {
+        self.overrun.least_period.mul_f64((share / BESIDE_A_SWEEP).min(1.0))
     }
 
     pub fn notes(&mut self, timing: &Timing) -> Vec<Note> {
