@@ -167,6 +167,7 @@ impl Inquiry {
         let progress = Progress {
             rivals,
             is_congested,
+            has_open_doubt: self.look.has_open_doubt(&self.collection),
             ..self.collection.progress(self.pace.width, self.pace.narrower)
         };
         let timing = self.pace.take_timing(now, &progress);

@@ -216,7 +216,7 @@ impl Pace {
             return if now < due { Step::WaitUntil(due) } else { self.repeat(now, progress) };
         }
 
-        let is_all_in = !progress.is_alarming && self.has_usual_silence(progress);
+        let is_all_in = !progress.is_worrying() && self.has_usual_silence(progress);
         let settled_at = self.settled_at(now, progress, is_all_in, tempo);
         if now < settled_at {
             return Step::WaitUntil(settled_at.min(self.deadline));
@@ -258,7 +258,7 @@ impl Pace {
         let until = self.last_hope().max(insist_until).min(self.deadline);
         let due = self.wave.sent_at + INSIST_GAP * (1 + progress.rivals) + queueing;
         let is_cheap = self.registered <= SMALL_FLEET && progress.rivals <= FEW_RIVALS;
-        (progress.is_alarming && is_cheap && due < until).then_some(due)
+        (progress.is_worrying() && is_cheap && due < until).then_some(due)
     }
 
     fn last_hope(&self) -> Time {

@@ -14,6 +14,8 @@ pub struct Progress {
     pub is_full: bool,
     /// Whether the answer would be suspect.
     pub is_alarming: bool,
+    /// Whether a store would be listed as unheard, or be nearer to it.
+    pub has_open_doubt: bool,
     /// When any witness last came in.
     pub last_news_at: Time,
     /// How many other queries this querier has in hand.
@@ -23,6 +25,11 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// Whether something is missing that should not be let go without asking again.
+    pub fn is_worrying(&self) -> bool {
+        self.is_alarming || self.has_open_doubt
+    }
+
     /// The share of the latest wave's calls that are in.
     pub fn arrived(&self) -> f64 {
         1.0 - self.newly_missing as f64 / self.newly_summoned.max(1) as f64
