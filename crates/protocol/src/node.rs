@@ -7,6 +7,10 @@ use std::{
 /// Small enough to cross any path without being split.
 pub const MAX_DATAGRAM_BYTES: usize = 1200;
 
+/// An outbox keeps room for one full datagram to each agent in a part of a store, and gives back
+/// what a rare crush took beyond that.
+const KEPT_BYTES: usize = 320 << 10;
+
 /// A driver hands over all the datagrams that are waiting, then calls `wake` if it is due, then
 /// sends the outbox. A node leaves work for `wake` when doing it in bulk is cheaper.
 pub trait Node {
@@ -95,6 +99,7 @@ impl Outbox {
 
     pub fn clear(&mut self) {
         self.bytes.clear();
+        self.bytes.shrink_to(KEPT_BYTES);
         self.entries.clear();
     }
 }

@@ -1,5 +1,5 @@
 //! Datagrams that have arrived and are not yet due: a timing wheel with a slot for each
-//! tick, whose buffers are used again and again.
+//! tick. It keeps no spare buffers, or each of thousands of nodes would keep those of its worst moment.
 
 use std::{collections::VecDeque, net::SocketAddr, ops::Range};
 
@@ -16,7 +16,7 @@ pub(super) struct Hold {
     /// In order of arrival. The first has the number `first_page`.
     pages: VecDeque<Page>,
     first_page: u32,
-    spare_pages: Vec<Page>,
+
     /// Where the latest datagram is in the last page. Its copies usually follow it.
     latest: Range<usize>,
 }
@@ -63,18 +63,17 @@ impl Hold {
     /// Hands over everything that is due by `now_tick`.
     pub fn release(&mut self, now_tick: u64, mut each: impl FnMut(SocketAddr, &[u8])) {
         while self.held > 0 && self.first_tick <= now_tick {
-            self.held -= self.slots[0].len();
-            for Held { from, page, start, len } in self.slots[0].drain(..) {
+            let slot = self.slots.pop_front().unwrap_or_default();
+            self.held -= slot.len();
+            for Held { from, page, start, len } in slot {
                 let page = &self.pages[page.wrapping_sub(self.first_page) as usize];
                 each(from, &page.bytes[usize::from(start)..][..usize::from(len)]);
             }
-            self.slots.rotate_left(1);
+
             self.first_tick += 1;
         }
-        while let Some(page) = self.pages.pop_front_if(|page| page.last_due_tick < self.first_tick)
-        {
+        while self.pages.pop_front_if(|page| page.last_due_tick < self.first_tick).is_some() {
             self.first_page = self.first_page.wrapping_add(1);
-            self.spare_pages.push(page);
         }
     }
 
@@ -87,10 +86,7 @@ impl Hold {
             if self.pages.len() == MAX_PAGES {
                 return None;
             }
-            let spare = self.spare_pages.pop().map(|page| page.bytes);
-            let mut bytes = spare.unwrap_or_else(|| Vec::with_capacity(PAGE_BYTES));
-            bytes.clear();
-            self.pages.push_back(Page { bytes, last_due_tick: 0 });
+            self.pages.push_back(Page { bytes: Vec::with_capacity(PAGE_BYTES), last_due_tick: 0 });
         }
         let page = self.pages.back_mut()?;
         self.latest = page.bytes.len()..page.bytes.len() + bytes.len();

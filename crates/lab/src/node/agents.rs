@@ -20,6 +20,7 @@ use crate::{hostile::CorruptibleAgent, link::LossyLink, meter::Flow};
 /// So nothing is lost even if we get no CPU during a whole sweep of the fleet.
 const BUFFER_BYTES_PER_AGENT: usize = 16 << 10;
 const MAX_SOCKETS: usize = 200;
+const SPARE_OUTBOXES: usize = 256;
 const NEVER: Time = Time { micros: u64::MAX };
 
 pub(super) fn run(agents: usize, listen: IpAddr, sharing: bool, wiring: Wiring) -> Result<()> {
@@ -149,6 +150,7 @@ impl Crowd {
             send(*seat, outbox);
             outbox.clear();
         }
+        self.outboxes.truncate(SPARE_OUTBOXES);
     }
 
     fn obey(&mut self, order: Order) -> Result<()> {

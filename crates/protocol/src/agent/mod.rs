@@ -122,6 +122,7 @@ impl Agent {
     fn take_wave(&mut self, now: Time, path: usize, ask: Ask, bytes: &[u8], out: &mut Outbox) {
         let Some(heading) = Heading::of(bytes) else { return };
         self.open.retain(|open| now - open.opened_at < QUERY_LIFETIME);
+        self.open.shrink_to_fit();
         self.note_delivery(heading, path, out);
         if !self.answered.is_new(heading.serial) {
             return;
