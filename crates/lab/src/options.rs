@@ -66,10 +66,6 @@ pub struct Options {
     /// Keep relays and agents off the queriers' machines, however few others there are
     #[arg(long, requires = "machines")]
     pub queriers_apart: bool,
-    /// Have this machine's relays send their agents no more datagrams than this in all. Use it if
-    /// their bursts overrun the network interface that they share
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1000..))]
-    pub asks_per_s: Option<u32>,
     /// Use ports from here up [default: any that are free, or 7168 with --machines]
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
     pub first_port: Option<u16>,

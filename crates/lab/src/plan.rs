@@ -33,7 +33,6 @@ pub struct Plan {
     pub seed: Seed,
     pub weather: Weather,
     pub sharing: bool,
-    pub asks_per_s: Option<u32>,
     pub machines: Vec<IpAddr>,
     /// Which of them this is.
     pub machine: usize,
@@ -57,7 +56,6 @@ impl Plan {
             seed: options.seed.map_or_else(Seed::fresh, Seed),
             weather: Weather::LARKSPUR,
             sharing: true,
-            asks_per_s: None,
             machines: resolve(&options.machines)?,
             machine: options.machine.unwrap_or(0),
             queriers_apart: options.queriers_apart,
@@ -120,7 +118,6 @@ impl Plan {
             offload: !options.no_offload,
         };
         self.sharing = !options.no_sharing;
-        self.asks_per_s = options.asks_per_s;
         Ok(())
     }
 

@@ -119,9 +119,6 @@ impl Report {
         if weather.burst_ms > 0 {
             write!(f, ", in bursts of {} ms", weather.burst_ms)?;
         }
-        if let Some(rate) = self.plan.asks_per_s {
-            write!(f, ", at most {rate} asks/s from a machine")?;
-        }
         if let Some(share) = self.costs.dropped_share {
             write!(f, "; really dropped {:.2}%", share * 100.0)?;
         }

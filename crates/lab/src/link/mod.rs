@@ -4,7 +4,6 @@
 //! from the kernel's timestamp, so that a sender needs no timer and copies can travel together.
 
 mod hold;
-mod pacer;
 mod weather;
 
 use std::{
@@ -18,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use tallyproof_net::UdpLink;
 use tallyproof_protocol::{Datagram, Outbox, addressee};
 
+pub use self::weather::Weather;
 use self::{hold::Hold, weather::Dice};
-pub use self::{pacer::Paced, weather::Weather};
 use crate::meter::{Flow, Traffic};
 
 /// A socket with less might overflow if it were left unread for the length of the delay.

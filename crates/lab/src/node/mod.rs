@@ -29,7 +29,7 @@ pub fn run() -> Result<()> {
     }
     match job {
         Job::Querier { config, addresses } => querier::run(&config, addresses, wiring),
-        Job::Relay { config, asks_per_s } => relay::run(&config, asks_per_s, wiring),
+        Job::Relay { config } => relay::run(&config, wiring),
         Job::Agents { agents, listen, sharing } => agents::run(agents, listen, sharing, wiring),
     }
 }

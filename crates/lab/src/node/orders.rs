@@ -37,7 +37,6 @@ pub enum Job {
     },
     Relay {
         config: PathBuf,
-        asks_per_s: Option<u32>,
     },
     /// An [`Enrolment`] for each agent follows, in order of ID.
     Agents {

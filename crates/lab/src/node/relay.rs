@@ -7,18 +7,16 @@ use tallyproof_registry::SecretKey;
 
 use super::{Wiring, manners};
 use crate::hostile::{DEFAULT_FLOOD_MBIT_S, Hostile, Mode};
-use crate::link::Paced;
 
-pub(super) fn run(config: &Path, asks_per_s: Option<u32>, wiring: Wiring) -> Result<()> {
+pub(super) fn run(config: &Path, wiring: Wiring) -> Result<()> {
     let config = RelayConfig::load(config)?;
     let ordered = &Cell::new(None);
     tallyproof::relay::run(
         config,
         |socket| {
-            let link = wiring.wrap(socket, |faults| {
+            wiring.wrap(socket, |faults| {
                 ordered.set(faults.hostile.map(|mode| (mode, faults.flood_mbit_s)))
-            });
-            Paced::new(link, asks_per_s)
+            })
         },
         |relay, key, _| {
             manners::share_for(relay.chart().stores.iter().map(|store| store.agents.len()).sum());

@@ -214,31 +214,15 @@ fn nodes(Prepared { layout, plan, registry, setup, .. }: &Prepared) -> Vec<Proce
         let job = Job::Querier { config: config.clone(), addresses: addresses.clone() };
         (&querier.name, querier.address, job)
     });
-    let relays = registry.relays.iter().zip(paces(plan, registry)).map(|(relay, asks_per_s)| {
+    let relays = registry.relays.iter().map(|relay| {
         let config = layout.relay(&relay.name).join("relay.toml");
-        (&relay.name, relay.address, Job::Relay { config, asks_per_s })
+        (&relay.name, relay.address, Job::Relay { config })
     });
     let process = |(name, address, job): (&String, SocketAddr, Job)| {
         let log = layout.logs().join(format!("{name}.log"));
         Process::new(name.clone(), job, log, address.ip() == plan.own_ip())
     };
     queriers.chain(relays).map(process).collect()
-}
-
-/// Divides the machine's rate among its relays, by how many agents each serves.
-fn paces(plan: &Plan, registry: &Registry) -> Vec<Option<u32>> {
-    let mut served = vec![0; registry.relays.len()];
-    for store in &registry.stores {
-        let is_here = |relay: &&RelayId| plan.relay_address(relay.index()).ip() == plan.own_ip();
-        store
-            .relays
-            .iter()
-            .filter(is_here)
-            .for_each(|r| served[r.index()] += u64::from(store.seats));
-    }
-    let total: u64 = served.iter().sum();
-    let share = |agents: u64| (u64::from(plan.asks_per_s?) * agents).checked_div(total);
-    served.iter().map(|&agents| share(agents).map(|rate| rate as u32)).collect()
 }
 
 /// Divides the agents evenly over one process for each core.
