@@ -186,7 +186,7 @@ impl Wave<'_> {
         }
         let mut best = Fate::Lost;
         for &relay in working {
-            if self.crosses(copies::FROM_AGENT) {
+            if self.crosses(copies::FROM_AGENT + copies::IN_ECHO) {
                 best = best.max(self.report(relay, every_path));
             }
         }

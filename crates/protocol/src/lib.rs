@@ -30,5 +30,8 @@ pub use wire::addressee;
 /// How long agents and relays remember a query. No querier waits longer.
 const QUERY_LIFETIME: Duration = Duration::from_secs(6);
 
+/// Queriers ask the whole fleet something at least this often.
+const LONGEST_QUIET: Duration = Duration::from_secs(19);
+
 /// How long a scout waits for the other paths. It must speak up before the next wave arrives.
 const SCOUT_PATIENCE: Duration = Duration::from_millis(80);

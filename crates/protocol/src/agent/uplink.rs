@@ -4,7 +4,7 @@ use rand::{Rng, RngExt};
 use tallyproof_registry::{AgentId, Neighbour, SecretKey};
 
 use crate::{
-    Outbox, Time,
+    LONGEST_QUIET, Outbox, Time,
     allowance::Allowance,
     copies,
     wire::{Cookie, Frame, FromAgent, Kind, LinkKey, Welcome},
@@ -15,9 +15,9 @@ const FIRST_HELLO_WITHIN: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(300);
 const SLOWEST_RETRY: Duration = Duration::from_secs(10);
 
-/// Queriers ask the whole fleet something every twenty seconds or less. After longer with no word,
-/// the relay has probably lost our address, or the NAT has given us another.
-const TOO_QUIET: Duration = Duration::from_secs(22);
+/// After so long with no word, the relay has probably lost our address, or the NAT has given us
+/// another.
+const TOO_QUIET: Duration = LONGEST_QUIET.saturating_add(Duration::from_secs(3));
 
 /// At 20% loss, this many hellos go unanswered by chance about once in 100 million.
 const UNANSWERED_WHEN_DOWN: u8 = 5;

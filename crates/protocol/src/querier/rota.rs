@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 
 use super::note::Occasion;
-use crate::{Time, brief::STORE_GROUPS};
+use crate::{LONGEST_QUIET, Time, brief::STORE_GROUPS};
 
 /// Every store has a turn about this often, and none waits longer than `LONGEST_TURN`. With two
 /// second looks, a store that goes dark just after its turn is still listed within a minute.
@@ -13,8 +13,8 @@ const ROTATION: Duration = Duration::from_secs(28);
 const LONGEST_TURN: Duration = Duration::from_secs(39);
 
 /// A check follows the last turn after any pause up to this, so no moment is safe for a relay to
-/// hide in. Agents take a much longer silence for a broken path.
-const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+/// hide in.
+const LONGEST_PAUSE: Duration = LONGEST_QUIET.saturating_sub(GIVING_WAY);
 
 /// After a question, another will probably come by and do the job, and a check would be in its way.
 const SHORTEST_PAUSE_AFTER_QUESTION: Duration = Duration::from_secs(14);

@@ -1,5 +1,6 @@
 mod attacks;
 mod counting;
+mod crowding;
 mod evidence;
 mod misleading;
 mod watching;

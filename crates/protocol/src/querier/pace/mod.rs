@@ -352,3 +352,6 @@ impl Pace {
         Step::Repeat
     }
 }
+
+#[cfg(test)]
+mod tests;
