@@ -42,7 +42,7 @@ impl Lookout {
                 Note::Admission(note) => self.admission.apply(now, note),
                 Note::PassingSilence(share) => self.silence.learn_passing(*share),
                 Note::SweepLag(lag) => self.tempo.learn_lag(*lag),
-                Note::SweepLoss(loss) => self.tempo.learn_loss(*loss),
+                Note::SweepLoss(loss) => self.tempo.learn_loss(*loss, roster.registered()),
                 Note::Recall(note) => self.recall.apply(now, note),
                 Note::Stores(note) => self.stores.apply(now, note, roster),
                 Note::Relays(note) => self.droppers.apply(now, note, &roster.registry),

@@ -28,10 +28,10 @@ const SHRINK: f64 = 0.99;
 const LEARNING: f64 = 0.3;
 const FORGETTING: f64 = 0.05;
 
+#[derive(Default)]
 pub struct Overrun {
     /// Zero on a network that keeps up.
     pub least_period: Duration,
-    longest_period: Duration,
     incurable: f64,
     /// A bit for each sweep, with the latest lowest.
     were_lossy: u8,
@@ -45,24 +45,16 @@ pub struct SweepLoss {
 }
 
 impl Overrun {
-    pub fn new(registered: u32) -> Self {
-        Self {
-            least_period: Duration::ZERO,
-            longest_period: (LONGEST_PERIOD_PER_AGENT * registered).min(LONGEST_PERIOD),
-            incurable: 0.0,
-            were_lossy: 0,
-        }
-    }
-
     /// `usual_period` is that of a sweep with few others in flight. Growth starts from the sweep's
     /// own period if that was shorter, so that sweeps which failed together are one piece of news.
-    pub fn apply(&mut self, sweep: SweepLoss, usual_period: Duration) {
+    pub fn apply(&mut self, sweep: SweepLoss, usual_period: Duration, registered: u32) {
+        let longest = (LONGEST_PERIOD_PER_AGENT * registered).min(LONGEST_PERIOD);
         let share = f64::from(sweep.share);
         let is_lossy = share > NOTICEABLE + 2.0 * self.incurable;
         let is_believed = is_lossy && self.were_lossy & RECENT != 0;
         self.were_lossy = self.were_lossy << 1 | u8::from(is_lossy);
 
-        if sweep.period >= self.longest_period.mul_f64(SHRINK) {
+        if sweep.period >= longest.mul_f64(SHRINK) {
             self.incurable += LEARNING * (share - self.incurable);
         } else if share < self.incurable {
             self.incurable += FORGETTING * (share - self.incurable);
@@ -70,9 +62,8 @@ impl Overrun {
 
         if is_believed {
             let growth = (LEAST_GROWTH + GROWTH_PER_LOSS * share).min(MOST_GROWTH);
-            let failed = sweep.period.min(usual_period).max(self.longest_period / 16);
-            self.least_period =
-                failed.mul_f64(growth).clamp(self.least_period, self.longest_period);
+            let failed = sweep.period.min(usual_period).max(longest / 16);
+            self.least_period = failed.mul_f64(growth).max(self.least_period).min(longest);
         } else if !is_lossy {
             self.least_period = self.least_period.mul_f64(SHRINK);
         }
@@ -85,10 +76,10 @@ mod tests {
 
     /// The periods, in milliseconds, of so many sweeps that each lose what `loss` makes of theirs.
     fn periods(sweeps: usize, mut loss: impl FnMut(u128) -> f32) -> Vec<u128> {
-        let mut overrun = Overrun::new(400_000);
+        let mut overrun = Overrun::default();
         let sweep = |_| {
             let period = overrun.least_period.max(Duration::from_millis(400));
-            overrun.apply(SweepLoss { share: loss(period.as_millis()), period }, period);
+            overrun.apply(SweepLoss { share: loss(period.as_millis()), period }, period, 400_000);
             period.as_millis()
         };
         (0..sweeps).map(sweep).collect()

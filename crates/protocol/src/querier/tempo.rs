@@ -62,7 +62,7 @@ pub struct Timing {
 impl Tempo {
     pub fn new(registered: u32) -> Self {
         let period = (FIRST_PERIOD_PER_AGENT * registered).min(LONGEST_FIRST_PERIOD);
-        Self { period, overrun: Overrun::new(registered), fastest_round_trip: None }
+        Self { period, overrun: Overrun::default(), fastest_round_trip: None }
     }
 
     pub fn fastest_round_trip(&self) -> Option<Duration> {
@@ -99,8 +99,8 @@ impl Tempo {
         sweep.into_iter().chain([Note::Admission(AdmissionNote::Lag(lag))]).collect()
     }
 
-    pub fn learn_loss(&mut self, loss: SweepLoss) {
-        self.overrun.apply(loss, self.period_for(1.0, 1.0));
+    pub fn learn_loss(&mut self, loss: SweepLoss, registered: u32) {
+        self.overrun.apply(loss, self.period_for(1.0, 1.0), registered);
     }
 
     pub fn learn_lag(&mut self, sweep_lag: Duration) {
