@@ -240,7 +240,9 @@ impl Querier {
     }
 
     fn review(&mut self, now: Time, at: usize, out: &mut Outbox) {
-        let rivals = self.inquiries.len() as u32 - 1;
+        // Checks give way to a question, and not it to them.
+        let is_rival = |other: &&Inquiry| self.inquiries[at].is_check() || !other.is_check();
+        let rivals = self.inquiries.iter().filter(is_rival).count() as u32 - 1;
         let is_congested = self.lookout.admission.is_congested(now);
         let inquiry = &mut self.inquiries[at];
         let width = inquiry.pace.width;

@@ -46,6 +46,10 @@ pub enum StoreNote {
     Silent(StoreId, u8, Occasion),
     /// Stores are coming back, so those that are listed deserve another look.
     Recovering,
+    /// A query heard nobody at all, which may have been its querier's trouble and no store's.
+    Blackout,
+    /// A query has heard somebody since.
+    Contact,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

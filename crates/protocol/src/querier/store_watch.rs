@@ -48,6 +48,8 @@ const SIGNS_OF_RECOVERY: usize = 3;
 pub struct StoreWatch {
     rota: Rota,
     doubts: BTreeMap<StoreId, Doubt>,
+    /// While nobody at all is heard, the stores that were listed before that.
+    listed_before_blackout: Option<BTreeSet<StoreId>>,
     /// When any querier last finished a turn, or began a check.
     last_turn_at: Time,
     checking_until: Time,
@@ -93,6 +95,7 @@ impl StoreWatch {
         Self {
             rota: Rota::new(now),
             doubts: BTreeMap::new(),
+            listed_before_blackout: None,
             last_turn_at: now,
             checking_until: now,
             own,
@@ -156,10 +159,11 @@ impl StoreWatch {
         let store_of = |agent: AgentId| roster.registry.agents[agent.index()].store;
         let reached_all = width.min(collection.intake.sketch.cutoff()) == Cutoff::ALL;
         let mut asked = BTreeMap::<StoreId, u8>::new();
-        let groups = match collection.verdicts().next() {
-            None => u64::MAX,
-            Some(_) if reached_all => look.groups,
-            Some(_) => return Vec::new(),
+        let contact = self.listed_before_blackout.as_ref().map(|_| StoreNote::Contact);
+        let (groups, reach) = match collection.verdicts().next() {
+            None => (u64::MAX, Some(StoreNote::Blackout)),
+            Some(_) if reached_all => (look.groups, contact),
+            Some(_) => return Vec::from_iter(contact.map(Note::Stores)),
         };
         for (id, store) in (0..).map(StoreId).zip(&roster.stores) {
             if store.group & groups != 0 && !store.members.is_empty() {
@@ -186,7 +190,8 @@ impl StoreWatch {
             |store: &&StoreId| self.doubts.get(store).is_some_and(|d| d.is_listed(roster));
         let is_recovering = heard.iter().filter(is_listed).count() >= SIGNS_OF_RECOVERY;
         asked.retain(|store, _| !answered.contains(store));
-        (is_recovering.then_some(StoreNote::Recovering).into_iter())
+        (reach.into_iter())
+            .chain(is_recovering.then_some(StoreNote::Recovering))
             .chain([StoreNote::Asked(look.turn, look.pause)])
             .chain(heard.into_iter().map(|store| StoreNote::Heard(store, look.occasion)))
             .chain(asked.into_iter().map(|(store, n)| StoreNote::Silent(store, n, look.occasion)))
@@ -208,10 +213,8 @@ impl StoreWatch {
             }
             StoreNote::Heard(store, occasion) => {
                 let Some(doubt) = self.doubts.remove(&store) else { return };
-                // It takes one more second look to list it, so one offline host cannot.
-                let members = roster.stores.get(store.index()).map_or(0, |it| it.members.len());
-                let most = agents_to_list(roster) - members.min(AGENTS_PER_SECOND_LOOK) as u8;
-                let silent_to_questions = doubt.silent_to_questions.min(most);
+                let silent_to_questions =
+                    doubt.silent_to_questions.min(nearly_listed(roster, store));
                 if occasion == Occasion::Check && silent_to_questions > 0 {
                     self.doubts.insert(store, Doubt { silent_to_questions, ..Doubt::default() });
                 }
@@ -230,11 +233,28 @@ impl StoreWatch {
                 doubt.wants_second_look = !doubt.is_listed(roster);
             }
             StoreNote::Silent(..) => {}
+            StoreNote::Blackout => {
+                let listed = self.doubts.iter().filter(|(_, doubt)| doubt.is_listed(roster));
+                self.listed_before_blackout
+                    .get_or_insert_with(|| listed.map(|(&id, _)| id).collect());
+            }
+            StoreNote::Contact => self.end_blackout(roster),
             StoreNote::Recovering => {
                 for doubt in self.doubts.values_mut().filter(|doubt| doubt.is_listed(roster)) {
                     doubt.wants_second_look = true;
                 }
             }
+        }
+    }
+
+    /// Takes the stores that only the blackout spoke against off the list, until they are looked at.
+    fn end_blackout(&mut self, roster: &Roster) {
+        let Some(listed) = self.listed_before_blackout.take() else { return };
+        for (&store, doubt) in self.doubts.iter_mut().filter(|(id, _)| !listed.contains(id)) {
+            let most = nearly_listed(roster, store);
+            doubt.silent_agents = doubt.silent_agents.min(most);
+            doubt.silent_to_questions = doubt.silent_to_questions.min(most);
+            doubt.wants_second_look = true;
         }
     }
 }
@@ -248,6 +268,12 @@ impl Doubt {
 fn agents_to_list(roster: &Roster) -> u8 {
     let offline = roster.registry.settings.tolerated_offline.clamp(0.01, 0.1);
     FALSE_LISTINGS.log(offline) as u8 + 1
+}
+
+/// With so many silent, it takes one more second look to list a store, so one offline host cannot.
+fn nearly_listed(roster: &Roster, store: StoreId) -> u8 {
+    let members = roster.stores.get(store.index()).map_or(0, |it| it.members.len());
+    agents_to_list(roster) - members.min(AGENTS_PER_SECOND_LOOK) as u8
 }
 
 fn has_members(roster: &Roster, store: StoreId) -> bool {

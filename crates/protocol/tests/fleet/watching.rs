@@ -124,3 +124,14 @@ fn analysts_who_ask_twenty_rare_questions_a_minute_seldom_meet_a_check() {
     let checks = 1 + serial.try_iter().last().unwrap() - 20 * minutes;
     assert!(checks < minutes / 2, "{checks} checks in {minutes} minutes");
 }
+
+#[test]
+fn a_querier_that_was_cut_off_blames_no_store_once_it_hears_again() {
+    let mut world = World::with_stores(2400, 200, 40, 3, 12);
+    world.kill(world.registry.serving().map(|(id, _)| id).collect());
+    world.wait(30);
+    assert_eq!(world.querier.health().unheard_stores.len(), 200);
+
+    world.kill(Vec::new());
+    assert_eq!(world.ask("true").unheard_stores, [""; 0]);
+}
