@@ -153,6 +153,8 @@ impl Collection {
             progress.newly_summoned += usize::from(entry.is_summoned() && is_new);
             progress.missing += usize::from(entry.opening.is_none());
             progress.newly_missing += usize::from(entry.opening.is_none() && is_new);
+            progress.missing_calls[usize::from(is_new)] +=
+                usize::from(entry.called && entry.opening.is_none());
         }
         progress
     }

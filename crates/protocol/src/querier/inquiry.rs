@@ -35,6 +35,8 @@ pub struct Inquiry {
     pub pace: Pace,
     pub look: Look,
     pub stage: Stage,
+    /// Whether its first wave had the network to itself.
+    pub began_alone: bool,
     /// `None` for a store check, which nobody is waiting for.
     asked_at_unix_ms: Option<u64>,
     asked_at: Time,
@@ -114,6 +116,8 @@ impl Inquiry {
             pace: Pace::new(now, budget.min(QUERY_LIFETIME), registered, lookout.silence),
             look,
             stage: Stage::Collecting { review_at: now },
+            began_alone: lookout.admission.in_flight(now) == 0.0
+                && (unix_ms.is_none() || !lookout.stores.is_checking(now)),
             asked_at_unix_ms: unix_ms,
             asked_at: now,
             round: 0,
@@ -167,7 +171,7 @@ impl Inquiry {
         let progress = Progress {
             rivals,
             is_congested,
-            has_open_doubt: self.look.has_open_doubt(&self.collection),
+
             ..self.collection.progress(self.pace.width, self.pace.narrower)
         };
         let timing = self.pace.take_timing(now, &progress);

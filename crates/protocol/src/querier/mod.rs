@@ -265,13 +265,13 @@ impl Querier {
         progress: &Progress,
         out: &mut Outbox,
     ) {
-        let Inquiry { collection, look, pace, .. } = &self.inquiries[at];
+        let Inquiry { collection, look, pace, began_alone, .. } = &self.inquiries[at];
         let mut notes = self.lookout.stores.notes(look, collection, pace.width);
         notes.extend(self.lookout.recall.notes(collection, pace.width));
         notes.extend(pace.congestion(progress).map(Note::Admission));
         notes.push(self.in_flight_note());
         notes.extend(pace.passing_silence(progress).map(Note::PassingSilence));
-        notes.extend(pace.sweep_loss(progress).map(Note::SweepLoss));
+        notes.extend(pace.sweep_loss(progress, *began_alone).map(Note::SweepLoss));
         let silence = pace.lasting_silence(progress);
         self.share(now, &notes, out);
         if let Some(share) = silence {

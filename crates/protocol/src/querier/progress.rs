@@ -9,13 +9,14 @@ pub struct Progress {
     /// The same, among the ranks that the latest wave was the first to cover.
     pub newly_summoned: usize,
     pub newly_missing: usize,
+    /// The missing that were called by lot, in earlier waves and in the latest. Only these say
+    /// anything about the network, since a host can arrange to be recalled.
+    pub missing_calls: [usize; 2],
     pub matches: usize,
     /// Whether the sketch is full, so that a wider wave could not change it.
     pub is_full: bool,
     /// Whether the answer would be suspect.
     pub is_alarming: bool,
-    /// Whether a store would be listed as unheard, or be nearer to it.
-    pub has_open_doubt: bool,
     /// When any witness last came in.
     pub last_news_at: Time,
     /// How many other queries this querier has in hand.
@@ -25,11 +26,6 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// Whether something is missing that should not be let go without asking again.
-    pub fn is_worrying(&self) -> bool {
-        self.is_alarming || self.has_open_doubt
-    }
-
     /// The share of the latest wave's calls that are in.
     pub fn arrived(&self) -> f64 {
         1.0 - self.newly_missing as f64 / self.newly_summoned.max(1) as f64

@@ -12,8 +12,8 @@ pub struct Repeats {
     pub first_at: Time,
     /// The period of the sending that they follow.
     pub first_period: Duration,
-    /// How many were missing after that sending, if it took every path.
-    missing_at_first: Option<usize>,
+    /// The calls that were missing after that sending, if it took every path.
+    missing_at_first: Option<[usize; 2]>,
     missing_at_last: usize,
     /// Whether that sending lost enough for the answer to be suspect.
     began_alarmed: bool,
@@ -27,7 +27,7 @@ impl Repeats {
         Self {
             first_at: now,
             first_period: period,
-            missing_at_first: was_on_every_path.then_some(progress.missing),
+            missing_at_first: was_on_every_path.then_some(progress.missing_calls),
             missing_at_last: progress.missing,
             began_alarmed: progress.is_alarming,
             count: 1,
@@ -46,8 +46,14 @@ impl Repeats {
 
     /// The share of the calls that they brought in, if every path had failed to.
     pub fn recovered(&self, progress: &Progress) -> Option<f32> {
-        let recovered = self.missing_at_first?.saturating_sub(progress.missing);
-        Some(recovered as f32 / progress.summoned.max(1) as f32)
+        let [before, now] = [self.missing_at_first?, progress.missing_calls].map(|[a, b]| a + b);
+        Some(before.saturating_sub(now) as f32 / progress.summoned.max(1) as f32)
+    }
+
+    /// The same, among the calls of the earlier, narrower waves.
+    pub fn recovered_early(&self, progress: &Progress) -> Option<f32> {
+        let recovered = self.missing_at_first?[0].saturating_sub(progress.missing_calls[0]);
+        Some(recovered as f32 / (progress.summoned - progress.newly_summoned).max(1) as f32)
     }
 
     /// Whether the last one has brought in nothing, so that what is missing will stay so.

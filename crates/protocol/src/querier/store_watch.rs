@@ -75,19 +75,6 @@ pub struct Look {
     turn: u64,
     pub groups: u64,
     named: Vec<AgentId>,
-    /// The stores that get a second look, and may be listed if they fail it.
-    doubted: Vec<StoreId>,
-}
-
-impl Look {
-    /// Whether this is a check that has yet to hear from a store in doubt. Nobody is waiting for
-    /// it, so it can afford to ask again.
-    pub fn has_open_doubt(&self, collection: &Collection) -> bool {
-        let agents = &collection.roster.registry.agents;
-        let is_heard =
-            |store| collection.verdicts().any(|(_, it, _)| agents[it.index()].store == store);
-        self.occasion == Occasion::Check && !self.doubted.iter().copied().all(is_heard)
-    }
 }
 
 impl StoreWatch {
@@ -107,6 +94,10 @@ impl StoreWatch {
         let listed = self.doubts.iter().filter(|(_, doubt)| doubt.is_listed(roster));
         let listed = listed.filter(|(id, _)| has_members(roster, **id));
         listed.map(|(id, _)| roster.registry.stores[id.index()].name.clone()).collect()
+    }
+
+    pub fn is_checking(&self, now: Time) -> bool {
+        now < self.checking_until
     }
 
     /// `quiet_from` is when the analysts' questions will be out of the way.
@@ -136,10 +127,10 @@ impl StoreWatch {
             doubts.map(|(&id, _)| id).filter(|&id| has_members(roster, id))
         };
         let room = room / AGENTS_PER_SECOND_LOOK;
-        let second = doubted(true).sample(rng, room);
-        let others = doubted(false).sample(rng, room - second.len());
+        let mut stores = doubted(true).sample(rng, room);
+        stores.extend(doubted(false).sample(rng, room - stores.len()));
         let mut named = Vec::new();
-        for id in second.iter().chain(&others) {
+        for id in stores {
             let members = roster.stores[id.index()].members.sample(rng, SUMMONS_SLOTS).copied();
             named.extend(members.filter(|&agent| summon(agent)).take(AGENTS_PER_SECOND_LOOK));
         }
@@ -150,7 +141,7 @@ impl StoreWatch {
             doubted(true).for_each(|id| again |= roster.stores[id.index()].group);
         }
         let (turn, pause) = (self.rota.next_groups(now), Rota::draw_pause(occasion, rng));
-        Look { occasion, pause, turn, groups: turn | again, named, doubted: second }
+        Look { occasion, pause, turn, groups: turn | again, named }
     }
 
     /// What a finished query shows about the stores that it looked at.

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tallyproof_protocol::wire::News;
+use tallyproof_protocol::wire::{Down, Frame, Kind, LinkKey, News};
 use tallyproof_registry::{Bytes, RelayId};
 use tallyproof_sketch::{NamedRelay, Offence, Report, Status};
 
@@ -134,4 +134,26 @@ fn a_querier_that_was_cut_off_blames_no_store_once_it_hears_again() {
 
     world.kill(Vec::new());
     assert_eq!(world.ask("true").unheard_stores, [""; 0]);
+}
+
+/// The relays of one store pass its witnesses up only once a query has been sent again.
+#[test]
+fn a_store_that_is_hidden_from_every_first_sending_is_listed() {
+    let mut world = World::with_stores(6000, 2000, 12, 3, 16);
+    let (first, mut is_again) = (1 + world.relays.len(), false);
+    world.meddle = Box::new(move |port, out| {
+        if port == 0 {
+            for sent in out.iter() {
+                let link = LinkKey::between(&key(0), &key(sent.to.port().into()).public()).unwrap();
+                let frame = Frame::parse(sent.bytes).filter(|it| it.kind == Kind::FromQuerier);
+                if let Some(Down::Wave(wave)) = frame.and_then(|frame| link.open(frame)) {
+                    is_again = wave.content.again;
+                }
+            }
+        } else if port.checked_sub(first).is_some_and(|n| n % 2000 == 5) && !is_again {
+            out.clear();
+        }
+    });
+    world.wait(60);
+    assert_eq!(world.querier.health().unheard_stores, ["s5"]);
 }

@@ -162,12 +162,17 @@ impl Pace {
     }
 
     /// What a sweep of the whole fleet lost at first, if this query shows it.
-    pub fn sweep_loss(&self, progress: &Progress) -> Option<SweepLoss> {
-        let (share, period) = match &self.repeats {
-            Some(repeats) => (repeats.recovered(progress)?, repeats.first_period),
-            None => self.has_usual_silence(progress).then_some((0.0, self.wave.period))?,
+    pub fn sweep_loss(&self, progress: &Progress, began_alone: bool) -> Option<SweepLoss> {
+        let (share, early, period) = match &self.repeats {
+            Some(it) => (it.recovered(progress)?, it.recovered_early(progress)?, it.first_period),
+            None => self.has_usual_silence(progress).then_some((0.0, 0.0, self.wave.period))?,
         };
-        (self.width == Cutoff::ALL && !self.has_straggled()).then_some(SweepLoss { share, period })
+        let at_ease = (began_alone && self.narrower.is_some()).then_some(early);
+        (self.width == Cutoff::ALL && !self.has_straggled()).then_some(SweepLoss {
+            share,
+            period,
+            at_ease,
+        })
     }
 
     /// Whether an exact count has been asked for less often than has lately been needed.
@@ -176,7 +181,19 @@ impl Pace {
         let is_affordable = has_time && !progress.is_congested && !self.has_straggled();
         let sendings = self.repeats.as_ref().map_or(1, Repeats::sendings);
         let may_be_short = self.silence.may_hide_one_of(progress.matches, sendings);
-        !progress.is_full && is_affordable && may_be_short
+        // Repeats that are still bringing calls in may well bring the last one too.
+        let is_gaining =
+            progress.missing > 0 && self.repeats.is_some() && !self.was_repeat_vain(progress);
+        let is_cheap = has_time && self.is_cheap(progress);
+        !progress.is_full && ((is_affordable && may_be_short) || (is_cheap && is_gaining))
+    }
+
+    fn is_cheap(&self, progress: &Progress) -> bool {
+        self.registered <= SMALL_FLEET && progress.rivals <= FEW_RIVALS
+    }
+
+    fn was_repeat_vain(&self, progress: &Progress) -> bool {
+        self.repeats.as_ref().is_some_and(|repeats| repeats.is_vain(progress))
     }
 
     fn can_time(&self, progress: &Progress) -> bool {
@@ -216,7 +233,7 @@ impl Pace {
             return if now < due { Step::WaitUntil(due) } else { self.repeat(now, progress) };
         }
 
-        let is_all_in = !progress.is_worrying() && self.has_usual_silence(progress);
+        let is_all_in = !progress.is_alarming && self.has_usual_silence(progress);
         let settled_at = self.settled_at(now, progress, is_all_in, tempo);
         if now < settled_at {
             return Step::WaitUntil(settled_at.min(self.deadline));
@@ -235,7 +252,9 @@ impl Pace {
         } else if progress.is_congested && progress.is_full && !progress.is_alarming {
             // A sample has little to gain from a repeat, and the other questions much to lose.
             Step::Finish { complete: true }
-        } else if self.longest_period(now) < tempo.least_period_for(self.width.share()) {
+        } else if self.longest_period(now) < tempo.least_period_for(self.width.share())
+            && (progress.is_alarming || !self.was_repeat_vain(progress))
+        {
             // Squeezed into the time that is left, a repeat would crush itself and the others.
             Step::WaitUntil(self.deadline)
         } else {
@@ -257,8 +276,7 @@ impl Pace {
         let insist_until = self.repeats.as_ref()?.first_at + SHORTEST_INSISTENCE;
         let until = self.last_hope().max(insist_until).min(self.deadline);
         let due = self.wave.sent_at + INSIST_GAP * (1 + progress.rivals) + queueing;
-        let is_cheap = self.registered <= SMALL_FLEET && progress.rivals <= FEW_RIVALS;
-        (progress.is_worrying() && is_cheap && due < until).then_some(due)
+        (progress.is_alarming && self.is_cheap(progress) && due < until).then_some(due)
     }
 
     fn last_hope(&self) -> Time {

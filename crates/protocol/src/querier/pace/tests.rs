@@ -57,7 +57,8 @@ fn a_sweep_is_not_repeated_in_far_less_time_than_the_network_needs() {
         pace.step(at(3600), &missing(5), tempo)
     };
     assert_eq!(step(&tempo), Step::Repeat);
-    (0..2)
-        .for_each(|_| tempo.learn_loss(SweepLoss { share: 0.2, period: tempo.period }, REGISTERED));
+    (0..2).for_each(|_| {
+        tempo.learn_loss(SweepLoss { share: 0.2, period: tempo.period, at_ease: None }, REGISTERED)
+    });
     assert_eq!(step(&tempo), Step::WaitUntil(at(DEADLINE_MS)));
 }
