@@ -1,4 +1,4 @@
-# Two independent audits
+# Three independent audits
 
 **The problem.** [The project's own check](checking.md) shares code with what it checks, and [the attack](attack.md) was made with the source in
 hand. Neither shows that the documents are true for someone who has only the documents.
@@ -6,7 +6,7 @@ hand. Neither shows that the documents are true for someone who has only the doc
 **The method.** Someone who had read none of the code listed what the five promises, the README and `docs/` say, and wrote a recorder and a
 checker in plain Python. They make their own inventory, and so know every true count. They use only `tallyproof-lab up` and `fault`, the API,
 `ask` and `verify`, and check evidence from [protocol.md](../docs/protocol.md), which needed no correction. A second person, who had not read
-the code either, reviewed both and audited the final commit. The two programs were kept out of the repository, so these exact runs cannot be
+the code either, reviewed both and audited a later commit, and a third did so again. The two programs were kept out of the repository, so these exact runs cannot be
 repeated from it. [promises.md](../docs/promises.md) has the verdicts.
 
 ## The first audit, at `c441173`
@@ -31,7 +31,7 @@ One rule is looser: a 503 from a querier that was started under 5 s before is co
 To see that it can fail, we planted eight violations in a record, one or more for each promise, and it reported them all. Run by mistake on
 an old build, it found the first audit's silent repeats again.
 
-## The run
+## The second audit, at `9c7b5da`
 
 Commit `9c7b5da`, 400,000 agents and 3,000 relays on 32 otherwise idle cores, with 20% loss, 2% duplication and a new seed. Analysts came at random, 50 a minute,
 and raced and repeated under keys besides. Thirty other hosts came to match a much-asked question every 15 s. Answers are listed by when they
@@ -61,7 +61,7 @@ No answer was `incomplete`. Of 388 verified answers, 385 were within 15% of the 
 The same seed was first run on `f292ee0`, and again only because the querier's code had changed. The verdicts were the same: 343 of 347 due answers,
 13 refusals for overload, and 9 warned repeats. There, 15 requests got a 503 from queriers that had just restarted.
 
-## What it found
+## What the second audit found
 
 Nothing false was verified, beyond what [the limits](../docs/threat-model.md#limits) allow, and nothing saved was lost or changed. None of these is fixed at `9c7b5da`.
 
@@ -73,6 +73,26 @@ Nothing false was verified, beyond what [the limits](../docs/threat-model.md#lim
 4. **A querier that hears nobody lists every store as unheard,** and goes on doing so for some seconds after it rejoins. Five saved answers list stores that
    had a path throughout, and one of those is `verified`, with six.
 
+## The third audit, at `702a03e`
+
+Since the second, witnesses are echoed, sweeps slow down when they lose calls, a half-mended exact count is `incomplete`, and a blackout no longer
+counts against stores. The same ten minutes of faults were recorded once, with a new seed, 83640484. Of 548 answers, 416 were `verified`, 131 `suspect` and one `incomplete`.
+
+The checker only became stricter. An answer with a witness may not list a store that has had a path for a minute. The shares, `complement` and `exact`
+are worked out from the evidence. An exact count may not be above the truth, and every count must lie in its interval. Of the eight planted violations it
+first reported seven: it read only the first reply with a given ID, and took the others on their recorded hash. It now compares them, and reports all eight.
+
+Nothing false was verified, beyond what the limits allow, and nothing saved was lost or changed. All 386 answers that were due were verified and saved, bursts included.
+
+1. **Rare questions were slow while top relays forged.** Twenty took 2.0 to 3.7 s, and the median was 3.4 s. Some took 3 s for 15 s more, with the forgers
+   mended and a tenth of relays dead. In the second audit that median was about 1.4 s, but its seed made 2 of the 24 top relays hostile, and this one 6. So the runs do not say whether the code is slower.
+2. **`interval` held the truth 322 times of 341, just under 95%.** Seven misses were exact counts taken while facts changed, when the hosts never agree on one moment.
+   In five, every host matched, and a lost witness that had not been called counted as a host that does not. The other seven were the luck of the sample.
+3. **A repeat at a cut-off querier is as before.** It got another count, unsaved and with a warning, 13 times, and "overloaded" was said there 11 times.
+4. **Eight of 371 forgers were not proven.** All their parents were forging too, which [the limits](../docs/threat-model.md#limits) allow. Six were named as droppers.
+
+A querier that rejoined no longer listed stores that were in reach. The `incomplete` answer was 26 for 30, behind `hide-matches`, and named the four missing hosts as silent.
+
 ## Wrong guesses
 
 - *Stale answers.* The first trial listed hosts that no longer matched in 38 answers. Our file of new facts had named a host twice, the lab had
@@ -81,6 +101,7 @@ Nothing false was verified, beyond what [the limits](../docs/threat-model.md#lim
   nothing was hidden from them, and we count those apart. The seventh was a real escape. There was none in the second audit's 60.
 - *A frozen or isolated querier at the head of the list makes `ask` late.* It answered within 1.5 s, six times of six.
 - *A hidden fifth gets through.* In a rehearsal, 9 of 21 answers asked during the dropping were verified. They were still open when it ended, and the querier then heard the missing hosts.
+- *Samples now run high.* In the third audit, 144 of them were 1.7% over the truth on average. Counting from the inventory, with the same IDs and a fixed cutoff, gave 1.6%, so it was the luck of the ranks.
 - *The recorder had stalled,* as no question came for 16 s. The seed's arrivals really have that gap.
 
 ## Not checked
