@@ -44,16 +44,10 @@ impl Repeats {
         self.count.saturating_add(1)
     }
 
-    /// The share of the calls that they brought in, if every path had failed to.
-    pub fn recovered(&self, progress: &Progress) -> Option<f32> {
-        let [before, now] = [self.missing_at_first?, progress.missing_calls].map(|[a, b]| a + b);
-        Some(before.saturating_sub(now) as f32 / progress.summoned.max(1) as f32)
-    }
-
-    /// The same, among the calls of the earlier, narrower waves.
-    pub fn recovered_early(&self, progress: &Progress) -> Option<f32> {
-        let recovered = self.missing_at_first?[0].saturating_sub(progress.missing_calls[0]);
-        Some(recovered as f32 / (progress.summoned - progress.newly_summoned).max(1) as f32)
+    /// How many calls of earlier waves, and of this one, they brought in that every path had failed to.
+    pub fn recovered(&self, progress: &Progress) -> Option<[usize; 2]> {
+        let before = self.missing_at_first?;
+        Some([0, 1].map(|wave| before[wave].saturating_sub(progress.missing_calls[wave])))
     }
 
     /// Whether the last one has brought in nothing, so that what is missing will stay so.

@@ -158,21 +158,20 @@ impl Pace {
         let recovered = self.repeats.as_ref().and_then(|repeats| repeats.recovered(progress));
         let may_be_late = progress.is_congested || self.has_straggled();
         (self.width == Cutoff::ALL && self.every_path && !progress.is_alarming && !may_be_late)
-            .then_some(recovered.unwrap_or(0.0))
+            .then_some(share(recovered.into_iter().flatten().sum(), progress.summoned))
     }
 
-    /// What a sweep of the whole fleet lost at first, if this query shows it.
+    /// What a sweep of the whole fleet lost at first, if this query shows it. The earlier waves'
+    /// calls are kept apart: they climbed chains, which hostile relays break however slow the sweep.
     pub fn sweep_loss(&self, progress: &Progress, began_alone: bool) -> Option<SweepLoss> {
-        let (share, early, period) = match &self.repeats {
-            Some(it) => (it.recovered(progress)?, it.recovered_early(progress)?, it.first_period),
-            None => self.has_usual_silence(progress).then_some((0.0, 0.0, self.wave.period))?,
+        let ([early, swept], period) = match &self.repeats {
+            Some(repeats) => (repeats.recovered(progress)?, repeats.first_period),
+            None => self.has_usual_silence(progress).then_some(([0, 0], self.wave.period))?,
         };
-        let at_ease = (began_alone && self.narrower.is_some()).then_some(early);
-        (self.width == Cutoff::ALL && !self.has_straggled()).then_some(SweepLoss {
-            share,
-            period,
-            at_ease,
-        })
+        let at_ease = (began_alone && self.narrower.is_some())
+            .then(|| share(early, progress.summoned - progress.newly_summoned));
+        let loss = SweepLoss { share: share(swept, progress.summoned), period, at_ease };
+        (self.width == Cutoff::ALL && !self.has_straggled()).then_some(loss)
     }
 
     /// Whether an exact count has been asked for less often than has lately been needed.
@@ -369,6 +368,10 @@ impl Pace {
         self.every_path = true;
         Step::Repeat
     }
+}
+
+fn share(part: usize, whole: usize) -> f32 {
+    part as f32 / whole.max(1) as f32
 }
 
 #[cfg(test)]
