@@ -8,6 +8,9 @@ use crate::Time;
 /// How often to ask again in vain before calling an answer suspect.
 const VAIN_REPEATS_WHEN_ALARMED: u8 = 2;
 
+/// What is still coming in after more repeats than this is no crush, but some relay's trickle.
+const FEW_REPEATS: u8 = 4;
+
 pub struct Repeats {
     pub first_at: Time,
     /// The period of the sending that they follow.
@@ -57,7 +60,7 @@ impl Repeats {
 
     /// Whether a heavy loss was still being made good.
     pub fn is_mending(&self, progress: &Progress) -> bool {
-        self.began_alarmed && !self.is_vain(progress)
+        self.began_alarmed && self.count <= FEW_REPEATS && !self.is_vain(progress)
     }
 
     /// Whether there is hope in one more. If so, the last is counted if it was in vain.
