@@ -65,6 +65,13 @@ Checks a minute, with one querier and a small fleet in memory, on virtual time. 
 The last row surprised us: offline hosts raise doubts in every check, and each doubt used to bring on another. It is still the dearest case.
 The price of all this is that a store is listed later, though within the minute: 39 s at 400,000 agents, where it had been 33 s.
 
+## After a blackout
+
+A querier that hears nobody doubts every store, and soon lists them all. The audit found that it went on doing so after it had rejoined: 1,899 of 2,125, in a saved answer.
+
+Our first fix doubted no single store in a blackout, and listed all only while it lasted. Three seeds failed: a dark store was listed too late, and checks piled up, since none ended a turn, and slowed the analysts' questions.
+So the doubts are kept, and the first witness to be heard takes each one back to a second look short of listing, unless its store was listed before. A question also no longer counts checks among its rivals.
+
 ## Limits
 
 A relay that hides a store only now and then is caught in proportion. One that passes a witness from the store in every query is never caught by this.

@@ -1,71 +1,95 @@
 # Many machines
 
-**Result: the target is missed.** On 25 machines, 100,000 agents hold 50 questions a minute, also with a tenth of the relays and
-the leading querier killed. Larkspur's 400,000 hold 15 a minute, and not that with a tenth of the relays gone. The limit was how
-many datagrams each machine's network interface carries. We wanted 30 machines and then 1,000, and 25 were all that could be had.
-
-**These runs are of older code,** commits `963f53a` and `a2097a4`. Since then Larkspur has gone from three relay layers [to two](layers.md), large stores are
-[swept in parts](sweeps.md), and queriers [repeat less when the fleet is congested](when-to-stop.md#queued-or-lost). We meant to measure again,
-and could get no machines for it. So we do not know what the present code holds on many machines, or whether overload still feeds itself there.
+**On 60 machines, Larkspur holds its 50 questions a minute:** 180 of 180 were verified and saved, with medians of 0.8 to 1.1 s and worst waits of 1.0, 1.9 and 4.0 s.
+On 30 it is at the limit of their network interfaces, and misses one question in 18. We wanted 1,000 machines, asked for that or a few hundred several times, and 60 were the most that could be had.
+[overrun.md](overrun.md) has what these runs taught the protocol.
 
 ## The setting
 
-Virtual machines on AMD EPYC hosts with other tenants. Five of 2 cores ran a querier each. Twenty (six of 8 cores, fourteen of 4)
-ran the relays and agents. The network made the loss and delay: 20% each way, a round trip of 40 to 60 ms, an MTU of 1,500. It left
-alone the links between queriers, and the 5% of links that stayed inside one machine. Sharing and offload were off.
+Virtual machines on AMD EPYC hosts with other tenants. Five of 2 cores ran a querier each, and the others, of 6 cores, ran the relays and agents. The network made the loss and delay: 20% each way,
+a round trip of 40 to 60 ms, an MTU of 1,500. It left alone the links between queriers, and those that stayed inside one machine. Sharing and offload were off.
 
-    tallyproof-lab up --dir /tmp/lab --agents 400000 --seed 5 --machines ... --machine $I \
-        --loss 0 --delay-ms 0 --jitter-ms 0 --no-sharing --no-offload [--asks-per-s 140000]
-    tallyproof-lab bench --attach --dir /tmp/lab --rate 50 --questions 50
+    tallyproof-lab up --dir /tmp/lab --agents 400000 --seed $SEED --machines ... --machine $I \
+        --loss 0 --delay-ms 0 --jitter-ms 0 --no-sharing --no-offload
+    tallyproof-lab bench --attach --dir /tmp/lab --questions 60
 
-Larkspur was ready in 7 to 13 s, and took 13 to 16 GB in all. Each machine's traffic went through a tunnel with one thread and a queue
-of 2,000 packets. It carried roughly 200,000 datagrams a second, in and out together, and its CPU is counted below.
+Each machine's traffic went through a tunnel with one thread and a queue of 2,000 packets, which is slower than a real interface and whose CPU is counted below. It sent up to 190,000 datagrams a second, and
+under 100,000 where other tenants took half of the machine's cores, as they did on one or two in most runs. Larkspur was ready in 7 to 13 s, and took 15 to 22 GB in all.
 
-## Every run on 25 machines
+All runs are at 50 a minute, and start on a new fleet unless they say otherwise, so they include the time that it takes to learn its network. Each is short, so its worst wait is also its p99.
+No answer listed a host that does not match, convicted an honest relay, or had evidence that failed, and no reply took over 4.85 s. Datagrams are per question, with upkeep. Cores are the busiest machine's average, with its tunnel's in brackets.
 
-Each row is one short run, so its worst wait is also its p99. No answer listed a host that does not match, convicted an honest relay,
-or had evidence that failed. Datagrams are per question, with upkeep and five warm-up questions included. Cores are the busiest
-machine's average, with its tunnel's in brackets.
+## Larkspur
 
-| Agents | A minute | Paced | Verified and saved | p50 | Worst | Datagrams | Dropped | Cores |
-|---|---|---|---|---|---|---|---|---|
-| 100,000 | 50 | no | 75 of 75 | 1.17 s | 1.98 s | 0.8 M | 26% | 0.9 (0.25) |
-| 100,000, failures | 50 | no | 60 of 60 | 1.22 s | 3.47 s | 0.8 M | 26% | 1.0 (0.30) |
-| 200,000 | 50 | no | 52 of 60 | 1.85 s | miss | 2.0 M | 33% | 1.8 (0.49) |
-| 200,000 | 50 | yes | 33 of 60 | 4.02 s | miss | 2.4 M | 24% | 2.9 (0.76) |
-| 400,000 \* | 15 | yes | 20 of 20 | 2.36 s | 4.02 s | 3.1 M | 20% | 1.7 (0.41) |
-| 400,000 \* | 15 | no | 18 of 20 | 1.80 s | miss | 4.9 M | 38% | 1.4 (0.36) |
-| 400,000 \* | 50 | yes | 10 of 50 | miss | miss | 2.7 M | 26% | 3.4 (0.80) |
-| 400,000, before failures | 15 | yes | 24 of 24 | 2.8 s | 4.01 s | 2.8 M | 20% | 1.8 (0.45) |
-| the same run, after them | 15 | yes | 2 of 16 | miss | miss | 11.7 M | 27% | 3.8 (0.87) |
+| Machines | Commit | Verified and saved | Exact up to 100 | p50 | p90 | Worst | Datagrams | Cores |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| **60** | `4703837` | 60 of 60 | 23 of 24 | 0.80 s | 1.33 s | 1.93 s | 1.9 M | 1.0 (0.25) |
+| | | 60 of 60 | 24 of 24 | 0.78 s | 0.90 s | 1.03 s | 1.7 M | 0.9 (0.23) |
+| | | 60 of 60 | 26 of 26 | 1.11 s | 2.34 s | 4.02 s | 2.4 M | 1.3 (0.39) |
+| **30** | `c2a466d` | 57 of 60 | 18 of 25 | 2.98 s | 4.03 s | miss | 2.9 M | 2.2 (0.62) |
+| | | 57 of 60 | 20 of 26 | 3.18 s | 4.02 s | miss | 2.7 M | 1.9 (0.57) |
+| | | 56 of 60 | 16 of 25 | 3.04 s | 4.02 s | miss | 2.7 M | 2.0 (0.56) |
+| Another 30 | `c29d5c7` | 59 of 60 | 20 of 25 | 2.75 s | 4.02 s | miss | 2.7 M | 2.4 (0.65) |
+| | | 60 of 60 | 24 of 26 | 2.62 s | 4.02 s | 4.03 s | 2.6 M | 2.4 (0.67) |
+| | | 58 of 60 | 22 of 25 | 1.85 s | 4.02 s | miss | 2.3 M | 2.2 (0.60) |
+| The same 30 | `f35f9dc` | 59 of 60 | 23 of 25 | 1.95 s | 3.61 s | miss | 2.3 M | 2.1 (0.54) |
+| | | 60 of 60 | 25 of 26 | 1.78 s | 3.52 s | 3.97 s | 2.3 M | 2.2 (0.57) |
+| | | 57 of 60 | 20 of 25 | 2.09 s | 4.02 s | miss | 2.8 M | 2.3 (0.61) |
+| The same 30, before any of it | `a878c06` | 31 of 40 | 7 of 16 | 3.51 s | miss | miss | 5.7 M | 3.1 (0.77) |
+| | | 18 of 40 | 3 of 16 | miss | miss | miss | 7.9 M | 3.6 (0.80) |
+| | | 32 of 40 | 10 of 17 | 2.77 s | miss | miss | 5.6 M | 2.5 (0.63) |
 
-\* At commit `a2097a4`. The others are at `963f53a`, in which scouts can retract.
+The last two runs of `a878c06` took turns with `f35f9dc`. **The final code did worse on its 30 machines than `c29d5c7` on its own,** and we cannot say whether that is the machines or
+[the later changes](overrun.md#what-a-review-found), which make it slower to believe in an overrun. Traced builds between these commits verified 60 of 60, 35 of 40, and 62 of 70 with failures; one more run was void, as two machines did not start.
 
-"Failures" killed one querier and every relay on 2 of the 20 machines, in mid-run. At 100,000 that querier was the leader. We then cut those two
-machines off altogether, agents too. All 20 answers were `suspect`, as they should be with a tenth of the hosts gone, and took 2.4 to 4.0 s.
-The slowest reply of any kind in these runs took 4.04 s. A querier's machine averaged at most 0.33 cores, and the busiest relay used 47 ms
-a question at 100,000 agents and 82 to 94 ms at 400,000, or 370 ms after the failures.
+On 60 machines the busiest relay used 41 to 56 ms a question, a querier's machine averaged at most 0.14 cores, and the busiest second of the two busiest machines took 3.4 cores. A question cost
+28 to 34 CPU-seconds without the tunnels, two thirds of it in agents, which here each check the querier's signature.
+
+## A tenth of the machines fail
+
+| Machines | What failed, in mid-run | Before | After |
+|--:|---|---|---|
+| 60 | A querier, and all 327 relays of six machines | 19 of 19, at most 1.12 s | 31 of 31, p50 0.95 s, at most 3.87 s |
+| 60 | Six whole machines cut off: a querier, and 9% of the relays and hosts | 27 of 27, at most 2.19 s | All 23 `suspect`, as they should be, in 2.4 to 4.1 s |
+| 30, `c29d5c7` | A querier, and all 360 relays of three machines | 30 of 30, at most 1.74 s | 19 of 20, p50 3.95 s |
+| 30, `f35f9dc` | The same | 29 of 29, at most 1.80 s | 41 of 41, p50 3.10 s |
+| 30, `f35f9dc` | Three whole machines cut off | 32 verified, and one not saved as they went | 36 `suspect`, and one sample `verified` |
+
+The runs that kill relays reused the fleet of the run before.
+
+## Old against new, in turn
+
+100,000 agents on 12 machines put about as many on an interface as Larkspur does on 30. Three seeds, and 50 questions in each run:
+
+| | `3ed88cf` | `702a03e` |
+|---|--:|--:|
+| Verified and saved | 49, 49, 48 | 50, 50, 50 |
+| Exact up to 100, of 25 | 22, 21, 22 | 24, 24, 25 |
+| Verified, but over 15% short | 2, 2, 1 | 0, 0, 0 |
+| p50 (s) | 2.26, 2.26, 1.68 | 0.95, 1.06, 1.02 |
+| Worst (s) | miss, miss, miss | 2.53, 3.08, 3.00 |
+| Datagrams a question | 1.3, 1.3, 1.1 M | 0.7, 0.8, 0.8 M |
 
 ## What limits it
 
-A question that few hosts match takes 2.4 million datagrams to reach 400,000 agents. Twenty interfaces need about a second for
-that, and two thirds of the mix is nearly that wide, so 50 a minute leaves no room for repeats. Real agents and relays have an interface
-each. A second limit is the agents: with sharing off, 20,000 of them check every signature on 4 cores, and at 50 a minute those
-machines' sockets overflowed while the 8-core ones did not.
+**Interfaces.** A question that few hosts match takes 2.4 million datagrams to reach 400,000 agents, which is a second or more for 25 such interfaces. The slowest machine sets the pace, and
+when it cannot keep up even with the longest period, its hosts look like the few that may be offline. So **on a full network a verified, `exact` count is often a little short:** usually by one or two, and at worst 66 for 73.
+Its `interval` allows for the silence. Honest relays get named too, without proof: up to 161 in a run.
 
-**Bursts.** In a rehearsal on 11 machines, a lone rare question took 2.9 s and 61% of a run's datagrams vanished. The interface's
-counters showed why: 120 relays sweep at once, and overrun the queue that they share. `--asks-per-s` gives each relay its share of a
-rate. That brought loss back to 21%, and a lone question to 1.1 s. It exists only in the lab.
+**Cores.** We also had 23 machines of 2 cores, where CPU ran out first, and nothing here helps with that.
 
-We first took pacing for the cure, and it is not. Its first version queued scouts behind sweeps, which can make a live path look
-dead. On 21 machines, 400,000 agents then took 6.2 M datagrams a question at 12 a minute, with 14 of 20 verified, so scouts now
-go first. Even so, under overload a queue is worse than a drop, because it spends the interface on waves whose time has passed: see
-the rows for 200,000.
+| Agents on 18 such machines | Verified and saved | p50 |
+|---|--:|--:|
+| 100,000, in two runs | 53 of 60; 40 of 40 | 2.89; 2.00 s |
+| The same with the older code | 40 of 40 | 2.17 s |
+| 100,000, with each machine held to 100 Mbit/s | 41 of 60 | 3.50 s |
+| 200,000 | **1 of 60** | miss |
+| 200,000 with sharing on | 60 of 60 | 1.19 s |
 
-## What this said about the protocol
+The starved fleet said `suspect` 55 times and refused only 4 questions. It should refuse more, and its store checks should give way, but neither does with so few questions in flight.
 
-- **Overload feeds itself.** Once the network is full, repeats keep it full. After the failures at 400,000, traffic rose fourfold and
-  had not come down when the run ended 70 s later. Too few questions were refused: at 50 a minute, 9 of 50, while 31 more were not verified.
-- **A full queue drops all copies together.** Without pacing, 4 of 88 verified small counts were short by one or two (29 of 30,
-  1 of 2, 69 of 71, 26 of 27). Each was marked `exact`, which promises only the hosts that were heard, and the loss was within the
-  share that may be offline.
+## The first attempt
+
+At `963f53a` and `a2097a4`, on 25 machines, 100,000 agents held 50 questions a minute, but 400,000 only 15, and 10 of 50 were verified at Larkspur's rate. We gave each relay a share of its machine's interface, with a
+lab flag. That took a lone rare question from 2.9 to 1.1 s, and we thought it the cure. Under load it was worse than nothing, because its queue spent the interface on waves whose time had passed: 200,000 agents verified 33 of 60
+with it and 52 without.

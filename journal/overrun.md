@@ -34,9 +34,6 @@ That is 1.5% of the calls. We had counted on three paths, and all three start on
 
 We made the last two changes together, so we have no figure for either alone.
 
-Links that fail in bursts also lose calls that a repeat brings in, and slowing down does nothing for them. We could find no sign in one sweep that tells the two apart. So
-whatever is still lost at the longest period is taken to be the links' own, and only twice that counts. Such a fleet pays with some slow sweeps after its queriers start.
-
 ## What went wrong next
 
 With those changes, and a tenth of the machines cut off, traffic doubled and stayed up.
@@ -47,18 +44,37 @@ With those changes, and a tenth of the machines cut off, traffic doubled and sta
   for the roll call to pass, and no time for another. Such an answer is now `incomplete`. That turns some near-right answers into misses, which we think is the right way round.
 - **"Usual" silence fed on itself again.** Calls still missing at the deadline were taken for offline hosts, and excused as many the next time. Now only a repeat that brought in nothing raises it.
 
+## What a review found
+
+Someone who had not written this attacked it in the simulator, and found three things.
+
+**Bursty links passed for a full network.** They too lose calls that a repeat brings in, and slowing down does nothing for them.
+
+| How to tell them apart | Median wait for 100 matches, with bursts of 50 ms: 20,000 agents | 100,000 | 400,000 |
+|---|--:|--:|--:|
+| The code before all this | 0.77 s | 0.95 s | 1.77 s |
+| Whatever is still lost at the longest period is the links' own | 1.12 s | 2.66 s | 3.50 s |
+| The same, and then back off fast | | 0.78 s | |
+| Excuse twice what a lone first wave loses | 1.19 s | 1.50 s | 1.78 s |
+| **Excuse 16 times that, and at most 8%** | 0.63 s | 0.73 s | 1.78 s |
+
+A narrow wave with the network to itself is a control: bursts hit it, and an overrun does not. Twice was too little, because one burst near the top takes dozens of calls. The limit of 8% came from a starved fleet whose very first
+control lost 6%, and which would never have slowed down again. We did not take the fast back-off: one slow machine also loses calls at the longest period, and we expected that to bring the collapse back.
+
+**Two hosts could slow everyone's sweeps** from 0.39 to 1.4 s, by matching a repeated question, and so being recalled, and then answering only repeats. Now only calls drawn by lot count, and only the sweep's own.
+
+**A fix for a seed had opened a hole.** Seed 4169 listed a store of one host, on one bursty path, as unheard: three checks had each let their one missing call go. We made checks repeat for a store in doubt, and so told its
+relays just when to let it through. It then stayed off the list for good. Our second try did not mend the seed. The third has a small fleet repeat for any last call while repeats are still gaining, in questions and checks alike.
+
+Seed 8629 later showed that the new rule for `incomplete` let a trickling relay spoil an answer, as [an earlier one had](when-to-stop.md#when-calls-are-missing). It now holds only within four repeats. At `c2a466d` all 10,000 seeds pass.
+
 ## Results
 
-Larkspur on 30 machines at 50 a minute. [many-machines.md](many-machines.md) has every run.
-
-| | Before, `a878c06` | After, `c29d5c7` |
-|---|--:|--:|
-| Verified and saved, in three runs | 31, 18 and 32 of 40 | 59, 60 and 58 of 60 |
-| Exact up to 100 | 20 of 49 | 66 of 76 |
-| Datagrams a question | 5.6 to 7.9 M | 2.3 to 2.7 M |
+[many-machines.md](many-machines.md) has every run. Timed in turn on 12 machines, the median fell from 1.7-2.3 s to 1.0 s, with no misses and half the datagrams. Larkspur on 30 went from 81 of 120 verified to 170 of 180.
 
 ## What it costs
 
+- On one machine, where no queue overflows, a question costs about 4% more CPU (9.26 against 8.87 CPU-seconds, in one quiet pair of runs). We take that to be the echoes.
 - A repeat of a slow sweep takes as long again, so on such a network the p90 is 4 s.
-- The first 20 seconds or so are spent learning, and most misses fall in them.
+- The first ten sweeps or so are spent learning, and a restarted querier learns again.
 - Whoever owns every path to a few hosts can feign this loss. See [the threat model](../docs/threat-model.md#limits).

@@ -1,30 +1,30 @@
 # Speed, against its targets
 
-At Larkspur the median wait is 0.71 s and a question costs 9.2 CPU-seconds. **The p99 of 1.0 s is missed narrowly, and
-the 600 questions a minute by half.** No run below had an answer that `bench` calls wrong.
+At Larkspur the median wait is 0.72 s and a question costs 9.1 CPU-seconds. **The p99 of 1.0 s is met in only some runs, and
+the 600 questions a minute are missed.** No run below had an answer that `bench` calls wrong.
 
 Every run had a 32-core EPYC virtual machine to itself and a fresh seed, with 20% loss and 20-30 ms on every link.
-Sharing and offload were on. The commit is `87cfeca`; the fixes in `acab147` came later, and have [one run of each kind](#the-final-code).
-No finished run is left out. With under 100 questions, p99 is simply the worst wait.
-[docs/lab.md](../docs/lab.md) says how each figure is taken.
+Sharing and offload were on. No finished run is left out. With under 100 questions, p99 is simply the worst wait.
+[docs/lab.md](../docs/lab.md) says how each figure is taken. This table is of `702a03e`, with earlier commits' runs in brackets. Two small changes to
+[how loss is judged](overrun.md) came later, and were timed only on many machines. Sections that name no commit are of `87cfeca`.
 
 | Target | Measured | |
 |---|---|---|
-| p99 at most 1.0 s | 0.996, 1.085 and 0.906 s; 1.218 s on the final code | **missed**, in two runs of four |
-| At most 2 s with a tenth of the relays dead | 1.53, 1.47 and 0.80 s | met |
-| ... stalling | 1.48, 1.50 and 2.09 s | **missed**, in one run of three |
-| ... flooding | 2.13, 1.90 and 2.60 s, all verified | **missed**, in two runs of three |
-| ... with the leading querier and 102 relays killed | 1.60, 0.91 and 0.78 s | met |
-| 600 a minute for 10 minutes, all within 5 s | 915 of 1,800 verified in 3 minutes, the rest refused. With 100,000 agents, 5,999 of 6,000 in 10 minutes | **missed** |
-| Flat memory under that load | 5.3 to 12.6 GB in 3 minutes. With 100,000 agents, 1.1 to 2.9 GB. Both still rising | **missed** |
-| A question that reaches every agent: 5 times the floor | 5.01 and 5.00 times, or 4.4 and 3.5 above idle | **missed**, narrowly |
-| The mix: an eighth of the baseline's CPU | A tenth, at 50,000 agents | met |
-| 100 ms of CPU a question at the querier | 123-127 ms, for all five together with their upkeep. The asking one was not measured apart | **not shown** |
-| 2 KB a question on an agent's link | 1.0 KB on average; the busiest agent 1.5-1.7 KB | met on the mix |
-| Ready within 60 s, in 12 GB | 14-18 s; 6.4-6.9 GB | met, except in overload |
-| A tenth of the CPU of NATS | 1/7.4 | **missed** |
-| A third of its wait | 0.23 to 0.32 of it | met |
-| Separate machines | [many-machines.md](many-machines.md) | |
+| p99 at most 1.0 s | 0.920, 1.167 and 0.893 s (0.91 to 1.22 s in seven runs; 1.35 to 2.09 s in three on a busy host) | **missed**, in one run of three, and in most earlier ones |
+| At most 2 s with a tenth of the relays dead | 1.63 s (1.53, 1.47, 0.80) | met |
+| ... stalling | 2.11 s (1.48, 1.50, 2.09) | **missed**, in two runs of four |
+| ... flooding | 2.62 s (2.13, 1.90, 2.60), all verified | **missed**, in three runs of four |
+| ... with the leading querier and 102 relays killed | 1.07 s (1.60, 0.91, 0.78) | met |
+| 600 a minute for 10 minutes, all within 5 s | 3,637 of 6,000 verified, and the rest refused. With 100,000 agents, 3,000 of 3,000 in 5 minutes | **missed** |
+| Flat memory under that load | 6.7 GB after one minute and 7.4 after ten (it was 12.6 after three) | **nearly**: 0.7% in the last two minutes |
+| A question that reaches every agent: 5 times the floor | 4.9 times (5.01, 5.00) | on the line |
+| The mix: an eighth of the baseline's CPU | (A tenth, at 50,000 agents) | met |
+| 100 ms of CPU a question at the querier | 88 ms for a lone querier, which cannot replicate; 120-127 ms for all five together | met by the one, not by the five |
+| 2 KB a question on an agent's link | (1.0 KB on average; the busiest agent 1.5-1.8 KB) | met on the mix |
+| Ready within 60 s, in 12 GB | 14-19 s; 5.3-5.6 GB, and 7.5 in overload | met |
+| A tenth of the CPU of NATS | (1/7.4) | **missed** |
+| A third of its wait | (0.23 to 0.32 of it) | met |
+| Separate machines | [60, and not 1,000](many-machines.md): all verified, worst waits 1.0 to 4.0 s | |
 | Growth to 4,000,000 agents | [growth.md](growth.md) | |
 
 The bottleneck is sending the question down. Relays use 71% of the CPU and send 96% of the datagrams, about
@@ -59,7 +59,7 @@ on an agent's link. In just the 10 s after runs 1 and 2 it used 0.5 cores, 72,00
 
 Two short runs warmed the machine, with five questions each: the worst wait was 1.03 s at Larkspur, and 0.39 s at 50,000 agents.
 
-## The final code
+## At `3ed88cf`
 
 One run of each at `3ed88cf`, in this order. Every answer was verified and saved. The host withheld about 4% of the CPU in the second.
 
@@ -72,8 +72,29 @@ One run of each at `3ed88cf`, in this order. Every answer was verified and saved
 | A tenth flooding | 30 | 10 of 12 | 1.21 s | 1.99 s | 2.60 s | 25.8 |
 | A querier and 102 relays killed | 30 | 12 of 12 | 0.69 s | 0.77 s | 0.78 s | 9.3 |
 
-On a Xeon with 60,000 agents at 600 a minute, the median relay's own memory was 1.29 MB at first, then 1.57, 1.70, 1.85 and 1.96 MB after
-half a minute, two, four and six and a half. So nearly every relay grows, and ever more slowly. That fits buffers that keep their largest size, but we have not shown it.
+## At `702a03e`
+
+| Flags | Questions | Exact up to 100 | p50 | p90 | p99 | CPU-s a question |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 110 | 49 of 49 | 0.72 s | 0.83 s | 0.92 s | 9.7 |
+| | 110 | 44 of 44 | 0.75 s | 0.95 s | 1.17 s | 9.1 |
+| | 110 | 45 of 45 | 0.71 s | 0.82 s | 0.89 s | 9.1 |
+| `--mix 40 --rate 30` (floor 2.75) | 10 | 10 of 10 | 0.78 s | 0.80 s | 0.85 s | 13.5 |
+| `--no-offload` | 40 | 18 of 18 | 0.85 s | 1.13 s | 1.86 s | 12.1 |
+| A tenth dead | 30 | 12 of 13 | 0.75 s | 1.47 s | 1.63 s | 12.3 |
+| A tenth stalling | 30 | 12 of 13 | 0.74 s | 0.90 s | 2.11 s | 10.6 |
+| A tenth flooding | 30 | 11 of 11 | 1.28 s | 1.86 s | 2.62 s | 26.5 |
+| A querier and 102 relays killed | 30 | 13 of 13 | 0.75 s | 0.84 s | 1.07 s | 9.7 |
+
+Every one of those answers was verified and saved. The work on [full networks](overrun.md) made one machine no faster. The code before it and part-way through took turns, with 110 questions a run,
+and the host withheld 6 to 8% of the CPU in the starred runs:
+
+| | `a878c06` | `39ac361` |
+|---|--:|--:|
+| p50 (s) | 0.71, 0.85\*, 0.69 | 0.85\*, 0.84\*, 0.72 |
+| p99 (s) | 1.20, 2.09\*, 0.92 | 1.57\*, 1.35\*, 1.11 |
+| CPU-s a question | 8.9, 10.0\*, 8.9 | 10.1\*, 9.6\*, 9.3 |
+| Memory at the end (GB) | 6.8, 7.1, 6.8 | 5.5, 5.5, 5.5 |
 
 ## Against the earlier design
 
@@ -115,7 +136,7 @@ Some of the gain is the lab's and not the protocol's: the floor fell from 7.4 to
 
     tallyproof-lab bench --questions 30 FLAGS
 
-Each has two runs here, and a third [on the final code](#the-final-code). All 240 answers were verified and saved.
+Each has two runs here, and a third [at `3ed88cf`](#at-3ed88cf). All 240 answers were verified and saved.
 
 | Flags | Within 15% | Exact up to 100 | p50 | p90 | Worst | CPU-s a question |
 |---|--:|--:|--:|--:|--:|--:|
@@ -157,15 +178,18 @@ Questions get cheaper as they share datagrams, but the machine is full at about 
 still verifies that many and refuses the rest. In that run 25 honest relays were named, without proof, and the host
 withheld about 5% of the machine's CPU time, against under 1% in the other rows.
 
-**Memory is not flat.** These are the whole machine's anonymous pages, in GB, so they include `bench` itself:
+**Memory** kept rising in those runs. A heap profile showed no leak, but buffers that kept the size of their worst moment, in thousands of nodes: the lab's delay line, each agent's list of
+open queries, and the outbox. They now give it back, after which the bytes in use stayed level in a sample of the nodes. What still creeps, we think, is the allocator's high-water mark.
+These are the whole machine's anonymous pages, in GB, so they include `bench` itself:
 
 | Minutes at 600 a minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| 400,000 agents | 9.9 | 11.5 | 12.5 | | | | | | | |
-| 100,000 agents | 2.22 | 2.41 | 2.50 | 2.59 | 2.71 | 2.75 | 2.82 | 2.84 | 2.88 | 2.91 |
+| 400,000 agents, before | 9.9 | 11.5 | 12.5 | | | | | | | |
+| At `702a03e` | 6.72 | 6.91 | 7.01 | 7.09 | 7.17 | 7.22 | 7.30 | 7.33 | 7.35 | 7.38 |
+| 100,000 agents, before | 2.22 | 2.41 | 2.50 | 2.59 | 2.71 | 2.75 | 2.82 | 2.84 | 2.88 | 2.91 |
+| At `702a03e` | 2.01 | 2.08 | 2.14 | 2.16 | 2.19 | | | | | |
 
-Growth slows in both, and stops in neither. Relays hold three fifths of it. We have not found out whether it is buffers that keep
-their largest size, the allocator, or a leak.
+In those ten minutes Larkspur verified 364 questions a minute, and named 43 honest relays without proof.
 
 ## Beside NATS
 
