@@ -52,7 +52,7 @@ Someone who had not written this attacked it in the simulator, and found three t
 
 | How to tell them apart | Median wait for 100 matches, with bursts of 50 ms: 20,000 agents | 100,000 | 400,000 |
 |---|--:|--:|--:|
-| The code before all this | 0.77 s | 0.95 s | 1.77 s |
+| The code before all this | 0.77 s | 0.95 s | 1.8 s |
 | Whatever is still lost at the longest period is the links' own | 1.12 s | 2.66 s | 3.50 s |
 | The same, and then back off fast | | 0.78 s | |
 | Excuse twice what a lone first wave loses | 1.19 s | 1.50 s | 1.78 s |
