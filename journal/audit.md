@@ -1,4 +1,4 @@
-# Three independent audits
+# Four independent audits
 
 **The problem.** [The project's own check](checking.md) shares code with what it checks, and [the attack](attack.md) was made with the source in
 hand. Neither shows that the documents are true for someone who has only the documents.
@@ -6,7 +6,7 @@ hand. Neither shows that the documents are true for someone who has only the doc
 **The method.** Someone who had read none of the code listed what the five promises, the README and `docs/` say, and wrote a recorder and a
 checker in plain Python. They make their own inventory, and so know every true count. They use only `tallyproof-lab up` and `fault`, the API,
 `ask` and `verify`, and check evidence from [protocol.md](../docs/protocol.md), which needed no correction. A second person, who had not read
-the code either, reviewed both and audited a later commit, and a third did so again. The two programs were kept out of the repository, so these exact runs cannot be
+the code either, reviewed both and audited a later commit, and a third and a fourth did so again. The two programs were kept out of the repository, so these exact runs cannot be
 repeated from it. [promises.md](../docs/promises.md) has the verdicts.
 
 ## The first audit, at `c441173`
@@ -86,12 +86,30 @@ Nothing false was verified, beyond what the limits allow, and nothing saved was 
 
 1. **Rare questions were slow while top relays forged.** Twenty took 2.0 to 3.7 s, and the median was 3.4 s. Some took 3 s for 15 s more, with the forgers
    mended and a tenth of relays dead. In the second audit that median was about 1.4 s, but its seed made 2 of the 24 top relays hostile, and this one 6. So the runs do not say whether the code is slower.
+   A later comparison suggests that the new pacing is not the cause. With one run each of `bench --seed 83640484 --questions 40 --mix rare --rate 40 --corrupt-relays 0.2 --modes forge,replay --faults-at 0.1`,
+   the median was 2.05 s at `3ed88cf`, 2.02 s at `702a03e` and 1.89 s at `4703837`.
 2. **`interval` held the truth 322 times of 341, just under 95%.** Seven misses were exact counts taken while facts changed, when the hosts never agree on one moment.
    In five, every host matched, and a lost witness that had not been called counted as a host that does not. The other seven were the luck of the sample.
 3. **A repeat at a cut-off querier is as before.** It got another count, unsaved and with a warning, 13 times, and "overloaded" was said there 11 times.
 4. **Eight of 371 forgers were not proven.** All their parents were forging too, which [the limits](../docs/threat-model.md#limits) allow. Six were named as droppers.
 
 A querier that rejoined no longer listed stores that were in reach. The `incomplete` answer was 26 for 30, behind `hide-matches`, and named the four missing hosts as silent.
+
+## The fourth audit, at `c2a466d`
+
+Two small fixes followed the third, so the same ten minutes were recorded once more, with a new seed, 3530060. Of 536 answers, 407 were `verified`,
+126 `suspect` and three `incomplete`. The checker now also fails a rate under 95%, a forger that has an honest parent and is not proven, and an unflagged count that hiders left a quarter short.
+
+Nothing false was verified, beyond what the limits allow, and nothing saved was lost or changed.
+
+1. **One of 379 due answers was refused.** It got a 429 in a burst, at a querier that had been woken 0.7 s before.
+2. **The checker reported two replies with one ID that differ.** With three queriers down, an answer was given with `saved: false` and a `key_warning`. After the restart,
+   a repeat got the same answer, saved and without the warning. Nothing else differed, and [storage.md](../docs/storage.md#what-is-promised) says that such an answer may turn up later.
+   The rule excuses a change in `saved` but not in the warning. We left it as it is.
+3. **A repeat at a cut-off querier is as before:** 13 other counts, unsaved and with a warning. "Overloaded" was said there six times.
+4. **An answer that lists all 2,102 stores as unheard was saved.** Its querier was isolated when asked, and rejoined in time to save it. It is `suspect`, with no count.
+
+`interval` held the truth 331 times of 344. Exact counts under forgers had a median of 1.4 s, with 4 of the 24 top relays hostile.
 
 ## Wrong guesses
 
