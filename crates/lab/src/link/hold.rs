@@ -16,7 +16,6 @@ pub(super) struct Hold {
     /// In order of arrival. The first has the number `first_page`.
     pages: VecDeque<Page>,
     first_page: u32,
-
     /// Where the latest datagram is in the last page. Its copies usually follow it.
     latest: Range<usize>,
 }
@@ -69,7 +68,6 @@ impl Hold {
                 let page = &self.pages[page.wrapping_sub(self.first_page) as usize];
                 each(from, &page.bytes[usize::from(start)..][..usize::from(len)]);
             }
-
             self.first_tick += 1;
         }
         while self.pages.pop_front_if(|page| page.last_due_tick < self.first_tick).is_some() {

@@ -100,7 +100,7 @@ pub(crate) fn stop_when_stdin_closes() {
 fn wait_until_ready(fleet: &mut Fleet, has_past: bool, events: &Receiver<Event>) -> Result<bool> {
     let (mut best, mut improved_at, mut told_at) = (usize::MAX, Instant::now(), Instant::now());
     // A new fleet has revoked nobody, and a large registry takes minutes over a lossy network.
-    let mut has_excused = !has_past;
+    let mut must_excuse = has_past;
     loop {
         fleet.refresh();
         let (agents, queriers) = fleet.unready()?;
@@ -113,8 +113,8 @@ fn wait_until_ready(fleet: &mut Fleet, has_past: bool, events: &Receiver<Event>)
                 eprintln!("warning: gave up waiting for {waiting}");
                 return Ok(true);
             }
-            _ if !has_excused && queriers.is_empty() && improved_at.elapsed() > LULL => {
-                has_excused = fleet.excuse_revoked().is_ok();
+            _ if must_excuse && queriers.is_empty() && improved_at.elapsed() > LULL => {
+                must_excuse = fleet.excuse_revoked().is_err();
             }
             _ => {}
         }

@@ -171,7 +171,6 @@ impl Inquiry {
         let progress = Progress {
             rivals,
             is_congested,
-
             ..self.collection.progress(self.pace.width, self.pace.narrower)
         };
         let timing = self.pace.take_timing(now, &progress);

@@ -19,10 +19,10 @@ pub enum Note {
     Relays(RelayNote),
     /// How long a sweep of the fleet has just queued.
     SweepLag(Duration),
-
     /// The share of a sweep's calls that came in only when they were asked again.
     PassingSilence(f32),
     Admission(AdmissionNote),
+    /// What a sweep lost at first, which sets how slowly the network must be swept.
     SweepLoss(SweepLoss),
 }
 
