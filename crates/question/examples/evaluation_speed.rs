@@ -40,7 +40,14 @@ fn main() {
             (0..5).map(pass).min().unwrap_or_default()
         };
         let (cold_ns, warm_ns) = (time_ns(&|index| index), time_ns(&|index| index % 64));
-        println!("{cold_ns:5} ns cold {warm_ns:5} ns warm  {expression}");
+        let start = Instant::now();
+        for _ in 0..HOSTS {
+            black_box(question.could_match("s0017-pos-04", "s0017", black_box("west")));
+        }
+        let labels_ns = start.elapsed().as_nanos() / HOSTS as u128;
+        println!(
+            "{cold_ns:5} ns cold {warm_ns:5} ns warm {labels_ns:5} ns on labels  {expression}"
+        );
     }
 }
 

@@ -12,31 +12,53 @@ use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
 use crate::value::{List, Map, Value};
 
 pub fn verdict(plan: &Node, host: &Host) -> Result<bool, EvalError> {
-    let meter = Meter::new();
-    let variables = [Value::Null; MAX_NESTED_LOOPS];
-    match (Evaluation { facts: host.facts(), meter: &meter, variables }).value(plan)? {
+    match value(plan, host.facts(), &Meter::new())? {
         Value::Bool(matches) => Ok(matches),
         other => Err(EvalError::NotBoolean(other.kind().name())),
     }
 }
 
-struct Evaluation<'a> {
-    facts: PackedMap<'a>,
+#[inline(always)]
+pub fn value<'a>(
+    node: &'a Node,
+    scope: impl Scope<'a>,
+    meter: &'a Meter,
+) -> Outcome<'a, Value<'a>> {
+    Evaluation { scope, meter, variables: [Value::Null; MAX_NESTED_LOOPS] }.value(node)
+}
+
+/// Where the names in a plan get their values.
+pub trait Scope<'a>: Copy {
+    fn fact(self, name: &'a [u8], meter: &Meter) -> Outcome<'a, Value<'a>>;
+
+    /// Fails for the variable of a loop that lies around the node being evaluated.
+    fn check_variable(self, _variable: usize) -> Outcome<'a, ()> {
+        Ok(())
+    }
+}
+
+impl<'a> Scope<'a> for PackedMap<'a> {
+    #[inline(always)]
+    fn fact(self, name: &'a [u8], meter: &Meter) -> Outcome<'a, Value<'a>> {
+        operators::look_up(Map::Packed(self), Value::Text(name), meter)?
+            .ok_or(Failure::MissingFact(name))
+    }
+}
+
+struct Evaluation<'a, S> {
+    scope: S,
     meter: &'a Meter,
     variables: [Value<'a>; MAX_NESTED_LOOPS],
 }
 
-impl<'a> Evaluation<'a> {
+impl<'a, S: Scope<'a>> Evaluation<'a, S> {
     /// Most nodes are leaves, and this spares them a call.
     #[inline(always)]
     fn value(&mut self, node: &'a Node) -> Outcome<'a, Value<'a>> {
         self.meter.spend(1)?;
         match node {
             Node::Literal(literal) => Ok(literal.value()),
-            Node::Fact(name) => {
-                operators::look_up(Map::Packed(self.facts), Value::Text(name), self.meter)?
-                    .ok_or(Failure::MissingFact(name))
-            }
+            Node::Fact(name) => self.scope.fact(name, self.meter),
             _ => self.branch(node),
         }
     }
@@ -48,7 +70,9 @@ impl<'a> Evaluation<'a> {
             Node::Literals(items) => Ok(Value::List(List::Literals(items))),
             Node::List(items) => Ok(Value::List(List::Built(self.values(items)?))),
             Node::Map(keys_then_values) => self.map(keys_then_values),
-            Node::Variable(variable) => Ok(self.variables[*variable]),
+            Node::Variable(variable) => {
+                self.scope.check_variable(*variable).map(|()| self.variables[*variable])
+            }
             Node::Field(map, name) => self.field(map, name)?.ok_or(Failure::MissingKey(name)),
             Node::Has(map, name) => Ok(Value::Bool(self.field(map, name)?.is_some())),
             Node::Not(operand) => Ok(Value::Bool(!self.truth(operand, "!")?)),

@@ -14,6 +14,7 @@
 //! and refused if it would be costly even on a small host (`cost`). `evaluate` walks the plan over
 //! the host's `packed` facts and pays a `meter` for every step and byte, so that large facts cannot
 //! make it costly either. Conversions and calendars go back to the `cel` crate (`library`).
+//! `partial` works out what the labels alone say about a host that has not answered.
 
 mod cost;
 mod error;
@@ -28,6 +29,7 @@ mod meter;
 mod operators;
 mod packed;
 mod parse;
+mod partial;
 mod pattern;
 mod plan;
 mod suggest;
@@ -68,5 +70,26 @@ impl Question {
     /// The facts and labels that the question reads, once each, in order of appearance.
     pub fn names(&self) -> &[String] {
         &self.names
+    }
+
+    /// The names that it reads, without the labels.
+    pub fn facts(&self) -> impl Iterator<Item = &str> {
+        self.names.iter().map(String::as_str).filter(|name| !Host::LABELS.contains(name))
+    }
+
+    /// Whether its verdict can depend on anything but a host's labels.
+    pub fn reads_facts(&self) -> bool {
+        self.facts().next().is_some()
+    }
+
+    /// Whether it reads this one of [`Host::LABELS`].
+    pub fn reads_label(&self, label: &str) -> bool {
+        Host::LABELS.contains(&label) && self.names.iter().any(|name| name == label)
+    }
+
+    /// False only if no facts could make a host with these labels match. True does not promise
+    /// that some would: `patch == "1" && patch == "2"` could match, as far as this can tell.
+    pub fn could_match(&self, host: &str, store: &str, region: &str) -> bool {
+        partial::could_match(&self.plan, [host, store, region])
     }
 }

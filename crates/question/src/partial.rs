@@ -1,0 +1,110 @@
+//! Partial evaluation: which verdicts are possible when the labels are known and the facts are not.
+//!
+//! An unknown fact is evaluated as a failure. CEL discards a failure only where the other operands
+//! settle the result, so whatever still has a value has that value for any facts.
+
+use std::cell::Cell;
+
+use crate::error::{Failure, Outcome};
+use crate::evaluate::{self, Scope};
+use crate::host::Host;
+use crate::meter::Meter;
+use crate::plan::{Goal, Loop, Node};
+use crate::value::Value;
+
+/// The labels are in the order of [`Host::LABELS`].
+pub fn could_match(plan: &Node, labels: [&str; 3]) -> bool {
+    let met_unknown = &Cell::new(false);
+    Labels { labels: &labels, unknown_variables: 0, met_unknown }.possible(plan, &Meter::new()).yes
+}
+
+/// What a node may come to. With neither, it fails or is not a boolean.
+#[derive(Clone, Copy)]
+struct Possible {
+    yes: bool,
+    no: bool,
+}
+
+impl Possible {
+    const EITHER: Self = Self { yes: true, no: true };
+    const NEITHER: Self = Self { yes: false, no: false };
+
+    fn negated(self) -> Self {
+        Self { yes: self.no, no: self.yes }
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self { yes: self.yes && other.yes, no: self.no || other.no }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Labels<'a> {
+    labels: &'a [&'a str; 3],
+    /// How many loops lie around the node, each over items that are not known.
+    unknown_variables: usize,
+    met_unknown: &'a Cell<bool>,
+}
+
+impl<'a> Labels<'a> {
+    fn possible(self, node: &'a Node, meter: &'a Meter) -> Possible {
+        let of = |node| self.possible(node, meter);
+        match node {
+            Node::Not(operand) => of(operand).negated(),
+            Node::And(both) => of(&both[0]).and(of(&both[1])),
+            Node::Or(both) => of(&both[0]).negated().and(of(&both[1]).negated()).negated(),
+            Node::Conditional(operands) => {
+                let [test, then, otherwise] = operands.each_ref().map(of);
+                Possible {
+                    yes: test.yes && then.yes || test.no && otherwise.yes,
+                    no: test.yes && then.no || test.no && otherwise.no,
+                }
+            }
+            Node::Loop(body) => {
+                self.known(node, meter).unwrap_or_else(|| self.of_loop(body, meter))
+            }
+            _ => self.known(node, meter).unwrap_or(Possible::EITHER),
+        }
+    }
+
+    /// What the node comes to, if the facts have no say in that.
+    fn known(self, node: &'a Node, meter: &'a Meter) -> Option<Possible> {
+        self.met_unknown.set(false);
+        match evaluate::value(node, self, meter) {
+            Ok(Value::Bool(truth)) => Some(Possible { yes: truth, no: !truth }),
+            // The budget may have gone on branches that the real facts would have skipped.
+            Err(Failure::OverBudget) => None,
+            Err(_) if self.met_unknown.get() => None,
+            Ok(_) | Err(_) => Some(Possible::NEITHER),
+        }
+    }
+
+    /// The loop may have any items, or none.
+    fn of_loop(self, body: &'a Loop, meter: &'a Meter) -> Possible {
+        let inside = Self { unknown_variables: body.variable + 1, ..self };
+        let condition = inside.possible(&body.condition, meter);
+        match body.goal {
+            Goal::All => Possible { yes: true, no: condition.no },
+            Goal::Exists | Goal::ExistsOne => Possible { yes: condition.yes, no: true },
+            Goal::Collect(_) => Possible::NEITHER,
+        }
+    }
+
+    fn unknown<T>(self) -> Outcome<'a, T> {
+        self.met_unknown.set(true);
+        Err(Failure::MissingFact(b""))
+    }
+}
+
+impl<'a> Scope<'a> for Labels<'a> {
+    fn fact(self, name: &'a [u8], _: &Meter) -> Outcome<'a, Value<'a>> {
+        match Host::LABELS.iter().position(|label| label.as_bytes() == name) {
+            Some(index) => Ok(Value::Text(self.labels[index].as_bytes())),
+            None => self.unknown(),
+        }
+    }
+
+    fn check_variable(self, variable: usize) -> Outcome<'a, ()> {
+        if variable < self.unknown_variables { self.unknown() } else { Ok(()) }
+    }
+}
