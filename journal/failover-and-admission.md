@@ -18,7 +18,7 @@ and the leader is asked beside it. Saving settles any race.
 The audit caught an isolated querier running a repeat afresh, and replying with a new ID and a suspect count of 0 when the
 others had saved the real answer. Our own rule had excused any such reply during a fault. Refusing every key that cannot be
 checked would cure it, but `tallyproof ask` always sends a key, and a minority of queriers still owes a count. So we refuse
-only when no host was heard either, and otherwise the count carries a `key_warning`. The rule now demands exactly that.
+only when no host was heard either, and otherwise the count carries a `key_warning`. That broke the second promise, and [was replaced](idempotency.md).
 
 **The last call.** Under power cuts and overload, 15 requests ended with no reply from any querier. In each, the question
 took 4 s and its querier died or froze after 3.1 s, too late to ask again. Starting a query with so little time could only save a poor

@@ -172,8 +172,13 @@ impl Node {
                     Ok((view.look_up(&lookup)?, view.head.applied))
                 });
                 let (found, applied) = read.await?;
-                if let (true, Some(_), Some(applied)) = (by_key, &found, applied) {
-                    self.await_copies(&raft, applied.index).await?;
+                match (by_key, &found, applied) {
+                    (true, Some(_), Some(applied)) => {
+                        self.await_copies(&raft, applied.index).await?;
+                    }
+                    // A free key is of no use while nothing can be saved under it.
+                    (true, None, _) => self.check_copies_are_possible(&raft)?,
+                    _ => {}
                 }
                 Ok(Done::Read(found))
             }

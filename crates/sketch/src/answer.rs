@@ -44,10 +44,10 @@ pub struct Answer {
     pub named_relays: Vec<NamedRelay>,
     /// Whether the answer and its evidence are on three disks. The API fills it in.
     pub saved: bool,
-    /// Present only on an unsaved answer whose Idempotency-Key could not be looked up. Another
-    /// answer may be saved under that key, and is then the one that counts.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub key_warning: Option<String>,
+    /// Sentences about the question, such as that it compares a version as text. The API fills
+    /// them in.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 impl Answer {

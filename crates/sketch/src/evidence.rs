@@ -153,7 +153,7 @@ impl Statement {
             unheard_stores: self.unheard_stores.clone(),
             named_relays: NamedRelay::list(registry, &self.proofs, &self.suspected_relays),
             saved: false,
-            key_warning: None,
+            warnings: Vec::new(),
         }
     }
 

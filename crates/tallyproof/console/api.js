@@ -60,18 +60,11 @@ export const put = (path, body) => json("PUT", path, { body });
 export const remove = (path) => send("DELETE", path);
 export const file = async (path) => new Blob([await send("GET", path)]);
 
-/** Every attempt has the same key, so however many queriers are asked, one answer is saved. */
-export function ask(where) {
-  const headers = { "Idempotency-Key": crypto.randomUUID() };
-  const settles = (text) => JSON.parse(text).saved;
-  return json("POST", "/v1/queries", { body: { where }, headers, settles });
-}
-
 /** Whether a querier is "ready", "not ready" or "unreachable". */
-export async function readiness(origin) {
+export async function readiness(origin, withinMs = PROBE_WITHIN_MS) {
   try {
     const response = await fetch(`${origin}/readyz`, {
-      signal: AbortSignal.timeout(PROBE_WITHIN_MS),
+      signal: AbortSignal.timeout(withinMs),
     });
     return response.ok ? "ready" : "not ready";
   } catch {
@@ -79,47 +72,49 @@ export async function readiness(origin) {
   }
 }
 
+/** One request to one querier. Gives null if there is no reply. */
+export async function exchange(origin, method, path, { body, headers, signal }) {
+  try {
+    const response = await fetch(origin + path, {
+      method,
+      body: body && JSON.stringify(body),
+      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json", ...headers },
+      signal,
+    });
+    return { ok: response.ok, code: response.status, text: await response.text() };
+  } catch {
+    return null;
+  }
+}
+
+/** Throws the refusal in a reply, or says that there was none. */
+export function refuse(reply) {
+  if (!reply) throw new Refusal(0, { reason: "no querier can be reached from this browser" });
+  if (reply.code === 401) signOut();
+  throw refusalIn(reply);
+}
+
 async function json(method, path, options) {
   return JSON.parse(await send(method, path, options));
 }
 
-async function send(method, path, { body, headers, settles = () => true } = {}) {
-  const request = {
-    method,
-    body: body && JSON.stringify(body),
-    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json", ...headers },
-  };
+async function send(method, path, { body } = {}) {
   const origins = session.queriers;
-  let refusal = new Refusal(0, { reason: "no querier can be reached from this browser" });
-  let secondBest;
+  let refused;
   for (const origin of origins) {
-    const reply = await attempt(origin, path, request, origin !== origins.at(-1));
-    if (!reply) continue;
-    if (reply.ok && settles(reply.text)) {
+    const wait = new AbortController();
+    if (origin !== origins.at(-1)) abortIfFrozen(origin, wait);
+    setTimeout(() => wait.abort(), REPLY_WITHIN_MS);
+    const reply = await exchange(origin, method, path, { body, signal: wait.signal });
+    wait.abort();
+    if (reply?.ok) {
       prefer(origin);
       return reply.text;
     }
-    if (reply.ok) secondBest = reply.text;
-    else refusal = refusalIn(reply);
-    if (reply.code >= 400 && reply.code < 500) break;
+    refused = reply ?? refused;
+    if (reply?.code >= 400 && reply.code < 500) break;
   }
-  if (secondBest) return secondBest;
-  if (refusal.code === 401) signOut();
-  throw refusal;
-}
-
-async function attempt(origin, path, request, hasAlternative) {
-  const wait = new AbortController();
-  if (hasAlternative) abortIfFrozen(origin, wait);
-  setTimeout(() => wait.abort(), REPLY_WITHIN_MS);
-  try {
-    const response = await fetch(origin + path, { ...request, signal: wait.signal });
-    return { ok: response.ok, code: response.status, text: await response.text() };
-  } catch {
-    return null;
-  } finally {
-    wait.abort();
-  }
+  refuse(refused);
 }
 
 async function abortIfFrozen(origin, wait) {
@@ -138,7 +133,8 @@ function refusalIn({ code, text }) {
   }
 }
 
-function prefer(origin) {
+/** Tries this querier first from now on. */
+export function prefer(origin) {
   const position = session.queriers.indexOf(origin);
   if (position === 0) return;
   change({

@@ -119,16 +119,47 @@ fn a_querier_that_cannot_check_a_key_never_passes_off_another_answer_as_the_keys
     let missed = save("missed");
 
     assert_eq!(ask(0, "known").body, known);
-    let (deaf, split) = (ask(0, "missed"), ask(1, "missed").json::<Value>().unwrap());
-    assert_eq!(deaf.status, 503);
-    assert!(text(&deaf.json::<Value>().unwrap()["reason"]).contains("ask another querier"));
-    assert_eq!((&split["count"], &split["saved"]), (&json!(5), &json!(false)), "{split}");
-    assert!(text(&split["key_warning"]).contains("could not be checked"));
+    for (querier, key) in [(0, "missed"), (1, "missed"), (1, "new")] {
+        let reply = ask(querier, key);
+        let refusal: Value = reply.json().unwrap();
+        assert_eq!((reply.status, &refusal["status"]), (503, &json!("refused")), "{refusal}");
+        assert!(text(&refusal["reason"]).contains("ask another querier"));
+    }
+    let unkeyed: Value = client.ask_at(1, "n < 5", None).unwrap().json().unwrap();
+    assert_eq!((&unkeyed["count"], &unkeyed["saved"]), (&json!(5), &json!(false)), "{unkeyed}");
     // `ask` tries these two first.
-    assert_eq!(rig.verified("n < 5").get("key_warning"), None);
+    rig.verified("n < 5");
 
     rig.fault(&["heal"]);
     eventually("q2 gives the saved one", || ask(1, "missed").body == missed);
+}
+
+#[test]
+fn when_no_querier_can_check_a_key_ask_counts_without_one_and_says_that_it_is_not_saved() {
+    let rig = Rig::with_inventory(&[]);
+    rig.fault(&["pause", "q1", "q2", "q3"]);
+    assert_eq!(rig.client().ask_at(3, "n < 5", Some("k")).unwrap().status, 503);
+    let output = rig.tallyproof(&["ask", "n < 5", "--json"]);
+    let answer: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((output.status.code(), &answer["count"]), (Some(6), &json!(5)), "{answer}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("NOT SAVED"));
+}
+
+#[test]
+fn a_querier_that_is_cut_off_and_full_says_503_and_never_429() {
+    let rig = Rig::with_inventory(&[]);
+    let client = &rig.client();
+    rig.fault(&["isolate", "q1"]);
+    // More than one token may have in flight. With nobody to hear from, each takes all its time.
+    let codes: Vec<_> = thread::scope(|scope| {
+        let ask = |n: usize| {
+            let key = n.is_multiple_of(2).then(|| format!("k{n}"));
+            scope.spawn(move || client.ask_at(0, "n < 5", key.as_deref()).unwrap().status)
+        };
+        (0..120).map(ask).collect::<Vec<_>>().into_iter().map(|ask| ask.join().unwrap()).collect()
+    });
+    assert!(codes.iter().all(|code| [200, 503].contains(code)), "{codes:?}");
+    assert!(codes.iter().skip(1).step_by(2).any(|code| *code == 503), "it was never full");
 }
 
 #[test]

@@ -1,8 +1,9 @@
 // Ask a question, or read a saved answer. A link fills the box but never asks, since asking costs
 // the whole fleet.
 
-import { ask, get, mayAsk } from "../api.js";
+import { get, mayAsk } from "../api.js";
 import { fill, h, link } from "../dom.js";
+import { ask } from "../failover.js";
 import { answerView, refusalView } from "../parts/answer.js";
 import { editor } from "../parts/editor.js";
 

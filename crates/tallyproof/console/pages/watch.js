@@ -1,7 +1,8 @@
 // Ask again on a timer. Every point is a saved answer, so earlier watches of a question show too.
 
-import { ask, get, mayAsk } from "../api.js";
+import { get, mayAsk } from "../api.js";
 import { button, fill, h, link, sleep, table } from "../dom.js";
+import { ask } from "../failover.js";
 import { clock, moment, number, percent, sentence } from "../format.js";
 import { statusBadge } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";

@@ -4,6 +4,9 @@
 //! send one. While we wait we probe the querier instead, and bring in the next only when it fails
 //! to show that it could save an answer. All attempts share an idempotency key, so one is saved.
 //! When it is too late for another, we make a last call: has anyone saved an answer under that key?
+//!
+//! A querier that cannot save refuses the key. When that has lasted longer than an election, and no
+//! querier that can save is at work, we also ask without the key, for a count that is not saved.
 
 use std::sync::mpsc::{self, Sender};
 use std::thread;
@@ -31,11 +34,16 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(100);
 /// With less time than this, an overloaded fleet would give only a poor answer.
 const WORTH_QUEUEING: Duration = Duration::from_millis(2500);
+/// A querier that still cannot save after this long is not just waiting for an election.
+const ELECTION: Duration = Duration::from_millis(1750);
 
 pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
     let deadline = Instant::now() + GIVE_UP_AFTER;
-    let question =
-        Question { expression: expression.into(), key: hex::encode(rand::random::<[u8; 16]>()) };
+    let key = hex::encode(rand::random::<[u8; 16]>());
+    let question = Question { expression, key: Some(&key) };
+    let mut unkeyed = Unkeyed { from: Instant::now() + ELECTION, asked: Vec::new(), open: 0 };
+    // The querier of the newest attempt, for as long as it passes its probes.
+    let mut able = None;
     let (sender, news) = mpsc::channel();
     let mut turns = client.in_order().collect::<Vec<_>>().into_iter().cycle();
     let mut waiting_on = Vec::new();
@@ -45,7 +53,7 @@ pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
     let mut last_calls_open = None;
 
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-        let is_hopeless = left < LEAST_USEFUL && waiting_on.is_empty();
+        let is_hopeless = left < LEAST_USEFUL && waiting_on.is_empty() && unkeyed.open == 0;
         if last_calls_open.is_none() && (is_hopeless || left <= LAST_CALL) {
             let idle = client.in_order().filter(|querier| !waiting_on.contains(querier));
             let calls = idle.map(|querier| last_call(client, querier, &question, left, &sender));
@@ -59,6 +67,7 @@ pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
                 newest = Watch::Probed { querier, fails_at: Instant::now() + PROBE_EVERY };
             }
             Watch::Probed { .. } | Watch::Failed { .. } => {
+                able = None;
                 let idle = turns.by_ref().take(client.urls.len()).find(|q| !waiting_on.contains(q));
                 newest = match idle.filter(|_| left >= LEAST_USEFUL) {
                     Some(querier) => {
@@ -73,8 +82,15 @@ pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
         }
         let limit = if last_calls_open.is_some() { deadline } else { deadline - LAST_CALL };
         let wait = newest.due().min(limit).saturating_duration_since(Instant::now());
-        match news.recv_timeout(wait) {
+        let news = news.recv_timeout(wait);
+        if let Some(querier) = news.as_ref().ok().and_then(News::cannot_save)
+            && able.is_none_or(|able| able == querier)
+        {
+            unkeyed.ask(client, querier, expression, deadline, &sender);
+        }
+        match news {
             Ok(News::Ready(querier)) if newest.querier() == Some(querier) => {
+                able = Some(querier);
                 newest = Watch::Trusted { querier, probe_at: newest.due() };
             }
             Ok(News::Ended(querier, outcome)) => {
@@ -92,17 +108,25 @@ pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
                     Worth::Overloaded => OVERLOAD_PAUSE.mul_f64(rand::random_range(0.5..1.5)),
                     _ => RETRY_AFTER,
                 };
-                let is_settled = match worth(&best) {
-                    Worth::NoReply | Worth::NotReady => false,
-                    Worth::Overloaded => Instant::now() + pause + WORTH_QUEUEING > deadline,
-                    // Asking again would only count the same hosts again.
-                    _ => true,
-                };
-                if all_tried && waiting_on.is_empty() && is_settled {
+                let is_settled = worth(&best) == Worth::Overloaded
+                    && Instant::now() + pause + WORTH_QUEUEING > deadline;
+                if all_tried && waiting_on.is_empty() && unkeyed.open == 0 && is_settled {
                     break;
                 }
                 if newest.querier() == Some(querier) {
                     newest = Watch::Failed { retry_at: Instant::now() + pause };
+                }
+            }
+            Ok(News::Unkeyed(querier, outcome)) => {
+                unkeyed.open -= 1;
+                match worth(&outcome) {
+                    Worth::Final => return outcome,
+                    // It counted nothing, so it may be asked again.
+                    refused if refused < Worth::Unsaved => unkeyed.asked.retain(|q| *q != querier),
+                    _ => {}
+                }
+                if worth(&outcome) >= worth(&best) {
+                    best = outcome;
                 }
             }
             Ok(News::LastCall(outcome)) => {
@@ -114,15 +138,40 @@ pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
                     _ => {}
                 }
             }
-            Ok(News::Ready(_)) | Err(_) => {}
+            Ok(News::Ready(_) | News::NotReady(_)) | Err(_) => {}
         }
     }
     best
 }
 
-struct Question {
-    expression: String,
-    key: String,
+struct Question<'a> {
+    expression: &'a str,
+    key: Option<&'a str>,
+}
+
+/// The attempts without a key. Each querier gets one, since some may be cut off from the fleet too.
+struct Unkeyed {
+    from: Instant,
+    asked: Vec<usize>,
+    open: usize,
+}
+
+impl Unkeyed {
+    fn ask(
+        &mut self,
+        client: &Client,
+        querier: usize,
+        expression: &str,
+        deadline: Instant,
+        news: &Sender<News>,
+    ) {
+        let left = deadline.saturating_duration_since(Instant::now());
+        if Instant::now() >= self.from && left >= LEAST_USEFUL && !self.asked.contains(&querier) {
+            attempt(client, querier, &Question { expression, key: None }, left, news);
+            self.asked.push(querier);
+            self.open += 1;
+        }
+    }
 }
 
 /// What we think of the newest attempt.
@@ -152,8 +201,22 @@ impl Watch {
 
 enum News {
     Ready(usize),
+    NotReady(usize),
     Ended(usize, Result<Reply>),
+    Unkeyed(usize, Result<Reply>),
     LastCall(Result<Reply>),
+}
+
+impl News {
+    /// The querier that has just said so.
+    fn cannot_save(&self) -> Option<usize> {
+        match self {
+            Self::NotReady(querier) | Self::Ended(querier, Ok(Reply { status: 503, .. })) => {
+                Some(*querier)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// Outcomes, from the one we would least like to be left with.
@@ -188,7 +251,8 @@ fn attempt(
 ) {
     let body = json!({ "where": question.expression, "timeout_ms": (left - TRAVEL).as_millis() });
     let (reply, news) = (post(client, querier, question, body, left), news.clone());
-    thread::spawn(move || news.send(News::Ended(querier, reply())).ok());
+    let ended = if question.key.is_some() { News::Ended } else { News::Unkeyed };
+    thread::spawn(move || news.send(ended(querier, reply())).ok());
 }
 
 fn last_call(
@@ -198,7 +262,9 @@ fn last_call(
     left: Duration,
     news: &Sender<News>,
 ) {
-    let body = json!({ "where": question.expression, "only_if_saved": true });
+    let timeout_ms = left.saturating_sub(TRAVEL).as_millis();
+    let body =
+        json!({ "where": question.expression, "only_if_saved": true, "timeout_ms": timeout_ms });
     let (reply, news) = (post(client, querier, question, body, left), news.clone());
     thread::spawn(move || news.send(News::LastCall(reply())).ok());
 }
@@ -210,16 +276,17 @@ fn post(
     body: Value,
     timeout: Duration,
 ) -> impl FnOnce() -> Result<Reply> + use<> {
-    let (client, key, body) = (client.clone(), question.key.clone(), body.to_string());
-    move || client.send(querier, Method::POST, QUERIES, body.as_bytes(), Some(&key), timeout)
+    let (client, key, body) = (client.clone(), question.key.map(String::from), body.to_string());
+    move || client.send(querier, Method::POST, QUERIES, body.as_bytes(), key.as_deref(), timeout)
 }
 
 fn probe(client: &Client, querier: usize, news: &Sender<News>) {
     let (client, news) = (client.clone(), news.clone());
     thread::spawn(move || {
         let reply = client.send(querier, Method::GET, "/readyz", &[], None, PROBE_EVERY);
-        if reply.is_ok_and(|reply| reply.status == 200) {
-            news.send(News::Ready(querier)).ok();
+        if let Ok(reply) = reply {
+            let told = if reply.status == 200 { News::Ready } else { News::NotReady };
+            news.send(told(querier)).ok();
         }
     });
 }

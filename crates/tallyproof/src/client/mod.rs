@@ -76,6 +76,7 @@ impl Client {
     }
 
     /// Asks at whichever querier can answer, under one idempotency key, and ends within 5 s.
+    /// If none can save an answer, it settles for a count that is not saved.
     pub fn ask(&self, expression: &str) -> Result<Reply> {
         failover::ask(self, expression)
     }

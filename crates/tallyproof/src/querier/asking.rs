@@ -1,4 +1,7 @@
 //! From a question to the bytes of its saved answer.
+//!
+//! Under an idempotency key the reply is the saved answer or a refusal, and never an unsaved count.
+//! So every answer that is given under one key is the same, at every querier.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,13 +18,13 @@ use super::{Refusal, Service};
 
 /// The end of the time allowed is kept for saving: this much, or a fifth if that is less.
 const KEPT_FOR_SAVING: Duration = Duration::from_millis(600);
-/// How long a repeat that cannot be run waits to learn whether it was answered before.
-const REFUSED_LOOKUP: Duration = Duration::from_millis(250);
 
-const CUT_OFF: &str = "this querier heard from no host, and cannot check whether an answer is \
-    saved under this Idempotency-Key: ask another querier, with the same key";
-const KEY_WARNING: &str = "the Idempotency-Key could not be checked, so another answer may be \
-    saved under it: ask another querier, with the same key";
+const KEY_UNCHECKED: &str = "this querier is in touch with too few others to check the \
+    Idempotency-Key: ask another querier with the same key, or ask without one for a count that is \
+    not saved";
+const NOT_SAVED: &str = "too few queriers confirmed an answer under this Idempotency-Key: ask \
+    again with the same key, or without one for a count that is not saved";
+const CUT_OFF: &str = "this querier is out of touch with the others, and has no room: ask another";
 const NOT_FOUND: &str = "no answer to this question is known to have been saved: ask again";
 
 pub struct Request {
@@ -41,29 +44,35 @@ pub async fn answer(service: Arc<Service>, request: Request) -> Result<Bytes, Re
     if let Key::Used(earlier) = look_up(&service, &request, Instant::now()).await {
         return replay(&request, earlier);
     }
-    let (is_unchecked, collected) = {
-        let mut collecting = pin!(collect(&service, &request));
-        tokio::select! {
-            biased;
-            collected = &mut collecting => (request.idempotency_key.is_some(), collected),
-            key = look_up(&service, &request, request.deadline) => match key {
-                Key::Used(earlier) => return replay(&request, earlier),
-                Key::Free => (false, collecting.await),
-                Key::Unchecked => (true, collecting.await),
-            },
+    let mut checking = pin!(async {
+        match look_up(&service, &request, request.halfway()).await {
+            Key::Used(earlier) => Some(replay(&request, earlier)),
+            Key::Unchecked => Some(Err(Refusal::unavailable(KEY_UNCHECKED))),
+            Key::Free => None,
         }
+    });
+    let mut answering = pin!(async {
+        let (answer, evidence) = collect(&service, &request).await?;
+        save(&service, &request, answer, &evidence).await
+    });
+    let reply = tokio::select! {
+        biased;
+        reply = &mut answering => match reply {
+            // A repeat needs no room in the fleet, so the key may still have an answer for it.
+            Err(refusal) if refusal.is_temporary() => checking.await.unwrap_or(Err(refusal)),
+            reply => reply,
+        },
+        settled = &mut checking => match settled {
+            Some(reply) => reply,
+            None => answering.await,
+        },
     };
-    let refusal = match collected {
-        // It says nothing, and must not stand in for what the others may have saved, or yet save.
-        Ok((answer, _)) if is_unchecked && heard_nobody(&answer) => Refusal::unavailable(CUT_OFF),
-        Ok((answer, evidence)) => {
-            return save(&service, &request, answer, &evidence, is_unchecked).await;
+    match reply {
+        // 429 tells a client to wait, when another querier could answer it now.
+        Err(refusal) if refusal.is_overload() && is_cut_off(&service, &request).await => {
+            Err(Refusal::unavailable(CUT_OFF))
         }
-        Err(refusal) => refusal,
-    };
-    match look_up(&service, &request, request.deadline.min(Instant::now() + REFUSED_LOOKUP)).await {
-        Key::Used(earlier) => replay(&request, earlier),
-        Key::Free | Key::Unchecked => Err(refusal),
+        reply => reply,
     }
 }
 
@@ -95,7 +104,6 @@ async fn save(
     request: &Request,
     mut answer: Answer,
     evidence: &Evidence,
-    key_is_unchecked: bool,
 ) -> Result<Bytes, Refusal> {
     let collected = Instant::now();
     answer.asked_by = Some(request.asker.clone());
@@ -127,7 +135,6 @@ async fn save(
             }
             tracing::warn!(id = %answer.id, %error, "an answer was not saved");
             answer.saved = false;
-            answer.key_warning = key_is_unchecked.then(|| KEY_WARNING.into());
             json(&answer)
         }
     };
@@ -143,7 +150,10 @@ async fn save(
         saving_ms = saving.as_millis() as u64,
         "answered"
     );
-    Ok(reply)
+    match request.idempotency_key {
+        Some(_) if !answer.saved => Err(Refusal::unavailable(NOT_SAVED)),
+        _ => Ok(reply),
+    }
 }
 
 async fn look_up(service: &Service, request: &Request, until: Instant) -> Key {
@@ -154,8 +164,12 @@ async fn look_up(service: &Service, request: &Request, until: Instant) -> Key {
     }
 }
 
-fn heard_nobody(answer: &Answer) -> bool {
-    answer.witnesses == 0 && answer.status != Status::Verified
+/// The ledger's status takes a moment to show a cut, so a querier that seems ready proves it. One
+/// that has checked a key has just done so.
+async fn is_cut_off(service: &Service, request: &Request) -> bool {
+    let is_unproven = request.idempotency_key.is_none();
+    !service.ledger.status().ready
+        || is_unproven && service.ledger.sync(request.halfway()).await.is_err()
 }
 
 fn replay(request: &Request, earlier: Keyed) -> Result<Bytes, Refusal> {
@@ -170,6 +184,12 @@ fn key_taken() -> Refusal {
 }
 
 impl Request {
+    /// When to stop waiting for word from the other queriers. Half of the usual time outlasts an
+    /// election, and leaves the client enough to ask elsewhere, or without a key.
+    fn halfway(&self) -> Instant {
+        self.received + (self.deadline - self.received) / 2
+    }
+
     /// Each token has its own keys, so that nobody can take another's first.
     fn scoped_key(&self) -> Option<String> {
         self.idempotency_key.as_ref().map(|key| format!("{}/{key}", self.asker))

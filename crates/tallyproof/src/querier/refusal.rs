@@ -54,6 +54,15 @@ impl Refusal {
         Self::new(StatusCode::TOO_MANY_REQUESTS, reason)
     }
 
+    pub fn is_overload(&self) -> bool {
+        self.code == StatusCode::TOO_MANY_REQUESTS
+    }
+
+    /// Whether the same request could succeed later, or at another querier.
+    pub fn is_temporary(&self) -> bool {
+        self.is_overload() || self.code == StatusCode::SERVICE_UNAVAILABLE
+    }
+
     pub fn not_ready(why: Option<String>) -> Self {
         let why = why.unwrap_or_else(|| "it is catching up".into());
         Self::unavailable(format!("this querier is not ready ({why}): ask another"))

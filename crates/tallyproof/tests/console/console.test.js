@@ -234,9 +234,15 @@ test("a dead or frozen querier is worked around, and with none left there is no 
   await see("#session", "Switched to");
 
   await lab.fault("kill", "q2", "q3");
+  const replies = [];
+  page.on("response", (reply) => {
+    const { "idempotency-key": key } = reply.request().headers();
+    if (key) replies.push(reply.status());
+  });
   assert.equal(await ask('patch == "7.2"'), "12 hosts match");
   assert.deepEqual(await badges(), ["Verified", "Not saved"]);
   assert.equal(await page.getByText("Permanent link").count(), 0);
+  assert.deepEqual(new Set(replies), new Set([503]));
 
   await lab.fault("kill", "q4", "q5");
   assert.equal(await ask('patch == "7.2"'), "No answer");

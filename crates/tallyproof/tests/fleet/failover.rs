@@ -45,6 +45,15 @@ fn without_three_queriers_there_is_a_count_but_no_save_and_no_404() {
 }
 
 #[test]
+fn two_queriers_of_three_refuse_a_key_and_ask_still_gets_a_count() {
+    let mut rig = Rig::start(3, 3, 2);
+    rig.stop("q3", Signal::KILL);
+    assert_eq!(rig.client.ask_at(0, QUESTION, Some("k")).unwrap().status, 503);
+    let (code, answer) = rig.ask(QUESTION);
+    assert_eq!((code, &answer["count"], &answer["saved"]), (6, &json!(2), &json!(false)));
+}
+
+#[test]
 fn a_connection_that_the_querier_forgot_in_a_power_cut_costs_no_request() {
     let rig = Rig::start(3, 0, 0);
     let mut config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();

@@ -32,40 +32,26 @@ pub fn rule(record: &Record) -> Finding {
     finding
 }
 
-/// Returns how many answers came under a key that already had a saved one.
+/// Every answer under a key must be saved, and the same bytes as the first. No fault excuses
+/// another. Returns how many answers came under a key that already had one.
 fn check_repeats(record: &Record, finding: &mut Finding) -> usize {
-    // An answer that came as not saved may have been saved all the same, and a read then finds it.
-    let found: HashSet<_> =
-        record.reads.iter().filter(|read| read.digest.is_some()).map(|read| &read.id).collect();
     let (mut first_by_key, mut repeats) = (HashMap::<_, (&Ask, &Told)>::new(), 0);
     for (ask, told) in record.answers() {
         let (Some(key), id) = (&ask.key, &told.shown.id) else { continue };
-        let is_kept = told.saved || found.contains(id);
+        if !told.saved {
+            finding.add(&ask.exchange, format!("{id} was given under {key}, and is not saved"));
+        }
         let Some((first, first_told)) = first_by_key.get(key) else {
-            first_by_key.extend(is_kept.then_some((key, (ask, told))));
+            first_by_key.insert(key, (ask, told));
             continue;
         };
         repeats += 1;
         let first_id = &first_told.shown.id;
-        if is_kept && id != first_id {
-            finding.add(&ask.exchange, format!("both {first_id} and {id} are saved under {key}"));
-        } else if told.saved && first_told.saved && ask.exchange.text != first.exchange.text {
-            finding.add(&ask.exchange, format!("a repeat under {key} changed {id}"));
-        } else if id != first_id
-            && first_told.saved
-            && first.exchange.ended_ms < ask.exchange.sent_ms
-            && !owns_up(record, ask, told)
-        {
+        if id != first_id {
             finding.add(&ask.exchange, format!("a repeat under {key} gave {id}, not {first_id}"));
+        } else if ask.exchange.text != first.exchange.text {
+            finding.add(&ask.exchange, format!("a repeat under {key} changed {id}"));
         }
     }
     repeats
-}
-
-/// A querier that is out of touch with the others cannot know the key, and still owes a count. It
-/// may answer afresh only if it says so, and has heard from the fleet.
-fn owns_up(record: &Record, ask: &Ask, told: &Told) -> bool {
-    told.key_warning.is_some()
-        && told.shown.witnesses > 0
-        && record.touching(&ask.exchange).any(|injury| record.strikes_queriers(injury))
 }

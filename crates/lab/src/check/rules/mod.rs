@@ -63,7 +63,6 @@ pub struct Told {
     pub hosts: Vec<String>,
     pub named_relays: Vec<Named>,
     pub saved: bool,
-    pub key_warning: Option<String>,
 }
 
 #[derive(Deserialize)]

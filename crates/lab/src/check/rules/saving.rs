@@ -3,8 +3,6 @@
 
 use std::collections::{HashMap, HashSet};
 
-use serde_json::json;
-
 use super::{Ask, Finding, Record};
 use crate::check::history::{Harm, digest};
 
@@ -18,11 +16,7 @@ pub fn rule(record: &Record) -> Finding {
     for (ask, told) in record.answers() {
         let id = &told.shown.id;
         // One that came as not saved may have been saved all the same, and then reads as saved.
-        let unsaved = match &told.key_warning {
-            Some(warning) => format!(r#""saved":false,"key_warning":{}"#, json!(warning)),
-            None => r#""saved":false"#.into(),
-        };
-        let as_saved = ask.exchange.text.replace(&unsaved, r#""saved":true"#);
+        let as_saved = ask.exchange.text.replace(r#""saved":false"#, r#""saved":true"#);
         digests.entry((id, false)).or_insert_with(|| digest(as_saved.as_bytes()));
         if told.saved {
             known_since_ms.entry(id).or_insert(ask.exchange.ended_ms);

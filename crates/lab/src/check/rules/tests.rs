@@ -73,13 +73,19 @@ fn a_second_answer_under_one_key_breaks_the_second_promise() {
     let unsaved = |changes| keyed(ask("y", 200, changes));
     let split = || fault(Harm::Split, &["q1"]);
     assert_eq!(with(vec![unsaved(json!({})), split()]), [2]);
-    assert_eq!(with(vec![warned(unsaved(json!({})))]), [2]);
+    assert_eq!(with(vec![unsaved(json!({}))]), [2]);
     let worthless = unsaved(json!({"status": "suspect", "count": 0, "witnesses": 0}));
-    assert_eq!(with(vec![warned(worthless), split()]), [2]);
-    let mut excused = vec![warned(unsaved(json!({}))), split()];
-    assert_eq!(with(excused.clone()), [0; 0]);
-    excused.extend(saved("y", 200).into_iter().skip(1));
-    assert_eq!(with(excused), [2]);
+    assert_eq!(with(vec![worthless, split()]), [2]);
+    assert_eq!(with(vec![unsaved(json!({"key_warning": "not checked"})), split()]), [2]);
+    let mut saved_after_all = vec![unsaved(json!({})), split()];
+    saved_after_all.extend(saved("y", 200).into_iter().skip(1));
+    assert_eq!(with(saved_after_all), [2]);
+
+    let mut both_saved = saved("y", 200);
+    both_saved[0] = keyed(both_saved[0].clone());
+    assert_eq!(with(both_saved), [2]);
+    // A repeat could not be given the same again.
+    assert_eq!(broken([unsaved(json!({})), split()]), [2]);
 }
 
 #[test]
@@ -258,11 +264,6 @@ fn fault(harm: Harm, nodes: &[&str]) -> Event {
     let (nodes, detail) = (nodes.iter().map(|&node| node.into()).collect(), String::new());
     let (possibly_ms, surely_ms) = ([0, 9000], [50, 8000]);
     Event::Fault(Injury { harm, nodes, possibly_ms, surely_ms, hidden_share: 0.0, detail })
-}
-
-fn warned(event: Event) -> Event {
-    let warning = r#""saved":false,"key_warning":"not checked""#;
-    edit(event, |ask| ask.exchange.text = ask.exchange.text.replace(r#""saved":false"#, warning))
 }
 
 fn edit(event: Event, change: impl FnOnce(&mut Ask)) -> Event {

@@ -61,6 +61,7 @@ impl Ask {
         };
         if self.json {
             display::slips(&client, &answer).iter().for_each(|line| eprintln!("{line}"));
+            display::unsaved(&answer).iter().for_each(|line| eprintln!("{line}"));
         } else {
             display::answer(&answer, Some(&client), self.all)?;
             display::saved(&answer)?;

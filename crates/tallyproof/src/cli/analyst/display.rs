@@ -31,11 +31,13 @@ pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Re
 }
 
 pub fn saved(answer: &Answer) -> io::Result<()> {
-    let line = match answer.saved {
-        true => paint(DIM, format!("Saved as {}", answer.id)),
-        false => paint(RED.bold(), "NOT SAVED: too few queriers confirmed it. Keep this output."),
-    };
+    let line = unsaved(answer).unwrap_or_else(|| paint(DIM, format!("Saved as {}", answer.id)));
     print([String::new(), line])
+}
+
+pub fn unsaved(answer: &Answer) -> Option<String> {
+    let text = "NOT SAVED: too few queriers confirmed it. Keep this output.";
+    (!answer.saved).then(|| paint(RED.bold(), text))
 }
 
 pub fn tone(answer: &Answer) -> Style {

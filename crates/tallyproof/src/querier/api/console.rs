@@ -23,6 +23,7 @@ const FILES: &[(&str, &str)] = files![
     "css/pages.css",
     "api.js",
     "dom.js",
+    "failover.js",
     "format.js",
     "main.js",
     "reading.js",

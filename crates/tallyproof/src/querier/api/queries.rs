@@ -62,7 +62,7 @@ pub struct History {
 /// Replies within 5 s. Needs the analyst role.
 #[utoipa::path(post, path = "/v1/queries", tag = "queries", request_body = Ask,
     params(("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
-        description = "A repeat by the same token, at any querier, returns the answer saved under this key.")),
+        description = "A repeat by the same token, at any querier, returns the answer saved under this key. If the key cannot be checked, or the answer cannot be saved, the reply is 503.")),
     responses((status = 200, description = "The answer. Look at `status` and `saved`.", body = Answer)))]
 pub async fn ask(
     State(service): App,

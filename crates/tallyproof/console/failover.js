@@ -1,0 +1,86 @@
+// One answer within 5 s, from queriers that may die, freeze or be cut off. The command line's
+// failover.rs works in the same way, and says why.
+
+import { exchange, prefer, readiness, refuse, session } from "./api.js";
+import { sleep } from "./dom.js";
+
+const GIVE_UP_AFTER_MS = 4900;
+/** Left for a request and its reply to travel, with a handshake and a preflight before them. */
+const TRAVEL_MS = 300;
+/** With less time than this, a new attempt could give only a poor answer. */
+const LEAST_USEFUL_MS = 1000;
+const PROBE_EVERY_MS = 300;
+const PROBE_WITHIN_MS = 500;
+/** A querier that still cannot save after this long is not just waiting for an election. */
+const ELECTION_MS = 1750;
+
+/** Attempts share a key, so one answer is saved. If none can be, it gives an unsaved count. */
+export async function ask(where) {
+  const began = performance.now();
+  const left = () => GIVE_UP_AFTER_MS - (performance.now() - began);
+  const settled = new AbortController();
+  const signal = AbortSignal.any([settled.signal, AbortSignal.timeout(GIVE_UP_AFTER_MS)]);
+  const mayStart = () => !signal.aborted && left() >= LEAST_USEFUL_MS;
+  const keyed = { "Idempotency-Key": crypto.randomUUID() };
+  const [attempts, open, unkeyed] = [[], new Set(), new Set()];
+  let best = null;
+  /** The querier of the newest attempt, for as long as it passes its probes. */
+  let able = null;
+
+  async function post(origin, headers) {
+    const body = { where, timeout_ms: Math.round(left() - TRAVEL_MS) };
+    const reply = await exchange(origin, "POST", "/v1/queries", { body, headers, signal });
+    if (worth(reply) > worth(best)) best = reply;
+    if (worth(reply) === FINAL && !signal.aborted) {
+      settled.abort();
+      prefer(origin);
+    }
+    return reply;
+  }
+
+  function cannotSave(origin) {
+    const isTime = performance.now() - began >= ELECTION_MS && mayStart();
+    if (!isTime || (able ?? origin) !== origin || unkeyed.has(origin)) return;
+    unkeyed.add(origin);
+    attempts.push(post(origin, {}));
+  }
+
+  /** Resolves when the attempt ends, or its querier fails a probe and may need replacing. */
+  async function attempt(origin) {
+    open.add(origin);
+    const ended = post(origin, keyed).then((reply) => {
+      open.delete(origin);
+      if (reply?.code === 503) cannotSave(origin);
+      return "ended";
+    });
+    attempts.push(ended);
+    const probe = async () => {
+      await sleep(PROBE_EVERY_MS, signal);
+      return open.has(origin) ? readiness(origin, PROBE_WITHIN_MS) : "ended";
+    };
+    let state;
+    while ((state = await Promise.race([ended, probe()])) === "ready") able = origin;
+    able = null;
+    if (state === "not ready") cannotSave(origin);
+  }
+
+  const origins = session.queriers;
+  do {
+    for (const origin of origins) if (mayStart() && !open.has(origin)) await attempt(origin);
+    await sleep(PROBE_EVERY_MS, signal);
+  } while (mayStart() && best?.code !== 429);
+  while (attempts.length > 0) await attempts.pop();
+  return best?.ok ? JSON.parse(best.text) : refuse(best);
+}
+
+/** Replies, from the one that we would least like to be left with. */
+const [NO_REPLY, NOT_READY, OVERLOADED, UNSAVED, UNSAVED_BUT_VERIFIED, FINAL] = Array(6).keys();
+
+function worth(reply) {
+  if (!reply) return NO_REPLY;
+  if (reply.code === 429) return OVERLOADED;
+  if (!reply.ok) return reply.code < 500 ? FINAL : NOT_READY;
+  const { saved, status } = JSON.parse(reply.text);
+  if (saved) return FINAL;
+  return status === "verified" ? UNSAVED_BUT_VERIFIED : UNSAVED;
+}
