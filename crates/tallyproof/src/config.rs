@@ -38,6 +38,9 @@ pub struct QuerierConfig {
     /// Questions in flight here at once. One token can take half of them at most.
     #[serde(default = "default_max_in_flight")]
     pub max_in_flight: usize,
+    /// How long a host counts as switched off once it has given notice here.
+    #[serde(default = "default_off_lease_s")]
+    pub off_lease_s: u32,
     /// Every querier, this one included.
     pub peers: Vec<Peer>,
     /// The facts that this fleet's hosts have, from name to description, to offer to analysts.
@@ -109,6 +112,7 @@ impl QuerierConfig {
             path.display(),
             config.name
         );
+        ensure!(config.off_lease_s > 0, "{}: `off_lease_s` must be at least 1", path.display());
         Ok(config)
     }
 
@@ -185,6 +189,11 @@ impl ClientConfig {
 
 pub(crate) fn default_max_in_flight() -> usize {
     96
+}
+
+/// Four days: from Friday evening to Tuesday morning, when Monday is a holiday.
+pub(crate) fn default_off_lease_s() -> u32 {
+    4 * 24 * 3600
 }
 
 /// Parses a file, and applies the environment variables that start with `prefix`.

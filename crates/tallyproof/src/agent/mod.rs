@@ -1,6 +1,7 @@
 //! The agent service: answers signed questions from facts that are gathered in the background.
 
 mod card;
+mod notices;
 
 use std::sync::{Arc, Mutex};
 
@@ -12,6 +13,7 @@ use tallyproof_question::Host;
 use tallyproof_registry::Credentials;
 
 use self::card::CardKeeper;
+use self::notices::Notices;
 use crate::config::AgentConfig;
 use crate::files;
 use crate::stop::Stop;
@@ -25,7 +27,7 @@ pub struct Identity {
     pub credentials: Credentials,
 }
 
-/// Answers until SIGTERM or SIGINT.
+/// Answers until SIGTERM or SIGINT, and then gives notice that it is switching off.
 pub fn run(config: AgentConfig) -> Result<()> {
     let key = files::read_key(&config.key_file)?;
     let Identity { host, store, region, mut credentials } =
@@ -36,6 +38,7 @@ pub fn run(config: AgentConfig) -> Result<()> {
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     let stop = Stop::on_signal(&link.waker())?;
     let mut keeper = CardKeeper::new(&config, &key, &mut credentials, link.waker());
+    let notices = Notices::new(&config, &key, &credentials);
     tracing::info!(host, store, "answering");
 
     let newest = Arc::new(Mutex::new(None));
@@ -51,12 +54,18 @@ pub fn run(config: AgentConfig) -> Result<()> {
     let mut driver = Driver::new(link);
     let host = new_facts().expect("the first facts come before `watch` returns");
     let mut agent = Agent::new(key, credentials, host, Reader::new(), rand::random(), driver.now());
+    notices.switch_on();
     while !stop.requested() {
         driver.turn_until(&mut agent, keeper.due()).context("the agent's socket failed")?;
         if let Some(host) = new_facts() {
             agent.set_host(host);
         }
         keeper.tend(&mut agent);
+    }
+    drop(driver);
+    match notices.switch_off() {
+        Ok(()) => tracing::info!("gave notice of switching off"),
+        Err(error) => tracing::warn!("cannot give notice, so this host will be unheard: {error:#}"),
     }
     Ok(())
 }

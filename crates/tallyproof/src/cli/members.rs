@@ -7,11 +7,13 @@ use clap::{Args, Subcommand};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::host_list::HostList;
 use super::{Connection, escaped, seconds};
 
-/// Look up, revoke and expire hosts
+/// List, look up, revoke and expire hosts
 #[derive(Args)]
 #[command(after_help = "Examples:
+  tallyproof host list --state unheard --store s0017
   tallyproof host revoke s0017-pos-04
   tallyproof host expire --unseen-for 30d --dry-run")]
 pub struct Host {
@@ -23,7 +25,9 @@ pub struct Host {
 
 #[derive(Subcommand)]
 enum HostAction {
-    /// Print a host's enrolment and last check-in, as JSON
+    /// List hosts, with their state and when each was last heard
+    List(HostList),
+    /// Print a host's enrolment, state and last check-in, as JSON
     Show { host: String },
     /// Take hosts out of the fleet. Returns once their keys count for nothing
     Revoke {
@@ -81,6 +85,7 @@ impl Host {
         let client = self.connection.client()?;
         let path = |host: &str| format!("/v1/hosts/{}", escaped(host));
         match self.action {
+            HostAction::List(list) => list.run(&client)?,
             HostAction::Show { host } => {
                 println!("{:#}", client.get(&path(&host))?.success()?.json::<Value>()?);
             }

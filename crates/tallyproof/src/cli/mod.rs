@@ -3,6 +3,7 @@
 mod access;
 mod analyst;
 mod facts;
+mod host_list;
 mod ledger;
 mod manual;
 mod members;

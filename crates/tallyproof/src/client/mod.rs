@@ -75,6 +75,12 @@ impl Client {
         })
     }
 
+    /// A client that shares these connections, with another token and its own choice of querier.
+    pub fn with_token(&self, token: &str) -> Self {
+        let authorization = format!("Bearer {token}").into();
+        Self { authorization, preferred: Arc::default(), ..self.clone() }
+    }
+
     /// Asks at whichever querier can answer, under one idempotency key, and ends within 5 s.
     /// If none can save an answer, it settles for a count that is not saved.
     pub fn ask(&self, expression: &str) -> Result<Reply> {

@@ -59,7 +59,8 @@ pub fn last(service: &Service, agent: AgentId) -> Result<Option<Timestamp>, Refu
     tables::get(&service.ledger, CHECK_INS, &agent.0.to_string())
 }
 
-/// The agents whose last check-in, or else whose enrolment, was before `cutoff`.
+/// The agents whose last check-in, or else whose enrolment, was before `cutoff`, as was their last
+/// notice. Those that are switched off are not expected to check in, and are left out.
 pub fn unseen_since(service: &Service, cutoff: Timestamp) -> Result<Vec<AgentId>, Refusal> {
     let mut unseen = Vec::new();
     for row in service.ledger.scan(CHECK_INS, Scan::default())? {
@@ -67,5 +68,10 @@ pub fn unseen_since(service: &Service, cutoff: Timestamp) -> Result<Vec<AgentId>
             unseen.extend(row.key.parse().map(AgentId));
         }
     }
+    let now_s = Timestamp::now().as_second();
+    unseen.retain(|agent| {
+        let notice = service.leases.latest(*agent);
+        notice.is_none_or(|notice| notice.at_s < cutoff.as_second() && !notice.is_off_at(now_s))
+    });
     Ok(unseen)
 }

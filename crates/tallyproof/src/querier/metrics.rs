@@ -76,6 +76,8 @@ pub async fn render(service: &Service) -> String {
     let fleet = service.fleet.registry();
     gauge("registry_version", "The newest registry here.", fleet.version.into());
     gauge("registered_hosts", "Hosts that count.", fleet.registered_in(fleet.version).into());
+    let switched_off = service.leases.switched_off().borrow().len() as u64;
+    gauge("switched_off_hosts", "Hosts whose notice of switching off is in force.", switched_off);
     gauge("relays", "Relays in service.", fleet.serving().count() as u64);
     if let Ok(names) = quarantine::names(service) {
         gauge("quarantined_relays", "Relays shut out on proof.", names.len() as u64);

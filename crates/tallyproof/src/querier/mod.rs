@@ -7,8 +7,10 @@ mod check_ins;
 mod downloads;
 mod edits;
 mod fleet;
+mod leases;
 mod metrics;
 mod overlay;
+mod presence;
 mod quarantine;
 mod refusal;
 mod rollout;
@@ -31,13 +33,16 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 
 use self::admission::Admission;
+pub use self::api::hosts::{HostPage, ListedHost};
 pub use self::api::openapi;
 use self::check_ins::CheckIns;
 use self::downloads::Downloads;
 use self::edits::Backlog;
 use self::fleet::Fleet;
+use self::leases::Leases;
 use self::metrics::Metrics;
 use self::overlay::Overlay;
+pub use self::presence::HostState;
 use self::refusal::Refusal;
 use crate::config::QuerierConfig;
 use crate::files;
@@ -77,6 +82,7 @@ struct Service {
     overlay: Overlay,
     fleet: Fleet,
     check_ins: CheckIns,
+    leases: Leases,
     downloads: Downloads,
     backlog: Backlog,
     admission: Admission,
@@ -142,11 +148,13 @@ async fn serve<L: Link>(
     let settings = adjust_ledger(ledger_config(&config)?);
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
     let (overlay, proofs) = Overlay::start(key.clone(), id, registry.clone(), link, wrap_link)?;
+    let (leases, notices) = Leases::new();
     let service = Arc::new(Service {
         ledger,
         overlay,
         fleet: Fleet::new(key, registry),
         check_ins: CheckIns::default(),
+        leases,
         downloads: Downloads::default(),
         backlog: Backlog::default(),
         admission: Admission::new(config.max_in_flight),
@@ -156,6 +164,9 @@ async fn serve<L: Link>(
     tokio::spawn(rollout::follow(service.clone()));
     tokio::spawn(edits::publish(service.clone()));
     tokio::spawn(check_ins::save(service.clone()));
+    tokio::spawn(leases::follow(service.clone()));
+    tokio::spawn(leases::write(service.clone(), notices));
+    tokio::spawn(leases::compact(service.clone()));
     tokio::spawn(quarantine::record(service.clone(), proofs));
     tokio::spawn(quarantine::enforce(service.clone()));
 

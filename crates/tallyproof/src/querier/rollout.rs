@@ -13,7 +13,7 @@ use tokio::time::{sleep, sleep_until};
 
 use super::fleet::Edition;
 use super::tables::{self, AMENDMENTS};
-use super::{Refusal, Service, aside};
+use super::{Refusal, Service, aside, leases};
 
 /// From announcing a version to using it.
 const GRACE: Duration = Duration::from_secs(3);
@@ -34,6 +34,7 @@ pub async fn follow(service: Arc<Service>) {
     // Whatever came while this querier was away is in force elsewhere already.
     let mut revisions = service.ledger.watch(AMENDMENTS);
     advance(&service).await;
+    leases::catch_up(&service).await;
     put_in_force(&service, service.fleet.registry()).await;
 
     let mut in_force = service.fleet.registry();

@@ -22,6 +22,8 @@ pub const AMENDMENTS: &str = "amendments";
 pub const PENDING: &str = "pending-edits";
 /// When each agent last checked in, by its ID.
 pub const CHECK_INS: &str = "check-ins";
+/// Batches of notices of switching off and on, in the order of writing. These rows are postcard.
+pub const NOTICES: &str = "notices";
 pub const AUDIT: &str = "audit";
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -78,6 +78,7 @@ pub fn create_fleet(
             tls_key: "tls.key".into(),
             first_token_hash: token::hash(&token),
             max_in_flight: config::default_max_in_flight(),
+            off_lease_s: config::default_off_lease_s(),
             peers: peers.clone(),
             facts: Default::default(),
         };

@@ -4,4 +4,5 @@ mod access;
 mod asking;
 mod failover;
 mod membership;
+mod notices;
 mod rig;

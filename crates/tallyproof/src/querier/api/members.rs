@@ -15,8 +15,9 @@ use utoipa::ToSchema;
 use super::extract::{Admin, Body, Path, Reader};
 use super::{App, pending};
 use crate::querier::edits::{self, Pending, Subject};
+use crate::querier::presence::{Presence, Snapshot};
 use crate::querier::tables::{self, PENDING};
-use crate::querier::{Refusal, Service, aside, check_ins, ledger_deadline};
+use crate::querier::{Refusal, Service, aside, check_ins, leases, ledger_deadline};
 
 const MAX_EXPIRED_AT_ONCE: usize = 10_000;
 
@@ -32,6 +33,8 @@ pub struct Host {
     until: Option<u32>,
     #[schema(value_type = Option<String>, format = DateTime)]
     checked_in_at: Option<Timestamp>,
+    #[serde(flatten)]
+    presence: Presence,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -63,6 +66,8 @@ pub async fn host(State(service): App, _: Reader, Path(host): Path) -> Result<Js
     let known = Subject::look_up(&service, "host", &host).await?;
     let id = *known.agents.last().ok_or_else(|| unknown("host", &host))?;
     let agent = &known.registry.agents[id.index()];
+    leases::refresh(&service).await?;
+    let presence = Snapshot::take(&service).await?.presence(&service, id, agent)?;
     Ok(Json(Host {
         host,
         store: known.registry.stores[agent.store.index()].name.clone(),
@@ -71,6 +76,7 @@ pub async fn host(State(service): App, _: Reader, Path(host): Path) -> Result<Js
         since: agent.since,
         until: agent.until,
         checked_in_at: check_ins::last(&service, id)?,
+        presence,
     }))
 }
 
@@ -100,7 +106,8 @@ pub async fn revoke_host(
 
 /// Expire the hosts that have stopped checking in
 ///
-/// Needs the admin role. They leave with the next registry version.
+/// Needs the admin role. They leave with the next registry version. A host that is switched off
+/// stays until its lease has ended.
 #[utoipa::path(post, path = "/v1/expiries", tag = "enrolment", request_body = Expiry,
     responses((status = 200, description = "The hosts.", body = Expired)))]
 pub async fn expire_hosts(
@@ -114,6 +121,7 @@ pub async fn expire_hosts(
         return Err(Refusal::bad_request(reason));
     }
     service.ledger.sync(ledger_deadline()).await?;
+    leases::refresh(&service).await?;
     let cutoff = Timestamp::now() - SignedDuration::from_secs(expiry.unseen_for_s.into());
     let shared = service.clone();
     let unseen = aside(move || check_ins::unseen_since(&shared, cutoff)).await?;

@@ -6,6 +6,7 @@ mod enrol;
 mod extract;
 mod fleet;
 mod health;
+pub mod hosts;
 mod members;
 mod places;
 mod queries;
@@ -74,7 +75,8 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(fleet::registry))
         .routes(routes!(fleet::relays, enrol::relay))
         .routes(routes!(members::remove_relay))
-        .routes(routes!(enrol::agent))
+        .routes(routes!(hosts::list, enrol::agent))
+        .routes(routes!(hosts::notice))
         .routes(routes!(members::host, members::revoke_host))
         .routes(routes!(members::expire_hosts))
         .routes(routes!(members::move_querier))

@@ -1,0 +1,129 @@
+//! Which hosts are on: their own notices, and the list that an operator reads.
+
+use std::time::Instant;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::AgentId;
+use utoipa::{IntoParams, ToSchema};
+
+use super::extract::{Body, Enrolled, Query, Reader};
+use super::{App, LISTING_WAIT};
+use crate::enrolment::Member;
+use crate::notice::{NextSerial, Notice};
+use crate::querier::leases::{self, Outcome};
+use crate::querier::presence::{HostState, Presence, Snapshot};
+use crate::querier::{Refusal, chore};
+
+const MAX_PAGE: usize = 10_000;
+/// Judging a host may take a read from the disk, so this bounds the time that a page takes.
+const MAX_JUDGED: usize = 50_000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Filter {
+    #[param(inline)]
+    state: Option<HostState>,
+    store: Option<String>,
+    /// The `next` of the page before.
+    #[param(maximum = 4294967295u32)]
+    from: Option<u32>,
+    /// 1,000 if not given, and at most 10,000.
+    limit: Option<usize>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct HostPage {
+    /// In order of enrolment. A name that was revoked and enrolled again is there twice.
+    pub hosts: Vec<ListedHost>,
+    /// A page may be short, or empty, and still have a next.
+    pub next: Option<u32>,
+    /// False if this querier could not reach the others, and may have missed notices.
+    pub current: bool,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct ListedHost {
+    pub host: String,
+    pub store: String,
+    pub region: String,
+    #[serde(flatten)]
+    pub presence: Presence,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct WrongSerial {
+    #[serde(flatten)]
+    refusal: Refusal,
+    next_serial: u32,
+}
+
+/// List hosts, with their state and when each was last heard
+#[utoipa::path(get, path = "/v1/hosts", tag = "fleet", operation_id = "list_hosts", params(Filter),
+    responses((status = 200, description = "One page.", body = HostPage)))]
+pub async fn list(
+    State(service): App,
+    _: Reader,
+    Query(filter): Query<Filter>,
+) -> Result<Json<HostPage>, Refusal> {
+    let current = service.ledger.sync(Instant::now() + LISTING_WAIT).await.is_ok();
+    leases::refresh(&service).await?;
+    let (snapshot, registry) = (Snapshot::take(&service).await?, service.fleet.registry());
+    let find = |name: &String| {
+        let store = registry.stores.iter().position(|store| store.name == *name);
+        store.ok_or_else(|| Refusal::not_found(format!("no store is named {name:?}")))
+    };
+    let store = filter.store.as_ref().map(find).transpose()?;
+    let limit = filter.limit.unwrap_or(1000).clamp(1, MAX_PAGE);
+    let page = move || {
+        let agents = (0..).map(AgentId).zip(&registry.agents);
+        let mut agents = (agents.skip(filter.from.unwrap_or(0) as usize))
+            .filter(|(_, agent)| store.is_none_or(|store| agent.store.index() == store));
+        let mut hosts = Vec::new();
+        for (id, agent) in agents.by_ref().take(MAX_JUDGED) {
+            if filter.state.is_none() || filter.state == Some(snapshot.state(&service, id, agent)?)
+            {
+                hosts.push(ListedHost {
+                    host: agent.host.clone(),
+                    store: registry.stores[agent.store.index()].name.clone(),
+                    region: agent.region.clone(),
+                    presence: snapshot.presence(&service, id, agent)?,
+                });
+            }
+            if hosts.len() == limit {
+                break;
+            }
+        }
+        Ok(Json(HostPage { hosts, next: agents.next().map(|(id, _)| id.0), current }))
+    };
+    chore(page).await
+}
+
+/// Give notice that the caller is switching off, or is on again
+///
+/// For agents, whose token is a signature by their own key.
+#[utoipa::path(post, path = "/v1/notices", tag = "enrolment", request_body = Notice,
+    responses((status = 200, description = "It is in the ledger.", body = NextSerial),
+        (status = 409, description = "It has the wrong serial.", body = WrongSerial)))]
+pub async fn notice(
+    State(service): App,
+    Enrolled(member): Enrolled,
+    Body(notice): Body<Notice>,
+) -> Result<Response, Refusal> {
+    let Member::Agent(agent) = member else {
+        return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents give notice"));
+    };
+    let registry = service.fleet.registry();
+    if !notice.is_signed_by(agent, registry.agents[agent.index()].key, registry.fleet_key) {
+        return Err(Refusal::bad_request("this host's key did not sign this notice"));
+    }
+    let Outcome { taken, next_serial } = service.leases.submit(agent, notice).await?;
+    if taken {
+        return Ok(Json(NextSerial { next_serial }).into_response());
+    }
+    let refusal = Refusal::conflict("a notice is used only once: sign one with `next_serial`");
+    Ok((refusal.code, Json(WrongSerial { refusal, next_serial })).into_response())
+}

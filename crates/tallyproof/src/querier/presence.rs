@@ -1,0 +1,120 @@
+//! Each host's state and when it was last heard, from its receipts, notices and check-ins.
+
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::{AgentEntry, AgentId};
+use utoipa::ToSchema;
+
+use super::{Refusal, Service, check_ins};
+
+/// A host that no sweep has asked is on until it has missed this many check-ins.
+const MISSED_CHECK_INS: i64 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+#[value(rename_all = "snake_case")]
+pub enum HostState {
+    /// The latest sweep heard it, or it has started since
+    On,
+    /// It gave notice that it was going off, and that lease is in force
+    SwitchedOff,
+    /// It is silent, and has no lease
+    Unheard,
+    /// It was revoked, or expired
+    Revoked,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Presence {
+    pub state: HostState,
+    /// Its latest receipt, notice or check-in, or else its enrolment.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub last_heard_at: Option<Timestamp>,
+    /// When its lease expires, if it is switched off.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub off_until: Option<Timestamp>,
+}
+
+/// What sweeps have heard of one host.
+#[derive(Clone, Copy)]
+pub struct Swept {
+    pub last_receipt_at: Option<Timestamp>,
+    /// When the latest sweep that asked it began.
+    pub asked_at: Timestamp,
+    /// Whether that sweep heard it.
+    pub heard: bool,
+}
+
+/// By agent ID. A host that is `None`, or past the end, has not been asked, and is judged by its
+/// check-ins and notices. That is every host, until the protocol has receipts.
+async fn swept(_service: &Service) -> Result<Vec<Option<Swept>>, Refusal> {
+    Ok(Vec::new())
+}
+
+/// What is known of the hosts at one moment.
+pub struct Snapshot {
+    swept: Vec<Option<Swept>>,
+    now: Timestamp,
+    check_in_due: Timestamp,
+}
+
+impl Snapshot {
+    pub async fn take(service: &Service) -> Result<Self, Refusal> {
+        let (swept, now) = (swept(service).await?, Timestamp::now());
+        let period_s = i64::from(check_ins::period_s(service.fleet.newest().registered));
+        let check_in_due = now - SignedDuration::from_secs(MISSED_CHECK_INS * period_s);
+        Ok(Self { swept, now, check_in_due })
+    }
+
+    /// Reads the ledger only for a host that no sweep has asked.
+    pub fn state(
+        &self,
+        service: &Service,
+        id: AgentId,
+        agent: &AgentEntry,
+    ) -> Result<HostState, Refusal> {
+        let notice = service.leases.latest(id);
+        if agent.until.is_some() {
+            return Ok(HostState::Revoked);
+        }
+        if notice.is_some_and(|notice| notice.is_off_at(self.now.as_second())) {
+            return Ok(HostState::SwitchedOff);
+        }
+        let noticed_at = notice.and_then(|notice| timestamp(notice.at_s));
+        let started_at = noticed_at.filter(|_| notice.is_some_and(|notice| notice.lease_s == 0));
+        let (silent_since, heard_at) = match self.swept(id) {
+            Some(Swept { heard: true, asked_at, .. }) => (None, Some(asked_at)),
+            Some(Swept { asked_at, .. }) => (Some(asked_at), None),
+            None => (Some(self.check_in_due), check_ins::last(service, id)?),
+        };
+        // What was heard before the host said that it was going off says nothing about now.
+        let is_on = started_at.max(heard_at.filter(|at| Some(*at) > noticed_at)) > silent_since;
+        Ok(if is_on { HostState::On } else { HostState::Unheard })
+    }
+
+    pub fn presence(
+        &self,
+        service: &Service,
+        id: AgentId,
+        agent: &AgentEntry,
+    ) -> Result<Presence, Refusal> {
+        let (state, notice) = (self.state(service, id, agent)?, service.leases.latest(id));
+        let last_heard_at = check_ins::last(service, id)?
+            .max(notice.and_then(|notice| timestamp(notice.at_s)))
+            .max(self.swept(id).and_then(|swept| timestamp(swept.last_receipt_at?.as_second())));
+        let lease = notice.filter(|_| state == HostState::SwitchedOff);
+        Ok(Presence {
+            state,
+            last_heard_at,
+            off_until: lease.and_then(|it| timestamp(it.ends_s())),
+        })
+    }
+
+    fn swept(&self, id: AgentId) -> Option<Swept> {
+        *self.swept.get(id.index())?
+    }
+}
+
+fn timestamp(unix_s: i64) -> Option<Timestamp> {
+    Timestamp::from_second(unix_s).ok()
+}
