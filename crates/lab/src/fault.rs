@@ -44,6 +44,8 @@ pub enum Fault {
         #[arg(required = true)]
         stores: Vec<String>,
     },
+    /// The hosts in this inventory file shut down cleanly, and give the queriers notice
+    SwitchOff { file: PathBuf },
     /// Replace the facts of the hosts in this inventory file
     Facts { file: PathBuf },
     /// These relays turn hostile, and keep their real keys
@@ -65,6 +67,6 @@ pub enum Fault {
         #[arg(required = true)]
         hosts: Vec<String>,
     },
-    /// End isolate, cut, offline and all hostility, and lift any quarantine
+    /// End isolate, cut, offline, switch-off and all hostility, and lift any quarantine
     Heal,
 }

@@ -160,7 +160,9 @@ impl Crowd {
                 for index in 0..self.seats.len() {
                     let seat = &mut self.seats[index];
                     seat.online = faults.offline.binary_search(&seat.store).is_err();
-                    let mode = faults.hostile_agents.get(&AgentId((self.first_id + index) as u32));
+                    let id = AgentId((self.first_id + index) as u32);
+                    seat.online &= !faults.switched_off.contains(&id);
+                    let mode = faults.hostile_agents.get(&id);
                     self.act(index, |agent, _| agent.turn(mode.copied(), rand::random));
                 }
             }

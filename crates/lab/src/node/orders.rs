@@ -1,7 +1,7 @@
 //! What a supervisor and its nodes say to each other.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, BufReader},
     net::{IpAddr, SocketAddr},
     os::{fd::AsFd, unix::net::UnixStream},
@@ -61,6 +61,7 @@ pub struct Faults {
     pub flood_mbit_s: Option<u16>,
     pub hostile_agents: BTreeMap<AgentId, AgentMode>,
     pub offline: Vec<StoreId>,
+    pub switched_off: BTreeSet<AgentId>,
 }
 
 /// A node confirms each with a [`Receipt`], once it is in force.

@@ -61,6 +61,7 @@ impl Fleet {
                 })?;
             }
             Fault::Offline { stores } => self.take_offline(&stores)?,
+            Fault::SwitchOff { file } => self.switch_off(&file)?,
             Fault::Facts { file } => self.change_facts(&file)?,
             Fault::Corrupt { mode, relays } => self.corrupt(&relays, mode, None)?,
             Fault::Flood { mbit_s, relays } => self.corrupt(&relays, Mode::Flood, Some(mbit_s))?,
@@ -81,6 +82,7 @@ impl Fleet {
                 self.change(|_, _, faults| *faults = Faults::default())?;
             }
         }
+        self.switch_on()?;
         self.lift_quarantine()
     }
 
@@ -134,7 +136,7 @@ impl Fleet {
     }
 
     /// Edits every process's faults, and returns once the changes are in force.
-    fn change(&mut self, edit: impl Fn(usize, Role, &mut Faults)) -> Result<()> {
+    pub fn change(&mut self, edit: impl Fn(usize, Role, &mut Faults)) -> Result<()> {
         for (node, process) in self.processes.iter_mut().enumerate() {
             let before = process.faults.clone();
             edit(node, process.role(), &mut process.faults);
@@ -148,13 +150,18 @@ impl Fleet {
         Ok(())
     }
 
-    /// With too few queriers up, this is left for the fault that brings them back.
-    fn lift_quarantine(&mut self) -> Result<()> {
-        let able = self.processes[..self.plan.queriers].iter().filter(|querier| {
+    /// Those that are up, as far as this machine knows, and under no fault.
+    pub fn able_queriers(&self) -> Vec<usize> {
+        let is_able = |querier: &Process| {
             matches!(querier.state, State::Running | State::Elsewhere)
                 && querier.faults == Faults::default()
-        });
-        if !self.quarantine_to_lift || able.count() * 2 <= self.plan.queriers {
+        };
+        (0..self.plan.queriers).filter(|&querier| is_able(&self.processes[querier])).collect()
+    }
+
+    /// With too few queriers up, this is left for the fault that brings them back.
+    fn lift_quarantine(&mut self) -> Result<()> {
+        if !self.quarantine_to_lift || self.able_queriers().len() * 2 <= self.plan.queriers {
             return Ok(());
         }
         self.quarantine_to_lift = false;

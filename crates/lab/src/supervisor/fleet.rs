@@ -16,6 +16,7 @@ use tallyproof_registry::{AgentId, Bytes, Registry, RelayId};
 
 use super::{
     hosts::Labels,
+    notices::Notifiers,
     prepare::{Layout, Prepared},
     process::Process,
 };
@@ -43,6 +44,7 @@ pub(super) struct Fleet {
     pub labels: Labels,
     /// Set by `heal`, until enough queriers have been up to do it.
     pub quarantine_to_lift: bool,
+    pub notifiers: Notifiers,
     _claims: (std::fs::File, super::ports::Claim),
 }
 
@@ -82,6 +84,7 @@ impl Fleet {
             client: Client::new(&manifest.client_config())?,
             labels: Labels::new(&layout.fleet(), entries),
             quarantine_to_lift: false,
+            notifiers: Notifiers::new(),
             _claims: claims,
             layout,
             plan,

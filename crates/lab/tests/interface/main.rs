@@ -9,3 +9,4 @@ mod ledger;
 mod lifecycle;
 mod real_agent;
 mod rig;
+mod switch_off;

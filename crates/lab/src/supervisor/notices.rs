@@ -1,0 +1,111 @@
+//! `switch-off`, and its part of `heal`. The supervisor knows every key, so it gives notice for the
+//! simulated agents, with the shipped code and through the real API, over shared connections.
+
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use rayon::{ThreadPoolBuilder, prelude::*};
+use tallyproof::{
+    notice::{Notifier, Power},
+    querier::HostPage,
+};
+use tallyproof_registry::AgentId;
+
+use super::fleet::{Fleet, order_all};
+use crate::{inventory, meter::Role, node::Order};
+
+/// A notice waits about 100 ms for its batch, so this makes about 2,000 a second.
+const NOTICES_AT_ONCE: usize = 256;
+/// For one notice, and long enough for an election.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// An agent that has been off for long greets its relays every 10 s or so.
+const RELINK_WITHIN: Duration = Duration::from_secs(15);
+
+/// The hosts that may hold a lease, and so must give notice when they start.
+pub(super) type Notifiers = BTreeMap<AgentId, Notifier>;
+
+impl Fleet {
+    pub fn switch_off(&mut self, file: &Path) -> Result<()> {
+        let hosts = inventory::read(file)?;
+        let agents = hosts.iter().map(|entry| self.labels.agent(&entry.host));
+        let mut agents = agents.collect::<Result<Vec<_>>>()?;
+        agents.retain(|agent| self.plan.own_agents().contains(&agent.index()));
+        self.change(|_, role, faults| {
+            if role == Role::Agents {
+                faults.switched_off.extend(&agents);
+            }
+        })?;
+        let (seed, fleet_key) = (self.plan.seed, self.plan.seed.key("fleet", 0).public());
+        let notifier =
+            |&id: &AgentId| (id, Notifier::new(id, seed.key("agent", id.index()), fleet_key));
+        let new = agents.par_iter().filter(|agent| !self.notifiers.contains_key(agent));
+        self.notifiers.append(&mut new.map(notifier).collect());
+        self.give_notice(&agents, Power::Off)
+            .context("the hosts are silent, but not all gave notice")
+    }
+
+    /// Gives notice for the hosts that `heal` has started. With too few queriers up, this is left
+    /// for the fault that brings them back.
+    pub fn switch_on(&mut self) -> Result<()> {
+        let crowds = &self.processes[self.plan.queriers + self.plan.relays..];
+        let is_off = |id| crowds.first().is_some_and(|it| it.faults.switched_off.contains(id));
+        let started: Vec<_> = self.notifiers.keys().filter(|id| !is_off(*id)).copied().collect();
+        if started.is_empty() || self.able_queriers().len() * 2 <= self.plan.queriers {
+            return Ok(());
+        }
+        let deadline = Instant::now() + RELINK_WITHIN;
+        self.give_notice(&started, Power::On)?;
+        started.iter().for_each(|agent| drop(self.notifiers.remove(agent)));
+        let agents = self.plan.own_agents().len();
+        while Instant::now() < deadline {
+            let crowds = self.crowd_processes();
+            order_all(crowds, &Order::Read)?;
+            if crowds.iter().map(|crowd| crowd.receipt.linked_agents).sum::<usize>() == agents {
+                break;
+            }
+            thread::sleep(Duration::from_millis(100));
+        }
+        Ok(())
+    }
+
+    /// Returns once every querier that is under no fault has the notices in force.
+    fn give_notice(&self, agents: &[AgentId], power: Power) -> Result<()> {
+        let (able, client) = (self.able_queriers(), &self.client);
+        ensure!(able.len() * 2 > self.plan.queriers, "too few queriers are up to save a notice");
+        let notifiers = &self.notifiers;
+        let send = |agent: &AgentId| {
+            notifiers[agent].set(power);
+            patiently(|| {
+                let reply = notifiers[agent].send(client, able[agent.index() % able.len()])?;
+                // A host that has been revoked has nothing to give notice of.
+                if reply.status == 401 { Ok(()) } else { reply.success().map(drop) }
+            })
+        };
+        let pool = ThreadPoolBuilder::new().num_threads(agents.len().clamp(1, NOTICES_AT_ONCE));
+        pool.build()?.install(|| agents.par_iter().with_max_len(1).try_for_each(send))?;
+        // A querier brings its leases up to date before it lists any host.
+        able.iter().try_for_each(|&querier| {
+            patiently(|| {
+                let page: HostPage =
+                    client.get_at(querier, "/v1/hosts?limit=1")?.success()?.json()?;
+                ensure!(page.current, "{} cannot reach the others", self.processes[querier].name);
+                Ok(())
+            })
+        })
+    }
+}
+
+fn patiently(attempt: impl Fn() -> Result<()>) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt() {
+            Err(_) if Instant::now() < deadline => thread::sleep(Duration::from_millis(200)),
+            outcome => return outcome,
+        }
+    }
+}
