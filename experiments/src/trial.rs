@@ -39,7 +39,7 @@ pub struct Case {
 impl Bench {
     pub fn new(agents: u32, trials: u32, seed: u64) -> Self {
         let fleet = SecretKey::from_seed(StdRng::seed_from_u64(seed).random());
-        let call_keys = (0..agents).map(|n| CallKey::new(&fleet.agent_secret(AgentId(n))));
+        let call_keys = (0..agents).map(|n| CallKey::new(&fleet.number_secret(AgentId(n))));
         Self { agents, trials, seed, call_keys: call_keys.collect() }
     }
 

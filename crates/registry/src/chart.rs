@@ -36,7 +36,8 @@ pub struct ServedStore {
     pub store: StoreId,
     /// All of the store's relays, this one included.
     pub relays: Vec<RelayId>,
-    pub agents: Vec<AgentId>,
+    /// Its agents and their seats, in order of both. Agents that have left leave gaps in the seats.
+    pub agents: Vec<(AgentId, u32)>,
 }
 
 impl Chart {
@@ -114,10 +115,11 @@ impl Atlas {
         relay: RelayId,
         agents: &[AgentId],
     ) -> Chart {
+        let seated = |&agent: &AgentId| (agent, registry.agents[agent.index()].seat);
         let served = |&store: &StoreId| ServedStore {
             store,
             relays: registry.stores[store.index()].relays.clone(),
-            agents: self.agents[store.index()].clone(),
+            agents: self.agents[store.index()].iter().map(seated).collect(),
         };
         let below = self.relays_below(relay);
         Chart {

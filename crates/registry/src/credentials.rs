@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{AgentId, Bytes, Neighbour, PublicKey, Registry, Secret, SecretKey, StoreId};
+use crate::{AgentId, Bytes, Neighbour, PublicKey, Registry, Secret, SecretKey, Settings, StoreId};
 
 /// What an agent is given when it enrols. Relays must never see it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +23,13 @@ pub struct Card {
     pub seats: u32,
     pub keepalive_s: u16,
     pub relays: Vec<Neighbour>,
+    /// Whether the store's agents may talk to each other.
+    #[serde(default = "lan_by_default")]
+    pub lan: bool,
+}
+
+fn lan_by_default() -> bool {
+    Settings::default().lan
 }
 
 impl Registry {
@@ -32,9 +39,19 @@ impl Registry {
             agent,
             seat: entry.seat,
             fleet_key: self.fleet_key,
-            agent_secret: fleet.agent_secret(agent),
+            agent_secret: self.agent_secret(fleet, agent),
             question_secret: fleet.question_secret(),
             card: self.card(entry.store),
+        }
+    }
+
+    /// A restore may forget an agent and give its number to another, so the secret depends on the
+    /// agent's key too. Those of the first registry are in a file that no restore touches.
+    pub fn agent_secret(&self, fleet: &SecretKey, agent: AgentId) -> Secret {
+        let (entry, secret) = (&self.agents[agent.index()], fleet.number_secret(agent));
+        match entry.since {
+            1 => secret,
+            _ => Bytes(blake3::keyed_hash(&secret.0, &entry.key.0.0).into()),
         }
     }
 
@@ -46,13 +63,15 @@ impl Registry {
             seats: entry.seats,
             keepalive_s: self.settings.keepalive_s,
             relays: self.neighbours(&entry.relays),
+            lan: self.uses_lan(store),
         }
     }
 }
 
 /// The secrets are derived from the fleet key, so a querier has none of them to store or lose.
 impl SecretKey {
-    pub fn agent_secret(&self, agent: AgentId) -> Secret {
+    /// What [`Registry::agent_secret`] starts from. Agents hold that, and not this.
+    pub fn number_secret(&self, agent: AgentId) -> Secret {
         let root = self.derive("tallyproof agent secrets v1");
         Bytes(blake3::keyed_hash(&root.0, &agent.0.to_be_bytes()).into())
     }

@@ -8,12 +8,14 @@ mod bytes;
 mod chart;
 mod credentials;
 mod delta;
+mod encoding;
 mod ids;
 mod keys;
 mod layout;
 #[cfg(feature = "meter")]
 pub mod meter;
 mod registry;
+mod settings;
 
 pub use amendment::{Amendment, Edit};
 pub use bytes::Bytes;
@@ -23,5 +25,6 @@ pub use delta::{ChartDelta, DeltaError};
 pub use ids::{AgentId, QuerierId, RelayId, StoreId};
 pub use keys::{PublicKey, Secret, SecretKey, Signature, verify_all};
 pub use registry::{
-    AgentEntry, MAX_PATHS, QuerierEntry, Registry, RegistryError, RelayEntry, Settings, StoreEntry,
+    AgentEntry, MAX_PATHS, QuerierEntry, Registry, RegistryError, RelayEntry, StoreEntry,
 };
+pub use settings::{MAX_TOLERATED_OFFLINE, Settings, SettingsError};

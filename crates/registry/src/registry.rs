@@ -1,9 +1,10 @@
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{AgentId, PublicKey, RelayId, SecretKey, Signature, StoreId};
+use crate::{AgentId, PublicKey, RelayId, SecretKey, Settings, Signature, StoreId, encoding};
 
 /// The most relays that a store, or a relay, reports to.
 pub const MAX_PATHS: usize = 6;
@@ -20,25 +21,9 @@ pub struct Registry {
     pub relays: Vec<RelayEntry>,
     pub stores: Vec<StoreEntry>,
     pub agents: Vec<AgentEntry>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Settings {
-    /// How many relays each store, and each relay, reports to.
-    pub paths: u8,
-    /// If the top relays would each have more children than this, a third layer goes between.
-    pub max_children: u16,
-    /// The share of hosts that may be silent before an answer is suspect.
-    pub tolerated_offline: f64,
-    /// How often an agent refreshes its links. Keep it below the stores' NAT timeout, which
-    /// RFC 4787 says is at least two minutes.
-    pub keepalive_s: u16,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self { paths: 3, max_children: 512, tolerated_offline: 0.02, keepalive_s: 100 }
-    }
+    /// The stores whose LAN an operator has turned off.
+    #[serde(default)]
+    pub without_lan: BTreeSet<StoreId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,8 +82,8 @@ pub enum RegistryError {
 
 impl Registry {
     pub fn new(fleet_key: PublicKey, settings: Settings) -> Self {
-        let (queriers, relays, stores, agents) = Default::default();
-        Self { version: 1, fleet_key, settings, queriers, relays, stores, agents }
+        let (queriers, relays, stores, agents, without_lan) = Default::default();
+        Self { version: 1, fleet_key, settings, queriers, relays, stores, agents, without_lan }
     }
 
     /// The store has no paths until [`Self::lay_paths`].
@@ -155,6 +140,11 @@ impl Registry {
         self.serving().find(|(_, relay)| relay.name == name).map(|(id, _)| id)
     }
 
+    /// Whether the store's agents may talk to each other. Either switch can turn that off.
+    pub fn uses_lan(&self, store: StoreId) -> bool {
+        self.settings.lan && !self.without_lan.contains(&store)
+    }
+
     /// Every relay on some path from `store` to the queriers, in order of ID.
     pub fn relays_above(&self, store: StoreId) -> Vec<RelayId> {
         let mut found = self.stores[store.index()].relays.clone();
@@ -173,12 +163,12 @@ impl Registry {
 
     /// The compact form, for a querier's disk.
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a registry always encodes")
+        encoding::encode(self).expect("a registry always encodes")
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, RegistryError> {
         let malformed = |error: postcard::Error| RegistryError::Malformed(error.to_string());
-        postcard::from_bytes::<Self>(bytes).map_err(malformed)?.checked()
+        encoding::decode(bytes).map_err(malformed)?.checked()
     }
 
     /// The document that `/v1/fleet` serves.

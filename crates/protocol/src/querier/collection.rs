@@ -86,7 +86,7 @@ impl Collection {
         let taken = self.intake.take(child, news, &*self.roster, rng);
         let digest = self.intake.digest;
         for witness in &taken.witnesses {
-            let (agent, secret) = (witness.agent, fleet.agent_secret(witness.agent));
+            let (agent, secret) = (witness.agent, registry.agent_secret(fleet, witness.agent));
             let entry = self.entries.entry((Rank::of(&self.query.id, agent), agent)).or_default();
             entry.opening = Opening::of(witness, &secret, &digest, &self.expression);
             self.last_news_at = now;

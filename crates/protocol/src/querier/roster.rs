@@ -28,7 +28,8 @@ impl Roster {
     pub fn new(fleet: &SecretKey, registry: Arc<Registry>, earlier: Option<&Self>) -> Self {
         let mut call_keys = earlier.map_or_else(Vec::new, |earlier| earlier.call_keys.clone());
         let enrolled_since = (call_keys.len() as u32..registry.agents.len() as u32).map(AgentId);
-        call_keys.extend(enrolled_since.map(|agent| CallKey::new(&fleet.agent_secret(agent))));
+        call_keys
+            .extend(enrolled_since.map(|agent| CallKey::new(&registry.agent_secret(fleet, agent))));
 
         let lots = StoreLots::new(&fleet.question_secret());
         let store = |id| Store { group: lots.group(id), members: Vec::new() };

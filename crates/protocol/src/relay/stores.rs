@@ -57,12 +57,13 @@ impl Stores {
     /// Keeps what is known of the agents that are still served.
     pub fn update(&mut self, chart: &Chart) {
         let old = std::mem::take(self);
-        let known = |agent| old.places.get(agent).map(|&(part, at)| old.parts[part].links[at]);
+        let known = |agent| old.places.get(&agent).map(|&(part, at)| old.parts[part].links[at]);
         for served in &chart.stores {
             let size = served.agents.len().max(1);
             let part_size = size.div_ceil(size.div_ceil(MAX_AGENTS_PER_PART));
             let place = served.relays.iter().position(|&r| r == chart.relay).unwrap_or(0);
-            for (number, agents) in (0..).zip(served.agents.chunks(part_size)) {
+            let ids: Vec<_> = served.agents.iter().map(|&(agent, _)| agent).collect();
+            for (number, agents) in (0..).zip(ids.chunks(part_size)) {
                 let at = self.parts.len();
                 self.places.extend(agents.iter().zip(0..).map(|(&agent, n)| (agent, (at, n))));
                 self.parts.push(Part {
@@ -75,7 +76,7 @@ impl Stores {
                         .collect(),
                     first: agents.len() * place / served.relays.len().max(1),
                     agents: agents.to_vec(),
-                    links: agents.iter().map(|agent| known(agent).unwrap_or_default()).collect(),
+                    links: agents.iter().map(|&agent| known(agent).unwrap_or_default()).collect(),
                 });
             }
         }

@@ -125,8 +125,9 @@ fn hosts_that_claim_to_match_a_store_check_cannot_make_later_checks_repeat() {
     let waves = tap(&mut world, liars);
     let mut check = next_wave(&mut world, &waves).content;
     // They may be called by chance, and that is silence like any other.
+    let registry = world.registry.clone();
     let is_called = |query: &Query, n| {
-        let draw = CallKey::new(&key(0).agent_secret(AgentId(n))).draw(&query.id);
+        let draw = CallKey::new(&registry.agent_secret(&key(0), AgentId(n))).draw(&query.id);
         draw.is_called(Rank::of(&query.id, AgentId(n)), 1200)
     };
     while (0..2).all(|n| is_called(&check.query, n)) || check.round > 0 {
@@ -278,7 +279,8 @@ fn next_wave(world: &mut World, waves: &mpsc::Receiver<Signed<Wave>>) -> Signed<
 /// What whoever holds agent `n`'s secrets can sign.
 fn claim_match(world: &World, query: &Query, n: u32, expression: &str) -> Witness {
     let (agent, digest) = (AgentId(n), query.digest());
-    let seal = Opening::new(&key(0).agent_secret(agent), &digest, Verdict::Match).seal(expression);
+    let seal = Opening::new(&world.registry.agent_secret(&key(0), agent), &digest, Verdict::Match)
+        .seal(expression);
     Witness::sign(&key(agent_port(world, n)), &digest, agent, seal)
 }
 

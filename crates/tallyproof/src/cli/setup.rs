@@ -37,9 +37,15 @@ pub struct Init {
     /// If the top relays would each have more children than this, a third layer goes between
     #[arg(long, default_value_t = Settings::default().max_children, value_name = "N")]
     max_children: u16,
-    /// The share of hosts that may be silent before an answer is suspect
+    /// The share of hosts that may be silent before an answer is suspect, at most 0.12
     #[arg(long, default_value_t = Settings::default().tolerated_offline, value_name = "SHARE")]
     tolerated_offline: f64,
+    /// The share that may be switched off or silent, together, before an answer is suspect
+    #[arg(long, default_value_t = Settings::default().tolerated_absent, value_name = "SHARE")]
+    tolerated_absent: f64,
+    /// Keep agents from talking to each other on their stores' LANs
+    #[arg(long)]
+    no_lan: bool,
     /// How often agents refresh their links. Keep it below the stores' NAT timeout
     #[arg(long, default_value_t = Settings::default().keepalive_s, value_name = "SECONDS",
         value_parser = clap::value_parser!(u16).range(1..))]
@@ -98,16 +104,14 @@ enum Newcomer {
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let Self { paths, max_children, tolerated_offline, keepalive_s, .. } = self;
-        ensure!(
-            (0.0..1.0).contains(&tolerated_offline),
-            "--tolerated-offline is a share, such as 0.02"
-        );
+        let Self { paths, max_children, tolerated_offline, tolerated_absent, keepalive_s, .. } =
+            self;
+        let lan = !self.no_lan;
+        let settings =
+            Settings { paths, max_children, tolerated_offline, keepalive_s, tolerated_absent, lan };
+        settings.check()?;
         let key = SecretKey::generate();
-        let mut registry = Registry::new(
-            key.public(),
-            Settings { paths, max_children, tolerated_offline, keepalive_s },
-        );
+        let mut registry = Registry::new(key.public(), settings);
         let mut sites = Vec::new();
         for (number, querier) in (1..).zip(&self.queriers) {
             let name = format!("q{number}");

@@ -1,0 +1,59 @@
+//! The registry's bytes, which are what a querier stores and what the fleet key signs.
+//!
+//! They are round 1's fields in postcard, followed by one [`Extension`] for each later field that
+//! differs from its default. So a registry from round 1 still has the bytes that were signed then.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Registry, Settings, StoreId};
+
+/// Postcard numbers the variants by position, so add new ones at the end.
+#[derive(Serialize, Deserialize)]
+enum Extension {
+    ToleratedAbsent(f64),
+    NoLans,
+    NoLanIn(StoreId),
+}
+
+pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
+    // No `..` here, so that a new field cannot be left unsigned by mistake.
+    let Registry { version, fleet_key, settings, queriers, relays, stores, agents, without_lan } =
+        registry;
+    let Settings { paths, max_children, tolerated_offline, keepalive_s, tolerated_absent, lan } =
+        *settings;
+
+    let mut extensions = Vec::new();
+    if tolerated_absent != Settings::default().tolerated_absent {
+        extensions.push(Extension::ToleratedAbsent(tolerated_absent));
+    }
+    if !lan {
+        extensions.push(Extension::NoLans);
+    }
+    extensions.extend(without_lan.iter().copied().map(Extension::NoLanIn));
+
+    let settings = (paths, max_children, tolerated_offline, keepalive_s);
+    let bytes =
+        postcard::to_stdvec(&(version, fleet_key, settings, queriers, relays, stores, agents))?;
+    extensions.iter().try_fold(bytes, |bytes, extension| postcard::to_extend(extension, bytes))
+}
+
+pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Registry> {
+    let ((version, fleet_key, settings, queriers, relays, stores, agents), mut rest) =
+        postcard::take_from_bytes(bytes)?;
+    let (paths, max_children, tolerated_offline, keepalive_s) = settings;
+    let settings =
+        Settings { paths, max_children, tolerated_offline, keepalive_s, ..Settings::default() };
+    let empty = Registry::new(fleet_key, settings);
+    let mut registry = Registry { version, queriers, relays, stores, agents, ..empty };
+
+    while !rest.is_empty() {
+        let extension;
+        (extension, rest) = postcard::take_from_bytes(rest)?;
+        match extension {
+            Extension::ToleratedAbsent(share) => registry.settings.tolerated_absent = share,
+            Extension::NoLans => registry.settings.lan = false,
+            Extension::NoLanIn(store) => _ = registry.without_lan.insert(store),
+        }
+    }
+    Ok(registry)
+}
