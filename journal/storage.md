@@ -25,6 +25,7 @@ be short (512 entries), and a backup is the same stream written to a file.
 
 **Elections.** A leader is doubted after 600 ms, and an election follows 300 to 600 ms later, with a
 pre-vote. Shorter would be quicker, but one question can keep every core of a test machine busy for 300 ms.
+[leader-calls.md](leader-calls.md) later removed the second wait.
 
 ## Figures
 

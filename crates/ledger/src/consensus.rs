@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::record::{Packed, Serial};
 use crate::{Change, Changed, NodeId, Unavailable};
 
-/// How long a leader may go unheard before it is doubted. An election follows 300 to 600 ms later.
+/// How long a leader may go unheard before the others replace it.
 /// It is twice the time for which a question can keep every core of a test machine busy.
 pub const LEASE: Duration = Duration::from_millis(600);
 

@@ -37,6 +37,23 @@ pub enum Done {
     Barrier(u64),
 }
 
+/// Why an attempt failed.
+struct Failure {
+    reason: Unavailable,
+    /// The querier that was tried is in reach, so there is no need to look for a way round.
+    replied: bool,
+}
+
+impl Failure {
+    fn refused(reason: Unavailable) -> Failure {
+        Failure { reason, replied: true }
+    }
+
+    fn unheard(reason: impl ToString) -> Failure {
+        Failure { reason: Unavailable::new(reason), replied: false }
+    }
+}
+
 impl Task {
     fn size_bytes(&self) -> usize {
         if let Task::Write(command) = self { command.size_bytes() } else { 0 }
@@ -76,13 +93,13 @@ impl Node {
         let leader = *self.leader.borrow();
         match leader {
             Some(leader) if pass_on || leader == self.config.id => {
-                self.attempt(leader, task, false, LONGEST_ATTEMPT).await
+                self.attempt(leader, task, false, LONGEST_ATTEMPT).await.map_err(|it| it.reason)
             }
             _ => Err(self.no_leader()),
         }
     }
 
-    /// Tries the leader. When none is in reach, or after it failed, tries through each peer in turn.
+    /// Tries the leader. When none is in reach, or after it did not reply, tries through each peer in turn.
     async fn delegate(&self, task: Task, deadline: Instant) -> Result<Done, Unavailable> {
         let mut failure = Unavailable::new("the leader did not reply in time");
         if deadline <= Instant::now() {
@@ -99,12 +116,13 @@ impl Node {
                 let direct = leader.filter(|id| *id == self.config.id || Some(*id) != unresponsive);
                 let target = direct.or_else(|| peers.next()).unwrap_or(self.config.id);
                 let began = Instant::now();
-                match self.attempt(target, task.clone(), true, limit).await {
-                    Ok(done) => return done,
-                    Err(reason) if direct.is_some() => failure = reason,
-                    Err(_) => failure = self.no_leader(),
-                }
-                unresponsive = direct;
+                let Failure { reason, replied } =
+                    match self.attempt(target, task.clone(), true, limit).await {
+                        Ok(done) => return done,
+                        Err(failed) => failed,
+                    };
+                failure = if direct.is_some() { reason } else { self.no_leader() };
+                unresponsive = direct.filter(|_| !replied);
                 if direct.is_some() && began.elapsed() >= limit {
                     limit = (2 * limit).min(LONGEST_ATTEMPT);
                 }
@@ -120,18 +138,19 @@ impl Node {
         task: Task,
         pass_on: bool,
         limit: Duration,
-    ) -> Result<Done, Unavailable> {
+    ) -> Result<Done, Failure> {
         let work = async {
             if target == self.config.id {
                 return timeout(limit, self.lead(task))
                     .await
-                    .unwrap_or_else(|_| Err(self.no_leader()));
+                    .unwrap_or_else(|_| Err(self.no_leader()))
+                    .map_err(Failure::refused);
             }
             match self.peers.call(target, &Request::Lead { task, pass_on }, limit).await {
                 Ok(Reply::Done(done)) => Ok(done),
-                Ok(other) => Err(Unavailable::new(other.unwanted())),
+                Ok(other) => Err(Failure::refused(Unavailable::new(other.unwanted()))),
                 Err(error) => {
-                    Err(Unavailable::new(format!("querier {target} did not reply: {error}")))
+                    Err(Failure::unheard(format!("querier {target} did not reply: {error}")))
                 }
             }
         };
@@ -140,7 +159,7 @@ impl Node {
         tokio::select! {
             result = work => result,
             _ = leaders.wait_for(|leader| leader.is_some_and(|id| id != target) ), if self.follows(target) => {
-                Err(Unavailable::new("the leader changed"))
+                Err(Failure::unheard("the leader changed"))
             }
         }
     }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinHandle;
 use tokio::time::timeout_at;
 
+use crate::calls::{self, Handler};
 use crate::consensus::{Command, Outcome};
 use crate::leader::{COPIES, too_few_disks};
 use crate::node::Node;
@@ -16,8 +16,8 @@ use crate::record::Packed;
 use crate::store::{Fault, Lookup, Store, View};
 use crate::tables::check_key;
 use crate::{
-    Change, Changed, Config, HistoryFilter, HistoryPage, Keyed, OpenError, Record, Revision, Row,
-    Saved, Scan, Status, Unavailable, supervisor,
+    CallError, Change, Changed, Config, HistoryFilter, HistoryPage, Keyed, NodeId, OpenError,
+    Record, Revision, Row, Saved, Scan, Status, Unavailable, peers, supervisor,
 };
 
 const HISTORY_SYNC: Duration = Duration::from_millis(300);
@@ -43,9 +43,8 @@ impl Ledger {
             return Err(OpenError::NotAPeer(config.id));
         }
         let address = config.listen;
-        let listener = TcpListener::bind(address)
-            .await
-            .map_err(|source| OpenError::Listen { address, source })?;
+        let listener =
+            peers::listen(address).map_err(|source| OpenError::Listen { address, source })?;
         let node = Arc::new(Node::new(config));
         let opened = supervisor::open_store(&node).await;
         match &opened {
@@ -80,6 +79,40 @@ impl Ledger {
         while !self.status().ready {
             tokio::select! { _ = life.changed() => {}, _ = leader.changed() => {} }
         }
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.node.config.id
+    }
+
+    /// Local. Two queriers may both believe it for a moment, so it must not guard anything's safety.
+    pub fn is_leader(&self) -> bool {
+        *self.node.leader.borrow() == Some(self.id())
+    }
+
+    /// Local. The leader while it is being heard from, which is [`Ledger::id`] while this querier leads.
+    pub fn watch_leader(&self) -> watch::Receiver<Option<NodeId>> {
+        self.node.leader.subscribe()
+    }
+
+    /// Sets what replies to [`Ledger::call_leader`] whenever this querier leads.
+    ///
+    /// Each call is a task on the runtime from which this is called. The handler's future is dropped
+    /// if its caller gives up.
+    pub fn serve_calls<F>(&self, handler: impl Fn(Bytes) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Bytes> + Send + 'static,
+    {
+        self.node.handler.send_replace(Some(Handler {
+            run: Arc::new(move |request| Box::pin(handler(request))),
+            runtime: tokio::runtime::Handle::current(),
+        }));
+    }
+
+    /// Runs the leader's handler at most once. It waits for no election, and fails as soon as the
+    /// connection breaks or the leader is no longer heard, so that the caller can do the work itself.
+    pub async fn call_leader(&self, request: Bytes, deadline: Instant) -> Result<Bytes, CallError> {
+        calls::call(&self.node, request, deadline).await
     }
 
     /// `Ok` only once the record is on three disks, or on a majority if that is more.

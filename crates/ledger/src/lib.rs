@@ -5,6 +5,7 @@
 //! may come back empty, old or damaged: `recovery.rs` has the rule, and `supervisor.rs` applies it.
 
 mod backup;
+mod calls;
 mod config;
 mod consensus;
 #[cfg(feature = "seams")]
@@ -22,11 +23,13 @@ pub mod seams;
 mod standing;
 mod status;
 mod store;
+mod succession;
 mod supervisor;
 mod tables;
 mod upkeep;
 
 pub use backup::{BackupError, restore};
+pub use calls::CallError;
 pub use config::{Config, NodeId};
 pub use ledger::Ledger;
 pub use operator::Operator;

@@ -8,7 +8,8 @@ use futures_util::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
 use tokio::sync::watch;
 
-use crate::consensus::{LogId, Types};
+use crate::calls::Handler;
+use crate::consensus::{LogId, Types, Vote};
 use crate::peers::{Peers, Reply, Request};
 use crate::retention::retention_ms;
 use crate::standing::Standing;
@@ -27,6 +28,9 @@ pub struct Node {
     pub life: watch::Sender<Life>,
     /// The leader, while it is being heard from. If it is this querier, while it has its quorum.
     pub leader: watch::Sender<Option<NodeId>>,
+    /// The vote of a leader whose process has ended, although its lease has not.
+    pub dead_leader: watch::Sender<Option<Vote>>,
+    pub handler: watch::Sender<Option<Handler>>,
 }
 
 /// How far this querier has come since it opened its store. A disk fault starts it all again.
@@ -61,6 +65,8 @@ impl Node {
             watches: Arc::default(),
             life: watch::Sender::default(),
             leader: watch::Sender::new(None),
+            dead_leader: watch::Sender::new(None),
+            handler: watch::Sender::new(None),
         }
     }
 

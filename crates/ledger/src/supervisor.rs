@@ -22,7 +22,7 @@ use crate::peers::{self, Network};
 use crate::recovery::{Floors, survey};
 use crate::standing::Standing;
 use crate::store::{Fault, Log, Machine, Store};
-use crate::{NodeId, Unavailable, upkeep};
+use crate::{NodeId, Unavailable, succession, upkeep};
 
 const POLL: Duration = Duration::from_millis(50);
 const DISK_RETRY: Duration = Duration::from_secs(1);
@@ -53,6 +53,8 @@ pub async fn supervise(
 ) {
     tokio::select! { _ = stop.wait_for(|stop| *stop) => {} () = lives(&node, opened) => {} () = peers::serve(node.clone(), listener) => {} }
     withdraw(&node, "this querier has stopped".into()).await;
+    // It may well hold a handle on this ledger.
+    node.handler.send_replace(None);
 }
 
 /// Never returns.
@@ -144,8 +146,10 @@ async fn take_part(node: &Arc<Node>, store: &Arc<Store>) -> Result<Infallible, F
         fault = async {
             reach_floor(node, store, started).await;
             raft.runtime_config().elect(true);
-            catch_up(node).await;
-            upkeep::run(node, store).await
+            tokio::select! {
+                never = succession::run(node, &raft) => match never {},
+                fault = async { catch_up(node).await; upkeep::run(node, store).await } => fault,
+            }
         } => Err(fault),
     }
 }
@@ -209,7 +213,7 @@ async fn catch_up(node: &Node) {
 
 /// Returns when Raft has stopped, which it does only if the log or the state makes no sense.
 async fn track_leader(node: &Node, raft: &Raft) -> Fault {
-    let mut changes = raft.metrics();
+    let (mut changes, mut deaths) = (raft.metrics(), node.dead_leader.subscribe());
     loop {
         let (leader, lease_left) = {
             let metrics = changes.borrow_watched();
@@ -222,14 +226,20 @@ async fn track_leader(node: &Node, raft: &Raft) -> Fault {
                 metrics.last_leader_contact
             };
             let alone = node.config.peers.len() == 1;
-            let lease_left = heard.and_then(|at| LEASE.checked_sub(at.elapsed()));
+            let dead = *deaths.borrow_and_update() == Some(metrics.vote);
+            let lease_left = heard.filter(|_| !dead).and_then(|at| LEASE.checked_sub(at.elapsed()));
             (metrics.current_leader.filter(|_| alone || lease_left.is_some()), lease_left)
         };
         if node.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
             tracing::info!(?leader, "the ledger's leader changed");
         }
-        if let Ok(Err(_)) = timeout(lease_left.unwrap_or(LEASE), changes.changed()).await {
-            return Fault::Disk("Raft stopped".into());
+        tokio::select! {
+            _ = deaths.changed() => {}
+            changed = timeout(lease_left.unwrap_or(LEASE), changes.changed()) => {
+                if let Ok(Err(_)) = changed {
+                    return Fault::Disk("Raft stopped".into());
+                }
+            }
         }
     }
 }

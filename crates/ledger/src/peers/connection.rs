@@ -4,7 +4,7 @@ use std::io;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
@@ -62,15 +62,30 @@ impl Connection {
         self.stream.flush().await
     }
 
+    /// Waits for the start of a message or the end of the connection. It consumes nothing.
+    pub async fn readable(&mut self) -> io::Result<()> {
+        self.stream.fill_buf().await.map(drop)
+    }
+
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        let mut frame = vec![0; check_length(self.stream.read_u32().await? as usize)?];
-        self.stream.read_exact(&mut frame).await?;
+        let frame = self.read_frame().await;
+        #[cfg(feature = "seams")]
+        if let Some(passage) = &self.passage {
+            passage.travel().await;
+        }
+        let frame = frame?;
         #[cfg(feature = "seams")]
         if self.passage.as_mut().is_some_and(Passage::drops_incoming) {
             tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await?;
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         postcard::from_bytes(&frame).map_err(io::Error::other)
+    }
+
+    async fn read_frame(&mut self) -> io::Result<Vec<u8>> {
+        let mut frame = vec![0; check_length(self.stream.read_u32().await? as usize)?];
+        self.stream.read_exact(&mut frame).await?;
+        Ok(frame)
     }
 
     fn over(stream: TlsStream<TcpStream>) -> Connection {

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, StreamAppendResult, VoteRequest, VoteResponse,
 };
@@ -46,6 +47,8 @@ pub enum Request {
     },
     /// An answer that is damaged at the caller.
     Fetch(Serial),
+    /// For the leader's handler. Any number of `Running` come before the reply.
+    Call(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +63,8 @@ pub enum Reply {
     Done(Done),
     Fetched(Packed),
     Refused(Unavailable),
+    Running,
+    Called(Bytes),
 }
 
 impl Reply {

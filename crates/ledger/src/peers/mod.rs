@@ -13,23 +13,41 @@ use std::io;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use futures_util::FutureExt;
+
 pub use book::{ADDRESSES, Book};
 pub use connection::Connection;
 pub use message::{Hello, Reply, Request};
 pub use raft::{Network, VOTE_WINDOW};
-pub use server::serve;
+pub use server::{listen, serve};
 pub use tls::PeerTls;
 pub use transfer::PIECE_TIMEOUT;
 
 use crate::{Config, NodeId};
 
-const MAX_IDLE_CONNECTIONS: usize = 16;
+/// Idle connections are kept apart by use, so that a crowd of calls takes none from Raft.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Ledger,
+    Calls,
+}
+
+impl Lane {
+    fn max_idle(self) -> usize {
+        match self {
+            Lane::Ledger => 16,
+            Lane::Calls => 64,
+        }
+    }
+}
+
+type Idle = HashMap<(NodeId, Lane), Vec<Connection>>;
 
 /// The calling side. Each call has a connection to itself, so a large one delays no other.
 pub struct Peers {
     config: Config,
     book: Mutex<Book>,
-    idle: Mutex<HashMap<NodeId, Vec<Connection>>>,
+    idle: Mutex<Idle>,
 }
 
 impl Peers {
@@ -45,8 +63,7 @@ impl Peers {
         timeout: Duration,
     ) -> io::Result<Reply> {
         let result = within(timeout, async {
-            let idle = self.idle().get_mut(&to).and_then(Vec::pop);
-            if let Some(connection) = idle
+            if let Some(connection) = self.take_idle(to, Lane::Ledger)
                 && let Ok(reply) = self.exchange(to, connection, request).await
             {
                 return Ok(reply);
@@ -55,10 +72,32 @@ impl Peers {
         })
         .await;
         if result.is_err() {
-            // Its other connections are most likely dead too, and each would cost a timeout.
-            self.idle().remove(&to);
+            self.close_idle(to, Lane::Ledger);
         }
         result
+    }
+
+    /// Passes over those that the other end has closed, or that lead to a replaced querier.
+    pub fn take_idle(&self, to: NodeId, lane: Lane) -> Option<Connection> {
+        loop {
+            let mut connection = self.idle().get_mut(&(to, lane))?.pop()?;
+            if connection.readable().now_or_never().is_none() && self.check(&connection).is_ok() {
+                return Some(connection);
+            }
+        }
+    }
+
+    pub fn keep_idle(&self, to: NodeId, lane: Lane, connection: Connection) {
+        let mut idle = self.idle();
+        let idle = idle.entry((to, lane)).or_default();
+        if idle.len() < lane.max_idle() {
+            idle.push(connection);
+        }
+    }
+
+    /// After one connection has failed the others are most likely dead too, and each would cost a timeout.
+    pub fn close_idle(&self, to: NodeId, lane: Lane) {
+        self.idle().remove(&(to, lane));
     }
 
     pub fn book(&self) -> MutexGuard<'_, Book> {
@@ -76,24 +115,24 @@ impl Peers {
         mut connection: Connection,
         request: &Request,
     ) -> io::Result<Reply> {
-        self.check(&connection)?;
         connection.send(request).await?;
         let reply = connection.receive().await?;
-        let mut idle = self.idle();
-        let idle = idle.entry(to).or_default();
-        if idle.len() < MAX_IDLE_CONNECTIONS {
-            idle.push(connection);
-        }
+        self.keep_idle(to, Lane::Ledger, connection);
         Ok(reply)
     }
 
-    async fn connect(&self, to: NodeId) -> io::Result<Connection> {
+    pub async fn connect(&self, to: NodeId) -> io::Result<Connection> {
         let configured =
             self.config.peers.get(&to).ok_or_else(|| io::Error::other("no such querier"))?;
         let address = self.book().moved(to, configured).unwrap_or_else(|| configured.clone());
+        // TCP's handshake is one round trip. TLS and the hellos are two more.
+        #[cfg(feature = "seams")]
+        crate::gate::travel(self.config.gate.as_ref(), 2).await;
         let mut connection = Connection::dial(&address, &self.config.tls).await?;
         connection.send(&Some(self.hello())).await?;
         let hello: Hello = connection.receive().await?;
+        #[cfg(feature = "seams")]
+        crate::gate::travel(self.config.gate.as_ref(), 4).await;
         if hello.id != to {
             return Err(io::Error::other(format!(
                 "{address} is querier {}, not querier {to}",
@@ -131,7 +170,7 @@ impl Peers {
         }
     }
 
-    fn idle(&self) -> MutexGuard<'_, HashMap<NodeId, Vec<Connection>>> {
+    fn idle(&self) -> MutexGuard<'_, Idle> {
         self.idle.lock().expect("no panic under this lock")
     }
 }

@@ -1,22 +1,31 @@
 //! The answering side.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::raft::{VoteRequest, VoteResponse};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 
 use super::message::Hello;
 use super::{Connection, Reply, Request, transfer, within};
-use crate::Unavailable;
 use crate::consensus::Types;
 use crate::node::Node;
+use crate::{Unavailable, calls};
 
 const MAX_CONNECTIONS: usize = 2048;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// With the usual backlog of 128, a burst of calls would lose SYNs, and each would wait a second.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(MAX_CONNECTIONS as u32)
+}
 
 /// Runs until it is dropped, which ends every connection too.
 pub async fn serve(node: Arc<Node>, listener: TcpListener) {
@@ -40,6 +49,10 @@ async fn converse(node: Arc<Node>, socket: TcpStream) -> io::Result<()> {
     loop {
         let request = within(IDLE_TIMEOUT, connection.receive()).await?;
         node.peers.check(&connection)?;
+        if let Request::Call(request) = request {
+            connection = within(IDLE_TIMEOUT, calls::serve(&node, connection, request)).await?;
+            continue;
+        }
         match respond(&node, &mut connection, request).await {
             Ok(Some(reply)) => within(IDLE_TIMEOUT, connection.send(&reply)).await?,
             Ok(None) => return Ok(()),
@@ -81,6 +94,7 @@ async fn respond(
             }
             return Ok(None);
         }
+        Request::Call(_) => unreachable!("a call takes the connection with it"),
         Request::Standing => Reply::Standing(node.standing()?),
         Request::Status => Reply::Status(node.status()),
         Request::Lead { task, pass_on } => Reply::Done(node.lead_for_peer(task, pass_on).await?),

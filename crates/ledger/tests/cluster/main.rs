@@ -1,5 +1,6 @@
 //! Whole clusters in one process, on real sockets and disks.
 
+mod calls;
 mod chaos;
 mod disks;
 mod operating;

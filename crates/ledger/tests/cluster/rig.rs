@@ -32,11 +32,15 @@ pub struct Cluster {
 }
 
 #[derive(Default)]
-pub struct Cuts(Mutex<HashSet<(NodeId, NodeId)>>);
+pub struct Cuts(Mutex<HashSet<(NodeId, NodeId)>>, Mutex<Duration>);
 
 impl seams::Gate for Cuts {
     fn passes(&self, from: NodeId, to: NodeId) -> bool {
         !self.0.lock().unwrap().contains(&(from, to))
+    }
+
+    fn delay(&self) -> Duration {
+        *self.1.lock().unwrap()
     }
 }
 
@@ -51,6 +55,10 @@ impl Cuts {
     pub fn separate(&self, these: &[NodeId], those: &[NodeId]) {
         self.cut(these, those);
         self.cut(those, these);
+    }
+
+    pub fn set_delay(&self, one_way: Duration) {
+        *self.1.lock().unwrap() = one_way;
     }
 
     pub fn heal(&self) {

@@ -1,0 +1,94 @@
+//! Elects a new leader as soon as the old one is known to be gone.
+//!
+//! `openraft` waits out the lease and then a random 300 to 600 ms. Here, a leader whose port refuses
+//! connections loses its lease at once, and when a lease ends the followers stand in a fixed order.
+//! Each starts with a pre-vote, so a majority must agree that the leader is gone. No read or write
+//! relies on a lease, so a mistake costs at most an election. `openraft`'s timers remain the fallback.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::{Duration, Instant};
+
+use openraft::raft::TransferLeaderRequest;
+use openraft::rt::WatchReceiver;
+use tokio::time::sleep;
+
+use crate::NodeId;
+use crate::consensus::{LEASE, Vote};
+use crate::node::{Node, Raft};
+use crate::peers::within;
+
+/// For the other followers to notice the loss too, before the first asks for their votes.
+const FIRST_TURN: Duration = Duration::from_millis(10);
+/// Between one follower's turn to stand and the next one's. Turns that overlap depose each other, so
+/// each is longer by the time that a dial takes, which is three round trips, up to the limit.
+const TURN: Duration = Duration::from_millis(50);
+const LONGEST_TURN: Duration = Duration::from_millis(300);
+const TURNS_EACH: usize = 2;
+/// A dying process may close a connection a moment before it closes its port.
+const REDIALS: usize = 3;
+const REDIAL_PAUSE: Duration = Duration::from_millis(5);
+
+/// To be run only once this querier may stand for election.
+pub async fn run(node: &Node, raft: &Raft) -> Infallible {
+    let (mut leaders, mut dial_time) = (node.leader.subscribe(), Duration::ZERO);
+    loop {
+        let followed = leaders.borrow_and_update().filter(|id| *id != node.config.id);
+        let Some(leader) = followed else {
+            _ = leaders.changed().await;
+            continue;
+        };
+        let dead = tokio::select! {
+            () = port_closed(node, leader, &mut dial_time) => true,
+            _ = leaders.wait_for(|now| *now != Some(leader)) => false,
+        };
+        let vote = raft.metrics().borrow_watched().vote;
+        if vote.committed && vote.leader_id.node_id == leader {
+            node.dead_leader.send_replace(dead.then_some(vote));
+            replace(node, raft, vote, dead, LONGEST_TURN.min(TURN + dial_time)).await;
+            node.dead_leader.send_replace(None);
+        }
+    }
+}
+
+/// Returns when a connection to `peer` has broken and its machine then refuses a new one.
+async fn port_closed(node: &Node, peer: NodeId, dial_time: &mut Duration) {
+    let mut redials = 0;
+    loop {
+        let began = Instant::now();
+        match within(2 * LEASE, node.peers.connect(peer)).await {
+            Ok(mut connection) => {
+                *dial_time = began.elapsed();
+                // Nothing is ever sent on it, so this waits for its end.
+                _ = connection.receive::<()>().await;
+                redials = REDIALS;
+            }
+            Err(error) if redials > 0 && error.kind() == io::ErrorKind::ConnectionRefused => return,
+            Err(_) if redials > 0 => redials -= 1,
+            // A refusal alone proves nothing: a firewall may reject us while the heartbeats get in.
+            Err(_) => sleep(LEASE / 4).await,
+        }
+        sleep(REDIAL_PAUSE).await;
+    }
+}
+
+/// Takes turns at standing, unless an election begins or the leader is heard again.
+async fn replace(node: &Node, raft: &Raft, vote: Vote, dead: bool, turn: Duration) {
+    let leader = vote.leader_id.node_id;
+    if dead {
+        // A transfer to the leader itself only ends the lease, for the rest of this term.
+        _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None)).await;
+    }
+    let followers: Vec<_> = node.config.peers.keys().copied().filter(|id| *id != leader).collect();
+    let mut pause = FIRST_TURN;
+    for follower in followers.repeat(TURNS_EACH) {
+        sleep(std::mem::replace(&mut pause, turn)).await;
+        let heard_again = !dead && node.leader.borrow().is_some();
+        if heard_again || raft.metrics().borrow_watched().vote != vote {
+            return;
+        }
+        if follower == node.config.id {
+            _ = raft.trigger().elect(true).await;
+        }
+    }
+}

@@ -1,0 +1,225 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tallyproof_ledger::*;
+use tokio::sync::Barrier;
+use tokio::task::JoinHandle;
+
+use crate::rig::*;
+
+/// The leader and a follower, once everyone agrees on them.
+async fn roles(cluster: &Cluster) -> (NodeId, NodeId) {
+    let leader = eventually("all follow one leader", || {
+        let leaders: Vec<_> = cluster.running().values().map(|at| at.status().leader).collect();
+        leaders[0].filter(|_| leaders.iter().all(|leader| *leader == leaders[0]))
+    })
+    .await;
+    (leader, *cluster.running().keys().find(|id| **id != leader).unwrap())
+}
+
+fn serve_own_id(cluster: &Cluster) {
+    for (id, ledger) in cluster.running() {
+        ledger
+            .serve_calls(move |request| async move { [&request[..], &[id as u8]].concat().into() });
+    }
+}
+
+/// A call whose handler has started and never ends.
+struct Endless {
+    call: JoinHandle<Result<Bytes, CallError>>,
+    /// The handler's future holds the other reference.
+    running: std::sync::Weak<()>,
+}
+
+impl Endless {
+    async fn start(
+        cluster: &Cluster,
+        leader: NodeId,
+        caller: NodeId,
+        deadline: Instant,
+    ) -> Endless {
+        let (started, mut starts) = tokio::sync::mpsc::unbounded_channel();
+        cluster.at(leader).serve_calls(move |_| {
+            let held = Arc::new(());
+            started.send(Arc::downgrade(&held)).unwrap();
+            async move { (std::future::pending().await, held).0 }
+        });
+        let caller = cluster.at(caller).clone();
+        let mut call =
+            tokio::spawn(async move { caller.call_leader(Bytes::new(), deadline).await });
+        tokio::select! {
+            running = starts.recv() => Endless { call, running: running.unwrap() },
+            result = &mut call => panic!("the call ended before its handler began: {result:?}"),
+        }
+    }
+
+    async fn error(self) -> CallError {
+        let error = self.call.await.unwrap().unwrap_err();
+        eventually("the handler is dropped", || (self.running.strong_count() == 0).then_some(()))
+            .await;
+        error
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_runs_at_the_leader_and_the_leader_is_told_to_do_its_own_work() {
+    let cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    let call = |id| cluster.at(id).call_leader(Bytes::from_static(b"?"), patiently());
+    assert!(matches!(call(follower).await, Err(CallError::Refused(_))), "there is no handler yet");
+    serve_own_id(&cluster);
+    for id in cluster.all_but(&[leader]) {
+        assert_eq!(call(id).await.unwrap(), [b'?', leader as u8][..]);
+        assert!(!cluster.at(id).is_leader());
+    }
+    assert_eq!(call(leader).await, Err(CallError::IsLeader));
+    assert!(cluster.at(leader).is_leader());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_does_not_wait_for_a_leader_to_be_elected() {
+    let mut cluster = Cluster::stopped(5);
+    cluster.start(&[1]).await;
+    assert_eq!(
+        cluster.at(1).call_leader(Bytes::new(), patiently()).await,
+        Err(CallError::NoLeader)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_fails_when_the_leader_dies_and_the_next_reaches_its_successor() {
+    let mut cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    let endless = Endless::start(&cluster, leader, follower, patiently()).await;
+    cluster.stop(&[leader]).await;
+    assert!(matches!(endless.error().await, CallError::Lost(_)));
+
+    let mut seen = cluster.at(follower).watch_leader();
+    seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
+    let (successor, follower) = roles(&cluster).await;
+    serve_own_id(&cluster);
+    let reply = cluster.at(follower).call_leader(Bytes::new(), patiently()).await;
+    assert_eq!(reply.unwrap(), [successor as u8][..]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_fails_when_the_leader_falls_silent_with_its_connections_open() {
+    let cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    let endless = Endless::start(&cluster, leader, follower, patiently()).await;
+    cluster.cuts.separate(&[leader], &cluster.all_but(&[leader]));
+    let error = endless.error().await;
+    assert!(matches!(&error, CallError::Lost(why) if why.contains("no longer heard")), "{error}");
+    cluster.at(leader).watch_leader().wait_for(|now| *now != Some(leader)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_fails_when_its_caller_cannot_be_heard() {
+    let cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    serve_own_id(&cluster);
+    let call = || cluster.at(follower).call_leader(Bytes::new(), patiently());
+    call().await.unwrap();
+    // Only the request is lost, so the leader's heartbeats go on.
+    cluster.cuts.cut(&[follower], &[leader]);
+    let (result, ()) = tokio::join!(biased; call(), async { cluster.cuts.heal() });
+    assert!(matches!(result, Err(CallError::Lost(_))), "{result:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_call_lasts_until_its_deadline_and_then_its_handler_is_cancelled() {
+    let cluster = Cluster::new(3).await;
+    let (leader, follower) = roles(&cluster).await;
+    let endless = Endless::start(&cluster, leader, follower, briefly()).await;
+    assert_eq!(endless.error().await, CallError::TimedOut);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dropping_a_call_cancels_its_handler() {
+    let cluster = Cluster::new(3).await;
+    let (leader, follower) = roles(&cluster).await;
+    let Endless { call, running } = Endless::start(&cluster, leader, follower, patiently()).await;
+    call.abort();
+    eventually("the handler is dropped", || (running.strong_count() == 0).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn saves_go_on_while_two_hundred_calls_run_and_each_gets_its_own_megabyte() {
+    const CALLS: usize = 200;
+    let cluster = Cluster::new(5).await;
+    let (leader, _) = roles(&cluster).await;
+    let (release, started) = (Arc::new(Barrier::new(CALLS + 1)), Arc::new(AtomicUsize::new(0)));
+    cluster.at(leader).serve_calls({
+        let (release, started) = (release.clone(), started.clone());
+        move |request| {
+            started.fetch_add(1, SeqCst);
+            let release = release.clone();
+            async move {
+                release.wait().await;
+                vec![request[0]; 1 << 20].into()
+            }
+        }
+    });
+    let followers = cluster.all_but(&[leader]);
+    let calls = join_all((0..CALLS).map(async |number| {
+        let caller = cluster.at(followers[number % followers.len()]);
+        let reply = caller.call_leader(vec![number as u8].into(), patiently()).await.unwrap();
+        assert!(reply == vec![number as u8; 1 << 20]);
+    }));
+    let saves = async {
+        eventually("all calls run at once", || (started.load(SeqCst) == CALLS).then_some(())).await;
+        cluster.save(followers[0], 0..10).await;
+        release.wait().await;
+        cluster.save(followers[0], 10..20).await;
+    };
+    tokio::join!(calls, saves);
+    assert_eq!(started.load(SeqCst), CALLS);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handler_that_blocks_its_runtime_holds_up_no_save() {
+    let cluster = Cluster::new(3).await;
+    let (leader, follower) = roles(&cluster).await;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let own = builder.worker_threads(1).thread_name("handler").enable_all().build().unwrap();
+    let (began, mut begins) = tokio::sync::mpsc::unbounded_channel();
+    let release = Arc::new(std::sync::Barrier::new(2));
+    {
+        let (_entered, release) = (own.enter(), release.clone());
+        cluster.at(leader).serve_calls(move |request| {
+            began.send(std::thread::current().name().map(String::from)).unwrap();
+            release.wait();
+            async { request }
+        });
+    }
+    let saves = async {
+        let thread = begins.recv().await.unwrap();
+        cluster.save(follower, 0..5).await;
+        release.wait();
+        thread
+    };
+    let (_, thread) =
+        tokio::join!(cluster.at(follower).call_leader(Bytes::new(), patiently()), saves);
+    own.shutdown_background();
+    assert_eq!(thread.as_deref(), Some("handler"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delay_between_queriers_applies_to_calls_and_saves() {
+    let cluster = Cluster::new(5).await;
+    let (_, follower) = roles(&cluster).await;
+    serve_own_id(&cluster);
+    let delay = Duration::from_millis(25);
+    cluster.cuts.set_delay(delay);
+    for _ in 0..2 {
+        let began = Instant::now();
+        cluster.at(follower).call_leader(Bytes::new(), patiently()).await.unwrap();
+        assert!(began.elapsed() >= 2 * delay);
+    }
+    let began = Instant::now();
+    cluster.save(follower, 0..1).await;
+    assert!(began.elapsed() >= 4 * delay, "to the leader, to its followers, and back twice");
+}
