@@ -62,14 +62,25 @@ export function advice(answer) {
     : "Every witness is valid, and the fleet is accounted for.";
 }
 
-/** Compares the first and last verified answers. Hosts that fall silent were not cured. */
+/**
+ * Compares the latest that is known with the first. Every match is proven, so any answer can show
+ * growth. Only a verified one can show a fall, since hosts that go silent were not cured.
+ */
 export function trend(answers) {
-  const trusted = answers.filter((answer) => answer.status === "verified");
-  if (trusted.length < 2) return null;
-  const [first, last] = [trusted[0], trusted.at(-1)];
+  const counted = answers.filter((answer) => answer.count != null && answer.interval);
+  const isVerified = (answer) => answer.status === "verified";
+  const low = (answer) => answer.interval[0];
+  // Silence stretches the upper end, which would mask a rise among the hosts that are heard.
+  const high = (answer) =>
+    isVerified(answer) ? answer.interval[1] : 2 * answer.count - low(answer);
+  const later = (known, next) => (isVerified(next) || low(next) >= low(known) ? next : known);
+  const last = counted.reduce(later, counted[0]);
+  const earlier = counted.slice(0, counted.indexOf(last));
+  const first = earlier.find(isVerified) ?? earlier[0];
+  if (!first) return null;
   let direction = "No clear change";
-  if (last.interval[0] > first.interval[1]) direction = "Growing";
-  if (last.interval[1] < first.interval[0]) direction = "Shrinking";
+  if (low(last) > high(first)) direction = isVerified(first) ? "Growing" : "Growing, or newly heard";
+  if (isVerified(last) && high(last) < low(first)) direction = "Shrinking";
   return { direction, first, last };
 }
 

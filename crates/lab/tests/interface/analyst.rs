@@ -1,10 +1,10 @@
 //! What the analyst's commands say to a person.
 
-use std::fs;
+use std::{fs, thread};
 
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, eventually, list, text};
+use crate::rig::{Rig, eventually, host, list, text};
 
 #[test]
 fn the_commands_tell_no_match_from_no_answer() {
@@ -50,4 +50,26 @@ fn the_commands_tell_no_match_from_no_answer() {
         list(&listed["stores"]).iter().filter(|store| store["state"] == json!("unheard")).count()
             == 5
     });
+}
+
+#[test]
+fn watch_shows_a_rise_while_its_answers_are_suspect() {
+    let rig = Rig::with_inventory(&[]);
+    rig.fault(&["offline", "s7", "s8", "s9"]);
+    let file = rig.dir.path().join("new.jsonl");
+    fs::write(&file, (0..100).map(|n| host(n, json!({"n": 0}))).collect::<String>()).unwrap();
+    let output = thread::scope(|scope| {
+        let watch = ["watch", "n < 3", "--every", "3s", "--times", "4"];
+        let rig = &rig;
+        let watching = scope.spawn(move || rig.tallyproof(&watch));
+        eventually("it has its first answer", || {
+            let found = rig.client().get("/v1/queries?status=suspect").unwrap();
+            !list(&found.json::<Value>().unwrap()["answers"]).is_empty()
+        });
+        rig.fault(&["facts", file.to_str().unwrap()]);
+        watching.join().unwrap()
+    });
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(said.matches("suspect").count(), 4, "{said}");
+    assert!(said.contains("  up") && !said.contains("down"), "{said}");
 }

@@ -126,8 +126,9 @@ function watchView(where, points) {
 }
 
 function trendInWords(trend) {
-  if (!trend) return "It takes two verified answers to tell whether this is growing.";
-  const at = (answer) => `${reading.count(answer)} at ${clock(answer.asked_at)}`;
+  if (!trend) return "It takes another answer to tell whether this is growing.";
+  const doubt = ({ status }) => (status === "verified" ? "" : ` (${status}, so perhaps more)`);
+  const at = (answer) => `${reading.count(answer)} at ${clock(answer.asked_at)}${doubt(answer)}`;
   return [h("strong", `${trend.direction}: `), `from ${at(trend.first)} to ${at(trend.last)}.`];
 }
 

@@ -176,6 +176,22 @@ test("a watch shows growth, and silence is marked instead of passing for a cure"
   await heal();
 });
 
+test("a watch shows growth while its answers are suspect", async () => {
+  await lab.fault("offline", ...lab.stores.slice(0, 4).map(({ name }) => name));
+  await go("Watch");
+  await page.getByLabel("How often").selectOption("2");
+  await page.locator("#where").fill("n in [5, 6, 7]");
+  await press("Start");
+  await see(".headline", /^No answer from .*; 3 hosts match$/);
+  const stricken = HOSTS.slice(200, 260);
+  await lab.setFacts(stricken.map((host) => ({ ...host, facts: { ...host.facts, n: 5 } })));
+  await see(".headline", /^No answer from .*; 43 hosts match$/);
+  assert.match(await page.locator(".advice").textContent(), /^Growing.*from 3 at .* to 43 at/);
+  await press("Stop");
+  await lab.setFacts(stricken);
+  await heal();
+});
+
 test("a wrong token is turned away, and signing out forgets the right one", async () => {
   await press("Sign out");
   await page.reload();

@@ -15,7 +15,8 @@ use crate::cli::{Connection, seconds};
 /// Ask again and again, to see whether a count is growing
 ///
 /// Prints a line for each answer, and says "up" or "down" when its interval has moved clear of
-/// where it was. Carries on through outages. With --times, exits as `ask` would for the last answer.
+/// where it was. A suspect or incomplete count may be low, so it can show a rise but never a fall.
+/// Carries on through outages. With --times, exits as `ask` would for the last answer.
 #[derive(Args)]
 #[command(after_help = r#"Examples:
   tallyproof watch '"CVE-2026-31337" in signatures'
@@ -84,21 +85,75 @@ fn line(answer: &Answer, change: &str) -> String {
     format!("{}{unsaved}", line.trim_end())
 }
 
-/// The interval at the last clear change. Comparing neighbours instead would miss slow growth.
+/// The level at the last clear change. Comparing neighbours instead would miss slow growth.
 #[derive(Default)]
-struct Trend(Option<[u64; 2]>);
+struct Trend(Option<Level>);
+
+#[derive(Clone, Copy)]
+struct Level {
+    low: u64,
+    high: u64,
+    is_verified: bool,
+}
+
+impl Level {
+    fn of(answer: &Answer) -> Option<Self> {
+        let (count, [low, high]) = (answer.count?, answer.interval?);
+        let is_verified = answer.status == Status::Verified;
+        // Silence stretches the upper end, which would mask a rise among the hosts that are heard.
+        let high = if is_verified { high } else { count + count.saturating_sub(low) };
+        Some(Self { low, high, is_verified })
+    }
+}
 
 impl Trend {
+    /// Every match is proven, so any answer can show a rise. Only a verified one can show a fall,
+    /// since hosts that go silent are not hosts that were cured.
     fn follow(&mut self, answer: &Answer) -> &'static str {
-        // Hosts that fall silent are not hosts that were cured.
-        let trusted = answer.interval.filter(|_| answer.status == Status::Verified);
-        let Some([low, high]) = trusted else { return "" };
-        let change = match *self.0.get_or_insert([low, high]) {
-            [_, earlier_high] if low > earlier_high => "up",
-            [earlier_low, _] if high < earlier_low => "down",
-            _ => return "",
+        let Some(now) = Level::of(answer) else { return "" };
+        let earlier = *self.0.get_or_insert(now);
+        let change = if now.low > earlier.high {
+            if earlier.is_verified { "up" } else { "up, or newly heard" }
+        } else if now.is_verified && now.high < earlier.low {
+            "down"
+        } else {
+            ""
         };
-        self.0 = trusted;
+        if !change.is_empty() || now.is_verified && !earlier.is_verified {
+            self.0 = Some(now);
+        }
         change
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn changes<const N: usize>(answers: [(&str, u64, [u64; 2]); N]) -> [&'static str; N] {
+        let cases = include_str!("../../../tests/console/readings.json");
+        let (cases, mut trend) = (serde_json::from_str::<Value>(cases).unwrap(), Trend::default());
+        answers.map(|(status, count, interval)| {
+            let mut answer = cases["usual"].clone();
+            (answer["status"], answer["count"]) = (json!(status), json!(count));
+            answer["interval"] = json!(interval);
+            trend.follow(&serde_json::from_value(answer).unwrap())
+        })
+    }
+
+    #[test]
+    fn a_suspect_answer_shows_a_rise_however_far_silence_stretches_its_interval() {
+        let (few, many) = (("suspect", 3, [3, 9000]), ("suspect", 574, [510, 9000]));
+        assert_eq!(changes([("verified", 3, [3, 3]), few, many, many]), ["", "", "up", ""]);
+        assert_eq!(changes([few, many]), ["", "up, or newly heard"]);
+        assert_eq!(changes([many, ("suspect", 610, [545, 9000])]), ["", ""]);
+    }
+
+    #[test]
+    fn silence_is_no_fall_and_its_end_is_no_rise() {
+        let (whole, cured) = (("verified", 40, [40, 40]), ("verified", 2, [2, 2]));
+        assert_eq!(changes([whole, ("suspect", 2, [2, 5]), whole, cured]), ["", "", "", "down"]);
     }
 }
