@@ -24,6 +24,7 @@ mod functions;
 mod host;
 mod kind;
 mod library;
+mod lint;
 mod lower;
 mod meter;
 mod operators;
@@ -39,6 +40,7 @@ mod version;
 pub use error::{EvalError, QuestionError};
 pub use fact::Fact;
 pub use host::Host;
+pub use lint::{Lint, lint};
 pub use suggest::nearest;
 pub use version::compare_versions;
 

@@ -21,16 +21,23 @@ pub fn parse(expression: &str) -> Result<IdedExpr, QuestionError> {
     run_parser(expression).map_err(|errors| explain(expression, &errors.errors))
 }
 
-/// Finds where in `expression` a mistake in its tree was made.
-pub fn locate(expression: &str, mistake: Mistake) -> QuestionError {
+/// Gives the first and past-the-end bytes of the token behind a node of the tree, by its ID.
+pub fn spans(expression: &str) -> impl Fn(u64) -> Option<(usize, usize)> {
     // The parser gives out its table of positions only along with an error, so provoke one
     // after the end. Everything before it is numbered as it was the first time.
     let errors = run_parser(&format!("{expression}\n)")).err().map(|errors| errors.errors);
     let positions = errors.into_iter().flatten().find_map(|error| error.source_info);
-    let span = positions.and_then(|positions| positions.offset_for(mistake.id));
-    let (before, after) = span
-        .and_then(|(start, _)| expression.split_at_checked(start as usize))
-        .unwrap_or(("", expression));
+    move |id| {
+        let (start, end) = positions.as_ref()?.offset_for(id)?;
+        let (start, end) = (start as usize, end as usize);
+        expression.get(start..end).map(|_| (start, end))
+    }
+}
+
+/// Finds where in `expression` a mistake in its tree was made.
+pub fn locate(expression: &str, mistake: Mistake) -> QuestionError {
+    let start = spans(expression)(mistake.id).map_or(0, |(start, _)| start);
+    let (before, after) = expression.split_at(start);
     // A call is placed at its bracket, but a reader looks for its name.
     let before = if after.starts_with('(') { before.trim_end_matches(is_in_name) } else { before };
     QuestionError::at(expression, before.len(), mistake.message)

@@ -4,7 +4,7 @@ import { get, mayAsk } from "../api.js";
 import { button, fill, h, link, sleep, table } from "../dom.js";
 import { ask } from "../failover.js";
 import { clock, moment, number, percent, sentence } from "../format.js";
-import { statusBadge } from "../parts/answer.js";
+import { statusBadge, warningsView } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";
 import { editor } from "../parts/editor.js";
 import * as reading from "../reading.js";
@@ -108,6 +108,7 @@ function watchView(where, points) {
       ),
       h("h2.headline", reading.headline(latest)),
       h("p.advice", trendInWords(reading.trend(points))),
+      warningsView(latest),
       chart(points),
       h(
         "ul.key",

@@ -4,7 +4,7 @@ import { file, mayAsk, post, session } from "../api.js";
 import { button, download, fill, h, link, withCode } from "../dom.js";
 import { csv, moment, number, percent, plural, roughly, sentence } from "../format.js";
 import * as reading from "../reading.js";
-import { slip } from "./editor.js";
+import { fixButton, slip } from "./editor.js";
 import { hostsView, nameList, placesOf } from "./hosts.js";
 import { namingForm } from "./questions.js";
 
@@ -24,6 +24,7 @@ export function answerView(answer, reword) {
       ),
       h("h2.headline", reading.headline(answer)),
       h("p.advice", advice, answer.status === "suspect" && whoIsSilent()),
+      warningsView(answer, reword),
       reading.failsNearlyEverywhere(answer) && slips(answer, reword),
       breakdown(answer),
       h("p.asked", h("span.quiet", "Asked "), h("code", answer.where)),
@@ -51,6 +52,15 @@ export function refusalView(refusal) {
     ),
     refusal.code === 0 && unreachable,
   );
+}
+
+/** Answers that were saved before there were warnings have none. */
+export function warningsView({ warnings = [], where }, reword) {
+  if (warnings.length === 0) return false;
+  const lines = warnings.map((warning) => h("p", h("strong", "Warning: "), withCode(warning)));
+  const offer = ({ fixed }) => lines.at(-1).append(fill(h("span"), fixButton(fixed, reword)));
+  if (reword) post("/v1/check", { where }).then(offer, () => {});
+  return h("div.slips.warnings", lines);
 }
 
 export function statusBadge(answer) {

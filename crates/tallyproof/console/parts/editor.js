@@ -83,6 +83,8 @@ export function editor({ where = "", controls, onSubmit }) {
       const [unknown] = outcome.unknown;
       const start = draft.search(nameIn(unknown.name));
       mark("doubt", slip(unknown, draft, set), start, start + unknown.name.length);
+    } else if (outcome.warnings?.length) {
+      mark("doubt", [withCode(outcome.warnings.join(" ")), fixButton(outcome.fixed, set)]);
     }
   }
 
@@ -117,6 +119,11 @@ export function slip({ name, nearest }, expression, set) {
     ["No fact named ", h("code", name), " is known. "],
     nearest && ["Did you mean ", button(".chip", nearest, fix), "?"],
   ];
+}
+
+/** Puts the expression that was probably meant in the box. */
+export function fixButton(fixed, set) {
+  return fixed && [" ", button(".chip", "Use this", () => set(fixed))];
 }
 
 /** A name that stands by itself, and not as a field or at the edge of a string. */

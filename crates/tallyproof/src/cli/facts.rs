@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tallyproof_question::{EvalError, Host, Question, nearest};
+use tallyproof_question::{EvalError, Host, Question, lint, nearest};
 
 use crate::{config, files, logging};
 
@@ -52,6 +52,9 @@ impl ShowFacts {
     pub fn run(self) -> Result<()> {
         logging::init(false);
         let question = self.test.as_deref().map(compile).transpose()?;
+        for warning in self.test.iter().flat_map(|expression| lint(expression).warnings) {
+            eprintln!("warning: {warning}");
+        }
         let usual = Some(Path::new(AGENT_CONFIG)).filter(|path| path.exists());
         let path = self.config.as_deref().or(usual);
         let settings = path.map(Settings::load).transpose()?.unwrap_or_default();

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use tallyproof_ledger::{Keyed, Record, Saved, Summary};
-use tallyproof_question::Question;
+use tallyproof_question::{Question, lint};
 use tallyproof_sketch::{Answer, Evidence, Status};
 use tokio::time::timeout_at;
 
@@ -107,6 +107,7 @@ async fn save(
 ) -> Result<Bytes, Refusal> {
     let collected = Instant::now();
     answer.asked_by = Some(request.asker.clone());
+    answer.warnings = lint(&request.expression).warnings;
     answer.saved = true;
     let status = status_name(answer.status);
     let asked_at = answer.asked_at.parse::<jiff::Timestamp>().unwrap_or_default();

@@ -93,6 +93,16 @@ test("no match, failure and silence each read differently", async () => {
   }
 });
 
+test("a version that is compared as text gets a warning, and a fix that is a click away", async () => {
+  assert.equal(await ask('patch < "7.10"'), "No host matches");
+  const [warning] = await page.locator(".answer .warnings").allTextContents();
+  assert.match(warning ?? "", /compared as text.*patch < version\("7.10"\)/);
+  await see("[data-flaw=doubt] .note", "compared as text");
+  await page.locator(".warnings").getByRole("button", { name: "Use this" }).click();
+  assert.match(await ask(await page.locator("#where").inputValue()), /1,200 hosts match$/);
+  assert.equal(await page.locator(".warnings").count(), 0);
+});
+
 test("a syntax error is marked in place, before and after asking", async () => {
   const mistaken = 'host != "😀" &&\n  n = 1';
   await page.locator("#where").fill(mistaken);

@@ -60,6 +60,7 @@ impl Ask {
             return Ok(ExitCode::from(REFUSED));
         };
         if self.json {
+            display::warnings(&answer).iter().for_each(|line| eprintln!("{line}"));
             display::slips(&client, &answer).iter().for_each(|line| eprintln!("{line}"));
             display::unsaved(&answer).iter().for_each(|line| eprintln!("{line}"));
         } else {

@@ -22,6 +22,7 @@ pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Re
     let limit = if in_full { usize::MAX } else { NAMES_SHOWN };
     // The count must not wait for the lookups below it.
     print(summary(answer))?;
+    print(warnings(answer))?;
     print(client.into_iter().flat_map(|client| slips(client, answer)))?;
     print(bar(answer))?;
     print(hosts(answer, client, limit))?;
@@ -56,6 +57,12 @@ pub fn count(answer: &Answer) -> String {
         Some(count) => format!("~{}", number(count)),
         None => "?".into(),
     }
+}
+
+/// Not wrapped, so that a fix can be copied whole.
+pub fn warnings(answer: &Answer) -> Vec<String> {
+    let line = |text: &String| format!("{} {}", paint(YELLOW.bold(), "warning:"), harmless(text));
+    answer.warnings.iter().map(line).collect()
 }
 
 /// Names the likely culprits, when the question failed nearly everywhere.

@@ -57,6 +57,7 @@ impl Watch {
                 if worth_repeating { continue } else { break }
             };
             if std::mem::take(&mut first) {
+                display::warnings(&answer).iter().for_each(|line| eprintln!("{line}"));
                 display::slips(&client, &answer).iter().for_each(|line| eprintln!("{line}"));
                 print((!self.json).then(|| paint(DIM, HEADING)))?;
             }

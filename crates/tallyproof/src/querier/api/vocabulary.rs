@@ -9,7 +9,7 @@ use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::HistoryFilter;
-use tallyproof_question::{Host, Question, nearest};
+use tallyproof_question::{Host, Lint, Question, lint, nearest};
 use tallyproof_sketch::Answer;
 use utoipa::ToSchema;
 
@@ -42,6 +42,10 @@ pub struct Draft {
 pub struct Checked {
     /// The names in the expression that are not in `/v1/facts`.
     unknown: Vec<Unknown>,
+    /// Those that its answer would have.
+    warnings: Vec<String>,
+    /// The expression as it was probably meant, if there are warnings.
+    fixed: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -75,7 +79,8 @@ pub async fn check(
         let nearest = nearest(name, known.keys().map(String::as_str)).map(Into::into);
         Unknown { name: name.clone(), nearest }
     });
-    Ok(Json(Checked { unknown: unknown.collect() }))
+    let Lint { warnings, fixed } = lint(&draft.expression);
+    Ok(Json(Checked { unknown: unknown.collect(), warnings, fixed }))
 }
 
 async fn known(service: &Service) -> BTreeMap<String, String> {

@@ -1,0 +1,96 @@
+//! Questions that run, but do not mean what they seem to: versions that are compared as text.
+
+use std::collections::BTreeSet;
+
+use cel::IdedExpr;
+use cel::common::ast::{EntryExpr, Expr, LiteralValue};
+
+use crate::operators::Operator::{self, Greater, GreaterOrEqual, Less, LessOrEqual};
+use crate::{compare_versions, parse};
+
+/// What is probably wrong with a question that compiles.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Lint {
+    /// Whole sentences, with code between backticks.
+    pub warnings: Vec<String>,
+    /// The question as it was probably meant, if there are warnings.
+    pub fixed: Option<String>,
+}
+
+/// Finds nothing in an expression that does not parse.
+pub fn lint(expression: &str) -> Lint {
+    let Ok(tree) = parse::parse(expression) else { return Lint::default() };
+    let mut found = Vec::new();
+    find_versions_as_text(&tree, &[], &mut found);
+    if found.is_empty() {
+        return Lint::default();
+    }
+    let span_of = parse::spans(expression);
+    let spans: BTreeSet<_> = found.into_iter().filter_map(span_of).collect();
+    let Some(&(start, end)) = spans.first() else { return Lint::default() };
+
+    // Text beside a version is read as one, so it is enough to wrap the literal.
+    let mut fixed = expression.to_owned();
+    for &(start, end) in spans.iter().rev() {
+        fixed.insert(end, ')');
+        fixed.insert_str(start, "version(");
+    }
+    let warning = format!(
+        "`{}` is compared as text, in which \"1.10\" comes before \"1.9\". To compare versions, \
+         ask `{fixed}`.",
+        &expression[start..end]
+    );
+    Lint { warnings: vec![warning], fixed: Some(fixed) }
+}
+
+/// Collects the IDs of literals. `versions` are the loop variables that may hold a version.
+fn find_versions_as_text(tree: &IdedExpr, versions: &[&str], found: &mut Vec<u64>) {
+    let mut versions = versions.to_vec();
+    let children: Vec<&IdedExpr> = match &tree.expr {
+        Expr::Call(call) => {
+            if let Some(Less | LessOrEqual | Greater | GreaterOrEqual) =
+                Operator::named(&call.func_name)
+                && let [left, right] = call.args.as_slice()
+            {
+                let is_slip = |(literal, other): &(&IdedExpr, &IdedExpr)| {
+                    looks_like_version(literal) && !may_be_version(other, &versions)
+                };
+                found.extend([(right, left), (left, right)].into_iter().find(is_slip).map(|it| it.0.id));
+            }
+            call.target.as_deref().into_iter().chain(&call.args).collect()
+        }
+        Expr::Comprehension(each) => {
+            if may_be_version(&each.iter_range, &versions) {
+                versions.push(&each.iter_var);
+            }
+            vec![&each.iter_range, &each.loop_step]
+        }
+        Expr::Select(select) => vec![&select.operand],
+        Expr::List(list) => list.elements.iter().collect(),
+        Expr::Map(map) => (map.entries.iter())
+            .flat_map(|entry| match &entry.expr {
+                EntryExpr::MapEntry(entry) => vec![&entry.key, &entry.value],
+                EntryExpr::StructField(_) => Vec::new(),
+            })
+            .collect(),
+        Expr::Ident(_) | Expr::Literal(_) | Expr::Struct(_) | Expr::Unspecified => Vec::new(),
+    };
+    children.into_iter().for_each(|child| find_versions_as_text(child, &versions, found));
+}
+
+fn may_be_version(tree: &IdedExpr, versions: &[&str]) -> bool {
+    let references = tree.references();
+    references.has_function("version") || versions.iter().any(|name| references.has_variable(name))
+}
+
+/// `"12"`, `"3.0.9"` or `"1:2.4-1"`. Dates, times and padded numbers already order well as text.
+fn looks_like_version(tree: &IdedExpr) -> bool {
+    let Expr::Literal(LiteralValue::String(text)) = &tree.expr else { return false };
+    let text: &str = text.inner();
+    let is_number = |part: &str| part.parse::<u64>().is_ok_and(|n| n.to_string() == part);
+    let is_numbered = match text.split_once('.') {
+        Some((major, _)) => major.splitn(2, ':').all(is_number),
+        None => is_number(text),
+    };
+    is_numbered && compare_versions(text, text).is_some()
+}

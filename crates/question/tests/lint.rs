@@ -1,0 +1,47 @@
+use tallyproof_question::{Host, Lint, Question, lint};
+
+#[test]
+fn a_version_that_is_compared_as_text_gets_a_fix_that_orders_it_properly() {
+    let facts = serde_json::from_str(r#"{"packages": {"openssl": "3.0.19"}}"#).unwrap();
+    let host = Host::new("h", "s", "r", facts);
+    let matches = |expression| Question::compile(expression).unwrap().evaluate(&host).unwrap();
+    let expression = r#"packages.openssl < "3.0.9""#;
+    let Lint { warnings, fixed } = lint(expression);
+    let fixed = fixed.unwrap();
+    assert!(matches(expression) && !matches(&fixed));
+    assert!(warnings.len() == 1 && warnings[0].contains(&fixed), "{warnings:?}");
+}
+
+#[test]
+fn every_such_comparison_is_fixed_wherever_it_stands() {
+    for fixed in [
+        r#"version("7.2") >= patch"#,
+        r#"os.version < version('12')"#,
+        r#"host != "é😀" && packages["a-b"] <= version(r"1:2.4-1~rc") // "1.0""#,
+        "patch > version('7.2') &&\n  !(patch >= (version('7.10')))",
+        r#"packages.filter(p, packages[p] < version("2.0")).size() > 0"#,
+        r#"packages.exists_one(p, {"old": [packages[p] < version("2.0")]}.old[0])"#,
+    ] {
+        let mut expression = fixed.to_owned();
+        while let Some(start) = expression.find("version(") {
+            expression.replace_range(start..start + "version(".len(), "");
+            expression.remove(start + expression[start..].find(')').unwrap());
+        }
+        assert_eq!(lint(&expression).fixed.as_deref(), Some(fixed));
+        assert!(Question::compile(fixed).is_ok() && lint(fixed) == Lint::default(), "{fixed}");
+    }
+}
+
+#[test]
+fn what_already_orders_well_gets_no_warning() {
+    for expression in [
+        r#"version(patch) < "7.10""#,
+        r#"patch == "7.2" || patch != "7.3" || patch in ["7.4"]"#,
+        r#"booted_at < "2026-06-01T00:00:00.5Z" && day > "2026-06-01" && opens < "09:30""#,
+        r#"store < "s0100" && lane < "007" && load < 1.5"#,
+        r#"kernels.map(k, version(k)).exists(v, v < "6.1")"#,
+        r#"patch < "7.2" &&"#,
+    ] {
+        assert_eq!(lint(expression), Lint::default(), "{expression}");
+    }
+}
