@@ -55,7 +55,9 @@ fn find_versions_as_text(tree: &IdedExpr, versions: &[&str], found: &mut Vec<u64
                 let is_slip = |(literal, other): &(&IdedExpr, &IdedExpr)| {
                     looks_like_version(literal) && !may_be_version(other, &versions)
                 };
-                found.extend([(right, left), (left, right)].into_iter().find(is_slip).map(|it| it.0.id));
+                found.extend(
+                    [(right, left), (left, right)].into_iter().find(is_slip).map(|it| it.0.id),
+                );
             }
             call.target.as_deref().into_iter().chain(&call.args).collect()
         }

@@ -79,7 +79,8 @@ export function trend(answers) {
   const first = earlier.find(isVerified) ?? earlier[0];
   if (!first) return null;
   let direction = "No clear change";
-  if (low(last) > high(first)) direction = isVerified(first) ? "Growing" : "Growing, or newly heard";
+  if (low(last) > high(first))
+    direction = isVerified(first) ? "Growing" : "Growing, or newly heard";
   if (isVerified(last) && high(last) < low(first)) direction = "Shrinking";
   return { direction, first, last };
 }

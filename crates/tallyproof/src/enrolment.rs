@@ -54,7 +54,7 @@ pub struct ChartNews {
     pub again_in_s: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Member {
     Agent(AgentId),
     Relay(RelayId),

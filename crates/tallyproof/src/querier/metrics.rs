@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use prometheus::core::Collector;
-use prometheus::{Gauge, Histogram, HistogramOpts, IntCounterVec, Opts, Registry, TextEncoder};
+use prometheus::{
+    Gauge, Histogram, HistogramOpts, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder,
+};
 
 use super::{Service, quarantine};
 
@@ -72,6 +74,15 @@ pub async fn render(service: &Service) -> String {
         "Questions being collected.",
         service.admission.in_flight() as u64,
     );
+
+    let open = Opts::new("https_connections", "Open now, by what they have shown.");
+    let open = register(&gauges, IntGaugeVec::new(open, &["pool"]));
+    let evicted = Opts::new("https_evictions_total", "Connections closed to make room.");
+    let evicted = register(&gauges, IntCounterVec::new(evicted, &["pool"]));
+    for pool in service.connections.stats() {
+        open.with_label_values(&[pool.name]).set(pool.open as i64);
+        evicted.with_label_values(&[pool.name]).inc_by(pool.evicted);
+    }
 
     let fleet = service.fleet.registry();
     gauge("registry_version", "The newest registry here.", fleet.version.into());

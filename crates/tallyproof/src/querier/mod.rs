@@ -7,6 +7,7 @@ mod check_ins;
 mod downloads;
 mod edits;
 mod fleet;
+mod https;
 mod leases;
 mod metrics;
 mod overlay;
@@ -21,10 +22,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use axum_server::accept::NoDelayAcceptor;
-use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tallyproof_ledger::{Ledger, PeerTls};
 use tallyproof_net::{Link, UdpLink};
 use tallyproof_registry::{QuerierId, Registry, SecretKey};
@@ -39,6 +36,7 @@ use self::check_ins::CheckIns;
 use self::downloads::Downloads;
 use self::edits::Backlog;
 use self::fleet::Fleet;
+use self::https::{Connections, Server};
 use self::leases::Leases;
 use self::metrics::Metrics;
 use self::overlay::Overlay;
@@ -54,9 +52,6 @@ const LEDGER_WAIT: Duration = Duration::from_millis(2000);
 /// The work here is light, and more threads would only wake each other.
 const API_THREADS: usize = 3;
 const LEDGER_THREADS: usize = 2;
-/// A connection that sends no request for this long is closed, so that idlers cannot pile up.
-const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(10);
-const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(600);
 
 /// Serves until SIGTERM or SIGINT, and then finishes the questions in flight.
 pub fn run<L: Link>(
@@ -86,6 +81,7 @@ struct Service {
     downloads: Downloads,
     backlog: Backlog,
     admission: Admission,
+    connections: Connections,
     metrics: Metrics,
 }
 
@@ -137,13 +133,10 @@ async fn serve<L: Link>(
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let key = files::read_key(&config.key_file)?;
     let (id, registry) = first_registry(&config, &key)?;
-    let tls = RustlsAcceptor::new(tls(&config)?).acceptor(NoDelayAcceptor::new());
     let mut link = UdpLink::bind(config.listen_udp)
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
-    let listener = tokio::net::TcpListener::bind(config.listen_https)
-        .await
-        .with_context(|| format!("cannot listen on {}", config.listen_https))?;
+    let server = Server::bind(&config)?;
 
     let settings = adjust_ledger(ledger_config(&config)?);
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
@@ -158,6 +151,7 @@ async fn serve<L: Link>(
         downloads: Downloads::default(),
         backlog: Backlog::default(),
         admission: Admission::new(config.max_in_flight),
+        connections: Connections::default(),
         metrics: Metrics::new(),
         config,
     });
@@ -170,22 +164,15 @@ async fn serve<L: Link>(
     tokio::spawn(quarantine::record(service.clone(), proofs));
     tokio::spawn(quarantine::enforce(service.clone()));
 
-    let handle = axum_server::Handle::new();
-    let server = axum_server::from_tcp(listener.into_std()?)?.acceptor(tls).handle(handle.clone());
-    let mut server = server.first_request_timeout(FIRST_REQUEST_WITHIN);
-    server.http_builder().http1().header_read_timeout(NEXT_REQUEST_WITHIN);
-    let mut serving = tokio::spawn(server.serve(api::router(service.clone()).into_make_service()));
     tracing::info!(name = service.config.name, listen = %service.config.listen_https, "serving");
-    let outcome = tokio::select! {
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
-        () = service.overlay.failed() => Err(anyhow::anyhow!("the querier's UDP socket failed")),
-        ended = &mut serving => return ended?.context("the HTTPS server failed"),
+    let stop = async {
+        tokio::select! {
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+            () = service.overlay.failed() => Err(anyhow::anyhow!("the querier's UDP socket failed")),
+        }
     };
-
-    tracing::info!("stopping, once the questions in flight are answered");
-    handle.graceful_shutdown(Some(REPLY_WITHIN));
-    serving.await??;
+    let outcome = server.serve(api::router(service.clone()), &service.connections, stop).await;
     service.ledger.shutdown().await;
     outcome
 }
@@ -217,21 +204,4 @@ pub fn ledger_config(config: &QuerierConfig) -> Result<tallyproof_ledger::Config
         numbered().map(|(id, peer)| (id, peer.ledger.clone())).collect(),
         PeerTls::from_secret(&key.derive("tallyproof ledger peers v1").0),
     ))
-}
-
-fn tls(config: &QuerierConfig) -> Result<RustlsConfig> {
-    let (cert, key) = (config.tls_cert.display(), config.tls_key.display());
-    let chain = CertificateDer::pem_slice_iter(&files::read(&config.tls_cert)?)
-        .collect::<Result<_, _>>()
-        .with_context(|| format!("{cert} is not a PEM certificate"))?;
-    let private = PrivateKeyDer::from_pem_slice(&files::read(&config.tls_key)?)
-        .with_context(|| format!("{key} is not a PEM private key"))?;
-    let provider = crate::tls::provider();
-    let mut server = rustls::ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, private)
-        .with_context(|| format!("{cert} and {key} do not make a pair"))?;
-    server.alpn_protocols = vec![b"http/1.1".to_vec()];
-    Ok(RustlsConfig::from_config(Arc::new(server)))
 }

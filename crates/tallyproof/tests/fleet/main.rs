@@ -6,3 +6,4 @@ mod failover;
 mod membership;
 mod notices;
 mod rig;
+mod strangers;

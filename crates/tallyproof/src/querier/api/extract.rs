@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
 use crate::enrolment::{Badge, Member};
+use crate::querier::https::{Connection, Owner};
 use crate::querier::{Refusal, Service, tokens};
 use crate::token::{Role, Token};
 
@@ -59,6 +60,13 @@ fn bearer(parts: &Parts) -> Result<&str, Refusal> {
     }
 }
 
+/// Moves the request's connection out of the strangers' pools.
+fn vouch(parts: &Parts, owner: Owner) {
+    if let Some(connection) = parts.extensions.get::<Arc<Connection>>() {
+        connection.authenticated(owner);
+    }
+}
+
 /// Names end up in URLs, logs and terminals, so they are kept plain.
 pub fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
     let plain = |c: char| c.is_ascii_alphanumeric() || "-_.@".contains(c);
@@ -76,6 +84,7 @@ async fn authorize(parts: &Parts, service: &Service, needed: Role) -> Result<Tok
     let secret = bearer(parts)?;
     service.caught_up().await?;
     let token = tokens::authenticate(service, secret).await?;
+    vouch(parts, Owner::Token(token.name.clone()));
     if token.role.may_act_as(needed) {
         return Ok(token);
     }
@@ -103,7 +112,10 @@ impl FromRequestParts<Arc<Service>> for Enrolled {
             Member::Relay(id) => registry.relays.get(id.index()).map(|r| (r.key, r.removed)),
         };
         match entry.filter(|(key, _)| badge.is_signed_by(*key, registry.fleet_key)) {
-            Some((_, false)) => Ok(Self(badge.member)),
+            Some((_, false)) => {
+                vouch(parts, Owner::Member(badge.member));
+                Ok(Self(badge.member))
+            }
             Some((_, true)) => Err(Refusal::unauthorized(
                 "this key has been taken out of the fleet: enrol again with a new one",
             )),

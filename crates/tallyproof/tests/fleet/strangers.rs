@@ -1,0 +1,131 @@
+//! What someone without a token can make a querier hold.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Resource, getrlimit, setrlimit};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConnection, RootCertStore, StreamOwned};
+use socket2::{Domain, Socket, Type};
+use tallyproof::config::ClientConfig;
+
+use crate::rig::{QUESTION, Rig, eventually};
+
+const UNFINISHED: &str = "GET /healthz HTTP/1.1\r\nHost: q1\r\nX-Padding: ";
+
+type Stream = StreamOwned<ClientConnection, TcpStream>;
+
+struct Caller {
+    querier: SocketAddr,
+    tls: Arc<rustls::ClientConfig>,
+    token: String,
+}
+
+impl Caller {
+    #[expect(deprecated, reason = "the querier uses ring too")]
+    fn new(rig: &Rig) -> Self {
+        let mut files = getrlimit(Resource::Nofile);
+        files.current = files.maximum;
+        setrlimit(Resource::Nofile, files).unwrap();
+        let config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(config.ca_cert.unwrap()).unwrap()).unwrap();
+        let provider = rustls::crypto::ring::default_provider().into();
+        let tls = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let querier = config.url[0].replace("https://", "").parse().unwrap();
+        Self { querier, tls: tls.into(), token: config.token }
+    }
+
+    /// From the loopback address 127.1.0.0 plus `source`. The handshake comes with the first write.
+    fn connect(&self, source: u32) -> Stream {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        let source = SocketAddr::from((Ipv4Addr::from_bits(0x7f01_0000 + source), 0));
+        socket.bind(&source.into()).unwrap();
+        socket.connect(&self.querier.into()).unwrap();
+        socket.set_tcp_nodelay(true).unwrap();
+        let session = ClientConnection::new(self.tls.clone(), self.querier.ip().into()).unwrap();
+        StreamOwned::new(session, socket.into())
+    }
+
+    /// One whole request that needs no token, and then the start of another.
+    fn stall(&self, source: u32) -> Stream {
+        let mut stream = self.connect(source);
+        assert_eq!(status(&mut stream, &format!("{UNFINISHED}x\r\n\r\n")), "200");
+        stream.write_all(UNFINISHED.as_bytes()).unwrap();
+        stream
+    }
+
+    fn whoami(&self, stream: &mut Stream) -> String {
+        let token = &self.token;
+        status(stream, &format!("GET /v1/whoami HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n"))
+    }
+}
+
+fn status(stream: &mut Stream, request: &str) -> String {
+    stream.write_all(request.as_bytes()).unwrap();
+    let mut reply = [0; 4096];
+    let length = stream.read(&mut reply).unwrap();
+    String::from_utf8_lossy(&reply[..length]).split(' ').nth(1).unwrap_or_default().into()
+}
+
+fn is_open(stream: &mut Stream) -> bool {
+    stream.sock.set_nonblocking(true).unwrap();
+    let rest = stream.read_to_end(&mut Vec::new());
+    stream.sock.set_nonblocking(false).unwrap();
+    rest.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+}
+
+#[test]
+fn headers_over_16_kib_are_refused() {
+    let rig = Rig::start(3, 0, 0);
+    let caller = Caller::new(&rig);
+    let request = |bytes| format!("{UNFINISHED}{}\r\n\r\n", "x".repeat(bytes));
+    assert_eq!(status(&mut caller.connect(1), &request(15_000)), "200");
+    let mut stream = caller.connect(1);
+    stream.write_all(request(100_000).as_bytes()).ok();
+    stream.sock.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    // The refusal can be overtaken by the reset that the unread rest causes.
+    let mut reply = Vec::new();
+    stream.read_to_end(&mut reply).ok();
+    let reply = String::from_utf8_lossy(&reply);
+    assert!(reply.is_empty() || reply.starts_with("HTTP/1.1 431"), "{reply}");
+    assert!(!is_open(&mut stream));
+}
+
+#[test]
+fn a_stranger_that_stalls_is_closed_and_a_client_with_a_token_is_not() {
+    let rig = Rig::start(3, 0, 0);
+    let caller = Caller::new(&rig);
+    let mut analyst = caller.connect(1);
+    assert_eq!(caller.whoami(&mut analyst), "200");
+    let mut strangers = [caller.connect(1), caller.stall(1), caller.stall(2)];
+    strangers[0].write_all(UNFINISHED.as_bytes()).unwrap();
+    eventually("the strangers are closed", || !strangers.iter_mut().any(is_open));
+    assert_eq!(caller.whoami(&mut analyst), "200");
+}
+
+#[test]
+fn strangers_hold_few_connections_and_crowd_out_neither_an_analyst_nor_a_store() {
+    let rig = Rig::start(3, 3, 2);
+    let caller = Caller::new(&rig);
+    assert_eq!(caller.whoami(&mut caller.connect(1)), "200");
+    let mut strangers: Vec<_> = (1000..3000).map(|source| caller.stall(source)).collect();
+
+    // A store's hosts all call at once from one address, and more strangers come before they speak.
+    let mut store: Vec<_> = (0..1200).map(|_| caller.connect(1)).collect();
+    strangers.extend((3000..4100).map(|source| caller.connect(source)));
+    store.iter_mut().for_each(|host| _ = host.conn.write_tls(&mut host.sock).unwrap());
+    assert!(store.iter_mut().all(|host| caller.whoami(host) == "200"));
+
+    assert_eq!(caller.whoami(&mut caller.connect(2)), "200");
+    assert_eq!(rig.ask(QUESTION).0, 0);
+    let open = strangers[..2000].iter_mut().map(is_open).filter(|open| *open).count();
+    assert!(open <= 1024, "{open} are open");
+}
