@@ -46,6 +46,8 @@ pub enum Fault {
     },
     /// The hosts in this inventory file shut down cleanly, and give the queriers notice
     SwitchOff { file: PathBuf },
+    /// The hosts in this inventory file go silent, with no notice
+    Unplug { file: PathBuf },
     /// Replace the facts of the hosts in this inventory file
     Facts { file: PathBuf },
     /// These relays turn hostile, and keep their real keys
@@ -67,6 +69,6 @@ pub enum Fault {
         #[arg(required = true)]
         hosts: Vec<String>,
     },
-    /// End isolate, cut, offline, switch-off and all hostility, and lift any quarantine
+    /// End isolate, cut, offline, switch-off, unplug and all hostility, and lift any quarantine
     Heal,
 }

@@ -77,7 +77,9 @@ impl Lab {
 
     /// Returns once the fault is in force.
     pub fn fault(&self, mut fault: Fault) -> Result<()> {
-        if let Fault::Facts { file } | Fault::SwitchOff { file } = &mut fault {
+        if let Fault::Facts { file } | Fault::SwitchOff { file } | Fault::Unplug { file } =
+            &mut fault
+        {
             *file = std::path::absolute(&file)?;
         }
         self.call(Request::Fault(fault)).map(drop)

@@ -4,6 +4,8 @@ use clap::value_parser;
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::MAX_PATHS;
 
+use crate::absence::SLOTS_PER_DAY;
+
 pub(crate) const MAX_QUERIERS: usize = 15;
 
 /// What fleet to run. Whatever is left out is as it was last time in that directory, or else has
@@ -49,6 +51,13 @@ pub struct Options {
     /// Up to this much more, for each datagram [default: 10]
     #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(..=10_000))]
     pub jitter_ms: Option<u32>,
+    /// One way, on the ledger's TCP connections between queriers, which lose nothing [default: 0]
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(..=10_000))]
+    pub querier_delay_ms: Option<u32>,
+    /// Each host vanishes without notice this many times a day, for ten minutes
+    /// [default: 1 for `bench`, otherwise 0]
+    #[arg(long, value_name = "N", value_parser = times_a_day)]
+    pub churn: Option<f64>,
     /// Make every agent check, decrypt and compile each query for itself, as real ones do
     #[arg(long)]
     pub no_sharing: bool,
@@ -74,6 +83,11 @@ pub struct Options {
 pub(crate) fn share(text: &str) -> Result<f64, &'static str> {
     let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
     share.ok_or("give a share from 0 to 1, such as 0.2 for 20%")
+}
+
+fn times_a_day(text: &str) -> Result<f64, &'static str> {
+    let times = text.parse().ok().filter(|times| (0.0..=SLOTS_PER_DAY).contains(times));
+    times.ok_or("give a number from 0 to 144, at which every host is always away")
 }
 
 fn count(least: usize, most: usize) -> clap::builder::RangedU64ValueParser<usize> {

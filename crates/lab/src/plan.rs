@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::Settings;
 
-use crate::{Options, Seed, Weather, larkspur, options::MAX_QUERIERS};
+use crate::{Absences, Options, Seed, Weather, larkspur, options::MAX_QUERIERS};
 
 pub(crate) const FILE: &str = "plan.json";
 pub(crate) const USUAL_FIRST_PORT: u16 = 7168;
@@ -32,6 +32,12 @@ pub struct Plan {
     pub max_children: u16,
     pub seed: Seed,
     pub weather: Weather,
+    /// One way, for the ledger's traffic.
+    #[serde(default)]
+    pub querier_delay_ms: u32,
+    /// How many times a day each host vanishes.
+    #[serde(default)]
+    pub churn: f64,
     pub sharing: bool,
     pub machines: Vec<IpAddr>,
     /// Which of them this is.
@@ -55,6 +61,8 @@ impl Plan {
             max_children: options.max_children.unwrap_or(Settings::default().max_children),
             seed: options.seed.map_or_else(Seed::fresh, Seed),
             weather: Weather::LARKSPUR,
+            querier_delay_ms: 0,
+            churn: 0.0,
             sharing: true,
             machines: resolve(&options.machines)?,
             machine: options.machine.unwrap_or(0),
@@ -117,8 +125,14 @@ impl Plan {
             burst_ms: options.burst_ms.unwrap_or(old.burst_ms),
             offload: !options.no_offload,
         };
+        self.querier_delay_ms = options.querier_delay_ms.unwrap_or(self.querier_delay_ms);
+        self.churn = options.churn.unwrap_or(0.0);
         self.sharing = !options.no_sharing;
         Ok(())
+    }
+
+    pub fn absences(&self) -> Absences {
+        Absences { seed: self.seed, per_day: self.churn }
     }
 
     /// How many ports the fleet takes on each machine.

@@ -14,7 +14,12 @@ use tallyproof_protocol::{Agent, Node, Outbox, Reader, Time, addressee};
 use tallyproof_registry::{AgentId, SecretKey, StoreId};
 
 use super::{Enrolment, Order, Receipt, Wiring};
-use crate::{hostile::CorruptibleAgent, link::LossyLink, meter::Flow};
+use crate::{
+    absence::{Absences, Tracker, unix_ms},
+    hostile::CorruptibleAgent,
+    link::LossyLink,
+    meter::Flow,
+};
 
 /// The kernel charges up to 4 KB for the copies of a full datagram, and an agent has three relays.
 /// So nothing is lost even if we get no CPU during a whole sweep of the fleet.
@@ -23,7 +28,13 @@ const MAX_SOCKETS: usize = 200;
 const SPARE_OUTBOXES: usize = 256;
 const NEVER: Time = Time { micros: u64::MAX };
 
-pub(super) fn run(agents: usize, listen: IpAddr, sharing: bool, wiring: Wiring) -> Result<()> {
+pub(super) fn run(
+    agents: usize,
+    listen: IpAddr,
+    sharing: bool,
+    absences: Absences,
+    wiring: Wiring,
+) -> Result<()> {
     let Wiring { mut supervisor, weather, .. } = wiring;
     let shared_reader = Reader::new();
     let mut crowd = Crowd { seats: Vec::with_capacity(agents), ..Crowd::default() };
@@ -44,6 +55,7 @@ pub(super) fn run(agents: usize, listen: IpAddr, sharing: bool, wiring: Wiring) 
     let mut link = LossyLink::new(sockets, weather);
     // Started only now, or the first timers of every agent made above would be overdue together.
     let clock = Clock::start();
+    let mut churn = Tracker::new(absences, crowd.first_id..crowd.first_id + agents);
     loop {
         if let Some(order) =
             supervisor.wait(&mut link, crowd.wake_at().map(|t| clock.instant(t)))?
@@ -51,6 +63,7 @@ pub(super) fn run(agents: usize, listen: IpAddr, sharing: bool, wiring: Wiring) 
             crowd.obey(order)?;
             supervisor.confirm(&crowd.receipt(&link))?;
         }
+        churn.advance(unix_ms(), |agent, away| crowd.seats[agent - crowd.first_id].away = away);
         let now = clock.now();
         link.deliver(|from, datagram| crowd.receive(now, from, datagram));
         crowd.wake(clock.now());
@@ -73,11 +86,20 @@ struct Crowd {
 struct Seat {
     agent: CorruptibleAgent,
     store: StoreId,
+    /// No fault has silenced it.
     online: bool,
+    /// Churn has.
+    away: bool,
     excused: bool,
     alarm: Time,
     bytes: u64,
     bytes_at_mark: u64,
+}
+
+impl Seat {
+    fn is_running(&self) -> bool {
+        self.online && !self.away
+    }
 }
 
 impl Crowd {
@@ -87,6 +109,7 @@ impl Crowd {
             agent: agent.into(),
             store,
             online: true,
+            away: false,
             excused: false,
             alarm: NEVER,
             bytes: 0,
@@ -98,7 +121,7 @@ impl Crowd {
 
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         let Some(index) = addressee(datagram).and_then(|id| self.index(id)) else { return };
-        if self.seats[index].online {
+        if self.seats[index].is_running() {
             self.seats[index].bytes += Flow::of(datagram, 1).bytes;
             self.act(index, |agent, outbox| agent.receive(now, from, datagram, outbox));
         }
@@ -131,7 +154,7 @@ impl Crowd {
         }
         let (seat, (owner, outbox)) = (&mut self.seats[index], &mut self.outboxes[self.filled]);
         action(&mut seat.agent, outbox);
-        if !seat.online {
+        if !seat.is_running() {
             outbox.clear();
         } else if !outbox.is_empty() {
             seat.bytes += outbox.iter().map(|d| Flow::of(d.bytes, d.copies).bytes).sum::<u64>();
@@ -161,7 +184,8 @@ impl Crowd {
                     let seat = &mut self.seats[index];
                     seat.online = faults.offline.binary_search(&seat.store).is_err();
                     let id = AgentId((self.first_id + index) as u32);
-                    seat.online &= !faults.switched_off.contains(&id);
+                    seat.online &=
+                        !faults.switched_off.contains(&id) && !faults.unplugged.contains(&id);
                     let mode = faults.hostile_agents.get(&id);
                     self.act(index, |agent, _| agent.turn(mode.copied(), rand::random));
                 }
@@ -189,7 +213,7 @@ impl Crowd {
         let stores = self.seats.chunk_by(|a, b| a.store == b.store);
         let bytes = |seats: &[Seat]| (seats[0].store, seats.iter().map(|seat| seat.bytes).sum());
         let since_mark = self.seats.iter().map(|seat| seat.bytes - seat.bytes_at_mark);
-        let is_linked = |seat: &&Seat| seat.excused || seat.agent.shipped.is_linked();
+        let is_linked = |seat: &&Seat| seat.excused || seat.away || seat.agent.shipped.is_linked();
         Receipt {
             linked_agents: self.seats.iter().filter(is_linked).count(),
             store_bytes: stores.map(bytes).collect(),

@@ -28,9 +28,13 @@ pub fn run() -> Result<()> {
         manners::never_interrupt();
     }
     match job {
-        Job::Querier { config, addresses } => querier::run(&config, addresses, wiring),
+        Job::Querier { config, addresses, ledger_delay_ms } => {
+            querier::run(&config, addresses, ledger_delay_ms, wiring)
+        }
         Job::Relay { config } => relay::run(&config, wiring),
-        Job::Agents { agents, listen, sharing } => agents::run(agents, listen, sharing, wiring),
+        Job::Agents { agents, listen, sharing, absences } => {
+            agents::run(agents, listen, sharing, absences, wiring)
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyproof_registry::{AgentId, Credentials, Secret, StoreId};
 
 use crate::{
+    Absences,
     hostile::{AgentMode, Mode},
     inventory::Entry,
     lines,
@@ -34,6 +35,7 @@ pub enum Job {
     Querier {
         config: PathBuf,
         addresses: Vec<SocketAddr>,
+        ledger_delay_ms: u32,
     },
     Relay {
         config: PathBuf,
@@ -43,6 +45,7 @@ pub enum Job {
         agents: usize,
         listen: IpAddr,
         sharing: bool,
+        absences: Absences,
     },
 }
 
@@ -62,6 +65,7 @@ pub struct Faults {
     pub hostile_agents: BTreeMap<AgentId, AgentMode>,
     pub offline: Vec<StoreId>,
     pub switched_off: BTreeSet<AgentId>,
+    pub unplugged: BTreeSet<AgentId>,
 }
 
 /// A node confirms each with a [`Receipt`], once it is in force.

@@ -2,6 +2,7 @@ use std::{
     net::SocketAddr,
     path::Path,
     sync::{Arc, Mutex, PoisonError},
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -11,13 +12,19 @@ use tallyproof_ledger::{Config, NodeId, seams::Gate};
 use super::{Faults, Wiring};
 use crate::link::Cuts;
 
-pub(super) fn run(config: &Path, addresses: Vec<SocketAddr>, wiring: Wiring) -> Result<()> {
+pub(super) fn run(
+    config: &Path,
+    addresses: Vec<SocketAddr>,
+    ledger_delay_ms: u32,
+    wiring: Wiring,
+) -> Result<()> {
     crate::clock::tidy();
     // A limit on file size stands in for a full disk, so a write must fail and not kill.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     let config = QuerierConfig::load(config)?;
     let cuts = Mutex::new(wiring.faults.cuts.clone());
-    let gate = Arc::new(CutGate { own: config.listen_udp, addresses, cuts });
+    let delay = Duration::from_millis(ledger_delay_ms.into());
+    let gate = Arc::new(CutGate { own: config.listen_udp, addresses, cuts, delay });
     let on_faults = {
         let gate = Arc::clone(&gate);
         move |faults: &Faults| {
@@ -28,11 +35,12 @@ pub(super) fn run(config: &Path, addresses: Vec<SocketAddr>, wiring: Wiring) -> 
     tallyproof::querier::run(config, move |socket| wiring.wrap(socket, on_faults), with_gate)
 }
 
-/// Applies a querier's cuts to the ledger's traffic too.
+/// Applies a querier's cuts to the ledger's traffic too, and delays it.
 struct CutGate {
     own: SocketAddr,
     addresses: Vec<SocketAddr>,
     cuts: Mutex<Cuts>,
+    delay: Duration,
 }
 
 impl Gate for CutGate {
@@ -41,5 +49,9 @@ impl Gate for CutGate {
         let (Some(&from), Some(&to)) = (address(from), address(to)) else { return true };
         let cuts = self.cuts.lock().unwrap_or_else(PoisonError::into_inner);
         if from == self.own { cuts.reaches(to) } else { cuts.hears(from) }
+    }
+
+    fn delay(&self) -> Duration {
+        self.delay
     }
 }

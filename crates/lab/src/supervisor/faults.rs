@@ -18,6 +18,7 @@ use super::{
 use crate::{
     Fault,
     hostile::Mode,
+    inventory,
     manifest::State,
     meter::Role,
     node::{Faults, Order},
@@ -62,6 +63,7 @@ impl Fleet {
             }
             Fault::Offline { stores } => self.take_offline(&stores)?,
             Fault::SwitchOff { file } => self.switch_off(&file)?,
+            Fault::Unplug { file } => self.unplug(&file)?,
             Fault::Facts { file } => self.change_facts(&file)?,
             Fault::Corrupt { mode, relays } => self.corrupt(&relays, mode, None)?,
             Fault::Flood { mbit_s, relays } => self.corrupt(&relays, Mode::Flood, Some(mbit_s))?,
@@ -122,6 +124,17 @@ impl Fleet {
                 faults.offline.extend(&stores);
                 faults.offline.sort_unstable();
                 faults.offline.dedup();
+            }
+        })
+    }
+
+    fn unplug(&mut self, file: &Path) -> Result<()> {
+        let hosts = inventory::read(file)?;
+        let agents = hosts.iter().map(|entry| self.labels.agent(&entry.host));
+        let agents = agents.collect::<Result<Vec<_>>>()?;
+        self.change(|_, role, faults| {
+            if role == Role::Agents {
+                faults.unplugged.extend(&agents);
             }
         })
     }

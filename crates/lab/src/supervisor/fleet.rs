@@ -61,8 +61,12 @@ impl Fleet {
         eprintln!("Starting {} agents in {} processes", plan.own_agents().len(), crowds.len());
         let first_crowd = processes.len();
         for (number, crowd) in crowds.iter().enumerate() {
-            let job =
-                Job::Agents { agents: crowd.len(), listen: plan.own_ip(), sharing: plan.sharing };
+            let job = Job::Agents {
+                agents: crowd.len(),
+                listen: plan.own_ip(),
+                sharing: plan.sharing,
+                absences: plan.absences(),
+            };
             let name = format!("agents{number}");
             let log = layout.logs().join(format!("{name}.log"));
             let mut process = Process::new(name, job, log, true);
@@ -214,7 +218,11 @@ pub(super) fn order_all(processes: &mut [Process], order: &Order) -> Result<()> 
 fn nodes(Prepared { layout, plan, registry, setup, .. }: &Prepared) -> Vec<Process> {
     let addresses: Vec<_> = registry.queriers.iter().map(|querier| querier.address).collect();
     let queriers = registry.queriers.iter().zip(&setup.querier_configs).map(|(querier, config)| {
-        let job = Job::Querier { config: config.clone(), addresses: addresses.clone() };
+        let job = Job::Querier {
+            config: config.clone(),
+            addresses: addresses.clone(),
+            ledger_delay_ms: plan.querier_delay_ms,
+        };
         (&querier.name, querier.address, job)
     });
     let relays = registry.relays.iter().map(|relay| {

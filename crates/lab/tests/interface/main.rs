@@ -7,6 +7,7 @@ mod check;
 mod faults;
 mod ledger;
 mod lifecycle;
+mod links;
 mod real_agent;
 mod rig;
 mod switch_off;

@@ -1,0 +1,65 @@
+//! Hosts that vanish, and the distance between queriers.
+
+use std::{
+    fs,
+    time::{Duration, Instant, SystemTime},
+};
+
+use serde_json::json;
+use tallyproof_lab::Plan;
+
+use crate::rig::{Rig, host, list, text};
+
+#[test]
+fn unplugged_hosts_are_silent_until_heal_and_give_no_notice() {
+    let rig = Rig::with_inventory(&[]);
+    let file = rig.dir.path().join("unplugged.jsonl");
+    fs::write(&file, host(3, json!({})) + &host(999, json!({}))).unwrap();
+    assert!(!rig.try_fault(&["unplug", file.to_str().unwrap()]).status.success());
+    assert_eq!(rig.verified("n == 3 || n == 13")["count"], 2);
+
+    fs::write(&file, host(3, json!({}))).unwrap();
+    rig.fault(&["unplug", file.to_str().unwrap()]);
+    assert_eq!(rig.ask("n == 3 || n == 13").1["hosts"], json!(["h13"]));
+    let off = rig.client().get("/v1/hosts?state=switched_off").unwrap();
+    assert_eq!(off.json::<serde_json::Value>().unwrap()["hosts"], json!([]));
+    rig.fault(&["heal"]);
+    assert_eq!(rig.verified("n == 3 || n == 13")["count"], 2);
+}
+
+#[test]
+fn with_churn_the_hosts_that_the_plan_says_are_away_are_the_ones_not_heard() {
+    let now_ms = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let started_ms = now_ms();
+    let rig = Rig::with_inventory(&["--churn", "30"]);
+    let absences = Plan::load(rig.dir.path()).unwrap().unwrap().absences();
+    let (answer, ended_ms) = (rig.ask("n < 100").1, now_ms());
+    let heard: Vec<_> = list(&answer["hosts"]).iter().map(text).collect();
+
+    // Agents are numbered by store, and then by name.
+    let mut hosts: Vec<_> = (0..200).map(|n| (n % 10, format!("h{n}"), n)).collect();
+    hosts.sort();
+    let mut away = 0;
+    for (agent, (_, name, _)) in hosts.iter().enumerate().filter(|(_, host)| host.2 < 100) {
+        let slots: Vec<_> = absences.during(agent, started_ms..=ended_ms).collect();
+        if slots.iter().all(|slot| *slot == slots[0]) {
+            assert_eq!(heard.contains(&name.as_str()), !slots[0], "{name}: {answer}");
+            away += usize::from(slots[0]);
+        }
+    }
+    assert!((1..50).contains(&away), "{away} of 100 are away");
+}
+
+#[test]
+fn the_delay_between_queriers_applies_to_the_ledger() {
+    let rig = Rig::with_inventory(&["--querier-delay-ms", "40"]);
+    let (client, unknown) = (rig.client(), format!("/v1/queries/{}", "0".repeat(32)));
+    client.get("/healthz").unwrap();
+    // A 404 needs a majority's word, which is a round trip even for the leader.
+    for _ in 0..5 {
+        let began = Instant::now();
+        assert_eq!(client.get(&unknown).unwrap().status, 404);
+        assert!(began.elapsed() >= Duration::from_millis(80), "{:?}", began.elapsed());
+    }
+    assert_eq!(rig.verified("n < 7")["count"], 7);
+}
