@@ -46,6 +46,11 @@ pub enum Fault {
     },
     /// The hosts in this inventory file shut down cleanly, and give the queriers notice
     SwitchOff { file: PathBuf },
+    /// These stores' hosts stop hearing each other
+    BreakLan {
+        #[arg(required = true)]
+        stores: Vec<String>,
+    },
     /// The hosts in this inventory file go silent, with no notice
     Unplug { file: PathBuf },
     /// Replace the facts of the hosts in this inventory file

@@ -36,6 +36,13 @@ pub struct Options {
     #[arg(long, value_name = "S")]
     pub seed: Option<u64>,
 
+    /// How many segments each store's LAN has [default: 3]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(..=1000))]
+    pub segments_per_store: Option<u32>,
+    /// The share of hosts that are on no segment. 1 means no LANs [default: 0.1]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    pub direct: Option<f64>,
+
     /// The share of datagrams that each link loses, each way [default: 0.2]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub loss: Option<f64>,

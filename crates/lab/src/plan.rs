@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::Settings;
 
-use crate::{Absences, Options, Seed, Weather, larkspur, options::MAX_QUERIERS};
+use crate::{Absences, Options, Seed, Weather, larkspur, node::Segments, options::MAX_QUERIERS};
 
 pub(crate) const FILE: &str = "plan.json";
 pub(crate) const USUAL_FIRST_PORT: u16 = 7168;
@@ -39,6 +39,8 @@ pub struct Plan {
     #[serde(default)]
     pub churn: f64,
     pub sharing: bool,
+    #[serde(default)]
+    pub segments: Segments,
     pub machines: Vec<IpAddr>,
     /// Which of them this is.
     pub machine: usize,
@@ -64,6 +66,7 @@ impl Plan {
             querier_delay_ms: 0,
             churn: 0.0,
             sharing: true,
+            segments: Segments::default(),
             machines: resolve(&options.machines)?,
             machine: options.machine.unwrap_or(0),
             queriers_apart: options.queriers_apart,
@@ -128,6 +131,10 @@ impl Plan {
         self.querier_delay_ms = options.querier_delay_ms.unwrap_or(self.querier_delay_ms);
         self.churn = options.churn.unwrap_or(0.0);
         self.sharing = !options.no_sharing;
+        self.segments = Segments {
+            per_store: options.segments_per_store.unwrap_or(self.segments.per_store),
+            direct: options.direct.unwrap_or(self.segments.direct),
+        };
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::{
 pub const MAX_DATAGRAM_BYTES: usize = 1200;
 
 /// An outbox keeps room for one full datagram to each agent in a part of a store, and gives back
-/// what a rare crush took beyond that.
+/// whatever a burst took beyond that.
 const KEPT_BYTES: usize = 320 << 10;
 
 /// A driver hands over all the datagrams that are waiting, then calls `wake` if it is due, then

@@ -4,7 +4,7 @@ use utoipa::ToSchema;
 use crate::QueryId;
 
 /// What the analyst is told.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Answer {
     #[schema(value_type = String)]
     pub id: QueryId,
@@ -20,26 +20,46 @@ pub struct Answer {
     pub status: Status,
     /// Why the status is not `verified`.
     pub reason: Option<String>,
-    /// How many hosts match, or `None` if nothing was heard. If time ran out on a sample too small
-    /// to scale up, it is the number of matches that were heard.
+    /// How many hosts match, going by the signed witnesses, or `None` if no host was heard.
     pub count: Option<u64>,
+    /// How many hosts' receipts say that they match. It has no sampling error, but only a querier
+    /// can check a receipt.
+    #[serde(default)]
+    pub matching_receipts: Option<u64>,
     /// Holds the true count 95% of the time.
     pub interval: Option<[u64; 2]>,
-    /// Whether `hosts` lists every match among the hosts that were heard.
+    /// Whether `hosts` lists every match among the hosts that are accounted for.
     pub exact: bool,
     /// How many hosts were heard and do not match.
     pub complement: Option<u64>,
     pub registered: u64,
-    /// The share of registered hosts that were not heard.
+    /// How many registered hosts have given notice that they are off.
+    #[serde(default)]
+    pub switched_off: u64,
+    /// How many hosts were asked, were not heard, and gave no notice.
+    #[serde(default)]
+    pub unheard_count: u64,
+    /// `unheard_count` as a share of the registered hosts.
     pub silent_share: f64,
     /// The share of heard hosts on which the expression failed.
     pub error_share: f64,
     pub witnesses: usize,
     /// Every match if `exact`, and otherwise a uniform sample of them.
     pub hosts: Vec<String>,
-    /// Hosts that matched a recent question, were asked again by name, and said nothing.
+    /// Hosts in the sample whose receipt says that they match, and whose witness never arrived.
+    #[serde(default)]
+    pub withheld_hosts: Vec<String>,
+    /// Up to 100 of the unheard hosts, the likeliest matches first.
+    #[serde(default)]
+    pub unheard_hosts: Vec<String>,
+    /// Up to 100 unheard hosts that matched this question before, or that matched another and
+    /// then fell silent together.
     #[serde(default)]
     pub silent_hosts: Vec<String>,
+    /// The same, for hosts that have switched off. Malware can stop an agent too.
+    #[serde(default)]
+    pub switched_off_hosts: Vec<String>,
+    /// Stores in which hosts should be running, and none was heard.
     pub unheard_stores: Vec<String>,
     pub named_relays: Vec<NamedRelay>,
     /// Whether the answer and its evidence are on three disks. The API fills it in.
@@ -50,24 +70,17 @@ pub struct Answer {
     pub warnings: Vec<String>,
 }
 
-impl Answer {
-    /// Whether `count` is no estimate, but only the matches that were heard in a small sample.
-    pub fn is_floor(&self) -> bool {
-        !self.exact
-            && self.interval.is_some_and(|[low, high]| self.count == Some(low) && low < high)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
-    /// Every witness is valid for this query, and the fleet is accounted for.
+    /// Every witness is valid for this query, and no more hosts are unheard than is tolerated.
     Verified,
-    /// Every witness is valid, but too many hosts are silent, so the count may be low.
+    /// Every witness is valid, but too much is unaccounted for, so the count may be low.
     Suspect,
-    /// Time ran out while witnesses were still being collected.
+    /// Time ran out, or the question failed on nearly every host.
     Incomplete,
     /// The question was not put to the fleet.
+    #[default]
     Refused,
 }
 

@@ -1,26 +1,26 @@
-//! The sealed sketch: ranks, witnesses, the roll call, the count, and the evidence for it.
-//! Pure: no I/O, no clock. `docs/protocol.md` specifies every byte that is hashed or signed here.
+//! Receipts, witnesses, the count, and the evidence for it. There is no I/O and no clock here.
+//! `docs/protocol.md` specifies every byte that is hashed or signed.
 
+mod agent_set;
 mod answer;
-mod call;
+mod coverage;
 mod evidence;
 mod query;
 mod rank;
+mod receipt;
 mod report;
-mod roll_call;
 mod sketch;
-mod summons;
 mod tally;
 mod witness;
 
+pub use agent_set::AgentSet;
 pub use answer::{Answer, NamedRelay, Offence, Status};
-pub use call::{CallKey, Draw, call_chance, expected_calls, sketch_size};
-pub use evidence::{Absence, Evidence, Rejection, Statement, Testimony};
+pub use coverage::{Coverage, HostCounts, Tolerance, chance_of_at_least};
+pub use evidence::{Evidence, MAX_LISTED_HOSTS, Rejection, Statement, Testimony, verify};
 pub use query::{Digest, Query, QueryId, Serial};
-pub use rank::{Cutoff, Rank};
+pub use rank::{Cutoff, Rank, RankKey};
+pub use receipt::{Receipt, ReceiptKey, Token, Verdicts};
 pub use report::{Proof, Report};
-pub use roll_call::{Alarm, RollCall};
 pub use sketch::Sketch;
-pub use summons::{RECALLED, SUMMONS_SLOTS, Seating, Summons};
-pub use tally::{Line, Sample, Tally};
+pub use tally::{Alarm, Sample, Tally};
 pub use witness::{Checked, Opening, Verdict, Witness};

@@ -2,25 +2,21 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 use tallyproof_registry::{Bytes, QuerierId};
 
-/// Unpredictable, so that nobody can choose an identity that will rank low.
+/// Unpredictable, and never used twice.
 pub type QueryId = Bytes<16>;
 
 /// Stands for a whole query in everything that is signed about it.
 pub type Digest = Bytes<32>;
 
-/// One asking of one question, as relays see it.
+/// One asking of one question. A witness is valid for one query only.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
     pub id: QueryId,
     pub serial: Serial,
     pub registry_version: u32,
-    /// How many witnesses a relay keeps.
-    pub keep: u16,
-    /// The question and who must answer it, encrypted for agents.
-    pub brief: Vec<u8>,
 }
 
-/// Orders a querier's queries without a clock, so that an old one cannot pass for new.
+/// Orders a querier's sweeps without a clock, so that an old one cannot pass for new.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Serial {
     pub querier: QuerierId,

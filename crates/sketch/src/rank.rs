@@ -2,18 +2,20 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 use tallyproof_registry::{AgentId, Bytes};
 
-use crate::QueryId;
+/// Decides one query's ranks. The querier keeps it secret until it has answered, so that nobody
+/// can aim at the hosts that will be in the sample.
+pub type RankKey = Bytes<16>;
 
 const RANKS: f64 = u64::MAX as f64;
 
-/// An agent's place in one query's random order. Anyone can work it out, and nobody can choose
-/// it: in particular it owes nothing to a signature, which a key holder could vary.
+/// An agent's place in one query's random order. It does not depend on the agent's
+/// signature, which the agent could vary until it ranked low.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank(pub u64);
 
 impl Rank {
-    pub fn of(query: &QueryId, agent: AgentId) -> Self {
-        Self(SipHasher24::new_with_key(&query.0).hash(&agent.0.to_be_bytes()))
+    pub fn of(key: &RankKey, agent: AgentId) -> Self {
+        Self(SipHasher24::new_with_key(&key.0).hash(&agent.0.to_be_bytes()))
     }
 
     /// The rank on a scale from 0 to 1.

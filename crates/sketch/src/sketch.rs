@@ -1,70 +1,46 @@
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use tallyproof_registry::AgentId;
 
-use crate::{Checked, Cutoff, QueryId, Rank, Witness};
+use crate::{Cutoff, Rank, RankKey};
 
-/// The lowest-ranked witnesses of one query, one for each agent.
+/// The lowest-ranked matches of one query, which are a uniform sample of them all.
 ///
-/// What it holds depends only on the set of witnesses that it was given, so order, duplicates and
-/// retries cannot change it. Of two witnesses from one agent, it keeps the lesser in byte order.
+/// It depends only on the set of agents that it was given, so order, duplicates and retries cannot
+/// change it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sketch {
-    query: QueryId,
-    capacity: usize,
-    witnesses: BTreeMap<(Rank, AgentId), Checked>,
+    pub key: RankKey,
+    lowest: BTreeSet<(Rank, AgentId)>,
+    cutoff: Cutoff,
 }
 
 impl Sketch {
-    pub fn new(query: QueryId, capacity: usize) -> Self {
-        Self { query, capacity, witnesses: BTreeMap::new() }
+    /// Up to this many matches are all listed. Beyond it, the count's standard error is 4.4%.
+    pub const CAPACITY: usize = 512;
+
+    pub fn new(key: RankKey) -> Self {
+        Self { key, lowest: BTreeSet::new(), cutoff: Cutoff::ALL }
     }
 
-    /// Whether inserting `witness` would change anything. If not, it need not be verified.
-    pub fn wants(&self, witness: &Witness) -> bool {
-        let place = self.place(witness.agent);
-        match self.witnesses.get(&place) {
-            Some(held) => witness < held,
-            None => self.cutoff().covers(place.0),
+    pub fn insert(&mut self, agent: AgentId) {
+        let rank = Rank::of(&self.key, agent);
+        if self.cutoff.covers(rank)
+            && self.lowest.insert((rank, agent))
+            && self.lowest.len() > Self::CAPACITY
+        {
+            self.lowest.pop_last();
+            self.cutoff = self.lowest.last().map_or(self.cutoff, |&(last, _)| last.into());
         }
     }
 
-    /// Returns whether the witness won a place.
-    pub fn insert(&mut self, witness: Checked) -> bool {
-        if !self.wants(&witness) {
-            return false;
-        }
-        self.witnesses.insert(self.place(witness.agent), witness);
-        if self.witnesses.len() > self.capacity {
-            self.witnesses.pop_last();
-        }
-        true
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        for (_, witness) in other.iter() {
-            self.insert(*witness);
-        }
-    }
-
-    pub fn get(&self, agent: AgentId) -> Option<&Checked> {
-        self.witnesses.get(&self.place(agent))
-    }
-
-    /// Under this, no witness has been turned away.
+    /// Every match up to this rank is in the sketch.
     pub fn cutoff(&self) -> Cutoff {
-        match self.witnesses.last_key_value() {
-            Some(((last, _), _)) if self.witnesses.len() >= self.capacity => (*last).into(),
-            _ => Cutoff::ALL,
-        }
+        self.cutoff
     }
 
     /// In order of rank.
-    pub fn iter(&self) -> impl Iterator<Item = (Rank, &Checked)> {
-        self.witnesses.iter().map(|((rank, _), witness)| (*rank, witness))
-    }
-
-    fn place(&self, agent: AgentId) -> (Rank, AgentId) {
-        (Rank::of(&self.query, agent), agent)
+    pub fn iter(&self) -> impl Iterator<Item = AgentId> {
+        self.lowest.iter().map(|&(_, agent)| agent)
     }
 }

@@ -1,150 +1,172 @@
-//! From a uniform sample of the fleet to a count.
+//! From the witnesses and the account of who was heard, to a count and its status.
 
-use crate::{Cutoff, Rank, RollCall, Verdict};
+use crate::{Coverage, Tolerance};
 
-/// A little over the 1.96 of a 95% interval, because the cutoff is itself drawn from the sample.
+/// A little over the 1.96 of a 95% interval, since the counts that it is used on are small.
 const STANDARD_ERRORS: f64 = 2.1;
 
-/// A sample that time cut short is scaled up only from this many matches, which is good to a fifth.
-const FEWEST_MATCHES_TO_SCALE: f64 = 100.0;
+/// The share of the matches that may be withheld or probably hidden.
+const TOLERATED_LOSS: f64 = 0.1;
 
-/// All that is known about the agents under a cutoff. Those without a line do not match.
-#[derive(Clone, Debug)]
+/// Such a loss is not tolerated if, with the error of sampling, it leaves the count lower than this.
+const LOWEST_COUNT: f64 = 0.85;
+
+/// A question that fails on this share of the hosts has not been answered.
+const MOSTLY_FAILED: f64 = 0.9;
+
+/// All that the count and its status depend on.
+#[derive(Clone, Copy, Debug)]
 pub struct Sample {
-    pub registered: u32,
-    pub tolerated_offline: f64,
-    pub cutoff: Cutoff,
+    pub coverage: Coverage,
+    pub tolerance: Tolerance,
     /// How many registered agents rank under the cutoff.
     pub covered: u32,
-    /// False if time ran out first.
-    pub complete: bool,
-    pub lines: Vec<Line>,
-}
-
-/// An agent that testified, or had to.
-#[derive(Clone, Copy, Debug)]
-pub struct Line {
-    pub rank: Rank,
-    /// `None` if it was silent.
-    pub verdict: Option<Verdict>,
-    pub called: bool,
-    pub recalled: bool,
+    /// How many of those signed that they match.
+    pub witnessed: u32,
+    /// How many more said so in their receipt.
+    pub withheld: u32,
+    /// Earlier matches that are now unheard or switched off.
+    pub missing_matches: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Tally {
     pub count: u64,
     pub interval: [u64; 2],
-    pub exact: bool,
-    /// Whether the sample was too small to scale up, so that `count` is just the matches heard.
-    pub is_floor: bool,
-    pub complement: u64,
-    pub error_share: f64,
-    pub roll_call: RollCall,
+    pub alarm: Option<Alarm>,
+    pub mostly_failed: bool,
+}
+
+/// Why an answer is suspect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Alarm {
+    #[error("{unheard} of the {running} hosts that should be running were not heard")]
+    Unheard { unheard: u32, running: u64 },
+    #[error("{absent} of the {registered} hosts are switched off or were not heard")]
+    Absent { absent: u64, registered: u64 },
+    #[error("{unheard} of the {running} hosts that could match, by their labels, were not heard")]
+    UnheardInScope { unheard: u32, running: u64 },
+    #[error("{withheld} of {sampled} hosts said that they match, but no witness of theirs arrived")]
+    Withheld { withheld: u32, sampled: u64 },
+    #[error("{hosts} hosts that probably match have gone silent together")]
+    Hidden { hosts: u32 },
 }
 
 impl Sample {
     pub fn tally(&self) -> Tally {
-        let roll_call = RollCall::take(self);
-        let (registered, covered) = (f64::from(self.registered), f64::from(self.covered.max(1)));
-        let matches = self.count(|line| line.verdict == Some(Verdict::Match));
-
-        // Ranks are public, so the size of the sample is known and need not be estimated from the
-        // cutoff. That takes all the noise out of a question that nearly every host matches.
-        let estimate = (matches * registered / covered).round();
-        let unsampled = 1.0 - covered / registered.max(1.0);
-        let [low, high] = wilson(matches, covered, unsampled).map(|share| share * registered);
-
-        // Silent hosts may match as well, so they stretch the upper end.
-        let silent = roll_call.silent as f64;
-        let heard = roll_call.called as f64 - silent;
-        let unheard_matches = if silent == 0.0 {
-            0.0
-        } else {
-            let expected = high.max(1.0) * (silent + STANDARD_ERRORS * silent.sqrt()) / heard;
-            expected + STANDARD_ERRORS * expected.sqrt()
-        };
-
-        let exact = self.covered == self.registered;
-        let is_floor = !exact && !self.complete && matches < FEWEST_MATCHES_TO_SCALE;
-        let (count, low) = if is_floor { (matches, matches) } else { (estimate, low.max(matches)) };
-
-        let errors = self.count(|line| line.called && line.verdict == Some(Verdict::Error));
+        let Coverage { fleet, matched, failed, .. } = self.coverage;
+        // The size of the sample is known, and need not be estimated from the cutoff. That takes
+        // all the noise out of a question that nearly every host matches.
+        let scale = fleet.total() as f64 / f64::from(self.covered.max(1));
+        let count = (f64::from(self.witnessed) * scale).round() as u64;
+        let most = u64::from(matched) + self.most_matches_not_heard();
         Tally {
-            count: count as u64,
-            interval: [low, (high + unheard_matches).min(registered)].map(|end| end.round() as u64),
-            exact,
-            is_floor,
-            complement: (registered * (1.0 - roll_call.silent_share()) - estimate).round() as u64,
-            error_share: errors / heard.max(1.0),
-            roll_call,
+            count,
+            interval: [count.min(matched.into()), count.max(most)],
+            alarm: self.silence_alarm().or_else(|| self.loss_alarm(count)),
+            mostly_failed: failed > 0
+                && f64::from(failed) >= MOSTLY_FAILED * f64::from(fleet.heard),
         }
     }
 
-    fn count(&self, which: impl Fn(&Line) -> bool) -> f64 {
-        self.lines.iter().filter(|line| which(line)).count() as f64
+    /// Hosts that were not heard are taken to match as often as the others. But matches come store
+    /// by store, so in a store of which nothing is known, every host may.
+    fn most_matches_not_heard(&self) -> u64 {
+        let Coverage { scope, matched, in_unheard_stores, probably_hidden, .. } = self.coverage;
+        let absent = scope.total() - u64::from(scope.heard);
+        let scattered = absent.saturating_sub(in_unheard_stores.into()) as f64;
+        let expected = scattered * f64::from(matched).max(0.5) / f64::from(scope.heard).max(0.5);
+        let by_chance = (expected + STANDARD_ERRORS * expected.sqrt()).round() as u64;
+        let known = probably_hidden.max(self.missing_matches);
+        by_chance.max(known.into()).saturating_add(in_unheard_stores.into()).min(absent)
     }
-}
 
-/// Wilson's score interval for a share, narrowing to nothing as the sample becomes the fleet.
-fn wilson(hits: f64, sample: f64, unsampled: f64) -> [f64; 2] {
-    let z2 = STANDARD_ERRORS.powi(2) * unsampled.max(0.0);
-    let spread = (z2 * (hits * (sample - hits) / sample + z2 / 4.0)).sqrt();
-    [-spread, spread].map(|side| (hits + z2 / 2.0 + side) / (sample + z2))
+    fn silence_alarm(&self) -> Option<Alarm> {
+        let Coverage { fleet, scope, .. } = self.coverage;
+        let (registered, absent) = (fleet.total(), fleet.total() - u64::from(fleet.heard));
+        if fleet.exceeds(self.tolerance) {
+            Some(Alarm::Unheard { unheard: fleet.unheard, running: fleet.running() })
+        } else if absent as f64 * 1e6 > registered as f64 * f64::from(self.tolerance.absent_ppm) {
+            Some(Alarm::Absent { absent, registered })
+        } else if scope.exceeds(self.tolerance) {
+            Some(Alarm::UnheardInScope { unheard: scope.unheard, running: scope.running() })
+        } else {
+            None
+        }
+    }
+
+    /// Withheld and hidden matches share one allowance, so that a relay cannot take a tenth of each.
+    fn loss_alarm(&self, count: u64) -> Option<Alarm> {
+        let Self { coverage: Coverage { matched, probably_hidden, .. }, withheld, .. } = *self;
+        let sampled = u64::from(self.witnessed) + u64::from(withheld);
+        let all_withheld = f64::from(withheld) * f64::from(matched) / sampled.max(1) as f64;
+        let hidden = f64::from(probably_hidden);
+        let (lost, all) = (all_withheld + hidden, f64::from(matched) + hidden);
+        let is_too_much =
+            lost > TOLERATED_LOSS * all || (lost > 0.0 && (count as f64) < LOWEST_COUNT * all);
+        is_too_much.then_some(match all_withheld >= hidden {
+            true => Alarm::Withheld { withheld, sampled },
+            false => Alarm::Hidden { hosts: probably_hidden },
+        })
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::HostCounts;
 
-    fn tally(covered: u32, verdicts: &[(Option<Verdict>, usize)]) -> Tally {
-        sample(covered, verdicts).tally()
-    }
-
-    fn sample(covered: u32, verdicts: &[(Option<Verdict>, usize)]) -> Sample {
-        let lines = verdicts.iter().flat_map(|&(verdict, n)| {
-            let called = verdict != Some(Verdict::Match);
-            vec![Line { rank: Rank(0), verdict, called, recalled: false }; n]
-        });
-        let (cutoff, lines) = (Cutoff::at_share(f64::from(covered) / 1e5), lines.collect());
+    /// A fleet of 100,000 in which every match is in the sample and has signed.
+    fn sample(matched: u32, unheard: u32, switched_off: u32) -> Sample {
+        let fleet = HostCounts { heard: 100_000 - unheard - switched_off, unheard, switched_off };
         Sample {
-            registered: 100_000,
-            tolerated_offline: 0.02,
-            cutoff,
-            covered,
-            complete: true,
-            lines,
+            coverage: Coverage { fleet, scope: fleet, matched, ..Coverage::default() },
+            tolerance: Tolerance { unheard_ppm: 20_000, absent_ppm: 600_000 },
+            covered: 100_000,
+            witnessed: matched,
+            withheld: 0,
+            missing_matches: 0,
         }
     }
 
     #[test]
-    fn a_sample_of_the_whole_fleet_is_exact() {
-        let tally = tally(100_000, &[(Some(Verdict::Match), 40), (Some(Verdict::NoMatch), 300)]);
-        assert_eq!((tally.count, tally.interval, tally.exact), (40, [40, 40], true));
-        assert_eq!(tally.complement, 99_960);
+    fn the_interval_allows_for_the_hosts_that_were_not_heard() {
+        assert_eq!(sample(40, 0, 0).tally().interval, [40, 40]);
+        assert_eq!(sample(40, 700, 0).tally().interval, [40, 41]);
+        assert_eq!(sample(40, 20_000, 0).tally().interval, [40, 57]);
+        assert_eq!(sample(0, 100_000, 0).tally().interval, [0, 100_000]);
+        assert_eq!(Sample { missing_matches: 3, ..sample(4, 700, 0) }.tally().interval, [4, 7]);
     }
 
     #[test]
-    fn a_sample_is_scaled_up_inside_its_interval() {
-        let tally = tally(1000, &[(Some(Verdict::Match), 400), (Some(Verdict::Error), 100)]);
-        assert_eq!((tally.count, tally.exact, tally.error_share), (40_000, false, 1.0));
-        assert_eq!(tally.interval, [36_813, 43_274]);
+    fn every_host_of_an_unheard_store_may_match() {
+        let mut dark = sample(0, 190, 0);
+        dark.coverage.in_unheard_stores = 190;
+        assert_eq!((dark.tally().interval, dark.tally().alarm), ([0, 190], None));
     }
 
     #[test]
-    fn a_sample_that_was_cut_short_is_scaled_up_only_from_enough_matches() {
-        let cut_short = |matches| {
-            Sample { complete: false, ..sample(300, &[(Some(Verdict::Match), matches)]) }.tally()
+    fn a_sample_is_scaled_up_and_its_interval_holds_the_receipts_figure() {
+        let tally = Sample { covered: 1250, witnessed: 512, ..sample(40_000, 0, 0) }.tally();
+        assert_eq!((tally.count, tally.interval), (40_960, [40_000, 40_960]));
+    }
+
+    #[test]
+    fn hosts_that_are_switched_off_raise_no_alarm_below_the_ceiling() {
+        assert_eq!(sample(40, 500, 30_000).tally().alarm, None);
+        assert!(matches!(sample(40, 20_000, 30_000).tally().alarm, Some(Alarm::Unheard { .. })));
+        assert!(matches!(sample(40, 500, 60_000).tally().alarm, Some(Alarm::Absent { .. })));
+    }
+
+    #[test]
+    fn more_than_a_tenth_of_the_matches_may_not_be_withheld_or_hidden() {
+        let alarm = |withheld, probably_hidden| {
+            let mut sample = Sample { witnessed: 40 - withheld, withheld, ..sample(40, 700, 0) };
+            sample.coverage.probably_hidden = probably_hidden;
+            sample.tally().alarm
         };
-        let (few, enough) = (cut_short(4), cut_short(150));
-        assert_eq!((few.count, few.interval, few.is_floor), (4, [4, 3584], true));
-        assert_eq!((enough.count, enough.is_floor), (50_000, false));
-    }
-
-    #[test]
-    fn when_nobody_is_heard_the_count_could_be_anything() {
-        let tally = tally(1000, &[(None, 150)]);
-        assert_eq!((tally.count, tally.interval, tally.complement), (0, [0, 100_000], 0));
-        assert!(tally.roll_call.alarm.is_some());
+        assert_eq!((alarm(4, 0), alarm(0, 4)), (None, None));
+        assert_eq!(alarm(5, 0), Some(Alarm::Withheld { withheld: 5, sampled: 40 }));
+        assert_eq!(alarm(2, 3), Some(Alarm::Hidden { hosts: 3 }));
     }
 }

@@ -1,65 +1,33 @@
-use std::sync::LazyLock;
+//! The sketch is a set, so it does not matter over which path, or how often, a match is heard.
 
-use proptest::{prelude::*, sample::subsequence};
-use tallyproof_registry::{AgentId, Bytes, SecretKey};
-use tallyproof_sketch::{Checked, Sketch, Witness};
+use proptest::prelude::*;
+use tallyproof_registry::{AgentId, Bytes};
+use tallyproof_sketch::{Cutoff, Rank, Sketch};
 
-/// Two witnesses from each agent, so that samples hold agents that contradict themselves.
-static POOL: LazyLock<Vec<Checked>> = LazyLock::new(|| {
-    let witness = |n: u8| {
-        let (key, digest) = (SecretKey::from_seed([n / 2; 32]), Bytes([9; 32]));
-        let witness = Witness::sign(&key, &digest, AgentId((n / 2).into()), Bytes([n; 16]));
-        witness.check(&digest, &key.public()).unwrap()
-    };
-    (0..120).map(witness).collect()
-});
-
-fn witnesses() -> impl Strategy<Value = Vec<Checked>> {
-    subsequence(POOL.clone(), 0..60).prop_shuffle()
-}
-
-fn sketch_of(witnesses: &[Checked]) -> Sketch {
-    let mut sketch = Sketch::new(Bytes([1; 16]), 20);
-    for witness in witnesses {
-        sketch.insert(*witness);
-    }
+fn sketch(agents: &[u32]) -> Sketch {
+    let mut sketch = Sketch::new(Bytes([7; 16]));
+    agents.iter().for_each(|&agent| sketch.insert(AgentId(agent)));
     sketch
 }
 
-fn merged(a: &Sketch, b: &Sketch) -> Sketch {
-    let mut both = a.clone();
-    both.merge(b);
-    both
+fn agents() -> impl Strategy<Value = Vec<u32>> {
+    proptest::collection::vec(0..3000_u32, 0..1500)
 }
 
 proptest! {
     #[test]
-    fn merging_is_commutative(a in witnesses(), b in witnesses()) {
-        let (a, b) = (sketch_of(&a), sketch_of(&b));
-        prop_assert_eq!(merged(&a, &b), merged(&b, &a));
+    fn order_and_duplicates_change_nothing(a in agents(), b in agents()) {
+        prop_assert_eq!(sketch(&[&a[..], &b].concat()), sketch(&[&b[..], &a, &b].concat()));
     }
 
     #[test]
-    fn merging_is_associative(a in witnesses(), b in witnesses(), c in witnesses()) {
-        let (a, b, c) = (sketch_of(&a), sketch_of(&b), sketch_of(&c));
-        prop_assert_eq!(merged(&merged(&a, &b), &c), merged(&a, &merged(&b, &c)));
-    }
-
-    #[test]
-    fn merging_is_idempotent(a in witnesses()) {
-        let a = sketch_of(&a);
-        prop_assert_eq!(merged(&a, &a), a);
-    }
-
-    #[test]
-    fn merging_loses_nothing_that_one_sketch_would_have_kept(a in witnesses(), b in witnesses()) {
-        prop_assert_eq!(merged(&sketch_of(&a), &sketch_of(&b)), sketch_of(&[a, b].concat()));
-    }
-
-    #[test]
-    fn duplicates_and_order_change_nothing(
-        (once, again) in witnesses().prop_flat_map(|w| (Just(w.clone()), Just(w.repeat(3)).prop_shuffle()))
-    ) {
-        prop_assert_eq!(sketch_of(&once), sketch_of(&again));
+    fn it_holds_exactly_the_matches_under_its_cutoff(mut agents in agents()) {
+        let sketch = sketch(&agents);
+        let rank = |&agent: &u32| Rank::of(&sketch.key, AgentId(agent));
+        agents.sort_by_key(rank);
+        agents.dedup();
+        prop_assert_eq!(sketch.cutoff() == Cutoff::ALL, agents.len() <= Sketch::CAPACITY);
+        agents.retain(|agent| sketch.cutoff().covers(rank(agent)));
+        prop_assert!(sketch.iter().eq(agents.into_iter().map(AgentId)));
     }
 }

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Result, anyhow};
 use tallyproof::{agent::Identity, client::Client, enrolment::AgentApplication};
 use tallyproof_net::{Clock, UdpLink};
-use tallyproof_protocol::{Agent, Node, Outbox, Reader, addressee};
+use tallyproof_protocol::{Agent, Node, Outbox, SweepCache, addressee};
 use tallyproof_question::Host;
 use tallyproof_registry::SecretKey;
 
@@ -51,7 +51,7 @@ fn run(
     arrived: &mpsc::Receiver<(SecretKey, Identity)>,
     mut bell: UnixStream,
 ) -> Result<()> {
-    let (clock, reader, mut outbox) = (Clock::start(), Reader::new(), Outbox::default());
+    let (clock, reader, mut outbox) = (Clock::start(), SweepCache::default(), Outbox::default());
     let mut agents = HashMap::new();
     loop {
         let due = agents.values().filter_map(Agent::wake_at).min();
@@ -72,7 +72,7 @@ fn run(
         for agent in agents.values_mut().filter(|it| it.wake_at().is_some_and(|due| due <= now)) {
             agent.wake(now, &mut outbox);
         }
-        link.send(0, 0, &outbox);
+        link.send(0, 0, outbox.iter());
         outbox.clear();
     }
 }

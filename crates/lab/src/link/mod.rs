@@ -15,7 +15,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyproof_net::UdpLink;
-use tallyproof_protocol::{Datagram, Outbox, addressee};
+use tallyproof_protocol::{Datagram, addressee};
 
 pub use self::weather::Weather;
 use self::{hold::Hold, weather::Dice};
@@ -96,12 +96,17 @@ impl LossyLink {
         self.sockets.iter().filter_map(|socket| Some(socket.local_address().ok()?.port())).collect()
     }
 
-    /// Each entry of the outbox is a send of its own. `sender` tells apart those who share a socket.
-    pub fn send(&mut self, socket: usize, sender: usize, outbox: &Outbox) {
+    /// Each datagram is a send of its own. `sender` tells apart those who share a socket.
+    pub fn send<'a>(
+        &mut self,
+        socket: usize,
+        sender: usize,
+        datagrams: impl IntoIterator<Item = Datagram<'a>>,
+    ) {
         let Self { dice, cuts, traffic, .. } = self;
         let now_ms = self.start.elapsed().as_millis() as u64;
         let survivors =
-            outbox.iter().filter(|datagram| cuts.reaches(datagram.to)).map(|datagram| {
+            datagrams.into_iter().filter(|datagram| cuts.reaches(datagram.to)).map(|datagram| {
                 let link = || (sender, datagram.to, addressee(datagram.bytes));
                 let (kept, added) = dice.survivors(datagram.copies, now_ms, link);
                 traffic.sent += Flow::of(datagram.bytes, datagram.copies);
@@ -112,9 +117,25 @@ impl LossyLink {
         self.sockets[socket].send_all(survivors);
     }
 
+    /// For a broadcast, whose loss is drawn for each receiver in [`Self::deliver_with_loss`].
+    pub fn send_without_loss(&mut self, datagram: Datagram<'_>) {
+        self.traffic.sent += Flow::of(datagram.bytes, datagram.copies);
+        self.sockets[0].send_all([datagram]);
+    }
+
+    /// Takes in what has arrived, without waiting.
+    pub fn read_now(&mut self) -> io::Result<()> {
+        self.readable = vec![true; 1 + self.sockets.len()];
+        self.drain()
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        self.hold.next_due_tick().map(|tick| self.instant(tick))
+    }
+
     /// Waits no longer than `until`, and takes in what has arrived. Says if `also` is readable.
     pub fn wait(&mut self, until: Option<Instant>, also: BorrowedFd<'_>) -> io::Result<bool> {
-        let due = self.hold.next_due_tick().map(|tick| self.instant(tick));
+        let due = self.next_due();
         // Being woken by each arrival of a burst is a cost that a real network does not have, and
         // there is no need for it until something that is still unread could be due.
         let deaf_until = self.read_by().filter(|_| due.is_some());
@@ -132,11 +153,21 @@ impl LossyLink {
 
     /// Hands over the datagrams that are due.
     pub fn deliver(&mut self, mut each: impl FnMut(SocketAddr, &[u8])) {
-        let Self { hold, cuts, traffic, .. } = self;
-        hold.release(self.start.elapsed().as_micros() as u64 / self.tick_us, |from, bytes| {
+        self.deliver_with_loss(|from, bytes, _| each(from, bytes));
+    }
+
+    /// The same, with a way to draw whether each receiver of a broadcast gets it.
+    pub fn deliver_with_loss(
+        &mut self,
+        mut each: impl FnMut(SocketAddr, &[u8], &mut dyn FnMut(usize) -> bool),
+    ) {
+        let Self { hold, cuts, traffic, dice, .. } = self;
+        let now_us = self.start.elapsed().as_micros() as u64;
+        let mut survives = |receiver: usize| dice.survivors(1, now_us / 1000, || receiver).0 > 0;
+        hold.release(now_us / self.tick_us, |from, bytes| {
             if cuts.hears(from) {
                 traffic.received += Flow::of(bytes, 1);
-                each(from, bytes);
+                each(from, bytes, &mut survives);
             }
         });
     }
@@ -181,6 +212,8 @@ impl LossyLink {
 
 #[cfg(test)]
 mod tests {
+    use tallyproof_protocol::Outbox;
+
     use super::*;
 
     #[test]
@@ -198,7 +231,7 @@ mod tests {
                 outbox.clear();
                 outbox.push(to, &[sent_at.len() as u8], 3);
                 sent_at.push(Instant::now());
-                link.send(0, 0, &outbox);
+                link.send(0, 0, outbox.iter());
             }
             link.wait(Some(Instant::now() + Duration::from_micros(300)), quiet.as_fd()).unwrap();
             link.deliver(|_, bytes| {

@@ -10,10 +10,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use tallyproof_net::{Clock, UdpLink};
-use tallyproof_protocol::{Agent, Node, Outbox, Reader, Time, addressee};
+use tallyproof_protocol::{Agent, Node, Outbox, SweepCache, Time, addressee};
 use tallyproof_registry::{AgentId, SecretKey, StoreId};
 
-use super::{Enrolment, Order, Receipt, Wiring};
+use super::{Enrolment, Order, Receipt, Wiring, lan::Lan};
 use crate::{
     absence::{Absences, Tracker, unix_ms},
     hostile::CorruptibleAgent,
@@ -36,18 +36,18 @@ pub(super) fn run(
     wiring: Wiring,
 ) -> Result<()> {
     let Wiring { mut supervisor, weather, .. } = wiring;
-    let shared_reader = Reader::new();
+    let shared_cache = SweepCache::default();
     let mut crowd = Crowd { seats: Vec::with_capacity(agents), ..Crowd::default() };
+    let mut lan = Lan::new(bind(listen)?, weather)?;
+    crowd.lan_address = Some(lan.address);
     for _ in 0..agents {
-        let Enrolment { key_seed, credentials, entry } = supervisor.read()?;
+        let Enrolment { key_seed, credentials, entry, segment } = supervisor.read()?;
         let (id, store) = (credentials.agent, credentials.card.store);
         let (key, host) = (SecretKey::from_seed(key_seed.0), Arc::new(entry.to_host()?));
-        let reader = if sharing { shared_reader.clone() } else { Reader::new() };
-        crowd.seat(
-            id,
-            store,
-            Agent::new(key, credentials, host, reader, rand::random(), Time::default()),
-        );
+        let cache = if sharing { shared_cache.clone() } else { SweepCache::default() };
+        let mut agent = Agent::new(key, credentials, host, cache, rand::random(), Time::default());
+        agent.set_subnet(Time::default(), lan.join(id, store, segment));
+        crowd.seat(id, store, agent);
     }
 
     let sockets = bind_enough(listen, agents)?;
@@ -57,17 +57,25 @@ pub(super) fn run(
     let clock = Clock::start();
     let mut churn = Tracker::new(absences, crowd.first_id..crowd.first_id + agents);
     loop {
-        if let Some(order) =
-            supervisor.wait(&mut link, crowd.wake_at().map(|t| clock.instant(t)))?
-        {
+        let until =
+            crowd.wake_at().map(|at| clock.instant(at)).into_iter().chain(lan.wake_at()).min();
+        if let Some(order) = supervisor.wait(&mut link, until)? {
             crowd.obey(order)?;
             supervisor.confirm(&crowd.receipt(&link))?;
         }
         churn.advance(unix_ms(), |agent, away| crowd.seats[agent - crowd.first_id].away = away);
         let now = clock.now();
         link.deliver(|from, datagram| crowd.receive(now, from, datagram));
-        crowd.wake(clock.now());
-        crowd.flush(|seat, outbox| link.send(seat / agents_per_socket, seat, outbox));
+        lan.deliver(|seat, from, datagram| crowd.receive_from_lan(now, seat, from, datagram))?;
+        crowd.wake(now);
+        crowd.flush(|seat, outbox| {
+            for datagram in outbox.iter() {
+                match datagram.to == lan.address {
+                    true => lan.send(seat, datagram),
+                    false => link.send(seat / agents_per_socket, seat, [datagram]),
+                }
+            }
+        });
     }
 }
 
@@ -76,6 +84,8 @@ struct Crowd {
     /// In order of ID from `first_id`, so a store's agents are together in memory.
     seats: Vec<Seat>,
     first_id: usize,
+    /// What is sent here stays off the stores' uplinks.
+    lan_address: Option<SocketAddr>,
     /// An entry whose time is not its seat's `alarm` is stale, and is skipped.
     alarms: BinaryHeap<Reverse<(Time, u32)>>,
     /// The first `filled` have datagrams from the seat named with them. The rest are spare.
@@ -88,6 +98,7 @@ struct Seat {
     store: StoreId,
     /// No fault has silenced it.
     online: bool,
+    is_lan_broken: bool,
     /// Churn has.
     away: bool,
     excused: bool,
@@ -109,6 +120,7 @@ impl Crowd {
             agent: agent.into(),
             store,
             online: true,
+            is_lan_broken: false,
             away: false,
             excused: false,
             alarm: NEVER,
@@ -123,6 +135,12 @@ impl Crowd {
         let Some(index) = addressee(datagram).and_then(|id| self.index(id)) else { return };
         if self.seats[index].is_running() {
             self.seats[index].bytes += Flow::of(datagram, 1).bytes;
+            self.act(index, |agent, outbox| agent.receive(now, from, datagram, outbox));
+        }
+    }
+
+    fn receive_from_lan(&mut self, now: Time, index: usize, from: SocketAddr, datagram: &[u8]) {
+        if self.seats[index].is_running() && !self.seats[index].is_lan_broken {
             self.act(index, |agent, outbox| agent.receive(now, from, datagram, outbox));
         }
     }
@@ -157,7 +175,8 @@ impl Crowd {
         if !seat.is_running() {
             outbox.clear();
         } else if !outbox.is_empty() {
-            seat.bytes += outbox.iter().map(|d| Flow::of(d.bytes, d.copies).bytes).sum::<u64>();
+            let uplink = outbox.iter().filter(|datagram| Some(datagram.to) != self.lan_address);
+            seat.bytes += uplink.map(|d| Flow::of(d.bytes, d.copies).bytes).sum::<u64>();
             *owner = index;
             self.filled += 1;
         }
@@ -182,6 +201,7 @@ impl Crowd {
             Order::Faults(faults) => {
                 for index in 0..self.seats.len() {
                     let seat = &mut self.seats[index];
+                    seat.is_lan_broken = faults.broken_lans.binary_search(&seat.store).is_ok();
                     seat.online = faults.offline.binary_search(&seat.store).is_err();
                     let id = AgentId((self.first_id + index) as u32);
                     seat.online &=
@@ -227,10 +247,12 @@ impl Crowd {
     }
 }
 
+fn bind(listen: IpAddr) -> Result<UdpLink> {
+    UdpLink::bind((listen, 0).into()).with_context(|| format!("cannot bind {listen}"))
+}
+
 fn bind_enough(listen: IpAddr, agents: usize) -> Result<Vec<UdpLink>> {
-    let bind =
-        || UdpLink::bind((listen, 0).into()).with_context(|| format!("cannot bind {listen}"));
-    let first = bind()?;
+    let first = bind(listen)?;
     let needed = (agents * BUFFER_BYTES_PER_AGENT).div_ceil(first.receive_buffer_bytes()?);
-    [Ok(first)].into_iter().chain((1..needed.min(MAX_SOCKETS)).map(|_| bind())).collect()
+    [Ok(first)].into_iter().chain((1..needed.min(MAX_SOCKETS)).map(|_| bind(listen))).collect()
 }

@@ -2,6 +2,7 @@
 //! from its supervisor on standard input.
 
 mod agents;
+mod lan;
 mod manners;
 mod orders;
 mod querier;
@@ -13,6 +14,7 @@ use anyhow::Result;
 use tallyproof_net::{Link, UdpLink};
 use tallyproof_protocol::Outbox;
 
+pub use self::lan::Segments;
 use self::orders::Supervisor;
 pub use self::orders::{Enrolment, Faults, Job, Order, Receipt, Start};
 use crate::link::{LossyLink, Weather};
@@ -63,7 +65,7 @@ impl Wiring {
 
 impl<F: FnMut(&Faults)> Link for SupervisedLink<F> {
     fn send(&mut self, outbox: &Outbox) {
-        self.link.send(0, 0, outbox);
+        self.link.send(0, 0, outbox.iter());
     }
 
     fn receive(

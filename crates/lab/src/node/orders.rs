@@ -54,6 +54,8 @@ pub struct Enrolment {
     pub key_seed: Secret,
     pub credentials: Credentials,
     pub entry: Entry,
+    /// Which of its store's segments the host is on.
+    pub segment: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,6 +66,7 @@ pub struct Faults {
     pub flood_mbit_s: Option<u16>,
     pub hostile_agents: BTreeMap<AgentId, AgentMode>,
     pub offline: Vec<StoreId>,
+    pub broken_lans: Vec<StoreId>,
     pub switched_off: BTreeSet<AgentId>,
     pub unplugged: BTreeSet<AgentId>,
 }

@@ -49,7 +49,7 @@ impl Shard {
         match (change, &mut slot.body) {
             (Change::Kill, _) => slot.state = State::Down,
             (Change::Restart { empty_disk }, Body::Relay(old, _)) => {
-                let addresses = if empty_disk { Vec::new() } else { old.addresses() };
+                let addresses = if empty_disk { Vec::new() } else { old.contacts() };
                 let mut relay = Relay::new(plan.key(node), old.chart().clone(), time(now_ms));
                 relay.restore(addresses);
                 (slot.body, slot.state) = (Body::Relay(Box::new(relay), None), State::Running);
@@ -95,7 +95,9 @@ impl Shard {
         let seed = plan.seed.bytes("start", plan.position(node) + ((now_ms as usize) << 24));
         match node {
             NodeId::Querier(id) => {
-                Body::Querier(Querier::new(key, id, plan.registry.clone(), seed, now).into())
+                let topology =
+                    tallyproof_protocol::Topology::new(&key, plan.registry.clone(), None);
+                Body::Querier(Querier::new(key, id, topology.into(), seed).into())
             }
             NodeId::Relay(_) => Body::Relay(Relay::new(key, chart(), now).into(), None),
             NodeId::Agent(id) => {

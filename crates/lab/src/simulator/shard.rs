@@ -6,7 +6,7 @@ use std::{
 };
 
 use tallyproof_protocol::{
-    Event, MAX_DATAGRAM_BYTES, Node, Outbox, Reader, Time,
+    Event, MAX_DATAGRAM_BYTES, Node, Outbox, SweepCache, Time,
     wire::{Frame, Kind},
 };
 use tallyproof_registry::meter::signatures_checked;
@@ -33,7 +33,7 @@ pub struct Shard {
     /// agents are on side 0.
     pub sides: Vec<u8>,
     pub post: Post,
-    pub reader: Reader,
+    pub reader: SweepCache,
     pub events: Vec<(Time, Event)>,
     /// An entry that is not its slot's `alarm_ms` is stale.
     alarms: BTreeMap<u64, Vec<u32>>,
@@ -76,7 +76,7 @@ impl Shard {
             costs: vec![Cost::default(); (index..blueprint.servers()).step_by(shards).len()],
             sides: vec![0; blueprint.servers()],
             post: Post::new(blueprint.weather, shards, blueprint.seed.rng("links", index)),
-            reader: Reader::new(),
+            reader: SweepCache::default(),
             events: Vec::new(),
             alarms: BTreeMap::new(),
             spins: 0,

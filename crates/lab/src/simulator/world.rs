@@ -39,6 +39,7 @@ pub struct World<'a> {
     pub lots: Vec<u32>,
     /// Answers that nobody has taken yet, and when each was given.
     pub replies: Vec<(Time, Answer, Evidence)>,
+    pub tickets: BTreeMap<QueryId, tallyproof_protocol::Ticket>,
     /// Stands in for the ledger: what one querier proves, the others learn a step later.
     pub quarantine: BTreeMap<RelayId, Proof>,
     quarantine_epoch: u64,
@@ -75,9 +76,13 @@ impl<'a> World<'a> {
     }
 
     /// `None` if the querier is not running, or refuses.
-    pub fn ask(&mut self, querier: QuerierId, expression: &str) -> Option<QueryId> {
+    pub fn ask(
+        &mut self,
+        querier: QuerierId,
+        expression: &str,
+    ) -> Option<tallyproof_protocol::Ticket> {
         let (now, unix_ms) = (self.now(), self.now_ms);
-        self.at_querier(querier, |it, out| it.ask(now, unix_ms, expression, BUDGET, out).ok())?
+        self.at_querier(querier, |it, _| it.ask(now, unix_ms, expression, BUDGET).ok())?
     }
 
     pub fn health(&self, querier: QuerierId) -> Option<Health> {
@@ -154,6 +159,7 @@ impl<'a> World<'a> {
             plan,
             lots: plan.lots.clone(),
             replies: Vec::new(),
+            tickets: BTreeMap::new(),
             quarantine: BTreeMap::new(),
             quarantine_epoch: 0,
             now_ms: 0,
@@ -186,7 +192,10 @@ impl<'a> World<'a> {
             }
             for (at, event) in events {
                 match event {
-                    Event::Answered { answer, evidence, .. } => {
+                    Event::Refused(_) | Event::BackOn(..) => {}
+                    Event::Collected(ticket, collected) => {
+                        let (answer, evidence) = collected.conclude();
+                        self.tickets.insert(answer.id, ticket);
                         self.replies.push((at, answer, evidence));
                     }
                     Event::Proven(proof) => {
@@ -204,7 +213,7 @@ impl<'a> World<'a> {
     fn publish_quarantine(&self) {
         let proofs = || self.quarantine.values().cloned().collect();
         for querier in (0..self.plan.registry.queriers.len() as u8).map(QuerierId) {
-            self.at_querier(querier, |it, _| it.set_quarantine(self.quarantine_epoch, proofs()));
+            self.at_querier(querier, |it, _| it.set_quarantine(proofs()));
         }
     }
 

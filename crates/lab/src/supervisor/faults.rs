@@ -61,7 +61,10 @@ impl Fleet {
                     faults.cuts.unreachable.extend(to.iter().filter(|_| node == from));
                 })?;
             }
-            Fault::Offline { stores } => self.take_offline(&stores)?,
+            Fault::Offline { stores } => self.add_stores(&stores, |faults| &mut faults.offline)?,
+            Fault::BreakLan { stores } => {
+                self.add_stores(&stores, |faults| &mut faults.broken_lans)?
+            }
             Fault::SwitchOff { file } => self.switch_off(&file)?,
             Fault::Unplug { file } => self.unplug(&file)?,
             Fault::Facts { file } => self.change_facts(&file)?,
@@ -111,7 +114,12 @@ impl Fleet {
         })
     }
 
-    fn take_offline(&mut self, names: &[String]) -> Result<()> {
+    /// Adds these stores to one of the lists that the agents' processes have.
+    fn add_stores(
+        &mut self,
+        names: &[String],
+        list: fn(&mut Faults) -> &mut Vec<StoreId>,
+    ) -> Result<()> {
         let find = |name: &String| {
             let store = self.manifest.stores.iter().position(|store| store.name == *name);
             let store =
@@ -121,9 +129,10 @@ impl Fleet {
         let stores = names.iter().map(find).collect::<Result<Vec<_>>>()?;
         self.change(|_, role, faults| {
             if role == Role::Agents {
-                faults.offline.extend(&stores);
-                faults.offline.sort_unstable();
-                faults.offline.dedup();
+                let list = list(faults);
+                list.extend(&stores);
+                list.sort_unstable();
+                list.dedup();
             }
         })
     }

@@ -79,7 +79,8 @@ impl Fleet {
                 let key_seed = Bytes(plan.seed.bytes("agent", agent));
                 let credentials = registry.credentials(&fleet_key, AgentId(agent as u32));
                 let entry = entries[agent].clone();
-                lines::write(&mut stream, &Enrolment { key_seed, credentials, entry })
+                let segment = plan.segments.of(plan.seed, AgentId(agent as u32));
+                lines::write(&mut stream, &Enrolment { key_seed, credentials, entry, segment })
             });
             sent.and_then(|()| stream.flush()).map_err(|_| process.last_words())
         })?;

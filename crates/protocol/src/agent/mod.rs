@@ -1,61 +1,67 @@
-//! The agent: answers each signed query once, and only when it matches or is told to.
+//! The agent: gives one verdict on each signed query, returns it as a receipt whenever it is
+//! asked, and signs it as a witness when a querier requests that.
 
-mod reader;
+mod cache;
+mod segment;
 mod uplink;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, net::SocketAddr, rc::Rc, sync::Arc};
 
+use constant_time_eq::constant_time_eq;
 use rand::{SeedableRng, rngs::SmallRng};
 use tallyproof_question::Host;
-use tallyproof_registry::{AgentId, Card, Credentials, MAX_PATHS, SecretKey};
-use tallyproof_sketch::{CallKey, Opening, QueryId, Rank, Verdict, Witness};
+use tallyproof_registry::{Card, Credentials, MAX_PATHS, RelayId, SecretKey};
+use tallyproof_sketch::{Opening, Receipt, ReceiptKey, Verdicts, Witness};
 
-pub use self::reader::Reader;
-use self::{reader::Reading, uplink::Uplink};
+use self::{
+    cache::OpenedSweep,
+    segment::{Collection, Segment, Step},
+    uplink::Uplink,
+};
+pub use self::{cache::SweepCache, segment::Subnet};
 use crate::{
-    Node, Outbox, QUERY_LIFETIME, SCOUT_PATIENCE, Time,
-    brief::StoreLots,
-    copies,
-    freshness::Freshness,
-    wave::Heading,
-    wire::{Ask, Frame, FromAgent, Kind},
+    Node, Outbox, Time,
+    rate_limiter::RateLimiter,
+    replay_window::ReplayWindow,
+    tuning::TUNING,
+    wire::{
+        Aggregate, Frame, FromAgent, Kind, LinkKey, Mac, PartId, Poll, Request, Seats, SweepId,
+        ToAgent, ToCollector, WitnessRequest,
+    },
 };
 
-const MAX_OPEN_QUERIES: usize = 256;
-
-/// All of an agent's paths start on one link, whose queue may be full at the moment that it
-/// testifies. So a witness is sent again after each of these pauses.
-const ECHO_PAUSES: [Duration; 2] = [Duration::from_millis(15), Duration::from_millis(45)];
+/// More than five queriers can have open at once.
+const MAX_OPEN_SWEEPS: usize = 64;
 
 pub struct Agent {
+    /// The last few datagrams that it acted on, since most that arrive are copies of those.
+    recent: [Mac; 4],
+    /// Oldest first.
+    open: VecDeque<OpenSweep>,
+    evaluated: ReplayWindow<32>,
+    segment: Option<Segment>,
+    collections: Vec<Collection>,
     uplinks: Vec<Uplink>,
-    /// The queries that this agent has evaluated.
-    answered: Freshness<32>,
-    open: Vec<OpenQuery>,
-    wake_at: Option<Time>,
-    reader: Reader,
+    /// When it will next suspect that its relays have lost its address.
+    idle_at: Time,
+    is_idle: bool,
+    wake_at: Time,
+    cache: SweepCache,
     host: Arc<Host>,
-    call_key: CallKey,
-    lots: StoreLots,
-    store_group: u64,
+    receipt_key: ReceiptKey,
     credentials: Credentials,
     key: SecretKey,
     rng: SmallRng,
 }
 
-/// A query that this agent has testified in, or scouts for. Most leave no such trace.
-struct OpenQuery {
-    id: QueryId,
+/// A sweep that this agent has evaluated. Its verdicts stand, whatever happens to the facts.
+struct OpenSweep {
+    id: SweepId,
+    opened: Rc<OpenedSweep>,
     opened_at: Time,
-    /// The last round that each uplink has brought.
-    rounds: [Option<u8>; MAX_PATHS],
-    /// With the round in which it was first sent.
-    witness: Option<(u8, FromAgent)>,
-    /// When the witness is next sent again, and how many echoes it has had.
-    echo: Option<(Time, usize)>,
-    scout_at: Option<Time>,
-    /// Whether it has said that some relay is not delivering.
-    has_complained: bool,
+    verdicts: Verdicts,
+    /// How many more polls it will answer, so that replaying one cannot amplify traffic.
+    polls_left: u8,
 }
 
 impl Agent {
@@ -63,21 +69,23 @@ impl Agent {
         key: SecretKey,
         credentials: Credentials,
         host: Arc<Host>,
-        reader: Reader,
+        cache: SweepCache,
         seed: u64,
         now: Time,
     ) -> Self {
-        let lots = StoreLots::new(&credentials.question_secret);
         let mut agent = Self {
+            recent: Default::default(),
+            open: VecDeque::new(),
+            evaluated: ReplayWindow::default(),
+            segment: None,
+            collections: Vec::new(),
             uplinks: Vec::new(),
-            answered: Freshness::default(),
-            open: Vec::new(),
-            wake_at: None,
-            reader,
+            idle_at: next_idle(now),
+            is_idle: false,
+            wake_at: now,
+            cache,
             host,
-            call_key: CallKey::new(&credentials.agent_secret),
-            store_group: lots.group(credentials.card.store),
-            lots,
+            receipt_key: ReceiptKey::new(&credentials.agent_secret),
             credentials,
             key,
             rng: SmallRng::seed_from_u64(seed),
@@ -86,7 +94,7 @@ impl Agent {
         agent
     }
 
-    /// Queries that it has already answered keep their answer.
+    /// Queries that it has already answered keep their verdict.
     pub fn set_host(&mut self, host: Arc<Host>) {
         self.host = host;
     }
@@ -96,14 +104,30 @@ impl Agent {
         self.link(Time::default());
     }
 
-    /// All that whoever takes over its host would learn.
-    pub fn secrets(&self) -> (&SecretKey, &Credentials) {
-        (&self.key, &self.credentials)
+    /// Joins a segment, or with `None` leaves it, and tells the relays.
+    pub fn set_subnet(&mut self, now: Time, subnet: Option<Subnet>) {
+        if subnet != self.segment.as_ref().map(|segment| segment.subnet) {
+            let key =
+                LinkKey::of_store(&self.credentials.question_secret, self.credentials.card.store);
+            self.segment =
+                subnet.map(|subnet| Segment { subnet, key, limiter: RateLimiter::default() });
+            self.hello_soon(now);
+        }
     }
 
-    /// Whether every one of its relays is answering.
+    /// Whether all its relays answer, and sweeps are reaching it.
     pub fn is_linked(&self) -> bool {
-        !self.uplinks.is_empty() && self.uplinks.iter().all(Uplink::is_up)
+        !self.is_idle && !self.uplinks.is_empty() && self.uplinks.iter().all(Uplink::is_up)
+    }
+
+    /// Which sweeps it has evaluated. Keep this across a restart, or a relay could have it give a
+    /// second verdict, under the same keystream as the first.
+    pub fn replay_window(&self) -> Vec<u8> {
+        postcard::to_stdvec(&self.evaluated).expect("a window always encodes")
+    }
+
+    pub fn restore_replay_window(&mut self, saved: &[u8]) {
+        self.evaluated = postcard::from_bytes(saved).unwrap_or_default();
     }
 
     /// Makes the uplinks those of the card, keeping the ones that are on it already.
@@ -119,172 +143,218 @@ impl Agent {
         self.set_timer();
     }
 
-    fn take_wave(&mut self, now: Time, path: usize, ask: Ask, bytes: &[u8], out: &mut Outbox) {
-        let Some(heading) = Heading::of(bytes) else { return };
-        self.open.retain(|open| now - open.opened_at < QUERY_LIFETIME);
-        self.open.shrink_to_fit();
-        self.note_delivery(heading, path, out);
-        if !self.answered.is_new(heading.serial) {
+    fn take_from_relay(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
+        let message = frame.peek()?;
+        let (ToAgent::Welcome { relay, .. } | ToAgent::Ask { relay, .. }) = message;
+        let uplink = self.uplinks.iter_mut().find(|uplink| uplink.relay.relay == relay)?;
+        (uplink.key.verifies(frame) && uplink.limiter.allows(now)).then_some(())?;
+        let (sweep, request) = match message {
+            ToAgent::Ask { sweep, request, .. } => (sweep, request),
+            ToAgent::Welcome { next_hello_ms, .. } => {
+                uplink.take_welcome(now, next_hello_ms, self.credentials.card.keepalive_s);
+                self.set_timer();
+                return None;
+            }
+        };
+        let at = self.evaluate(now, sweep, frame.sweep)?;
+        match request {
+            Request::Collect { expected, absent } if self.segment.is_some() => {
+                self.collect(now, at, relay, (expected, absent), out);
+            }
+            Request::Receipt | Request::Collect { .. } => {
+                let receipt = FromAgent::Receipt { sweep, receipt: self.receipt(at) };
+                self.send(relay, &receipt, TUNING.copies.from_agent, out);
+            }
+            Request::Witness(request) => self.testify(at, relay, request, out),
+        }
+        Some(())
+    }
+
+    fn take_poll(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        frame: Frame<'_>,
+        out: &mut Outbox,
+    ) -> Option<()> {
+        let (part, seat) = self.place();
+        let poll =
+            frame.peek::<Poll>().filter(|poll| poll.part == part && poll.wanted.contains(seat))?;
+        let segment = self.segment.as_mut().filter(|segment| segment.contains(from))?;
+        (segment.key.verifies(frame) && segment.limiter.allows(now)).then_some(())?;
+        let key = segment.key;
+        let at = self.evaluate(now, poll.sweep, frame.sweep)?;
+        self.open[at].polls_left = self.open[at].polls_left.checked_sub(1)?;
+        let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(at) };
+        out.write(from, TUNING.copies.to_collector, |buffer| {
+            key.write(buffer, Kind::ToCollector, frame.id, &reply, &[]);
+        });
+        Some(())
+    }
+
+    fn take_for_collection(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
+        let ToCollector { sweep, seat, receipt } = self.segment.as_ref()?.key.open(frame)?;
+        for collection in self.collections.iter_mut().filter(|it| it.sweep == sweep) {
+            collection.take(now, seat, receipt);
+        }
+        self.set_timer();
+        Some(())
+    }
+
+    /// The sweep's position in `open`. It is evaluated first if it is new, and signed by a querier.
+    fn evaluate(&mut self, now: Time, id: SweepId, bytes: &[u8]) -> Option<usize> {
+        if let Some(at) = self.open.iter().rposition(|open| open.id == id) {
+            return Some(at);
+        }
+        let opened = self.cache.open(id, bytes, &self.credentials)?;
+        self.evaluated.is_new(opened.signed.sweep.serial).then_some(())?;
+        self.evaluated.mark(opened.signed.sweep.serial);
+        (self.idle_at, self.is_idle) = (next_idle(now), false);
+
+        let is_old = |open: &OpenSweep| now - open.opened_at > TUNING.sweep_lifetime;
+        while self.open.len() == MAX_OPEN_SWEEPS || self.open.front().is_some_and(is_old) {
+            let expired = self.open.pop_front()?.id;
+            self.collections.retain(|collection| collection.sweep != expired);
+        }
+        let (verdicts, polls_left) = (opened.evaluate(&self.host), 2 * TUNING.poll_attempts);
+        self.open.push_back(OpenSweep { id, opened, opened_at: now, verdicts, polls_left });
+        Some(self.open.len() - 1)
+    }
+
+    fn receipt(&self, at: usize) -> Receipt {
+        let OpenSweep { opened, verdicts, .. } = &self.open[at];
+        let (digest, queries) = (&opened.signed.digest, opened.signed.sweep.queries);
+        self.receipt_key.seal(digest, self.credentials.agent, queries, *verdicts)
+    }
+
+    fn testify(&self, at: usize, relay: RelayId, request: WitnessRequest, out: &mut Outbox) {
+        let (OpenSweep { id, opened, verdicts, .. }, agent) =
+            (&self.open[at], self.credentials.agent);
+        let token = self.receipt_key.token(&opened.signed.digest, agent, request.queries);
+        if !constant_time_eq(&token.0, &request.token.0) {
             return;
         }
-
-        let Credentials { agent, fleet_key, question_secret, .. } = &self.credentials;
-        let reading = self.reader.recall(bytes).or_else(|| {
-            self.uplinks[path].allowance.spend(now).then_some(())?;
-            self.reader.read(now, bytes, fleet_key, question_secret)
-        });
-        let Some(reading) = reading else { return };
-
-        let rank = Rank::of(&heading.id, *agent);
-        if ask.scout && self.open.iter().all(|open| open.id != heading.id) {
-            self.open(now, heading, path).scout_at = Some(now + SCOUT_PATIENCE);
-            self.set_timer();
+        for (query, expression) in (0..).zip(&opened.expressions) {
+            if (request.queries >> query) & 1 == 1 {
+                let (digest, verdict) =
+                    (opened.signed.query(query).digest(), verdicts.get(query.into()));
+                let seal =
+                    Opening::new(&self.credentials.agent_secret, &digest, verdict).seal(expression);
+                let signature = Witness::sign(&self.key, &digest, agent, seal).signature;
+                let witness = FromAgent::Witness { sweep: *id, query, seal, signature };
+                self.send(relay, &witness, TUNING.copies.from_agent, out);
+            }
         }
-        if reading.wave.width.covers(rank) {
-            self.answered.mark(heading.serial);
-            // Evaluated even when called, so that a match takes no longer than a call.
-            let verdict = reading.verdict_on(&self.host);
-            if self.is_summoned(&reading, rank) | (verdict == Verdict::Match) {
-                let witness = self.testify(&reading, verdict, out);
-                let open = self.open(now, heading, path);
-                open.witness = Some((heading.round, witness));
-                open.echo = Some((now + ECHO_PAUSES[0], 0));
+    }
+
+    /// Starts to collect. If it is asked again, its report was probably lost.
+    fn collect(
+        &mut self,
+        now: Time,
+        at: usize,
+        relay: RelayId,
+        seats: (Seats, Seats),
+        out: &mut Outbox,
+    ) {
+        let sweep = self.open[at].id;
+        match self.collections.iter().position(|it| (it.sweep, it.relay) == (sweep, relay)) {
+            Some(known) if self.collections[known].due.is_none() => self.report(known, out),
+            Some(_) => {}
+            None => {
+                let own = Aggregate::single(self.place().1, self.receipt(at));
+                self.collections.push(Collection::new(now, sweep, relay, own, seats));
                 self.set_timer();
             }
         }
     }
 
-    /// Whether it is called, recalled, or chosen to speak for its store.
-    fn is_summoned(&self, reading: &Reading, rank: Rank) -> bool {
-        let (brief, id) = (&reading.brief, &reading.wave.query.id);
-        let Credentials { seat, card, .. } = &self.credentials;
-        let draw = self.call_key.draw(id);
-        draw.is_called(rank, brief.registered)
-            || brief.summons.names(&draw)
-            || (brief.store_groups & self.store_group != 0
-                && self.lots.seat(id, card.store, card.seats) == *seat)
+    fn poll(&self, sweep: SweepId, attempt: u8, wanted: Seats, out: &mut Outbox) -> Option<()> {
+        let (segment, open) =
+            (self.segment.as_ref()?, self.open.iter().rfind(|it| it.id == sweep)?);
+        let (agent, poll) =
+            (self.credentials.agent, Poll { sweep, part: self.place().0, attempt, wanted });
+        out.write(segment.subnet.broadcast, TUNING.copies.poll, |buffer| {
+            segment.key.write(buffer, Kind::Poll, agent.0, &poll, &open.opened.signed.bytes);
+        });
+        Some(())
     }
 
-    fn testify(&self, reading: &Reading, verdict: Verdict, out: &mut Outbox) -> FromAgent {
-        let Credentials { agent, agent_secret, .. } = &self.credentials;
-        let opening = Opening::new(agent_secret, &reading.digest, verdict);
-        let seal = opening.seal(&reading.brief.expression);
-        let signature = Witness::sign(&self.key, &reading.digest, *agent, seal).signature;
-        let witness = FromAgent::Witness { query: reading.wave.query.id, seal, signature };
-        let copies = copies::per_path(copies::FROM_AGENT, self.uplinks.len());
-        self.uplinks.iter().for_each(|uplink| uplink.send(*agent, &witness, copies, out));
-        witness
+    fn report(&self, collection: usize, out: &mut Outbox) {
+        let Collection { sweep, relay, receipts, .. } = &self.collections[collection];
+        let message = FromAgent::Collected { sweep: *sweep, receipts: receipts.clone() };
+        self.send(*relay, &message, TUNING.copies.collector, out);
     }
 
-    /// Being asked again in a later round means that the witness may have been lost.
-    fn note_delivery(&mut self, heading: Heading, path: usize, out: &mut Outbox) {
-        let Some(open) = self.open.iter_mut().find(|open| open.id == heading.id) else { return };
-        // The round is the relay's word, so it bears on that relay's path alone.
-        let last = open.rounds[path];
-        open.rounds[path] = last.max(Some(heading.round));
-        if let Some((sent_in, witness)) = &open.witness
-            && last.max(Some(*sent_in)) < Some(heading.round)
-        {
-            let copies = copies::per_path(copies::FROM_AGENT, self.uplinks.len());
-            self.uplinks[path].send(self.credentials.agent, witness, copies, out);
-        }
-        // It was only slow. Making up for it would add to the queue that it is stuck in.
-        if open.has_complained && last.is_none() && heading.round == 0 {
-            open.scout(self.credentials.agent, &self.uplinks, out);
+    fn send(&self, relay: RelayId, message: &FromAgent, copies: u8, out: &mut Outbox) {
+        if let Some(uplink) = self.uplinks.iter().find(|uplink| uplink.relay.relay == relay) {
+            uplink.send(self.credentials.agent, message, copies, out);
         }
     }
 
-    fn open(&mut self, now: Time, heading: Heading, path: usize) -> &mut OpenQuery {
-        let Heading { id, round, .. } = heading;
-        if self.open.iter().all(|open| open.id != id) {
-            if self.open.len() == MAX_OPEN_QUERIES {
-                self.open.remove(0);
-            }
-            let mut rounds = [None; MAX_PATHS];
-            rounds[path] = Some(round);
-            self.open.reserve_exact(1);
-            self.open.push(OpenQuery {
-                id,
-                opened_at: now,
-                rounds,
-                witness: None,
-                echo: None,
-                scout_at: None,
-                has_complained: false,
-            });
-        }
-        self.open.iter_mut().rfind(|open| open.id == id).expect("it was just opened")
+    fn place(&self) -> (PartId, u8) {
+        PartId::of(self.credentials.card.store, self.credentials.seat)
+    }
+
+    fn hello_soon(&mut self, now: Time) {
+        self.uplinks.iter_mut().for_each(|uplink| uplink.hello_soon(now, &mut self.rng));
+        self.set_timer();
     }
 
     fn set_timer(&mut self) {
-        let hellos = self.uplinks.iter().map(Uplink::hello_at);
-        let timers = self.open.iter().flat_map(|open| [open.scout_at, open.echo.map(|(at, _)| at)]);
-        self.wake_at = hellos.chain(timers.flatten()).min();
+        let hellos = self.uplinks.iter().map(|uplink| uplink.hello_at);
+        let collections = self.collections.iter().filter_map(|collection| collection.due);
+        self.wake_at = hellos.chain(collections).fold(self.idle_at, Time::min);
     }
 }
 
-impl OpenQuery {
-    fn echo_if_due(&mut self, now: Time, agent: AgentId, uplinks: &[Uplink], out: &mut Outbox) {
-        if let Some((_, witness)) = &self.witness
-            && let Some((_, done)) = self.echo.take_if(|(due, _)| *due <= now)
-        {
-            let copies = copies::per_path(copies::IN_ECHO, uplinks.len());
-            uplinks.iter().for_each(|uplink| uplink.send(agent, witness, copies, out));
-            self.echo = ECHO_PAUSES.get(done + 1).map(|&pause| (now + pause, done + 1));
-        }
-    }
-
-    /// Tells the relays that have brought the query which ones have not.
-    fn scout(&self, agent: AgentId, uplinks: &[Uplink], out: &mut Outbox) {
-        let (brought, missing): (Vec<_>, Vec<_>) =
-            uplinks.iter().zip(self.rounds).partition(|(_, round)| round.is_some());
-        let relays = missing.iter().map(|(uplink, _)| uplink.relay.relay).collect();
-        let message = FromAgent::Missing { query: self.id, relays };
-        for (uplink, _) in brought {
-            uplink.send(agent, &message, copies::ON_ONE_PATH, out);
-        }
-    }
+/// Queriers sweep even an idle fleet, so a silence this long means that something is wrong.
+fn next_idle(now: Time) -> Time {
+    now + TUNING.idle_sweep_every.mul_f64(1.6)
 }
 
 impl Node for Agent {
-    fn receive(&mut self, now: Time, _from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
-        let Some(frame) = Frame::parse(datagram) else { return };
-        match frame.kind {
-            Kind::Ask => {
-                let Some((ask, waves)) = frame.ask() else { return };
-                let path = self.uplinks.iter().position(|uplink| uplink.cookie == ask.cookie);
-                if let Some(path) = path {
-                    self.uplinks[path].heard_at = now;
-                    waves.for_each(|wave| self.take_wave(now, path, ask, wave, out));
-                }
-            }
-            Kind::Welcome => {
-                for uplink in &mut self.uplinks {
-                    uplink.take_welcome(now, frame, self.credentials.card.keepalive_s);
-                }
-                self.set_timer();
-            }
-            _ => {}
+    fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
+        let Some(frame) = Frame::parse(datagram).filter(|frame| !self.recent.contains(&frame.mac))
+        else {
+            return;
+        };
+        let acted = match frame.kind {
+            Kind::ToAgent => self.take_from_relay(now, frame, out),
+            Kind::Poll => self.take_poll(now, from, frame, out),
+            Kind::ToCollector => self.take_for_collection(now, frame),
+            _ => None,
+        };
+        if acted.is_some() {
+            self.recent.rotate_right(1);
+            self.recent[0] = frame.mac;
         }
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
-        let Credentials { agent, card, .. } = &self.credentials;
-        for uplink in self.uplinks.iter_mut().filter(|uplink| uplink.hello_at() <= now) {
-            uplink.say_hello(now, *agent, card.keepalive_s, &mut self.rng, out);
-        }
-        for open in &mut self.open {
-            open.echo_if_due(now, *agent, &self.uplinks, out);
-            let is_due = open.scout_at.take_if(|due| *due <= now).is_some();
-            if is_due && open.rounds[..self.uplinks.len()].contains(&None) {
-                open.has_complained = true;
-                open.scout(*agent, &self.uplinks, out);
+        for at in 0..self.collections.len() {
+            if self.collections[at].due.is_some_and(|due| due <= now) {
+                match self.collections[at].step(now) {
+                    Step::Poll { attempt, wanted } => {
+                        self.poll(self.collections[at].sweep, attempt, wanted, out);
+                    }
+                    Step::Report => self.report(at, out),
+                }
             }
+        }
+        if self.idle_at <= now {
+            (self.idle_at, self.is_idle) = (next_idle(now), true);
+            self.hello_soon(now);
+        }
+        let Credentials { agent, card, .. } = &self.credentials;
+        let segment = self.segment.as_ref().map(|segment| segment.subnet.id);
+        let hello = FromAgent::Hello { keepalive_s: card.keepalive_s, segment };
+        for uplink in self.uplinks.iter_mut().filter(|uplink| uplink.hello_at <= now) {
+            uplink.say_hello(now, *agent, &hello, &mut self.rng, out);
         }
         self.set_timer();
     }
 
     fn wake_at(&self) -> Option<Time> {
-        self.wake_at
+        Some(self.wake_at)
     }
 }

@@ -1,66 +1,70 @@
-//! The relay: passes waves down, and passes up the witnesses that it has verified.
+//! The relay: passes the querier's orders down their routes, carries out those that end here, and
+//! passes the replies back up. It holds no secret but its own key, and decides nothing.
 
-mod carousel;
-mod early;
+mod job;
 mod neighbours;
-mod passing;
 mod stores;
 mod sweep;
 
-use std::{collections::VecDeque, net::SocketAddr, time::Duration};
+use std::{collections::VecDeque, net::SocketAddr};
 
-use rand::{SeedableRng, rngs::StdRng};
+use rand::{SeedableRng, rngs::SmallRng};
 use tallyproof_registry::{AgentId, Chart, RelayId, SecretKey};
-use tallyproof_sketch::{QueryId, Witness};
+use tallyproof_sketch::Witness;
 
+pub use self::stores::Contact;
+pub(crate) use self::sweep::copies;
 use self::{
-    carousel::Carousel, early::Early, neighbours::Neighbours, passing::Passing, stores::Stores,
+    job::{Context, Job},
+    neighbours::Neighbours,
+    stores::Stores,
+    sweep::RelayedSweep,
 };
 use crate::{
-    Bulletin, Node, Outbox, QUERY_LIFETIME, Signed, Time, Wave, copies,
-    freshness::Freshness,
-    wire::{Down, Frame, FromAgent, Kind, Up},
+    Node, Outbox, Time,
+    replay_window::ReplayWindow,
+    rtt::RttEstimator,
+    tuning::TUNING,
+    wire::{Announcement, Down, Frame, FromAgent, Kind, Order, SignedSweep, SweepId, Up},
 };
 
-/// More than its parents' allowances let in during one query's lifetime.
-const MAX_QUERIES: usize = 1024;
+/// More than five queriers can have open at once.
+const MAX_SWEEPS: usize = 256;
+
+/// Bounds what a hostile parent can make a relay keep for one sweep.
+const MAX_SEEN: usize = 1 << 17;
 
 pub struct Relay {
     key: SecretKey,
     chart: Chart,
     neighbours: Neighbours,
     stores: Stores,
-    carousel: Carousel,
-    /// What a turn has left undone waits for the next.
-    next_turn_at: Time,
-
     /// Oldest first.
-    queries: VecDeque<Passing>,
-    early: Early,
-    seen: Freshness<1024>,
-    /// The newest of each thing that any bulletin or query has said.
-    news: Bulletin,
-    /// For batch verification, whose coefficients a forger must not be able to predict.
-    rng: StdRng,
+    sweeps: VecDeque<RelayedSweep>,
+    seen: ReplayWindow<1024>,
+    /// The round trip to its agents.
+    rtt: RttEstimator,
+    /// The newest versions of the registry that a querier has announced, and has used in a sweep.
+    announced_version: u32,
+    used_version: u32,
+    rng: SmallRng,
 }
 
 impl Relay {
     pub fn new(key: SecretKey, chart: Chart, now: Time) -> Self {
         let mut stores = Stores::default();
         stores.update(&chart);
-        let seed = key.derive("tallyproof relay randomness v1");
         Self {
-            rng: StdRng::from_seed(blake3::keyed_hash(&seed.0, &now.micros.to_be_bytes()).into()),
+            rng: SmallRng::seed_from_u64(now.micros ^ u64::from(chart.relay.0) << 32),
             neighbours: Neighbours::new(&key, &chart),
             key,
             chart,
             stores,
-            carousel: Carousel::default(),
-            next_turn_at: now,
-            queries: VecDeque::new(),
-            early: Early::default(),
-            seen: Freshness::default(),
-            news: Bulletin::default(),
+            sweeps: VecDeque::new(),
+            seen: ReplayWindow::default(),
+            rtt: RttEstimator::default(),
+            announced_version: 0,
+            used_version: 0,
         }
     }
 
@@ -71,96 +75,136 @@ impl Relay {
     pub fn update(&mut self, chart: Chart) {
         self.neighbours = Neighbours::new(&self.key, &chart);
         self.stores.update(&chart);
-        self.queries.iter_mut().for_each(|passing| passing.sweep.keep_only(&self.stores.parts));
         self.chart = chart;
     }
 
     /// The registry version that queriers have moved on to, if the chart is behind it.
     pub fn wanted_version(&self) -> Option<u32> {
-        Some(self.news.registry_version).filter(|&version| version > self.chart.version)
+        Some(self.announced_version.max(self.used_version)).filter(|&it| it > self.chart.version)
     }
 
-    /// Where its agents were last heard from. Without this, a relay that restarts must wait for
-    /// their next hello.
-    pub fn addresses(&self) -> Vec<(AgentId, SocketAddr)> {
-        self.stores.addresses()
+    /// Without these, a relay that restarts must wait for each agent's next hello.
+    pub fn contacts(&self) -> Vec<(AgentId, Contact)> {
+        self.stores.contacts()
     }
 
-    pub fn restore(&mut self, addresses: Vec<(AgentId, SocketAddr)>) {
-        for (agent, address) in addresses {
-            self.stores.restore(&self.key, &self.chart, agent, address);
+    pub fn restore(&mut self, contacts: Vec<(AgentId, Contact)>) {
+        for (agent, contact) in contacts {
+            if let Some((_, link)) = self.stores.link(agent) {
+                link.derive_key(&self.key, &self.chart);
+                link.contact.get_or_insert(contact);
+            }
         }
     }
 
     fn take_down(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
-        let (message, allowance) = self.neighbours.open_down(now, frame)?;
-        let fleet = &self.chart.fleet_key;
-        match &message {
-            Down::Wave(signed) => {
-                let Wave { query, round, .. } = &signed.content;
-                let is_news = match find(&mut self.queries, query.id) {
-                    Some(passing) => {
-                        passing.note_parent(frame.id);
-                        passing.wave.round < *round
+        let link = self.neighbours.sender(frame)?;
+        match link.key.open(frame)? {
+            Down::Orders { sweep, orders } => {
+                let at = match find(&self.sweeps, sweep) {
+                    Some(at) => at,
+                    None => {
+                        link.limiter.allows(now).then_some(())?;
+                        self.open(now, SignedSweep::parse(sweep, frame.sweep)?, orders.first()?)?
                     }
-                    None => self.seen.is_new(query.serial),
                 };
-                (is_news && allowance.spend(now) && signed.is_by(fleet)).then_some(())?;
-                self.begin_round(now, signed, frame.id);
-                let carousel =
-                    self.carousel.join(now, Duration::from_millis(signed.content.period_ms.into()));
-                find(&mut self.queries, query.id)?.sweep.begin_round(
-                    signed,
-                    &self.stores.parts,
-                    carousel,
-                );
+                self.take_orders(now, at, frame.id, orders.into_owned(), out);
             }
-            Down::Bulletin(signed) => {
-                let Bulletin { registry_version, quarantine_epoch, .. } = signed.content;
-                let is_news = registry_version > self.news.registry_version
-                    || quarantine_epoch > self.news.quarantine_epoch;
-                (is_news && allowance.spend(now) && signed.is_by(fleet)).then_some(())?;
-                let registry_version = registry_version.max(self.news.registry_version);
-                if quarantine_epoch > self.news.quarantine_epoch {
-                    self.news = signed.content.clone();
-                }
-                self.news.registry_version = registry_version;
+            Down::Announcement(announcement) => {
+                let is_news = announcement.registry_version > self.announced_version;
+                (is_news && link.limiter.allows(now)).then_some(())?;
+                self.pass_on(announcement, out)?;
             }
         }
-        self.neighbours.send_down(&message, out);
+        self.neighbours.sender(frame)?.last_mac = frame.mac;
         Some(())
     }
 
-    fn begin_round(&mut self, now: Time, signed: &Signed<Wave>, parent: u32) {
-        let query = &signed.content.query;
-        if let Some(passing) = find(&mut self.queries, query.id) {
-            return passing.begin_round(signed);
+    /// Admits a new sweep. An order for this relay vouches for it, at far less cost than the
+    /// signature does.
+    fn open(&mut self, now: Time, signed: SignedSweep, order: &Order) -> Option<usize> {
+        let is_vouched_for =
+            self.neighbours.order_key.is_some_and(|key| order.is_authentic(&key, &signed.digest));
+        let is_new = self.seen.is_new(signed.sweep.serial);
+        (is_new && (is_vouched_for || signed.is_by(&self.chart.fleet_key))).then_some(())?;
+        self.seen.mark(signed.sweep.serial);
+        self.used_version = self.used_version.max(signed.sweep.registry_version);
+        self.sweeps.retain(|sweep| now - sweep.arrived_at < TUNING.sweep_lifetime);
+        if self.sweeps.len() == MAX_SWEEPS {
+            self.sweeps.pop_front();
         }
-        self.seen.mark(query.serial);
-        self.news.registry_version = self.news.registry_version.max(query.registry_version);
-        self.queries.retain(|passing| now - passing.arrived_at < QUERY_LIFETIME);
-        if self.queries.len() == MAX_QUERIES {
-            self.queries.pop_front();
-        }
-        let passing = self.queries.push_back_mut(Passing::new(now, signed, parent));
-        for witness in self.early.take(now, query.id) {
-            if let Some(key) = self.chart.agent_key(witness.agent) {
-                passing.take_witness(witness, &key);
+        self.sweeps.push_back(RelayedSweep::new(now, signed));
+        Some(self.sweeps.len() - 1)
+    }
+
+    fn take_orders(
+        &mut self,
+        now: Time,
+        at: usize,
+        sender: u32,
+        mut orders: Vec<Order>,
+        out: &mut Outbox,
+    ) {
+        let (own, sweep, key) = (self.chart.relay, &mut self.sweeps[at], self.neighbours.order_key);
+        let ends_here = |order: &Order| order.route.last() == Some(&own);
+        orders.retain(|order| {
+            sweep.above(own, &order.route) == Some(sender)
+                && !sweep.seen.contains(&order.mac)
+                && match ends_here(order) {
+                    true => key.is_some_and(|key| order.is_authentic(&key, &sweep.signed.digest)),
+                    false => sweep.seen.len() < MAX_SEEN,
+                }
+                && sweep.seen.insert(order.mac)
+        });
+        let (own_orders, others) = orders.into_iter().partition(ends_here);
+        sweep.pass_down(own, others, &self.neighbours, out);
+        own_orders.into_iter().for_each(|order| _ = self.carry_out(now, at, order, out));
+    }
+
+    /// The same task often comes over several routes, and is carried out once for them all.
+    fn carry_out(&mut self, now: Time, at: usize, order: Order, out: &mut Outbox) -> Option<()> {
+        let (relay, sweep, Order { route, task, .. }) =
+            (self.chart.relay, &mut self.sweeps[at], order);
+        let trip = task.trip;
+        let job = match sweep.jobs.iter().position(|job| job.task == task) {
+            Some(known) => &mut sweep.jobs[known],
+            None => {
+                let part = self.stores.part(task.part)?;
+                let cx = Context { relay, sweep: &sweep.signed, part, rtt: &mut self.rtt };
+                sweep.jobs.push_mut(Job::start(now, task, &cx, &mut self.rng, out))
             }
+        };
+        job.routes.push(route.clone());
+        let so_far = job.reported.clone();
+        sweep.report(now, relay, trip, &[route], &so_far);
+        Some(())
+    }
+
+    fn pass_on(&mut self, announcement: Announcement, out: &mut Outbox) -> Option<()> {
+        announcement.is_by(&self.chart.fleet_key).then_some(())?;
+        self.announced_version = announcement.registry_version;
+        let message = Down::Announcement(announcement);
+        for child in self.neighbours.children() {
+            out.write(child.address, TUNING.copies.several_routes, |buffer| {
+                child.key.write(buffer, Kind::FromParent, self.chart.relay.0, &message, &[]);
+            });
         }
+        Some(())
     }
 
     fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
-        let (child, Up { query, news }) = (RelayId(frame.id), self.neighbours.open_up(now, frame)?);
-        let passing = find(&mut self.queries, query)?;
-        if passing.wave.quarantine_epoch == self.news.quarantine_epoch
-            && self.news.quarantined.contains(&child)
-        {
-            return None;
-        }
-        let taken = passing.intake.take(child, news, &self.chart, &mut self.rng);
-        passing.queue(now, taken);
-        Some(())
+        let (child, link) = (RelayId(frame.id), self.neighbours.sender(frame)?);
+        let at = find(&self.sweeps, frame.peek()?)?;
+        let sweep = &mut self.sweeps[at];
+        (sweep.has_quota(child) && !sweep.seen.contains(&frame.mac)).then_some(())?;
+        let Up { replies, .. } =
+            link.key.open(frame).filter(|up: &Up<'_>| !up.replies.is_empty())?;
+        link.last_mac = frame.mac;
+        sweep.seen.insert(frame.mac);
+        replies
+            .into_owned()
+            .into_iter()
+            .try_for_each(|it| sweep.pass_up(now, child, it, &self.chart))
     }
 
     fn take_from_agent(
@@ -170,73 +214,92 @@ impl Relay {
         frame: Frame<'_>,
         out: &mut Outbox,
     ) -> Option<()> {
-        let agent = AgentId(frame.id);
-        match self.stores.open(&self.key, &self.chart, from, frame)? {
-            (FromAgent::Hello { keepalive_s }, link) => {
-                if self.stores.should_welcome(now, agent) {
-                    let welcome = stores::welcome(now, self.chart.relay, keepalive_s);
-                    out.write(from, copies::ON_ONE_PATH, |buffer| {
-                        link.write(buffer, Kind::Welcome, agent.0, &welcome);
-                    });
-                }
+        let (relay, agent) = (self.chart.relay, AgentId(frame.id));
+        let ((part, seat), link) = self.stores.link(agent)?;
+        (link.last_mac.get() != frame.mac).then_some(())?;
+        let key = link.derive_key(&self.key, &self.chart)?;
+        let message = key.open(frame)?;
+        let id = match message {
+            FromAgent::Hello { keepalive_s, segment } => {
+                link.contact = Some(Contact { address: from, segment });
+                let welcome = link.welcome(now, relay, keepalive_s)?;
+                out.write(from, TUNING.copies.hello, |buffer| {
+                    key.write(buffer, Kind::ToAgent, agent.0, &welcome, &[]);
+                });
+                return Some(());
             }
-            (FromAgent::Witness { query, seal, signature }, _) => {
-                let witness = Witness { agent, seal, signature };
-                match find(&mut self.queries, query) {
-                    Some(passing) => passing.take_witness(witness, &self.chart.agent_key(agent)?),
-                    None => self.early.hold(now, query, witness),
-                }
+            FromAgent::Receipt { sweep, .. }
+            | FromAgent::Collected { sweep, .. }
+            | FromAgent::Witness { sweep, .. } => sweep,
+        };
+        link.last_mac.set(frame.mac);
+
+        let at = find(&self.sweeps, id)?;
+        let RelayedSweep { signed, jobs, .. } = &mut self.sweeps[at];
+        let jobs = jobs.iter_mut().filter(|job| job.task.part == part);
+        let mut cx =
+            Context { relay, sweep: signed, part: self.stores.part(part)?, rtt: &mut self.rtt };
+        match message {
+            FromAgent::Hello { .. } => {}
+            FromAgent::Receipt { receipt, .. } => {
+                jobs.for_each(|job| job.take_receipt(now, seat, receipt, &mut cx));
             }
-            (FromAgent::Missing { query, relays }, _) => {
-                let sweep = &mut find(&mut self.queries, query)?.sweep;
-                sweep.take_missing(now, self.stores.of(agent)?, agent, &relays);
+            FromAgent::Collected { receipts, .. } => {
+                jobs.for_each(|job| job.take_collected(now, seat, &receipts, &mut cx, out));
+            }
+            FromAgent::Witness { query, seal, signature, .. } => {
+                // A relay signs what it reports, so it verifies first. An agent cannot frame it.
+                let (witness, agent_key) =
+                    (Witness { agent, seal, signature }, self.chart.agent_key(agent)?);
+                for job in jobs.filter(|job| job.wants_witness(query, seat)) {
+                    let checked = witness.check(&signed.query(query).digest(), &agent_key);
+                    job.take_witness(now, (query, seat), checked, &mut cx);
+                }
             }
         }
         Some(())
     }
 }
 
-fn find(queries: &mut VecDeque<Passing>, id: QueryId) -> Option<&mut Passing> {
-    queries.iter_mut().rfind(|passing| passing.wave.query.id == id)
+fn find(sweeps: &VecDeque<RelayedSweep>, id: SweepId) -> Option<usize> {
+    sweeps.iter().rposition(|sweep| sweep.signed.id() == id)
 }
 
 impl Node for Relay {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
+        let is_top = self.chart.parents.is_empty();
         Frame::parse(datagram).and_then(|frame| match frame.kind {
-            Kind::FromParent | Kind::FromQuerier => self.take_down(now, frame, out),
+            Kind::FromQuerier if is_top => self.take_down(now, frame, out),
+            Kind::FromParent if !is_top => self.take_down(now, frame, out),
             Kind::FromChild => self.take_up(now, frame),
             Kind::FromAgent => self.take_from_agent(now, from, frame, out),
-            Kind::Ask | Kind::Welcome | Kind::FromPeer => None,
+            _ => None,
         });
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
-        for passing in &mut self.queries {
-            let query = passing.wave.query.id;
-            while let Some(news) = passing.next_accusation(now) {
-                self.neighbours.send_up(passing, true, &Up { query, news }, out);
-            }
-            if passing.report_at().is_some_and(|due| due <= now) {
-                for news in passing.reports(now, &self.key, self.chart.relay) {
-                    self.neighbours.send_up(
-                        passing,
-                        passing.wave.every_path,
-                        &Up { query, news },
-                        out,
-                    );
+        let relay = self.chart.relay;
+        for sweep in &mut self.sweeps {
+            let mut jobs = std::mem::take(&mut sweep.jobs);
+            jobs.retain_mut(|job| {
+                if job.wake_at().is_none_or(|due| due > now) {
+                    return true;
                 }
+                let Some(part) = self.stores.part(job.task.part) else { return false };
+                let cx = Context { relay, sweep: &sweep.signed, part, rtt: &mut self.rtt };
+                let contents = job.wake(now, &self.key, &cx, out);
+                sweep.report(now, relay, job.task.trip, &job.routes, &contents);
+                true
+            });
+            sweep.jobs = jobs;
+            if sweep.send_at.is_some_and(|due| due <= now) {
+                sweep.send_up(relay, &self.neighbours, out);
             }
         }
-        // Left until now so that waves which arrived together share their datagrams.
-        let sweeps = self.queries.iter_mut().map(|passing| &mut passing.sweep);
-        let mut unfinished: Vec<_> = sweeps.filter(|sweep| sweep.due_at().is_some()).collect();
-        sweep::ask(now, &self.stores.parts, &mut unfinished, out);
-        self.next_turn_at = now + Duration::from_micros(1);
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let ask_at = |p: &Passing| p.sweep.due_at().map(|due| due.max(self.next_turn_at));
-        let timers = |p: &Passing| [ask_at(p), p.report_at(), p.accuse_at()];
-        self.queries.iter().flat_map(timers).flatten().min()
+        let jobs = self.sweeps.iter().flat_map(|sweep| &sweep.jobs).filter_map(Job::wake_at);
+        jobs.chain(self.sweeps.iter().filter_map(|sweep| sweep.send_at)).min()
     }
 }

@@ -1,146 +1,144 @@
 //! A relay's links to the agents of the stores that it serves.
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, HashMap},
+    net::SocketAddr,
+    time::Duration,
+};
 
-use tallyproof_registry::{AgentId, Chart, RelayId, SecretKey, StoreId};
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::{AgentId, Chart, RelayId, SecretKey};
 
 use crate::{
     Time,
-    wire::{Cookie, Frame, FromAgent, LinkKey, Welcome},
+    wire::{LinkKey, Mac, PartId, Seats, ToAgent},
 };
 
+/// Copies of a hello, and floods of them, get one welcome in this time.
 const WELCOME_GAP: Duration = Duration::from_millis(100);
 
-/// A larger store is swept in parts, each in its own turn. In one burst it would hold up its relays,
-/// and overrun its own link.
-const MAX_AGENTS_PER_PART: usize = 256;
+/// A host is asked directly once its segment's collectors have missed it this many times in a row.
+const MISSES_WHEN_ISOLATED: u8 = 2;
+
+/// What a relay has learned from an agent's hello, and should keep across a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    pub address: SocketAddr,
+    pub segment: Option<u32>,
+}
 
 #[derive(Default)]
 pub struct Stores {
-    pub parts: Vec<Part>,
-    /// Each agent's part and its position there.
-    places: BTreeMap<AgentId, (usize, usize)>,
+    parts: BTreeMap<PartId, Part>,
+    places: HashMap<AgentId, (PartId, u8)>,
 }
 
-/// A store, and which part of it.
-pub type PartId = (StoreId, u32);
-
-/// The agents of one store that are asked together. All its relays divide it alike.
+#[derive(Default)]
 pub struct Part {
-    pub id: PartId,
-    pub other_relays: Vec<RelayId>,
-    /// Apart from their links, because a narrow wave ranks them all and sends to few.
-    pub agents: Vec<AgentId>,
-    links: Vec<Link>,
-    /// Where this relay starts asking. Its fellows start elsewhere, so that a store's link, if it
-    /// overflows for a moment, does not lose all that was sent to the same agents.
-    pub first: usize,
+    seats: Seats,
+    /// In order of seat.
+    links: Vec<AgentLink>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Link {
+#[derive(Clone)]
+pub struct AgentLink {
+    pub agent: AgentId,
     /// Worked out when first needed, so that a relay starts at once.
-    key: Option<(LinkKey, Cookie)>,
-    address: Option<SocketAddr>,
+    pub key: Option<LinkKey>,
+    pub contact: Option<Contact>,
+    /// How many collectors in a row have not heard it.
+    pub lan_misses: u8,
+    /// That of its last reply since it was last asked. Most datagrams that follow are copies.
+    pub last_mac: Cell<Mac>,
     next_welcome_at: Time,
-}
-
-impl Part {
-    /// How to reach the agent at this position, if it has ever said hello.
-    pub fn route(&self, at: usize) -> Option<(SocketAddr, Cookie)> {
-        let link = &self.links[at];
-        Some((link.address?, link.key?.1))
-    }
 }
 
 impl Stores {
     /// Keeps what is known of the agents that are still served.
     pub fn update(&mut self, chart: &Chart) {
-        let old = std::mem::take(self);
-        let known = |agent| old.places.get(&agent).map(|&(part, at)| old.parts[part].links[at]);
+        let mut old = std::mem::take(self);
         for served in &chart.stores {
-            let size = served.agents.len().max(1);
-            let part_size = size.div_ceil(size.div_ceil(MAX_AGENTS_PER_PART));
-            let place = served.relays.iter().position(|&r| r == chart.relay).unwrap_or(0);
-            let ids: Vec<_> = served.agents.iter().map(|&(agent, _)| agent).collect();
-            for (number, agents) in (0..).zip(ids.chunks(part_size)) {
-                let at = self.parts.len();
-                self.places.extend(agents.iter().zip(0..).map(|(&agent, n)| (agent, (at, n))));
-                self.parts.push(Part {
-                    id: (served.store, number),
-                    other_relays: served
-                        .relays
-                        .iter()
-                        .copied()
-                        .filter(|&r| r != chart.relay)
-                        .collect(),
-                    first: agents.len() * place / served.relays.len().max(1),
-                    agents: agents.to_vec(),
-                    links: agents.iter().map(|&agent| known(agent).unwrap_or_default()).collect(),
-                });
+            for &(agent, seat) in &served.agents {
+                let (id, seat) = PartId::of(served.store, seat);
+                let link =
+                    old.link(agent).map_or(AgentLink::new(agent), |(_, known)| known.clone());
+                let part = self.parts.entry(id).or_default();
+                part.links.insert(part.seats.position(seat), link);
+                part.seats.insert(seat);
+                self.places.insert(agent, (id, seat));
             }
         }
     }
 
-    pub fn of(&self, agent: AgentId) -> Option<&Part> {
-        self.places.get(&agent).map(|&(part, _)| &self.parts[part])
+    pub fn part(&mut self, id: PartId) -> Option<&mut Part> {
+        self.parts.get_mut(&id)
     }
 
-    pub fn addresses(&self) -> Vec<(AgentId, SocketAddr)> {
-        let links = self.parts.iter().flat_map(|part| part.agents.iter().zip(&part.links));
-        links.filter_map(|(&agent, link)| Some((agent, link.address?))).collect()
+    /// The agent's part and seat, and the link to it.
+    pub fn link(&mut self, agent: AgentId) -> Option<((PartId, u8), &mut AgentLink)> {
+        let &(part, seat) = self.places.get(&agent)?;
+        Some(((part, seat), self.part(part)?.link_mut(seat)?))
     }
 
-    pub fn restore(&mut self, key: &SecretKey, chart: &Chart, agent: AgentId, address: SocketAddr) {
-        if let Some((link, _)) = self.keyed(key, chart, agent) {
-            link.address.get_or_insert(address);
-        }
-    }
-
-    /// The message, if it is from one of our agents, which is then known to be at `from`.
-    pub fn open(
-        &mut self,
-        key: &SecretKey,
-        chart: &Chart,
-        from: SocketAddr,
-        frame: Frame<'_>,
-    ) -> Option<(FromAgent, LinkKey)> {
-        let (link, key) = self.keyed(key, chart, AgentId(frame.id))?;
-        let message = key.open(frame)?;
-        link.address = Some(from);
-        Some((message, key))
-    }
-
-    /// False for the copies of a hello that has just been answered, and so for a flood of them.
-    pub fn should_welcome(&mut self, now: Time, agent: AgentId) -> bool {
-        let due = self.link(agent).filter(|link| link.next_welcome_at <= now);
-        due.map(|link| link.next_welcome_at = now + WELCOME_GAP).is_some()
-    }
-
-    fn link(&mut self, agent: AgentId) -> Option<&mut Link> {
-        self.places.get(&agent).map(|&(part, at)| &mut self.parts[part].links[at])
-    }
-
-    fn keyed(
-        &mut self,
-        own: &SecretKey,
-        chart: &Chart,
-        agent: AgentId,
-    ) -> Option<(&mut Link, LinkKey)> {
-        let link = self.link(agent)?;
-        if link.key.is_none() {
-            let key = LinkKey::between(own, &chart.agent_key(agent)?)?;
-            link.key = Some((key, key.cookie()));
-        }
-        let (key, _) = link.key?;
-        Some((link, key))
+    pub fn contacts(&self) -> Vec<(AgentId, Contact)> {
+        let links = self.parts.values().flat_map(|part| &part.links);
+        links.filter_map(|link| Some((link.agent, link.contact?))).collect()
     }
 }
 
-/// Asks for the next hello on this relay's own beat, which `relay` staggers against the others'.
-pub fn welcome(now: Time, relay: RelayId, keepalive_s: u16) -> Welcome {
-    let period_ms = u64::from(keepalive_s.max(1)) * 1000;
-    let now_ms = (now + Duration::from_millis(u64::from(relay.0) * 7919)).micros / 1000;
-    let soonest_ms = period_ms / 10;
-    Welcome { next_hello_ms: (soonest_ms + period_ms - (now_ms + soonest_ms) % period_ms) as u32 }
+impl Part {
+    pub fn link(&self, seat: u8) -> Option<&AgentLink> {
+        self.seats.contains(seat).then(|| &self.links[self.seats.position(seat)])
+    }
+
+    pub fn link_mut(&mut self, seat: u8) -> Option<&mut AgentLink> {
+        self.seats.contains(seat).then(|| &mut self.links[self.seats.position(seat)])
+    }
+
+    /// The seats on each segment, going by their hellos.
+    pub fn segments(&self) -> BTreeMap<u32, Seats> {
+        let mut segments = BTreeMap::<_, Seats>::new();
+        for (seat, link) in self.seats.iter().zip(&self.links) {
+            if let Some(segment) = link.contact.and_then(|contact| contact.segment) {
+                segments.entry(segment).or_default().insert(seat);
+            }
+        }
+        segments
+    }
+
+    /// The seats that their segment's collectors have lately not heard.
+    pub fn isolated(&self) -> Seats {
+        let seats = self.seats.iter().zip(&self.links);
+        seats
+            .filter(|(_, link)| link.lan_misses >= MISSES_WHEN_ISOLATED)
+            .map(|(seat, _)| seat)
+            .collect()
+    }
+}
+
+impl AgentLink {
+    fn new(agent: AgentId) -> Self {
+        let (key, contact, lan_misses, last_mac, next_welcome_at) = Default::default();
+        Self { agent, key, contact, lan_misses, last_mac, next_welcome_at }
+    }
+
+    pub fn derive_key(&mut self, own: &SecretKey, chart: &Chart) -> Option<LinkKey> {
+        if self.key.is_none() {
+            self.key = LinkKey::between(own, &chart.agent_key(self.agent)?);
+        }
+        self.key
+    }
+
+    /// The reply to a hello. It asks for the next one on this relay's own beat, which `relay`
+    /// staggers against the other relays'.
+    pub fn welcome(&mut self, now: Time, relay: RelayId, keepalive_s: u16) -> Option<ToAgent> {
+        (self.next_welcome_at <= now).then_some(())?;
+        self.next_welcome_at = now + WELCOME_GAP;
+        let period_ms = u64::from(keepalive_s.max(1)) * 1000;
+        let now_ms = (now + Duration::from_millis(u64::from(relay.0) * 7919)).micros / 1000;
+        let soonest_ms = period_ms / 10;
+        let next_hello_ms = (soonest_ms + period_ms - (now_ms + soonest_ms) % period_ms) as u32;
+        Some(ToAgent::Welcome { relay, next_hello_ms })
+    }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tallyproof_net::{Driver, UdpLink};
-use tallyproof_protocol::{Agent, Reader};
+use tallyproof_protocol::{Agent, SweepCache};
 use tallyproof_question::Host;
 use tallyproof_registry::Credentials;
 
@@ -53,7 +53,8 @@ pub fn run(config: AgentConfig) -> Result<()> {
 
     let mut driver = Driver::new(link);
     let host = new_facts().expect("the first facts come before `watch` returns");
-    let mut agent = Agent::new(key, credentials, host, Reader::new(), rand::random(), driver.now());
+    let mut agent =
+        Agent::new(key, credentials, host, SweepCache::default(), rand::random(), driver.now());
     notices.switch_on();
     while !stop.requested() {
         driver.turn_until(&mut agent, keeper.due()).context("the agent's socket failed")?;

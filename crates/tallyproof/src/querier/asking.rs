@@ -11,9 +11,10 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use tallyproof_ledger::{Keyed, Record, Saved, Summary};
 use tallyproof_question::{Question, lint};
-use tallyproof_sketch::{Answer, Evidence, Status};
+use tallyproof_sketch::Status;
 use tokio::time::timeout_at;
 
+use super::sweeper::{self, Counted};
 use super::{Refusal, Service};
 
 /// The end of the time allowed is kept for saving: this much, or a fifth if that is less.
@@ -52,8 +53,8 @@ pub async fn answer(service: Arc<Service>, request: Request) -> Result<Bytes, Re
         }
     });
     let mut answering = pin!(async {
-        let (answer, evidence) = collect(&service, &request).await?;
-        save(&service, &request, answer, &evidence).await
+        let counted = collect(&service, &request).await?;
+        save(&service, &request, counted).await
     });
     let reply = tokio::select! {
         biased;
@@ -85,7 +86,7 @@ enum Key {
     Unchecked,
 }
 
-async fn collect(service: &Service, request: &Request) -> Result<(Answer, Evidence), Refusal> {
+async fn collect(service: &Service, request: &Request) -> Result<Counted, Refusal> {
     if request.only_if_saved {
         return Err(Refusal::unavailable(NOT_FOUND));
     }
@@ -93,7 +94,7 @@ async fn collect(service: &Service, request: &Request) -> Result<(Answer, Eviden
     Question::compile(&request.expression)?;
     let allowed = request.deadline - request.received;
     let until = request.deadline - KEPT_FOR_SAVING.min(allowed / 5);
-    let asked = service.overlay.ask(request.expression.clone(), place.others_held, until);
+    let asked = sweeper::count(service, &request.expression, place.others_held, until);
     timeout_at(request.deadline.into(), asked)
         .await
         .map_err(|_| Refusal::unavailable("this querier is too busy to answer: ask another"))?
@@ -102,8 +103,7 @@ async fn collect(service: &Service, request: &Request) -> Result<(Answer, Eviden
 async fn save(
     service: &Service,
     request: &Request,
-    mut answer: Answer,
-    evidence: &Evidence,
+    Counted { mut answer, evidence }: Counted,
 ) -> Result<Bytes, Refusal> {
     let collected = Instant::now();
     answer.asked_by = Some(request.asker.clone());
@@ -122,7 +122,7 @@ async fn save(
             asked_at_ms: asked_at.as_millisecond() as u64,
         },
         answer: json(&answer),
-        evidence: json(evidence),
+        evidence,
     };
     let as_saved = record.answer.clone();
     let reply = match service.ledger.save(record, request.deadline).await {

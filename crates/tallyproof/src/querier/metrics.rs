@@ -8,7 +8,9 @@ use prometheus::{
     Gauge, Histogram, HistogramOpts, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder,
 };
 
-use super::{Service, quarantine};
+use tallyproof_protocol::Querier;
+
+use super::{Service, quarantine, sweeper};
 
 const BUCKETS_S: [f64; 16] =
     [0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 4.0, 5.0];
@@ -93,7 +95,23 @@ pub async fn render(service: &Service) -> String {
     if let Ok(names) = quarantine::names(service) {
         gauge("quarantined_relays", "Relays shut out on proof.", names.len() as u64);
     }
-    if let Ok(health) = service.overlay.health().await {
+    if let Ok(state) = service.overlay.read(Querier::controllers).await {
+        let seconds = |name: &str, help: &str, value: Duration| {
+            register(&gauges, Gauge::new(name, help)).set(value.as_secs_f64());
+        };
+        seconds("rtt_seconds", "The smoothed round trip to the agents.", state.smoothed_rtt);
+        seconds("min_rtt_seconds", "The shortest recent round trip.", state.min_rtt);
+        seconds("queueing_seconds", "How late receipts have lately been.", state.queueing);
+        seconds("spread_seconds", "The time over which a sweep asks the fleet.", state.spread);
+        gauge("sweeps_started", "Sweeps since this querier started.", state.sweeps_started.into());
+        gauge("open_sweeps", "Sweeps in progress here.", state.open_sweeps as u64);
+        gauge(
+            "waiting_questions",
+            "Questions waiting for a sweep.",
+            state.waiting_questions as u64,
+        );
+    }
+    if let Ok(health) = sweeper::health(service).await {
         gauge("unheard_stores", "Stores lately out of reach.", health.unheard_stores.len() as u64);
         gauge(
             "named_relays",

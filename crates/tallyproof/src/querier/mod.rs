@@ -15,6 +15,7 @@ mod presence;
 mod quarantine;
 mod refusal;
 mod rollout;
+mod sweeper;
 mod tables;
 mod tokens;
 
@@ -24,6 +25,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tallyproof_ledger::{Ledger, PeerTls};
 use tallyproof_net::{Link, UdpLink};
+use tallyproof_protocol::Topology;
 use tallyproof_registry::{QuerierId, Registry, SecretKey};
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
@@ -140,7 +142,8 @@ async fn serve<L: Link>(
 
     let settings = adjust_ledger(ledger_config(&config)?);
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
-    let (overlay, proofs) = Overlay::start(key.clone(), id, registry.clone(), link, wrap_link)?;
+    let topology = Arc::new(Topology::new(&key, registry.clone(), None));
+    let (overlay, findings) = Overlay::start(key.clone(), id, topology.clone(), link, wrap_link)?;
     let (leases, notices) = Leases::new();
     let service = Arc::new(Service {
         ledger,
@@ -155,13 +158,16 @@ async fn serve<L: Link>(
         metrics: Metrics::new(),
         config,
     });
-    tokio::spawn(rollout::follow(service.clone()));
+    tokio::spawn(rollout::follow(service.clone(), topology));
     tokio::spawn(edits::publish(service.clone()));
     tokio::spawn(check_ins::save(service.clone()));
     tokio::spawn(leases::follow(service.clone()));
     tokio::spawn(leases::write(service.clone(), notices));
     tokio::spawn(leases::compact(service.clone()));
-    tokio::spawn(quarantine::record(service.clone(), proofs));
+    tokio::spawn(quarantine::record(service.clone(), findings.proofs));
+    tokio::spawn(sweeper::follow_leases(service.clone(), findings.back_on));
+    tokio::spawn(sweeper::follow(service.clone()));
+    sweeper::serve(&service);
     tokio::spawn(quarantine::enforce(service.clone()));
 
     tracing::info!(name = service.config.name, listen = %service.config.listen_https, "serving");

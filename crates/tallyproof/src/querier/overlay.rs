@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tallyproof_net::{Driver, Link, UdpLink, Waker};
-use tallyproof_protocol::{Event, Health, Querier};
-use tallyproof_registry::{QuerierId, Registry, SecretKey};
-use tallyproof_sketch::{Answer, Evidence, Proof, QueryId};
+use tallyproof_protocol::{Collected, Event, Outbox, Querier, Ticket, Time, Topology};
+use tallyproof_registry::{AgentId, QuerierId, SecretKey};
+use tallyproof_sketch::Proof;
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{mpsc, oneshot};
 
@@ -16,70 +16,75 @@ use super::Refusal;
 use super::admission::is_fair_share;
 
 const MAX_WAITING_COMMANDS: usize = 1024;
-/// A proof that does not fit is dropped. Its relay stays at large only until it offends again.
-const MAX_WAITING_PROOFS: usize = 4096;
+/// A finding that does not fit is dropped. The next sweep finds it again.
+const MAX_WAITING_FINDINGS: usize = 4096;
 
 pub struct Overlay {
     commands: mpsc::Sender<Command>,
     waker: Waker,
 }
 
-type Answered = Result<(Answer, Evidence), Refusal>;
+/// What sweeps find out that belongs in the ledger.
+pub struct Findings {
+    pub proofs: mpsc::Receiver<Proof>,
+    /// Hosts that were heard in spite of their notice, and when that sweep began.
+    pub back_on: mpsc::Receiver<(Vec<AgentId>, Instant)>,
+}
+
+type Reply = oneshot::Sender<Result<Box<Collected>, Refusal>>;
+type Action = Box<dyn FnOnce(&mut Querier, Time, &mut Outbox) + Send>;
 
 enum Command {
-    Ask { expression: String, held: usize, until: Instant, reply: oneshot::Sender<Answered> },
-    Health(oneshot::Sender<Health>),
-    SetQuarantine { epoch: u64, proofs: Vec<Proof> },
-    Announce { version: u32 },
-    SetRegistry(Arc<Registry>),
+    Ask { expression: String, held: usize, until: Instant, reply: Reply },
+    Run(Action),
 }
 
 impl Overlay {
-    /// Also returns the proofs of offences, as the querier comes by them.
     pub fn start<L: Link>(
         key: SecretKey,
         id: QuerierId,
-        registry: Arc<Registry>,
+        topology: Arc<Topology>,
         link: UdpLink,
         wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
-    ) -> io::Result<(Self, mpsc::Receiver<Proof>)> {
+    ) -> io::Result<(Self, Findings)> {
         let (commands, inbox) = mpsc::channel(MAX_WAITING_COMMANDS);
-        let (proven, proofs) = mpsc::channel(MAX_WAITING_PROOFS);
+        let (proven, proofs) = mpsc::channel(MAX_WAITING_FINDINGS);
+        let (heard, back_on) = mpsc::channel(MAX_WAITING_FINDINGS);
         let waker = link.waker();
         std::thread::Builder::new().name("protocol".into()).spawn(move || {
             let driver = Driver::new(wrap_link(link));
-            let querier = Querier::new(key, id, registry, rand::random(), driver.now());
-            let thread = Thread { driver, querier, waiting: HashMap::new(), proven };
+            let querier = Querier::new(key, id, topology, rand::random());
+            let thread = Thread { driver, querier, waiting: HashMap::new(), proven, heard };
             thread.run(inbox).unwrap_or_else(|error| tracing::error!(%error, "cannot receive"));
         })?;
-        Ok((Self { commands, waker }, proofs))
+        Ok((Self { commands, waker }, Findings { proofs, back_on }))
     }
 
-    /// Puts a question to the fleet, and collects witnesses no later than `until`. Whoever asks
-    /// has `held` others in flight.
-    pub async fn ask(&self, expression: String, held: usize, until: Instant) -> Answered {
-        let (reply, answered) = oneshot::channel();
+    /// Puts a question to the fleet, and collects no later than `until`. Whoever asks has `held`
+    /// others in flight.
+    pub async fn ask(
+        &self,
+        expression: String,
+        held: usize,
+        until: Instant,
+    ) -> Result<Box<Collected>, Refusal> {
+        let (reply, collected) = oneshot::channel();
         self.send(Command::Ask { expression, held, until, reply }).await;
-        answered.await.map_err(|_| stopped())?
+        collected.await.map_err(|_| stopped())?
     }
 
-    pub async fn health(&self) -> Result<Health, Refusal> {
-        let (reply, health) = oneshot::channel();
-        self.send(Command::Health(reply)).await;
-        health.await.map_err(|_| stopped())
+    /// Runs `action` on the protocol's thread, which it must not hold up.
+    pub async fn tell(
+        &self,
+        action: impl FnOnce(&mut Querier, Time, &mut Outbox) + Send + 'static,
+    ) {
+        self.send(Command::Run(Box::new(action))).await;
     }
 
-    pub async fn set_quarantine(&self, epoch: u64, proofs: Vec<Proof>) {
-        self.send(Command::SetQuarantine { epoch, proofs }).await;
-    }
-
-    /// Tells the relays that there is a new registry, so that they fetch it before it is used.
-    pub async fn announce(&self, version: u32) {
-        self.send(Command::Announce { version }).await;
-    }
-
-    pub async fn set_registry(&self, registry: Arc<Registry>) {
-        self.send(Command::SetRegistry(registry)).await;
+    pub async fn read<T: Send + 'static>(&self, read: fn(&Querier) -> T) -> Result<T, Refusal> {
+        let (reply, value) = oneshot::channel();
+        self.tell(move |querier, _, _| drop(reply.send(read(querier)))).await;
+        value.await.map_err(|_| stopped())
     }
 
     /// Resolves if the thread ends.
@@ -94,6 +99,10 @@ impl Overlay {
     }
 }
 
+pub fn unix_ms() -> u64 {
+    jiff::Timestamp::now().as_millisecond().max(0) as u64
+}
+
 fn stopped() -> Refusal {
     Refusal::unavailable("this querier is stopping: ask another")
 }
@@ -101,8 +110,9 @@ fn stopped() -> Refusal {
 struct Thread<L> {
     driver: Driver<L>,
     querier: Querier,
-    waiting: HashMap<QueryId, oneshot::Sender<Answered>>,
+    waiting: HashMap<Ticket, Reply>,
     proven: mpsc::Sender<Proof>,
+    heard: mpsc::Sender<(Vec<AgentId>, Instant)>,
 }
 
 impl<L: Link> Thread<L> {
@@ -120,40 +130,36 @@ impl<L: Link> Thread<L> {
     }
 
     fn obey(&mut self, command: Command) {
+        let now = self.driver.now();
         match command {
             // Whoever asked has since found a saved answer, or has run out of time.
             Command::Ask { reply, .. } if reply.is_closed() => {}
-            Command::Ask { held, reply, .. }
-                if !is_fair_share(held, self.querier.room(self.driver.now())) =>
-            {
+            Command::Ask { held, reply, .. } if !is_fair_share(held, self.querier.room(now)) => {
                 drop(reply.send(Err(Refusal::overloaded())));
             }
             Command::Ask { expression, until, reply, .. } => {
                 let budget = until.saturating_duration_since(Instant::now());
-                let unix_ms = jiff::Timestamp::now().as_millisecond().max(0) as u64;
-                let Self { driver, querier, .. } = self;
-                match driver.act(|now, out| querier.ask(now, unix_ms, &expression, budget, out)) {
-                    Ok(id) => drop(self.waiting.insert(id, reply)),
+                match self.querier.ask(now, unix_ms(), &expression, budget) {
+                    Ok(ticket) => drop(self.waiting.insert(ticket, reply)),
                     Err(_) => drop(reply.send(Err(Refusal::overloaded()))),
                 }
             }
-            Command::Announce { version } => {
-                self.driver.act(|_, out| self.querier.announce(version, out));
-            }
-            Command::SetRegistry(registry) => self.querier.set_registry(registry),
-            Command::Health(reply) => drop(reply.send(self.querier.health())),
-            Command::SetQuarantine { epoch, proofs } => self.querier.set_quarantine(epoch, proofs),
+            Command::Run(action) => self.driver.act(|now, out| action(&mut self.querier, now, out)),
         }
     }
 
     fn pass_on(&mut self, event: Event) {
-        match event {
-            Event::Answered { id, answer, evidence } => {
-                if let Some(reply) = self.waiting.remove(&id) {
-                    reply.send(Ok((answer, evidence))).ok();
-                }
+        let (ticket, outcome) = match event {
+            Event::Collected(ticket, collected) => (ticket, Ok(collected)),
+            Event::Refused(ticket) => (ticket, Err(Refusal::overloaded())),
+            Event::Proven(proof) => return drop(self.proven.try_send(proof)),
+            Event::BackOn(began, agents) => {
+                let began = Instant::now() - (self.driver.now() - began);
+                return drop(self.heard.try_send((agents, began)));
             }
-            Event::Proven(proof) => drop(self.proven.try_send(proof)),
+        };
+        if let Some(reply) = self.waiting.remove(&ticket) {
+            reply.send(outcome).ok();
         }
     }
 }

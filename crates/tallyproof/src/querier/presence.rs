@@ -2,10 +2,11 @@
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
+use tallyproof_protocol::LastHeard;
 use tallyproof_registry::{AgentEntry, AgentId};
 use utoipa::ToSchema;
 
-use super::{Refusal, Service, check_ins};
+use super::{Refusal, Service, check_ins, sweeper};
 
 /// A host that no sweep has asked is on until it has missed this many check-ins.
 const MISSED_CHECK_INS: i64 = 3;
@@ -37,30 +38,24 @@ pub struct Presence {
 
 /// What sweeps have heard of one host.
 #[derive(Clone, Copy)]
-pub struct Swept {
-    pub last_receipt_at: Option<Timestamp>,
+struct Swept {
+    last_receipt_at: Option<Timestamp>,
     /// When the latest sweep that asked it began.
-    pub asked_at: Timestamp,
+    asked_at: Timestamp,
     /// Whether that sweep heard it.
-    pub heard: bool,
-}
-
-/// By agent ID. A host that is `None`, or past the end, has not been asked, and is judged by its
-/// check-ins and notices. That is every host, until the protocol has receipts.
-async fn swept(_service: &Service) -> Result<Vec<Option<Swept>>, Refusal> {
-    Ok(Vec::new())
+    heard: bool,
 }
 
 /// What is known of the hosts at one moment.
 pub struct Snapshot {
-    swept: Vec<Option<Swept>>,
+    swept: LastHeard,
     now: Timestamp,
     check_in_due: Timestamp,
 }
 
 impl Snapshot {
     pub async fn take(service: &Service) -> Result<Self, Refusal> {
-        let (swept, now) = (swept(service).await?, Timestamp::now());
+        let (swept, now) = (sweeper::last_heard(service).await?, Timestamp::now());
         let period_s = i64::from(check_ins::period_s(service.fleet.newest().registered));
         let check_in_due = now - SignedDuration::from_secs(MISSED_CHECK_INS * period_s);
         Ok(Self { swept, now, check_in_due })
@@ -82,7 +77,7 @@ impl Snapshot {
         }
         let noticed_at = notice.and_then(|notice| timestamp(notice.at_s));
         let started_at = noticed_at.filter(|_| notice.is_some_and(|notice| notice.lease_s == 0));
-        let (silent_since, heard_at) = match self.swept(id) {
+        let (silent_since, heard_at) = match self.swept(id, agent) {
             Some(Swept { heard: true, asked_at, .. }) => (None, Some(asked_at)),
             Some(Swept { asked_at, .. }) => (Some(asked_at), None),
             None => (Some(self.check_in_due), check_ins::last(service, id)?),
@@ -101,7 +96,10 @@ impl Snapshot {
         let (state, notice) = (self.state(service, id, agent)?, service.leases.latest(id));
         let last_heard_at = check_ins::last(service, id)?
             .max(notice.and_then(|notice| timestamp(notice.at_s)))
-            .max(self.swept(id).and_then(|swept| timestamp(swept.last_receipt_at?.as_second())));
+            .max(
+                self.swept(id, agent)
+                    .and_then(|swept| timestamp(swept.last_receipt_at?.as_second())),
+            );
         let lease = notice.filter(|_| state == HostState::SwitchedOff);
         Ok(Presence {
             state,
@@ -110,8 +108,15 @@ impl Snapshot {
         })
     }
 
-    fn swept(&self, id: AgentId) -> Option<Swept> {
-        *self.swept.get(id.index())?
+    /// `None` for a host that no sweep has asked, which is judged by its check-ins and notices.
+    fn swept(&self, id: AgentId, agent: &AgentEntry) -> Option<Swept> {
+        let at = |unix_ms: u64| Timestamp::from_millisecond(unix_ms as i64).ok();
+        let asked_at =
+            at(self.swept.swept_at?).filter(|_| agent.counts_in(self.swept.registry_version))?;
+        Some(match self.swept.silent.get(&id) {
+            Some(last) => Swept { last_receipt_at: last.and_then(at), asked_at, heard: false },
+            None => Swept { last_receipt_at: Some(asked_at), asked_at, heard: true },
+        })
     }
 }
 

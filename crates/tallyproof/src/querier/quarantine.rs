@@ -51,9 +51,11 @@ pub async fn record(service: Arc<Service>, mut proofs: mpsc::Receiver<Proof>) {
 pub async fn enforce(service: Arc<Service>) {
     let mut revisions = service.ledger.watch(QUARANTINE);
     loop {
-        let epoch = *revisions.borrow_and_update();
+        revisions.mark_unchanged();
         match proofs(&service) {
-            Ok(proofs) => service.overlay.set_quarantine(epoch, proofs).await,
+            Ok(proofs) => {
+                service.overlay.tell(|querier, _, _| querier.set_quarantine(proofs)).await
+            }
             Err(_) => {
                 tokio::time::sleep(RETRY_AFTER).await;
                 continue;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyproof_ledger::Scan;
+use tallyproof_protocol::Topology;
 use tallyproof_registry::{Amendment, Registry};
 use tokio::time::{sleep, sleep_until};
 
@@ -25,7 +26,8 @@ pub fn key(version: u32) -> String {
     format!("{version:010}")
 }
 
-pub async fn follow(service: Arc<Service>) {
+/// `first` is what the protocol started with.
+pub async fn follow(service: Arc<Service>, first: Arc<Topology>) {
     // What is on the disk is replayed while the ledger finds out what is not.
     advance(&service).await;
     while !service.ledger.status().caught_up {
@@ -35,44 +37,52 @@ pub async fn follow(service: Arc<Service>) {
     let mut revisions = service.ledger.watch(AMENDMENTS);
     advance(&service).await;
     leases::catch_up(&service).await;
-    put_in_force(&service, service.fleet.registry()).await;
+    let mut in_force = put_in_force(&service, service.fleet.registry(), &first).await;
+    drop(first);
 
-    let mut in_force = service.fleet.registry();
     // The pace of versions keeps this short.
     let mut announced: VecDeque<(Instant, Arc<Registry>)> = VecDeque::new();
     loop {
         let due = announced.front().map_or_else(Instant::now, |(due, _)| *due);
         tokio::select! {
-            () = sleep_until(due.into()), if !announced.is_empty() => {
-                let (_, registry) = announced.pop_front().expect("it is not empty");
-                put_in_force(&service, registry.clone()).await;
-                tokio::spawn(retire(std::mem::replace(&mut in_force, registry)));
-            }
-            Ok(()) = revisions.changed() => {
-                let before = service.fleet.registry().version;
-                advance(&service).await;
-                let newest = service.fleet.registry();
-                if newest.version > before {
-                    service.overlay.announce(newest.version).await;
-                    announced.push_back((Instant::now() + GRACE, newest));
+                    () = sleep_until(due.into()), if !announced.is_empty() => {
+                        let (_, registry) = announced.pop_front().expect("it is not empty");
+                        let next = put_in_force(&service, registry, &in_force).await;
+                        tokio::spawn(retire(std::mem::replace(&mut in_force, next)));
+                    }
+                    Ok(()) = revisions.changed() => {
+                        let before = service.fleet.registry().version;
+                        advance(&service).await;
+                        let newest = service.fleet.registry();
+                        if newest.version > before {
+                            let version = newest.version;
+        service.overlay.tell(move |querier, _, out| querier.announce(version, out)).await;
+                            announced.push_back((Instant::now() + GRACE, newest));
+                        }
+                    }
+                    else => return,
                 }
-            }
-            else => return,
-        }
     }
 }
 
-async fn put_in_force(service: &Service, registry: Arc<Registry>) {
-    let version = registry.version;
-    service.overlay.set_registry(registry).await;
+async fn put_in_force(
+    service: &Service,
+    registry: Arc<Registry>,
+    earlier: &Arc<Topology>,
+) -> Arc<Topology> {
+    let (version, key, earlier) = (registry.version, service.fleet.key.clone(), earlier.clone());
+    let topology = Arc::new(aside(move || Topology::new(&key, registry, Some(&earlier))).await);
+    let shared = topology.clone();
+    service.overlay.tell(|querier, _, _| querier.set_topology(shared)).await;
     service.fleet.set_in_force(version);
     tracing::info!(version, "queries now use this registry");
+    topology
 }
 
 /// Outlives the queries that use it, so that freeing it does not fall to the protocol's thread.
-async fn retire(registry: Arc<Registry>) {
-    sleep(Duration::from_secs(6)).await;
-    aside(move || drop(registry)).await;
+async fn retire(topology: Arc<Topology>) {
+    sleep(Duration::from_secs(8)).await;
+    aside(move || drop(topology)).await;
 }
 
 /// Applies every amendment that the ledger has here.

@@ -47,7 +47,7 @@ pub fn run<L: Link, N: RelayNode>(
     let mut driver = Driver::new(wrap_link(link));
 
     let mut relay = Relay::new(key.clone(), chart.clone(), driver.now());
-    let addresses = config.data_dir.join("addresses.bin");
+    let addresses = config.data_dir.join("contacts.bin");
     // Without them, agents are out of reach until they notice the silence and say hello.
     if let Some(known) = files::read(&addresses).ok().and_then(|b| postcard::from_bytes(&b).ok()) {
         relay.restore(known);
@@ -76,7 +76,7 @@ pub fn run<L: Link, N: RelayNode>(
 
 /// Returns whether they had changed.
 fn save_addresses(relay: &Relay, path: &Path, saved: &mut Vec<u8>) -> bool {
-    let bytes = postcard::to_stdvec(&relay.addresses()).expect("addresses always encode");
+    let bytes = postcard::to_stdvec(&relay.contacts()).expect("addresses always encode");
     let changed = bytes != *saved;
     if changed {
         if let Err(error) = files::write(path, &bytes) {

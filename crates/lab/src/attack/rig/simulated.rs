@@ -84,7 +84,9 @@ impl Rig for Simulated<'_, '_> {
             }
             self.world.wait(STEP);
             for (_, answer, _) in self.world.replies.drain(..) {
-                let at = open.remove(&answer.id).expect("a question has one answer");
+                let at = open
+                    .remove(&self.world.tickets[&answer.id])
+                    .expect("a question has one answer");
                 // There is no ledger here to fail.
                 answers[at] = Some(Answer { saved: true, ..answer });
             }

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt::Arguments, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rand::{RngExt, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+use tallyproof_protocol::Ticket;
 use tallyproof_registry::{QuerierId, StoreId};
-use tallyproof_sketch::QueryId;
 
 use super::{
     faults::{Fault, Faults},
@@ -28,7 +28,7 @@ struct Story<'w, 'p> {
     world: &'w mut World<'p>,
     rng: Xoshiro256PlusPlus,
     faults: Faults,
-    open: BTreeMap<QueryId, Asked>,
+    open: BTreeMap<Ticket, Asked>,
     last_question: Option<Lots>,
     tally: Tally,
     narrate: bool,
@@ -146,7 +146,7 @@ impl Story<'_, '_> {
 
         let Some(id) = self.world.ask(querier, &question.to_string()) else { return false };
         let must_verify = is_calm && promises::is_whole(self.world, &self.faults, querier);
-        self.say(format_args!("{querier:?} asks {id}: {question}"));
+        self.say(format_args!("{querier:?} asks {id:?}: {question}"));
         self.open.insert(id, Asked { querier, question, at: self.world.now(), must_verify });
         self.faults.is_up(NodeId::Querier(querier))
     }
@@ -169,7 +169,10 @@ impl Story<'_, '_> {
         self.world.wait(span);
         for reply in std::mem::take(&mut self.world.replies) {
             let (at, answer, _) = &reply;
-            let asked = self.open.remove(&answer.id).context("a question has two answers")?;
+            let asked = self
+                .open
+                .remove(&self.world.tickets[&answer.id])
+                .context("a question has two answers")?;
             self.say(format_args!(
                 "{} is {:?} after {:?}: {:?}, {:.2} silent, named {:?}, unheard {:?}",
                 answer.id,

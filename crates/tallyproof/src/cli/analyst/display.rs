@@ -53,7 +53,6 @@ pub fn tone(answer: &Answer) -> Style {
 pub fn count(answer: &Answer) -> String {
     match answer.count {
         Some(count) if answer.exact => number(count),
-        Some(count) if answer.is_floor() => format!("{}+", number(count)),
         Some(count) => format!("~{}", number(count)),
         None => "?".into(),
     }

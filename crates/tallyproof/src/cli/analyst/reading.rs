@@ -45,7 +45,6 @@ pub fn headline(answer: &Answer) -> String {
         (0, _) => "no match among the rest".into(),
         (1, true) => "1 host matches".into(),
         (_, true) => format!("{} hosts match", number(count)),
-        _ if answer.is_floor() => format!("{} or more hosts match", number(count)),
         (_, false) => format!("about {} hosts match", number(count)),
     };
     match answer.status {

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Args;
 use tallyproof_registry::Registry;
-use tallyproof_sketch::{Answer, Evidence};
+use tallyproof_sketch::Answer;
 
 use super::terminal::{GREEN, RED, harmless, paint, print, print_json, with_progress};
 use super::{display, saved};
@@ -52,10 +52,10 @@ impl Verify {
     }
 
     fn check(&self) -> Result<Answer> {
-        let evidence = Evidence::from_json(&files::read(&self.evidence)?)
-            .with_context(|| self.evidence.display().to_string())?;
+        let evidence = files::read(&self.evidence)?;
         let registry = Registry::from_signed_json(&files::read(&self.fleet)?)
             .with_context(|| self.fleet.display().to_string())?;
-        Ok(evidence.verify(&registry)?)
+        tallyproof_sketch::verify(&evidence, &registry)
+            .with_context(|| self.evidence.display().to_string())
     }
 }

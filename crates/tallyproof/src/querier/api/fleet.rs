@@ -90,7 +90,7 @@ pub async fn registry(State(service): App, _: Reader) -> Response {
     responses((status = 200, description = "Those in service.", body = Relays)))]
 pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refusal> {
     freshen(&service).await;
-    let named = service.overlay.health().await?.named_relays;
+    let named = crate::querier::sweeper::health(&service).await?.named_relays;
     let accused: HashMap<_, _> = named.iter().map(|named| (&named.relay, named.offence)).collect();
     let quarantined: HashSet<_> = quarantine::names(&service)?.into_iter().collect();
     let registry = service.fleet.registry();
@@ -113,7 +113,8 @@ pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refu
 #[utoipa::path(get, path = "/v1/stores", tag = "fleet",
     responses((status = 200, description = "Those with hosts.", body = Stores)))]
 pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refusal> {
-    let unheard: HashSet<_> = service.overlay.health().await?.unheard_stores.into_iter().collect();
+    let unheard: HashSet<_> =
+        crate::querier::sweeper::health(&service).await?.unheard_stores.into_iter().collect();
     let registry = service.fleet.registry();
     let mut members = vec![(0, None); registry.stores.len()];
     for (_, agent) in registry.members() {

@@ -66,7 +66,6 @@ impl Leases {
     /// Ends the leases of `agents`, whose receipts came in a sweep that began at `sweep_began`. A
     /// notice that reached this querier after that stays. It never waits, so any thread may call
     /// it. If the ledger is out of reach nothing happens, and a later sweep has to say it again.
-    #[expect(dead_code, reason = "the protocol has no receipts yet")]
     pub fn heard(&self, agents: Vec<AgentId>, sweep_began: Instant) {
         if !agents.is_empty() {
             self.requests.try_send(Request::Heard { agents, sweep_began }).ok();

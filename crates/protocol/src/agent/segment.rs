@@ -1,0 +1,105 @@
+//! An agent's segment: the hosts that it can reach by broadcast, without a relay.
+//!
+//! In each sweep a relay makes one of them the collector, which polls the others and returns their
+//! receipts as one aggregate. It vouches for nobody, so a hostile one can only leave hosts out.
+
+use std::net::{IpAddr, SocketAddr};
+
+use ipnet::Ipv4Net;
+use tallyproof_registry::RelayId;
+use tallyproof_sketch::Receipt;
+
+use crate::{
+    Time,
+    rate_limiter::RateLimiter,
+    tuning::TUNING,
+    wire::{Aggregate, LinkKey, Seats, SweepId},
+};
+
+/// Where an agent finds the other hosts of its segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Subnet {
+    /// The same for all hosts on the segment, and different from the store's other segments.
+    pub id: u32,
+    /// Nothing from outside it is answered.
+    pub network: Ipv4Net,
+    pub broadcast: SocketAddr,
+}
+
+pub struct Segment {
+    pub subnet: Subnet,
+    pub key: LinkKey,
+    pub limiter: RateLimiter,
+}
+
+impl Segment {
+    pub fn contains(&self, address: SocketAddr) -> bool {
+        matches!(address.ip().to_canonical(), IpAddr::V4(ip) if self.subnet.network.contains(&ip))
+    }
+}
+
+/// A collector's work for one sweep.
+pub struct Collection {
+    pub sweep: SweepId,
+    /// The relay that asked.
+    pub relay: RelayId,
+    pub receipts: Aggregate,
+    expected: Seats,
+    absent: Seats,
+    polls: u8,
+    /// When to poll again or to report. It is `None` once it has reported.
+    pub due: Option<Time>,
+}
+
+pub enum Step {
+    Poll { attempt: u8, wanted: Seats },
+    Report,
+}
+
+impl Collection {
+    /// `receipts` has the collector's own.
+    pub fn new(
+        now: Time,
+        sweep: SweepId,
+        relay: RelayId,
+        receipts: Aggregate,
+        (expected, absent): (Seats, Seats),
+    ) -> Self {
+        Self { sweep, relay, receipts, expected, absent, polls: 0, due: Some(now) }
+    }
+
+    pub fn take(&mut self, now: Time, seat: u8, receipt: Receipt) {
+        if self.due.is_some() && self.wanted().contains(seat) {
+            self.receipts.insert(seat, receipt);
+            let is_done = self.is_complete() && self.wanted().is_empty();
+            self.due = Some(if is_done { now } else { now + self.timeout() });
+        }
+    }
+
+    /// Call it when it is due. Absent hosts are polled at least once, but not waited for.
+    pub fn step(&mut self, now: Time) -> Step {
+        if self.polls == TUNING.poll_attempts || (self.polls > 0 && self.is_complete()) {
+            self.due = None;
+            return Step::Report;
+        }
+        self.polls += 1;
+        self.due = Some(now + self.timeout());
+        Step::Poll { attempt: self.polls, wanted: self.wanted() }
+    }
+
+    fn wanted(&self) -> Seats {
+        (self.expected | self.absent) - self.receipts.seats()
+    }
+
+    fn is_complete(&self) -> bool {
+        (self.expected - self.receipts.seats()).is_empty()
+    }
+
+    fn timeout(&self) -> std::time::Duration {
+        match (self.is_complete(), self.receipts.seats().len()) {
+            (true, _) => TUNING.poll_timeout,
+            (false, 1) => TUNING.first_poll_timeout,
+            (false, _) => TUNING.poll_timeout * (1 << self.polls.saturating_sub(1)),
+        }
+    }
+}

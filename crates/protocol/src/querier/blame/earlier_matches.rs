@@ -1,0 +1,127 @@
+//! Relays see who testifies, and could make those hosts look crashed in later queries. So the
+//! querier remembers them too, and notices when they fall silent together, whatever it is asking.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use tallyproof_question::Question;
+use tallyproof_registry::AgentId;
+use tallyproof_sketch::{HostCounts, chance_of_at_least};
+
+use crate::querier::sweep::{Presence, Receipts};
+
+const MAX_QUESTIONS: usize = 1024;
+
+/// Hiding more hosts than this is noticed without remembering them.
+const MAX_MATCHES: usize = 8192;
+
+/// Those of the last few askings.
+const MAX_DECOYS: usize = 256;
+
+const REMEMBERED_MS: u64 = 24 * 3600 * 1000;
+
+/// How rarely hosts that fail on their own may be taken for hidden, in one query.
+const FALSE_ALARMS: f64 = 0.001;
+
+/// However well the fleet is doing, hosts are taken to be missing at least this often.
+const LEAST_RATE: f64 = 0.002;
+
+/// By question, least recently asked first. It is cheap to clone.
+#[derive(Clone, Default)]
+pub struct EarlierMatches(VecDeque<Arc<Asked>>);
+
+#[derive(Clone, Default)]
+struct Asked {
+    expression: String,
+    unix_ms: u64,
+    /// The latest first, in both.
+    matches: Vec<AgentId>,
+    decoys: Vec<AgentId>,
+}
+
+/// Earlier matches that one query did not hear.
+#[derive(Default)]
+pub struct Missing {
+    /// Those of its own question, and all of `unexplained`.
+    pub listed: BTreeSet<AgentId>,
+    /// Those of any question whose witnesses are missing far more often than other hosts.
+    pub unexplained: BTreeSet<AgentId>,
+}
+
+impl EarlierMatches {
+    /// Adds one asking's matches, and forgets the earlier ones that no longer `may_match`.
+    pub fn remember(
+        &mut self,
+        expression: &str,
+        unix_ms: u64,
+        (matches, decoys): (Vec<AgentId>, Vec<AgentId>),
+        may_match: impl Fn(AgentId) -> bool,
+    ) {
+        let known = self.0.iter().rposition(|asked| asked.expression == expression);
+        let old = known.and_then(|at| self.0.remove(at)).unwrap_or_default();
+        let matches =
+            latest(matches, old.matches.iter().copied().filter(|&it| may_match(it)), MAX_MATCHES);
+        let decoys = latest(decoys, old.decoys.iter().copied(), MAX_DECOYS);
+        // Labels are no secret, so relays learn nothing from a question that reads no fact.
+        if !matches.is_empty() && Question::compile(expression).is_ok_and(|it| it.reads_facts()) {
+            let (expression, unix_ms) = (expression.into(), unix_ms.max(old.unix_ms));
+            self.0.push_back(Arc::new(Asked { expression, unix_ms, matches, decoys }));
+        }
+        self.0.retain(|asked| unix_ms.saturating_sub(asked.unix_ms) < REMEMBERED_MS);
+        self.0.drain(..self.0.len().saturating_sub(MAX_QUESTIONS));
+    }
+
+    /// The earlier matches that are unheard, and those that are switched off. Only hosts that
+    /// `could_match` the present question count.
+    pub fn missing(
+        &self,
+        expression: &str,
+        receipts: &Receipts,
+        could_match: impl Fn(AgentId) -> bool,
+    ) -> [Missing; 2] {
+        let fleet = receipts.counts();
+        let [mut unheard, mut off] = [Missing::default(), Missing::default()];
+        for asked in &self.0 {
+            let matches = receipts.count(&asked.matches);
+            if matches.total() == u64::from(matches.heard) {
+                continue;
+            }
+            let mut witnesses = receipts.count(&asked.decoys);
+            witnesses += matches;
+            let is_same = asked.expression == expression;
+            let threshold = FALSE_ALARMS / if is_same { 2.0 } else { 2.0 * self.0.len() as f64 };
+            for (missing, presence) in
+                [(&mut unheard, Presence::Unheard), (&mut off, Presence::SwitchedOff)]
+            {
+                let is_unexplained = [matches, witnesses]
+                    .into_iter()
+                    .any(|some| chance(some, fleet, presence) < threshold);
+                let hosts = asked.matches.iter().copied().filter(|_| is_same || is_unexplained);
+                for host in
+                    hosts.filter(|&it| receipts.presence(it) == Some(presence) && could_match(it))
+                {
+                    missing.listed.insert(host);
+                    missing.unexplained.extend(is_unexplained.then_some(host));
+                }
+            }
+        }
+        [unheard, off]
+    }
+}
+
+/// The chance that so many of `some` hosts have this presence, at the rate of the whole fleet.
+fn chance(some: HostCounts, fleet: HostCounts, presence: Presence) -> f64 {
+    let share = |counts: HostCounts| match presence {
+        Presence::SwitchedOff => (u64::from(counts.switched_off), counts.total()),
+        _ => (u64::from(counts.unheard), counts.running()),
+    };
+    let ((missing, hosts), (all_missing, all)) = (share(some), share(fleet));
+    chance_of_at_least(missing, hosts, (all_missing as f64 / all.max(1) as f64).max(LEAST_RATE))
+}
+
+fn latest(new: Vec<AgentId>, old: impl Iterator<Item = AgentId>, most: usize) -> Vec<AgentId> {
+    let mut seen = std::collections::HashSet::new();
+    new.into_iter().chain(old).filter(|&agent| seen.insert(agent)).take(most).collect()
+}

@@ -1,0 +1,7 @@
+//! What the querier remembers in order to notice hiding, and to say where to look.
+
+mod earlier_matches;
+mod relays;
+
+pub use earlier_matches::{EarlierMatches, Missing};
+pub use relays::Droppers;

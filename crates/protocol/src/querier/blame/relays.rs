@@ -1,0 +1,76 @@
+//! Names relays that drop witnesses, even while other routes make up for them.
+//!
+//! A witness that arrives over one route shows that its agent sent it, so each other route that
+//! requested it has lost it. Dropping cannot be proven, and a dead relay looks the same.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tallyproof_registry::{Registry, RelayId};
+
+use crate::{Time, wire::Route};
+
+/// A relay is named once chance would explain its losses less often than this.
+const FALSE_NAMINGS: f64 = 1e-7;
+
+/// Even on good links, a route is taken to lose this share.
+const LEAST_LOSS: f64 = 0.03;
+
+/// Witnesses share datagrams, so no more than this many losses in one sweep count as independent.
+const LOSSES_PER_SWEEP: i32 = 2;
+
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+pub struct Droppers(BTreeMap<RelayId, Suspicion>);
+
+/// A relay's losses since it last delivered a witness.
+struct Suspicion {
+    chance: f64,
+    /// The relays just above it on those routes. One of them alone could be the real dropper.
+    parents: BTreeSet<RelayId>,
+    updated_at: Time,
+}
+
+impl Droppers {
+    /// `requests` has the route of each request for a witness that arrived by some route, and
+    /// `delivered` has the routes that brought any.
+    pub fn update(&mut self, now: Time, requests: &[&Route], delivered: &BTreeSet<Route>) {
+        let working: BTreeSet<_> = delivered.iter().flatten().collect();
+        self.0
+            .retain(|relay, it| !working.contains(relay) && now - it.updated_at < FORGOTTEN_AFTER);
+
+        // On bad links, or in overload, a loss says less.
+        let lost: Vec<_> = requests.iter().filter(|&&route| !delivered.contains(route)).collect();
+        let loss = (lost.len() as f64 / requests.len().max(1) as f64).max(LEAST_LOSS);
+        let mut losses = BTreeMap::<_, (i32, BTreeSet<RelayId>)>::new();
+        for route in lost {
+            if let Some(at) = route.iter().position(|relay| !working.contains(relay)) {
+                let (count, parents) = losses.entry(route[at]).or_default();
+                *count += 1;
+                parents.extend(route[..at].last());
+            }
+        }
+        for (relay, (count, parents)) in losses {
+            let none_yet = || Suspicion { chance: 1.0, parents: BTreeSet::new(), updated_at: now };
+            let suspicion = self.0.entry(relay).or_insert_with(none_yet);
+            suspicion.chance *= loss.powi(count.min(LOSSES_PER_SWEEP));
+            suspicion.parents.extend(parents);
+            suspicion.updated_at = now;
+        }
+    }
+
+    pub fn named(&self, registry: &Registry) -> impl Iterator<Item = RelayId> {
+        let is_named = |&(relay, suspicion): &(&RelayId, &Suspicion)| {
+            let parents = registry.relays.get(relay.index()).map_or(0, |it| it.parents.len());
+            suspicion.chance < FALSE_NAMINGS && suspicion.parents.len() >= parents.min(2)
+        };
+        self.0.iter().filter(is_named).map(|(&relay, _)| relay)
+    }
+
+    pub fn forget(&mut self, relay: RelayId) {
+        self.0.remove(&relay);
+    }
+}

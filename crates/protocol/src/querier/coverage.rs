@@ -1,0 +1,204 @@
+//! From what a sweep collected for one query, to its answer and evidence.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tallyproof_question::Question;
+use tallyproof_registry::{AgentId, SecretKey, StoreId};
+use tallyproof_sketch::{
+    Answer, Checked, Coverage, Evidence, HostCounts, MAX_LISTED_HOSTS, Opening, Proof, Query,
+    Sketch, Statement, Testimony, Verdict, chance_of_at_least,
+};
+
+use super::{
+    blame::{EarlierMatches, Missing},
+    sweep::{OpenQuery, Presence, Receipts},
+};
+use crate::{Time, wire::Seats};
+
+/// A store's silence is taken for hiding if chance would explain it less often than this.
+const FALSE_ALARMS_PER_STORE: f64 = 1e-4;
+
+/// All that is needed to answer one query. Working the answer out takes some milliseconds, and
+/// can be done on any thread.
+pub struct Collected {
+    key: SecretKey,
+    receipts: Arc<Receipts>,
+    earlier: EarlierMatches,
+    expression: String,
+    /// When it was asked and when it was answered, in Unix milliseconds.
+    times: [u64; 2],
+    query: Query,
+    index: usize,
+    sketch: Sketch,
+    matched: u32,
+    failed: u32,
+    witnesses: Vec<(Checked, Opening)>,
+    withheld: Vec<AgentId>,
+    pub(super) complete: bool,
+    pub(super) proofs: Vec<Proof>,
+    pub(super) suspected_relays: Vec<String>,
+}
+
+impl Collected {
+    pub(super) fn new(
+        now: Time,
+        query: &OpenQuery,
+        receipts: &Arc<Receipts>,
+        earlier: EarlierMatches,
+        key: SecretKey,
+    ) -> Self {
+        let witness = |agent| query.witness(agent, receipts);
+        // In order of ID, so that a position in the evidence says nothing.
+        let asked: BTreeSet<_> = query.sketch.iter().chain(query.decoys.iter().copied()).collect();
+        Self {
+            key,
+            receipts: Arc::clone(receipts),
+            earlier,
+            expression: query.request.expression.clone(),
+            times: [query.request.unix_ms, query.request.unix_ms_at(now)],
+            query: query.query.clone(),
+            index: query.index,
+            sketch: query.sketch.clone(),
+            matched: query.matched,
+            failed: query.failed,
+            witnesses: asked.into_iter().filter_map(witness).collect(),
+            withheld: query.sketch.iter().filter(|&agent| witness(agent).is_none()).collect(),
+            complete: false,
+            proofs: Vec::new(),
+            suspected_relays: Vec::new(),
+        }
+    }
+
+    pub fn conclude(self) -> (Answer, Evidence) {
+        let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
+        let registry = &*topology.registry;
+        let scope = self.scope();
+        let is_in_scope = |agent| {
+            topology.place(agent).is_some_and(|it| scope[it.part as usize].contains(it.seat))
+        };
+        let [silent, off] = self.earlier.missing(&self.expression, receipts, is_in_scope);
+        let unheard_stores = receipts.unheard_stores();
+        let testimony = |&(witness, Opening { salt, verdict }): &(Checked, Opening)| {
+            let (agent, signature) = (witness.agent, witness.signature);
+            Testimony {
+                host: registry.agents[agent.index()].host.clone(),
+                agent,
+                verdict,
+                salt,
+                signature,
+            }
+        };
+        let name = |&(store, _): &(StoreId, u32)| registry.stores[store.index()].name.clone();
+        let [asked_at, answered_at] = self.times.map(rfc_3339);
+        let statement = Statement {
+            version: Statement::VERSION,
+            id: self.query.id,
+            asked_at,
+            answered_at,
+            query: self.query.to_bytes(),
+            registry_version: registry.version,
+            tolerance: registry.settings.into(),
+            rank_key: self.sketch.key,
+            cutoff: self.sketch.cutoff(),
+            complete: self.complete,
+            witnesses: self.witnesses.iter().map(testimony).collect(),
+            coverage: self.coverage(&scope, &silent),
+            unheard: receipts.agents(Presence::Unheard).collect(),
+            unheard_examples: self.unheard_examples(&scope, &silent),
+            silent_matches: silent.listed.into_iter().collect(),
+            switched_off_matches: off.listed.into_iter().collect(),
+            unheard_stores: unheard_stores.iter().map(name).collect(),
+            expression: self.expression,
+            withheld: self.withheld,
+            proofs: self.proofs,
+            suspected_relays: self.suspected_relays,
+        };
+        statement.conclude(registry, &topology.members, &self.key)
+    }
+
+    /// The seats that could match, going by their labels, by part.
+    fn scope(&self) -> Vec<Seats> {
+        let topology = &self.receipts.topology;
+        let question = Question::compile(&self.expression).ok();
+        let could_match = |agent: AgentId| {
+            let host = &topology.registry.agents[agent.index()];
+            let store = &topology.registry.stores[host.store.index()].name;
+            question.as_ref().is_none_or(|it| it.could_match(&host.host, store, &host.region))
+        };
+        let reads = |label| question.as_ref().is_some_and(|it| it.reads_label(label));
+        let (by_host, by_region) = (reads("host"), reads("region"));
+        let parts = topology.parts.iter().enumerate().map(|(at, part)| {
+            if by_host || (by_region && !part.has_one_region) {
+                let hosts = part.seats.iter().zip(topology.agents(at, part.seats));
+                hosts.filter(|&(_, agent)| could_match(agent)).map(|(seat, _)| seat).collect()
+            } else if could_match(topology.hosts[part.first].0) {
+                part.seats
+            } else {
+                Seats::default()
+            }
+        });
+        parts.collect()
+    }
+
+    fn coverage(&self, scope: &[Seats], silent: &Missing) -> Coverage {
+        let (receipts, topology) = (&self.receipts, &self.receipts.topology);
+        let (fleet, Self { matched, failed, .. }) = (receipts.counts(), self);
+        let mut coverage =
+            Coverage { fleet, matched: *matched, failed: *failed, ..Coverage::default() };
+        let usual = fleet.unheard_share().max(topology.registry.settings.tolerated_offline);
+        let mut hidden = 0.0;
+        for (_, parts) in topology.stores() {
+            let mut store = HostCounts::default();
+            parts.clone().for_each(|part| store += receipts.counts_of(part, scope[part]));
+            coverage.scope += store;
+            if receipts.counts_in(parts.clone()).heard == 0 {
+                coverage.in_unheard_stores += store.unheard;
+            } else if store.unheard_share() > usual
+                && chance_of_at_least(store.unheard.into(), store.running(), usual)
+                    < FALSE_ALARMS_PER_STORE
+            {
+                // Relays could let a few of a store's hosts through, and keep back the rest if
+                // those turn out to match.
+                let agents = parts.flat_map(|part| topology.agents(part, scope[part]));
+                let matches = agents.filter(|&agent| self.is_match(agent)).count();
+                hidden += f64::from(store.unheard) * matches as f64 / f64::from(store.heard.max(1));
+            }
+        }
+        coverage.probably_hidden = (hidden.round() as u32).max(silent.unexplained.len() as u32);
+        coverage
+    }
+
+    /// Earlier matches come first, then hosts beside a match, then others that could match. Hosts
+    /// of a store that is wholly unheard come last, since the store is listed.
+    fn unheard_examples(&self, scope: &[Seats], silent: &Missing) -> Vec<AgentId> {
+        let (receipts, topology) = (&self.receipts, &self.receipts.topology);
+        let store_of = |agent: AgentId| topology.registry.agents[agent.index()].store;
+        let with_matches: BTreeSet<_> = self.sketch.iter().map(store_of).collect();
+        let mut groups = Vec::new();
+        for (store, parts) in topology.stores() {
+            let is_dark = receipts.counts_in(parts.clone()).heard == 0;
+            for part in parts {
+                let unheard = receipts.seats(part, Presence::Unheard);
+                groups.push((
+                    (false, is_dark, !with_matches.contains(&store)),
+                    part,
+                    unheard & scope[part],
+                ));
+                groups.push(((true, is_dark, true), part, unheard - scope[part]));
+            }
+        }
+        groups.retain(|(.., seats)| !seats.is_empty());
+        groups.sort_by_key(|&(order, ..)| order);
+        let others = groups.into_iter().flat_map(|(_, part, seats)| topology.agents(part, seats));
+        let others = others.filter(|agent| !silent.listed.contains(agent));
+        silent.listed.iter().copied().chain(others).take(MAX_LISTED_HOSTS).collect()
+    }
+
+    fn is_match(&self, agent: AgentId) -> bool {
+        self.receipts.verdicts(agent).is_some_and(|it| it.get(self.index) == Verdict::Match)
+    }
+}
+
+fn rfc_3339(unix_ms: u64) -> String {
+    format!("{:.3}", jiff::Timestamp::from_millisecond(unix_ms as i64).unwrap_or_default())
+}

@@ -1,0 +1,70 @@
+//! What earlier sweeps have shown of the fleet. All of it is learned again within a sweep or two,
+//! and none of it can change a count.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::{AgentId, RelayId, StoreId};
+use tallyproof_sketch::Proof;
+
+use super::Topology;
+use crate::wire::{PartId, Route};
+
+#[derive(Default)]
+pub struct FleetState {
+    pub last_heard: LastHeard,
+    /// The hosts that have given notice that they are off, in order.
+    pub switched_off: Arc<Vec<AgentId>>,
+    /// The stores that the latest sweep did not hear, and how many hosts each should have running.
+    pub unheard_stores: Vec<(StoreId, u32)>,
+    pub quarantined: BTreeMap<RelayId, Proof>,
+    /// The route that last rescued each part from a route that had failed it.
+    pub preferred_routes: HashMap<PartId, Route>,
+}
+
+/// When hosts' receipts last arrived, in Unix milliseconds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LastHeard {
+    /// When the latest sweep began. It heard every member of its registry that is not in `silent`.
+    pub swept_at: Option<u64>,
+    pub registry_version: u32,
+    /// A host has no time here if this querier has never heard it.
+    pub silent: BTreeMap<AgentId, Option<u64>>,
+}
+
+impl LastHeard {
+    pub(super) fn update(
+        &mut self,
+        swept_at: u64,
+        registry_version: u32,
+        silent: impl Iterator<Item = AgentId>,
+    ) {
+        let since = |agent| (agent, self.silent.get(&agent).copied().unwrap_or(self.swept_at));
+        *self = Self {
+            silent: silent.map(since).collect(),
+            swept_at: Some(swept_at),
+            registry_version,
+        };
+    }
+}
+
+impl FleetState {
+    /// The routes to a part that avoid every relay in quarantine.
+    pub fn routes<'a>(&self, topology: &'a Topology, part: usize) -> Vec<&'a Route> {
+        let is_open = |route: &&Route| route.iter().all(|it| !self.quarantined.contains_key(it));
+        topology.routes(part).iter().filter(is_open).collect()
+    }
+
+    /// The one route that the first trip takes to a part. It is kept for as long as it works, so
+    /// a relay that fails, or flaps, delays one sweep and not every one.
+    pub fn first_route<'a>(&self, topology: &'a Topology, part: usize) -> Option<&'a Route> {
+        let (id, routes) = (topology.parts[part].id, self.routes(topology, part));
+        let preferred = self.preferred_routes.get(&id);
+        // With three paths, a step of four moves on to another last relay and another parent.
+        let spread_out = (id.store.index() + 4 * id.number as usize) % routes.len().max(1);
+        routes.iter().find(|&&route| Some(route) == preferred).or(routes.get(spread_out)).copied()
+    }
+}

@@ -1,0 +1,102 @@
+//! The congestion controller: how fast hosts are asked, and when the next sweep may start.
+//!
+//! Its one signal is how late the first trip's receipts are. A full queue, a starved CPU and a
+//! link that drops what it cannot carry all make them late, the last by way of the relays' retries.
+//! The response is proportional and not cumulative, so lateness that slowing down does not cure,
+//! such as that of a bursty link, costs a bounded amount.
+
+use std::time::Duration;
+
+use crate::{Time, tuning::TUNING};
+
+pub struct Pacer {
+    /// How much later receipts have been than the round trip and the pacing explain.
+    pub queueing: Duration,
+    next_start: Time,
+    /// When the sweeps so far will have been paid for at the sustained rate.
+    repaid_at: Time,
+}
+
+impl Pacer {
+    /// It starts cautiously, since nothing is known of the network yet.
+    pub fn new() -> Self {
+        Self {
+            queueing: 2 * TUNING.jitter,
+            next_start: Time::default(),
+            repaid_at: Time::default(),
+        }
+    }
+
+    /// The time over which a sweep asks this many hosts.
+    pub fn spread(&self, hosts: usize) -> Duration {
+        let fastest = Duration::from_secs_f64(hosts as f64 / TUNING.max_hosts_per_s);
+        self.queueing.mul_f64(TUNING.spread_per_queueing).max(fastest).min(TUNING.max_spread)
+    }
+
+    /// The time from one sweep to the next while questions keep coming.
+    pub fn sustained_gap(&self, hosts: usize) -> Duration {
+        2 * self.gap(hosts)
+    }
+
+    pub fn next_start(&self) -> Time {
+        self.next_start
+    }
+
+    pub fn start(&mut self, now: Time, hosts: usize) {
+        let sustained = self.sustained_gap(hosts);
+        self.repaid_at = self.repaid_at.max(now) + sustained;
+        let in_debt_for =
+            (self.repaid_at - now).saturating_sub(sustained * (TUNING.sweep_burst - 1));
+        self.next_start = now + self.gap(hosts).max(in_debt_for);
+    }
+
+    /// Takes how much longer than the round trip and the pacing a sweep's receipts took.
+    pub fn update(&mut self, lateness: Duration) {
+        // Polling a segment and folding a store take this long when nothing is queued.
+        let queueing = lateness.saturating_sub(3 * TUNING.jitter);
+        // One stall says little, so a single sample can at most about double the spread.
+        let sample = queueing.min(self.queueing * 6 + 6 * TUNING.jitter);
+        self.queueing = (self.queueing * 5 + sample) / 6;
+    }
+
+    fn gap(&self, hosts: usize) -> Duration {
+        self.spread(hosts) + self.queueing + 2 * TUNING.jitter
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOSTS: usize = 400_000;
+
+    /// The spread after many sweeps, each as late as `lateness` says for its spread.
+    fn settled(pacer: &mut Pacer, lateness: impl Fn(Duration) -> Duration) -> u128 {
+        (0..40).for_each(|_| pacer.update(lateness(pacer.spread(HOSTS))));
+        pacer.spread(HOSTS).as_millis()
+    }
+
+    #[test]
+    fn the_spread_nears_what_the_network_can_carry_and_recovers_afterwards() {
+        let (mut pacer, needed) = (Pacer::new(), Duration::from_millis(1000));
+        assert!((650..1000).contains(&settled(&mut pacer, |spread| needed.saturating_sub(spread))));
+        assert!(settled(&mut pacer, |_| Duration::ZERO) < 100);
+    }
+
+    #[test]
+    fn lateness_that_pacing_does_not_cure_costs_a_bounded_amount() {
+        assert!(settled(&mut Pacer::new(), |_| Duration::from_millis(150)) < 400);
+    }
+
+    #[test]
+    fn a_few_sweeps_may_follow_closely_and_the_rest_get_half_of_the_time() {
+        let mut pacer = Pacer::new();
+        let mut gap = |_| {
+            let now = pacer.next_start();
+            pacer.start(now, HOSTS);
+            pacer.next_start() - now
+        };
+        let gaps: Vec<_> = (0..20).map(&mut gap).collect();
+        assert_eq!((gaps[1], gaps[19]), (gaps[0], 2 * gaps[0]));
+    }
+}

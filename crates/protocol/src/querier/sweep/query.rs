@@ -1,0 +1,156 @@
+//! One query of a sweep: its sample, and the witnesses that have come for it.
+
+use std::collections::{BTreeSet, HashMap};
+
+use rand::{Rng, RngExt, seq::index};
+use tallyproof_registry::{AgentId, Bytes, SecretKey};
+use tallyproof_sketch::{Checked, Digest, Opening, Query, Rank, Sketch, Verdict, Witness};
+
+use super::Receipts;
+use crate::{querier::Request, tuning::TUNING};
+
+pub struct OpenQuery {
+    pub request: Request,
+    /// Its position in the sweep.
+    pub index: usize,
+    pub query: Query,
+    pub digest: Digest,
+    pub sketch: Sketch,
+    /// How many receipts say so.
+    pub matched: u32,
+    pub failed: u32,
+    /// Hosts that do not match, and testify so that relays cannot tell which hosts do.
+    pub decoys: BTreeSet<AgentId>,
+    witnesses: HashMap<AgentId, Slot>,
+    pub is_answered: bool,
+}
+
+enum Slot {
+    Requested,
+    Held(Checked, Opening),
+    /// The agent has answered, but its witness is not needed, or is nonsense that it signed itself.
+    Closed,
+    /// It is held, and the agent has signed another as well. No more are looked at.
+    Contradicted(Checked, Opening),
+}
+
+impl OpenQuery {
+    pub fn new(request: Request, index: usize, query: Query, rng: &mut impl Rng) -> Self {
+        Self {
+            request,
+            index,
+            digest: query.digest(),
+            query,
+            sketch: Sketch::new(Bytes(rng.random())),
+            matched: 0,
+            failed: 0,
+            decoys: BTreeSet::new(),
+            witnesses: HashMap::new(),
+            is_answered: false,
+        }
+    }
+
+    pub fn take_verdict(&mut self, agent: AgentId, verdict: Verdict) {
+        match verdict {
+            Verdict::NoMatch => {}
+            Verdict::Error => self.failed += 1,
+            Verdict::Match => {
+                self.matched += 1;
+                self.sketch.insert(agent);
+            }
+        }
+    }
+
+    /// Draws them from the hosts that were heard, if it has none yet. Where nearly every host
+    /// matches it finds few, and there is nothing to hide.
+    pub fn draw_decoys(&mut self, receipts: &Receipts, rng: &mut impl Rng) {
+        let members = &receipts.topology.members;
+        let tries = index::sample(rng, members.len(), members.len().min(32 * TUNING.decoys));
+        let is_decoy = |&agent: &AgentId| {
+            receipts.verdicts(agent).is_some_and(|it| it.get(self.index) != Verdict::Match)
+        };
+        if self.decoys.is_empty() {
+            let drawn = tries.into_iter().map(|at| members[at]).filter(is_decoy);
+            self.decoys = drawn.take(TUNING.decoys).collect();
+        }
+    }
+
+    /// Whether the agent would be in the sample if it matched.
+    pub fn covers(&self, agent: AgentId) -> bool {
+        self.sketch.cutoff().covers(Rank::of(&self.sketch.key, agent))
+    }
+
+    /// The hosts whose witness is needed and has not come.
+    pub fn lacking(&self) -> impl Iterator<Item = AgentId> {
+        let needed = self.sketch.iter().chain(self.decoys.iter().copied());
+        needed.filter(|agent| matches!(self.witnesses.get(agent), None | Some(Slot::Requested)))
+    }
+
+    pub fn request(&mut self, agent: AgentId) {
+        self.witnesses.entry(agent).or_insert(Slot::Requested);
+    }
+
+    pub fn was_requested(&self, agent: AgentId) -> bool {
+        self.witnesses.contains_key(&agent)
+    }
+
+    pub fn has_answered(&self, agent: AgentId) -> bool {
+        self.witnesses.get(&agent).is_some_and(|slot| !matches!(slot, Slot::Requested))
+    }
+
+    /// Whether a witness is worth a signature check. One that nobody requested is, as it must be
+    /// forged. One that its seal shows to be of no use is put aside here.
+    pub fn should_verify(
+        &mut self,
+        witness: &Witness,
+        fleet: &SecretKey,
+        receipts: &Receipts,
+    ) -> bool {
+        match self.witnesses.get(&witness.agent) {
+            None => true,
+            Some(Slot::Held(held, _)) => **held != *witness,
+            Some(Slot::Closed | Slot::Contradicted(..)) => false,
+            Some(Slot::Requested) => {
+                let opening = self.open(witness, fleet, receipts);
+                let is_useless = opening.is_some_and(|it| !self.needs(witness.agent, it.verdict));
+                if is_useless {
+                    self.witnesses.insert(witness.agent, Slot::Closed);
+                }
+                !is_useless
+            }
+        }
+    }
+
+    pub fn insert(&mut self, witness: Checked, fleet: &SecretKey, receipts: &Receipts) {
+        let slot = match self.witnesses.get(&witness.agent) {
+            Some(Slot::Requested) => self
+                .open(&witness, fleet, receipts)
+                .map_or(Slot::Closed, |it| Slot::Held(witness, it)),
+            Some(&Slot::Held(held, opening)) if held != witness => {
+                Slot::Contradicted(held, opening)
+            }
+            Some(_) => return,
+            None => Slot::Closed,
+        };
+        self.witnesses.insert(witness.agent, slot);
+    }
+
+    /// The agent's witness, if it came and agrees with the agent's receipt.
+    pub fn witness(&self, agent: AgentId, receipts: &Receipts) -> Option<(Checked, Opening)> {
+        let (&Slot::Held(witness, opening) | &Slot::Contradicted(witness, opening)) =
+            self.witnesses.get(&agent)?
+        else {
+            return None;
+        };
+        (receipts.verdicts(agent)?.get(self.index) == opening.verdict).then_some((witness, opening))
+    }
+
+    fn needs(&self, agent: AgentId, verdict: Verdict) -> bool {
+        self.decoys.contains(&agent) || (verdict == Verdict::Match && self.covers(agent))
+    }
+
+    fn open(&self, witness: &Witness, fleet: &SecretKey, receipts: &Receipts) -> Option<Opening> {
+        let secret = receipts.topology.registry.agent_secret(fleet, witness.agent);
+        Opening::of(witness, &secret, &self.digest, &self.request.expression)
+    }
+}

@@ -1,0 +1,143 @@
+use std::sync::Arc;
+
+use tallyproof_registry::{AgentId, Registry, RelayId, SecretKey, StoreId};
+use tallyproof_sketch::ReceiptKey;
+
+use crate::wire::{LinkKey, PartId, Route, Seats};
+
+/// One version of the registry, with what a querier works out from it once instead of per sweep.
+pub struct Topology {
+    pub registry: Arc<Registry>,
+    /// In order of ID.
+    pub(super) members: Vec<AgentId>,
+    /// In order of ID, so a store's parts are together.
+    pub(super) parts: Vec<Part>,
+    /// The members in order of part and seat.
+    pub(super) hosts: Vec<(AgentId, ReceiptKey)>,
+    /// By agent ID.
+    places: Vec<Option<Place>>,
+    /// By store ID. The routes that end at one relay are together.
+    routes: Vec<Vec<Route>>,
+    /// By relay ID.
+    relay_keys: Vec<Option<LinkKey>>,
+}
+
+pub struct Part {
+    pub id: PartId,
+    pub seats: Seats,
+    /// Where its hosts begin in [`Topology::hosts`].
+    pub first: usize,
+    /// Whether all its hosts are in one region, as they are unless an old release enrolled them.
+    pub has_one_region: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    /// The position in [`Topology::parts`].
+    pub part: u32,
+    pub seat: u8,
+}
+
+impl Topology {
+    /// It takes a fraction of a second for a large fleet. An `earlier` one saves most of that.
+    pub fn new(fleet: &SecretKey, registry: Arc<Registry>, earlier: Option<&Self>) -> Self {
+        let place = |(agent, entry): (_, &tallyproof_registry::AgentEntry)| {
+            (PartId::of(entry.store, entry.seat), agent)
+        };
+        let mut seated: Vec<_> = registry.members().map(place).collect();
+        let members = seated.iter().map(|&(_, agent)| agent).collect();
+        seated.sort_unstable();
+        seated.dedup_by_key(|&mut (place, _)| place);
+
+        let entry = |agent: AgentId| &registry.agents[agent.index()];
+        let receipt_key = |agent| {
+            let known = earlier.and_then(|earlier| earlier.receipt_key_for(agent, &registry));
+            known.unwrap_or_else(|| ReceiptKey::new(&registry.agent_secret(fleet, agent)))
+        };
+        let (mut parts, mut hosts) = (Vec::new(), Vec::with_capacity(seated.len()));
+        let mut places = vec![None; registry.agents.len()];
+        for of_part in seated.chunk_by(|a, b| a.0.0 == b.0.0) {
+            let (((id, _), first_agent), part) = (of_part[0], parts.len() as u32);
+            let is_alike = |&(_, agent): &_| entry(agent).region == entry(first_agent).region;
+            let seats = of_part.iter().map(|&((_, seat), _)| seat).collect();
+            let has_one_region = of_part.iter().all(is_alike);
+            parts.push(Part { id, seats, first: hosts.len(), has_one_region });
+            for &((_, seat), agent) in of_part {
+                places[agent.index()] = Some(Place { part, seat });
+                hosts.push((agent, receipt_key(agent)));
+            }
+        }
+
+        let routes_of =
+            |relays: &[RelayId]| relays.iter().flat_map(|&it| routes_to(&registry, it)).collect();
+        let routes = registry.stores.iter().map(|store| routes_of(&store.relays)).collect();
+        let relay_key = |(at, relay): (usize, &tallyproof_registry::RelayEntry)| {
+            let is_known =
+                |it: &&Self| it.registry.relays.get(at).is_some_and(|old| old.key == relay.key);
+            let known = earlier.filter(is_known).map(|earlier| earlier.relay_keys[at]);
+            known.unwrap_or_else(|| LinkKey::between(fleet, &relay.key))
+        };
+        let relay_keys = registry.relays.iter().enumerate().map(relay_key).collect();
+        Self { members, parts, hosts, places, routes, relay_keys, registry }
+    }
+
+    pub(super) fn place(&self, agent: AgentId) -> Option<Place> {
+        *self.places.get(agent.index())?
+    }
+
+    /// The position in `hosts`. The seat must be one of the part's.
+    pub(super) fn host_index(&self, place: Place) -> usize {
+        let part = &self.parts[place.part as usize];
+        part.first + part.seats.position(place.seat)
+    }
+
+    pub(super) fn agents(&self, part: usize, seats: Seats) -> impl Iterator<Item = AgentId> {
+        seats
+            .iter()
+            .map(move |seat| self.hosts[self.host_index(Place { part: part as u32, seat })].0)
+    }
+
+    /// The seats of these agents, by part. Agents that are not members are left out.
+    pub(super) fn seats_of(&self, agents: impl IntoIterator<Item = AgentId>) -> Vec<Seats> {
+        let mut seats = vec![Seats::default(); self.parts.len()];
+        for Place { part, seat } in agents.into_iter().filter_map(|agent| self.place(agent)) {
+            seats[part as usize].insert(seat);
+        }
+        seats
+    }
+
+    pub(super) fn part_index(&self, id: PartId) -> Option<usize> {
+        self.parts.binary_search_by_key(&id, |part| part.id).ok()
+    }
+
+    /// Each store that has members, with the positions of its parts.
+    pub(super) fn stores(&self) -> impl Iterator<Item = (StoreId, std::ops::Range<usize>)> {
+        self.parts.chunk_by(|a, b| a.id.store == b.id.store).scan(0, |next, parts| {
+            let start = std::mem::replace(next, *next + parts.len());
+            Some((parts[0].id.store, start..*next))
+        })
+    }
+
+    pub(super) fn routes(&self, part: usize) -> &[Route] {
+        &self.routes[self.parts[part].id.store.index()]
+    }
+
+    pub(super) fn relay_key(&self, relay: RelayId) -> Option<&LinkKey> {
+        self.relay_keys.get(relay.index())?.as_ref()
+    }
+
+    fn receipt_key_for(&self, agent: AgentId, newer: &Registry) -> Option<ReceiptKey> {
+        let (_, key) = self.hosts[self.host_index(self.place(agent)?)];
+        (self.registry.agents[agent.index()].key == newer.agents[agent.index()].key).then_some(key)
+    }
+}
+
+/// Every chain of relays from the top down to `relay`.
+fn routes_to(registry: &Registry, relay: RelayId) -> Vec<Route> {
+    let parents = &registry.relays[relay.index()].parents;
+    let mut routes: Vec<_> =
+        parents.iter().flat_map(|&parent| routes_to(registry, parent)).collect();
+    routes.extend(parents.is_empty().then(Route::new));
+    routes.retain_mut(|route| route.try_push(relay).is_ok());
+    routes
+}

@@ -1,0 +1,289 @@
+//! One task that a relay is carrying out: it asks the agents of a part, asks again those that do
+//! not answer, and reports what they return.
+
+use std::time::Duration;
+
+use rand::{Rng, seq::IteratorRandom};
+use tallyproof_registry::{RelayId, SecretKey};
+use tallyproof_sketch::{Checked, Receipt, Report, Witness};
+
+use super::stores::Part;
+use crate::{
+    Outbox, Time,
+    rtt::RttEstimator,
+    tuning::TUNING,
+    wire::{
+        Aggregate, Content, Kind, Request, Route, Seats, SignedSweep, Task, ToAgent,
+        WITNESSES_PER_REPORT, Work,
+    },
+};
+
+/// In a smaller segment, a collector would save nothing.
+const SMALLEST_SEGMENT: usize = 3;
+
+pub struct Job {
+    pub task: Task,
+    /// The routes that brought the task, each of which gets every reply.
+    pub routes: Vec<Route>,
+    /// All that it has reported, for a route that brings the task late.
+    pub reported: Vec<Content>,
+    /// The requests that it is waiting on, by seat.
+    waiting: Vec<(u8, Request)>,
+    /// The seats whose receipt has not come.
+    unheard: Seats,
+    receipts: Vec<Aggregate>,
+    witnesses: Vec<(u8, Witness)>,
+    /// The queries and seats whose witness has come.
+    testified: Vec<(u8, u8)>,
+    attempts: u8,
+    started_at: Time,
+    /// How many answers it takes for half of the first requests to be answered.
+    until_half: usize,
+    retry_at: Option<Time>,
+    report_at: Option<Time>,
+}
+
+/// What a job needs of its relay.
+pub struct Context<'a> {
+    pub relay: RelayId,
+    pub sweep: &'a SignedSweep,
+    pub part: &'a mut Part,
+    pub rtt: &'a mut RttEstimator,
+}
+
+impl Job {
+    pub fn start(
+        now: Time,
+        task: Task,
+        cx: &Context<'_>,
+        rng: &mut impl Rng,
+        out: &mut Outbox,
+    ) -> Self {
+        let (mut waiting, mut unheard) = (Vec::new(), Seats::default());
+        let mut asked_once = Seats::default();
+        match task.work {
+            Work::Witnesses(ref requests) => {
+                waiting.extend(requests.iter().map(|&(seat, it)| (seat, Request::Witness(it))));
+            }
+            Work::Receipts { expected, absent, use_lan } => {
+                unheard = expected | absent;
+                let direct = match use_lan {
+                    true => {
+                        unheard - choose_collectors(cx.part, expected, absent, rng, &mut waiting)
+                    }
+                    false => unheard,
+                };
+                waiting.extend((direct & expected).iter().map(|seat| (seat, Request::Receipt)));
+                asked_once = direct - expected;
+            }
+        }
+        waiting.retain(|&(seat, _)| cx.part.link(seat).is_some_and(|link| link.contact.is_some()));
+        let mut job = Self {
+            task,
+            routes: Vec::new(),
+            reported: Vec::new(),
+            until_half: waiting.len().div_ceil(2),
+            waiting,
+            unheard,
+            receipts: Vec::new(),
+            witnesses: Vec::new(),
+            testified: Vec::new(),
+            attempts: 0,
+            started_at: now,
+            retry_at: None,
+            report_at: None,
+        };
+        job.ask_waiting(now, cx, out);
+        asked_once.iter().for_each(|seat| job.ask(seat, Request::Receipt, cx, out));
+        job
+    }
+
+    pub fn take_receipt(&mut self, now: Time, seat: u8, receipt: Receipt, cx: &mut Context<'_>) {
+        if !self.unheard.contains(seat) {
+            return;
+        }
+        self.unheard -= Seats::only(seat);
+        match self.receipts.first_mut() {
+            Some(folded) if self.task.trip == 0 => drop(folded.insert(seat, receipt)),
+            _ => self.receipts.push(Aggregate::single(seat, receipt)),
+        }
+        self.answered(now, seat, cx);
+    }
+
+    /// Takes a collector's aggregate. Whoever it should have heard and did not is asked directly.
+    pub fn take_collected(
+        &mut self,
+        now: Time,
+        collector: u8,
+        receipts: &Aggregate,
+        cx: &mut Context<'_>,
+        out: &mut Outbox,
+    ) {
+        let request = self.waiting.iter().find(|&&(seat, _)| seat == collector);
+        let Some(&(_, Request::Collect { expected, absent })) = request else { return };
+        let is_in_order = (receipts.seats() - expected - absent).is_empty();
+        let heard = if is_in_order { receipts.seats() } else { Seats::default() };
+        for seat in ((expected | heard) - Seats::only(collector)).iter() {
+            if let Some(link) = cx.part.link_mut(seat) {
+                link.lan_misses =
+                    if heard.contains(seat) { 0 } else { link.lan_misses.saturating_add(1) };
+            }
+        }
+        if !(heard & self.unheard).is_empty() {
+            self.unheard -= heard;
+            if !self.receipts.iter_mut().any(|folded| folded.merge(receipts)) {
+                self.receipts.push(receipts.clone());
+            }
+        }
+        self.waiting.retain(|&(seat, _)| seat == collector || !heard.contains(seat));
+        self.answered(now, collector, cx);
+        let missed = expected & self.unheard;
+        if !missed.is_empty() {
+            self.report_at.get_or_insert(now + TUNING.jitter);
+            self.retry_at.get_or_insert(now + cx.rtt.timeout());
+        }
+        for seat in missed.iter() {
+            self.waiting.push((seat, Request::Receipt));
+            self.ask(seat, Request::Receipt, cx, out);
+        }
+    }
+
+    /// Whether it was told to get this witness, and has not yet.
+    pub fn wants_witness(&self, query: u8, seat: u8) -> bool {
+        let is_requested = (self.requested(seat).unbounded_shr(query.into())) & 1 == 1;
+        is_requested && !self.testified.contains(&(query, seat))
+    }
+
+    /// `None` stands for a witness that was not valid, which is not asked for again.
+    pub fn take_witness(
+        &mut self,
+        now: Time,
+        (query, seat): (u8, u8),
+        witness: Option<Checked>,
+        cx: &mut Context<'_>,
+    ) {
+        self.testified.push((query, seat));
+        self.witnesses.extend(witness.map(|witness| (query, *witness)));
+        self.report_at.get_or_insert(now + TUNING.coalesce);
+        let given = self.testified.iter().filter(|&&(_, by)| by == seat).count();
+        if given == self.requested(seat).count_ones() as usize {
+            self.answered(now, seat, cx);
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.retry_at.into_iter().chain(self.report_at).min()
+    }
+
+    /// Does what is due, and returns what is newly to be reported.
+    pub fn wake(
+        &mut self,
+        now: Time,
+        key: &SecretKey,
+        cx: &Context<'_>,
+        out: &mut Outbox,
+    ) -> Vec<Content> {
+        if self.retry_at.take_if(|due| *due <= now).is_some() && self.attempts < TUNING.ask_attempts
+        {
+            self.ask_waiting(now, cx, out);
+        }
+        self.report_at = None;
+        let part = self.task.part;
+        let mut new: Vec<_> =
+            self.receipts.drain(..).map(|receipts| Content::Receipts { part, receipts }).collect();
+        self.witnesses.sort_unstable();
+        for of_one_query in self.witnesses.chunk_by(|a, b| a.0 == b.0) {
+            for some in of_one_query.chunks(WITNESSES_PER_REPORT) {
+                let (query, witnesses) = (some[0].0, some.iter().map(|&(_, it)| it).collect());
+                let report =
+                    Report::sign(key, &cx.sweep.query(query).digest(), cx.relay, witnesses);
+                new.push(Content::Witnesses { query, report });
+            }
+        }
+        self.witnesses.clear();
+        self.reported.extend_from_slice(&new);
+        new
+    }
+
+    fn requested(&self, seat: u8) -> u16 {
+        let Work::Witnesses(requests) = &self.task.work else { return 0 };
+        requests.iter().find(|&&(of, _)| of == seat).map_or(0, |(_, request)| request.queries)
+    }
+
+    /// Notes that the agent in `seat` has answered, and decides when to report and to retry.
+    fn answered(&mut self, now: Time, seat: u8, cx: &mut Context<'_>) {
+        if let Some(at) = self.waiting.iter().position(|&(waited, _)| waited == seat) {
+            self.waiting.swap_remove(at);
+            if self.until_half == 1 {
+                self.retry_once_the_rest_are_late(now, cx.rtt);
+            }
+            self.until_half = self.until_half.saturating_sub(1);
+        }
+        if self.waiting.is_empty() {
+            (self.retry_at, self.report_at) = (None, Some(now));
+        } else if self.task.trip > 0 || self.attempts > 1 {
+            self.report_at.get_or_insert(now + TUNING.coalesce);
+        }
+    }
+
+    /// Half have answered, which measures the round trip to this store as it is at this moment.
+    fn retry_once_the_rest_are_late(&mut self, now: Time, rtt: &mut RttEstimator) {
+        let elapsed = now - self.started_at;
+        rtt.update(elapsed);
+        if self.attempts == 1 {
+            let has_collector =
+                self.waiting.iter().any(|(_, it)| matches!(it, Request::Collect { .. }));
+            let polling = if has_collector { TUNING.first_poll_timeout } else { Duration::ZERO };
+            self.retry_at = Some(now + elapsed / 8 + TUNING.jitter + polling);
+        }
+    }
+
+    fn ask_waiting(&mut self, now: Time, cx: &Context<'_>, out: &mut Outbox) {
+        self.attempts += 1;
+        self.waiting.iter().for_each(|&(seat, request)| self.ask(seat, request, cx, out));
+        // While most have not answered, the store is more likely slow than lossy.
+        let patience = if self.until_half > 0 { 1 + u32::from(self.attempts) } else { 1 };
+        self.retry_at = (!self.waiting.is_empty()).then(|| now + cx.rtt.timeout() * patience);
+    }
+
+    fn ask(&self, seat: u8, request: Request, cx: &Context<'_>, out: &mut Outbox) {
+        let Some(link) = cx.part.link(seat) else { return };
+        let (Some(contact), Some(key)) = (link.contact, link.key) else { return };
+        let attempt = self.task.trip.wrapping_mul(TUNING.ask_attempts).wrapping_add(self.attempts);
+        link.last_mac.take();
+        let message = ToAgent::Ask { relay: cx.relay, sweep: cx.sweep.id(), attempt, request };
+        let copies = match request {
+            Request::Collect { .. } => TUNING.copies.collector,
+            Request::Receipt | Request::Witness(_) => TUNING.copies.to_agent,
+        };
+        out.write(contact.address, copies, |buffer| {
+            key.write(buffer, Kind::ToAgent, link.agent.0, &message, &cx.sweep.bytes);
+        });
+    }
+}
+
+/// Draws a collector for each segment, and returns the seats that are left to them.
+///
+/// Isolated hosts are asked directly, but polled too, which is how a mended LAN is noticed.
+fn choose_collectors(
+    part: &Part,
+    expected: Seats,
+    absent: Seats,
+    rng: &mut impl Rng,
+    requests: &mut Vec<(u8, Request)>,
+) -> Seats {
+    let (isolated, mut covered) = (part.isolated(), Seats::default());
+    for members in part.segments().into_values() {
+        let (running, members) = (members & expected, members & (expected | absent));
+        let candidates = Some(running - isolated).filter(|it| !it.is_empty()).unwrap_or(running);
+        if let Some(collector) = candidates.iter().choose(rng)
+            && running.len() >= SMALLEST_SEGMENT
+        {
+            let reachable = (members - isolated) | Seats::only(collector);
+            let expected = reachable & expected;
+            requests.push((collector, Request::Collect { expected, absent: members - expected }));
+            covered |= reachable;
+        }
+    }
+    covered
+}

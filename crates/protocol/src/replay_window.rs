@@ -1,0 +1,82 @@
+use serde::{Deserialize, Serialize};
+use tallyproof_sketch::Serial;
+
+/// Which sweeps have been seen, without trusting any clock: a sliding window, as in IPsec, for
+/// each of the last `BOOTS` runs of a querier.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ReplayWindow<const BOOTS: usize> {
+    /// Least recently begun first.
+    windows: Vec<Window>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Window {
+    newest: Serial,
+    /// Bit `n` stands for the sweep `n` before the newest.
+    seen: u128,
+}
+
+impl<const BOOTS: usize> ReplayWindow<BOOTS> {
+    pub fn is_new(&self, serial: Serial) -> bool {
+        let Some(window) = self.windows.iter().rfind(|window| window.is_for(serial)) else {
+            return true;
+        };
+        match window.newest.number.checked_sub(serial.number) {
+            Some(age) => age < u128::BITS && (window.seen >> age) & 1 == 0,
+            None => true,
+        }
+    }
+
+    /// Only for a sweep whose signature has been checked.
+    pub fn mark(&mut self, serial: Serial) {
+        let Some(window) = self.windows.iter_mut().rfind(|window| window.is_for(serial)) else {
+            if self.windows.len() == BOOTS {
+                self.windows.remove(0);
+            }
+            return self.windows.push(Window { newest: serial, seen: 1 });
+        };
+        if let Some(ahead) = serial.number.checked_sub(window.newest.number) {
+            *window = Window { newest: serial, seen: window.seen.unbounded_shl(ahead) };
+        }
+        window.seen |= 1_u128.unbounded_shl(window.newest.number - serial.number);
+    }
+}
+
+impl Window {
+    fn is_for(&self, serial: Serial) -> bool {
+        (self.newest.querier, self.newest.boot) == (serial.querier, serial.boot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_registry::{Bytes, QuerierId};
+
+    use super::*;
+
+    fn serial(boot: u8, number: u32) -> Serial {
+        Serial { querier: QuerierId(0), boot: Bytes([boot; 4]), number }
+    }
+
+    #[test]
+    fn a_sweep_is_new_once_in_any_order_and_never_when_long_past() {
+        let mut window = ReplayWindow::<4>::default();
+        for number in [500, 503, 501, 400] {
+            assert!(window.is_new(serial(1, number)));
+            window.mark(serial(1, number));
+            assert!(!window.is_new(serial(1, number)));
+        }
+        assert!(window.is_new(serial(1, 502)));
+        assert!(!window.is_new(serial(1, 500)));
+        assert!(!window.is_new(serial(1, 300)));
+    }
+
+    #[test]
+    fn a_restarted_querier_starts_afresh_and_its_old_sweeps_stay_old() {
+        let mut window = ReplayWindow::<4>::default();
+        window.mark(serial(1, 500));
+        assert!(window.is_new(serial(2, 0)));
+        window.mark(serial(2, 0));
+        assert!(!window.is_new(serial(1, 500)));
+    }
+}

@@ -1,0 +1,104 @@
+//! Every number that was chosen by measurement. `journal/tuning.md` has the runs behind them.
+
+use std::time::Duration;
+
+pub struct Tuning {
+    pub copies: Copies,
+
+    /// How long agents and relays remember a sweep. No querier waits longer.
+    pub sweep_lifetime: Duration,
+    /// A querier that watches an idle fleet sweeps it about this often.
+    pub idle_sweep_every: Duration,
+    /// The round trip that is assumed until one has been measured.
+    pub initial_rtt: Duration,
+    /// How much later than the others a reply may come through scheduling and jitter alone.
+    pub jitter: Duration,
+
+    /// How long a relay holds a reply, so that the next can share its datagram.
+    pub coalesce: Duration,
+    /// How often a relay asks an agent that should be running, in one trip.
+    pub ask_attempts: u8,
+    /// How often a collector polls its segment.
+    pub poll_attempts: u8,
+    /// A collector polls again once no receipt has come for this long. It doubles each time.
+    pub poll_timeout: Duration,
+    /// The same until any other host has answered, since hosts need time to read a new sweep.
+    pub first_poll_timeout: Duration,
+
+    /// How many hosts that do not match also testify. They hide the matches from the relays.
+    pub decoys: usize,
+    /// The most extra witnesses that a sweep may request from hosts whose receipt is missing.
+    pub speculative_witnesses: usize,
+    pub max_trips: u8,
+    /// The longest that a trip waits after its last order has left.
+    pub max_trip_wait: Duration,
+    /// Missing witnesses are given up after this many trips in a row that brought in nothing.
+    pub max_fruitless_trips: u8,
+
+    /// The fastest that a querier asks hosts.
+    pub max_hosts_per_s: f64,
+    /// The slowest that it sweeps the fleet.
+    pub max_spread: Duration,
+    /// A sweep is spread over this many times the queueing delay of the last few.
+    pub spread_per_queueing: f64,
+    /// How many hosts' receipts cost the fleet as much as one witness over one route.
+    pub witness_cost: f64,
+    /// The most sweeps that a querier has in progress.
+    pub max_open_sweeps: usize,
+    /// This many sweeps may follow each other closely. After that they get half of the time.
+    pub sweep_burst: u32,
+}
+
+/// How many times each kind of datagram is sent. Copies leave in one system call and add no round
+/// trip, so they cost less than acknowledgements. At 20% loss, four copies fail one time in 625.
+pub struct Copies {
+    /// Between a relay and an agent, about that agent alone.
+    pub to_agent: u8,
+    pub from_agent: u8,
+    /// Between a relay and a collector, about a whole segment.
+    pub collector: u8,
+    pub poll: u8,
+    pub to_collector: u8,
+    /// Above the agents, in the first trip, which takes one route to each store.
+    pub single_route: u8,
+    /// The same in later trips, which take several.
+    pub several_routes: u8,
+    pub hello: u8,
+}
+
+pub const TUNING: Tuning = Tuning {
+    copies: Copies {
+        to_agent: 3,
+        from_agent: 4,
+        collector: 6,
+        poll: 3,
+        to_collector: 2,
+        single_route: 7,
+        several_routes: 4,
+        hello: 3,
+    },
+
+    sweep_lifetime: Duration::from_secs(6),
+    idle_sweep_every: Duration::from_secs(25),
+    initial_rtt: Duration::from_millis(160),
+    jitter: Duration::from_millis(15),
+
+    coalesce: Duration::from_millis(2),
+    ask_attempts: 3,
+    poll_attempts: 4,
+    poll_timeout: Duration::from_millis(4),
+    first_poll_timeout: Duration::from_millis(25),
+
+    decoys: 88,
+    speculative_witnesses: 800,
+    max_trips: 9,
+    max_trip_wait: Duration::from_millis(1000),
+    max_fruitless_trips: 2,
+
+    max_hosts_per_s: 6e6,
+    max_spread: Duration::from_millis(1500),
+    spread_per_queueing: 3.0,
+    witness_cost: 8.0,
+    max_open_sweeps: 4,
+    sweep_burst: 3,
+};

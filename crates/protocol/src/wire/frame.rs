@@ -1,0 +1,181 @@
+//! A datagram is a header, a message, a MAC on those two, and sometimes a signed sweep.
+//!
+//! The MAC leaves out the sweep, which has a signature of its own and is named in the message.
+//! That spares hashing it again for every agent.
+
+use constant_time_eq::constant_time_eq;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyproof_registry::{AgentId, Bytes, PublicKey, Secret, SecretKey, StoreId};
+
+use crate::MAX_DATAGRAM_BYTES;
+
+/// The first byte of every datagram. A node ignores any other version, and whatever follows the
+/// fields that it knows in a message. So a release may append fields and keep the version.
+pub const VERSION: u8 = 2;
+
+/// The version, the kind, an ID (4 bytes), and the length of the message (2 bytes).
+const HEADER_BYTES: usize = 8;
+
+/// What a datagram has left for a list and a sweep, after the largest of the other fields.
+const ROOM_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - size_of::<Mac>() - 12;
+
+pub type Mac = [u8; 8];
+
+/// Each direction has a kind of its own, so that a datagram cannot be reflected to its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// [`ToAgent`](super::ToAgent), from a relay to the agent with this ID.
+    ToAgent,
+    /// [`FromAgent`](super::FromAgent), from the agent with this ID to a relay.
+    FromAgent,
+    /// [`Down`](super::Down), from the relay with this ID.
+    FromParent,
+    /// [`Down`](super::Down), from the querier with this ID.
+    FromQuerier,
+    /// [`Up`](super::Up), from the relay with this ID.
+    FromChild,
+    /// [`Poll`](super::Poll), broadcast on a segment by the collector with this ID.
+    Poll,
+    /// [`ToCollector`](super::ToCollector), from a host on a segment to the collector with this ID.
+    ToCollector,
+}
+
+/// A datagram that has been split into its parts. Nothing in it has been checked.
+#[derive(Clone, Copy)]
+pub struct Frame<'a> {
+    pub kind: Kind,
+    pub id: u32,
+    pub mac: Mac,
+    /// Empty if the sender knows that the receiver has it.
+    pub sweep: &'a [u8],
+    /// The header and the message.
+    authenticated: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    pub fn parse(datagram: &'a [u8]) -> Option<Self> {
+        let [VERSION, kind, id @ .., high, low] = *datagram.first_chunk::<HEADER_BYTES>()? else {
+            return None;
+        };
+        let end = HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]));
+        let (authenticated, rest) = datagram.split_at_checked(end)?;
+        let (&mac, sweep) = rest.split_first_chunk()?;
+        let (kind, id) = (postcard::from_bytes(&[kind]).ok()?, u32::from_be_bytes(id));
+        (datagram.len() <= MAX_DATAGRAM_BYTES).then_some(Self {
+            kind,
+            id,
+            mac,
+            sweep,
+            authenticated,
+        })
+    }
+
+    /// The message, which nobody has vouched for until [`LinkKey::verifies`] says so.
+    pub fn peek<T: DeserializeOwned>(self) -> Option<T> {
+        postcard::from_bytes(&self.authenticated[HEADER_BYTES..]).ok()
+    }
+}
+
+/// The agent that a datagram is for, where several share a socket.
+pub fn addressee(datagram: &[u8]) -> Option<AgentId> {
+    let frame = Frame::parse(datagram)?;
+    matches!(frame.kind, Kind::ToAgent | Kind::ToCollector).then_some(AgentId(frame.id))
+}
+
+/// Splits `items` into runs that each fit one datagram, beside a sweep of this many bytes.
+pub fn split_to_fit<T: Serialize>(items: &[T], sweep_bytes: usize) -> impl Iterator<Item = &[T]> {
+    let size =
+        |item| postcard::experimental::serialized_size(item).expect("messages always encode");
+    let mut rest = items;
+    std::iter::from_fn(move || {
+        let mut bytes = sweep_bytes;
+        let fitting = rest.iter().take_while(|&item| {
+            bytes += size(item);
+            bytes <= ROOM_BYTES
+        });
+        rest.split_off(..fitting.count().max(1))
+    })
+}
+
+/// The secret of two nodes, or of the agents of one store.
+#[derive(Clone, Copy)]
+pub struct LinkKey(Secret);
+
+impl LinkKey {
+    /// `None` if the other's key is unsound.
+    pub fn between(own: &SecretKey, other: &PublicKey) -> Option<Self> {
+        own.agree(other).map(Self)
+    }
+
+    /// For traffic on a store's LAN. Relays do not have it.
+    pub fn of_store(question_secret: &Secret, store: StoreId) -> Self {
+        let material = [&question_secret.0[..], &store.0.to_be_bytes()].concat();
+        Self(Bytes(blake3::derive_key("tallyproof store LAN key v1", &material)))
+    }
+
+    /// Appends a datagram.
+    pub fn write(
+        &self,
+        to: &mut Vec<u8>,
+        kind: Kind,
+        id: u32,
+        message: &impl Serialize,
+        sweep: &[u8],
+    ) {
+        let start = to.len();
+        let [a, b, c, d] = id.to_be_bytes();
+        to.extend_from_slice(&[VERSION, kind as u8, a, b, c, d, 0, 0]);
+        postcard::to_io(message, &mut *to).expect("messages always encode");
+        let length = (to.len() - start - HEADER_BYTES) as u16;
+        to[start..][HEADER_BYTES - 2..HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
+        let mac = self.mac(&to[start..]);
+        to.extend_from_slice(&mac);
+        to.extend_from_slice(sweep);
+    }
+
+    pub fn verifies(&self, frame: Frame<'_>) -> bool {
+        constant_time_eq(&frame.mac, &self.mac(frame.authenticated))
+    }
+
+    /// The message, if a holder of this key sent it and it is well formed.
+    pub fn open<T: DeserializeOwned>(&self, frame: Frame<'_>) -> Option<T> {
+        self.verifies(frame).then(|| frame.peek())?
+    }
+
+    /// Text that is no datagram must not begin with [`VERSION`].
+    pub(super) fn mac(&self, text: &[u8]) -> Mac {
+        Bytes::truncated(blake3::keyed_hash(&self.0.0, text).as_bytes()).0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: LinkKey = LinkKey(Bytes([1; 32]));
+
+    fn datagram(message: &impl Serialize) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        KEY.write(&mut bytes, Kind::FromAgent, 7, message, b"sweep");
+        bytes
+    }
+
+    #[test]
+    fn a_change_to_any_byte_before_the_sweep_is_noticed() {
+        let bytes = datagram(&300_u32);
+        let open = |bytes: &[u8]| KEY.open::<u32>(Frame::parse(bytes)?);
+        assert_eq!(open(&bytes), Some(300));
+        for at in 0..bytes.len() - b"sweep".len() {
+            let mut changed = bytes.clone();
+            changed[at] ^= 1;
+            assert_eq!(open(&changed), None, "byte {at}");
+        }
+    }
+
+    #[test]
+    fn a_field_that_a_later_release_appends_is_ignored() {
+        let bytes = datagram(&(300_u32, "a new field"));
+        let frame = Frame::parse(&bytes).unwrap();
+        assert_eq!((KEY.open::<u32>(frame), frame.sweep), (Some(300), &b"sweep"[..]));
+    }
+}

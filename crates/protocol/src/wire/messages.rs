@@ -1,0 +1,185 @@
+//! The messages, from the querier down to the agents and back.
+
+use std::borrow::Cow;
+
+use arrayvec::ArrayVec;
+use constant_time_eq::constant_time_eq;
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::{Bytes, PublicKey, RelayId, SecretKey, Signature};
+use tallyproof_sketch::{Digest, Receipt, Report, Token};
+
+use super::{Aggregate, LinkKey, Mac, PartId, Seats, SweepId};
+
+/// This many fill a datagram.
+pub const WITNESSES_PER_REPORT: usize = 12;
+
+/// The relays between a querier and a store, from the top. Replies come back the same way.
+pub type Route = ArrayVec<RelayId, 3>;
+
+/// From a querier or a relay to a relay below it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Down<'a> {
+    Orders { sweep: SweepId, orders: Cow<'a, [Order]> },
+    Announcement(Announcement),
+}
+
+/// What a querier wants the last relay of a route to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    pub route: Route,
+    pub task: Task,
+    /// Under the key of the queriers and that relay, so that the relays above cannot invent work.
+    pub mac: Mac,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Task {
+    /// Counts the sweep's trips from zero.
+    pub trip: u8,
+    pub part: PartId,
+    pub work: Work,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Work {
+    /// Get these seats' receipts. In the first trip they are folded together, and in later ones
+    /// each is returned by itself, so that one bad tag cannot spoil the others twice.
+    Receipts {
+        expected: Seats,
+        /// Switched off or lately silent. They are asked once, and nobody waits for them.
+        absent: Seats,
+        use_lan: bool,
+    },
+    Witnesses(Vec<(u8, WitnessRequest)>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessRequest {
+    /// A bit for each query of the sweep in which the agent is to testify.
+    pub queries: u16,
+    pub token: Token,
+}
+
+/// Tells relays to fetch a version of the registry that sweeps are about to use.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    pub registry_version: u32,
+    pub signature: Signature,
+}
+
+/// From a relay to an agent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToAgent {
+    /// A relay gives all its agents the same moment, so that it wakes once for them all.
+    Welcome { relay: RelayId, next_hello_ms: u32 },
+    /// `attempt` differs from one asking to the next, so that a retry is not taken for a copy.
+    Ask { relay: RelayId, sweep: SweepId, attempt: u8, request: Request },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    Receipt,
+    /// Be the collector for these seats, which are on your segment and in your part.
+    Collect {
+        expected: Seats,
+        absent: Seats,
+    },
+    Witness(WitnessRequest),
+}
+
+/// From a collector to its segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Poll {
+    pub sweep: SweepId,
+    pub part: PartId,
+    pub attempt: u8,
+    pub wanted: Seats,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ToCollector {
+    pub sweep: SweepId,
+    pub seat: u8,
+    pub receipt: Receipt,
+}
+
+/// From an agent to a relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromAgent {
+    /// Opens or refreshes the way through the store's NAT, and says which segment it is on.
+    Hello {
+        keepalive_s: u16,
+        segment: Option<u32>,
+    },
+    Receipt {
+        sweep: SweepId,
+        receipt: Receipt,
+    },
+    Collected {
+        sweep: SweepId,
+        receipts: Aggregate,
+    },
+    Witness {
+        sweep: SweepId,
+        query: u8,
+        seal: Bytes<16>,
+        signature: Signature,
+    },
+}
+
+/// From a relay to the relay or querier above it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Up<'a> {
+    pub sweep: SweepId,
+    pub replies: Cow<'a, [Reply]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    /// From the top down to the relay that made the reply.
+    pub route: Route,
+    pub trip: u8,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Receipts {
+        part: PartId,
+        receipts: Aggregate,
+    },
+    /// The route's last relay has verified these witnesses, and signed that it did.
+    Witnesses {
+        query: u8,
+        report: Report,
+    },
+}
+
+impl Order {
+    pub fn new(key: &LinkKey, sweep: &Digest, route: Route, task: Task) -> Self {
+        Self { mac: order_mac(key, sweep, &route, &task), route, task }
+    }
+
+    pub fn is_authentic(&self, key: &LinkKey, sweep: &Digest) -> bool {
+        constant_time_eq(&self.mac, &order_mac(key, sweep, &self.route, &self.task))
+    }
+}
+
+fn order_mac(key: &LinkKey, sweep: &Digest, route: &Route, task: &Task) -> Mac {
+    let text = postcard::to_extend(&(b'o', sweep, route, task), Vec::with_capacity(128));
+    key.mac(&text.expect("messages always encode"))
+}
+
+impl Announcement {
+    pub fn new(fleet: &SecretKey, registry_version: u32) -> Self {
+        Self { registry_version, signature: fleet.sign(&Self::signed_bytes(registry_version)) }
+    }
+
+    pub fn is_by(&self, fleet: &PublicKey) -> bool {
+        fleet.verify(&Self::signed_bytes(self.registry_version), &self.signature)
+    }
+
+    fn signed_bytes(registry_version: u32) -> Vec<u8> {
+        [b"tallyproof announcement v2".as_slice(), &registry_version.to_be_bytes()].concat()
+    }
+}

@@ -1,0 +1,168 @@
+use std::ops::{BitAnd, BitOr, BitOrAssign, Sub, SubAssign};
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::StoreId;
+
+const BITMAP_BYTES: usize = 32;
+
+/// Up to 256 of a store's seats, which are asked and reported together. A seat is an agent's
+/// position in its store, and is the same in every version of the registry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartId {
+    pub store: StoreId,
+    pub number: u32,
+}
+
+impl PartId {
+    /// The part that a store's seat is in, and its position there.
+    pub fn of(store: StoreId, seat: u32) -> (Self, u8) {
+        (Self { store, number: seat >> u8::BITS }, seat as u8)
+    }
+}
+
+/// A set of the seats in one part.
+///
+/// On the wire it is the seats at which membership changes, or a bitmap if that is no longer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "ArrayVec<u8, BITMAP_BYTES>", into = "ArrayVec<u8, BITMAP_BYTES>")]
+pub struct Seats([u64; 4]);
+
+impl Seats {
+    pub fn only(seat: u8) -> Self {
+        [seat].into_iter().collect()
+    }
+
+    pub fn insert(&mut self, seat: u8) {
+        self.0[usize::from(seat / 64)] |= 1 << (seat % 64);
+    }
+
+    pub fn contains(self, seat: u8) -> bool {
+        (self.0[usize::from(seat / 64)] >> (seat % 64)) & 1 == 1
+    }
+
+    pub fn len(self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    pub fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+
+    /// How many of these seats come before `seat`.
+    pub fn position(self, seat: u8) -> usize {
+        (self - Self::starting_at(seat)).len()
+    }
+
+    /// In order.
+    pub fn iter(mut self) -> impl Iterator<Item = u8> {
+        std::iter::from_fn(move || {
+            let (at, word) = self.0.iter_mut().enumerate().find(|(_, word)| **word != 0)?;
+            let seat = 64 * at as u8 + word.trailing_zeros() as u8;
+            *word &= *word - 1;
+            Some(seat)
+        })
+    }
+
+    fn starting_at(seat: u8) -> Self {
+        Self(
+            [0, 64, 128, 192]
+                .map(|first| u64::MAX.unbounded_shl(seat.saturating_sub(first).into())),
+        )
+    }
+
+    fn combine(self, other: Self, how: impl Fn(u64, u64) -> u64) -> Self {
+        Self(std::array::from_fn(|at| how(self.0[at], other.0[at])))
+    }
+}
+
+impl BitOr for Seats {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        self.combine(other, |a, b| a | b)
+    }
+}
+
+impl BitAnd for Seats {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        self.combine(other, |a, b| a & b)
+    }
+}
+
+impl Sub for Seats {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.combine(other, |a, b| a & !b)
+    }
+}
+
+impl BitOrAssign for Seats {
+    fn bitor_assign(&mut self, other: Self) {
+        *self = *self | other;
+    }
+}
+
+impl SubAssign for Seats {
+    fn sub_assign(&mut self, other: Self) {
+        *self = *self - other;
+    }
+}
+
+impl FromIterator<u8> for Seats {
+    fn from_iter<I: IntoIterator<Item = u8>>(seats: I) -> Self {
+        let mut all = Self::default();
+        seats.into_iter().for_each(|seat| all.insert(seat));
+        all
+    }
+}
+
+impl From<Seats> for ArrayVec<u8, BITMAP_BYTES> {
+    fn from(Seats(words): Seats) -> Self {
+        let carry = |at: usize| at.checked_sub(1).map_or(0, |before| words[before] >> 63);
+        let changes = Seats(std::array::from_fn(|at| words[at] ^ (words[at] << 1 | carry(at))));
+        match changes.len() {
+            ..BITMAP_BYTES => changes.iter().collect(),
+            _ => words.into_iter().flat_map(u64::to_le_bytes).collect(),
+        }
+    }
+}
+
+impl From<ArrayVec<u8, BITMAP_BYTES>> for Seats {
+    fn from(bytes: ArrayVec<u8, BITMAP_BYTES>) -> Self {
+        if let Ok(words) = <[[u8; 8]; 4]>::try_from(bytes.as_chunks().0) {
+            return Self(words.map(u64::from_le_bytes));
+        }
+        let flip = |seats: Self, change| seats.combine(Self::starting_at(change), |a, b| a ^ b);
+        bytes.into_iter().fold(Self::default(), flip)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn any_set_survives_the_wire(members in prop::collection::btree_set(any::<u8>(), 0..200)) {
+            let seats: Seats = members.iter().copied().collect();
+            prop_assert!(seats.iter().eq(members.iter().copied()));
+            prop_assert!(seats.iter().enumerate().all(|(at, seat)| seats.position(seat) == at));
+            for set in [seats, Seats::starting_at(0) - seats] {
+                let bytes = postcard::to_stdvec(&set).unwrap();
+                prop_assert_eq!(postcard::from_bytes(&bytes), Ok(set));
+            }
+        }
+    }
+
+    #[test]
+    fn a_store_with_one_host_missing_takes_five_bytes() {
+        let seats: Seats = (0..190).filter(|&seat| seat != 70).collect();
+        assert_eq!(postcard::to_stdvec(&seats).unwrap(), [4, 0, 70, 71, 190]);
+    }
+}

@@ -1,0 +1,155 @@
+//! The checks that every version of evidence must pass.
+
+use std::collections::HashSet;
+
+use serde::{Serialize, de::DeserializeOwned};
+use sha2::{Digest as _, Sha256};
+use tallyproof_registry::{AgentEntry, AgentId, Registry, Signature};
+
+use crate::{
+    Answer, Cutoff, Digest, Opening, Proof, Query, QueryId, Rank, RankKey, Status, Testimony,
+    Witness, query::digest_of,
+};
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum Rejection {
+    #[error("not an evidence file ({0}); fetch it again from /v1/queries/ID/evidence")]
+    Malformed(String),
+    #[error("the evidence needs registry version {needed}, not {given}; fetch /v1/fleet again")]
+    OldRegistry { needed: u32, given: u32 },
+    #[error("the query in the evidence does not have its ID and registry version")]
+    WrongQuery,
+    #[error("{0} was not registered under that agent number when the question was asked")]
+    UnknownHost(String),
+    #[error("{0} is listed twice")]
+    Repeated(String),
+    #[error("{0} ranks above the cutoff, so it is not part of the sample")]
+    AboveCutoff(String),
+    #[error("{0} did not sign this verdict on this question and query")]
+    InvalidWitness(String),
+    #[error("proof {0} does not show that its relay signed an invalid witness")]
+    InvalidProof(usize),
+    #[error("the hosts that were heard, unheard and switched off do not add up to the fleet")]
+    WrongCoverage,
+    #[error("the witnesses give a count of {0:?} and the status {1:?}, not what the evidence says")]
+    WrongResult(Option<u64>, Status),
+    #[error("the querier's signature is wrong: the evidence was altered, or is another fleet's")]
+    BadSignature,
+}
+
+impl From<serde_json::Error> for Rejection {
+    fn from(error: serde_json::Error) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}
+
+/// Checks what evidence lists against the registry, for one query.
+pub struct Checker<'a> {
+    registry: &'a Registry,
+    version: u32,
+    digest: Digest,
+    expression: &'a str,
+    seen: HashSet<AgentId>,
+}
+
+impl<'a> Checker<'a> {
+    pub fn new(
+        registry: &'a Registry,
+        id: QueryId,
+        version: u32,
+        query: &[u8],
+        expression: &'a str,
+    ) -> Result<Self, Rejection> {
+        if version > registry.version {
+            return Err(Rejection::OldRegistry { needed: version, given: registry.version });
+        }
+        let parsed = postcard::from_bytes::<Query>(query);
+        if !parsed.is_ok_and(|query| query.id == id && query.registry_version == version) {
+            return Err(Rejection::WrongQuery);
+        }
+        Ok(Self { registry, version, digest: digest_of(query), expression, seen: HashSet::new() })
+    }
+
+    pub fn member(&self, agent: AgentId) -> Result<&'a AgentEntry, Rejection> {
+        (self.registry.agents.get(agent.index()).filter(|entry| entry.counts_in(self.version)))
+            .ok_or_else(|| Rejection::UnknownHost(format!("the host of agent {}", agent.0)))
+    }
+
+    pub fn listed_once(&mut self, agent: AgentId) -> Result<&'a AgentEntry, Rejection> {
+        let entry = self.member(agent)?;
+        self.seen
+            .insert(agent)
+            .then_some(entry)
+            .ok_or_else(|| Rejection::Repeated(entry.host.clone()))
+    }
+
+    pub fn named_once(&mut self, agent: AgentId, host: &str) -> Result<&'a AgentEntry, Rejection> {
+        match self.member(agent) {
+            Ok(entry) if entry.host == host => self.listed_once(agent),
+            _ => Err(Rejection::UnknownHost(host.into())),
+        }
+    }
+
+    pub fn in_sample(
+        &self,
+        agent: AgentId,
+        key: &RankKey,
+        cutoff: Cutoff,
+    ) -> Result<(), Rejection> {
+        match cutoff.covers(Rank::of(key, agent)) {
+            true => Ok(()),
+            false => Err(Rejection::AboveCutoff(self.member(agent)?.host.clone())),
+        }
+    }
+
+    pub fn witness(&mut self, testimony: &Testimony) -> Result<(), Rejection> {
+        let &Testimony { ref host, agent, verdict, salt, signature } = testimony;
+        let key = self.named_once(agent, host)?.key;
+        let seal = Opening { salt, verdict }.seal(self.expression);
+        let checked = Witness { agent, seal, signature }.check(&self.digest, &key);
+        checked.map(drop).ok_or_else(|| Rejection::InvalidWitness(host.clone()))
+    }
+
+    pub fn proofs(&self, proofs: &[Proof]) -> Result<(), Rejection> {
+        let invalid = proofs.iter().position(|proof| !proof.holds(self.registry));
+        invalid.map_or(Ok(()), |position| Err(Rejection::InvalidProof(position)))
+    }
+}
+
+/// A field that the signature would not cover is refused, lest a reader take it for verified.
+pub fn parse_strictly<T: Serialize + DeserializeOwned>(json: &[u8]) -> Result<T, Rejection> {
+    let evidence: T = serde_json::from_slice(json)?;
+    if serde_json::to_value(&evidence)? != serde_json::from_slice::<serde_json::Value>(json)? {
+        return Err(Rejection::Malformed("a field was added, removed or respelled".into()));
+    }
+    Ok(evidence)
+}
+
+/// Evidence has no fractions and only ASCII keys, so this hashes its canonical JSON (RFC 8785).
+pub fn signed_bytes(evidence: &impl Serialize) -> Vec<u8> {
+    let mut value = serde_json::to_value(evidence).expect("evidence always encodes");
+    value.as_object_mut().expect("evidence is an object").remove("signature");
+    value.sort_all_objects();
+    [b"tallyproof evidence v1".as_slice(), &Sha256::digest(value.to_string())].concat()
+}
+
+pub fn querier_signed(
+    registry: &Registry,
+    evidence: &impl Serialize,
+    signature: &Signature,
+) -> Result<(), Rejection> {
+    let is_valid = registry.fleet_key.verify(&signed_bytes(evidence), signature);
+    is_valid.then_some(()).ok_or(Rejection::BadSignature)
+}
+
+/// The recomputed answer, if it has the count and status that the evidence claims.
+pub fn same_result(
+    answer: Answer,
+    count: Option<u64>,
+    status: Status,
+) -> Result<Answer, Rejection> {
+    match (answer.count, answer.status) == (count, status) {
+        true => Ok(answer),
+        false => Err(Rejection::WrongResult(answer.count, answer.status)),
+    }
+}

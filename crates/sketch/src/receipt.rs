@@ -1,0 +1,139 @@
+//! What every agent returns when it is asked: its verdicts, encrypted and then authenticated under
+//! a key that only it and the queriers have. All receipts look alike to a relay.
+//!
+//! The tags of different agents can be XORed into one, which the querier checks by recomputing them
+//! all (Katz and Lindell, "Aggregate message authentication codes", CT-RSA 2008).
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher24;
+use tallyproof_registry::{AgentId, Bytes, Secret};
+
+use crate::{Digest, Verdict};
+
+/// One host's verdicts on the queries of a sweep, two bits each, the first query lowest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Verdicts(u32);
+
+impl Verdicts {
+    pub const MAX_QUERIES: usize = 16;
+
+    /// The spare fourth value, which only a hostile agent sends, counts as an error.
+    pub fn get(self, query: usize) -> Verdict {
+        match (self.0 >> (2 * query)) & 3 {
+            0 => Verdict::NoMatch,
+            1 => Verdict::Match,
+            _ => Verdict::Error,
+        }
+    }
+
+    /// Whether every verdict is `NoMatch`, as it is on most hosts.
+    pub fn is_all_no_match(self) -> bool {
+        self.0 == 0
+    }
+}
+
+impl FromIterator<Verdict> for Verdicts {
+    fn from_iter<I: IntoIterator<Item = Verdict>>(verdicts: I) -> Self {
+        let shifts = (0..Self::MAX_QUERIES).map(|query| 2 * query);
+        Self(shifts.zip(verdicts).map(|(shift, verdict)| (verdict as u32) << shift).sum())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub ciphertext: u32,
+    #[serde(with = "postcard::fixint::be")]
+    pub tag: u64,
+}
+
+/// Shows an agent that a querier, and not just a relay, wants its witness.
+pub type Token = Bytes<8>;
+
+/// A SipHash-2-4 key that one agent shares with the queriers.
+#[derive(Clone, Copy)]
+pub struct ReceiptKey([u8; 16]);
+
+/// Keeps the three uses of the key apart.
+enum Purpose {
+    Keystream,
+    Tag,
+    Token,
+}
+
+impl ReceiptKey {
+    pub fn new(agent_secret: &Secret) -> Self {
+        Self(Bytes::truncated(blake3::keyed_hash(&agent_secret.0, b"receipt").as_bytes()).0)
+    }
+
+    /// An agent must never seal two different `verdicts` for one sweep: they would share a keystream.
+    pub fn seal(&self, sweep: &Digest, agent: AgentId, queries: u8, verdicts: Verdicts) -> Receipt {
+        let ciphertext = self.apply_keystream(sweep, agent, queries, verdicts.0);
+        Receipt { ciphertext, tag: self.tag(sweep, agent, ciphertext) }
+    }
+
+    pub fn tag(&self, sweep: &Digest, agent: AgentId, ciphertext: u32) -> u64 {
+        self.hash(sweep, agent, Purpose::Tag, ciphertext)
+    }
+
+    /// Check the tag first.
+    pub fn decrypt(&self, sweep: &Digest, agent: AgentId, queries: u8, text: u32) -> Verdicts {
+        Verdicts(self.apply_keystream(sweep, agent, queries, text))
+    }
+
+    /// `queries` has a bit for each query of the sweep in which the agent is to testify.
+    pub fn token(&self, sweep: &Digest, agent: AgentId, queries: u16) -> Token {
+        Bytes(self.hash(sweep, agent, Purpose::Token, queries.into()).to_be_bytes())
+    }
+
+    fn apply_keystream(&self, sweep: &Digest, agent: AgentId, queries: u8, text: u32) -> u32 {
+        let used_bits = !u32::MAX.unbounded_shl(2 * u32::from(queries));
+        (text ^ self.hash(sweep, agent, Purpose::Keystream, 0) as u32) & used_bits
+    }
+
+    fn hash(&self, sweep: &Digest, agent: AgentId, purpose: Purpose, value: u32) -> u64 {
+        let mut input = [purpose as u8; 41];
+        input[..32].copy_from_slice(&sweep.0);
+        input[32..36].copy_from_slice(&agent.0.to_be_bytes());
+        input[36..40].copy_from_slice(&value.to_be_bytes());
+        SipHasher24::new_with_key(&self.0).hash(&input)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const AGENT: AgentId = AgentId(9);
+
+    fn key() -> ReceiptKey {
+        ReceiptKey::new(&Bytes([1; 32]))
+    }
+
+    #[test]
+    fn a_full_sweep_of_verdicts_comes_back_whole() {
+        let all = [Verdict::Match, Verdict::Error, Verdict::NoMatch].into_iter().cycle().take(16);
+        let receipt = key().seal(&Bytes([2; 32]), AGENT, 16, all.clone().collect());
+        let opened = key().decrypt(&Bytes([2; 32]), AGENT, 16, receipt.ciphertext);
+        assert!((0..16).map(|query| opened.get(query)).eq(all));
+    }
+
+    #[test]
+    fn the_tag_covers_the_sweep_the_agent_and_the_ciphertext() {
+        let (sweep, other) = (Bytes([2; 32]), Bytes([3; 32]));
+        let Receipt { ciphertext, tag } = key().seal(&sweep, AGENT, 1, Verdicts::default());
+        assert_eq!(key().tag(&sweep, AGENT, ciphertext), tag);
+        assert_ne!(key().tag(&other, AGENT, ciphertext), tag);
+        assert_ne!(key().tag(&sweep, AgentId(10), ciphertext), tag);
+        assert_ne!(key().tag(&sweep, AGENT, ciphertext ^ 1), tag);
+    }
+
+    #[test]
+    fn one_verdict_gives_every_ciphertext_about_equally_often() {
+        let mut seen = [0; 4];
+        for sweep in 0..=255 {
+            let receipt = key().seal(&Bytes([sweep; 32]), AGENT, 1, Verdicts::default());
+            seen[receipt.ciphertext as usize] += 1;
+        }
+        assert!(seen.iter().all(|times| (40..90).contains(times)), "{seen:?}");
+    }
+}
