@@ -63,7 +63,11 @@ pub(super) fn run(
             crowd.obey(order)?;
             supervisor.confirm(&crowd.receipt(&link))?;
         }
-        churn.advance(unix_ms(), |agent, away| crowd.seats[agent - crowd.first_id].away = away);
+        churn.advance(unix_ms(), |agent, away| {
+            // Some host has always just come back, and readiness must not wait for it to link.
+            let seat = &mut crowd.seats[agent - crowd.first_id];
+            (seat.away, seat.excused) = (away, seat.excused || away);
+        });
         let now = clock.now();
         link.deliver(|from, datagram| crowd.receive(now, from, datagram));
         lan.deliver(|seat, from, datagram| crowd.receive_from_lan(now, seat, from, datagram))?;
@@ -233,7 +237,7 @@ impl Crowd {
         let stores = self.seats.chunk_by(|a, b| a.store == b.store);
         let bytes = |seats: &[Seat]| (seats[0].store, seats.iter().map(|seat| seat.bytes).sum());
         let since_mark = self.seats.iter().map(|seat| seat.bytes - seat.bytes_at_mark);
-        let is_linked = |seat: &&Seat| seat.excused || seat.away || seat.agent.shipped.is_linked();
+        let is_linked = |seat: &&Seat| seat.excused || seat.agent.shipped.is_linked();
         Receipt {
             linked_agents: self.seats.iter().filter(is_linked).count(),
             store_bytes: stores.map(bytes).collect(),

@@ -115,9 +115,14 @@ impl Agent {
         }
     }
 
-    /// Whether all its relays answer, and sweeps are reaching it.
+    /// Whether no sweep has reached it for longer than the queriers ever leave between two.
+    pub fn is_idle(&self) -> bool {
+        self.is_idle
+    }
+
+    /// Whether all its relays answer.
     pub fn is_linked(&self) -> bool {
-        !self.is_idle && !self.uplinks.is_empty() && self.uplinks.iter().all(Uplink::is_up)
+        !self.uplinks.is_empty() && self.uplinks.iter().all(Uplink::is_up)
     }
 
     /// Which sweeps it has evaluated. Keep this across a restart, or a relay could have it give a
