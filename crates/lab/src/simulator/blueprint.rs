@@ -10,13 +10,18 @@ use tallyproof_registry::{
     AgentId, QuerierEntry, QuerierId, Registry, RelayId, SecretKey, Settings, StoreId,
 };
 
-use crate::{Seed, Weather, larkspur};
+use crate::{Seed, Weather, larkspur, node::Segments};
+
+const REGIONS: [&str; 3] = ["west", "central", "east"];
 
 /// A fleet to simulate. Each host has one fact, `lot`, and no two hosts start with the same, so a
-/// range of lots is a question with any count that we like.
+/// range of lots is a question with any count that we like. Agent `n` is host `h{n}`.
 pub struct Blueprint {
     pub seed: Seed,
     pub weather: Weather,
+    pub segments: Segments,
+    /// How many times a day each host vanishes for ten minutes.
+    pub churn: f64,
     pub registry: Arc<Registry>,
     pub fleet_key: SecretKey,
     pub lots: Vec<u32>,
@@ -74,12 +79,15 @@ impl Blueprint {
         let agents = (0..stores.len() as u32).into_par_iter();
         let keys: Vec<_> = agents.map(|agent| key(NodeId::Agent(AgentId(agent)))).collect();
         for (at, (&store, key)) in stores.iter().zip(keys).enumerate() {
-            registry.add_agent(format!("h{at}"), String::new(), store, key);
+            let region = REGIONS[store.index() % REGIONS.len()];
+            registry.add_agent(format!("h{at}"), region.into(), store, key);
         }
         registry.lay_paths();
         Self {
             seed,
             weather,
+            segments: Segments::default(),
+            churn: 0.0,
             fleet_key: key_of(seed, NodeId::Querier(QuerierId(0))),
             registry: Arc::new(registry),
             lots: deal_lots(stores.len(), seed),
@@ -92,6 +100,22 @@ impl Blueprint {
 
     pub fn agent_named(&self, host: &str) -> Option<AgentId> {
         host.strip_prefix('h')?.parse().ok().map(AgentId)
+    }
+
+    /// The labels and facts of an agent that has this lot.
+    pub(super) fn host(&self, agent: AgentId, lot: u32) -> Arc<Host> {
+        let entry = &self.registry.agents[agent.index()];
+        let store = &self.registry.stores[entry.store.index()].name;
+        let facts = [("lot".into(), lot.into())].into_iter().collect();
+        Arc::new(Host::new(&entry.host, store, &entry.region, facts))
+    }
+
+    pub fn agents_in(&self, store: StoreId) -> impl Iterator<Item = AgentId> {
+        self.registry.members().filter(move |(_, it)| it.store == store).map(|(id, _)| id)
+    }
+
+    pub fn queriers(&self) -> impl Iterator<Item = QuerierId> + use<> {
+        (0..self.registry.queriers.len() as u8).map(QuerierId)
     }
 
     /// The queriers and relays, which come first among the positions.
@@ -109,8 +133,8 @@ impl Blueprint {
 
     /// In order of position.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        let Registry { queriers, relays, agents, .. } = &*self.registry;
-        ((0..queriers.len() as u8).map(QuerierId).map(NodeId::Querier))
+        let Registry { relays, agents, .. } = &*self.registry;
+        (self.queriers().map(NodeId::Querier))
             .chain((0..relays.len() as u32).map(RelayId).map(NodeId::Relay))
             .chain((0..agents.len() as u32).map(AgentId).map(NodeId::Agent))
     }
@@ -120,10 +144,6 @@ pub fn deal_lots(agents: usize, seed: Seed) -> Vec<u32> {
     let mut lots: Vec<_> = (0..agents as u32).collect();
     lots.shuffle(&mut seed.rng("lots", 0));
     lots
-}
-
-pub(super) fn host(lot: u32) -> Arc<Host> {
-    Arc::new(Host::new("", "", "", [("lot".into(), lot.into())].into_iter().collect()))
 }
 
 /// A node's address spells out its position.

@@ -3,6 +3,8 @@
 mod blueprint;
 mod body;
 mod change;
+mod lan;
+mod ledger;
 mod post;
 mod question;
 mod scenario;
@@ -19,7 +21,7 @@ pub(crate) use self::{
     change::Change,
     question::Lots,
     shard::Cost,
-    world::{BUDGET, World},
+    world::{BUDGET, Reply, World},
 };
 use crate::Seed;
 

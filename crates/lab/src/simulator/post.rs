@@ -8,8 +8,11 @@ use std::{
 
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
 use siphasher::sip::SipHasher13;
+use tallyproof_protocol::Datagram;
 
 use crate::Weather;
+
+const LAN_DELAY_MS: u64 = 1;
 
 /// One shard's end of every link.
 pub struct Post {
@@ -41,6 +44,11 @@ pub struct Letter {
 }
 
 impl Letter {
+    fn new(from: usize, to: usize, start: usize, bytes: &[u8]) -> Self {
+        let (start, end) = (start as u32, (start + bytes.len()) as u32);
+        Self { from: from as u32, to: to as u32, start, end }
+    }
+
     pub fn bytes<'a>(&self, parcel: &'a [u8]) -> &'a [u8] {
         &parcel[self.start as usize..self.end as usize]
     }
@@ -52,28 +60,40 @@ impl Post {
         Self { weather, rng, outgoing, incoming: BTreeMap::new() }
     }
 
-    pub fn send(&mut self, now_ms: u64, from: usize, to: usize, bytes: &[u8], copies: u8) {
-        let Weather { mut loss, duplicate, delay_ms, jitter_ms, burst_ms, .. } = self.weather;
+    /// Over a wide-area link, to a node in `shard`.
+    pub fn send(&mut self, now_ms: u64, from: usize, to: usize, shard: usize, sent: Datagram<'_>) {
+        let Weather { delay_ms, jitter_ms, .. } = self.weather;
+        let arrivals = self.arrivals(now_ms, from, to, sent.copies);
+        let parcel = &mut self.outgoing[shard];
+        let letter = Letter::new(from, to, parcel.bytes.len(), sent.bytes);
+        for _ in 0..arrivals {
+            let delay_ms = delay_ms + self.rng.random_range(0..=jitter_ms);
+            parcel.letters.push((now_ms + u64::from(delay_ms), letter));
+        }
+        if arrivals > 0 {
+            parcel.bytes.extend_from_slice(sent.bytes);
+        }
+    }
+
+    /// To hosts of this shard, each of which has its own draw of loss.
+    pub fn send_on_lan(&mut self, now_ms: u64, from: usize, to: &[usize], sent: Datagram<'_>) {
+        let bytes = Rc::new(sent.bytes.to_vec());
+        for &to in to {
+            let arrivals = self.arrivals(now_ms, from, to, sent.copies);
+            let arrival = (Rc::clone(&bytes), Letter::new(from, to, 0, sent.bytes));
+            let due = self.incoming.entry(now_ms + LAN_DELAY_MS).or_default();
+            due.extend(std::iter::repeat_n(arrival, arrivals));
+        }
+    }
+
+    /// How many times a datagram arrives, if this many copies are sent.
+    fn arrivals(&mut self, now_ms: u64, from: usize, to: usize, copies: u8) -> usize {
+        let Weather { mut loss, duplicate, burst_ms, .. } = self.weather;
         if burst_ms > 0 {
             loss = if is_out(self.weather, now_ms, from, to) { 1.0 } else { 0.0 };
         }
-        let shard = to % self.outgoing.len();
-        let parcel = &mut self.outgoing[shard];
-        let (start, before) = (parcel.bytes.len() as u32, parcel.letters.len());
-        let letter =
-            Letter { from: from as u32, to: to as u32, start, end: start + bytes.len() as u32 };
-        for _ in 0..copies {
-            if self.rng.random_bool(loss) {
-                continue;
-            }
-            for _ in 0..1 + u8::from(self.rng.random_bool(duplicate)) {
-                let delay_ms = delay_ms + self.rng.random_range(0..=jitter_ms);
-                parcel.letters.push((now_ms + u64::from(delay_ms), letter));
-            }
-        }
-        if parcel.letters.len() > before {
-            parcel.bytes.extend_from_slice(bytes);
-        }
+        let kept = (0..copies).filter(|_| !self.rng.random_bool(loss)).count();
+        kept + (0..kept).filter(|_| self.rng.random_bool(duplicate)).count()
     }
 
     pub fn collect(&mut self) -> Vec<Parcel> {

@@ -13,6 +13,16 @@ impl Lots {
         let first = rng.random_range(0..=agents as u32 - count);
         Self(first..first + count)
     }
+
+    /// The same question in other words for each `number`. Number 0 is how it is displayed.
+    pub fn worded(&self, number: usize) -> String {
+        let Range { start, end } = self.0;
+        match number {
+            0 => self.to_string(),
+            1 => format!("!(lot < {start} || lot >= {end})"),
+            _ => format!("lot + {number} >= {start} + {number} && {end} > lot"),
+        }
+    }
 }
 
 impl fmt::Display for Lots {

@@ -1,17 +1,18 @@
 //! One chosen fleet, of any size: how long its answers take, and what they cost.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use rand::seq::IteratorRandom;
-use tallyproof_registry::QuerierId;
+use tallyproof_registry::{AgentId, QuerierId};
 use tallyproof_sketch::Status;
 
-use super::{BUDGET, Blueprint, Change, Cost, Lots, NodeId, World};
+use super::{BUDGET, Blueprint, Change, Cost, Lots, NodeId, Reply, World};
 use crate::{
     Seed, Weather,
     hostile::{DEFAULT_FLOOD_MBIT_S, Mode},
+    node::Segments,
     options::share,
 };
 
@@ -19,9 +20,9 @@ use crate::{
 const SETTLE: Duration = Duration::from_millis(500);
 
 const HEADING: &str = "\
-| Agents | Relays | Matches | Verified | Within 15% | Exactly right | Witnesses | Wait p50, most (ms) \
-| Querier: datagrams in, checks, ms | Busiest relay: datagrams in, out, checks, ms |\n\
-|---|---|---|---|---|---|---|---|---|---|";
+| Agents | Relays | Layers | Matches | Verified | Within 15% | Exactly right | Wait: p50, most (ms) \
+| Querier: kB in, out, checks, CPU ms | Busiest top relay: the same | Busiest other relay: the same |\n\
+|---|---|---|---|---|---|---|---|---|---|---|";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "One chosen fleet, instead of seeds")]
@@ -45,6 +46,18 @@ pub struct Scenario {
     /// Lose that share in outages of this length, instead of one by one
     #[arg(long, value_name = "MS", default_value_t = 0)]
     burst_ms: u32,
+    /// The share of hosts that are on no LAN segment
+    #[arg(long, value_name = "SHARE", default_value_t = Segments::default().direct, value_parser = share)]
+    direct: f64,
+    /// How many times a day each host vanishes for ten minutes, without notice
+    #[arg(long, value_name = "N", default_value_t = 0.0)]
+    churn: f64,
+    /// The share of hosts that are switched off, with notice
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
+    switch_off: f64,
+    /// The share of hosts that may be unheard [default: that of a new fleet]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    tolerance: Option<f64>,
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     kill_relays: f64,
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
@@ -62,18 +75,20 @@ impl Scenario {
         for agents in self.agents.iter().map(|&agents| agents as usize) {
             let relays = self.relays.map(usize::from);
             let plan = Blueprint::larkspur(agents, relays, self.paths, weather, seed);
-            World::run(&plan, threads, |world| {
-                self.sabotage(world);
+            let segments = Segments { direct: self.direct, ..plan.segments };
+            World::run(&Blueprint { segments, churn: self.churn, ..plan }, threads, |world| {
+                let off = self.sabotage(world);
                 self.matches.iter().try_for_each(|&matches| {
                     let count = if matches < 1.0 { matches * agents as f64 } else { matches };
-                    self.measure(world, (count as usize).min(agents))
+                    self.measure(world, (count as usize).min(agents), &off)
                 })
             })?;
         }
         Ok(())
     }
 
-    fn sabotage(&self, world: &mut World<'_>) {
+    /// Returns the hosts that it has switched off.
+    fn sabotage(&self, world: &mut World<'_>) -> BTreeSet<AgentId> {
         let (plan, mut rng) = (world.plan, world.plan.seed.rng("sabotage", 0));
         let mut some = |share: f64| {
             let relays = plan.registry.serving().map(|(id, _)| NodeId::Relay(id));
@@ -83,59 +98,73 @@ impl Scenario {
         for (relay, &mode) in some(self.corrupt_relays).into_iter().zip(self.modes.iter().cycle()) {
             world.change(&[relay], Change::Corrupt { mode, flood_mbit_s: DEFAULT_FLOOD_MBIT_S });
         }
+        self.tolerance.into_iter().for_each(|share| world.set_tolerance(share));
+        let agents = plan.registry.members().map(|(id, _)| id);
+        let off = agents.sample(&mut rng, (self.switch_off * plan.lots.len() as f64) as usize);
+        world.change(&Vec::from_iter(off.iter().copied().map(NodeId::Agent)), Change::SwitchOff);
+        off.into_iter().collect()
     }
 
-    fn measure(&self, world: &mut World<'_>, count: usize) -> Result<()> {
+    /// An answer is judged against the matches that are running.
+    fn measure(&self, world: &mut World<'_>, count: usize, off: &BTreeSet<AgentId>) -> Result<()> {
         let (registry, mut rng) = (&world.plan.registry, world.plan.seed.rng("questions", count));
         let (mut waits, mut costs) = (Vec::new(), Vec::new());
-        let (mut verified, mut close, mut right, mut witnesses) = (0, 0, 0, 0);
+        let (mut verified, mut close, mut right) = (0, 0, 0);
         for _ in 0..self.questions {
-            let question = Lots::draw(count, registry.agents.len(), &mut rng).to_string();
+            let question = Lots::draw(count, registry.agents.len(), &mut rng);
+            let absent =
+                world.away.union(off).filter(|it| question.0.contains(&world.lots[it.index()]));
+            let truth = (count - absent.count()) as u64;
             world.take_costs();
             let asked_at = world.now();
-            world.ask(QuerierId(0), &question).context("the querier refused")?;
+            world.ask(QuerierId(0), &question.to_string()).context("the querier has no room")?;
             while world.replies.is_empty() {
                 ensure!(world.now() - asked_at <= BUDGET + SETTLE, "a question has no answer");
                 world.wait(Duration::from_millis(20));
             }
             world.wait(SETTLE);
-            let (at, answer, _) = world.replies.remove(0);
+            let Reply { at, answered, busy, .. } = world.replies.remove(0);
+            let answer = answered.map(|(answer, _)| answer).unwrap_or_default();
             verified += u32::from(answer.status == Status::Verified);
-            right += u32::from(answer.count == Some(count as u64));
-            close += u32::from(
-                answer.count.is_some_and(|n| n.abs_diff(count as u64) * 100 <= 15 * count as u64),
-            );
-            witnesses = answer.witnesses.max(witnesses);
+            right += u32::from(answer.count == Some(truth));
+            close += u32::from(answer.count.is_some_and(|n| n.abs_diff(truth) * 100 <= 15 * truth));
             waits.push((at - asked_at).as_millis() as u64);
-            costs.push(world.take_costs());
+            costs.push_mut(world.take_costs())[0].busy += busy;
         }
 
-        // Medians, since now and then a store check runs beside a question.
-        let typical = |nodes: std::ops::Range<usize>, figure: fn(&Cost) -> u64| {
-            let most =
-                |costs: &Vec<Cost>| costs[nodes.clone()].iter().map(figure).max().unwrap_or(0);
-            median(costs.iter().map(most).collect())
-        };
-        let querier = |figure| typical(0..1, figure);
-        let relay = |figure| typical(registry.queriers.len()..world.plan.servers(), figure);
-        let busy_ms = |cost: &Cost| cost.busy.as_millis() as u64;
+        let [top, other] = [true, false].map(|is_top| {
+            let relays = registry.serving().filter(|(_, it)| it.parents.is_empty() == is_top);
+            let positions: Vec<_> =
+                relays.map(|(id, _)| world.plan.position(NodeId::Relay(id))).collect();
+            busiest(&costs, &positions)
+        });
         println!(
-            "| {} | {} | {count} | {verified}/{asked} | {close}/{asked} | {right}/{asked} | {witnesses} | {}, {} | {}, {}, {} | {}, {}, {}, {} |",
+            "| {} | {} | {} | {count} | {verified}/{asked} | {close}/{asked} | {right}/{asked} | {}, {} | {} | {top} | {other} |",
             registry.agents.len(),
             registry.relays.len(),
+            registry.serving().map(|(_, it)| it.layer + 1).max().unwrap_or(0),
             median(waits.clone()),
             waits.iter().max().unwrap_or(&0),
-            querier(|cost| cost.received),
-            querier(|cost| cost.signature_checks),
-            querier(busy_ms),
-            relay(|cost| cost.received),
-            relay(|cost| cost.sent),
-            relay(|cost| cost.signature_checks),
-            relay(busy_ms),
+            busiest(&costs, &[0]),
             asked = self.questions,
         );
         Ok(())
     }
+}
+
+/// For each figure, the median over the questions of the most that any of these nodes used.
+fn busiest(costs: &[Vec<Cost>], positions: &[usize]) -> String {
+    let figures: [fn(&Cost) -> u64; 4] = [
+        |cost| cost.bytes_in / 1000,
+        |cost| cost.bytes_out / 1000,
+        |cost| cost.signature_checks,
+        |cost| cost.busy.as_millis() as u64,
+    ];
+    let typical = |figure: fn(&Cost) -> u64| {
+        let most = |costs: &Vec<Cost>| positions.iter().map(|&at| figure(&costs[at])).max();
+        median(costs.iter().map(|costs| most(costs).unwrap_or(0)).collect()).to_string()
+    };
+    figures.map(typical).join(", ")
 }
 
 fn median(mut figures: Vec<u64>) -> u64 {

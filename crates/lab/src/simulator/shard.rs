@@ -2,18 +2,21 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    time::{Duration, Instant},
+    sync::Arc,
+    time::Duration,
 };
 
+use rustix::time::{ClockId, clock_gettime};
 use tallyproof_protocol::{
-    Event, MAX_DATAGRAM_BYTES, Node, Outbox, SweepCache, Time,
+    Event, MAX_DATAGRAM_BYTES, Node, Outbox, SweepCache, Time, Topology,
     wire::{Frame, Kind},
 };
-use tallyproof_registry::meter::signatures_checked;
+use tallyproof_registry::{Charts, QuerierId, meter::signatures_checked};
 
 use super::{
-    blueprint::{self, Blueprint},
+    blueprint::{self, Blueprint, NodeId},
     body::Body,
+    lan::Lans,
     post::Post,
 };
 
@@ -24,22 +27,25 @@ const NEVER_MS: u64 = u64::MAX;
 
 pub struct Shard {
     pub index: usize,
-    pub shards: usize,
-    /// The node at position `p` is in shard `p % shards`, at `p / shards`.
+    placement: Placement,
+    /// Queriers and relays first.
     pub slots: Vec<Slot>,
-    /// For the slots of queriers and relays.
+    /// For the slots of queriers and relays. It is empty until somebody wants to know.
     pub costs: Vec<Cost>,
     /// By position, for queriers and relays. Only nodes on the same side reach each other, and
     /// agents are on side 0.
     pub sides: Vec<u8>,
     pub post: Post,
-    pub reader: SweepCache,
-    pub events: Vec<(Time, Event)>,
+    pub lans: Lans,
+    pub cache: SweepCache,
+    /// What a querier starts with.
+    pub topology: Arc<Topology>,
+    pub events: Vec<(Time, QuerierId, Event)>,
     /// An entry that is not its slot's `alarm_ms` is stale.
     alarms: BTreeMap<u64, Vec<u32>>,
     /// Nodes that were due again as soon as they had been woken.
     pub spins: u64,
-    /// Senders and receivers, by position, of the reports that have arrived.
+    /// Senders and receivers, by position, of the replies that have arrived.
     pub reports: BTreeSet<(usize, usize)>,
     out: Outbox,
 }
@@ -47,7 +53,18 @@ pub struct Shard {
 pub struct Slot {
     pub body: Body,
     pub state: State,
+    /// Churn has cut it off, whatever its state.
+    pub is_away: bool,
+    position: usize,
     alarm_ms: u64,
+}
+
+/// Each position's shard, and its slot there. Queriers and relays are dealt out in turn, and
+/// agents by store, since a LAN is too quick to run between threads.
+#[derive(Clone)]
+pub struct Placement {
+    shards: usize,
+    places: Arc<[(u32, u32)]>,
 }
 
 pub enum State {
@@ -60,23 +77,53 @@ pub enum State {
 
 #[derive(Clone, Copy, Default)]
 pub struct Cost {
-    pub received: u64,
-    pub sent: u64,
+    pub bytes_in: u64,
+    pub bytes_out: u64,
     pub signature_checks: u64,
-    /// Real time, and so the one figure that does not follow from the seed.
+    /// CPU time, and so the one figure that does not follow from the seed.
     pub busy: Duration,
 }
 
+impl Placement {
+    pub fn new(plan: &Blueprint, shards: usize) -> Self {
+        let mut filled = vec![0; shards];
+        let place = |node| {
+            let shard = match node {
+                NodeId::Agent(id) => plan.registry.agents[id.index()].store.index() % shards,
+                _ => plan.position(node) % shards,
+            };
+            filled[shard] += 1;
+            (shard as u32, filled[shard] - 1)
+        };
+        Self { shards, places: plan.nodes().map(place).collect() }
+    }
+
+    pub fn shard(&self, position: usize) -> usize {
+        self.places[position].0 as usize
+    }
+
+    fn slot(&self, position: usize) -> usize {
+        self.places[position].1 as usize
+    }
+}
+
 impl Shard {
-    pub fn new(blueprint: &Blueprint, index: usize, shards: usize) -> Self {
+    pub fn new(
+        plan: &Blueprint,
+        index: usize,
+        placement: Placement,
+        topology: Arc<Topology>,
+    ) -> Self {
         Self {
             index,
-            shards,
             slots: Vec::new(),
-            costs: vec![Cost::default(); (index..blueprint.servers()).step_by(shards).len()],
-            sides: vec![0; blueprint.servers()],
-            post: Post::new(blueprint.weather, shards, blueprint.seed.rng("links", index)),
-            reader: SweepCache::default(),
+            costs: Vec::new(),
+            sides: vec![0; plan.servers()],
+            post: Post::new(plan.weather, placement.shards, plan.seed.rng("links", index)),
+            placement,
+            lans: Lans::default(),
+            cache: SweepCache::default(),
+            topology,
             events: Vec::new(),
             alarms: BTreeMap::new(),
             spins: 0,
@@ -85,14 +132,26 @@ impl Shard {
         }
     }
 
-    pub fn seat(&mut self, body: Body) {
-        self.slots.push(Slot { body, state: State::Running, alarm_ms: NEVER_MS });
+    /// Starts the next of its nodes.
+    pub fn seat(&mut self, plan: &Blueprint, node: NodeId, charts: &Charts<'_>) {
+        let (position, mut lot, mut chart) = (plan.position(node), 0, None);
+        match node {
+            NodeId::Agent(id) => {
+                let store = plan.registry.agents[id.index()].store;
+                self.lans.plug(position, store, plan.segments.of(plan.seed, id));
+                lot = plan.lots[id.index()];
+            }
+            NodeId::Relay(id) => chart = Some(charts.of(id)),
+            NodeId::Querier(_) => {}
+        }
+        let (body, state) = (self.start(plan, 0, node, lot, chart), State::Running);
+        self.slots.push(Slot { body, state, is_away: false, position, alarm_ms: NEVER_MS });
         self.act(0, self.slots.len() - 1, |_, _| ());
     }
 
     /// The slot of the node at `position`, if it is here.
     pub fn find(&self, position: usize) -> Option<usize> {
-        (position % self.shards == self.index).then_some(position / self.shards)
+        (self.placement.shard(position) == self.index).then(|| self.placement.slot(position))
     }
 
     pub fn tick(&mut self, now_ms: u64) {
@@ -100,7 +159,7 @@ impl Shard {
             self.deliver(
                 now_ms,
                 letter.from,
-                letter.to as usize / self.shards,
+                self.placement.slot(letter.to as usize),
                 letter.bytes(&parcel),
             );
         }
@@ -116,15 +175,16 @@ impl Shard {
     }
 
     pub fn deliver(&mut self, now_ms: u64, from: u32, at: usize, bytes: &[u8]) {
-        match &mut self.slots[at].state {
+        let Slot { state, is_away: false, position, .. } = &mut self.slots[at] else { return };
+        match state {
             State::Running => {
-                let address = blueprint::address(from as usize);
+                let (address, to) = (blueprint::address(from as usize), *position);
                 self.act(now_ms, at, |body, out| body.receive(time(now_ms), address, bytes, out));
                 if let Some(cost) = self.costs.get_mut(at) {
-                    cost.received += 1;
-                    if Frame::parse(bytes).is_some_and(|frame| frame.kind == Kind::FromChild) {
-                        self.reports.insert((from as usize, at * self.shards + self.index));
-                    }
+                    cost.bytes_in += bytes.len() as u64;
+                }
+                if Frame::parse(bytes).is_some_and(|frame| frame.kind == Kind::FromChild) {
+                    self.reports.insert((from as usize, to));
                 }
             }
             State::Paused(waiting) if waiting.len() < MAX_WAITING => {
@@ -164,26 +224,34 @@ impl Shard {
         at: usize,
         action: impl FnOnce(&mut Body, &mut Outbox) -> R,
     ) -> R {
-        let (slot, from) = (&mut self.slots[at], at * self.shards + self.index);
-        let meter = self.costs.get_mut(at).map(|cost| (cost, Instant::now(), signatures_checked()));
+        let (from, slot) = (self.slots[at].position, &mut self.slots[at]);
+        let meter = self.costs.get_mut(at).map(|cost| (cost, cpu_time(), signatures_checked()));
         let result = action(&mut slot.body, &mut self.out);
         if let Some((cost, since, checked)) = meter {
-            cost.busy += since.elapsed();
+            cost.busy += cpu_time() - since;
             cost.signature_checks += signatures_checked() - checked;
             for datagram in self.out.iter() {
-                cost.sent += u64::from(datagram.copies);
+                cost.bytes_out += u64::from(datagram.copies) * datagram.bytes.len() as u64;
             }
         }
         if let Body::Querier(querier) = &mut slot.body {
             let events = std::iter::from_fn(|| querier.poll());
-            self.events.extend(events.map(|event| (time(now_ms), event)));
+            self.events.extend(events.map(|event| (time(now_ms), QuerierId(from as u8), event)));
         }
         let side = |position| self.sides.get(position).copied().unwrap_or(0);
-        for datagram in self.out.iter() {
+        let is_plugged_in = matches!(slot.state, State::Running) && !slot.is_away;
+        for datagram in self.out.iter().filter(|_| is_plugged_in) {
             assert!(datagram.bytes.len() <= MAX_DATAGRAM_BYTES, "a datagram is too long");
             let to = blueprint::position_at(datagram.to);
-            if matches!(slot.state, State::Running) && side(from) == side(to) {
-                self.post.send(now_ms, from, to, datagram.bytes, datagram.copies);
+            if from.min(to) >= self.sides.len() {
+                self.post.send_on_lan(
+                    now_ms,
+                    from,
+                    &self.lans.receivers(from, datagram.to),
+                    datagram,
+                );
+            } else if to < self.placement.places.len() && side(from) == side(to) {
+                self.post.send(now_ms, from, to, self.placement.shard(to), datagram);
             }
         }
         self.out.clear();
@@ -203,4 +271,9 @@ impl Shard {
 
 pub fn time(ms: u64) -> Time {
     Time { micros: ms * 1000 }
+}
+
+/// How long this thread has run.
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

@@ -1,32 +1,39 @@
 //! A whole fleet on virtual time.
 //!
-//! No datagram arrives sooner than the links' delay, so each thread can run its nodes for that
-//! long without hearing from the others. The same seed and number of threads give the same run.
+//! No datagram leaves a store and arrives sooner than the links' delay, so each thread can run its
+//! nodes for that long without hearing from the others. The same seed and number of threads give
+//! the same run.
 
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
-    sync::Mutex,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
-use tallyproof_protocol::{Event, Health, Outbox, Querier, Time};
-use tallyproof_registry::{Charts, QuerierId, RelayId};
-use tallyproof_sketch::{Answer, Evidence, Proof, QueryId};
+use tallyproof_protocol::{Event, Health, Outbox, Querier, Ticket, Time, Topology};
+use tallyproof_registry::{AgentId, Charts, QuerierId, Registry};
+use tallyproof_sketch::{Answer, Evidence};
 
 use super::{
     blueprint::{Blueprint, NodeId},
     body::Body,
     change::Change,
+    ledger::Ledger,
     post::Parcel,
-    shard::{Cost, Shard, State, time},
+    question::Lots,
+    shard::{Cost, Placement, Shard, State, cpu_time, time},
 };
+use crate::{Absences, absence::Tracker};
 
 /// What the querier's service allows a query, of the 5 s that an answer may take.
 pub const BUDGET: Duration = Duration::from_millis(4300);
 
 /// Agents that have not linked by now are on links too bad to wait for.
 const LONGEST_START: Duration = Duration::from_secs(60);
+
+/// How often the queriers that do not lead read the saved answers, as the service has them do.
+const LEARN_EVERY_MS: u64 = 500;
 
 thread_local! {
     /// Agents cannot move between threads, so each shard stays with the thread that made it.
@@ -37,14 +44,28 @@ pub struct World<'a> {
     pub plan: &'a Blueprint,
     /// Each agent's fact at present.
     pub lots: Vec<u32>,
-    /// Answers that nobody has taken yet, and when each was given.
-    pub replies: Vec<(Time, Answer, Evidence)>,
-    pub tickets: BTreeMap<QueryId, tallyproof_protocol::Ticket>,
-    /// Stands in for the ledger: what one querier proves, the others learn a step later.
-    pub quarantine: BTreeMap<RelayId, Proof>,
-    quarantine_epoch: u64,
+    /// Replies that nobody has taken yet.
+    pub replies: Vec<Reply>,
+    pub ledger: Ledger,
+    /// The hosts that churn has taken away at present.
+    pub away: BTreeSet<AgentId>,
+    /// When each open question was asked.
+    asked_at_ms: BTreeMap<Ticket, u64>,
+    /// The first lot that no call to `plant` has used.
+    next_lot: u32,
+    churn: Tracker,
+    island: Vec<NodeId>,
     now_ms: u64,
     in_flight: Vec<Mutex<Vec<Parcel>>>,
+}
+
+pub struct Reply {
+    pub ticket: Ticket,
+    pub at: Time,
+    /// `None` if the question waited too long for a sweep, and was refused.
+    pub answered: Option<(Answer, Evidence)>,
+    /// The CPU time that it took to work out the answer, which the service does on another thread.
+    pub busy: Duration,
 }
 
 impl<'a> World<'a> {
@@ -65,6 +86,7 @@ impl<'a> World<'a> {
             while world.now() < LONGEST_START.into() && !world.is_linked() {
                 world.wait(Duration::from_millis(500));
             }
+            world.elect();
             let result = script(&mut world);
             rayon::broadcast(|_| drop(SHARD.take()));
             result
@@ -75,14 +97,33 @@ impl<'a> World<'a> {
         time(self.now_ms)
     }
 
-    /// `None` if the querier is not running, or refuses.
-    pub fn ask(
-        &mut self,
-        querier: QuerierId,
-        expression: &str,
-    ) -> Option<tallyproof_protocol::Ticket> {
+    /// Has this querier sweep for the question. The service picks `ledger.leader` when it can.
+    /// `None` if the querier is not running, or has no room.
+    pub fn ask(&mut self, querier: QuerierId, expression: &str) -> Option<Ticket> {
         let (now, unix_ms) = (self.now(), self.now_ms);
-        self.at_querier(querier, |it, _| it.ask(now, unix_ms, expression, BUDGET).ok())?
+        let ticket =
+            self.at_querier(querier, |it, _| it.ask(now, unix_ms, expression, BUDGET).ok())??;
+        self.asked_at_ms.insert(ticket, unix_ms);
+        Some(ticket)
+    }
+
+    /// Returns a question that these distinct hosts match, and no others.
+    ///
+    /// They swap lots with other hosts, so [`Lots::draw`] stays right. So does an earlier question
+    /// from here, unless it shares a host with this one or the calls have used up all the lots.
+    pub fn plant(&mut self, hosts: &[AgentId]) -> Lots {
+        let (count, agents) = (hosts.len() as u32, self.lots.len() as u32);
+        let first = if self.next_lot + count <= agents { self.next_lot } else { 0 };
+        self.next_lot = first + count;
+        let (range, chosen) = (first..self.next_lot, BTreeSet::from_iter(hosts));
+        let holds = |agent: &AgentId| range.contains(&self.lots[agent.index()]);
+        let leaving = (0..agents).map(AgentId).filter(|it| holds(it) && !chosen.contains(it));
+        let swaps: Vec<_> = hosts.iter().copied().filter(|it| !holds(it)).zip(leaving).collect();
+        let changes = swaps.into_iter().flat_map(|(a, b)| [(a, b), (b, a)]);
+        let changes =
+            changes.map(|(to, of)| (NodeId::Agent(to), Change::Lot(self.lots[of.index()])));
+        self.change_each(&changes.collect::<Vec<_>>());
+        Lots(range)
     }
 
     pub fn health(&self, querier: QuerierId) -> Option<Health> {
@@ -97,16 +138,7 @@ impl<'a> World<'a> {
     }
 
     pub fn change(&mut self, nodes: &[NodeId], change: Change) {
-        let (plan, now_ms, lots) = (self.plan, self.now_ms, &self.lots);
-        let lot = |node| if let NodeId::Agent(agent) = node { lots[agent.index()] } else { 0 };
-        each(|shard| nodes.iter().for_each(|&it| shard.change(plan, now_ms, it, change, lot(it))));
-        for &node in nodes {
-            match (node, change) {
-                (NodeId::Agent(agent), Change::Lot(lot)) => self.lots[agent.index()] = lot,
-                (NodeId::Querier(_), _) => self.publish_quarantine(),
-                _ => {}
-            }
-        }
+        self.change_each(&nodes.iter().map(|&node| (node, change)).collect::<Vec<_>>());
     }
 
     /// These queriers and relays reach each other and no other node. An empty list mends that.
@@ -115,22 +147,37 @@ impl<'a> World<'a> {
             shard.sides.fill(0);
             island.iter().for_each(|&node| shard.sides[self.plan.position(node)] = 1);
         });
+        self.island = island.to_vec();
+        self.elect();
     }
 
     pub fn lift_quarantine(&mut self) {
-        self.quarantine.clear();
-        self.quarantine_epoch += 1;
-        self.publish_quarantine();
+        self.ledger.quarantine.clear();
+        self.publish();
     }
 
-    /// What each querier and relay has used since the last call, by position.
+    /// The share of the running hosts that may be unheard, for sweeps that start from now on.
+    pub fn set_tolerance(&mut self, share: f64) {
+        let mut registry = Registry::clone(&self.plan.registry);
+        registry.settings.tolerated_offline = share;
+        let earlier = Some(&*self.ledger.topology);
+        self.ledger.topology = Topology::new(&self.plan.fleet_key, registry.into(), earlier).into();
+        self.publish();
+    }
+
+    /// What each querier and relay has used since the last call, by position. The first call starts
+    /// the meters.
     pub fn take_costs(&mut self) -> Vec<Cost> {
-        let by_shard = each(|shard| shard.costs.iter_mut().map(std::mem::take).collect::<Vec<_>>());
-        let shards = by_shard.len();
-        (0..self.plan.servers()).map(|at| by_shard[at % shards][at / shards]).collect()
+        let (servers, shards) = (self.plan.servers(), self.in_flight.len());
+        let by_shard = each(|shard| {
+            let zeroes = vec![Cost::default(); (shard.index..servers).step_by(shards).len()];
+            std::mem::replace(&mut shard.costs, zeroes)
+        });
+        let cost = |at: usize| by_shard[at % shards].get(at / shards).copied().unwrap_or_default();
+        (0..servers).map(cost).collect()
     }
 
-    /// Whose reports have reached whom since the last call, by position.
+    /// Whose replies have reached whom since the last call, by position.
     pub fn take_reports(&self) -> BTreeSet<(usize, usize)> {
         each(|shard| std::mem::take(&mut shard.reports)).into_iter().flatten().collect()
     }
@@ -141,43 +188,75 @@ impl<'a> World<'a> {
     }
 
     fn start(plan: &'a Blueprint, threads: usize) -> Self {
-        let charts = Charts::new(&plan.registry);
+        let (charts, placement) = (Charts::new(&plan.registry), Placement::new(plan, threads));
+        let topology = Arc::new(Topology::new(&plan.fleet_key, plan.registry.clone(), None));
         rayon::broadcast(|thread| {
-            let mut shard = Shard::new(plan, thread.index(), threads);
-            for node in plan.nodes().skip(thread.index()).step_by(threads) {
-                let (lot, relay) = match node {
-                    NodeId::Agent(agent) => (plan.lots[agent.index()], None),
-                    NodeId::Relay(relay) => (0, Some(relay)),
-                    NodeId::Querier(_) => (0, None),
-                };
-                let chart = || charts.of(relay.expect("only a relay needs a chart"));
-                shard.seat(shard.start(plan, 0, node, lot, chart));
+            let mut shard = Shard::new(plan, thread.index(), placement.clone(), topology.clone());
+            for node in
+                plan.nodes().filter(|&it| placement.shard(plan.position(it)) == thread.index())
+            {
+                shard.seat(plan, node, &charts);
             }
             SHARD.set(Some(shard));
         });
+        let absences = Absences { seed: plan.seed, per_day: plan.churn };
         Self {
             plan,
             lots: plan.lots.clone(),
             replies: Vec::new(),
-            tickets: BTreeMap::new(),
-            quarantine: BTreeMap::new(),
-            quarantine_epoch: 0,
+            ledger: Ledger::new(topology),
+            away: BTreeSet::new(),
+            asked_at_ms: BTreeMap::new(),
+            next_lot: 0,
+            churn: Tracker::new(absences, 0..plan.lots.len()),
+            island: Vec::new(),
             now_ms: 0,
             in_flight: (0..threads).map(|_| Mutex::default()).collect(),
         }
     }
 
     fn is_linked(&self) -> bool {
-        let is_linked =
-            |body: &Body| !matches!(body, Body::Agent(agent) if !agent.shipped.is_linked());
-        each(|shard| shard.slots.iter().all(|slot| is_linked(&slot.body)))
-            .into_iter()
-            .all(|all| all)
+        let linked = each(|shard| {
+            shard.slots.iter().all(|slot| match &slot.body {
+                Body::Agent(agent) => slot.is_away || agent.shipped.is_linked(),
+                _ => true,
+            })
+        });
+        linked.into_iter().all(|all| all)
+    }
+
+    fn change_each(&mut self, changes: &[(NodeId, Change)]) {
+        let (plan, now_ms, lots) = (self.plan, self.now_ms, &self.lots);
+        let lot = |node| if let NodeId::Agent(agent) = node { lots[agent.index()] } else { 0 };
+        each(|shard| {
+            changes.iter().for_each(|&(it, how)| shard.change(plan, now_ms, it, how, lot(it)))
+        });
+        for &(node, change) in changes {
+            match (node, change) {
+                (NodeId::Agent(agent), Change::Lot(lot)) => self.lots[agent.index()] = lot,
+                (NodeId::Agent(agent), Change::SwitchOff | Change::GiveNotice) => {
+                    self.ledger.notices.insert(agent, self.now());
+                }
+                (NodeId::Querier(id), Change::Restart { .. }) => self.ledger.forget(id),
+                _ => {}
+            }
+        }
+        self.elect();
     }
 
     fn step(&mut self, most_ms: u64) {
+        let mut churned = Vec::new();
+        self.churn.advance(self.now_ms, |at, is_away| {
+            let agent = AgentId(at as u32);
+            if if is_away { self.away.insert(agent) } else { self.away.remove(&agent) } {
+                churned.push((self.plan.position(NodeId::Agent(agent)), is_away));
+            }
+        });
         let span_ms = self.now_ms..self.now_ms + most_ms.min(self.plan.weather.delay_ms.into());
         let results = each(|shard| {
+            for &(position, is_away) in &churned {
+                shard.find(position).into_iter().for_each(|at| shard.slots[at].is_away = is_away);
+            }
             let mut parcels = self.in_flight[shard.index].lock().expect("no thread has panicked");
             parcels.drain(..).for_each(|parcel| shard.post.accept(parcel));
             span_ms.clone().for_each(|now_ms| shard.tick(now_ms));
@@ -185,36 +264,76 @@ impl<'a> World<'a> {
         });
         self.now_ms = span_ms.end;
 
-        let quarantined = self.quarantine.len();
+        let before = (self.ledger.quarantine.len(), self.ledger.notices.len());
         for (parcels, events) in results {
             for (to, parcel) in self.in_flight.iter_mut().zip(parcels) {
                 to.get_mut().expect("no thread has panicked").push(parcel);
             }
-            for (at, event) in events {
-                match event {
-                    Event::Refused(_) | Event::BackOn(..) => {}
-                    Event::Collected(ticket, collected) => {
-                        let (answer, evidence) = collected.conclude();
-                        self.tickets.insert(answer.id, ticket);
-                        self.replies.push((at, answer, evidence));
-                    }
-                    Event::Proven(proof) => {
-                        self.quarantine.entry(proof.relay()).or_insert(proof);
-                    }
-                }
-            }
+            events.into_iter().for_each(|(at, querier, event)| self.take(at, querier, event));
         }
-        if self.quarantine.len() > quarantined {
-            self.quarantine_epoch += 1;
-            self.publish_quarantine();
+        if before != (self.ledger.quarantine.len(), self.ledger.notices.len()) {
+            self.publish();
+        }
+        if span_ms.start / LEARN_EVERY_MS != span_ms.end / LEARN_EVERY_MS {
+            let leader = self.ledger.leader;
+            self.mainland().filter(|&it| Some(it) != leader).for_each(|it| self.teach(it));
         }
     }
 
-    fn publish_quarantine(&self) {
-        let proofs = || self.quarantine.values().cloned().collect();
-        for querier in (0..self.plan.registry.queriers.len() as u8).map(QuerierId) {
-            self.at_querier(querier, |it, _| it.set_quarantine(proofs()));
+    fn take(&mut self, at: Time, querier: QuerierId, event: Event) {
+        let started = cpu_time();
+        let (ticket, answered) = match event {
+            Event::Collected(ticket, collected) => (ticket, Some(collected.conclude())),
+            Event::Refused(ticket) => (ticket, None),
+            Event::Proven(proof) => {
+                self.ledger.quarantine.entry(proof.relay()).or_insert(proof);
+                return;
+            }
+            Event::BackOn(began, agents) => {
+                let agents = BTreeSet::from_iter(agents);
+                return self.ledger.notices.retain(|it, at| *at > began || !agents.contains(it));
+            }
+        };
+        let busy = cpu_time() - started;
+        if let (Some(asked_at_ms), Some((_, evidence))) =
+            (self.asked_at_ms.remove(&ticket), &answered)
+            && !self.island.contains(&NodeId::Querier(querier))
+        {
+            self.ledger.save(asked_at_ms, evidence.clone());
         }
+        self.replies.push(Reply { ticket, at, answered, busy });
+    }
+
+    /// The leader stays while it runs and is not cut off. Otherwise the first that is takes over.
+    fn elect(&mut self) {
+        self.publish();
+        let (now, unix_ms, old) = (self.now(), self.now_ms, self.ledger.leader);
+        let candidates = old.into_iter().filter(|it| self.mainland().any(|other| other == *it));
+        let is_running = |it: &QuerierId| self.at_querier(*it, |_, _| ()).is_some();
+        let leader = candidates.chain(self.mainland()).find(is_running);
+        self.ledger.leader = leader;
+        leader.filter(|_| leader != old).into_iter().for_each(|it| self.teach(it));
+        for id in self.plan.queriers() {
+            self.at_querier(id, |it, _| it.set_watching(now, unix_ms, Some(id) == leader));
+        }
+    }
+
+    /// The queriers that are not cut off.
+    fn mainland(&self) -> impl Iterator<Item = QuerierId> + use<> {
+        let is_in_reach = |it: &QuerierId| !self.island.contains(&NodeId::Querier(*it));
+        self.plan.queriers().filter(is_in_reach).collect::<Vec<_>>().into_iter()
+    }
+
+    fn teach(&mut self, id: QuerierId) {
+        if self.ledger.has_unread(id)
+            && self.at_querier(id, |it, _| self.ledger.teach(id, it)).is_some()
+        {
+            self.ledger.mark_read(id);
+        }
+    }
+
+    fn publish(&self) {
+        self.plan.queriers().for_each(|id| _ = self.at_querier(id, |it, _| self.ledger.tell(it)));
     }
 
     fn at_querier<R: Send>(

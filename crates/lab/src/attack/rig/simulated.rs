@@ -9,7 +9,7 @@ use super::Rig;
 use crate::{
     Fault,
     hostile::DEFAULT_FLOOD_MBIT_S,
-    simulator::{Change, Lots, NodeId, World},
+    simulator::{Change, Lots, NodeId, Reply, World},
 };
 
 const STEP: Duration = Duration::from_millis(20);
@@ -72,23 +72,21 @@ impl Rig for Simulated<'_, '_> {
     fn ask_all(&mut self, questions: &[Lots], analysts: usize) -> Vec<Option<Answer>> {
         let (mut answers, mut open) = (vec![None; questions.len()], BTreeMap::new());
         let mut waiting = questions.iter().enumerate();
-        let queriers = self.world.plan.registry.queriers.len();
         loop {
             for (at, question) in waiting.by_ref().take(analysts - open.len()) {
                 super::show_progress(at, questions.len());
-                let id = self.world.ask(QuerierId((at % queriers) as u8), &question.to_string());
+                let leader = self.world.ledger.leader;
+                let id = leader.and_then(|leader| self.world.ask(leader, &question.to_string()));
                 open.extend(id.map(|id| (id, at)));
             }
             if open.is_empty() && waiting.len() == 0 {
                 return answers;
             }
             self.world.wait(STEP);
-            for (_, answer, _) in self.world.replies.drain(..) {
-                let at = open
-                    .remove(&self.world.tickets[&answer.id])
-                    .expect("a question has one answer");
+            for Reply { ticket, answered, .. } in self.world.replies.drain(..) {
+                let at = open.remove(&ticket).expect("a question has one answer");
                 // There is no ledger here to fail.
-                answers[at] = Some(Answer { saved: true, ..answer });
+                answers[at] = answered.map(|(answer, _)| Answer { saved: true, ..answer });
             }
         }
     }

@@ -15,7 +15,7 @@ use tallyproof_registry::{AgentId, QuerierId, RelayId, StoreId};
 
 use crate::{
     hostile::{AgentMode, Mode},
-    simulator::{Change, NodeId, World},
+    simulator::{Change, Lots, NodeId, World},
 };
 
 /// Small fleets have few neighbours to share a flood, and seeds must be quick.
@@ -28,12 +28,14 @@ const RELINKED_AFTER: Duration = Duration::from_secs(70);
 pub enum Fault {
     Change(Vec<NodeId>, Change),
     Isolate(Vec<NodeId>),
+    Tolerance(f64),
 }
 
 #[derive(Default)]
 pub struct Faults {
     /// Killed, paused or unplugged.
     pub stopped: BTreeMap<NodeId, Change>,
+    stopped_at: BTreeMap<NodeId, Time>,
     pub hostile: BTreeMap<NodeId, Change>,
     pub island: Vec<NodeId>,
     /// Relays that lost their agents' addresses, and since when they have been able to hear them.
@@ -41,8 +43,14 @@ pub struct Faults {
     pub ever_forged: BTreeSet<RelayId>,
     /// Agents whose word about themselves is worth nothing.
     pub ever_lied: BTreeSet<AgentId>,
+    /// Hosts that churn has taken away at any time.
+    pub ever_away: BTreeSet<AgentId>,
+    /// Hosts that any answer has had as a match.
+    pub ever_matched: BTreeSet<AgentId>,
+    /// When each host last gave notice that it is off.
+    pub noticed_at: BTreeMap<AgentId, Time>,
     /// The facts that agents used to have, and until when.
-    pub old_lots: Vec<(AgentId, u32, Time)>,
+    old_lots: BTreeMap<AgentId, Vec<(u32, Time)>>,
     /// When each querier last lost the questions that it had in hand, or the chance to answer.
     pub interrupted_at: BTreeMap<QuerierId, Time>,
 }
@@ -58,13 +66,14 @@ impl Faults {
             |kind: fn(&NodeId) -> bool| world.plan.nodes().filter(kind).collect::<Vec<_>>();
         let relays = some(of_kind(|node| matches!(node, NodeId::Relay(_))), 0.12);
         let agents = some(of_kind(|node| matches!(node, NodeId::Agent(_))), 0.02);
+        let many_agents = some(of_kind(|node| matches!(node, NodeId::Agent(_))), 0.4);
         let servers = some(of_kind(|node| !matches!(node, NodeId::Agent(_))), 0.15);
         let store = registry.agents.choose(rng).map(|agent| agent.store);
         let in_store = registry.members().filter(|(_, agent)| Some(agent.store) == store);
         let in_store = in_store.map(|(id, _)| NodeId::Agent(id)).collect();
         let stopped: Vec<_> = self.stopped.keys().copied().collect();
 
-        let (nodes, change) = match rng.random_range(0..20) {
+        let (nodes, change) = match rng.random_range(0..28) {
             0..=7 => {
                 let mode = *Mode::value_variants().choose(rng).expect("there are modes");
                 (relays, Change::Corrupt { mode, flood_mbit_s: FLOOD_MBIT_S })
@@ -76,12 +85,22 @@ impl Faults {
             10 | 11 => (servers, Change::Kill),
             12 => (servers, Change::Pause),
             13 => (servers, Change::Restart { empty_disk: rng.random() }),
-            14 => (agents, Change::Restart { empty_disk: false }),
+            14 => (agents, Change::Restart { empty_disk: rng.random() }),
             15 => (in_store, Change::Unplug),
             16 => (agents, Change::Lot(rng.random_range(0..registry.agents.len() as u32))),
             17 => return Fault::Isolate(servers),
             18 => (stopped, Change::Resume),
-            _ => (stopped, Change::Restart { empty_disk: false }),
+            19 => (stopped, Change::Restart { empty_disk: false }),
+            20 => (many_agents, Change::SwitchOff),
+            21 => (in_store, Change::SwitchOff),
+            22 => (agents, Change::GiveNotice),
+            23 => (agents, Change::Kill),
+            24 => (in_store, Change::BreakLan),
+            25 => (many_agents, *[Change::BreakLan, Change::MendLan].choose(rng).expect("two")),
+            26 => {
+                (many_agents, Change::Segment(rng.random_bool(0.7).then(|| rng.random_range(0..4))))
+            }
+            _ => return Fault::Tolerance(*[0.0, 0.05, 0.12].choose(rng).expect("there are three")),
         };
         Fault::Change(nodes, change)
     }
@@ -114,6 +133,7 @@ impl Faults {
                 world.isolate(&island);
                 self.island = island;
             }
+            Fault::Tolerance(share) => world.set_tolerance(share),
             Fault::Change(nodes, change) => {
                 nodes.iter().for_each(|&node| self.note(world, node, change));
                 world.change(&nodes, change);
@@ -125,12 +145,45 @@ impl Faults {
         !self.stopped.contains_key(&node) && !self.island.contains(&node)
     }
 
+    /// Whether it has been killed, paused or unplugged for all the time `since` then.
+    pub fn is_stopped_since(&self, node: NodeId, since: Time) -> bool {
+        self.stopped.contains_key(&node) && self.stopped_at[&node] <= since
+    }
+
+    /// Whether the host has run all along, and is not lying.
+    pub fn is_well(&self, agent: AgentId) -> bool {
+        self.is_up(NodeId::Agent(agent))
+            && !self.is_lying(agent)
+            && !self.ever_away.contains(&agent)
+    }
+
+    pub fn is_lying(&self, agent: AgentId) -> bool {
+        self.hostile.contains_key(&NodeId::Agent(agent)) && self.ever_lied.contains(&agent)
+    }
+
+    /// The facts that a host has held `since` then, besides its present one.
+    pub fn lots_since(&self, agent: AgentId, since: Time) -> impl Iterator<Item = u32> {
+        let old = self.old_lots.get(&agent).into_iter().flatten();
+        old.filter(move |&&(_, until)| until >= since).map(|&(lot, _)| lot)
+    }
+
+    /// As [`World::plant`], and notes whose facts that changes.
+    pub fn plant(&mut self, world: &mut World<'_>, hosts: &[AgentId]) -> Lots {
+        let (before, lots) = (world.lots.clone(), world.plant(hosts));
+        for (agent, old) in (0..).map(AgentId).zip(before) {
+            if world.lots[agent.index()] != old {
+                self.old_lots.entry(agent).or_default().push((old, world.now()));
+            }
+        }
+        lots
+    }
+
     /// Whether the relay, and a chain of relays above it, are honest and alive.
     pub fn is_path(&self, world: &World<'_>, relay: RelayId) -> bool {
         let node = NodeId::Relay(relay);
         self.is_up(node)
             && !self.hostile.contains_key(&node)
-            && !world.quarantine.contains_key(&relay)
+            && !world.ledger.quarantine.contains_key(&relay)
             && self.has_path_above(world, relay)
     }
 
@@ -149,8 +202,11 @@ impl Faults {
 
     fn note(&mut self, world: &World<'_>, node: NodeId, change: Change) {
         let was = self.stopped.get(&node).copied();
+        if was.is_none() {
+            self.stopped_at.insert(node, world.now());
+        }
         match change {
-            Change::Kill => _ = self.stopped.insert(node, change),
+            Change::Kill | Change::SwitchOff => _ = self.stopped.insert(node, Change::Kill),
             Change::Pause | Change::Unplug => _ = self.stopped.entry(node).or_insert(change),
             Change::Resume if was == Some(Change::Kill) => {}
             Change::Resume => _ = self.stopped.remove(&node),
@@ -159,7 +215,7 @@ impl Faults {
                 _ = self.hostile.insert(node, change)
             }
             Change::Repent => _ = self.hostile.remove(&node),
-            Change::Lot(_) => {}
+            _ => {}
         }
         match (node, change) {
             (NodeId::Querier(querier), _) => _ = self.interrupted_at.insert(querier, world.now()),
@@ -173,7 +229,13 @@ impl Faults {
                 self.ever_lied.insert(agent);
             }
             (NodeId::Agent(agent), Change::Lot(_)) => {
-                self.old_lots.push((agent, world.lots[agent.index()], world.now()));
+                self.old_lots
+                    .entry(agent)
+                    .or_default()
+                    .push((world.lots[agent.index()], world.now()));
+            }
+            (NodeId::Agent(agent), Change::SwitchOff | Change::GiveNotice) => {
+                self.noticed_at.insert(agent, world.now());
             }
             _ => {}
         }

@@ -1,5 +1,6 @@
 //! Small fleets whose shape and faults all follow from a seed, checked against the promises.
 
+mod account;
 mod faults;
 mod promises;
 mod story;

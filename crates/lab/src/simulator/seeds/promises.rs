@@ -1,55 +1,79 @@
-//! What must be true of every answer, and of the fleet once it has been left alone for a while.
+//! What is promised once the faults stay as they are, and the tally of all that was checked.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use anyhow::{Result, ensure};
 use tallyproof_protocol::Time;
-use tallyproof_registry::{AgentId, QuerierId, RelayId, StoreId};
-use tallyproof_sketch::{Answer, Evidence, Status, Verdict};
+use tallyproof_registry::{AgentId, RelayId, StoreId};
+use tallyproof_sketch::{Answer, Evidence, Status};
 
-use super::faults::Faults;
+use super::{
+    account::{Account, Asked},
+    faults::Faults,
+};
 use crate::{
     hostile::Mode,
-    simulator::{BUDGET, Change, Lots, NodeId, World},
+    simulator::{Change, NodeId, World},
 };
 
 const MAX_WITNESSES: usize = 600;
-
-/// Over six standard errors of the smallest sample, so that chance breaks no promise.
-const WORST_ERROR: f64 = 0.35;
-const WORST_ERROR_HOSTS: f64 = 3.0;
-
-pub struct Asked {
-    pub querier: QuerierId,
-    pub question: Lots,
-    pub at: Time,
-    /// Whether it was asked of a whole fleet, whose faults then stay as they are.
-    pub must_verify: bool,
-}
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Tally {
     pub seeds: u64,
     pub faults: u64,
     pub answers: u64,
+    pub refused: u64,
     pub suspect: u64,
     pub promised_verified: u64,
     pub promised_within_15_percent: u64,
+    /// Running hosts with an honest, live path while the faults stayed as they were.
+    pub hosts_in_reach: u64,
+    pub hosts_in_reach_unheard: u64,
     pub forgers_proven: u64,
     pub dark_stores_listed: u64,
     /// Of every signature on evidence, so that two runs can be compared.
     pub fingerprint: u64,
 }
 
-/// Whether every agent is up and truthful, and every store has an honest, live path to `querier`.
-pub fn is_whole(world: &World<'_>, faults: &Faults, querier: QuerierId) -> bool {
-    let mut broken = faults.stopped.keys().chain(faults.hostile.keys());
-    let is_truthful =
-        |agent| !faults.ever_lied.contains(agent) && faults.is_up(NodeId::Agent(*agent));
-    faults.is_up(NodeId::Querier(querier))
-        && broken
-            .all(|node| if let NodeId::Agent(agent) = node { is_truthful(agent) } else { true })
-        && stores(world).all(|store| faults.has_path(world, store, world.now()))
+impl Account<'_> {
+    /// Whether the host runs, is honest, and has an honest, live path to the querier.
+    fn is_in_reach(&self, agent: AgentId) -> bool {
+        let Self { world, faults, asked, .. } = self;
+        let store = world.plan.registry.agents[agent.index()].store;
+        faults.is_up(NodeId::Querier(asked.querier))
+            && faults.is_well(agent)
+            && faults.has_path(world, store, asked.at)
+    }
+
+    /// Whether every store has an honest, live path, no host that runs is lying, no earlier match is
+    /// silent, and the hosts that are down are within every tolerance.
+    fn must_be_verified(&self) -> bool {
+        let Self { world, faults, asked, .. } = self;
+        let (plan, settings) = (world.plan, world.ledger.topology.registry.settings);
+        let is_absent = |agent: &AgentId| !self.is_in_reach(*agent);
+        let is_silent = |agent: &AgentId| is_absent(agent) && !asked.noticed.contains(agent);
+        let is_tolerable = |hosts: Vec<AgentId>| {
+            let running = hosts.iter().filter(|it| !asked.noticed.contains(it)).count();
+            hosts.into_iter().filter(is_silent).count() as f64
+                <= settings.tolerance() * running as f64
+        };
+        let is_store_sound = |store| {
+            let hosts: Vec<_> = plan.agents_in(store).collect();
+            let has_match =
+                hosts.iter().any(|&it| faults.is_up(NodeId::Agent(it)) && self.could_say(it, true));
+            faults.has_path(world, store, asked.at) && (!has_match || is_tolerable(hosts))
+        };
+        let in_scope = self.agents().filter(|&it| asked.question.has_in_scope(world, it));
+        let absent = self.agents().filter(is_absent).count();
+        faults.is_up(NodeId::Querier(asked.querier))
+            && !self.agents().any(|it| faults.is_lying(it))
+            && !faults.ever_matched.iter().any(is_silent)
+            && absent as f64 <= settings.tolerated_absent * world.lots.len() as f64
+            && is_tolerable(self.agents().collect())
+            && is_tolerable(in_scope.collect())
+            && stores(world).all(is_store_sound)
+    }
 }
 
 impl Tally {
@@ -58,47 +82,23 @@ impl Tally {
         world: &World<'_>,
         faults: &Faults,
         asked: &Asked,
-        (at, answer, evidence): &(Time, Answer, Evidence),
+        (answer, evidence): &(Answer, Evidence),
     ) -> Result<()> {
-        let was_held_up = faults.interrupted_at.get(&asked.querier).is_some_and(|&t| t >= asked.at);
-        ensure!(was_held_up || *at - asked.at <= BUDGET, "the answer was late");
         let again = evidence.verify(&world.plan.registry)?;
         ensure!(again == *answer, "the evidence gives another answer");
         ensure!(answer.witnesses <= MAX_WITNESSES, "{} witnesses", answer.witnesses);
-
-        for witness in &evidence.statement.witnesses {
-            let said_match = witness.verdict == Verdict::Match;
-            let mut held = lots_since(world, faults, witness.agent, asked.at);
-            let is_true = held.any(|lot| asked.question.0.contains(&lot) == said_match);
-            ensure!(
-                is_true || faults.ever_lied.contains(&witness.agent),
-                "{}'s verdict is not that of any facts that it held after the asking",
-                witness.host
-            );
-        }
         for named in answer.named_relays.iter().filter(|named| named.proven) {
             let relay = world.plan.registry.relay_named(&named.relay);
             let forged = relay.is_some_and(|relay| faults.ever_forged.contains(&relay));
             ensure!(forged, "{} is named as proven, and never forged", named.relay);
         }
-
-        if asked.must_verify {
-            let truth =
-                world.lots.iter().filter(|lot| asked.question.0.contains(lot)).count() as f64;
-            let error = (answer.count.unwrap_or(0) as f64 - truth).abs();
-            ensure!(
-                answer.status == Status::Verified,
-                "every store has an honest, live path, but the answer is {:?}: {}",
-                answer.status,
-                answer.reason.as_deref().unwrap_or_default()
-            );
-            ensure!(
-                error <= WORST_ERROR * truth + WORST_ERROR_HOSTS,
-                "the count is {:?}, and the truth {truth}",
-                answer.count
-            );
-            self.promised_verified += 1;
-            self.promised_within_15_percent += u64::from(error <= 0.15 * truth);
+        let account = Account { world, faults, asked, answer, statement: &evidence.statement };
+        account.check()?;
+        if asked.is_calm {
+            self.check_reach(&account)?;
+            if account.must_be_verified() {
+                self.check_verified(&account)?;
+            }
         }
         self.answers += 1;
         self.suspect += u64::from(answer.status == Status::Suspect);
@@ -107,9 +107,46 @@ impl Tally {
         Ok(())
     }
 
+    /// Where links lose nothing, nothing that other nodes do keeps a host in reach from being counted.
+    fn check_reach(&mut self, account: &Account<'_>) -> Result<()> {
+        let Account { world, statement, .. } = account;
+        let unheard: BTreeSet<_> = statement.unheard.iter().collect();
+        for agent in account.agents().filter(|&it| account.is_in_reach(it)) {
+            let is_missing = unheard.contains(&agent) || statement.withheld.contains(&agent);
+            ensure!(
+                !is_missing || world.plan.weather.loss > 0.0,
+                "{agent:?} is in reach over links that lose nothing, and is unheard or withheld"
+            );
+            self.hosts_in_reach += 1;
+            self.hosts_in_reach_unheard += u64::from(unheard.contains(&agent));
+        }
+        Ok(())
+    }
+
+    fn check_verified(&mut self, account: &Account<'_>) -> Result<()> {
+        let Answer { status, reason, count, .. } = account.answer;
+        ensure!(
+            *status == Status::Verified,
+            "every store has an honest, live path, but the answer is {status:?}: {}",
+            reason.as_deref().unwrap_or_default()
+        );
+        // A host that churn has ever taken may be back, and one that has ever lied may say anything.
+        let is_sure = |&it: &AgentId| account.is_in_reach(it) && !account.could_say(it, false);
+        let is_possible =
+            |&it: &AgentId| account.faults.is_up(NodeId::Agent(it)) && account.could_say(it, true);
+        let least = account.agents().filter(is_sure).count() as f64;
+        let most = account.agents().filter(is_possible).count() as f64;
+        let count = count.unwrap_or(0) as f64;
+        let truth = count.clamp(least, most);
+        ensure!(account.is_near(truth), "the count is {count}, and the truth {truth}");
+        self.promised_verified += 1;
+        self.promised_within_15_percent += u64::from((count - truth).abs() <= 0.15 * truth);
+        Ok(())
+    }
+
     /// For when a querier on the mainland has asked a few questions under these faults.
     pub fn check_blame(&mut self, world: &World<'_>, faults: &Faults) -> Result<()> {
-        for relay in world.quarantine.keys() {
+        for relay in world.ledger.quarantine.keys() {
             ensure!(
                 faults.ever_forged.contains(relay),
                 "{relay:?} is in quarantine, and never forged"
@@ -135,7 +172,7 @@ impl Tally {
                 && has_been_heard(relay)
             {
                 ensure!(
-                    world.quarantine.contains_key(&relay),
+                    world.ledger.quarantine.contains_key(&relay),
                     "{relay:?} forges, and is not proven"
                 );
                 self.forgers_proven += 1;
@@ -144,35 +181,31 @@ impl Tally {
         Ok(())
     }
 
-    /// For when the faults have stayed as they are `since` a minute ago.
+    /// For when the faults have stayed as they are `since` then, and nobody has asked for a while.
     pub fn check_stores(&mut self, world: &World<'_>, faults: &Faults, since: Time) -> Result<()> {
-        let registry = &world.plan.registry;
-        let queriers = (0..registry.queriers.len() as u8).map(QuerierId);
-        for querier in queriers.filter(|&querier| faults.is_up(NodeId::Querier(querier))) {
-            let unheard = world.health(querier).unwrap_or_default().unheard_stores;
-            for store in stores(world) {
-                let entry = &registry.stores[store.index()];
-                let agents = registry.members().filter(|(_, agent)| agent.store == store);
-                let agents: Vec<_> = agents.map(|(id, _)| NodeId::Agent(id)).collect();
-                let is_dark = agents.iter().all(|&agent| !faults.is_up(agent))
-                    || entry.relays.iter().all(|&relay| !faults.is_up(NodeId::Relay(relay)));
-                let is_well =
-                    |agent: &NodeId| faults.is_up(*agent) && !faults.hostile.contains_key(agent);
-                let is_listed = unheard.contains(&entry.name);
-                ensure!(
-                    is_listed || !is_dark,
-                    "{querier:?} does not list {}, which is dark",
-                    entry.name
-                );
-                ensure!(
-                    !(is_listed
-                        && agents.iter().all(is_well)
-                        && faults.has_path(world, store, since)),
-                    "{querier:?} lists {}, which is in reach",
-                    entry.name
-                );
-                self.dark_stores_listed += u64::from(is_dark);
-            }
+        let Some(health) = world.ledger.leader.and_then(|it| world.health(it)) else {
+            return Ok(());
+        };
+        for store in stores(world) {
+            let entry = &world.plan.registry.stores[store.index()];
+            let agents: Vec<_> = world.plan.agents_in(store).collect();
+            let is_dark = (agents.iter().all(|&it| !faults.is_up(NodeId::Agent(it)))
+                || entry.relays.iter().all(|&it| !faults.is_up(NodeId::Relay(it))))
+                && agents.iter().any(|it| !world.ledger.notices.contains_key(it));
+            let is_in_reach =
+                agents.iter().all(|&it| faults.is_well(it)) && faults.has_path(world, store, since);
+            let is_listed = health.unheard_stores.contains(&entry.name);
+            ensure!(
+                is_listed || !is_dark,
+                "the leader does not list {}, which is dark",
+                entry.name
+            );
+            ensure!(
+                !(is_listed && is_in_reach),
+                "the leader lists {}, which is in reach",
+                entry.name
+            );
+            self.dark_stores_listed += u64::from(is_dark);
         }
         Ok(())
     }
@@ -181,6 +214,9 @@ impl Tally {
         self.seeds += other.seeds;
         self.faults += other.faults;
         self.answers += other.answers;
+        self.refused += other.refused;
+        self.hosts_in_reach += other.hosts_in_reach;
+        self.hosts_in_reach_unheard += other.hosts_in_reach_unheard;
         self.suspect += other.suspect;
         self.promised_verified += other.promised_verified;
         self.promised_within_15_percent += other.promised_within_15_percent;
@@ -199,20 +235,16 @@ impl fmt::Display for Tally {
             "  {} had to be verified and were, {} of them within 15%",
             self.promised_verified, self.promised_within_15_percent
         )?;
+        let (in_reach, unheard) = (self.hosts_in_reach, self.hosts_in_reach_unheard);
+        writeln!(
+            f,
+            "  {in_reach} times a host was in reach, and {unheard} times it was not heard"
+        )?;
+        writeln!(f, "  {} questions were refused, none of them in a calm", self.refused)?;
         writeln!(f, "  {} forgers had to be proven and were", self.forgers_proven)?;
         writeln!(f, "  {} dark stores had to be listed and were", self.dark_stores_listed)?;
         write!(f, "  fingerprint {:016x}", self.fingerprint)
     }
-}
-
-fn lots_since(
-    world: &World<'_>,
-    faults: &Faults,
-    agent: AgentId,
-    since: Time,
-) -> impl Iterator<Item = u32> {
-    let old = faults.old_lots.iter().filter(move |&&(id, _, until)| id == agent && until >= since);
-    old.map(|&(_, lot, _)| lot).chain([world.lots[agent.index()]])
 }
 
 /// Those with hosts.

@@ -9,12 +9,14 @@ use tallyproof_protocol::Ticket;
 use tallyproof_registry::{QuerierId, StoreId};
 
 use super::{
+    account::{Asked, Question},
     faults::{Fault, Faults},
-    promises::{self, Asked, Tally},
+    promises::Tally,
 };
 use crate::{
     Seed, Weather,
-    simulator::{BUDGET, Blueprint, Lots, NodeId, Shape, World},
+    node::Segments,
+    simulator::{BUDGET, Blueprint, Lots, NodeId, Reply, Shape, World},
 };
 
 const STEP: Duration = Duration::from_millis(50);
@@ -22,14 +24,14 @@ const STEP: Duration = Duration::from_millis(50);
 /// For the last datagrams of a query, and any proof among them.
 const SETTLE: Duration = Duration::from_millis(800);
 
-const STORES_LISTED_WITHIN: Duration = Duration::from_secs(60);
+const STORES_LISTED_WITHIN: Duration = Duration::from_secs(40);
 
 struct Story<'w, 'p> {
     world: &'w mut World<'p>,
     rng: Xoshiro256PlusPlus,
     faults: Faults,
     open: BTreeMap<Ticket, Asked>,
-    last_question: Option<Lots>,
+    last_question: Option<Question>,
     tally: Tally,
     narrate: bool,
 }
@@ -45,7 +47,7 @@ pub fn tell(seed: Seed, narrate: bool) -> Result<Tally> {
     })
 }
 
-/// Mostly tiny, which is quick and where corners are. A few are large enough for several waves.
+/// Mostly tiny, which is quick and where corners are. A few are large enough for a sample, and for stores of several parts.
 fn draw_fleet(seed: Seed, narrate: bool) -> Blueprint {
     let mut rng = seed.rng("fleet shape", 0);
     let is_large = rng.random_bool(0.04);
@@ -74,14 +76,18 @@ fn draw_fleet(seed: Seed, narrate: bool) -> Blueprint {
         burst_ms: pick(&[0, 0, 0, 0, 5, 100]),
         ..Weather::LARKSPUR
     };
+    let segments =
+        Segments { per_store: pick(&[0, 1, 1, 3]), direct: f64::from(pick(&[0, 10])) / 100.0 };
+    let churn = f64::from(pick(&[0, 0, 0, 2]));
     if narrate {
-        println!("{agents} agents, {shape:?}, {weather:?}");
+        println!("{agents} agents, {shape:?}, {weather:?}, {segments:?}, churn {churn}");
     }
-    Blueprint::new(&stores, shape, weather, seed)
+    Blueprint { segments, churn, ..Blueprint::new(&stores, shape, weather, seed) }
 }
 
 impl Story<'_, '_> {
     fn unfold(&mut self) -> Result<()> {
+        self.wait(Duration::ZERO)?;
         for _ in 0..self.rng.random_range(1..=2) {
             self.storm()?;
             self.calm()?;
@@ -100,7 +106,9 @@ impl Story<'_, '_> {
                 let fault = self.faults.draw(self.world, &mut self.rng);
                 self.strike(fault);
             } else {
-                self.ask(false);
+                let burst =
+                    if self.rng.random_bool(0.1) { self.rng.random_range(2..20) } else { 1 };
+                (0..burst).try_for_each(|_| self.ask(false).map(drop))?;
             }
             let gap = Duration::from_millis(self.rng.random_range(0..300));
             self.wait(gap)?;
@@ -114,7 +122,7 @@ impl Story<'_, '_> {
         self.world.take_reports();
         let mut from_mainland = 0;
         for _ in 0..2 {
-            from_mainland += usize::from(self.ask(true));
+            from_mainland += usize::from(self.ask(true)?);
             self.await_answers()?;
         }
         self.wait(SETTLE)?;
@@ -135,20 +143,39 @@ impl Story<'_, '_> {
     }
 
     /// Returns whether a querier that is not cut off has taken the question.
-    fn ask(&mut self, is_calm: bool) -> bool {
-        let registry = &self.world.plan.registry;
-        let querier = QuerierId(self.rng.random_range(0..registry.queriers.len() as u8));
-        let agents = registry.agents.len();
-        let count = (agents as f64 + 2.0).powf(self.rng.random()) as usize - 1;
+    fn ask(&mut self, is_calm: bool) -> Result<bool> {
+        let any =
+            QuerierId(self.rng.random_range(0..self.world.plan.registry.queriers.len() as u8));
+        let querier = self.world.ledger.leader.filter(|_| self.rng.random()).unwrap_or(any);
         let repeated = self.last_question.take().filter(|_| self.rng.random());
-        let question = repeated.unwrap_or_else(|| Lots::draw(count, agents, &mut self.rng));
+        let question = repeated.unwrap_or_else(|| self.draw_question());
         self.last_question = Some(question.clone());
 
-        let Some(id) = self.world.ask(querier, &question.to_string()) else { return false };
-        let must_verify = is_calm && promises::is_whole(self.world, &self.faults, querier);
-        self.say(format_args!("{querier:?} asks {id:?}: {question}"));
-        self.open.insert(id, Asked { querier, question, at: self.world.now(), must_verify });
-        self.faults.is_up(NodeId::Querier(querier))
+        let text = question.text(self.world, self.rng.random_range(0..3));
+        let is_up = self.faults.is_up(NodeId::Querier(querier));
+        let Some(ticket) = self.world.ask(querier, &text) else {
+            ensure!(!(is_calm && is_up), "an idle querier has no room");
+            return Ok(false);
+        };
+        self.say(format_args!("{querier:?} asks {ticket:?}: {text}"));
+        let (at, noticed) = (self.world.now(), self.world.ledger.notices.keys().copied().collect());
+        self.open.insert(ticket, Asked { querier, question, at, noticed, is_calm });
+        Ok(is_up)
+    }
+
+    /// Its matches are scattered, or bunched in one store, or limited to one store by their label.
+    fn draw_question(&mut self) -> Question {
+        let plan = self.world.plan;
+        let agents = plan.registry.agents.len();
+        let count = (agents as f64 + 2.0).powf(self.rng.random()) as usize - 1;
+        let store = plan.registry.agents[self.rng.random_range(0..agents)].store;
+        let lots = match self.rng.random_bool(0.25) {
+            true => {
+                self.faults.plant(self.world, &Vec::from_iter(plan.agents_in(store).take(count)))
+            }
+            false => Lots::draw(count, agents, &mut self.rng),
+        };
+        Question { lots, store: self.rng.random_bool(0.15).then_some(store) }
     }
 
     /// The questions of a querier that has been stopped are not waited for.
@@ -167,23 +194,32 @@ impl Story<'_, '_> {
 
     fn wait(&mut self, span: Duration) -> Result<()> {
         self.world.wait(span);
-        for reply in std::mem::take(&mut self.world.replies) {
-            let (at, answer, _) = &reply;
-            let asked = self
-                .open
-                .remove(&self.world.tickets[&answer.id])
-                .context("a question has two answers")?;
+        self.faults.ever_away.extend(&self.world.away);
+        for Reply { ticket, at, answered, .. } in std::mem::take(&mut self.world.replies) {
+            let asked = self.open.remove(&ticket).context("a question has two answers")?;
+            let was_held_up =
+                self.faults.interrupted_at.get(&asked.querier).is_some_and(|&it| it >= asked.at);
+            ensure!(was_held_up || at - asked.at <= BUDGET, "the answer was late");
+            let Some(answered @ (answer, evidence)) = &answered else {
+                ensure!(!asked.is_calm, "an idle querier refused a question");
+                self.tally.refused += 1;
+                continue;
+            };
             self.say(format_args!(
-                "{} is {:?} after {:?}: {:?}, {:.2} silent, named {:?}, unheard {:?}",
-                answer.id,
+                "{ticket:?} is {:?} after {:?}: {:?}, withheld {:?}, unheard {:?} and {:?}, {} off, named {:?}",
                 answer.status,
-                *at - asked.at,
+                at - asked.at,
                 answer.count,
-                answer.silent_share,
-                answer.named_relays,
-                answer.unheard_stores
+                answer.withheld_hosts,
+                answer.unheard_hosts,
+                answer.unheard_stores,
+                answer.switched_off,
+                Vec::from_iter(answer.named_relays.iter().map(|it| (&it.relay, it.proven))),
             ));
-            self.tally.check_answer(self.world, &self.faults, &asked, &reply)?;
+            self.tally.check_answer(self.world, &self.faults, &asked, answered)?;
+            let statement = &evidence.statement;
+            let matches = statement.matches().map(|it| it.agent).chain(statement.withheld.clone());
+            self.faults.ever_matched.extend(matches);
         }
         Ok(())
     }

@@ -1,0 +1,73 @@
+//! Stands in for the ledger, and for the service that hands what is in it to each querier.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use tallyproof_protocol::{Querier, Time, Topology};
+use tallyproof_registry::{AgentId, QuerierId, RelayId};
+use tallyproof_sketch::{Evidence, Proof};
+
+/// As many as a querier reads when it starts.
+const KEPT_ANSWERS: usize = 1000;
+
+pub struct Ledger {
+    pub quarantine: BTreeMap<RelayId, Proof>,
+    /// When each host gave notice that it is off, until a later sweep hears it.
+    pub notices: BTreeMap<AgentId, Time>,
+    /// It watches the fleet, and the service forwards questions to it.
+    pub leader: Option<QuerierId>,
+    pub topology: Arc<Topology>,
+    /// The latest answers, each with the time that it was asked, and how many there have been.
+    saved: VecDeque<(u64, Evidence)>,
+    saves: usize,
+    /// How many of them each querier has read.
+    read: BTreeMap<QuerierId, usize>,
+}
+
+impl Ledger {
+    pub(super) fn new(topology: Arc<Topology>) -> Self {
+        let (quarantine, notices, leader, saved, saves, read) = Default::default();
+        Self { quarantine, notices, leader, topology, saved, saves, read }
+    }
+
+    pub(super) fn save(&mut self, asked_at_ms: u64, evidence: Evidence) {
+        self.saved.push_back((asked_at_ms, evidence));
+        self.saved.drain(..self.saved.len().saturating_sub(KEPT_ANSWERS));
+        self.saves += 1;
+    }
+
+    /// Gives a querier the registry, the quarantine and the notices.
+    pub(super) fn tell(&self, querier: &mut Querier) {
+        querier.set_topology(Arc::clone(&self.topology));
+        querier.set_quarantine(self.quarantine.values().cloned().collect());
+        querier.set_switched_off(Arc::new(self.notices.keys().copied().collect()));
+    }
+
+    pub(super) fn has_unread(&self, id: QuerierId) -> bool {
+        self.read.get(&id).copied().unwrap_or(0) < self.saves
+    }
+
+    /// Has a querier learn from the answers that it has not read, but from only the latest of those
+    /// that have the same question and count.
+    pub(super) fn teach(&self, id: QuerierId, querier: &mut Querier) {
+        let unread = self.saves - self.read.get(&id).copied().unwrap_or(0);
+        let (latest, mut seen) = (self.saved.iter().rev().take(unread), BTreeSet::new());
+        let distinct: Vec<_> =
+            latest.filter(|(_, it)| seen.insert((&it.statement.expression, it.count))).collect();
+        for (asked_at_ms, evidence) in distinct.into_iter().rev() {
+            querier.learn_from(*asked_at_ms, &evidence.statement);
+        }
+    }
+
+    pub(super) fn mark_read(&mut self, id: QuerierId) {
+        self.read.insert(id, self.saves);
+    }
+
+    /// The querier has restarted.
+    pub(super) fn forget(&mut self, id: QuerierId) {
+        self.read.remove(&id);
+        self.leader.take_if(|leader| *leader == id);
+    }
+}
