@@ -1,39 +1,359 @@
+//! Agents that turn hostile and keep their real keys and secrets. Each runs the shipped agent, and
+//! tampers with what that would have sent.
+
+use std::{collections::VecDeque, net::SocketAddr, time::Duration};
+
 use clap::ValueEnum;
+use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION, scalar::clamp_integer};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
-use std::net::SocketAddr;
-use tallyproof_protocol::{Agent, Node, Outbox, Time};
+use sha2::{Digest as _, Sha512};
+use tallyproof_protocol::{
+    Agent, Datagram, Node, Outbox, Time,
+    wire::{
+        Aggregate, Frame, FromAgent, Kind, LinkKey, PartId, Poll, SignedSweep, SweepId, ToAgent,
+        ToCollector,
+    },
+};
+use tallyproof_registry::{Bytes, Credentials, SecretKey, Signature};
+use tallyproof_sketch::{Opening, Receipt, ReceiptKey, Verdict, Witness};
+
+use super::echoes::Echoes;
+
+const MAX_SWEEPS: usize = 16;
+
+/// With `FLOOD_COPIES`, this comes to about 0.7 Mbit/s over three paths.
+const FLOOD_TICK: Duration = Duration::from_millis(50);
+const FLOOD_COPIES: u8 = 6;
+
+/// Anywhere from just in time for its relay's retry to too late for the first trip.
+const DELAY_WITHIN: Duration = Duration::from_millis(600);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum AgentMode {
-    /// Tells each path another verdict, in every query that it hears of
+    /// Tells each path another verdict, in its receipts and in its witnesses
     TwoVerdicts,
-    /// Signs seals that do not open
+    /// Claims to match, and signs seals that do not open
     BadSeal,
     /// Signs with a small-order part, on which careless verifiers disagree
     SmallOrder,
-    /// Sends hellos, false alarms and ever lesser witnesses, without end
+    /// Sends hellos, receipts and witnesses without end, and speaks for its neighbours on the LAN
     Flood,
+    /// Spoils every aggregate that it is part of, with a bad tag
+    BadTag,
+    /// Claims to match, and never signs
+    NeverSign,
+    /// As a collector, says nothing
+    DropSegment,
+    /// As a collector, reports late
+    DelaySegment,
+    /// As a collector, changes its segment's receipts
+    GarbleSegment,
+    /// Answers every other sweep
+    Flap,
 }
 
+impl AgentMode {
+    /// Whether an agent in this mode may give a verdict that is not its own, or none.
+    pub fn changes_own_verdict(self) -> bool {
+        !matches!(
+            self,
+            Self::SmallOrder | Self::DropSegment | Self::DelaySegment | Self::GarbleSegment
+        )
+    }
+}
+
+/// What a thief finds on a host, and a seed for the thief's own choices.
+pub struct Stolen {
+    pub key: SecretKey,
+    pub credentials: Credentials,
+    pub seed: u64,
+}
+
+/// The shipped agent, until it is turned.
 pub struct CorruptibleAgent {
     pub shipped: Agent,
+    hostile: Option<Box<HostileAgent>>,
 }
+
 impl From<Agent> for CorruptibleAgent {
     fn from(shipped: Agent) -> Self {
-        Self { shipped }
+        Self { shipped, hostile: None }
     }
 }
+
 impl CorruptibleAgent {
-    pub fn turn(&mut self, _mode: Option<AgentMode>, _seed: impl FnOnce() -> u64) {}
+    /// `None` makes it honest again.
+    pub fn turn(&mut self, mode: Option<AgentMode>, steal: impl FnOnce() -> Stolen) {
+        if mode != self.hostile.as_ref().map(|hostile| hostile.mode) {
+            self.hostile = mode.map(|mode| HostileAgent::new(mode, steal()).into());
+        }
+    }
 }
+
 impl Node for CorruptibleAgent {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
-        self.shipped.receive(now, from, datagram, out)
+        let Some(hostile) = &mut self.hostile else {
+            return self.shipped.receive(now, from, datagram, out);
+        };
+        Frame::parse(datagram).and_then(|frame| hostile.watch(from, frame, out));
+        let mut honest = Outbox::default();
+        self.shipped.receive(now, from, datagram, &mut honest);
+        honest.iter().for_each(|datagram| hostile.tamper(now, datagram, out));
     }
+
     fn wake(&mut self, now: Time, out: &mut Outbox) {
-        self.shipped.wake(now, out)
+        let Some(hostile) = &mut self.hostile else { return self.shipped.wake(now, out) };
+        let mut honest = Outbox::default();
+        self.shipped.wake(now, &mut honest);
+        honest.iter().for_each(|datagram| hostile.tamper(now, datagram, out));
+        hostile.delayed.send_due(now, out);
+        if hostile.flood_at.is_some_and(|at| at <= now) {
+            hostile.flood(now, out);
+        }
     }
+
     fn wake_at(&self) -> Option<Time> {
-        self.shipped.wake_at()
+        let Some(hostile) = &self.hostile else { return self.shipped.wake_at() };
+        [self.shipped.wake_at(), hostile.flood_at, hostile.delayed.next_at()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}
+
+struct HostileAgent {
+    mode: AgentMode,
+    key: SecretKey,
+    credentials: Credentials,
+    links: Vec<(SocketAddr, LinkKey)>,
+    lan_key: LinkKey,
+    /// Oldest first.
+    sweeps: VecDeque<SignedSweep>,
+    delayed: Echoes,
+    flood_at: Option<Time>,
+    rng: StdRng,
+}
+
+impl HostileAgent {
+    fn new(mode: AgentMode, Stolen { key, credentials, seed }: Stolen) -> Self {
+        let relays = credentials.card.relays.iter();
+        let links = relays.filter_map(|it| Some((it.address, LinkKey::between(&key, &it.key)?)));
+        Self {
+            links: links.collect(),
+            lan_key: LinkKey::of_store(&credentials.question_secret, credentials.card.store),
+            mode,
+            key,
+            credentials,
+            sweeps: VecDeque::new(),
+            delayed: Echoes::default(),
+            flood_at: (mode == AgentMode::Flood).then(Time::default),
+            rng: StdRng::seed_from_u64(seed),
+        }
+    }
+
+    fn watch(&mut self, from: SocketAddr, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
+        let id = match frame.kind {
+            Kind::ToAgent => match frame.peek()? {
+                ToAgent::Ask { sweep, .. } => sweep,
+                ToAgent::Welcome { .. } => return None,
+            },
+            Kind::Poll => frame.peek::<Poll>()?.sweep,
+            _ => return None,
+        };
+        self.sweep(id).is_none().then_some(())?;
+        let sweep = SignedSweep::parse(id, frame.sweep)?;
+        self.sweeps.drain(..self.sweeps.len().saturating_sub(MAX_SWEEPS - 1));
+        self.sweeps.push_back(sweep);
+
+        // A store's agents share the LAN's key, so any of them can answer a poll for all.
+        (self.mode == AgentMode::Flood && frame.kind == Kind::Poll).then_some(())?;
+        for seat in frame.peek::<Poll>()?.wanted.iter() {
+            let receipt = Receipt { ciphertext: 0, tag: self.rng.random() };
+            let message = ToCollector { sweep: id, seat, receipt };
+            out.write(from, 1, |buffer| {
+                self.lan_key.write(buffer, Kind::ToCollector, frame.id, &message, &[]);
+            });
+        }
+        Some(())
+    }
+
+    fn sweep(&self, id: SweepId) -> Option<&SignedSweep> {
+        self.sweeps.iter().rfind(|sweep| sweep.id() == id)
+    }
+
+    fn tamper(&mut self, now: Time, datagram: Datagram<'_>, out: &mut Outbox) {
+        let Datagram { to, bytes, copies } = datagram;
+        let frame = Frame::parse(bytes).expect("the shipped agent's datagrams parse");
+        let path = self.links.iter().position(|&(address, _)| address == to);
+        match (frame.kind, path, frame.peek()) {
+            (Kind::FromAgent, _, Some(FromAgent::Collected { .. }))
+                if self.mode == AgentMode::DelaySegment =>
+            {
+                (0..copies)
+                    .for_each(|_| self.delayed.add(now, DELAY_WITHIN, datagram, &mut self.rng));
+            }
+            (Kind::FromAgent, Some(path), Some(message)) => {
+                if let Some(message) = self.rewrite(path, message) {
+                    self.send(path, &message, copies, out);
+                }
+            }
+            (Kind::ToCollector, ..) => {
+                let Some(honest) = frame.peek::<ToCollector>() else { return };
+                let Some(receipt) = self.receipt(honest.sweep, 0, honest.receipt) else { return };
+                out.write(to, copies, |buffer| {
+                    let message = ToCollector { receipt, ..honest };
+                    self.lan_key.write(buffer, Kind::ToCollector, frame.id, &message, &[]);
+                });
+            }
+            _ => out.push(to, bytes, copies),
+        }
+    }
+
+    /// What it sends over a path in place of `honest`, if anything.
+    fn rewrite(&mut self, path: usize, honest: FromAgent) -> Option<FromAgent> {
+        Some(match honest {
+            FromAgent::Hello { .. } => honest,
+            FromAgent::Receipt { sweep, receipt } => {
+                FromAgent::Receipt { sweep, receipt: self.receipt(sweep, path, receipt)? }
+            }
+            FromAgent::Collected { sweep, receipts } => {
+                FromAgent::Collected { sweep, receipts: self.aggregate(sweep, path, &receipts)? }
+            }
+            FromAgent::Witness { sweep, query, seal, .. } => {
+                self.witness(sweep, query, path, seal)?
+            }
+        })
+    }
+
+    /// The verdict that it claims over a path, if it is not the true one.
+    fn claim(&self, path: usize) -> Option<Verdict> {
+        match self.mode {
+            AgentMode::TwoVerdicts => {
+                Some([Verdict::Match, Verdict::NoMatch, Verdict::Error][path % 3])
+            }
+            AgentMode::BadSeal | AgentMode::NeverSign => Some(Verdict::Match),
+            _ => None,
+        }
+    }
+
+    fn receipt(&self, sweep: SweepId, path: usize, honest: Receipt) -> Option<Receipt> {
+        let (SignedSweep { sweep, digest, .. }, it) = (self.sweep(sweep)?, &self.credentials);
+        match (self.mode, self.claim(path)) {
+            (_, Some(verdict)) => {
+                let verdicts = std::iter::repeat(verdict).collect();
+                Some(ReceiptKey::new(&it.agent_secret).seal(
+                    digest,
+                    it.agent,
+                    sweep.queries,
+                    verdicts,
+                ))
+            }
+            (AgentMode::BadTag, _) => Some(Receipt { tag: !honest.tag, ..honest }),
+            (AgentMode::Flap, _) => sweep.serial.number.is_multiple_of(2).then_some(honest),
+            _ => Some(honest),
+        }
+    }
+
+    /// Takes its own receipt out of what it has collected, and puts in the one that it claims.
+    fn aggregate(&self, sweep: SweepId, path: usize, honest: &Aggregate) -> Option<Aggregate> {
+        (self.mode != AgentMode::DropSegment).then_some(())?;
+        let (it, mut changed) = (&self.credentials, Aggregate::default());
+        let (digest, (_, own)) = (self.sweep(sweep)?.digest, PartId::of(it.card.store, it.seat));
+        for (seat, ciphertext) in honest.iter() {
+            let receipt = if seat == own {
+                let tag = ReceiptKey::new(&it.agent_secret).tag(&digest, it.agent, ciphertext);
+                let claimed = self.receipt(sweep, path, Receipt { ciphertext, tag })?;
+                Receipt { tag: claimed.tag ^ tag, ..claimed }
+            } else {
+                // In a stream cipher this turns a match into none, and the other way round.
+                let flip = u32::from(self.mode == AgentMode::GarbleSegment);
+                Receipt { ciphertext: ciphertext ^ flip, tag: 0 }
+            };
+            changed.insert(seat, receipt);
+        }
+        changed.tag ^= honest.tag;
+        Some(changed)
+    }
+
+    fn witness(
+        &mut self,
+        id: SweepId,
+        query: u8,
+        path: usize,
+        honest: Bytes<16>,
+    ) -> Option<FromAgent> {
+        let (random, sweep, it) = (Bytes(self.rng.random()), self.sweep(id)?, &self.credentials);
+        let digest = sweep.query(query).digest();
+        let seal = match (self.mode, self.claim(path)) {
+            (AgentMode::NeverSign, _) => return None,
+            (AgentMode::BadSeal, _) => random,
+            (_, Some(verdict)) => {
+                let expressions = sweep.sweep.decrypt(&it.question_secret)?;
+                let opening = Opening::new(&it.agent_secret, &digest, verdict);
+                opening.seal(expressions.get(usize::from(query))?)
+            }
+            (_, None) => honest,
+        };
+        let text = Witness::signed_bytes(&digest, it.agent, &seal);
+        let signature = match self.mode {
+            AgentMode::SmallOrder => sign_with_small_order_part(&self.key, &text, &mut self.rng),
+            _ => self.key.sign(&text),
+        };
+        Some(FromAgent::Witness { sweep: id, query, seal, signature })
+    }
+
+    /// Its hellos put it on ever new segments, and its witnesses are valid but open to nothing.
+    fn flood(&mut self, now: Time, out: &mut Outbox) {
+        self.flood_at = Some(now + FLOOD_TICK);
+        let mut messages =
+            vec![FromAgent::Hello { keepalive_s: 0, segment: Some(self.rng.random()) }];
+        if let Some(sweep) = self.sweeps.back().map(SignedSweep::id) {
+            let (seal, tag) = (Bytes(self.rng.random()), self.rng.random());
+            messages.extend(self.witness(sweep, 0, 0, seal));
+            messages.push(FromAgent::Receipt { sweep, receipt: Receipt { ciphertext: 0, tag } });
+        }
+        for path in 0..self.links.len() {
+            messages.iter().for_each(|message| self.send(path, message, FLOOD_COPIES, out));
+        }
+    }
+
+    fn send(&self, path: usize, message: &FromAgent, copies: u8, out: &mut Outbox) {
+        let (address, link) = &self.links[path];
+        out.write(*address, copies, |buffer| {
+            link.write(buffer, Kind::FromAgent, self.credentials.agent.0, message, &[]);
+        });
+    }
+}
+
+/// RFC 8032's signature, with a point of small order added to R. A verifier that multiplies by
+/// the cofactor accepts it, one that does not rejects it, and a careless batch does either.
+fn sign_with_small_order_part(key: &SecretKey, text: &[u8], rng: &mut StdRng) -> Signature {
+    let secret = clamp_integer(Bytes::truncated(&Sha512::digest(key.seed())).0);
+    let nonce = Scalar::from_bytes_mod_order(rng.random());
+    let point = (EdwardsPoint::mul_base(&nonce) + EIGHT_TORSION[rng.random_range(1..8)]).compress();
+    let hash =
+        Sha512::new().chain_update(point.0).chain_update(key.public().0.0).chain_update(text);
+    let challenge = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
+    let response = nonce + challenge * Scalar::from_bytes_mod_order(secret);
+    Bytes::truncated(&[point.0, response.to_bytes()].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_registry::verify_all;
+
+    use super::*;
+
+    #[test]
+    fn a_small_order_part_passes_alone_and_in_a_batch_alike() {
+        let (key, mut rng) = (SecretKey::from_seed([1; 32]), StdRng::seed_from_u64(1));
+        for _ in 0..50 {
+            let odd = sign_with_small_order_part(&key, b"yes", &mut rng);
+            assert!(key.public().verify(b"yes", &odd));
+            let batch = [odd, key.sign(b"yes")].map(|signature| (key.public(), b"yes", signature));
+            assert!(verify_all(&batch, &mut rng));
+        }
     }
 }

@@ -1,19 +1,112 @@
-//! TO BE REWRITTEN: no mode does anything yet.
+//! Relays that turn hostile and keep their real keys. Each runs the shipped relay, and tampers with
+//! the orders that it takes and the replies that it sends. They know our source, and those in one
+//! mode collude by making the same choices.
+
 mod agent;
+mod duplicator;
+mod echoes;
+mod flooder;
+mod forger;
+mod framer;
+mod hider;
+mod insider;
 mod mode;
+mod staller;
+
+use std::net::SocketAddr;
+
+use tallyproof_protocol::{
+    Datagram, Node, Outbox, Relay, Time,
+    wire::{Down, Frame, Order, Reply, SignedSweep},
+};
+use tallyproof_registry::{Chart, SecretKey};
+
 pub use self::{
-    agent::{AgentMode, CorruptibleAgent},
+    agent::{AgentMode, CorruptibleAgent, Stolen},
     mode::Mode,
 };
-use std::net::SocketAddr;
-use tallyproof_protocol::{Node, Outbox, Relay, Time};
-use tallyproof_registry::{Chart, SecretKey};
+use self::{
+    hider::{Hider, Strategy},
+    insider::Insider,
+};
+
 pub const DEFAULT_FLOOD_MBIT_S: f64 = 20.0;
-pub struct Hostile;
-impl Hostile {
-    pub fn with_flood_rate(_: Mode, _: SecretKey, _: Chart, _: u64, _: f64) -> Self {
-        Self
+
+/// Enough for a lie to survive a lossy link.
+const COPIES: u8 = 7;
+
+pub struct Hostile {
+    insider: Insider,
+    conduct: Box<dyn Conduct>,
+    honest: Outbox,
+}
+
+/// How one mode departs from the protocol. The defaults are what an honest relay does.
+trait Conduct {
+    /// A parent has brought these orders for the first time. The shipped relay gets what is left.
+    fn on_orders(&mut self, _me: &mut Insider, _at: Moment<'_>, _: &mut Vec<Order>) {}
+
+    /// The shipped relay wants to send these replies up. What is left is sent.
+    fn on_replies(&mut self, _me: &mut Insider, _at: Moment<'_>, _: &mut Vec<Reply>) {}
+
+    /// Every datagram of the shipped relay's leaves through here, after `on_replies`.
+    fn send(&mut self, _me: &mut Insider, _now: Time, datagram: Datagram<'_>, out: &mut Outbox) {
+        out.push(datagram.to, datagram.bytes, datagram.copies);
     }
+
+    fn wake(&mut self, _me: &mut Insider, _relay: &Relay, _now: Time, _out: &mut Outbox) {}
+
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+}
+
+/// The time, the sweep in hand, and where to put whatever a mode sends of its own.
+struct Moment<'a> {
+    now: Time,
+    sweep: &'a SignedSweep,
+    out: &'a mut Outbox,
+}
+
+struct Dropper;
+
+impl Conduct for Dropper {
+    fn on_replies(&mut self, _: &mut Insider, _: Moment<'_>, replies: &mut Vec<Reply>) {
+        replies.clear();
+    }
+}
+
+impl Hostile {
+    pub fn new(mode: Mode, key: SecretKey, chart: Chart, seed: u64) -> Self {
+        Self::with_flood_rate(mode, key, chart, seed, DEFAULT_FLOOD_MBIT_S)
+    }
+
+    pub fn with_flood_rate(
+        mode: Mode,
+        key: SecretKey,
+        chart: Chart,
+        seed: u64,
+        flood_mbit_s: f64,
+    ) -> Self {
+        let hider = |strategy| Box::new(Hider::new(strategy));
+        let conduct: Box<dyn Conduct> = match mode {
+            Mode::Drop => Box::new(Dropper),
+            Mode::Stall => Box::<staller::Staller>::default(),
+            Mode::Forge => Box::new(forger::Forger),
+            Mode::Replay => Box::<forger::Replayer>::default(),
+            Mode::Duplicate => Box::<duplicator::Duplicator>::default(),
+            Mode::HideMatches => hider(Strategy::Skim),
+            Mode::HideOutbreak => hider(Strategy::Outbreak),
+            Mode::HideLearned => hider(Strategy::Learned),
+            Mode::HideStores => hider(Strategy::Stores),
+            Mode::HideProbing => hider(Strategy::Probe),
+            Mode::HideFifth => hider(Strategy::Fifth),
+            Mode::Frame => Box::<framer::Framer>::default(),
+            Mode::Flood => Box::new(flooder::Flooder::new(flood_mbit_s)),
+        };
+        Self { insider: Insider::new(key, chart, seed), conduct, honest: Outbox::default() }
+    }
+
     pub fn receive(
         &mut self,
         relay: &mut Relay,
@@ -22,12 +115,49 @@ impl Hostile {
         datagram: &[u8],
         out: &mut Outbox,
     ) {
-        relay.receive(now, from, datagram, out)
+        let (me, Some(frame)) = (&mut self.insider, Frame::parse(datagram)) else { return };
+        if me.is_copy(frame) {
+            return;
+        }
+        match me.open_orders(frame) {
+            None => relay.receive(now, from, datagram, &mut self.honest),
+            Some((link, sweep, mut orders)) => {
+                self.conduct.on_orders(me, Moment { now, sweep: &sweep, out }, &mut orders);
+                let (message, mut bytes) =
+                    (Down::Orders { sweep: sweep.id(), orders: orders.into() }, Vec::new());
+                link.key.write(&mut bytes, frame.kind, frame.id, &message, frame.sweep);
+                relay.receive(now, from, &bytes, &mut self.honest);
+            }
+        }
+        self.tamper(now, out);
     }
+
     pub fn wake(&mut self, relay: &mut Relay, now: Time, out: &mut Outbox) {
-        relay.wake(now, out)
+        relay.wake(now, &mut self.honest);
+        self.tamper(now, out);
+        if self.conduct.wake_at().is_some_and(|due| due <= now) {
+            self.conduct.wake(&mut self.insider, relay, now, out);
+        }
     }
+
     pub fn wake_at(&self, relay: &Relay) -> Option<Time> {
-        relay.wake_at()
+        relay.wake_at().into_iter().chain(self.conduct.wake_at()).min()
+    }
+
+    fn tamper(&mut self, now: Time, out: &mut Outbox) {
+        let me = &mut self.insider;
+        for datagram in self.honest.iter() {
+            let Some((sweep, mut replies)) = me.open_own_replies(datagram) else {
+                self.conduct.send(me, now, datagram, out);
+                continue;
+            };
+            self.conduct.on_replies(me, Moment { now, sweep: &sweep, out }, &mut replies);
+            let mut left = Outbox::default();
+            me.send_up(&sweep, &replies, &mut left);
+            for it in left.iter() {
+                self.conduct.send(me, now, Datagram { copies: datagram.copies, ..it }, out);
+            }
+        }
+        self.honest.clear();
     }
 }

@@ -6,21 +6,29 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Mode {
-    /// Passes queries down and no witness up, and says that all is well
+    /// Takes every order, and passes no reply up
     Drop,
-    /// Stays alive and never finishes
+    /// Stays alive, lets replies up as slowly as keeps the querier waiting, and never finishes
     Stall,
-    /// Invents witnesses that would win a place in the sketch
+    /// Invents witnesses for the hosts that the querier wants, and signs for them
     Forge,
-    /// Passes off witnesses of earlier queries as this query's, and resends old datagrams
+    /// Passes off replies to earlier queries as this query's, and resends old datagrams
     Replay,
     /// Sends everything many times, early and late
     Duplicate,
-    /// Does its best to drop matches without being noticed, and learns as it goes
+    /// Drops matches in every way at once, each just short of an alarm, and learns as it goes
     HideMatches,
-    /// Drops the fifth of the fleet that ranks highest, where calls are thinnest
-    HideHighRanks,
-    /// Accuses and impersonates honest relays
+    /// Withholds the witnesses of a store that has many, and then hides nearly all of that store
+    HideOutbreak,
+    /// Spoils one query to learn who testifies, and then hides those hosts from every question
+    HideLearned,
+    /// Hides all but two hosts of each store, so that no store is wholly unheard
+    HideStores,
+    /// Lets an eighth of a store through, and keeps back the rest if any of those must testify
+    HideProbing,
+    /// Hides a fixed fifth of the hosts
+    HideFifth,
+    /// Impersonates honest relays, and makes some look like droppers
     Frame,
     /// Sends its neighbours garbage and costly, valid-looking datagrams
     Flood,

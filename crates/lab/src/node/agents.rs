@@ -3,7 +3,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::BinaryHeap,
+    collections::{BTreeMap, BinaryHeap},
     net::{IpAddr, SocketAddr},
     sync::Arc,
 };
@@ -11,12 +11,12 @@ use std::{
 use anyhow::{Context, Result};
 use tallyproof_net::{Clock, UdpLink};
 use tallyproof_protocol::{Agent, Node, Outbox, SweepCache, Time, addressee};
-use tallyproof_registry::{AgentId, SecretKey, StoreId};
+use tallyproof_registry::{AgentId, Credentials, Secret, SecretKey, StoreId};
 
 use super::{Enrolment, Order, Receipt, Wiring, lan::Lan};
 use crate::{
     absence::{Absences, Tracker, unix_ms},
-    hostile::CorruptibleAgent,
+    hostile::{CorruptibleAgent, Stolen},
     link::LossyLink,
     meter::Flow,
 };
@@ -45,9 +45,12 @@ pub(super) fn run(
         let (id, store) = (credentials.agent, credentials.card.store);
         let (key, host) = (SecretKey::from_seed(key_seed.0), Arc::new(entry.to_host()?));
         let cache = if sharing { shared_cache.clone() } else { SweepCache::default() };
+        let secrets =
+            Secrets { key_seed, agent_secret: credentials.agent_secret, seat: credentials.seat };
+        crowd.credentials.entry(store).or_insert_with(|| credentials.clone());
         let mut agent = Agent::new(key, credentials, host, cache, rand::random(), Time::default());
         agent.set_subnet(Time::default(), lan.join(id, store, segment));
-        crowd.seat(id, store, agent);
+        crowd.seat(id, store, agent, secrets);
     }
 
     let sockets = bind_enough(listen, agents)?;
@@ -88,6 +91,8 @@ struct Crowd {
     /// In order of ID from `first_id`, so a store's agents are together in memory.
     seats: Vec<Seat>,
     first_id: usize,
+    /// Those of one agent in each store. With a seat's secrets, they make any other's.
+    credentials: BTreeMap<StoreId, Credentials>,
     /// What is sent here stays off the stores' uplinks.
     lan_address: Option<SocketAddr>,
     /// An entry whose time is not its seat's `alarm` is stale, and is skipped.
@@ -97,8 +102,17 @@ struct Crowd {
     filled: usize,
 }
 
+/// Kept for when an agent is turned hostile, since the shipped agent gives nothing away.
+#[derive(Clone, Copy)]
+struct Secrets {
+    key_seed: Secret,
+    agent_secret: Secret,
+    seat: u32,
+}
+
 struct Seat {
     agent: CorruptibleAgent,
+    secrets: Box<Secrets>,
     store: StoreId,
     /// No fault has silenced it.
     online: bool,
@@ -118,10 +132,11 @@ impl Seat {
 }
 
 impl Crowd {
-    fn seat(&mut self, id: AgentId, store: StoreId, agent: Agent) {
+    fn seat(&mut self, id: AgentId, store: StoreId, agent: Agent, secrets: Secrets) {
         self.first_id = id.index() - self.seats.len();
         let seat = Seat {
             agent: agent.into(),
+            secrets: secrets.into(),
             store,
             online: true,
             is_lan_broken: false,
@@ -210,8 +225,9 @@ impl Crowd {
                     let id = AgentId((self.first_id + index) as u32);
                     seat.online &=
                         !faults.switched_off.contains(&id) && !faults.unplugged.contains(&id);
-                    let mode = faults.hostile_agents.get(&id);
-                    self.act(index, |agent, _| agent.turn(mode.copied(), rand::random));
+                    let mode = faults.hostile_agents.get(&id).copied();
+                    let stolen = mode.map(|_| self.steal(id, index));
+                    self.act(index, |agent, _| agent.turn(mode, || stolen.expect("it has a mode")));
                 }
             }
             Order::Facts(entries) => {
@@ -231,6 +247,13 @@ impl Crowd {
             }
         }
         Ok(())
+    }
+
+    fn steal(&self, agent: AgentId, index: usize) -> Stolen {
+        let Secrets { key_seed, agent_secret, seat } = *self.seats[index].secrets;
+        let shared = self.credentials[&self.seats[index].store].clone();
+        let credentials = Credentials { agent, agent_secret, seat, ..shared };
+        Stolen { key: SecretKey::from_seed(key_seed.0), credentials, seed: rand::random() }
     }
 
     fn receipt(&self, link: &LossyLink) -> Receipt {

@@ -9,7 +9,7 @@ use super::{
     body::Body,
     shard::{Shard, State, time},
 };
-use crate::hostile::{AgentMode, Hostile, Mode};
+use crate::hostile::{AgentMode, Hostile, Mode, Stolen};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Change {
@@ -76,9 +76,17 @@ impl Shard {
                 *hostile =
                     Some(Hostile::with_flood_rate(mode, key, chart, seed(), flood_mbit_s).into());
             }
-            (Change::CorruptAgent(mode), Body::Agent(agent), _) => agent.turn(Some(mode), seed),
+            (Change::CorruptAgent(mode), Body::Agent(agent), _) => {
+                let NodeId::Agent(id) = node else { unreachable!("it is an agent") };
+                let credentials = plan.registry.credentials(&plan.fleet_key, id);
+                agent.turn(Some(mode), || Stolen {
+                    key: plan.key(node),
+                    credentials,
+                    seed: seed(),
+                });
+            }
             (Change::Repent, Body::Relay(_, hostile), _) => *hostile = None,
-            (Change::Repent, Body::Agent(agent), _) => agent.turn(None, seed),
+            (Change::Repent, Body::Agent(agent), _) => agent.turn(None, || unreachable!()),
             (Change::Lot(lot), Body::Agent(agent), NodeId::Agent(id)) => {
                 agent.shipped.set_host(plan.host(id, lot));
             }

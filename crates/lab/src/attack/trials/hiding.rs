@@ -57,7 +57,7 @@ impl Range<'_> {
     /// The questions are rare, so that the whole fleet ranks under the cutoff.
     pub(super) fn high_ranks(&mut self) -> Result<Vec<Figure>> {
         let top = Mesh(&self.registry).relays(Some(0), &mut self.rng);
-        self.corrupt(Mode::HideHighRanks, &top)?;
+        self.corrupt(Mode::HideFifth, &top)?;
         Ok(vec![suspect(&self.ask(&[0, 5, 40, 100])).at_least(95)])
     }
 

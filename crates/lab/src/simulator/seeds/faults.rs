@@ -225,7 +225,7 @@ impl Faults {
             (NodeId::Relay(relay), Change::Corrupt { mode: Mode::Forge | Mode::Replay, .. }) => {
                 self.ever_forged.insert(relay);
             }
-            (NodeId::Agent(agent), Change::CorruptAgent(mode)) if mode != AgentMode::SmallOrder => {
+            (NodeId::Agent(agent), Change::CorruptAgent(mode)) if mode.changes_own_verdict() => {
                 self.ever_lied.insert(agent);
             }
             (NodeId::Agent(agent), Change::Lot(_)) => {

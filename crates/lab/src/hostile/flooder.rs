@@ -1,0 +1,188 @@
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use rand::{Rng, RngExt, seq::IndexedRandom};
+use tallyproof_protocol::{
+    MAX_DATAGRAM_BYTES, Outbox, Relay, Time,
+    wire::{
+        Aggregate, Announcement, Content, Down, Kind, LinkKey, Order, Reply, Request, Seats,
+        SignedSweep, Sweep, Task, ToAgent, Up, VERSION, Work, split_to_fit,
+    },
+};
+use tallyproof_registry::{AgentId, Bytes};
+use tallyproof_sketch::{Receipt, Report, Serial};
+
+use super::{Conduct, Insider, Moment, forger::invent_receipts, insider::Link};
+
+const TICK: Duration = Duration::from_millis(10);
+
+/// A flooder that was held up does not make up for more than this.
+const LONGEST_TICK: Duration = Duration::from_millis(50);
+
+/// What IP and UDP add to each datagram.
+const HEADER_BYTES: usize = 28;
+
+/// Each datagram is made once and sent this often, so that the rig's time goes to the victims.
+const COPIES: u8 = 8;
+
+/// Spends its bandwidth on whatever costs its neighbours most, and signs nothing that could
+/// convict it.
+pub struct Flooder {
+    bytes_per_s: f64,
+    /// Negative when it has overspent.
+    credit_bytes: f64,
+    last_at: Option<Time>,
+    agents: Option<Vec<(AgentId, SocketAddr, LinkKey)>>,
+    bait: Option<Bait>,
+}
+
+/// The latest real sweep, and what it has made from that.
+struct Bait {
+    sweep: Arc<SignedSweep>,
+    orders: Vec<Order>,
+    /// Inventions, under a signature that is not the flooder's.
+    report: Report,
+    /// A sweep that only a signature check can reject.
+    false_sweep: SignedSweep,
+}
+
+impl Flooder {
+    pub fn new(mbit_s: f64) -> Self {
+        let bytes_per_s = mbit_s * 1e6 / 8.0;
+        Self { bytes_per_s, credit_bytes: 0.0, last_at: None, agents: None, bait: None }
+    }
+
+    /// Writes one datagram, and says where it goes.
+    fn make(&self, me: &mut Insider, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+        let Some(bait) = &self.bait else { return garbage(me, buffer) };
+        match me.rng.random_range(0..4) {
+            0 => bait.to_parent(me, buffer),
+            1 if !me.children.is_empty() => bait.to_child(me, buffer),
+            1 => self.agents.as_ref()?.choose(&mut me.rng).map(|it| bait.to_agent(me, it, buffer)),
+            _ => None,
+        }
+        .or_else(|| garbage(me, buffer))
+    }
+}
+
+impl Bait {
+    /// False receipts, which honest relays cannot check and so pass up, or now and then a report.
+    fn to_parent(&self, me: &mut Insider, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+        let order = self.orders.choose(&mut me.rng)?;
+        let (parent, part) = (me.link_up(&self.sweep, &order.route)?, order.task.part);
+        let reply = |content| Reply { route: order.route.clone(), trip: 0, content };
+        let replies: Vec<_> = match me.rng.random_range(0..16) {
+            0 => {
+                let report = Report { relay: *order.route.last()?, ..self.report.clone() };
+                vec![reply(Content::Witnesses { query: 0, report })]
+            }
+            1..8 => vec![invent_receipts(me, order.clone())?; 12],
+            _ => {
+                let receipt = Receipt { ciphertext: 0, tag: me.rng.random() };
+                let single =
+                    |seat| Content::Receipts { part, receipts: Aggregate::single(seat, receipt) };
+                (0..50).map(single).map(reply).collect()
+            }
+        };
+        let up = Up { sweep: self.sweep.id(), replies: split_to_fit(&replies, 0).next()?.into() };
+        parent.key.write(buffer, Kind::FromChild, me.chart.relay.0, &up, &[]);
+        Some(parent.address)
+    }
+
+    /// False orders, which a middle relay cannot check and so passes down, or false signatures.
+    fn to_child(&self, me: &mut Insider, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+        let (own, order) = (me.chart.relay, self.orders.choose(&mut me.rng)?);
+        let next = order.route.iter().skip_while(|&&relay| relay != own).nth(1)?;
+        let child = me.children.iter().find(|link| link.id == next.0)?;
+        let work =
+            Work::Receipts { expected: everyone(), absent: Seats::default(), use_lan: false };
+        let task = Task { trip: 0, part: order.task.part, work };
+        let invent =
+            |_| Order { route: order.route.clone(), task: task.clone(), mac: me.rng.random() };
+        let orders: Vec<_> = (0..50).map(invent).collect();
+        let sweep = if me.rng.random() { &self.sweep } else { &self.false_sweep };
+        let message = match me.rng.random_range(0..8) {
+            0 => Down::Announcement(Announcement {
+                registry_version: me.rng.random(),
+                signature: self.report.signature,
+            }),
+            _ => Down::Orders {
+                sweep: sweep.id(),
+                orders: split_to_fit(&orders, sweep.bytes.len()).next()?.into(),
+            },
+        };
+        child.key.write(buffer, Kind::FromParent, own.0, &message, &sweep.bytes);
+        Some(child.address)
+    }
+
+    /// Makes every host a collector, so that each polls all the others, or sends a false sweep.
+    fn to_agent(
+        &self,
+        me: &mut Insider,
+        &(agent, address, key): &(AgentId, SocketAddr, LinkKey),
+        buffer: &mut Vec<u8>,
+    ) -> SocketAddr {
+        let sweep = if me.rng.random() { &self.sweep } else { &self.false_sweep };
+        let request = Request::Collect { expected: everyone(), absent: Seats::default() };
+        let (relay, attempt) = (me.chart.relay, me.rng.random());
+        let ask = ToAgent::Ask { relay, sweep: sweep.id(), attempt, request };
+        key.write(buffer, Kind::ToAgent, agent.0, &ask, &sweep.bytes);
+        address
+    }
+}
+
+fn everyone() -> Seats {
+    (0..=u8::MAX).collect()
+}
+
+/// Under a true header, so that at least a MAC has to be checked.
+fn garbage(me: &mut Insider, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+    let (links, kind): (&[Link], _) = match me.children.is_empty() || me.rng.random() {
+        true => (&me.above, Kind::FromChild),
+        false => (&me.children, Kind::FromParent),
+    };
+    buffer.clear();
+    buffer.extend([VERSION, kind as u8]);
+    buffer.extend(me.chart.relay.0.to_be_bytes());
+    buffer.extend((MAX_DATAGRAM_BYTES as u16 - 16).to_be_bytes());
+    buffer.resize(MAX_DATAGRAM_BYTES, 0);
+    me.rng.fill_bytes(&mut buffer[8..]);
+    links.choose(&mut me.rng).map(|link| link.address)
+}
+
+impl Conduct for Flooder {
+    fn on_orders(&mut self, me: &mut Insider, at: Moment<'_>, orders: &mut Vec<Order>) {
+        let (Some(first), Some(sweep)) = (orders.first(), me.sweep(at.sweep.id())) else { return };
+        self.bait.take_if(|bait| bait.sweep.digest != sweep.digest);
+        let bait = self.bait.get_or_insert_with(|| {
+            let signature = me.key.sign(b"");
+            let report = Report { relay: me.chart.relay, witnesses: me.invent(first), signature };
+            let serial = Serial { boot: Bytes(me.rng.random()), ..sweep.sweep.serial };
+            let false_sweep = Sweep { serial, ..sweep.sweep.clone() }.sign(&me.key);
+            Bait { sweep, orders: Vec::new(), report, false_sweep }
+        });
+        bait.orders.extend_from_slice(orders);
+    }
+
+    fn wake(&mut self, me: &mut Insider, relay: &Relay, now: Time, out: &mut Outbox) {
+        self.agents.get_or_insert_with(|| {
+            let with_key = |(agent, contact): (_, tallyproof_protocol::Contact)| {
+                let key = LinkKey::between(&me.key, &me.chart.agent_key(agent)?)?;
+                Some((agent, contact.address, key))
+            };
+            relay.contacts().into_iter().filter_map(with_key).collect()
+        });
+        let elapsed = self.last_at.replace(now).map_or(TICK, |last| (now - last).min(LONGEST_TICK));
+        self.credit_bytes += self.bytes_per_s * elapsed.as_secs_f64();
+        let mut buffer = Vec::new();
+        while self.credit_bytes > 0.0 {
+            buffer.clear();
+            let Some(to) = self.make(me, &mut buffer) else { return };
+            out.push(to, &buffer, COPIES);
+            self.credit_bytes -= (usize::from(COPIES) * (buffer.len() + HEADER_BYTES)) as f64;
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        Some(self.last_at.map_or(Time::default(), |last| last + TICK))
+    }
+}

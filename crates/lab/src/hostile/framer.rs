@@ -1,0 +1,90 @@
+use rand::seq::IndexedRandom;
+use tallyproof_protocol::wire::{Content, Kind, Order, Reply, Route, SweepId, Up};
+use tallyproof_registry::RelayId;
+use tallyproof_sketch::Report;
+
+use super::{COPIES, Conduct, Insider, Moment};
+
+/// It drops the witnesses of one in this many of the relays below.
+const STARVED: u32 = 3;
+
+/// Does most of its job, and tries every way that it has of getting an honest relay named.
+///
+/// A parent stops listening at the first report with a false signature, so it takes turns at
+/// which of its lies comes first.
+#[derive(Default)]
+pub struct Framer {
+    /// A real report of a relay below, from the last sweep that had one.
+    kept: Option<(SweepId, Reply)>,
+    last_sweep: Option<SweepId>,
+}
+
+impl Conduct for Framer {
+    /// Invents a forged report in a victim's name, and sends it as its own and as the victim's.
+    fn on_orders(&mut self, me: &mut Insider, at: Moment<'_>, orders: &mut Vec<Order>) {
+        let id = at.sweep.id();
+        let is_due = id.0[0].is_multiple_of(2) && self.last_sweep.replace(id) != Some(id);
+        let Some(order) = orders.first().filter(|_| is_due) else { return };
+        let Some(&victim) = victims(me).choose(&mut me.rng) else { return };
+        let witnesses = me.invent(order);
+        let report = Report::sign(&me.key, &at.sweep.query(0).digest(), victim, witnesses);
+        let lie = |route: Route| {
+            let content = Content::Witnesses { query: 0, report: report.clone() };
+            Reply { route, trip: order.task.trip, content }
+        };
+        let own_route = me.route_to_here(&order.route);
+        let (mut through_it, mut instead_of_it) = (own_route.clone(), own_route.clone());
+        _ = through_it.try_push(victim);
+        instead_of_it.pop();
+        instead_of_it.push(victim);
+
+        if let Some(parent) = me.link_up(at.sweep, &own_route) {
+            let up = Up { sweep: id, replies: vec![lie(instead_of_it)].into() };
+            for sender in [victim, me.chart.relay] {
+                at.out.write(parent.address, COPIES, |buffer| {
+                    parent.key.write(buffer, Kind::FromChild, sender.0, &up, &[]);
+                });
+            }
+        }
+        me.send_up(at.sweep, &[lie(through_it)], at.out);
+    }
+
+    /// Offers a report with a victim's real signature: with a witness spoiled, for another query
+    /// of the sweep, or from an earlier sweep, whose witnesses are all invalid in this one.
+    fn on_replies(&mut self, me: &mut Insider, at: Moment<'_>, replies: &mut Vec<Reply>) {
+        let signer = |reply: &Reply| match &reply.content {
+            Content::Witnesses { report, .. } => {
+                Some(report.relay).filter(|&it| it != me.chart.relay)
+            }
+            Content::Receipts { .. } => None,
+        };
+        let (id, real) = (at.sweep.id(), replies.iter().find(|it| signer(it).is_some()).cloned());
+        replies.retain(|reply| signer(reply).is_none_or(|relay| !relay.0.is_multiple_of(STARVED)));
+
+        let Some(mut lie) = real.filter(|_| self.kept.as_ref().is_none_or(|(of, _)| *of != id))
+        else {
+            return;
+        };
+        let stale = self.kept.replace((id, lie.clone()));
+        match (id.0[1] % 4, &mut lie.content, stale) {
+            (0, Content::Witnesses { report, .. }, _) => {
+                report.witnesses.iter_mut().for_each(|witness| witness.seal.0[0] ^= 1);
+            }
+            (1, Content::Witnesses { query, .. }, _) => *query ^= 1,
+            (2, _, Some((_, stale))) => lie = stale,
+            // It stays in good standing, so that only the starved relays seem to fail.
+            _ => return,
+        }
+        replies.push(lie);
+    }
+}
+
+/// Every other relay that it knows of.
+fn victims(me: &Insider) -> Vec<RelayId> {
+    let chart = &me.chart;
+    (chart.relays_below.iter().map(|&(relay, _)| relay))
+        .chain(chart.parents.iter().map(|parent| parent.relay))
+        .chain(chart.stores.iter().flat_map(|store| store.relays.iter().copied()))
+        .filter(|&relay| relay != chart.relay)
+        .collect()
+}
