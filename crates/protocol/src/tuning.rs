@@ -37,12 +37,13 @@ pub struct Tuning {
 
     /// The fastest that a querier asks hosts.
     pub max_hosts_per_s: f64,
-    /// The slowest that it sweeps the fleet.
+    /// The slowest that it asks hosts, and that it sweeps the fleet.
+    pub min_hosts_per_s: f64,
     pub max_spread: Duration,
     /// A sweep is spread over this many times the queueing delay of the last few.
     pub spread_per_queueing: f64,
-    /// How many hosts' receipts cost the fleet as much as one witness over one route.
-    pub witness_cost: f64,
+    /// How many witnesses, each over one route, are requested in the time that a sweep is spread over.
+    pub witnesses_per_spread: f64,
     /// The most sweeps that a querier has in progress.
     pub max_open_sweeps: usize,
     /// This many sweeps may follow each other closely. After that they get half of the time.
@@ -96,9 +97,10 @@ pub const TUNING: Tuning = Tuning {
     max_fruitless_trips: 2,
 
     max_hosts_per_s: 6e6,
+    min_hosts_per_s: 2e4,
     max_spread: Duration::from_millis(1500),
     spread_per_queueing: 3.0,
-    witness_cost: 8.0,
+    witnesses_per_spread: 50_000.0,
     max_open_sweeps: 4,
     sweep_burst: 3,
 };

@@ -29,8 +29,9 @@ impl Pacer {
 
     /// The time over which a sweep asks this many hosts.
     pub fn spread(&self, hosts: usize) -> Duration {
-        let fastest = Duration::from_secs_f64(hosts as f64 / TUNING.max_hosts_per_s);
-        self.queueing.mul_f64(TUNING.spread_per_queueing).max(fastest).min(TUNING.max_spread)
+        let [fastest, slowest] = [TUNING.max_hosts_per_s, TUNING.min_hosts_per_s]
+            .map(|rate| Duration::from_secs_f64(hosts as f64 / rate).min(TUNING.max_spread));
+        self.queueing.mul_f64(TUNING.spread_per_queueing).clamp(fastest, slowest)
     }
 
     /// The time from one sweep to the next while questions keep coming.

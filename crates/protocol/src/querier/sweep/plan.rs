@@ -142,7 +142,8 @@ impl OpenSweep {
         let work = Work::Witnesses(hosts.iter().map(request).collect());
         let task = Task { trip, part: topology.parts[hosts[0].0.part as usize].id, work };
         let witnesses: u32 = hosts.iter().map(|(_, (_, queries))| queries.count_ones()).sum();
-        self.orders.push(routes, &task, f64::from(witnesses) * TUNING.witness_cost);
+        let cost = f64::from(witnesses) / TUNING.witnesses_per_spread * topology.hosts.len() as f64;
+        self.orders.push(routes, &task, cost);
         for &(_, (agent, queries)) in hosts {
             let query = queries.trailing_zeros() as usize;
             self.reports.requests.extend(routes.iter().map(|&route| (query, agent, route.clone())));
