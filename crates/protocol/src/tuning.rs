@@ -34,6 +34,10 @@ pub struct Tuning {
     pub max_trip_wait: Duration,
     /// Missing witnesses are given up after this many trips in a row that brought in nothing.
     pub max_fruitless_trips: u8,
+    /// Where links lose whole trips, what is missing is asked for again this often.
+    pub repeat_every: Duration,
+    /// But only if no more hosts and witnesses than this are missing.
+    pub max_repeated: usize,
 
     /// The fastest that a querier asks hosts.
     pub max_hosts_per_s: f64,
@@ -95,6 +99,8 @@ pub const TUNING: Tuning = Tuning {
     max_trips: 9,
     max_trip_wait: Duration::from_millis(1000),
     max_fruitless_trips: 2,
+    repeat_every: Duration::from_millis(60),
+    max_repeated: 5000,
 
     max_hosts_per_s: 6e6,
     min_hosts_per_s: 2e4,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, RelayId, StoreId};
 use tallyproof_sketch::Proof;
 
-use super::Topology;
+use super::{Topology, sweep::TripLoss};
 use crate::wire::{PartId, Route};
 
 #[derive(Default)]
@@ -23,6 +23,7 @@ pub struct FleetState {
     pub quarantined: BTreeMap<RelayId, Proof>,
     /// The route that last rescued each part from a route that had failed it.
     pub preferred_routes: HashMap<PartId, Route>,
+    pub trip_loss: TripLoss,
 }
 
 /// When hosts' receipts last arrived, in Unix milliseconds.

@@ -317,10 +317,14 @@ impl Querier {
         self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
         match outcome {
             None => {}
-            Some(Outcome::Finished { complete, lateness }) => {
+            Some(Outcome::Finished { complete, lateness, trip_loss }) => {
                 self.fleet.unheard_stores = sweep.receipts.unheard_stores();
                 self.answer(now, sweep, complete, Time { micros: u64::MAX });
                 lateness.into_iter().for_each(|lateness| self.pacer.update(lateness));
+                let tops = self.topology.registry.serving().filter(|(_, it)| it.parents.is_empty());
+                if let Some(share) = trip_loss {
+                    self.fleet.trip_loss.update(share, tops.count());
+                }
                 self.fleet.preferred_routes.extend(sweep.better_routes());
                 let silent =
                     [Presence::Unheard, Presence::SwitchedOff].map(|it| sweep.receipts.agents(it));

@@ -4,6 +4,7 @@ mod orders;
 mod plan;
 mod query;
 mod receipts;
+mod repeats;
 mod reports;
 mod trip;
 
@@ -16,6 +17,7 @@ use self::{orders::Orders, plan::PartState, reports::Reports, trip::Trip};
 pub use self::{
     query::OpenQuery,
     receipts::{Presence, Receipts},
+    repeats::TripLoss,
 };
 use super::{Request, Topology, fleet_state::FleetState};
 use crate::{
@@ -54,6 +56,11 @@ pub struct OpenSweep {
     heard: usize,
     /// How many hosts the first trip had heard by each time.
     arrivals: Vec<(Time, usize)>,
+    /// How many witnesses the second trip requested, and how many of them it ended without.
+    first_requests: Option<(usize, usize)>,
+    /// Until when trips may be repeats, and how many have been.
+    repeat_until: Time,
+    repeats: u8,
     wake_at: Time,
 }
 
@@ -71,8 +78,8 @@ enum State {
 
 /// What a sweep has just done.
 pub enum Outcome {
-    /// Every query can be answered. `lateness` is for the pacer.
-    Finished { complete: bool, lateness: Option<Duration> },
+    /// Every query can be answered. The rest is what it has measured.
+    Finished { complete: bool, lateness: Option<Duration>, trip_loss: Option<f64> },
     /// It is of no more use.
     Closed,
 }
@@ -104,6 +111,9 @@ impl OpenSweep {
             missing: 0,
             heard: 0,
             arrivals: Vec::new(),
+            first_requests: None,
+            repeat_until: now,
+            repeats: 0,
             wake_at: now,
         };
         sweep.plan_first_trip(fleet, rng);
@@ -223,7 +233,7 @@ impl OpenSweep {
             self.wake_at = self
                 .orders
                 .due()
-                .unwrap_or_else(|| self.trip_ends_at(&trip, left, rtt))
+                .unwrap_or_else(|| self.trip_ends_at(now, &trip, left, rtt))
                 .min(deadline);
             if self.wake_at > now {
                 return None;
@@ -240,9 +250,19 @@ impl OpenSweep {
                 missing_witnesses = left.witnesses,
                 "a trip has ended"
             );
-            let Some(fruitless) = self.next_trip(&trip, left) else {
+            if trip.number == 1 {
+                self.first_requests = Some((trip.at_start.witnesses, left.witnesses));
+                let time_left = (deadline - now).saturating_sub(2 * rtt.timeout());
+                self.repeat_until = now + fleet.trip_loss.patience().min(time_left);
+            }
+            let next = self.next_trip(&trip, left);
+            if self.wants_repeat(now) {
+                self.repeats += 1;
+                self.expect_everyone();
+            } else if next.is_none() {
                 return Some(self.finish(now, true, rtt));
-            };
+            }
+            let fruitless = next.unwrap_or(trip.fruitless);
             self.orders.begin_trip(now);
             self.plan_later_trip(trip.number + 1, fleet, rng);
             // Later trips repeat requests, so a reply may be to an earlier one (Karn's rule).
@@ -285,6 +305,6 @@ impl OpenSweep {
         self.orders.clear();
         self.wake_at = now + LINGER;
         self.state = State::Lingering { until: self.wake_at };
-        Outcome::Finished { complete, lateness: self.lateness(rtt) }
+        Outcome::Finished { complete, lateness: self.lateness(rtt), trip_loss: self.trip_loss() }
     }
 }

@@ -63,7 +63,13 @@ impl OpenSweep {
     }
 
     /// When the trip ends if nothing more arrives. All its orders must have left.
-    pub(super) fn trip_ends_at(&self, trip: &Trip, left: Outstanding, rtt: &RttEstimator) -> Time {
+    pub(super) fn trip_ends_at(
+        &self,
+        now: Time,
+        trip: &Trip,
+        left: Outstanding,
+        rtt: &RttEstimator,
+    ) -> Time {
         let (sent_at, (_, progress_at)) = (self.orders.sent_at, trip.progress);
         let limit = sent_at + TUNING.max_trip_wait.max(2 * rtt.timeout());
         // Time for a relay to ask an agent again.
@@ -79,6 +85,8 @@ impl OpenSweep {
             } else {
                 timeout
             }
+        } else if self.wants_repeat(now) {
+            sent_at + TUNING.repeat_every
         } else if left.witnesses > 0 {
             timeout
         } else if self.missing == 0 && !self.is_too_silent() {
@@ -111,7 +119,7 @@ impl OpenSweep {
                 _ => recovered * 8 > self.missing,
             };
         let is_needed = trip.number == 0 || wants_witnesses || wants_receipts;
-        (is_needed && trip.number + 1 < TUNING.max_trips).then_some(fruitless)
+        (is_needed && trip.number - self.repeats + 1 < TUNING.max_trips).then_some(fruitless)
     }
 
     /// How long the first trip's receipts took, beyond the round trip and the pacing. The slowest
@@ -128,7 +136,7 @@ impl OpenSweep {
         (topology.hosts.len() as f64 * topology.registry.settings.tolerated_offline) as usize
     }
 
-    fn is_too_silent(&self) -> bool {
+    pub(super) fn is_too_silent(&self) -> bool {
         self.receipts.counts().unheard as usize > self.tolerated()
     }
 
