@@ -18,7 +18,7 @@ pub enum Change {
     Restart {
         empty_disk: bool,
     },
-    /// An agent gives notice that it is off, and stops. `Restart` starts it again.
+    /// An agent gives notice that it is off, and stops. `Restart` gives notice that it is on.
     SwitchOff,
     /// An agent gives that notice, and runs on.
     GiveNotice,

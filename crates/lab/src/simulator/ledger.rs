@@ -14,7 +14,7 @@ const KEPT_ANSWERS: usize = 1000;
 
 pub struct Ledger {
     pub quarantine: BTreeMap<RelayId, Proof>,
-    /// When each host gave notice that it is off, until a later sweep hears it.
+    /// When each host gave notice that it is off, until it restarts or a later sweep hears it.
     pub notices: BTreeMap<AgentId, Time>,
     /// It watches the fleet, and the service forwards questions to it.
     pub leader: Option<QuerierId>,

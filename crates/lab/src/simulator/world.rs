@@ -237,6 +237,9 @@ impl<'a> World<'a> {
                 (NodeId::Agent(agent), Change::SwitchOff | Change::GiveNotice) => {
                     self.ledger.notices.insert(agent, self.now());
                 }
+                (NodeId::Agent(agent), Change::Restart { .. }) => {
+                    _ = self.ledger.notices.remove(&agent)
+                }
                 (NodeId::Querier(id), Change::Restart { .. }) => self.ledger.forget(id),
                 _ => {}
             }

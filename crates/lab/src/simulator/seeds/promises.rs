@@ -37,12 +37,13 @@ pub struct Tally {
 }
 
 impl Account<'_> {
-    /// Whether the host runs, is honest, and has an honest, live path to the querier.
+    /// Whether the host runs, is honest, is not said to be off, and has an honest, live path.
     fn is_in_reach(&self, agent: AgentId) -> bool {
         let Self { world, faults, asked, .. } = self;
         let store = world.plan.registry.agents[agent.index()].store;
         faults.is_up(NodeId::Querier(asked.querier))
             && faults.is_well(agent)
+            && !asked.noticed.contains(&agent)
             && faults.has_path(world, store, asked.at)
     }
 
