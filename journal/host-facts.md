@@ -41,3 +41,4 @@ So the `--release` build meets the limit with almost nothing to spare on a large
 five minutes instead of one or two. A separate program for the agent would do better still, at the price of one more thing to install. It was not tried.
 
 The other price is freshness: among 3,000 processes, the list can be four minutes old.
+That price proved too high, and [fresh-facts.md](fresh-facts.md) replaces the slow listings and the merging thread.

@@ -3,7 +3,15 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+
+use crate::age::{OSQUERY_S, SIGNATURES_S};
+
+/// Leaves a minute for reading the log.
+const MAX_OSQUERY_AGE_S: u32 = OSQUERY_S - 60;
+/// Leaves as long again for two scans.
+const MAX_PAUSE_S: u32 = SIGNATURES_S / 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
@@ -12,8 +20,9 @@ pub struct Config {
     pub root: PathBuf,
     /// Each `*.json` file here is an object whose members become facts.
     pub directory: PathBuf,
-    /// How often processes and ports are listed, which is most of an idle agent's work.
-    pub process_interval_s: NonZeroU32,
+    /// Has no effect. Enrolment used to write it, and those configs must still load.
+    #[serde(skip_serializing)]
+    pub process_interval_s: Option<u32>,
     pub osquery: Option<OsqueryConfig>,
     pub suricata: Option<SuricataConfig>,
     pub yara: Option<YaraConfig>,
@@ -55,6 +64,22 @@ pub struct YaraConfig {
 }
 
 impl Config {
+    /// Refuses settings under which a fact would outlive the age that answers give for it.
+    pub fn check(&self) -> Result<()> {
+        let (osquery, suricata, yara) = (&self.osquery, &self.suricata, &self.yara);
+        for (setting, seconds, most) in [
+            ("osquery.max_age_s", osquery.as_ref().map(|it| it.max_age_s), MAX_OSQUERY_AGE_S),
+            ("suricata.max_silence_s", suricata.as_ref().map(|it| it.max_silence_s), MAX_PAUSE_S),
+            ("yara.interval_s", yara.as_ref().map(|it| it.interval_s.get()), MAX_PAUSE_S),
+        ] {
+            ensure!(
+                seconds <= Some(most),
+                "set `facts.{setting}` to {most} or less, since answers say how old facts can be"
+            );
+        }
+        Ok(())
+    }
+
     /// Every path to a file or directory, so that relative ones can be resolved.
     pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let osquery = self.osquery.iter_mut().flat_map(|osquery| &mut osquery.logs);
@@ -72,7 +97,7 @@ impl Default for Config {
         Self {
             root: "/".into(),
             directory: "/etc/tallyproof/facts.d".into(),
-            process_interval_s: const { NonZeroU32::new(60).unwrap() },
+            process_interval_s: None,
             osquery: None,
             suricata: None,
             yara: None,
@@ -83,7 +108,7 @@ impl Default for Config {
 impl Default for OsqueryConfig {
     fn default() -> Self {
         let log = |kind| format!("/var/log/osquery/osqueryd.{kind}.log").into();
-        Self { logs: vec![log("results"), log("snapshots")], max_age_s: 2 * 3600 }
+        Self { logs: vec![log("results"), log("snapshots")], max_age_s: MAX_OSQUERY_AGE_S }
     }
 }
 

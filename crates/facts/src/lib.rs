@@ -1,9 +1,10 @@
 //! What an agent knows about its host.
 //!
 //! Each source of facts is read on its own thread and at its own pace, so a question never waits
-//! for a scan. When a source fails or falls behind, its facts are left out. A question about them
-//! is then an error on this host, and is not mistaken for "no".
+//! for a scan. When a source fails, or its facts reach the age that `age` allows them, they are
+//! left out. A question about them is then an error on this host, and is not mistaken for "no".
 
+mod age;
 mod config;
 mod merge;
 mod sources;
@@ -15,6 +16,7 @@ use std::collections::BTreeMap;
 
 use tallyproof_question::Fact;
 
+pub use age::max_age_s;
 pub use config::{Config, OsqueryConfig, SuricataConfig, YaraConfig};
 pub use watch::{Watcher, watch};
 

@@ -1,8 +1,15 @@
 //! Keeps the facts fresh in the background.
+//!
+//! Whether a reading is too old is decided when the facts are about to be used, and not by a timer.
+//! After a host has slept, a waiting question could beat any timer.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
-use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use nix::time::ClockId;
 
 use crate::merge::{Part, merge};
 use crate::sources::{self, Source};
@@ -10,88 +17,116 @@ use crate::{Config, Facts};
 
 /// Long enough for every source but a scan, so an agent does not start out failing every question.
 const MAX_FIRST_WAIT: Duration = Duration::from_secs(2);
-/// How late a busy machine may make a reading before the last one is stale.
+/// How late a busy machine may make a reading before its source counts as stuck.
 const GRACE: Duration = Duration::from_secs(30);
+/// A thread's timeout stands still while the host sleeps, so a long pause is taken in steps.
+const MAX_PAUSE: Duration = Duration::from_secs(5);
+const UNPOISONED: &str = "nothing panics while holding the facts";
 
 /// Stops the watching when it is dropped. A reading that is under way runs to its end.
 #[must_use]
 pub struct Watcher {
+    shared: Arc<Shared>,
     _stop_on_drop: Vec<SyncSender<()>>,
 }
 
-/// Calls `on_change` with all the facts before it returns, and from then on whenever they change.
-pub fn watch(config: Config, on_change: impl FnMut(Facts) + Send + 'static) -> io::Result<Watcher> {
-    watch_sources(sources::configured(&config), GRACE, on_change)
-}
-
-fn watch_sources(
-    sources: Vec<Source>,
+struct Shared {
+    latest: Mutex<Latest>,
+    has_read: Condvar,
     grace: Duration,
-    mut on_change: impl FnMut(Facts) + Send + 'static,
-) -> io::Result<Watcher> {
-    let (sender, readings) = mpsc::sync_channel(sources.len());
-    let mut latest = Latest::new(&sources);
-    let mut stops = Vec::new();
-    for (index, source) in sources.into_iter().enumerate() {
-        let (stop, stopped) = mpsc::sync_channel(0);
-        let sender = sender.clone();
-        stops.push(stop);
-        thread::Builder::new()
-            .name(source.name.into())
-            .spawn(move || keep_reading(index, source, grace, &sender, &stopped))?;
-    }
-    latest.await_first(&readings);
-    on_change(merge(&latest.parts));
-    thread::Builder::new().name("facts".into()).spawn(move || {
-        while let Some(has_changed) = latest.await_next(&readings) {
-            if has_changed {
-                on_change(merge(&latest.parts));
-            }
-        }
-    })?;
-    Ok(Watcher { _stop_on_drop: stops })
-}
-
-struct Reading {
-    source: usize,
-    facts: Option<Facts>,
-    stale_at: Instant,
-}
-
-fn keep_reading(
-    index: usize,
-    mut source: Source,
-    grace: Duration,
-    readings: &SyncSender<Reading>,
-    stopped: &Receiver<()>,
-) {
-    let mut last_problem = None;
-    loop {
-        let start = Instant::now();
-        let facts = source.reader.read();
-        let problem = facts.as_ref().err().map(|error| format!("{error:#}"));
-        match &problem {
-            _ if problem == last_problem => {}
-            Some(problem) => tracing::warn!("no facts from {}: {problem}", source.name),
-            None => tracing::info!("facts from {} are back", source.name),
-        }
-        last_problem = problem;
-        let interval = source.interval * source.reader.slowdown();
-        // The next reading may take twice as long as this one did before it counts as stuck.
-        let stale_at = Instant::now() + 2 * (interval + start.elapsed()) + grace;
-        if readings.send(Reading { source: index, facts: facts.ok(), stale_at }).is_err()
-            || stopped.recv_timeout(interval) != Err(RecvTimeoutError::Timeout)
-        {
-            return;
-        }
-    }
+    clock: Box<dyn Fn() -> Duration + Send + Sync>,
 }
 
 /// The last reading of each source.
 struct Latest {
     parts: Vec<Part>,
     names: Vec<&'static str>,
-    stale_at: Vec<Option<Instant>>,
+    stale_at: Vec<Option<Duration>>,
+    has_changed: bool,
+}
+
+/// Starts reading every source, and waits a moment for the first readings.
+pub fn watch(config: &Config) -> Result<Watcher> {
+    config.check()?;
+    watch_sources(sources::configured(config), GRACE, since_boot)
+}
+
+impl Watcher {
+    /// All the facts that are fresh enough to use now, unless the last call gave the same.
+    /// Call it just before each use.
+    pub fn changed(&self) -> Option<Facts> {
+        let mut latest = self.shared.latest();
+        latest.drop_stale((self.shared.clock)());
+        std::mem::take(&mut latest.has_changed).then(|| merge(&latest.parts))
+    }
+}
+
+/// Unlike `Instant`, this goes on while the host is suspended.
+fn since_boot() -> Duration {
+    ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2.6.39").into()
+}
+
+fn watch_sources(
+    sources: Vec<Source>,
+    grace: Duration,
+    clock: impl Fn() -> Duration + Send + Sync + 'static,
+) -> Result<Watcher> {
+    let latest = Mutex::new(Latest::new(&sources));
+    let shared =
+        Arc::new(Shared { latest, has_read: Condvar::new(), grace, clock: Box::new(clock) });
+    let mut stops = Vec::new();
+    for (index, source) in sources.into_iter().enumerate() {
+        let (stop, stopped) = mpsc::sync_channel(0);
+        let shared = shared.clone();
+        stops.push(stop);
+        thread::Builder::new()
+            .name(source.name.into())
+            .spawn(move || shared.keep_reading(index, source, &stopped))?;
+    }
+    let is_waiting = |latest: &mut Latest| latest.stale_at.contains(&None);
+    drop(shared.has_read.wait_timeout_while(shared.latest(), MAX_FIRST_WAIT, is_waiting));
+    Ok(Watcher { shared, _stop_on_drop: stops })
+}
+
+impl Shared {
+    fn latest(&self) -> MutexGuard<'_, Latest> {
+        self.latest.lock().expect(UNPOISONED)
+    }
+
+    fn keep_reading(&self, index: usize, mut source: Source, stopped: &Receiver<()>) {
+        let mut last_problem = None;
+        loop {
+            let start = (self.clock)();
+            let facts = source.reader.read();
+            let end = (self.clock)();
+            let problem = facts.as_ref().err().map(|error| format!("{error:#}"));
+            match &problem {
+                _ if problem == last_problem => {}
+                Some(problem) => tracing::warn!("no facts from {}: {problem}", source.name),
+                None => tracing::info!("facts from {} are back", source.name),
+            }
+            last_problem = problem;
+            // The next reading may take twice as long as this one did before it counts as stuck.
+            let overdue_at = end + 2 * (source.interval + (end - start)) + self.grace;
+            self.latest().accept(index, facts.ok(), overdue_at.min(start + source.lifetime));
+            self.has_read.notify_one();
+            if !self.pause_until(end + source.interval, stopped) {
+                return;
+            }
+        }
+    }
+
+    /// Returns false if the watcher was dropped.
+    fn pause_until(&self, due: Duration, stopped: &Receiver<()>) -> bool {
+        loop {
+            let left = due.saturating_sub((self.clock)());
+            let is_watched =
+                stopped.recv_timeout(left.min(MAX_PAUSE)) == Err(RecvTimeoutError::Timeout);
+            if !is_watched || left <= MAX_PAUSE {
+                return is_watched;
+            }
+        }
+    }
 }
 
 impl Latest {
@@ -100,62 +135,38 @@ impl Latest {
             parts: sources.iter().map(|source| Part { owns: source.owns, facts: None }).collect(),
             names: sources.iter().map(|source| source.name).collect(),
             stale_at: vec![None; sources.len()],
+            has_changed: true,
         }
     }
 
-    fn await_first(&mut self, readings: &Receiver<Reading>) {
-        let deadline = Instant::now() + MAX_FIRST_WAIT;
-        while self.stale_at.contains(&None)
-            && let Ok(reading) = readings.recv_timeout(time_until(deadline))
-        {
-            self.accept(reading);
+    fn accept(&mut self, source: usize, facts: Option<Facts>, stale_at: Duration) {
+        self.stale_at[source] = Some(stale_at);
+        if self.parts[source].facts != facts {
+            self.parts[source].facts = facts;
+            self.has_changed = true;
         }
     }
 
-    /// Waits until a reading comes or one goes stale. Returns whether that changed the facts, or
-    /// `None` once every source has stopped.
-    fn await_next(&mut self, readings: &Receiver<Reading>) -> Option<bool> {
-        let wait = self.stale_at.iter().flatten().min().map_or(Duration::MAX, |&at| time_until(at));
-        let has_changed = match readings.recv_timeout(wait) {
-            Ok(reading) => self.accept(reading),
-            Err(RecvTimeoutError::Timeout) => false,
-            Err(RecvTimeoutError::Disconnected) => return None,
-        };
-        Some(self.drop_stale() || has_changed)
-    }
-
-    fn accept(&mut self, reading: Reading) -> bool {
-        self.stale_at[reading.source] = Some(reading.stale_at);
-        let facts = &mut self.parts[reading.source].facts;
-        let has_changed = *facts != reading.facts;
-        *facts = reading.facts;
-        has_changed
-    }
-
-    fn drop_stale(&mut self) -> bool {
-        let now = Instant::now();
-        let mut has_changed = false;
+    fn drop_stale(&mut self, now: Duration) {
         for (source, stale_at) in self.stale_at.iter_mut().enumerate() {
             if stale_at.take_if(|at| *at <= now).is_some() {
                 tracing::warn!("no facts from {}: a reading is overdue", self.names[source]);
-                has_changed |= self.parts[source].facts.take().is_some();
+                self.has_changed |= self.parts[source].facts.take().is_some();
             }
         }
-        has_changed
     }
-}
-
-fn time_until(deadline: Instant) -> Duration {
-    deadline.saturating_duration_since(Instant::now())
 }
 
 #[cfg(test)]
 mod tests {
-    use anyhow::Result;
+    use std::sync::atomic::{AtomicU64, Ordering};
+
     use serde_json::{Value, json};
 
     use super::*;
     use crate::sources::{Reader, facts};
+
+    const HOUR: Duration = Duration::from_secs(3600);
 
     /// Hangs until the test feeds it.
     struct Fed(&'static str, Receiver<Result<i32>>);
@@ -169,37 +180,80 @@ mod tests {
     fn fed(name: &'static str, interval: Duration) -> (SyncSender<Result<i32>>, Source) {
         let (feed, fed) = mpsc::sync_channel(4);
         feed.send(Ok(1)).unwrap();
-        (feed, Source { name, owns: &[], interval, reader: Box::new(Fed(name, fed)) })
+        let reader = Box::new(Fed(name, fed));
+        (feed, Source { name, owns: &[], interval, lifetime: 2 * HOUR, reader })
     }
 
-    fn start(sources: Vec<Source>, grace: Duration) -> (Watcher, impl Fn(Value)) {
-        let (sender, changes) = mpsc::sync_channel(64);
-        let watcher = watch_sources(sources, grace, move |facts| drop(sender.send(facts))).unwrap();
-        let await_facts = move |wanted: Value| {
-            while Value::Object(crate::to_json(changes.recv_timeout(GRACE).expect("a change")))
-                != wanted
-            {}
-        };
-        (watcher, await_facts)
+    fn changed(watcher: &Watcher) -> Option<Value> {
+        watcher.changed().map(|facts| Value::Object(crate::to_json(facts)))
+    }
+
+    fn await_facts(watcher: &Watcher, wanted: Value) {
+        let deadline = since_boot() + GRACE;
+        while changed(watcher).as_ref() != Some(&wanted) {
+            assert!(since_boot() < deadline, "the facts never came to {wanted}");
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    /// A clock that moves only when the test sets it, in seconds.
+    fn set_clock() -> (impl Fn(u64), impl Fn() -> Duration + Send + Sync) {
+        let seconds = Arc::new(AtomicU64::new(0));
+        let read = seconds.clone();
+        (
+            move |now| seconds.store(now, Ordering::SeqCst),
+            move || Duration::from_secs(read.load(Ordering::SeqCst)),
+        )
     }
 
     #[test]
     fn a_stuck_source_loses_its_facts_until_it_returns_and_holds_up_no_other() {
         let (feed, stuck) = fed("stuck", Duration::ZERO);
-        let (_feed, steady) = fed("steady", Duration::from_secs(3600));
-        let (_watcher, await_facts) = start(vec![stuck, steady], Duration::from_secs(1));
-        await_facts(json!({"stuck": 1, "steady": 1}));
-        await_facts(json!({"steady": 1}));
+        let (_feed, steady) = fed("steady", HOUR);
+        let watcher =
+            watch_sources(vec![stuck, steady], Duration::from_secs(1), since_boot).unwrap();
+        await_facts(&watcher, json!({"stuck": 1, "steady": 1}));
+        await_facts(&watcher, json!({"steady": 1}));
         feed.send(Ok(2)).unwrap();
-        await_facts(json!({"stuck": 2, "steady": 1}));
+        await_facts(&watcher, json!({"stuck": 2, "steady": 1}));
     }
 
     #[test]
     fn a_source_that_fails_loses_its_facts_at_once() {
         let (feed, source) = fed("flaky", Duration::ZERO);
-        let (_watcher, await_facts) = start(vec![source], Duration::from_secs(3600));
-        await_facts(json!({"flaky": 1}));
+        let watcher = watch_sources(vec![source], HOUR, since_boot).unwrap();
+        await_facts(&watcher, json!({"flaky": 1}));
         feed.send(Err(anyhow::anyhow!("gone"))).unwrap();
-        await_facts(json!({}));
+        await_facts(&watcher, json!({}));
+    }
+
+    #[test]
+    fn a_host_that_wakes_has_no_old_facts_even_for_a_moment_and_soon_reads_new_ones() {
+        let ((feed, source), (set_now, clock)) = (fed("slow", HOUR), set_clock());
+        let watcher = watch_sources(vec![source], 100 * HOUR, clock).unwrap();
+        await_facts(&watcher, json!({"slow": 1}));
+        set_now(2 * 3600 - 1);
+        assert_eq!(changed(&watcher), None);
+        set_now(2 * 3600);
+        assert_eq!(changed(&watcher), Some(json!({})));
+        feed.send(Ok(2)).unwrap();
+        await_facts(&watcher, json!({"slow": 2}));
+    }
+
+    #[test]
+    fn a_reading_is_as_old_as_its_start() {
+        struct Slow<F>(F);
+
+        impl<F: Fn(u64) + Send> Reader for Slow<F> {
+            fn read(&mut self) -> Result<Facts> {
+                self.0(2 * 3600);
+                Ok(facts([("slow", 1.into())]))
+            }
+        }
+
+        let (set_now, clock) = set_clock();
+        let source = Source { reader: Box::new(Slow(set_now)), ..fed("slow", HOUR).1 };
+        let watcher = watch_sources(vec![source], HOUR, clock).unwrap();
+        assert_eq!(changed(&watcher), Some(json!({})));
     }
 }

@@ -1,7 +1,7 @@
 //! Facts from files that other programs write.
 
 use std::fs::{self, File};
-use std::sync::mpsc;
+use std::thread;
 use std::time::{Duration, SystemTime};
 
 use jiff::{Timestamp, ToSpan};
@@ -111,12 +111,15 @@ fn a_bad_dropped_file_costs_only_its_own_facts() {
 #[test]
 fn a_watcher_sees_a_dropped_file_come_and_expire() {
     let dir = tempfile::tempdir().unwrap();
-    let (sender, changes) = mpsc::sync_channel(64);
     let config = Config { directory: dir.path().into(), ..Config::default() };
-    let _watcher = watch(config, move |facts| drop(sender.send(facts))).unwrap();
-    assert!(!changes.try_recv().expect("facts before `watch` returns").contains_key("patch"));
+    let watcher = watch(&config).unwrap();
+    assert!(!watcher.changed().expect("facts when `watch` returns").contains_key("patch"));
 
-    let has_patch = || changes.recv_timeout(Duration::from_secs(30)).unwrap().contains_key("patch");
+    let has_patch = || {
+        let pause = || thread::sleep(Duration::from_millis(100));
+        let changed = (0..300).find_map(|_| watcher.changed().ok_or_else(pause).ok());
+        changed.expect("a change").contains_key("patch")
+    };
     let dropped = json!({"patch": "7.2", "expires_at": Timestamp::now() + 8.seconds()});
     fs::write(dir.path().join("patch.json"), dropped.to_string()).unwrap();
     while !has_patch() {}

@@ -34,7 +34,16 @@ impl From<Json> for Fact {
 impl FromIterator<Json> for Fact {
     fn from_iter<I: IntoIterator<Item = Json>>(items: I) -> Self {
         let mut out = Vec::new();
-        packed::write_list(items, &mut out);
+        packed::write_list(items, |item, out| packed::write_value(&item, out), &mut out);
+        Self(out.into())
+    }
+}
+
+/// Makes a list.
+impl<'a> FromIterator<&'a Fact> for Fact {
+    fn from_iter<I: IntoIterator<Item = &'a Fact>>(items: I) -> Self {
+        let mut out = Vec::new();
+        packed::write_list(items, |item, out| out.extend(item.packed()), &mut out);
         Self(out.into())
     }
 }

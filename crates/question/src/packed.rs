@@ -10,7 +10,6 @@
 //! Counts, lengths and offsets take 4 bytes, and an offset is from the start of its list or map.
 //! These bytes never leave the process, so the readers trust them.
 
-use std::borrow::Borrow;
 use std::cmp::Ordering;
 
 use serde_json::Value as Json;
@@ -98,7 +97,7 @@ pub fn write_value(value: &Json, out: &mut Vec<u8>) {
             out.push(TEXT);
             write_text(text, out);
         }
-        Json::Array(items) => write_list(items, out),
+        Json::Array(items) => write_list(items, write_value, out),
         Json::Object(object) => {
             out.push(MAP);
             write_entries(object, write_value, out);
@@ -106,13 +105,17 @@ pub fn write_value(value: &Json, out: &mut Vec<u8>) {
     }
 }
 
-pub fn write_list(items: impl IntoIterator<Item = impl Borrow<Json>>, out: &mut Vec<u8>) {
+pub fn write_list<V>(
+    items: impl IntoIterator<Item = V>,
+    write: impl Fn(V, &mut Vec<u8>),
+    out: &mut Vec<u8>,
+) {
     out.push(LIST);
     let start = out.len();
     let mut offsets = Vec::new();
     for item in items {
         offsets.push(out.len() - start);
-        write_value(item.borrow(), out);
+        write(item, out);
     }
     let index_bytes = WORD * (1 + offsets.len());
     let index = offsets.iter().flat_map(|offset| word(index_bytes + offset));

@@ -17,6 +17,10 @@ pub struct Answer {
     /// The name of the token that asked. The API fills it in.
     #[serde(default)]
     pub asked_by: Option<String>,
+    /// The greatest age that the facts behind the answer can have: agents read each of them no
+    /// more than this long before `asked_at`. 0 if the question reads only labels. The API fills it in.
+    #[serde(default)]
+    pub facts_age_s: Option<u32>,
     pub status: Status,
     /// Why the status is not `verified`.
     pub reason: Option<String>,

@@ -138,6 +138,7 @@ impl Statement {
             asked_at: self.asked_at.clone(),
             answered_at: self.answered_at.clone(),
             asked_by: None,
+            facts_age_s: None,
             status,
             reason,
             count: heard.map(|tally| tally.count),

@@ -5,6 +5,7 @@ mod listeners;
 mod osquery;
 mod packages;
 mod processes;
+mod sock_diag;
 mod suricata;
 mod system;
 mod yara;
@@ -16,48 +17,56 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
-use crate::{Config, Facts};
+use crate::{Config, Facts, age};
 
 pub struct Source {
     /// For logs.
     pub name: &'static str,
     /// The facts that it gives, if they are known beforehand.
     pub owns: &'static [&'static str],
+    /// The pause between one reading and the next.
     pub interval: Duration,
+    /// How long a reading may be used at most, counted from when it began.
+    pub lifetime: Duration,
     pub reader: Box<dyn Reader>,
 }
 
 pub trait Reader: Send {
     /// The facts as they are now.
     fn read(&mut self) -> Result<Facts>;
-
-    /// How many intervals to wait after the last reading, for a source whose cost grows with the host.
-    fn slowdown(&self) -> u32 {
-        1
-    }
 }
 
 pub fn configured(config: &Config) -> Vec<Source> {
     let root = || config.root.clone();
-    let process_interval_s = config.process_interval_s.get();
     let mut sources = vec![
         source("the system", system::NAMES, 60, system::System(root())),
         source("packages", &["packages"], 10, packages::Packages::new(root())),
-        source("processes", &["processes"], process_interval_s, processes::Processes::new(root())),
-        source("sockets", listeners::NAMES, process_interval_s, listeners::Listeners(root())),
+        source("processes", &["processes"], 3, processes::Processes::new(root())),
+        source("sockets", listeners::NAMES, 3, listeners::Listeners::new(root())),
         source("dropped files", &[], 2, directory::Directory::new(config.directory.clone())),
     ];
     if let Some(config) = &config.osquery {
-        sources.push(source("osquery", &["osquery"], 5, osquery::Osquery::new(config)));
+        let osquery = source("osquery", &["osquery"], 5, osquery::Osquery::new(config));
+        sources.push(osquery.lagging(config.max_age_s));
     }
     if let Some(config) = &config.suricata {
-        sources.push(source("Suricata", &["signatures"], 5, suricata::Suricata::new(config)));
+        let suricata = source("Suricata", &["signatures"], 5, suricata::Suricata::new(config));
+        sources.push(suricata.lagging(config.max_silence_s));
     }
     if let Some(config) = &config.yara {
         let interval_s = config.interval_s.get();
         sources.push(source("YARA", &["signatures"], interval_s, yara::Yara(config.clone())));
     }
     sources
+}
+
+impl Source {
+    /// For a log, whose newest line may be this old already when it is read.
+    fn lagging(self, lag_s: u32) -> Self {
+        // The readers compare whole seconds, which can hide one more.
+        let lag = Duration::from_secs(u64::from(lag_s) + 1);
+        Self { lifetime: self.lifetime.saturating_sub(lag), ..self }
+    }
 }
 
 pub fn facts<const N: usize>(named: [(&str, Value); N]) -> Facts {
@@ -71,7 +80,9 @@ fn source(
     reader: impl Reader + 'static,
 ) -> Source {
     let interval = Duration::from_secs(interval_s.into());
-    Source { name, owns, interval, reader: Box::new(reader) }
+    let max_age_s = owns.iter().map(|name| age::bound_s(name)).min().unwrap_or(age::DROPPED_S);
+    let lifetime = Duration::from_secs(max_age_s.into()) - age::MARGIN;
+    Source { name, owns, interval, lifetime, reader: Box::new(reader) }
 }
 
 fn cannot_read(path: &Path) -> impl FnOnce() -> String {
@@ -86,4 +97,29 @@ fn output_of(command: &mut Command) -> Result<String> {
     let complaint = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{program} failed ({}): {}", output.status, complaint.trim());
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn at_the_slowest_settings_allowed_every_source_is_read_again_well_within_its_bound() {
+        let mut config: Config = serde_json::from_value(serde_json::json!({
+            "process_interval_s": 60,
+            "osquery": {},
+            "suricata": {"max_silence_s": 1800},
+            "yara": {"rules": [], "paths": [], "interval_s": 1800},
+        }))
+        .unwrap();
+        config.check().unwrap();
+        for Source { name, owns, interval, lifetime, .. } in configured(&config) {
+            assert!(interval * 3 / 2 < lifetime, "{name}");
+            // Where its source is not set up, a dropped file may give the fact instead.
+            let is_optional = ["osquery", "Suricata", "YARA"].contains(&name);
+            assert!(!is_optional || age::bound_s(owns[0]) >= age::DROPPED_S, "{name}");
+        }
+        config.osquery.as_mut().unwrap().max_age_s += 1;
+        assert!(config.check().unwrap_err().to_string().contains("osquery.max_age_s"));
+    }
 }

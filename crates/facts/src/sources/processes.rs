@@ -1,18 +1,26 @@
 //! Running processes, without the kernel's own threads.
+//!
+//! Opening two files for each of 3,000 processes takes about 100 ms. But a process must run to change
+//! its name, command or user, and its CPU clock is far cheaper to read. So only those that are new,
+//! have run or have lost their parent are described again.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde_json::{Value, json};
+use nix::sys::time::TimeSpec;
+use nix::time::ClockId;
+use nix::unistd::Pid;
+use serde_json::json;
+use tallyproof_question::Fact;
 
 use super::{Reader, cannot_read};
 use crate::Facts;
 
 const MAX_PROCESSES: usize = 32_768;
-/// Listing this many a minute takes about half of the 0.1% of a core that an idle agent may use.
-const PROCESSES_AN_INTERVAL: usize = 1_000;
 const MAX_COMMAND_BYTES: usize = 1024;
 /// Enough for the lines that we need, which come first.
 const STATUS_BYTES: usize = 512;
@@ -20,59 +28,135 @@ const ESRCH: i32 = 3;
 
 pub struct Processes {
     proc: PathBuf,
-    last_count: usize,
+    /// Whether a pid in `proc` means the same process to our own system calls.
+    shares_pids: bool,
+    known: BTreeMap<u32, Process>,
+    /// `known` as a fact, until that changes.
+    list: Option<Fact>,
+}
+
+struct Process {
+    /// Of its directory. A later process with the same pid gets another.
+    inode: u64,
+    /// Its CPU clock, and what that showed just before it was described.
+    cpu: Option<(ClockId, TimeSpec)>,
+    parent: Option<u32>,
+    is_zombie: bool,
+    /// `None` for a kernel thread.
+    description: Option<Fact>,
 }
 
 impl Processes {
     pub fn new(root: PathBuf) -> Self {
-        Self { proc: root.join("proc"), last_count: 0 }
+        let proc = root.join("proc");
+        // This lists our pid in each namespace, from that of `proc` down to our own.
+        let status = fs::read_to_string(proc.join("self/status")).unwrap_or_default();
+        let pids = status.lines().find_map(|line| line.strip_prefix("NSpid:"));
+        let shares_pids = pids.is_some_and(|pids| pids.split_whitespace().count() == 1);
+        Self { proc, shares_pids, known: BTreeMap::new(), list: None }
+    }
+
+    /// The pid and inode of every process, in order.
+    fn directories(&self) -> io::Result<Vec<(u32, u64)>> {
+        let mut found = Vec::with_capacity(self.known.len());
+        for entry in fs::read_dir(&self.proc)? {
+            let entry = entry?;
+            let pid = entry.file_name().to_str().and_then(|name| name.parse().ok());
+            found.extend(pid.map(|pid| (pid, entry.ino())));
+        }
+        found.sort_unstable();
+        Ok(found)
+    }
+
+    fn describe_again(&mut self, pid: u32, inode: u64) -> Result<()> {
+        let clock = self.shares_pids.then(|| ClockId::pid_cpu_clock_id(Pid::from_raw(pid as i32)));
+        let cpu = clock.and_then(Result::ok).and_then(|clock| Some((clock, clock.now().ok()?)));
+        let directory = self.proc.join(pid.to_string());
+        let before = self.known.remove(&pid).and_then(|process| process.description);
+        let now = match describe(pid, &directory, inode, cpu) {
+            Err(error) if has_exited(&error) => None,
+            process => {
+                let process = process.with_context(cannot_read(&directory))?;
+                self.known.entry(pid).or_insert(process).description.as_ref()
+            }
+        };
+        if before.as_ref() != now {
+            self.list = None;
+        }
+        Ok(())
+    }
+
+    fn update(&mut self) -> Result<()> {
+        let listed = self.directories().with_context(cannot_read(&self.proc))?;
+        ensure!(listed.len() <= MAX_PROCESSES, "there are over {MAX_PROCESSES} processes");
+        let count = self.known.len();
+        self.known.retain(|&pid, process| listed.binary_search(&(pid, process.inode)).is_ok());
+        if self.known.len() < count {
+            self.list = None;
+        }
+
+        let (mut asleep, mut new) = (Vec::new(), Vec::new());
+        for (pid, inode) in listed {
+            match self.known.get(&pid) {
+                Some(process) if !process.has_run() => asleep.push((pid, inode, process.parent)),
+                Some(_) => self.describe_again(pid, inode)?,
+                None => new.push((pid, inode)),
+            }
+        }
+        // The new ones come last, so that none passes for a parent whose pid it has taken.
+        let is_orphan = |parent: Option<u32>| {
+            let is_alive = |pid| self.known.get(&pid).is_some_and(|it| !it.is_zombie);
+            parent.is_some_and(|pid| pid != 0 && !is_alive(pid))
+        };
+        asleep.retain(|&(_, _, parent)| is_orphan(parent));
+        let orphans = asleep.into_iter().map(|(pid, inode, _)| (pid, inode));
+        orphans.chain(new).try_for_each(|(pid, inode)| self.describe_again(pid, inode))
     }
 }
 
 impl Reader for Processes {
     fn read(&mut self) -> Result<Facts> {
-        let proc = &self.proc;
         ensure!(
-            proc.join("1/status").exists(),
+            self.proc.join("1/status").exists(),
             "other users' processes are hidden; add the agent to the group named by /proc's `gid=`"
         );
-        let entries = fs::read_dir(proc).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-        let entries = entries.with_context(cannot_read(proc))?.into_iter();
-        let pids: Vec<u32> =
-            entries.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect();
-        self.last_count = pids.len();
-        ensure!(pids.len() <= MAX_PROCESSES, "there are over {MAX_PROCESSES} processes");
-        let processes = pids.into_iter().filter_map(|pid| {
-            let directory = proc.join(pid.to_string());
-            match describe(pid, &directory) {
-                Err(error) if has_exited(&error) => None,
-                process => process.with_context(cannot_read(&directory)).transpose(),
-            }
-        });
-        Ok(Facts::from([("processes".into(), processes.collect::<Result<_>>()?)]))
-    }
-
-    fn slowdown(&self) -> u32 {
-        1 + (self.last_count / PROCESSES_AN_INTERVAL) as u32
+        self.update().inspect_err(|_| (self.known, self.list) = Default::default())?;
+        let descriptions = self.known.values().filter_map(|it| it.description.as_ref());
+        let list = self.list.get_or_insert_with(|| descriptions.collect());
+        Ok(Facts::from([("processes".into(), list.clone())]))
     }
 }
 
-fn describe(pid: u32, directory: &Path) -> io::Result<Option<Value>> {
+impl Process {
+    fn has_run(&self) -> bool {
+        self.cpu.is_none_or(|(clock, then)| clock.now() != Ok(then))
+    }
+}
+
+fn describe(
+    pid: u32,
+    directory: &Path,
+    inode: u64,
+    cpu: Option<(ClockId, TimeSpec)>,
+) -> io::Result<Process> {
     let status = read_start::<STATUS_BYTES>(&directory.join("status"))?;
     let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
     let number = |name| field(name)?.split_whitespace().next()?.parse::<u32>().ok();
     let command = read_start::<MAX_COMMAND_BYTES>(&directory.join("cmdline"))?;
+    let parent = number("PPid:");
     // Told by descent from the kernel's thread spawner, which a process cannot fake.
-    if command.is_empty() && (pid == 2 || number("PPid:") == Some(2)) {
-        return Ok(None);
-    }
-    Ok(Some(json!({
-        "pid": pid,
-        "parent": number("PPid:"),
-        "uid": number("Uid:"),
-        "name": field("Name:\t"),
-        "command": command.trim_end_matches('\0').replace('\0', " "),
-    })))
+    let is_kernel_thread = command.is_empty() && (pid == 2 || parent == Some(2));
+    let description = (!is_kernel_thread).then(|| {
+        Fact::from(json!({
+            "pid": pid,
+            "parent": parent,
+            "uid": number("Uid:"),
+            "name": field("Name:\t"),
+            "command": command.trim_end_matches('\0').replace('\0', " "),
+        }))
+    });
+    let is_zombie = field("State:\t").is_some_and(|state| state.starts_with(['Z', 'X']));
+    Ok(Process { inode, cpu, parent, is_zombie, description })
 }
 
 /// Lossy, so that a process cannot hide behind a name that is not UTF-8.
@@ -85,4 +169,73 @@ fn read_start<const BYTES: usize>(path: &Path) -> io::Result<String> {
 
 fn has_exited(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::NotFound || error.raw_os_error() == Some(ESRCH)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::process::{Child, Command, Stdio};
+    use std::thread;
+    use std::time::Duration;
+
+    use serde_json::Value;
+
+    use super::*;
+
+    /// A shell, and the first line that it prints.
+    fn shell(script: &str) -> (Child, String) {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let (mut child, mut line) = (shell.spawn().unwrap(), String::new());
+        BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        (child, line.trim().into())
+    }
+
+    fn look(processes: &mut Processes, pid: u32) -> Value {
+        let list = processes.read().unwrap()["processes"].to_json();
+        list.as_array().unwrap().iter().find(|it| it["pid"] == pid).cloned().unwrap_or_default()
+    }
+
+    /// What is said of a process once it has stopped running.
+    fn settled(processes: &mut Processes, pid: u32) -> Value {
+        loop {
+            let description = look(processes, pid);
+            thread::sleep(Duration::from_millis(100));
+            if !processes.shares_pids || !processes.known[&pid].has_run() {
+                return description;
+            }
+        }
+    }
+
+    #[test]
+    fn a_known_process_is_described_again_when_it_renames_itself_or_runs_another_program() {
+        let script = "echo; read x; printf new >/proc/$$/comm; echo; read x; exec cat";
+        let (mut child, _) = shell(script);
+        let (mut processes, pid) = (Processes::new("/".into()), child.id());
+        assert_eq!(settled(&mut processes, pid)["name"], "sh");
+        for (input, name) in [("\n", "new"), ("\n\n", "cat")] {
+            child.stdin.as_mut().unwrap().write_all(input.as_bytes()).unwrap();
+            child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+            assert_eq!(settled(&mut processes, pid)["name"], name);
+        }
+        child.wait().unwrap();
+        assert_eq!(look(&mut processes, pid), Value::Null);
+    }
+
+    #[test]
+    fn a_sleeping_process_gets_its_new_parent_whether_or_not_the_old_one_is_reaped() {
+        for is_reaped in [false, true] {
+            let (mut parent, pid) = shell("exec 3<&0; cat <&3 & echo $!; wait");
+            let (mut processes, pid) = (Processes::new("/".into()), pid.parse().unwrap());
+            let _keeps_cat_asleep = parent.stdin.take();
+            assert_eq!(settled(&mut processes, pid)["parent"], parent.id());
+            parent.kill().unwrap();
+            while look(&mut Processes::new("/".into()), pid)["parent"] == parent.id() {}
+            if is_reaped {
+                parent.wait().unwrap();
+            }
+            assert_ne!(look(&mut processes, pid)["parent"], parent.id());
+            parent.wait().unwrap();
+        }
+    }
 }

@@ -141,10 +141,12 @@ function savedBadge({ saved }) {
   ];
 }
 
-function provenance({ asked_at, answered_at, asked_by, witnesses, registered }) {
+function provenance({ asked_at, answered_at, asked_by, witnesses, registered, facts_age_s }) {
   const seconds = (new Date(answered_at) - new Date(asked_at)) / 1000;
   const effort = `${plural(registered, "host")} in ${seconds.toFixed(2)} s`;
-  return [effort, `${number(witnesses)} witnesses`, asked_by, moment(asked_at)]
+  const age = facts_age_s < 120 ? `${facts_age_s} s` : `${Math.ceil(facts_age_s / 60)} min`;
+  const facts = facts_age_s && `facts at most ${age} old`;
+  return [effort, facts, `${number(witnesses)} witnesses`, asked_by, moment(asked_at)]
     .filter(Boolean)
     .join(" · ");
 }

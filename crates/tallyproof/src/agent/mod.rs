@@ -1,9 +1,10 @@
 //! The agent service: answers signed questions from facts that are gathered in the background.
 
 mod card;
+mod fresh;
 mod notices;
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use tallyproof_question::Host;
 use tallyproof_registry::Credentials;
 
 use self::card::CardKeeper;
+use self::fresh::WithFreshFacts;
 use self::notices::Notices;
 use crate::config::AgentConfig;
 use crate::files;
@@ -41,25 +43,22 @@ pub fn run(config: AgentConfig) -> Result<()> {
     let notices = Notices::new(&config, &key, &credentials);
     tracing::info!(host, store, "answering");
 
-    let newest = Arc::new(Mutex::new(None));
-    let (slot, waker) = (newest.clone(), link.waker());
-    let _watcher = tallyproof_facts::watch(config.facts, move |facts| {
-        let host = Arc::new(Host::from_facts(&host, &store, &region, facts));
-        *slot.lock().expect("nothing panics while holding the facts") = Some(host);
-        waker.wake();
-    })
-    .context("cannot gather facts")?;
-    let new_facts = || newest.lock().expect("nothing panics while holding the facts").take();
-
-    let mut driver = Driver::new(link);
-    let host = new_facts().expect("the first facts come before `watch` returns");
-    let mut agent = Agent::new(key, credentials, host, Reader::new(), rand::random(), driver.now());
-    notices.switch_on();
-    while !stop.requested() {
-        driver.turn_until(&mut agent, keeper.due()).context("the agent's socket failed")?;
+    let watcher = tallyproof_facts::watch(&config.facts).context("cannot gather facts")?;
+    let new_facts =
+        || watcher.changed().map(|facts| Arc::new(Host::from_facts(&host, &store, &region, facts)));
+    let refresh = |agent: &mut Agent| {
         if let Some(host) = new_facts() {
             agent.set_host(host);
         }
+    };
+
+    let mut driver = Driver::new(link);
+    let host = new_facts().expect("the first call always gives facts");
+    let mut agent = Agent::new(key, credentials, host, Reader::new(), rand::random(), driver.now());
+    notices.switch_on();
+    while !stop.requested() {
+        let mut node = WithFreshFacts { agent: &mut agent, refresh };
+        driver.turn_until(&mut node, keeper.due()).context("the agent's socket failed")?;
         keeper.tend(&mut agent);
     }
     drop(driver);

@@ -90,13 +90,14 @@ async fn collect(service: &Service, request: &Request) -> Result<(Answer, Eviden
         return Err(Refusal::unavailable(NOT_FOUND));
     }
     let place = service.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
-    Question::compile(&request.expression)?;
+    let facts_age_s = tallyproof_facts::max_age_s(Question::compile(&request.expression)?.facts());
     let allowed = request.deadline - request.received;
     let until = request.deadline - KEPT_FOR_SAVING.min(allowed / 5);
     let asked = service.overlay.ask(request.expression.clone(), place.others_held, until);
-    timeout_at(request.deadline.into(), asked)
+    let (answer, evidence) = timeout_at(request.deadline.into(), asked)
         .await
-        .map_err(|_| Refusal::unavailable("this querier is too busy to answer: ask another"))?
+        .map_err(|_| Refusal::unavailable("this querier is too busy to answer: ask another"))??;
+    Ok((Answer { facts_age_s: Some(facts_age_s), ..answer }, evidence))
 }
 
 async fn save(

@@ -57,6 +57,7 @@ test("a verified answer names its hosts, has a link, and has evidence that verif
   assert.equal(await ask('patch == "7.2"'), "12 hosts match");
   assert.deepEqual(await badges(), ["Verified", "Saved"]);
   assert.deepEqual(await figures(), ["12", "1,188", "None seen", "None seen"]);
+  await page.getByText("facts at most 10 s old").waitFor();
   await see(".hosts h2", "all");
   await see(".regions section", /^east8 in 2 stores.*s7.*till-7(?!\d)/);
 

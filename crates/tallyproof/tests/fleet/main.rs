@@ -3,6 +3,7 @@
 mod access;
 mod asking;
 mod failover;
+mod fresh_facts;
 mod membership;
 mod notices;
 mod rig;

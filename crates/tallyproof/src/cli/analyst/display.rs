@@ -103,7 +103,14 @@ fn summary(answer: &Answer) -> Vec<String> {
     }
     text += reading::advice(answer);
     lines.extend(wrap("", text.split(' ')));
+    lines.extend(answer.facts_age_s.filter(|&age_s| age_s > 0).map(facts_age));
     lines
+}
+
+fn facts_age(age_s: u32) -> String {
+    let age =
+        if age_s < 120 { format!("{age_s} s") } else { format!("{} min", age_s.div_ceil(60)) };
+    paint(DIM, format!("The facts were at most {age} old."))
 }
 
 /// Each part has its own character, so that the bar reads without colour too.

@@ -1,0 +1,31 @@
+//! How old each fact can be. The bounds are the same for the whole fleet: an agent drops a fact that
+//! has reached its bound, so a querier can state them without hearing any agent's clock.
+//!
+//! Queriers state what agents enforce. So lower a bound in agents first, and raise it in queriers first.
+
+use std::time::Duration;
+
+/// For a fact from a dropped file, this is the age of the agent's copy of that file.
+pub const DROPPED_S: u32 = 10;
+pub const SIGNATURES_S: u32 = 3600;
+pub const OSQUERY_S: u32 = 2 * 3600 + 60;
+
+/// Facts are dropped this much early. It covers the time from that check to the end of an
+/// evaluation, and the scheduler tick by which a process's CPU clock may lag.
+pub const MARGIN: Duration = Duration::from_millis(100);
+
+/// The greatest age that any of these facts can have when an agent uses it, or 0 for none.
+pub fn max_age_s<'a>(facts: impl IntoIterator<Item = &'a str>) -> u32 {
+    facts.into_iter().map(bound_s).max().unwrap_or(0)
+}
+
+pub fn bound_s(fact: &str) -> u32 {
+    match fact {
+        "processes" | "ports" | "listeners" => 5,
+        "packages" => 60,
+        "os" | "kernel" | "arch" | "hostname" | "booted_at" => 120,
+        "signatures" => SIGNATURES_S,
+        "osquery" => OSQUERY_S,
+        _ => DROPPED_S,
+    }
+}
