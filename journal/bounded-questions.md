@@ -39,6 +39,25 @@ random expressions at every run, in both verdicts and failures. One run of 1,500
 The gain is in cache misses, which are still most of the cost. Huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`)
 took off another 15% or so.
 
+### Larkspur's questions
+
+    cargo run --release -p tallyproof-lab --example question_speed
+
+On 400,000 hosts, at load averages of 170 to 570, a question compiles in 1.2 to 2.1 µs, so an agent need not care. An evaluation takes
+about 85 ns warm, and `could_match` 80 ns. The rest of a cold evaluation is waiting for memory, so we tried to overlap the misses:
+
+| ns a cold evaluation, in each run | |
+|---|---|
+| As shipped | 640, 782, 587, 530, 567 |
+| First touch each cache line of the host | 555, 620, 543, 778, 682 |
+| That, with huge pages, which the lab uses | 474 |
+| Touch each cache line of 16 hosts, then evaluate on those | 229, 345, 220, 338, 294 |
+| That, with huge pages | 196 |
+| The same by walking `fact_names`, which needs no new method | 745 |
+
+**Wrong guess:** that one host's misses come one after another, and would overlap. We measured no gain. Only overlapping the misses of several hosts
+helps, and only the lab has several, so the evaluator is unchanged. It would save the lab about 0.1 CPU-seconds a question.
+
 ## The worst questions
 
 Each is compiled and evaluated in a fresh process, on a host with 3,000 packages, a list of 50,000 and a string of 200 kB.

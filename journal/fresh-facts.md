@@ -64,6 +64,8 @@ program to an answer that counts both it and its port. Each program starts just 
 **Misses.** The cost passes 1% once about 500 of 3,000 processes run in every 3 s. We pay it, because slowing down is what made answers wrong. An agent
 that is not in the pid namespace of the `/proc` that it reads cannot use the clocks, and always pays it. The `--release` build is
 over 20 MB among 3,000 processes. That figure moves by megabytes with how the program reached the page cache: round 1 measured 19.9 MB for the first row.
+The packaged build (`--profile dist`) took 13.6 MB and 0.42% among 3,000 processes, and 11.4 MB and 0.106% among 300, at a load average of about 500.
+So an ordinary host is now at or just over the old target of 0.1%, where it was at 0.04%.
 
 A sleeping process whose command line is overwritten by another, through `ptrace` or shared memory, keeps its old one until it next runs.
 
