@@ -27,9 +27,10 @@ const MODEST: usize = 32;
 /// How many addresses are remembered for certain. Up to as many again may be.
 const KNOWN_ADDRESSES: usize = 32_768;
 
-/// Each pool's name in `/metrics`, and its size. A connection can hold about 60 KiB.
+/// Each pool's name in `/metrics`, and its size. A connection can hold about 50 KiB. The second
+/// has room for all the hosts of the largest store to call one querier at once.
 const POOLS: [(&str, usize); 4] =
-    [("new_address", 1024), ("known_address", 2048), ("member", 4096), ("token", 4096)];
+    [("new_address", 1024), ("known_address", 4096), ("member", 4096), ("token", 4096)];
 
 /// Who a connection is counted against.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -255,9 +256,9 @@ mod tests {
     fn strangers_elsewhere_cannot_crowd_out_an_address_that_has_shown_credentials() {
         let table = Connections::default();
         table.accept(OFFICE).authenticated(Owner::Member(Member::Relay(RelayId(0))));
-        let store = open(&table, 2000, |_| OFFICE);
+        let store = open(&table, 4000, |_| OFFICE);
         let flood = open(&table, 5000, anywhere);
-        assert_eq!((kept(&store), kept(&flood)), (2000, 1024));
+        assert_eq!((kept(&store), kept(&flood)), (4000, 1024));
     }
 
     #[test]
