@@ -40,3 +40,13 @@ Each was run against round 1's release binaries too.
 | The console's "a dead or frozen querier is worked around" | 200 under the key |
 
 The first used to demand the warning, and now demands a 503. `check` has lost its exception, and also rejects any unsaved answer under a key.
+
+## Under `check`
+
+One run each, on a machine that other work kept at a load of 150 to 700. libfaketime was missing, so no clock jumped.
+
+| Code | Run | By the stricter rules |
+|---|---|---|
+| Round 1, recorded with its own lab | 2000 agents, 15 relays, seed 3326467287: 100 faults, 896 questions | Promise 2 is broken: 16 unsaved answers under keys, and 9 repeats with another answer. Its own rules passed it. |
+| `e9b484c` before a rewording, a debug build | 3000 agents, 22 relays, seed 3332816034: 201 faults, 1695 questions | All six kept, with 197 repeats. The slowest reply took 4.85 s. |
+| `ef96a51`, with the new HTTPS server | 3000 agents, 22 relays, seed 3136603760: 201 faults, 1698 questions | All six kept, with 203 repeats. The slowest reply took 4.89 s. |
