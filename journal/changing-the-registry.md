@@ -52,5 +52,5 @@ separate what the changes cost there from what the lack of CPU did, and the quie
 **Copies that were lost together.** The namespace test, with the shipped program and nftables
 dropping 20%, once returned a verified, exact count of 2 where 3 hosts matched. The socket handed the
 kernel all copies of a datagram as one offloaded packet, a virtual interface never split it, and one
-rule dropped them all. The lab had not shown this, because it draws loss before it sends. Offload is
-now off unless a config asks for it.
+rule dropped them all. The lab had not shown this, because it draws loss before it sends. Offload was
+then off unless a config asked for it, until [we measured where this happens](offload.md).

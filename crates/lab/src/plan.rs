@@ -123,7 +123,7 @@ impl Plan {
             delay_ms: options.delay_ms.unwrap_or(old.delay_ms),
             jitter_ms: options.jitter_ms.unwrap_or(old.jitter_ms),
             burst_ms: options.burst_ms.unwrap_or(old.burst_ms),
-            offload: !options.no_offload,
+            offload: tallyproof_net::DEFAULT_OFFLOAD && !options.no_offload,
         };
         self.querier_delay_ms = options.querier_delay_ms.unwrap_or(self.querier_delay_ms);
         self.churn = options.churn.unwrap_or(0.0);

@@ -11,7 +11,7 @@ use tallyproof_protocol::Outbox;
 
 pub use crate::{
     driver::{Clock, Driver},
-    udp::{Arrival, UdpLink},
+    udp::{Arrival, DEFAULT_OFFLOAD, UdpLink},
     waker::Waker,
 };
 

@@ -31,6 +31,9 @@ const MAX_PACKETS_PER_SEND: usize = 64;
 /// How long one outbox may wait in all for room in the kernel's send buffer.
 const MAX_SEND_WAIT: Duration = Duration::from_millis(20);
 
+/// Whether a link uses UDP segmentation offload unless it is told otherwise.
+pub const DEFAULT_OFFLOAD: bool = true;
+
 /// A UDP socket that sends and receives in batches.
 pub struct UdpLink {
     socket: UdpSocket,
@@ -65,7 +68,9 @@ impl UdpLink {
         state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
         let (waker, bell) = waker::pair()?;
         let slots = vec![0; SLOTS * SLOT_BYTES];
-        Ok(Self { socket, state, slots, copies_per_packet: 1, waker, bell, unsent: 0 })
+        let mut link = Self { socket, state, slots, copies_per_packet: 1, waker, bell, unsent: 0 };
+        link.set_offload(DEFAULT_OFFLOAD);
+        Ok(link)
     }
 
     pub fn record_arrival_times(&mut self) -> io::Result<()> {
@@ -74,10 +79,14 @@ impl UdpLink {
 
     /// Hands the kernel all copies of a datagram as one packet, to be split as late as it can. That
     /// saves CPU, but a firewall or queue that drops the packet first drops every copy, and on
-    /// virtual interfaces it is never split. So it is off at first.
+    /// virtual interfaces it is never split. It goes off for good if the kernel refuses it.
     pub fn set_offload(&mut self, offload: bool) {
         let possible = self.state.max_gso_segments() > 1;
         self.copies_per_packet = if offload && possible { MAX_COPIES_PER_PACKET } else { 1 };
+    }
+
+    pub fn offloads(&self) -> bool {
+        self.copies_per_packet > 1
     }
 
     pub fn local_address(&self) -> io::Result<SocketAddr> {
@@ -175,14 +184,23 @@ impl UdpLink {
                     self.unsent += u64::from(first.copies);
                     1
                 }
-                Err(_) => {
-                    // Perhaps the interface cannot split packets, so try without.
-                    let mut plain = |_: &u8| self.socket.send_to(first.bytes, first.to).is_err();
-                    self.unsent += (0..first.copies).filter(&mut plain).count() as u64;
+                Err(error) => {
+                    self.send_apart(first, &error);
                     1
                 }
             };
             batch = &batch[done..];
+        }
+    }
+
+    /// Sends the copies one by one, after `error` met them together.
+    fn send_apart(&mut self, Datagram { to, bytes, copies }: Datagram<'_>, error: &io::Error) {
+        let failed = (0..copies).filter(|_| self.socket.send_to(bytes, to).is_err()).count();
+        self.unsent += failed as u64;
+        // If they fail apart too, the address is at fault, and a peer must not be able to cause this.
+        if self.offloads() && copies > 1 && failed == 0 && may_refuse_offload(error) {
+            tracing::warn!(%error, "the kernel refused UDP offload, so it is off until a restart");
+            self.set_offload(false);
         }
     }
 
@@ -222,6 +240,11 @@ fn poll_until(watched: &mut [PollFd<'_>], until: Option<Instant>) -> io::Result<
         Ok(_) | Err(Errno::INTR) => Ok(()),
         Err(error) => Err(error.into()),
     }
+}
+
+/// What Linux says when a route or an interface cannot checksum or split a packet.
+fn may_refuse_offload(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::INVAL | Errno::MSGSIZE))
 }
 
 /// Some systems report a bounced datagram on the next read. The socket itself is fine.

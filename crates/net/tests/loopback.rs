@@ -4,6 +4,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use nix::{libc, setsockopt_impl, sockopt_impl, sys::socket::setsockopt};
 use tallyproof_net::{Driver, Link, UdpLink};
 use tallyproof_protocol::{Node, Outbox, Time};
 
@@ -62,6 +63,26 @@ fn a_datagram_that_cannot_be_sent_does_not_hold_up_the_rest() {
 
     assert_eq!(collect(&mut receiver, 1), [(from, b"fine".to_vec())]);
     assert_eq!(sender.unsent(), 2);
+}
+
+sockopt_impl!(NoChecksum, SetOnly, libc::SOL_SOCKET, libc::SO_NO_CHECK, bool);
+
+#[test]
+fn offload_is_on_until_the_kernel_refuses_it_and_no_copy_is_lost_then() {
+    let ((mut sender, from), (mut receiver, to)) = (bind(), bind());
+    let mut outbox = Outbox::default();
+    outbox.push("127.0.0.1:0".parse().unwrap(), b"invalid, with or without offload", 2);
+    sender.send(&outbox);
+    assert!(sender.offloads());
+
+    // Linux splits no packet that lacks a checksum.
+    setsockopt(&sender, NoChecksum, &true).unwrap();
+    outbox.clear();
+    outbox.push(to, b"four", 4);
+    outbox.push(to, b"four", 4);
+    sender.send(&outbox);
+    assert_eq!(collect(&mut receiver, 8), vec![(from, b"four".to_vec()); 8]);
+    assert!(!sender.offloads());
 }
 
 #[test]

@@ -24,8 +24,8 @@ pub struct QuerierConfig {
     pub listen_https: SocketAddr,
     pub listen_udp: SocketAddr,
     /// Sends all copies of a datagram as one packet for the network card to split, which saves
-    /// CPU. Leave it off on virtual interfaces, where they would all be lost together.
-    #[serde(default)]
+    /// CPU. Turn it off if something drops packets before they are split: see `docs/operations.md`.
+    #[serde(default = "default_udp_offload")]
     pub udp_offload: bool,
     pub listen_ledger: SocketAddr,
     pub key_file: PathBuf,
@@ -68,7 +68,7 @@ pub struct RelayConfig {
     pub data_dir: PathBuf,
     pub listen_udp: SocketAddr,
     /// As for a querier.
-    #[serde(default)]
+    #[serde(default = "default_udp_offload")]
     pub udp_offload: bool,
     /// The queriers' URLs, used only when the registry changes.
     pub queriers: Vec<String>,
@@ -85,6 +85,9 @@ pub struct AgentConfig {
     pub data_dir: PathBuf,
     /// Any port will do, since the agent opens every link itself.
     pub listen_udp: SocketAddr,
+    /// As for a querier.
+    #[serde(default = "default_udp_offload")]
+    pub udp_offload: bool,
     /// The queriers' URLs, where it checks in now and then.
     pub queriers: Vec<String>,
     pub ca_cert: PathBuf,
@@ -187,6 +190,10 @@ impl ClientConfig {
     }
 }
 
+fn default_udp_offload() -> bool {
+    tallyproof_net::DEFAULT_OFFLOAD
+}
+
 pub(crate) fn default_max_in_flight() -> usize {
     96
 }
@@ -263,6 +270,22 @@ mod tests {
         ClientConfig::load(&samples.join("client.toml")).unwrap();
         QuerierConfig::load(&samples.join("querier.toml")).unwrap();
         RelayConfig::load(&samples.join("relay.toml")).unwrap();
+    }
+
+    #[test]
+    fn offload_is_on_in_every_sample_and_when_a_config_does_not_say() {
+        fn settings<T: DeserializeOwned>(sample: &str) -> [T; 2] {
+            let silent = sample.lines().filter(|line| !line.starts_with("udp_offload"));
+            [sample, &silent.collect::<Vec<_>>().join("\n")]
+                .map(|text| toml::from_str(text).unwrap())
+        }
+        let agent = settings::<AgentConfig>(include_str!("../../../packaging/config/agent.toml"));
+        let relay = settings::<RelayConfig>(include_str!("../../../packaging/config/relay.toml"));
+        let querier =
+            settings::<QuerierConfig>(include_str!("../../../packaging/config/querier.toml"));
+        assert!(agent.iter().all(|config| config.udp_offload));
+        assert!(relay.iter().all(|config| config.udp_offload));
+        assert!(querier.iter().all(|config| config.udp_offload));
     }
 
     #[test]

@@ -34,7 +34,8 @@ machine() {
   "${switch[@]}" link add name "$1" type veth peer name eth0 netns "$1"
   "${switch[@]}" link set dev "$1" master "${4:-internet}" up
   ip -n "$1" address add "$2/24" dev eth0
-  ip -n "$1" link set dev eth0 up
+  # Like a physical card, and unlike a plain veth, it splits offloaded packets before they leave.
+  ip -n "$1" link set dev eth0 gso_max_segs 1 up
   ip -n "$1" link set dev lo up
   on "$1" nft -f - <<'RULES'
 table inet loss {

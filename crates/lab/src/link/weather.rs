@@ -28,8 +28,14 @@ pub(super) struct Dice {
 }
 
 impl Weather {
-    pub const LARKSPUR: Self =
-        Self { loss: 0.2, duplicate: 0.0, delay_ms: 20, jitter_ms: 10, burst_ms: 0, offload: true };
+    pub const LARKSPUR: Self = Self {
+        loss: 0.2,
+        duplicate: 0.0,
+        delay_ms: 20,
+        jitter_ms: 10,
+        burst_ms: 0,
+        offload: tallyproof_net::DEFAULT_OFFLOAD,
+    };
 
     /// Links deliver on ticks, so that a node wakes a few times for a burst and not for each
     /// datagram. Waiting for the tick is part of the jitter, never more than half of it.

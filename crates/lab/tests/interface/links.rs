@@ -1,4 +1,4 @@
-//! Hosts that vanish, and the distance between queriers.
+//! Hosts that vanish, the distance between queriers, and offload.
 
 use std::{
     fs,
@@ -6,6 +6,7 @@ use std::{
 };
 
 use serde_json::json;
+use tallyproof::config::{QuerierConfig, RelayConfig};
 use tallyproof_lab::Plan;
 
 use crate::rig::{Rig, host, list, text};
@@ -62,4 +63,14 @@ fn the_delay_between_queriers_applies_to_the_ledger() {
         assert!(began.elapsed() >= Duration::from_millis(80), "{:?}", began.elapsed());
     }
     assert_eq!(rig.verified("n < 7")["count"], 7);
+}
+
+#[test]
+fn the_lab_uses_offload_exactly_if_a_newly_installed_fleet_does() {
+    let rig = Rig::with_inventory(&[]);
+    let in_lab = Plan::load(rig.dir.path()).unwrap().unwrap().weather.offload;
+    // The shipped code wrote these.
+    let querier = QuerierConfig::load(&rig.dir.path().join("fleet/q1/querier.toml")).unwrap();
+    let relay = RelayConfig::load(&rig.dir.path().join("fleet/relays/r0000/relay.toml")).unwrap();
+    assert_eq!([querier.udp_offload, relay.udp_offload], [in_lab; 2]);
 }

@@ -36,8 +36,9 @@ pub fn run(config: AgentConfig) -> Result<()> {
         serde_json::from_slice(&files::read(&config.credentials_file)?).with_context(|| {
             format!("{} is damaged: enrol this host again", config.credentials_file.display())
         })?;
-    let link = UdpLink::bind(config.listen_udp)
+    let mut link = UdpLink::bind(config.listen_udp)
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
+    link.set_offload(config.udp_offload);
     let stop = Stop::on_signal(&link.waker())?;
     let mut keeper = CardKeeper::new(&config, &key, &mut credentials, link.waker());
     let notices = Notices::new(&config, &key, &credentials);

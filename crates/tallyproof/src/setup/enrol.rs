@@ -33,6 +33,7 @@ pub fn enrol_agent(
         credentials_file: "credentials.json".into(),
         data_dir: std::path::absolute(data_dir)?,
         listen_udp: any_address(relay.is_some_and(|relay| relay.is_ipv6()), 0),
+        udp_offload: tallyproof_net::DEFAULT_OFFLOAD,
         queriers: fleet.url.clone(),
         ca_cert: "ca.pem".into(),
         facts: Default::default(),
@@ -62,7 +63,7 @@ pub fn enrol_relay(
         chart_file: "chart.bin".into(),
         data_dir: std::path::absolute(data_dir)?,
         listen_udp: any_address(address.is_ipv6(), address.port()),
-        udp_offload: false,
+        udp_offload: tallyproof_net::DEFAULT_OFFLOAD,
         queriers: fleet.url.clone(),
         ca_cert: "ca.pem".into(),
     };

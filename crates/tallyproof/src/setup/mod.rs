@@ -70,7 +70,7 @@ pub fn create_fleet(
             data_dir: std::path::absolute(&site.data_dir)?,
             listen_https: site.listen_https,
             listen_udp: site.listen_udp,
-            udp_offload: false,
+            udp_offload: tallyproof_net::DEFAULT_OFFLOAD,
             listen_ledger: site.listen_ledger,
             key_file: "fleet.key".into(),
             registry_file: "registry.bin".into(),
@@ -139,7 +139,7 @@ pub fn create_relay(
         chart_file: "chart.bin".into(),
         data_dir: "data".into(),
         listen_udp,
-        udp_offload: false,
+        udp_offload: tallyproof_net::DEFAULT_OFFLOAD,
         queriers: fleet.urls.clone(),
         ca_cert: fleet.ca_cert.clone(),
     };
