@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::floor::Floor;
 use crate::{
-    Lab, Plan,
+    Lab, Manifest, Plan,
     meter::{Reading, Role, Usage},
 };
 
@@ -35,7 +35,14 @@ pub(super) struct Costs {
     pub busiest_agent_link_bytes_per_question: f64,
     pub busiest_relay_cpu_ms_per_question: Busiest,
     pub busiest_relay_bytes_per_question: Busiest,
+    /// Of the relays that report to the queriers.
+    pub busiest_top_relay_bytes_per_question: Busiest,
+    /// Datagrams only: not HTTPS, and not the ledger.
+    pub busiest_querier_bytes_per_question: Busiest,
     pub busiest_store_bytes_per_question: Busiest,
+    pub store_uplinks: Uplinks,
+    /// For how long the costs above were counted.
+    pub seconds: f64,
     pub idle_cores: ByRole,
     pub idle_datagrams_per_s: f64,
     pub idle_agent_link_bytes_per_s: f64,
@@ -49,6 +56,14 @@ pub(super) struct ByRole {
     pub queriers: f64,
     pub relays: f64,
     pub agents: f64,
+}
+
+/// What passed between all stores and their relays.
+#[derive(Serialize)]
+pub(super) struct Uplinks {
+    pub bytes: u64,
+    pub bytes_per_question: f64,
+    pub bytes_per_host_per_question: f64,
 }
 
 #[derive(Default, Serialize)]
@@ -76,7 +91,14 @@ pub(super) fn during<T>(lab: &Lab, work: impl FnOnce() -> T) -> Result<(Spent, T
 }
 
 impl Costs {
-    pub fn new(plan: &Plan, questions: usize, busy: &Spent, idle: &Spent, floor: Floor) -> Self {
+    pub fn new(
+        plan: &Plan,
+        manifest: &Manifest,
+        questions: usize,
+        busy: &Spent,
+        idle: &Spent,
+        floor: Floor,
+    ) -> Self {
         let (questions, agents) = (questions as f64, plan.own_agents().len().max(1) as f64);
         let cpu_s = |reading: &Reading| reading.usage.cpu_us as f64 / 1e6;
         let sent = |reading: &Reading| reading.usage.traffic.sent.datagrams as f64;
@@ -87,9 +109,16 @@ impl Costs {
             let relays = busy.readings.iter().filter(|reading| reading.role == Role::Relay);
             Busiest::of(relays.map(|relay| (&relay.name, amount(relay) / questions)))
         };
-        let mut stores = HashMap::new();
+        let busiest_of = |chosen: &dyn Fn(&Reading) -> bool| {
+            let nodes = busy.readings.iter().filter(|reading| chosen(reading));
+            Busiest::of(nodes.map(|node| (&node.name, bytes(node) / questions)))
+        };
+        let top = manifest.relays.iter().filter(|relay| relay.parents.is_empty());
+        let top: Vec<_> = top.map(|relay| &relay.name).collect();
+        let (mut stores, mut uplink_bytes) = (HashMap::new(), 0);
         for (store, bytes) in busy.readings.iter().flat_map(|reading| &reading.store_bytes) {
             *stores.entry(store).or_default() += *bytes as f64 / questions;
+            uplink_bytes += bytes;
         }
         let busiest_agent = busy.readings.iter().map(|reading| reading.busiest_agent_bytes).max();
         let traffic = busy.readings.iter().map(|reading| reading.usage).sum::<Usage>().traffic;
@@ -108,6 +137,14 @@ impl Costs {
             busiest_relay_cpu_ms_per_question: busiest_relay(&|relay| cpu_s(relay) * 1e3),
             busiest_relay_bytes_per_question: busiest_relay(&bytes),
             busiest_store_bytes_per_question: Busiest::of(stores),
+            busiest_top_relay_bytes_per_question: busiest_of(&|node| top.contains(&&node.name)),
+            busiest_querier_bytes_per_question: busiest_of(&|node| node.role == Role::Querier),
+            store_uplinks: Uplinks {
+                bytes: uplink_bytes,
+                bytes_per_question: uplink_bytes as f64 / questions,
+                bytes_per_host_per_question: uplink_bytes as f64 / questions / agents,
+            },
+            seconds: busy.seconds,
             idle_cores,
             idle_datagrams_per_s: idle.by_role(sent, idle.seconds).total,
             idle_agent_link_bytes_per_s: idle.by_role(bytes, idle.seconds * agents).agents,

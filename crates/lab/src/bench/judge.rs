@@ -1,38 +1,53 @@
 //! Holding each reply up against the truth.
 
-use std::collections::HashMap;
+use std::{
+    collections::{HashMap, HashSet},
+    sync::OnceLock,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
-use serde::Serialize;
-use tallyproof::client::{Client, Reply};
+use serde::{Deserialize, Serialize};
+use tallyproof::{
+    client::{Client, Reply},
+    querier::HostPage,
+};
 use tallyproof_registry::Registry;
 use tallyproof_sketch::{Answer, Evidence, NamedRelay, Status};
 
-use super::{load::Asked, sabotage::Blow};
-use crate::{
-    Lab,
-    larkspur::{Fleet, Profile},
+use super::{
+    counts::{Claim, Flaw, Sample},
+    load::Asked,
+    truth::{History, Truth},
 };
+use crate::{Lab, larkspur::store_name};
 
 #[derive(Default, Serialize)]
 pub(super) struct Outcome {
     pub at_s: f64,
     pub wait_s: f64,
+    pub in_burst: bool,
     #[serde(rename = "where")]
     pub expression: String,
-    /// Among the hosts that were online.
+    /// Hosts that matched and ran from the question until its reply.
     pub truth: u64,
+    /// With those that did for part of that time.
+    pub truth_at_most: u64,
     /// An answer's status, or `unsaved` if it is verified but not saved, or `no_reply`.
     pub status: String,
     pub reason: Option<String>,
     pub count: Option<u64>,
     pub interval: Option<[u64; 2]>,
     pub exact: bool,
+    /// It lists every running match, and nothing else.
+    pub exactly_right: bool,
+    pub unheard_count: Option<u64>,
     pub witnesses: usize,
     pub named_relays: Vec<NamedRelay>,
     /// A promise that this answer broke. Sampling error is not one.
     pub wrong: Option<String>,
+    #[serde(skip)]
+    pub sample: Option<Sample>,
 }
 
 impl Outcome {
@@ -40,21 +55,38 @@ impl Outcome {
         self.status == "verified"
     }
 
-    pub fn is_within_15_percent(&self) -> bool {
-        self.count.is_some_and(|count| count.abs_diff(self.truth) * 100 <= self.truth * 15)
+    pub fn bounds(&self) -> [u64; 2] {
+        [self.truth, self.truth_at_most]
     }
+}
+
+/// What an answer says of the hosts that it could not count.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Uncounted {
+    unheard_count: Option<u64>,
+    unheard_hosts: Vec<String>,
+    unheard_stores: Vec<String>,
+    withheld_hosts: Vec<String>,
+    silent_hosts: Vec<String>,
+    switched_off: u64,
+}
+
+#[derive(Deserialize)]
+struct HostList {
+    hosts: Vec<String>,
 }
 
 pub(super) fn judge_all(
     lab: &Lab,
-    fleet: &Fleet,
-    blow: &Blow,
+    history: &History,
+    hostile: &HashSet<String>,
     asked: Vec<Asked>,
 ) -> Result<Vec<Outcome>> {
     let client = lab.client()?;
     let registry = Registry::from_signed_json(&client.get("/v1/fleet")?.success()?.body)?;
-    let hosts = fleet.hosts.iter().map(|host| (host.name(), host)).collect();
-    let judge = Judge { client, registry, fleet, hosts, blow };
+    let ids = history.fleet.hosts.iter().map(|host| host.name()).zip(0..).collect();
+    let judge = Judge { client, registry, history, ids, hostile, switched_off: OnceLock::new() };
     // Few threads, so that no querier mistakes this for overload.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build()?;
     Ok(pool.install(|| asked.into_par_iter().map(|asked| judge.judge(asked)).collect()))
@@ -63,70 +95,143 @@ pub(super) fn judge_all(
 struct Judge<'a> {
     client: Client,
     registry: Registry,
-    fleet: &'a Fleet,
-    hosts: HashMap<String, &'a Profile>,
-    blow: &'a Blow,
+    history: &'a History<'a>,
+    ids: HashMap<String, usize>,
+    hostile: &'a HashSet<String>,
+    /// Fetched when an answer first says that there are some.
+    switched_off: OnceLock<Result<Vec<String>, String>>,
 }
 
 impl Judge<'_> {
-    fn judge(&self, asked: Asked) -> Outcome {
+    fn judge(&self, Asked { due, wait, reply }: Asked) -> Outcome {
+        let truth = self.history.truth(&due.probe.condition, due.at..due.at + wait);
+        let [least, most] = truth.bounds();
         let mut outcome = Outcome {
-            at_s: asked.at.as_secs_f64(),
-            wait_s: asked.wait.as_secs_f64(),
-            expression: asked.probe.condition.to_string(),
-            truth: self.truth(&asked) as u64,
+            at_s: due.at.as_secs_f64(),
+            wait_s: wait.as_secs_f64(),
+            in_burst: due.in_burst,
+            expression: due.probe.condition.to_string(),
+            truth: least,
+            truth_at_most: most,
             status: "no_reply".into(),
             ..Outcome::default()
         };
-        let reply = match &asked.reply {
+        let reply = match reply {
             Ok(reply) => reply,
             Err(error) => return Outcome { reason: Some(format!("{error:#}")), ..outcome },
         };
         let fields = reply.json::<serde_json::Value>().unwrap_or_default();
         outcome.status = fields["status"].as_str().unwrap_or("no_reply").into();
         outcome.reason = fields["reason"].as_str().map(Into::into);
-        if reply.status != 200 {
-            return outcome;
+        if reply.status == 200 {
+            let checked = self.check(&reply, &truth, &mut outcome);
+            outcome.wrong = checked.err().map(|error| format!("{error:#}"));
         }
-        let answer = match reply.json::<Answer>() {
-            Ok(answer) => answer,
-            Err(error) => return Outcome { wrong: Some(format!("{error:#}")), ..outcome },
-        };
+        outcome
+    }
+
+    /// Fills in `outcome` as far as it gets.
+    fn check(&self, reply: &Reply, truth: &Truth, outcome: &mut Outcome) -> Result<()> {
+        let (answer, uncounted) = (reply.json::<Answer>()?, reply.json::<Uncounted>()?);
         if answer.status == Status::Verified && !answer.saved {
             outcome.status = "unsaved".into();
         }
-        let wrong = self.check(&asked, reply, &answer).err().map(|error| format!("{error:#}"));
-        let Answer { count, interval, exact, witnesses, named_relays, .. } = answer;
-        Outcome { count, interval, exact, witnesses, named_relays, wrong, ..outcome }
-    }
+        (outcome.count, outcome.interval, outcome.exact) =
+            (answer.count, answer.interval, answer.exact);
+        (outcome.witnesses, outcome.unheard_count) = (answer.witnesses, uncounted.unheard_count);
+        outcome.named_relays.clone_from(&answer.named_relays);
 
-    fn truth(&self, Asked { probe, at, .. }: &Asked) -> usize {
-        if self.blow.offline_stores.is_empty() || *at < self.blow.at {
-            return probe.truth;
-        }
-        let online = |host: &&Profile| !self.blow.offline_stores.contains(&host.store);
-        self.fleet.hosts.iter().filter(online).filter(|host| probe.condition.holds(host)).count()
-    }
-
-    fn check(&self, Asked { probe, .. }: &Asked, reply: &Reply, answer: &Answer) -> Result<()> {
-        ensure!(answer.expression == probe.condition.to_string(), "it answers another question");
-        for host in &answer.hosts {
-            let matches = self.hosts.get(host).is_some_and(|host| probe.condition.holds(host));
-            ensure!(matches, "it lists {host}, which does not match");
-        }
-        let (count, listed) = (answer.count.unwrap_or(0), answer.hosts.len() as u64);
-        ensure!(!answer.exact || count == listed, "it is exact at {count}, but lists {listed}");
+        ensure!(answer.expression == outcome.expression, "it answers another question");
+        let claim = self.claim(&answer, uncounted)?;
+        (outcome.exactly_right, outcome.sample) =
+            (claim.is_exactly_right(truth), claim.sample(truth));
+        self.check_count(&claim, truth)?;
         for NamedRelay { relay, proven, .. } in &answer.named_relays {
-            ensure!(!proven || self.blow.hostile.contains(relay), "it convicts honest {relay}");
+            ensure!(!proven || self.hostile.contains(relay), "it convicts honest {relay}");
         }
         if answer.saved {
-            let read =
-                |part| self.client.get(&format!("/v1/queries/{}{part}", answer.id))?.success();
-            ensure!(read("")?.body == reply.body, "it reads back changed");
-            let proven = Evidence::from_json(&read("/evidence")?.body)?.verify(&self.registry)?;
+            ensure!(self.read(&answer, "")?.body == reply.body, "it reads back changed");
+            let evidence = Evidence::from_json(&self.read(&answer, "/evidence")?.body)?;
+            let proven = evidence.verify(&self.registry)?;
             let agrees = (proven.count, proven.status) == (answer.count, answer.status);
             ensure!(agrees, "its evidence shows {:?}, {:?}", proven.count, proven.status);
         }
         Ok(())
+    }
+
+    fn check_count(&self, claim: &Claim, truth: &Truth) -> Result<()> {
+        let (count, listed) = (claim.count, claim.listed.len() as u64);
+        ensure!(!claim.exact || count == listed, "it is exact at {count}, but lists {listed}");
+        let name = |host: usize| self.history.fleet.hosts[host].name();
+        match claim.flaw(truth) {
+            None => Ok(()),
+            Some(Flaw::Lists(host)) => {
+                bail!("it lists {}, which did not match or was not running", name(host))
+            }
+            Some(Flaw::Lacks(hosts)) => bail!(
+                "it is exact at {count}, but lacks {} matches that it does not mention, such as {}",
+                hosts.len(),
+                name(hosts[0])
+            ),
+            Some(Flaw::FarFrom([least, most])) => {
+                bail!("it counts {count}, where {least} to {most} hosts matched")
+            }
+        }
+    }
+
+    fn claim(&self, answer: &Answer, uncounted: Uncounted) -> Result<Claim> {
+        let id = |host: &String| {
+            self.ids.get(host).copied().with_context(|| format!("it lists unknown host {host}"))
+        };
+        let listed: HashSet<_> = answer.hosts.iter().map(id).collect::<Result<_>>()?;
+        ensure!(listed.len() == answer.hosts.len(), "it lists a host twice");
+
+        let (mut unheard, unheard_count) = (uncounted.unheard_hosts, uncounted.unheard_count);
+        if answer.saved && unheard_count > Some(unheard.len() as u64) {
+            unheard = self.read(answer, "/hosts?state=unheard")?.json::<HostList>()?.hosts;
+            let saved = unheard.len() as u64;
+            ensure!(unheard_count == Some(saved), "its saved list has {saved} unheard hosts");
+        }
+        let off = if uncounted.switched_off > 0 { self.switched_off()? } else { &[] };
+        let named = [&unheard[..], &uncounted.withheld_hosts, &uncounted.silent_hosts, off];
+        // A fleet that was already running may have enrolled hosts that we do not know.
+        let mut excused: HashSet<_> = named.into_iter().flatten().flat_map(id).collect();
+        if unheard_count.is_none() && !uncounted.unheard_stores.is_empty() {
+            let is_dark = |store| uncounted.unheard_stores.contains(&store_name(store));
+            let hosts = self.history.fleet.hosts.iter().zip(0..);
+            excused.extend(hosts.filter(|(host, _)| is_dark(host.store)).map(|(_, id)| id));
+        }
+        Ok(Claim {
+            verified: answer.status == Status::Verified,
+            exact: answer.exact,
+            count: answer.count.unwrap_or(0),
+            interval: answer.interval,
+            listed,
+            excused,
+            unnamed: unheard_count.unwrap_or(0).saturating_sub(unheard.len() as u64),
+            accounts_for_every_host: unheard_count.is_some(),
+        })
+    }
+
+    /// An answer only counts them. We switch no host off or on, so the list at the end will do.
+    fn switched_off(&self) -> Result<&[String]> {
+        let fetch = || -> Result<_> {
+            let (mut hosts, mut next) = (Vec::new(), Some(0));
+            while let Some(from) = next {
+                let path = format!("/v1/hosts?state=switched_off&limit=10000&from={from}");
+                let page: HostPage = self.client.get(&path)?.success()?.json()?;
+                hosts.extend(page.hosts.into_iter().map(|listed| listed.host));
+                next = page.next;
+            }
+            Ok(hosts)
+        };
+        match self.switched_off.get_or_init(|| fetch().map_err(|error| format!("{error:#}"))) {
+            Ok(hosts) => Ok(hosts),
+            Err(error) => bail!("cannot list the hosts that are switched off: {error}"),
+        }
+    }
+
+    fn read(&self, answer: &Answer, part: &str) -> Result<Reply> {
+        self.client.get(&format!("/v1/queries/{}{part}", answer.id))?.success()
     }
 }

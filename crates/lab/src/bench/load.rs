@@ -2,23 +2,50 @@
 //! question was due, so a struggling fleet cannot flatter itself by slowing the client down.
 
 use std::{
+    iter,
     sync::atomic::{AtomicUsize, Ordering},
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::RngExt;
 use tallyproof::client::{Client, Reply};
 
 use crate::{Lab, Seed, larkspur::Probe};
 
+const USUAL_RATE: f64 = 50.0;
 const PROGRESS_EVERY: Duration = Duration::from_secs(15);
 
-pub(super) struct Asked {
-    pub probe: Probe,
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub(super) struct Load {
+    /// Questions a minute, at random times [default: 50, or 0 with --burst]
+    #[arg(long, value_parser = zero_or_more)]
+    rate: Option<f64>,
+    /// Ask this many questions in the same instant, again and again, on top of any --rate
+    #[arg(long, value_name = "N")]
+    pub burst: Option<usize>,
+    /// From one burst to the next
+    #[arg(long, value_name = "S", default_value_t = 10.0, requires = "burst", value_parser = positive)]
+    pub burst_every_s: f64,
+    /// How long to ask for
+    #[arg(long, value_name = "S", default_value_t = 120.0, value_parser = positive)]
+    duration_s: f64,
+    /// How many questions to ask, instead of for how long
+    #[arg(long, value_name = "N", conflicts_with = "duration_s")]
+    questions: Option<usize>,
+}
+
+pub(super) struct Due {
     /// From the start of the run.
     pub at: Duration,
+    pub in_burst: bool,
+    pub probe: Probe,
+}
+
+pub(super) struct Asked {
+    pub due: Due,
     pub wait: Duration,
     pub reply: Result<Reply>,
 }
@@ -29,12 +56,48 @@ pub(super) struct Askers {
     failover: bool,
 }
 
-/// Independent uniform times: a Poisson process, given how many arrivals it has.
-pub(super) fn schedule(probes: Vec<Probe>, span: Duration, seed: Seed) -> Vec<(Duration, Probe)> {
-    let mut rng = seed.rng("arrivals", 0);
-    let mut times: Vec<_> = probes.iter().map(|_| span.mul_f64(rng.random())).collect();
-    times.sort_unstable();
-    times.into_iter().zip(probes).collect()
+impl Load {
+    pub fn rate_per_minute(&self) -> f64 {
+        self.rate.unwrap_or(if self.burst.is_some() { 0.0 } else { USUAL_RATE })
+    }
+
+    /// How many questions there are in all, and for how long the run lasts.
+    pub fn size(&self) -> Result<(usize, Duration)> {
+        let (rate, burst) = (self.rate_per_minute(), self.burst.unwrap_or(0));
+        let (count, span_s) = match self.questions {
+            Some(count) => {
+                (count, count as f64 / (rate / 60.0 + burst as f64 / self.burst_every_s))
+            }
+            None => {
+                let steady = (rate * self.duration_s / 60.0) as usize;
+                (steady + burst * self.bursts_in(self.duration_s), self.duration_s)
+            }
+        };
+        ensure!(
+            count > 0 && span_s.is_finite(),
+            "that makes no questions: raise --rate, --burst, --duration-s or --questions"
+        );
+        Ok((count, Duration::from_secs_f64(span_s)))
+    }
+
+    /// Bursts come on the beat. The rest come at independent uniform times: a Poisson process, given
+    /// how many arrivals it has.
+    pub fn schedule(&self, probes: Vec<Probe>, span: Duration, seed: Seed) -> Vec<Due> {
+        let mut rng = seed.rng("arrivals", 0);
+        let bursts = (0..self.bursts_in(span.as_secs_f64())).flat_map(|beat| {
+            let at = Duration::from_secs_f64(beat as f64 * self.burst_every_s);
+            iter::repeat_n((at, true), self.burst.unwrap_or(0))
+        });
+        let steady = iter::repeat_with(|| (span.mul_f64(rng.random()), false));
+        let mut times: Vec<_> = bursts.chain(steady).take(probes.len()).collect();
+        times.sort_unstable();
+        let due = |((at, in_burst), probe)| Due { at, in_burst, probe };
+        times.into_iter().zip(probes).map(due).collect()
+    }
+
+    fn bursts_in(&self, span_s: f64) -> usize {
+        (span_s / self.burst_every_s).ceil() as usize
+    }
 }
 
 impl Askers {
@@ -54,17 +117,18 @@ impl Askers {
     }
 
     /// Returns after `span`, or after the last reply if that is later.
-    pub fn ask_all(&self, schedule: Vec<(Duration, Probe)>, span: Duration) -> Vec<Asked> {
-        let (start, total, replies) = (Instant::now(), schedule.len(), &AtomicUsize::new(0));
+    pub fn ask_all(&self, schedule: Vec<Due>, start: Instant, span: Duration) -> Vec<Asked> {
+        let (total, replies) = (schedule.len(), &AtomicUsize::new(0));
         let mut told_at = Duration::ZERO;
         thread::scope(|scope| {
             let (mut asked, mut waiting) = (Vec::new(), Vec::new());
-            for (number, (at, probe)) in schedule.into_iter().enumerate() {
+            for (number, due) in schedule.into_iter().enumerate() {
+                let at = due.at;
                 thread::sleep(at.saturating_sub(start.elapsed()));
                 waiting.push(scope.spawn(move || {
-                    let reply = self.ask(number % self.clients.len(), &probe);
+                    let reply = self.ask(number % self.clients.len(), &due.probe);
                     replies.fetch_add(1, Ordering::Relaxed);
-                    Asked { probe, at, wait: start.elapsed() - at, reply }
+                    Asked { due, wait: start.elapsed() - at, reply }
                 }));
                 asked.extend(waiting.extract_if(.., |asker| asker.is_finished()).map(join));
                 if at > told_at + PROGRESS_EVERY {
@@ -73,7 +137,7 @@ impl Askers {
                 }
             }
             asked.extend(waiting.into_iter().map(join));
-            asked.sort_by_key(|asked| asked.at);
+            asked.sort_by_key(|asked| asked.due.at);
             thread::sleep(span.saturating_sub(start.elapsed()));
             asked
         })
@@ -91,4 +155,38 @@ impl Askers {
 
 fn join(asker: thread::ScopedJoinHandle<'_, Asked>) -> Asked {
     asker.join().expect("asking does not panic")
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse::<f64>().ok().filter(|number| (1e-3..1e9).contains(number));
+    number.ok_or("give a number above 0")
+}
+
+fn zero_or_more(text: &str) -> Result<f64, &'static str> {
+    if text.parse() == Ok(0.0) { Ok(0.0) } else { positive(text).or(Err("give 0 or more")) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::larkspur::Condition;
+
+    /// How many questions come in bursts, and how many between them.
+    fn shape(rate: Option<f64>, burst: Option<usize>, questions: Option<usize>) -> [usize; 2] {
+        let load = Load { rate, burst, burst_every_s: 10.0, duration_s: 60.0, questions };
+        let (count, span) = load.size().unwrap();
+        let probes = vec![Probe { condition: Condition::Encrypted, truth: 0 }; count];
+        let schedule = load.schedule(probes, span, Seed(1));
+        assert!(schedule.iter().all(|due| due.at < span));
+        [true, false].map(|kind| schedule.iter().filter(|due| due.in_burst == kind).count())
+    }
+
+    #[test]
+    fn bursts_come_alone_or_on_top_of_the_rate() {
+        assert_eq!(shape(None, None, None), [0, 50]);
+        assert_eq!(shape(None, Some(20), None), [120, 0]);
+        assert_eq!(shape(Some(30.0), Some(20), None), [120, 30]);
+        assert_eq!(shape(None, Some(20), Some(50)), [50, 0]);
+        assert_eq!(shape(Some(120.0), Some(20), Some(120)), [60, 60]);
+    }
 }

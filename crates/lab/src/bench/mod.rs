@@ -1,12 +1,15 @@
-//! `bench`: asks at a steady rate without waiting for earlier answers, checks every answer against
+//! `bench`: asks on a schedule without waiting for earlier answers, checks every answer against
 //! the truth, and reports waits and costs.
 
+mod changes;
 mod costs;
+mod counts;
 mod floor;
 mod judge;
 mod load;
 mod report;
 mod sabotage;
+mod truth;
 
 use std::{
     fs,
@@ -18,9 +21,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 
-use self::{costs::Costs, report::Report, sabotage::Sabotage};
+use self::{costs::Costs, load::Load, report::Report, sabotage::Sabotage, truth::History};
 use crate::{
-    Lab, Options, Seed,
+    Lab, Options, Seed, absence,
     larkspur::{self, Catalogue, Mix},
     supervisor::Request,
 };
@@ -30,15 +33,8 @@ const SETTLE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Settings {
-    /// Questions a minute, at random times
-    #[arg(long, default_value_t = 50.0, value_parser = positive)]
-    rate: f64,
-    /// How long to ask for
-    #[arg(long, value_name = "S", default_value_t = 120.0, value_parser = positive)]
-    duration_s: f64,
-    /// How many questions to ask, instead of for how long
-    #[arg(long, value_name = "N", conflicts_with = "duration_s")]
-    questions: Option<usize>,
+    #[command(flatten)]
+    load: Load,
     /// `larkspur`, its `rare` or `common` half, or a number of hosts that should match
     #[arg(long, default_value = "larkspur")]
     mix: Mix,
@@ -63,8 +59,9 @@ pub struct Settings {
     fleet: Options,
 }
 
-/// Fails only if an answer is wrong. A miss or a long wait is a figure to report.
+/// Fails only if an answer is wrong, or too many sampled counts are off. A miss or a long wait is a figure to report.
 pub fn run(settings: &Settings) -> Result<ExitCode> {
+    let (count, span) = settings.load.size()?;
     let scratch = tempfile::Builder::new().prefix("tallyproof-bench-").tempdir()?;
     let started = Instant::now();
     let lab = settings.lab(settings.dir.as_deref().unwrap_or(scratch.path()))?;
@@ -76,12 +73,11 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     );
 
     let fleet = larkspur::Fleet::generate(plan.agents, plan.seed);
-    let count = settings.questions.unwrap_or((settings.rate * settings.duration_s / 60.0) as usize);
-    ensure!(count > 0, "that makes no questions: raise --rate, --duration-s or --questions");
     let catalogue = Catalogue::new(&fleet, plan.seed);
-    let span = Duration::from_secs_f64(count as f64 * 60.0 / settings.rate);
     let seed = if settings.attach { Seed::fresh() } else { plan.seed };
-    let schedule = load::schedule(catalogue.draw(settings.mix, count), span, seed);
+    let schedule = settings.load.schedule(catalogue.draw(settings.mix, count), span, seed);
+    changes::undo(&lab)?;
+    let changes = changes::plan(&fleet, plan.own_agents(), &schedule, seed);
     let blow = settings.sabotage.aim(&lab, span, seed)?;
     let askers = load::Askers::connect(&lab, settings.failover || settings.sabotage.kill_querier)?;
 
@@ -91,24 +87,38 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     blow.strike_if_at_start(&lab)?;
     lab.call(Request::ForgetBusiest)?;
     eprintln!("Asking {count} questions over {:.0} s", span.as_secs_f64());
-    let (busy, asked) = costs::during(&lab, || {
-        thread::scope(|scope| {
-            let struck = scope.spawn(|| blow.strike_in_mid_run(&lab));
-            let asked = askers.ask_all(schedule, span);
+    let (busy, ran) = costs::during(&lab, || -> Result<_> {
+        let (start, start_unix_ms) = (Instant::now(), absence::unix_ms());
+        let (asked, steps, struck) = thread::scope(|scope| {
+            let struck = scope.spawn(|| blow.strike_in_mid_run(&lab, start));
+            let steps = scope.spawn(|| changes::apply(&lab, &fleet, changes, start));
+            let asked = askers.ask_all(schedule, start, span);
             thread::sleep(SETTLE);
-            struck.join().expect("striking does not panic").map(|()| asked)
-        })
+            (asked, steps.join(), struck.join())
+        });
+        let history = History {
+            fleet: &fleet,
+            steps: steps.expect("changing facts does not panic")?,
+            absences: plan.absences(),
+            start_unix_ms,
+            offline_stores: &blow.offline_stores,
+            struck: struck.expect("striking does not panic")?,
+        };
+        Ok((asked, history))
     })?;
+    changes::undo(&lab)?;
+    let (asked, history) = ran?;
 
     let idle = costs::during(&lab, || thread::sleep(Duration::from_secs(settings.idle_s)))?.0;
 
     eprintln!("Checking the answers and their evidence");
-    let outcomes = judge::judge_all(&lab, &fleet, &blow, asked?)?;
-    let costs = Costs::new(&plan, count, &busy, &idle, floor);
-    let report = Report::new(settings, plan, ready_s, &blow, outcomes, costs);
+    let outcomes = judge::judge_all(&lab, &history, &blow.hostile, asked)?;
+    let fact_changes = history.steps.iter().map(|step| step.changed.len()).sum();
+    let costs = Costs::new(&plan, &lab.manifest()?, count, &busy, &idle, floor);
+    let report = Report::new(settings, plan, ready_s, &blow, fact_changes, outcomes, costs);
     drop(lab);
     settings.print(&report)?;
-    Ok(if report.wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if report.is_right() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 impl Settings {
@@ -117,6 +127,7 @@ impl Settings {
             return Lab::attach(dir);
         }
         let mut options = self.fleet.clone();
+        options.churn.get_or_insert(1.0);
         if crate::Plan::load(dir)?.is_none() {
             options.agents.get_or_insert(larkspur::AGENTS);
         }
@@ -139,9 +150,4 @@ impl Settings {
         }
         Ok(())
     }
-}
-
-fn positive(text: &str) -> Result<f64, &'static str> {
-    let number = text.parse::<f64>().ok().filter(|number| (1e-3..1e9).contains(number));
-    number.ok_or("give a number above 0")
 }

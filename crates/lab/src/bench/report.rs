@@ -7,25 +7,35 @@ use std::{
 
 use serde::Serialize;
 
-use super::{Settings, costs::Costs, judge::Outcome, sabotage::Blow};
+use super::{
+    Settings,
+    costs::{Busiest, Costs},
+    counts,
+    judge::Outcome,
+    sabotage::Blow,
+};
 use crate::Plan;
 
 /// A reply that is not verified and saved is charged at least this, however fast it came.
 const MISS_S: f64 = 5.0;
-const SMALL_COUNT: u64 = 100;
+const SMALL_COUNT: u64 = 300;
 
 #[derive(Serialize)]
 pub(super) struct Report {
     plan: Plan,
     ready_s: Option<f64>,
     rate_per_minute: f64,
+    burst: Option<Burst>,
     mix: String,
+    fact_changes: usize,
     faults: Vec<String>,
     faults_at_s: f64,
     questions: usize,
     statuses: BTreeMap<String, usize>,
     misses: usize,
-    pub wrong: usize,
+    wrong: usize,
+    /// About sampled counts, which only a whole run can break.
+    broken_promises: Vec<String>,
     p50_s: f64,
     p90_s: f64,
     p99_s: f64,
@@ -34,15 +44,26 @@ pub(super) struct Report {
     slowest_reply_s: f64,
     /// Of all questions, so a miss is not within 15%.
     within_15_percent: Tally,
-    /// Of the verified answers.
+    /// Of the verified answers that are not exact.
+    beyond_15_percent: Tally,
+    /// Likewise.
     interval_holds_truth: Tally,
-    /// Of the questions that at most 100 hosts match.
+    /// Of the questions that at most 300 running hosts match.
     exactly_right: Tally,
     most_witnesses: usize,
     relays_proven: usize,
     relays_named_unproven: usize,
     costs: Costs,
     outcomes: Vec<Outcome>,
+}
+
+#[derive(Serialize)]
+struct Burst {
+    questions: usize,
+    every_s: f64,
+    /// Of the questions in bursts alone.
+    p50_s: f64,
+    p99_s: f64,
 }
 
 #[derive(Serialize)]
@@ -57,6 +78,7 @@ impl Report {
         plan: Plan,
         ready_s: Option<f64>,
         blow: &Blow,
+        fact_changes: usize,
         outcomes: Vec<Outcome>,
         costs: Costs,
     ) -> Self {
@@ -67,6 +89,12 @@ impl Report {
             count: outcomes.iter().filter(|o| among(o) && o.is_hit() && good(o)).count(),
             of: outcomes.iter().filter(|o| among(o)).count(),
         };
+        let burst = settings.load.burst.filter(|questions| *questions > 0).map(|questions| {
+            let [p50_s, p99_s] = percentiles_s(outcomes.iter().filter(|o| o.in_burst), [50, 99]);
+            Burst { questions, every_s: settings.load.burst_every_s, p50_s, p99_s }
+        });
+        let samples: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.sample).collect();
+        let is_sampled = |o: &Outcome| o.is_hit() && !o.exact;
         let named = |proven: bool| {
             let named = outcomes.iter().flat_map(|outcome| &outcome.named_relays);
             named.filter(|n| n.proven == proven).map(|n| &n.relay).collect::<BTreeSet<_>>().len()
@@ -74,7 +102,9 @@ impl Report {
         Self {
             plan,
             ready_s,
-            rate_per_minute: settings.rate,
+            rate_per_minute: settings.load.rate_per_minute(),
+            burst,
+            fact_changes,
             mix: format!("{:?}", settings.mix).to_lowercase(),
             faults: blow.describe(),
             faults_at_s: blow.at.as_secs_f64(),
@@ -82,19 +112,18 @@ impl Report {
             statuses,
             misses: outcomes.iter().filter(|outcome| !outcome.is_hit()).count(),
             wrong: outcomes.iter().filter(|outcome| outcome.wrong.is_some()).count(),
+            broken_promises: counts::broken_promises(&samples),
             p50_s,
             p90_s,
             p99_s,
             worst_s,
             slowest_reply_s: outcomes.iter().map(|outcome| outcome.wait_s).fold(0.0, f64::max),
-            within_15_percent: tally(|_| true, Outcome::is_within_15_percent),
-            interval_holds_truth: tally(Outcome::is_hit, |outcome| {
-                outcome.interval.is_some_and(|[low, high]| (low..=high).contains(&outcome.truth))
+            within_15_percent: tally(|_| true, is_within_15_percent),
+            beyond_15_percent: tally(is_sampled, |outcome| !is_within_15_percent(outcome)),
+            interval_holds_truth: tally(is_sampled, |o| {
+                o.interval.is_some_and(|interval| counts::overlaps(interval, o.bounds()))
             }),
-            exactly_right: tally(
-                |o| o.truth <= SMALL_COUNT,
-                |o| o.exact && o.count == Some(o.truth),
-            ),
+            exactly_right: tally(|o| o.truth_at_most <= SMALL_COUNT, |o| o.exactly_right),
             most_witnesses: outcomes.iter().map(|outcome| outcome.witnesses).max().unwrap_or(0),
             relays_proven: named(true),
             relays_named_unproven: named(false),
@@ -103,12 +132,17 @@ impl Report {
         }
     }
 
+    pub fn is_right(&self) -> bool {
+        self.wrong == 0 && self.broken_promises.is_empty()
+    }
+
     fn setting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Plan { agents, relays, queriers, paths, seed, weather, sharing, .. } = &self.plan;
         write!(f, "fleet    {agents} agents, {relays} relays, {queriers} queriers, {paths} paths")?;
         let [sharing, offload] =
             [*sharing, weather.offload].map(|on| if on { "on" } else { "off" });
         write!(f, ", seed {}, sharing {sharing}, offload {offload}", seed.0)?;
+        write!(f, ", churn {}", self.plan.churn)?;
         if self.plan.machines.len() > 1 {
             write!(f, ", {} machines (costs are this one's)", self.plan.machines.len())?;
         }
@@ -119,12 +153,16 @@ impl Report {
         if weather.burst_ms > 0 {
             write!(f, ", in bursts of {} ms", weather.burst_ms)?;
         }
+        write!(f, "; between queriers no loss, {} ms", self.plan.querier_delay_ms)?;
         if let Some(share) = self.costs.dropped_share {
             write!(f, "; really dropped {:.2}%", share * 100.0)?;
         }
         writeln!(f, "; {} datagrams overflowed a buffer", self.costs.overflowed)?;
         write!(f, "load     {} questions at {} a minute", self.questions, self.rate_per_minute)?;
-        write!(f, ", mix {}", self.mix)?;
+        if let Some(Burst { questions, every_s, .. }) = self.burst {
+            write!(f, " and {questions} at once every {every_s} s")?;
+        }
+        write!(f, ", mix {}, {} changes of facts", self.mix, self.fact_changes)?;
         if !self.faults.is_empty() {
             write!(f, "; from {:.0} s: {}", self.faults_at_s, self.faults.join(", "))?;
         }
@@ -158,6 +196,22 @@ impl Report {
         write!(f, ", relay {} {:.0} kB", relay.name, relay.amount / 1e3)?;
         write!(f, ", store {} {:.0} kB", store.name, store.amount / 1e3)?;
         writeln!(f, ", agent {:.0} B", costs.busiest_agent_link_bytes_per_question)?;
+
+        let uplinks = &costs.store_uplinks;
+        let load = |Busiest { name, amount }: &Busiest| {
+            let mbit_s = amount * self.questions as f64 * 8.0 / costs.seconds / 1e6;
+            format!("{name} {:.0} kB a question, {mbit_s:.2} Mbit/s", amount / 1e3)
+        };
+        write!(f, "uplinks  of all stores {:.1} MB", uplinks.bytes as f64 / 1e6)?;
+        write!(f, ", {:.0} kB a question", uplinks.bytes_per_question / 1e3)?;
+        write!(f, ", {:.0} B a host a question", uplinks.bytes_per_host_per_question)?;
+        writeln!(f, "; busiest {}", load(store))?;
+        write!(
+            f,
+            "centre   busiest top relay {}",
+            load(&costs.busiest_top_relay_bytes_per_question)
+        )?;
+        writeln!(f, "; querier {}", load(&costs.busiest_querier_bytes_per_question))?;
         write!(f, "idle     {:.2} cores", costs.idle_cores.total)?;
         write!(f, ", {:.0} datagrams/s", costs.idle_datagrams_per_s)?;
         writeln!(f, ", {:.1} B/s on an agent's link", costs.idle_agent_link_bytes_per_s)?;
@@ -175,6 +229,7 @@ impl fmt::Display for Report {
         for (what, outcome, why) in wrong.take(10).chain(missed.take(3)) {
             writeln!(f, "{what} at {:.1} s, {}: {why}", outcome.at_s, outcome.expression)?;
         }
+        self.broken_promises.iter().try_for_each(|promise| writeln!(f, "WRONG: {promise}"))?;
         self.setting(f)?;
         self.cost(f)?;
 
@@ -188,13 +243,17 @@ impl fmt::Display for Report {
             self.relays_proven, self.relays_named_unproven
         )?;
         write!(f, "counts   within 15%: {}", self.within_15_percent)?;
-        write!(f, "; interval holds: {}", self.interval_holds_truth)?;
-        writeln!(f, "; exact up to {SMALL_COUNT}: {}", self.exactly_right)?;
+        writeln!(f, "; exactly right up to {SMALL_COUNT}: {}", self.exactly_right)?;
+        write!(f, "sampled  beyond 15%: {}", self.beyond_15_percent)?;
+        writeln!(f, "; interval holds: {}", self.interval_holds_truth)?;
         write!(f, "wait     p50 {:.3} s, p90 {:.3} s", self.p50_s, self.p90_s)?;
         write!(f, ", p99 {:.3} s, worst {:.3} s", self.p99_s, self.worst_s)?;
         if self.misses > 0 {
             write!(f, " ({} misses count as {MISS_S} s or more", self.misses)?;
             write!(f, "; slowest reply {:.3} s)", self.slowest_reply_s)?;
+        }
+        if let Some(Burst { p50_s, p99_s, .. }) = self.burst {
+            write!(f, "; in bursts p50 {p50_s:.3} s, p99 {p99_s:.3} s")?;
         }
         writeln!(f)
     }
@@ -204,15 +263,24 @@ impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.of {
             0 => write!(f, "none asked"),
-            of => write!(f, "{:.1}% of {of}", 100.0 * self.count as f64 / of as f64),
+            of => {
+                write!(f, "{} of {of} ({:.1}%)", self.count, 100.0 * self.count as f64 / of as f64)
+            }
         }
     }
 }
 
+fn is_within_15_percent(outcome: &Outcome) -> bool {
+    outcome.count.is_some_and(|count| counts::is_within_15_percent(count, outcome.bounds()))
+}
+
 /// By nearest rank.
-fn percentiles_s<const N: usize>(outcomes: &[Outcome], percents: [usize; N]) -> [f64; N] {
+fn percentiles_s<'a, const N: usize>(
+    outcomes: impl IntoIterator<Item = &'a Outcome>,
+    percents: [usize; N],
+) -> [f64; N] {
     let charged_s = |o: &Outcome| if o.is_hit() { o.wait_s } else { o.wait_s.max(MISS_S) };
-    let mut waits_s: Vec<_> = outcomes.iter().map(charged_s).collect();
+    let mut waits_s: Vec<_> = outcomes.into_iter().map(charged_s).collect();
     waits_s.sort_by(f64::total_cmp);
     percents.map(|percent| waits_s[(waits_s.len() * percent).div_ceil(100) - 1])
 }

@@ -1,6 +1,11 @@
 //! Faults for a benchmark to run under.
 
-use std::{collections::HashSet, thread, time::Duration};
+use std::{
+    collections::HashSet,
+    ops::Range,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use rand::seq::SliceRandom;
@@ -85,17 +90,17 @@ impl Blow {
         if self.at.is_zero() { self.strike(lab) } else { Ok(()) }
     }
 
-    pub fn strike_in_mid_run(&self, lab: &Lab) -> Result<()> {
+    /// Returns when the faults were ordered and when they were confirmed.
+    pub fn strike_in_mid_run(&self, lab: &Lab, start: Instant) -> Result<Range<Duration>> {
         if self.at.is_zero() {
-            return Ok(());
+            return Ok(Duration::ZERO..Duration::ZERO);
         }
         // A killed process cannot tell what it has used, so ask it shortly before.
         let warning = self.at.min(Duration::from_secs(1));
-        let start = std::time::Instant::now();
         thread::sleep(self.at - warning);
         lab.meter()?;
         thread::sleep(self.at.saturating_sub(start.elapsed()));
-        self.strike(lab)
+        self.strike(lab).map(|()| self.at..start.elapsed())
     }
 
     /// Such as "300 killed, 12 forge".

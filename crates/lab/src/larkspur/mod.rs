@@ -78,6 +78,12 @@ impl Profile {
         format!("{}-{role}-{:02}", store_name(self.store), self.number)
     }
 
+    /// The same host under the same name, with every other fact taken from `other`.
+    pub fn with_facts_of(&self, other: &Profile) -> Profile {
+        let Profile { store, number, region, role, .. } = *self;
+        Profile { store, number, region, role, ..*other }
+    }
+
     pub fn entry(&self) -> Entry {
         let found = (0..SIGNATURES).filter(|bit| self.signatures >> bit & 1 == 1);
         let facts = json!({

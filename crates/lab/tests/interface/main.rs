@@ -3,6 +3,7 @@
 
 mod analyst;
 mod api;
+mod bench;
 mod check;
 mod faults;
 mod ledger;

@@ -1,0 +1,145 @@
+//! Which hosts matched a question, and which of them were running, while it was being asked.
+//!
+//! A host that changed or left between the question and its reply may be counted or not.
+
+use std::{collections::HashSet, ops::Range, time::Duration};
+
+use super::changes::Step;
+use crate::{
+    Absences,
+    larkspur::{Condition, Fleet},
+};
+
+/// For the clocks of different machines, by which hosts come and go.
+const CLOCK_ERROR: Duration = Duration::from_secs(1);
+/// An agent that has been away for long greets its relays every 10 s or so, over a lossy link.
+const RELINK: Duration = Duration::from_secs(30);
+
+/// Everything that happened to the hosts. Times count from the start of the run.
+pub(super) struct History<'a> {
+    pub fleet: &'a Fleet,
+    pub steps: Vec<Step>,
+    pub absences: Absences,
+    pub start_unix_ms: u64,
+    pub offline_stores: &'a HashSet<u32>,
+    /// From when the faults were ordered until they were confirmed.
+    pub struck: Range<Duration>,
+}
+
+/// For how much of a question's time something was so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Held {
+    Never,
+    Partly,
+    Throughout,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Match {
+    /// Its agent's ID.
+    pub host: usize,
+    pub matched: Held,
+    pub ran: Held,
+}
+
+/// Every host that matched at any time during one question, in order of ID.
+pub(super) struct Truth(pub Vec<Match>);
+
+impl History<'_> {
+    pub fn truth(&self, condition: &Condition, asking: Range<Duration>) -> Truth {
+        // The generated facts are in force until the first step is confirmed, and so on.
+        let first = self.steps.partition_point(|step| step.applied.end < asking.start);
+        let end = self.steps.partition_point(|step| step.applied.start <= asking.end);
+        let steps = &self.steps[first.saturating_sub(1)..end];
+        let changed: HashSet<_> = steps.iter().flat_map(|step| step.changed.keys()).collect();
+        let mut verdicts: Vec<_> = (self.fleet.hosts.iter())
+            .map(|host| if condition.holds(host) { Held::Throughout } else { Held::Never })
+            .collect();
+        for &host in changed {
+            let generated = &self.fleet.hosts[host];
+            let versions = steps.iter().map(|step| step.changed.get(&host).unwrap_or(generated));
+            let versions = versions.chain((first == 0).then_some(generated));
+            verdicts[host] = Held::of(versions.map(|version| condition.holds(version)));
+        }
+        let matches = verdicts.into_iter().enumerate().filter(|(_, held)| *held > Held::Never);
+        let describe = |(host, matched)| Match { host, matched, ran: self.ran(host, &asking) };
+        Truth(matches.map(describe).collect())
+    }
+
+    fn ran(&self, host: usize, asking: &Range<Duration>) -> Held {
+        let ms = |duration: Duration| duration.as_millis() as u64;
+        let from_ms = self.start_unix_ms + ms(asking.start) - ms(CLOCK_ERROR + RELINK);
+        let to_ms = self.start_unix_ms + ms(asking.end + CLOCK_ERROR);
+        let present = Held::of(self.absences.during(host, from_ms..=to_ms).map(|away| !away));
+        let online = if !self.offline_stores.contains(&self.fleet.hosts[host].store) {
+            Held::Throughout
+        } else {
+            Held::of([asking.end < self.struck.start, asking.start < self.struck.end].into_iter())
+        };
+        present.min(online)
+    }
+}
+
+impl Held {
+    fn of(moments: impl Iterator<Item = bool>) -> Held {
+        let held = moments.map(|held| if held { Held::Throughout } else { Held::Never });
+        held.reduce(|a, b| if a == b { a } else { Held::Partly }).expect("there is some moment")
+    }
+}
+
+impl Match {
+    /// For how long it both matched and ran.
+    pub fn countable(&self) -> Held {
+        self.matched.min(self.ran)
+    }
+}
+
+impl Truth {
+    /// The least and the most that a count of the running hosts can rightly be.
+    pub fn bounds(&self) -> [u64; 2] {
+        [Held::Throughout, Held::Partly]
+            .map(|least| self.0.iter().filter(|it| it.countable() >= least).count() as u64)
+    }
+
+    pub fn of_host(&self, host: usize) -> Option<&Match> {
+        Some(&self.0[self.0.binary_search_by_key(&host, |it| it.host).ok()?])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Seed, larkspur::Catalogue};
+
+    #[test]
+    fn a_change_may_be_seen_once_it_is_ordered_and_must_be_once_it_is_confirmed() {
+        let (fleet, s) = (Fleet::generate(100, Seed(1)), Duration::from_secs);
+        let condition = Catalogue::new(&fleet, Seed(1)).matching(1).condition;
+        let only = fleet.hosts.iter().position(|host| condition.holds(host)).unwrap();
+        let other = (only + 1) % 100;
+        let infected = fleet.hosts[other].with_facts_of(&fleet.hosts[only]);
+        let history = History {
+            fleet: &fleet,
+            steps: vec![
+                Step { changed: [(other, infected)].into(), applied: s(10)..s(12) },
+                Step { changed: [].into(), applied: s(20)..s(22) },
+            ],
+            absences: Absences { seed: Seed(1), per_day: 0.0 },
+            start_unix_ms: 1_800_000_000_000,
+            offline_stores: &[fleet.hosts[only].store].into(),
+            struck: s(30)..s(32),
+        };
+        for (from, to, bounds) in [
+            (1, 9, [1, 1]),
+            (9, 11, [1, 2]),
+            (11, 13, [1, 2]),
+            (13, 19, [2, 2]),
+            (19, 21, [1, 2]),
+            (23, 29, [1, 1]),
+            (29, 31, [0, 1]),
+            (33, 34, [0, 0]),
+        ] {
+            assert_eq!(history.truth(&condition, s(from)..s(to)).bounds(), bounds, "at {from} s");
+        }
+    }
+}

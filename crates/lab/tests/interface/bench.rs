@@ -1,0 +1,94 @@
+//! `bench` as a judge. It believes the generated facts, so changing them behind its back makes true
+//! answers look just like those of a fleet that hides matches.
+
+use std::{fs::File, process::Command};
+
+use serde_json::{Value, json};
+use tallyproof_lab::{
+    Seed, inventory,
+    larkspur::{Catalogue, Fleet},
+};
+
+use crate::rig::{LAB, Rig, list, lock_ports, text};
+
+const AGENTS: usize = 2000;
+
+/// Its links lose nothing, so that every answer is right and only the judge is on trial.
+fn start() -> Rig {
+    let _ports = lock_ports();
+    Rig::spawn(
+        tempfile::tempdir().unwrap(),
+        &["--agents", &AGENTS.to_string(), "--seed", "1", "--loss", "0"],
+    )
+    .ready()
+}
+
+/// Of the hosts that `--mix matches` asks about, `hidden` stop matching.
+fn hide(rig: &Rig, matches: usize, hidden: usize) {
+    let fleet = Fleet::generate(AGENTS, Seed(1));
+    let condition = Catalogue::new(&fleet, Seed(1)).matching(matches).condition;
+    let (yes, no): (Vec<_>, Vec<_>) =
+        fleet.hosts.iter().copied().partition(|it| condition.holds(it));
+    let entries: Vec<_> =
+        yes[..hidden].iter().map(|host| host.with_facts_of(&no[0]).entry()).collect();
+    let file = rig.dir.path().join("hidden.jsonl");
+    inventory::write(&entries, File::create(&file).unwrap()).unwrap();
+    rig.fault(&["facts", file.to_str().unwrap()]);
+}
+
+/// The exit code and the report.
+fn bench(rig: &Rig, flags: &str) -> (i32, Value) {
+    let mut command = Command::new(LAB);
+    command.args(["bench", "--attach", "--json", "--idle-s", "0", "--dir"]).arg(rig.dir.path());
+    let output = command.args(flags.split(' ')).output().unwrap();
+    eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+    (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap_or_default())
+}
+
+#[test]
+fn an_exact_count_that_is_short_fails_the_benchmark() {
+    let rig = start();
+    // `bench` changes one host for each question, so it cannot put all of these right by chance.
+    hide(&rig, 80, 9);
+    let (code, report) = bench(&rig, "--mix 80 --questions 8 --rate 120");
+    assert_eq!(code, 1, "{}", report["outcomes"]);
+    let mut flaws = list(&report["outcomes"]).iter().filter_map(|it| it["wrong"].as_str());
+    assert!(
+        flaws.any(|flaw| flaw.contains("matches that it does not mention")),
+        "{}",
+        report["outcomes"]
+    );
+}
+
+#[test]
+fn sampled_counts_that_are_all_a_third_short_fail_the_benchmark() {
+    let rig = start();
+    hide(&rig, 1800, 600);
+    let (code, report) = bench(&rig, "--mix 1800 --questions 10 --rate 120");
+    assert_eq!(code, 1, "{}", report["outcomes"]);
+    assert!(text(&report["broken_promises"][0]).contains("over 15%"), "{report}");
+}
+
+#[test]
+fn right_answers_pass_while_facts_change_and_the_facts_are_put_back() {
+    let rig = start();
+    let (code, report) = bench(&rig, "--mix 20 --burst 3 --burst-every-s 2 --duration-s 8");
+    assert_eq!((code, &report["statuses"]), (0, &json!({"verified": 12})));
+    assert_eq!(report["exactly_right"], json!({"count": 12, "of": 12}));
+    let outcomes = list(&report["outcomes"]);
+    let times: Vec<_> = outcomes.iter().map(|it| it["at_s"].as_f64().unwrap()).collect();
+    assert_eq!(times, [0.0, 2.0, 4.0, 6.0].map(|at| [at; 3]).concat());
+    // Three hosts change for the second step, so they cannot cancel out.
+    assert!(outcomes.iter().any(|it| it["count"] != 20), "no change was seen");
+    assert_eq!(rig.verified(text(&outcomes[0]["where"]))["count"], 20);
+
+    let costs = &report["costs"];
+    let uplinks = |figure: &str| costs["store_uplinks"][figure].as_f64().unwrap();
+    let per_host = uplinks("bytes") / 12.0 / AGENTS as f64;
+    assert!(per_host > 0.0 && (per_host - uplinks("bytes_per_host_per_question")).abs() < 1e-6);
+    assert!(text(&costs["busiest_querier_bytes_per_question"]["name"]).starts_with('q'));
+    let (top, manifest) = (&costs["busiest_top_relay_bytes_per_question"]["name"], rig.manifest());
+    assert!(
+        list(&manifest["relays"]).iter().any(|it| it["name"] == *top && it["parents"] == json!([]))
+    );
+}
