@@ -1,9 +1,10 @@
 //! The agent service: answers signed questions from facts that are gathered in the background.
 
 mod card;
+mod fresh;
 mod notices;
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use tallyproof_question::Host;
 use tallyproof_registry::Credentials;
 
 use self::card::CardKeeper;
+use self::fresh::WithFreshFacts;
 use self::notices::Notices;
 use crate::config::AgentConfig;
 use crate::files;
@@ -34,33 +36,31 @@ pub fn run(config: AgentConfig) -> Result<()> {
         serde_json::from_slice(&files::read(&config.credentials_file)?).with_context(|| {
             format!("{} is damaged: enrol this host again", config.credentials_file.display())
         })?;
-    let link = UdpLink::bind(config.listen_udp)
+    let mut link = UdpLink::bind(config.listen_udp)
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
+    link.set_offload(config.udp_offload);
     let stop = Stop::on_signal(&link.waker())?;
     let mut keeper = CardKeeper::new(&config, &key, &mut credentials, link.waker());
     let notices = Notices::new(&config, &key, &credentials);
     tracing::info!(host, store, "answering");
 
-    let newest = Arc::new(Mutex::new(None));
-    let (slot, waker) = (newest.clone(), link.waker());
-    let _watcher = tallyproof_facts::watch(config.facts, move |facts| {
-        let host = Arc::new(Host::from_facts(&host, &store, &region, facts));
-        *slot.lock().expect("nothing panics while holding the facts") = Some(host);
-        waker.wake();
-    })
-    .context("cannot gather facts")?;
-    let new_facts = || newest.lock().expect("nothing panics while holding the facts").take();
+    let watcher = tallyproof_facts::watch(&config.facts).context("cannot gather facts")?;
+    let new_facts =
+        || watcher.changed().map(|facts| Arc::new(Host::from_facts(&host, &store, &region, facts)));
+    let refresh = |agent: &mut Agent| {
+        if let Some(host) = new_facts() {
+            agent.set_host(host);
+        }
+    };
 
     let mut driver = Driver::new(link);
-    let host = new_facts().expect("the first facts come before `watch` returns");
+    let host = new_facts().expect("the first call always gives facts");
     let mut agent =
         Agent::new(key, credentials, host, SweepCache::default(), rand::random(), driver.now());
     notices.switch_on();
     while !stop.requested() {
-        driver.turn_until(&mut agent, keeper.due()).context("the agent's socket failed")?;
-        if let Some(host) = new_facts() {
-            agent.set_host(host);
-        }
+        let mut node = WithFreshFacts { agent: &mut agent, refresh };
+        driver.turn_until(&mut node, keeper.due()).context("the agent's socket failed")?;
         keeper.tend(&mut agent);
     }
     drop(driver);
