@@ -24,7 +24,7 @@ Independent loss:
 |---|--:|--:|--:|--:|--:|--:|--:|
 | 4 copies | 187 | 195 | 0.786 | 86.6 | 1.68 | 1.22 | 253 |
 | 5 copies | 187 | 195 | 0.161 | 96.8 | 2.08 | 1.22 | 316 |
-| 6 copies (shipped) | 187 | 190 | 0.028 | 99.2 | 2.48 | 1.22 | 379 |
+| 6 copies (first release) | 187 | 190 | 0.028 | 99.2 | 2.48 | 1.22 | 379 |
 | 7 copies | 187 | 188 | 0.004 | 100.0 | 2.88 | 1.22 | 443 |
 | 6 copies, 50 ms apart | 250 | 296 | 0.028 | 99.2 | 2.50 | 2.50 | 379 |
 | acks | 265 | 329 | 0.000 | 100.0 | 3.44 | 3.44 | 344 |
@@ -49,7 +49,7 @@ Loss in 100 ms bursts:
 |---|--:|--:|--:|--:|--:|--:|--:|
 | 4 copies | 189 | 197 | 9.334 | 14.6 | 1.65 | 1.20 | 249 |
 | 5 copies | 188 | 196 | 9.392 | 14.6 | 2.04 | 1.20 | 312 |
-| 6 copies (shipped) | 188 | 196 | 9.371 | 14.5 | 2.44 | 1.20 | 374 |
+| 6 copies (first release) | 188 | 196 | 9.371 | 14.5 | 2.44 | 1.20 | 374 |
 | 7 copies | 188 | 196 | 9.377 | 14.6 | 2.83 | 1.20 | 437 |
 | 6 copies, 50 ms apart | 287 | 345 | 0.899 | 82.5 | 2.50 | 2.50 | 379 |
 | acks | 316 | 391 | 0.000 | 100.0 | 3.77 | 3.77 | 383 |

@@ -19,9 +19,10 @@ Each wraps the shipped relay and keeps its key. We tried to make each as strong 
 ## Thousands of trials, on the shipped layout
 
 The simulator needs several CPU-seconds for a question at 400,000 agents. So these trials keep the shipped layout, ranks, calls, count, roll call and
-rules of blame, and [model only the links](../experiments/src/network.rs): the same copies and routes, with no clock. Every hostile relay drops everything, which is
+rules of blame, and model only the links (`experiments/src/network.rs`): the same copies and routes, with no clock. Every hostile relay drops everything, which is
 the most that any mode can do to a count. Each figure is 2,000 queries, each with new hostile relays, and targets are in brackets.
 
+    git checkout round-1    # commit 511407e: the study needs that protocol
     cargo run --release -p tallyproof-experiments lying-relays    # about 30 CPU-minutes
 
 | True count | 0 | 1 | 40 | 100 | 400 | 4000 | 40000 | 200000 | 400000 |

@@ -78,3 +78,6 @@ Seed 8629 later showed that the new rule for `incomplete` let a trickling relay 
 - A repeat of a slow sweep takes as long again, so on such a network the p90 is 4 s.
 - The first ten sweeps or so are spent learning, and a restarted querier learns again.
 - Whoever owns every path to a few hosts can feign this loss. See [the threat model](../docs/threat-model.md#limits).
+
+This entry is about the protocol at tag `round-1` (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run there, and
+[experiments/README.md](../experiments/README.md) says how to run the alternatives that lost.

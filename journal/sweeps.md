@@ -95,3 +95,6 @@ That last part is the rig's gain and not the protocol's.
 
 A send costs 5.3 µs on the EPYC and 3 on the Xeon, so on the EPYC the sweep alone is about 7 CPU-seconds. A bunch of five questions in a second, which is one in a hundred at 50 a minute, is more work
 than that machine does in a second. The rest is flat: signatures, wake-ups and sends between relays, none over a sixth.
+
+This entry is about the protocol at tag `round-1` (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run there, and
+[experiments/README.md](../experiments/README.md) says how to run the alternatives that lost.

@@ -59,3 +59,6 @@ wave that may end in one takes every path from the start.
 One parent turned out to help with blame. The querier knows each witness's chains, so it can point at the highest relay
 on a chain that was not heard. With every parent, we first meant to have each witness carry the route by which it first
 arrived, which would have blamed every relay that is merely slow.
+
+This entry is about the protocol at tag `round-1` (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run there, and
+[experiments/README.md](../experiments/README.md) says how to run the alternatives that lost.

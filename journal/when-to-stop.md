@@ -71,3 +71,6 @@ It costs such a fleet three sweeps for a count of 100, and 3 to 5 KB on an agent
 sweep, and one that was merely slow, at start-up, added 0.6 s to three questions out of the next 110. Now it takes two of the last five, and none under congestion.
 
 We also tried ending a sample the moment that its roll call was in, to save 40 ms. The test that order never changes an answer failed at once, so the lull stays unless the fleet is congested.
+
+This entry is about the protocol at tag `round-1` (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run there, and
+[experiments/README.md](../experiments/README.md) says how to run the alternatives that lost.

@@ -1,12 +1,12 @@
-//! The designs that lost, measured beside the ones that we ship. No part of the shipped program.
+//! The designs that lost, and the studies that compared them. No part of the shipped program.
 
 mod agent;
 mod attack;
 mod delivery;
 mod layouts;
-mod network;
 mod outcomes;
 mod plot;
+mod round_1;
 mod sketches;
 mod studies;
 mod table;
@@ -16,10 +16,12 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::{Parser, ValueEnum};
+// For the files that `round_1` shares with the sketch crate.
+use tallyproof_sketch::{Cutoff, Rank, Verdict};
 
-use crate::{layouts::Layout, trial::Bench};
+use crate::trial::Bench;
 
-/// Prints the tables of four journal entries, and draws their plots.
+/// Prints the tables of three journal entries, and draws their plots.
 #[derive(Parser)]
 struct Arguments {
     /// Just this entry, instead of all.
@@ -40,7 +42,6 @@ struct Arguments {
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Entry {
     Sketches,
-    LyingRelays,
     Paths,
     CopiesOrAcks,
 }
@@ -56,11 +57,6 @@ fn main() -> anyhow::Result<()> {
         studies::detection::run(&bench, &out)?;
         studies::promises::run(&bench);
         studies::learning::run(&bench);
-    }
-    if wanted(Entry::LyingRelays) {
-        studies::relays::run(&bench);
-        studies::blame::run(&bench, Layout::FlatMesh);
-        studies::blame::run(&bench, Layout::Mesh);
     }
     if wanted(Entry::Paths) {
         studies::paths::run(&bench, &out)?;

@@ -6,7 +6,7 @@ use plotters::{
 };
 
 /// From the palette of Okabe and Ito, which colour-blind readers can tell apart. The last series
-/// is the one that we ship, and gets the last colour and a thicker line.
+/// is the one that was chosen, and gets the last colour and a thicker line.
 const COLOURS: [RGBColor; 4] =
     [RGBColor(204, 121, 167), RGBColor(0, 158, 115), RGBColor(230, 159, 0), RGBColor(0, 114, 178)];
 

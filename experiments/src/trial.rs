@@ -1,12 +1,12 @@
-//! The data that every sketch is given: the shipped ranks and calls of a whole fleet.
+//! The data that every sketch is given: the ranks and calls of a whole fleet.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_registry::{AgentId, Bytes, SecretKey};
-use tallyproof_sketch::{CallKey, Rank};
+use tallyproof_sketch::Rank;
 
-use crate::{agent::Agent, attack::Attack};
+use crate::{agent::Agent, attack::Attack, round_1::CallKey};
 
-/// The fleet's default setting.
+/// The default of the first release.
 pub const TOLERATED_OFFLINE: f64 = 0.02;
 
 /// Questions with up to this many matches can skip most of the fleet.
@@ -52,7 +52,7 @@ impl Bench {
         let query = Bytes(rng.random());
         let agent = |(id, key): (AgentId, &CallKey)| {
             let rank = Rank::of(&query, id);
-            let called = key.draw(&query).is_called(rank, self.agents);
+            let called = key.is_called(&query, rank, self.agents);
             Agent { id, rank, position: 0, called, uptime: rng.random(), place: rng.random() }
         };
         let mut agents: Vec<_> = (0..).map(AgentId).zip(&self.call_keys).map(agent).collect();

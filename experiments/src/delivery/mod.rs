@@ -26,7 +26,7 @@ const REPORT_BYTES: usize = 100;
 const WITNESSES_PER_REPORT: usize = 12;
 const REPORT_GAP_MS: f64 = 8.0;
 
-/// The shipped copies on each link, except to agents.
+/// The first release's copies on each link, except to agents.
 const COPIES: usize = 4;
 const COPIES_FROM_QUERIER: usize = 8;
 const COPIES_TO_QUERIER: usize = 12;

@@ -10,7 +10,7 @@ const PIECES: usize = 2;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Scheme {
-    /// What we ship, with six to an agent over its three paths and no gap between copies.
+    /// What the first release did, with six to an agent over its three paths and no gap between copies.
     Copies { to_agent: usize, gap_ms: f64 },
     /// Each hop sends one datagram, and again until it is acknowledged.
     Acks { paths_to_agent: usize },

@@ -1,13 +1,13 @@
-//! The shipped sketch. Its ranks, calls, size, count and roll call are the shipped code. Only the
-//! signing is skipped, and a test shows that signing changes nothing.
+//! The sealed sketch of the first release, less the signing.
 
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{Cutoff, Line, Sample, Verdict, sketch_size};
+use tallyproof_sketch::{Cutoff, Verdict};
 
 use super::Outcome;
 use crate::{
     agent::Agent,
     attack::{Attack, View},
+    round_1::{Line, Sample, sketch_size},
     trial::{Case, TOLERATED_OFFLINE, Trial},
 };
 
@@ -62,36 +62,5 @@ pub fn conclude(sample: &Sample, case: &Case) -> Outcome {
         exact: tally.exact,
         suspect: tally.roll_call.alarm.is_some(),
         witnesses: sample.lines.iter().filter(|line| line.verdict.is_some()).count(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::RngExt;
-    use tallyproof_registry::{Bytes, SecretKey};
-    use tallyproof_sketch::{Sketch, Witness};
-
-    use super::*;
-    use crate::trial::Bench;
-
-    #[test]
-    fn the_shortcut_keeps_what_a_sketch_of_signed_witnesses_keeps() {
-        let bench = Bench::new(10_000, 1, 1);
-        let (trial, query) = (bench.trial(0), Bytes(bench.rng(0).random()));
-        let (key, digest) = (&SecretKey::from_seed([1; 32]), Bytes([0; 32]));
-        for matches in [40, 5_000] {
-            let case = Case { offline: 0.02, ..Case::honest(matches) };
-            let mut sketch = Sketch::new(query, sketch_size(10_000));
-            for agent in trial.agents.iter().rev().filter(|agent| case.is_online(agent)) {
-                if agent.called || case.is_match(agent) {
-                    let witness = Witness::sign(key, &digest, agent.id, Bytes([0; 16]));
-                    sketch.insert(witness.check(&digest, &key.public()).unwrap());
-                }
-            }
-            let sample = collect(&trial, &case, &[], |_| false);
-            let heard = sample.lines.iter().filter(|line| line.verdict.is_some());
-            assert!(heard.map(|line| line.rank).eq(sketch.iter().map(|(rank, _)| rank)));
-            assert_eq!(sample.cutoff, sketch.cutoff());
-        }
     }
 }

@@ -12,7 +12,7 @@ use crate::{
 const SCHEMES: [(&str, Scheme); 8] = [
     ("4 copies", Scheme::Copies { to_agent: 4, gap_ms: 0.0 }),
     ("5 copies", Scheme::Copies { to_agent: 5, gap_ms: 0.0 }),
-    ("6 copies (shipped)", Scheme::Copies { to_agent: 6, gap_ms: 0.0 }),
+    ("6 copies (first release)", Scheme::Copies { to_agent: 6, gap_ms: 0.0 }),
     ("7 copies", Scheme::Copies { to_agent: 7, gap_ms: 0.0 }),
     ("6 copies, 50 ms apart", Scheme::Copies { to_agent: 6, gap_ms: 50.0 }),
     ("acks", Scheme::Acks { paths_to_agent: 3 }),

@@ -1,6 +1,6 @@
 //! The same question asked again and again, past relays that learn who keeps testifying. Which
 //! earlier matches are recalled is modelled here, after the querier's rule. Judging their silence
-//! is the shipped code.
+//! is the code of the first release.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -10,11 +10,12 @@ use rand::{
 };
 use rayon::prelude::*;
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{Cutoff, RECALLED};
+use tallyproof_sketch::Cutoff;
 
 use crate::{
     agent::Agent,
     outcomes::Outcomes,
+    round_1::RECALLED,
     sketches::{Outcome, sealed},
     table::{heading, percent, row, share},
     trial::{Bench, Case, Trial},
@@ -23,7 +24,7 @@ use crate::{
 const ASKINGS: usize = 50;
 const SERIES: u32 = 200;
 
-/// How many earlier matches each query recalls: none, our first guess, and the shipped number.
+/// How many earlier matches each query recalls: none, our first guess, and what the first release did.
 const RECALLS: [usize; 3] = [0, 24, RECALLED];
 
 /// The relays own half of the matches, and silence this many of every 40 once they know them.

@@ -1,13 +1,11 @@
 //! Each study prints its tables and draws its plot.
 
 pub mod accuracy;
-pub mod blame;
 pub mod delivery;
 pub mod detection;
 pub mod learning;
 pub mod paths;
 pub mod promises;
-pub mod relays;
 
 use crate::{
     outcomes::Outcomes,

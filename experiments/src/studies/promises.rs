@@ -1,4 +1,4 @@
-//! The shipped sketch against each figure that we promise, for counts from none to all.
+//! The sealed sketch against each figure that the first release promised, for counts from none to all.
 
 use crate::{
     attack::{Attack, Owned},

@@ -22,11 +22,11 @@ pub struct RollCall {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Alarm {
     #[error("{silent} of the {called} hosts on the secret roll call were not heard")]
-    ManySilent { silent: usize, called: usize },
+    ManyCalls { silent: usize, called: usize },
     #[error("the hosts missing from the secret roll call stand for too much of the fleet")]
-    WeightySilent,
+    WeightyCalls,
     #[error("{silent} of {recalled} hosts that matched this question before have gone silent")]
-    EarlierMatchesSilent { silent: usize, recalled: usize },
+    EarlierMatches { silent: usize, recalled: usize },
 }
 
 impl RollCall {
@@ -46,12 +46,12 @@ impl RollCall {
         };
 
         let alarm = if chance(&called, &|_| 1) < PLAIN_FALSE_ALARMS || none_heard(&called) {
-            Some(Alarm::ManySilent { silent: silent(&called), called: called.len() })
+            Some(Alarm::ManyCalls { silent: silent(&called), called: called.len() })
         } else if chance(&called, &stands_for) < WEIGHTED_FALSE_ALARMS {
-            Some(Alarm::WeightySilent)
+            Some(Alarm::WeightyCalls)
         } else if chance(&recalled, &|_| 1) < RECALL_FALSE_ALARMS {
             let (silent, recalled) = (silent(&recalled), recalled.len());
-            Some(Alarm::EarlierMatchesSilent { silent, recalled })
+            Some(Alarm::EarlierMatches { silent, recalled })
         } else {
             None
         };
@@ -64,7 +64,7 @@ impl RollCall {
 }
 
 /// The chance that an agent of this rank was called, in a fleet of `registered`.
-fn call_chance(rank: Rank, registered: u32) -> f64 {
+pub fn call_chance(rank: Rank, registered: u32) -> f64 {
     ((40.0 / rank.share()).max(72.0) / f64::from(registered)).min(1.0)
 }
 
@@ -122,19 +122,19 @@ mod tests {
     fn an_eighth_of_the_fleet_is_missed() {
         assert_eq!(
             alarm(false, |n| n % 8 == 0),
-            Some(Alarm::ManySilent { silent: 50, called: 400 })
+            Some(Alarm::ManyCalls { silent: 50, called: 400 })
         );
     }
 
     #[test]
     fn a_few_silent_calls_raise_the_alarm_only_where_calls_are_thin() {
-        assert_eq!(alarm(false, |n| n >= 394), Some(Alarm::WeightySilent));
+        assert_eq!(alarm(false, |n| n >= 394), Some(Alarm::WeightyCalls));
         assert_eq!(alarm(false, |n| n < 6), None);
     }
 
     #[test]
     fn a_sixth_of_the_earlier_matches_is_missed() {
-        let expected = Alarm::EarlierMatchesSilent { silent: 4, recalled: 24 };
+        let expected = Alarm::EarlierMatches { silent: 4, recalled: 24 };
         assert_eq!(alarm(true, |n| n < 4), Some(expected));
         assert_eq!(alarm(true, |n| n < 3), None);
     }
