@@ -16,7 +16,9 @@ mod witness;
 pub use agent_set::AgentSet;
 pub use answer::{Answer, NamedRelay, Offence, Status};
 pub use coverage::{Coverage, HostCounts, Tolerance, chance_of_at_least};
-pub use evidence::{Evidence, MAX_LISTED_HOSTS, Rejection, Statement, Testimony, verify};
+pub use evidence::{
+    Evidence, HostList, HostState, MAX_LISTED_HOSTS, Rejection, Statement, Testimony, verify,
+};
 pub use query::{Digest, Query, QueryId, Serial};
 pub use rank::{Cutoff, Rank, RankKey};
 pub use receipt::{Receipt, ReceiptKey, Token, Verdicts};

@@ -1,13 +1,17 @@
 //! What is saved beside an answer, so that anyone with the public registry can work it out again.
 
 mod checks;
+mod hosts;
 mod v1;
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Bytes, Registry, SecretKey, Signature};
 
-pub use self::checks::Rejection;
 use self::checks::{Checker, parse_strictly, signed_bytes};
+pub use self::{
+    checks::Rejection,
+    hosts::{HostList, HostState},
+};
 use crate::{
     AgentSet, Answer, Coverage, Cutoff, NamedRelay, Offence, Proof, QueryId, Rank, RankKey, Sample,
     Status, Tolerance, Verdict,
@@ -75,14 +79,33 @@ pub struct Testimony {
 
 /// Checks evidence of any version, and works out its answer again.
 pub fn verify(json: &[u8], registry: &Registry) -> Result<Answer, Rejection> {
-    #[derive(Deserialize)]
-    struct Versioned {
-        version: Option<u8>,
+    match AnyEvidence::from_json(json)? {
+        AnyEvidence::V1(evidence) => evidence.verify(registry),
+        AnyEvidence::V2(evidence) => evidence.verify(registry),
     }
-    match serde_json::from_slice::<Versioned>(json)?.version {
-        None => parse_strictly::<v1::Evidence>(json)?.verify(registry),
-        Some(_) => Evidence::from_json(json)?.verify(registry),
+}
+
+enum AnyEvidence {
+    V1(Box<v1::Evidence>),
+    V2(Box<Evidence>),
+}
+
+impl AnyEvidence {
+    fn from_json(json: &[u8]) -> Result<Self, Rejection> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: Option<u64>,
+        }
+        match serde_json::from_slice::<Versioned>(json)?.version {
+            None => Ok(Self::V1(parse_strictly(json)?)),
+            Some(2) => Ok(Self::V2(parse_strictly(json)?)),
+            Some(other) => Err(needs_newer_release(other)),
+        }
     }
+}
+
+fn needs_newer_release(version: u64) -> Rejection {
+    Rejection::Malformed(format!("version {version} needs a newer release"))
 }
 
 impl Statement {
@@ -166,9 +189,12 @@ impl Statement {
         }
     }
 
+    fn checker<'a>(&'a self, registry: &'a Registry) -> Result<Checker<'a>, Rejection> {
+        Checker::new(registry, self.id, self.registry_version, &self.query, &self.expression)
+    }
+
     fn check(&self, registry: &Registry) -> Result<(), Rejection> {
-        let mut checker =
-            Checker::new(registry, self.id, self.registry_version, &self.query, &self.expression)?;
+        let mut checker = self.checker(registry)?;
         for witness in &self.witnesses {
             checker.witness(witness)?;
         }
@@ -192,7 +218,7 @@ impl Evidence {
         let evidence: Self = parse_strictly(json)?;
         match evidence.statement.version {
             Statement::VERSION => Ok(evidence),
-            other => Err(Rejection::Malformed(format!("version {other} needs a newer release"))),
+            other => Err(needs_newer_release(other.into())),
         }
     }
 

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tallyproof_sketch::{HostList, HostState};
 use ureq::http::{Method, Request};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
 
@@ -112,6 +113,17 @@ impl Client {
 
     pub fn delete(&self, path: &str) -> Result<Reply> {
         self.send_to_any(Method::DELETE, path, &[])
+    }
+
+    /// All the hosts in this state that the saved answer with this ID knows of.
+    pub fn answer_hosts(&self, id: &str, state: HostState) -> Result<HostList> {
+        let id = percent_encoding::utf8_percent_encode(id, percent_encoding::NON_ALPHANUMERIC);
+        let state = match state {
+            HostState::Matched => "matched",
+            HostState::Unheard => "unheard",
+            HostState::Withheld => "withheld",
+        };
+        self.get(&format!("{QUERIES}/{id}/hosts?state={state}"))?.success()?.json()
     }
 
     pub fn lift_all_quarantines(&self) -> Result<()> {

@@ -9,6 +9,7 @@ use tallyproof_registry::{AgentId, Registry, Signature};
 
 use self::tally::{Line, Sample};
 use super::{
+    HostList, HostState,
     checks::{self, Checker, Rejection},
     covered, sorted,
 };
@@ -71,6 +72,17 @@ impl Evidence {
         checks::same_result(self.answer(registry), self.count, self.status)
     }
 
+    /// Only the roll call's silence was known, and nothing was known to be withheld.
+    pub fn hosts(&self, state: HostState) -> HostList {
+        let matches = self.witnesses.iter().filter(|entry| entry.of.verdict == Verdict::Match);
+        let hosts = match state {
+            HostState::Matched => sorted(matches.map(|entry| entry.of.host.clone())),
+            HostState::Unheard => sorted(self.silent.iter().map(|entry| entry.of.host.clone())),
+            HostState::Withheld => Vec::new(),
+        };
+        HostList { hosts, sampled: state == HostState::Unheard || self.cutoff != Cutoff::ALL }
+    }
+
     fn answer(&self, registry: &Registry) -> Answer {
         let sample = self.sample(&registry.members_in(self.registry_version));
         let tally = sample.tally();
@@ -86,7 +98,6 @@ impl Evidence {
             None if self.complete => (Status::Verified, None),
             None => (Status::Incomplete, Some(format!("{late}, so {effect}; ask again"))),
         };
-        let matches = self.witnesses.iter().filter(|entry| entry.of.verdict == Verdict::Match);
         let recalled = self.silent.iter().filter(|entry| entry.recalled);
         Answer {
             id: self.id,
@@ -103,7 +114,7 @@ impl Evidence {
             silent_share: tally.roll_call.silent_share(),
             error_share: tally.error_share,
             witnesses: self.witnesses.len(),
-            hosts: sorted(matches.map(|entry| entry.of.host.clone())),
+            hosts: self.hosts(HostState::Matched).hosts,
             silent_hosts: sorted(recalled.map(|entry| entry.of.host.clone())),
             unheard_stores: self.unheard_stores.clone(),
             named_relays: NamedRelay::list(registry, &self.proofs, &self.suspected_relays),

@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use clap::Args;
+use clap::{Args, ValueEnum};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tallyproof_sketch::Answer;
+use tallyproof_sketch::{Answer, HostState};
 
 use super::terminal::{
     BOLD, DIM, PLAIN, harmless, heading, local_time, paint, percent, print, print_json, table,
@@ -43,18 +43,33 @@ pub struct History {
 
 /// Show a saved answer
 #[derive(Args)]
-#[command(after_help = "Example:\n  tallyproof show ID --all")]
+#[command(after_help = "Examples:
+  tallyproof show ID --all
+  tallyproof show ID --hosts unheard > to-chase.txt")]
 pub struct Show {
     /// From `ask` or `history`
     id: String,
     /// List every host, store and relay that the answer names
     #[arg(long)]
     all: bool,
-    /// Print the answer as it was saved
+    /// Print only the names of these hosts, all of them, one to a line
+    #[arg(long, value_name = "STATE", conflicts_with = "all")]
+    hosts: Option<Hosts>,
+    /// Print the answer as it was saved, or the list of hosts as JSON
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     connection: Connection,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Hosts {
+    /// They signed that they match
+    Matched,
+    /// They were asked, were not heard, and gave no notice
+    Unheard,
+    /// Their receipt says that they match, and their witness never arrived
+    Withheld,
 }
 
 /// Download a saved answer's evidence, as JSON
@@ -131,6 +146,9 @@ impl History {
 impl Show {
     pub fn run(self) -> Result<()> {
         let client = self.connection.client()?;
+        if let Some(hosts) = self.hosts {
+            return self.list(&client, hosts);
+        }
         let reply = client.get(&format!("/v1/queries/{}", escaped(&self.id)))?.success()?;
         if self.json {
             return Ok(print_json(&reply.body)?);
@@ -138,6 +156,22 @@ impl Show {
         let answer: Answer = reply.json()?;
         print(provenance(&answer))?;
         Ok(display::answer(&answer, Some(&client), self.all)?)
+    }
+
+    fn list(&self, client: &Client, hosts: Hosts) -> Result<()> {
+        let state = match hosts {
+            Hosts::Matched => HostState::Matched,
+            Hosts::Unheard => HostState::Unheard,
+            Hosts::Withheld => HostState::Withheld,
+        };
+        let list = client.answer_hosts(&self.id, state)?;
+        if self.json {
+            return Ok(print_json(&serde_json::to_vec(&list)?)?);
+        }
+        if list.sampled {
+            eprintln!("The answer knows only of a sample of these hosts. There may be more.");
+        }
+        Ok(print(list.hosts.iter().map(|host| harmless(host)))?)
     }
 }
 

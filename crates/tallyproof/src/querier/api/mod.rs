@@ -67,6 +67,7 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(queries::ask, queries::history))
         .routes(routes!(queries::answer))
         .routes(routes!(queries::evidence))
+        .routes(routes!(queries::hosts))
         .routes(routes!(vocabulary::facts))
         .routes(routes!(vocabulary::check))
         .routes(routes!(places::places).layer(DefaultBodyLimit::max(places::MAX_BODY_BYTES)))

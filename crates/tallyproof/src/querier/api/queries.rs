@@ -6,16 +6,17 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::Response;
 use axum::{Extension, Json};
+use serde::de::{IntoDeserializer, value};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyproof_ledger::HistoryFilter;
-use tallyproof_sketch::Answer;
+use tallyproof_sketch::{Answer, HostList, HostState};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Analyst, Body, Path, Query, Reader};
 
 use super::{App, Received, json_bytes};
-use crate::querier::{REPLY_WITHIN, Refusal, asking, ledger_deadline};
+use crate::querier::{REPLY_WITHIN, Refusal, asking, chore, ledger_deadline};
 
 const MAX_KEY_BYTES: usize = 255;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
@@ -47,6 +48,13 @@ pub struct Search {
     before: Option<u64>,
     /// 50 if not given, and at most 1,000.
     limit: Option<usize>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WhichHosts {
+    #[param(value_type = HostState, inline)]
+    state: String,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -102,6 +110,36 @@ pub async fn evidence(State(service): App, _: Reader, Path(id): Path) -> Result<
     service.ledger.evidence(&id, ledger_deadline()).await?.map(json_bytes).ok_or_else(no_answer)
 }
 
+/// List a saved answer's hosts
+///
+/// All the hosts in this state that the answer's evidence knows of. That is every unheard host,
+/// and every match unless `sampled` is true.
+#[utoipa::path(get, path = "/v1/queries/{id}/hosts", tag = "queries", operation_id = "answer_hosts",
+    params(("id" = String, Path), WhichHosts),
+    responses((status = 200, description = "The hosts.", body = HostList)))]
+pub async fn hosts(
+    State(service): App,
+    _: Reader,
+    Path(id): Path,
+    Query(WhichHosts { state }): Query<WhichHosts>,
+) -> Result<Response, Refusal> {
+    let state = host_state(&state)?;
+    let evidence = service.ledger.evidence(&id, ledger_deadline()).await?.ok_or_else(no_answer)?;
+    let registry = service.fleet.registry();
+    // It may name the whole fleet.
+    let listed = chore(move || {
+        let list = HostList::from_evidence(&evidence, &registry, state);
+        list.map(|list| serde_json::to_vec(&list).expect("names always encode"))
+    });
+    // Our registry, or our release, may be older than that of the querier which answered.
+    let json = listed.await.map_err(|error| {
+        Refusal::unavailable(format!(
+            "this querier cannot read the evidence: ask another ({error})"
+        ))
+    })?;
+    Ok(json_bytes(json.into()))
+}
+
 /// Search saved answers
 #[utoipa::path(get, path = "/v1/queries", tag = "queries", params(Search),
     responses((status = 200, description = "One page.", body = History)))]
@@ -132,6 +170,18 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Refusal> {
             "an Idempotency-Key must be 1 to {MAX_KEY_BYTES} ASCII characters, such as a UUID"
         ))),
     }
+}
+
+fn host_state(name: &str) -> Result<HostState, Refusal> {
+    HostState::deserialize(name.into_deserializer()).map_err(|_: value::Error| {
+        Refusal::bad_request(match name {
+            "failed" => {
+                "only a census lists the hosts on which a question failed, and this \
+                release has none: the answer's `error_share` says how many there were"
+            }
+            _ => "`state` must be matched, unheard or withheld",
+        })
+    })
 }
 
 fn no_answer() -> Refusal {
