@@ -1,0 +1,214 @@
+//! Evidence of version 2 is accepted only as a querier signed it, and even a querier cannot sign
+//! for its agents.
+
+use std::sync::LazyLock;
+
+use serde_json::{Value, json};
+use sha2::{Digest as _, Sha256};
+use tallyproof_registry::{AgentId, Bytes, QuerierId, Registry, RelayId, SecretKey, Settings};
+use tallyproof_sketch::{
+    Answer, Coverage, Cutoff, HostCounts, HostList, HostState, Opening, Proof, Query, Rank,
+    Rejection, Report, Serial, Statement, Status, Testimony, Verdict, Witness, verify,
+};
+
+const HOSTS: u32 = 200;
+const EXPRESSION: &str = "n < 60";
+const UNHEARD: [u32; 2] = [198, 199];
+const DECOYS: [u32; 2] = [100, 101];
+
+fn key(number: u32) -> SecretKey {
+    SecretKey::from_seed([number as u8; 32])
+}
+
+fn fleet_key() -> SecretKey {
+    key(250)
+}
+
+static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
+    let mut registry = Registry::new(fleet_key().public(), Settings::default());
+    for n in 0..2 {
+        registry.add_relay(format!("r{n}"), key(240 + n).public(), ([127, 0, 0, 1], 1).into());
+    }
+    let store = registry.add_store("s0".into());
+    for n in 0..HOSTS {
+        registry.add_agent(format!("h{n}"), "west".into(), store, key(n).public());
+    }
+    registry
+});
+
+/// A sample of nine tenths of the fleet, with something in every list.
+static GENUINE: LazyLock<Value> = LazyLock::new(|| {
+    let serial = Serial { querier: QuerierId(0), boot: Bytes([1; 4]), number: 1 };
+    let query = Query { id: Bytes([2; 16]), serial, registry_version: REGISTRY.version };
+    let (digest, rank_key, cutoff) = (query.digest(), Bytes([3; 16]), Cutoff::at_share(0.9));
+    let testimony = |agent: AgentId| {
+        let verdict = if agent.0 < 60 { Verdict::Match } else { Verdict::NoMatch };
+        let opening = Opening::new(&REGISTRY.agent_secret(&fleet_key(), agent), &digest, verdict);
+        let witness = Witness::sign(&key(agent.0), &digest, agent, opening.seal(EXPRESSION));
+        let (host, salt) = (format!("h{}", agent.0), opening.salt);
+        Testimony { host, agent, verdict, salt, signature: witness.signature }
+    };
+    let mut sample: Vec<_> =
+        (0..60).map(AgentId).filter(|&it| cutoff.covers(Rank::of(&rank_key, it))).collect();
+    let withheld = sample.split_off(sample.len() - 1);
+    let forged = Witness { agent: AgentId(0), seal: Bytes([4; 16]), signature: Bytes([5; 64]) };
+    let report = Report::sign(&key(241), &digest, RelayId(1), vec![forged]);
+    let fleet = HostCounts { heard: 195, unheard: 2, switched_off: 3 };
+    let statement = Statement {
+        version: Statement::VERSION,
+        id: query.id,
+        expression: EXPRESSION.into(),
+        asked_at: "2027-01-01T00:00:00.000Z".into(),
+        answered_at: "2027-01-01T00:00:00.400Z".into(),
+        query: query.to_bytes(),
+        registry_version: REGISTRY.version,
+        tolerance: REGISTRY.settings.into(),
+        rank_key,
+        cutoff,
+        complete: true,
+        witnesses: sample.into_iter().chain(DECOYS.map(AgentId)).map(testimony).collect(),
+        withheld,
+        coverage: Coverage { fleet, scope: fleet, matched: 60, ..Coverage::default() },
+        unheard: UNHEARD.map(AgentId).into_iter().collect(),
+        unheard_examples: UNHEARD.map(AgentId).into(),
+        silent_matches: [AgentId(199)].into_iter().collect(),
+        switched_off_matches: [AgentId(197)].into_iter().collect(),
+        unheard_stores: vec!["s9".into()],
+        proofs: vec![Proof { query_digest: digest, report }],
+        suspected_relays: vec!["r0".into()],
+    };
+    json!(statement.conclude(&REGISTRY, &REGISTRY.members_in(REGISTRY.version), &fleet_key()).1)
+});
+
+fn check(evidence: &Value) -> Result<Answer, Rejection> {
+    verify(format!("{evidence:#}").as_bytes(), &REGISTRY)
+}
+
+/// Why evidence is rejected that a dishonest querier has altered and signed.
+#[track_caller]
+fn rejection_of_signed(alter: impl FnOnce(&mut Value)) -> Rejection {
+    let mut evidence = GENUINE.clone();
+    alter(&mut evidence);
+    evidence.as_object_mut().unwrap().remove("signature");
+    evidence.sort_all_objects();
+    let text = [b"tallyproof evidence v1".as_slice(), &Sha256::digest(evidence.to_string())];
+    evidence["signature"] = json!(fleet_key().sign(&text.concat()));
+    check(&evidence).unwrap_err()
+}
+
+/// The JSON pointer of every value, and of everything inside it.
+fn pointers(value: &Value, at: String) -> Vec<String> {
+    let inside: Vec<(String, &Value)> = match value {
+        Value::Object(fields) => fields.iter().map(|(key, it)| (key.clone(), it)).collect(),
+        Value::Array(items) => (0..).map(|n: usize| n.to_string()).zip(items).collect(),
+        _ => Vec::new(),
+    };
+    let below = inside.into_iter().flat_map(|(key, it)| pointers(it, format!("{at}/{key}")));
+    below.chain([at.clone()]).collect()
+}
+
+#[test]
+fn genuine_evidence_verifies_in_any_layout() {
+    let answer = check(&GENUINE).unwrap();
+    assert_eq!(verify(GENUINE.to_string().as_bytes(), &REGISTRY).as_ref(), Ok(&answer));
+    assert_eq!((answer.status, answer.exact, answer.switched_off), (Status::Verified, false, 3));
+    assert_eq!((answer.withheld_hosts.len(), answer.named_relays.len()), (1, 2));
+}
+
+#[test]
+fn no_value_can_be_changed_added_or_removed() {
+    for pointer in pointers(&GENUINE, String::new()) {
+        let mut evidence = GENUINE.clone();
+        match evidence.pointer_mut(&pointer).unwrap() {
+            Value::Null => unreachable!("{pointer} is empty, so nothing is tested there"),
+            Value::Bool(it) => *it = !*it,
+            Value::Number(it) => *it = (it.as_u64().unwrap() + 1).into(),
+            Value::String(it) => {
+                let other = if it.pop() == Some('0') { '1' } else { '0' };
+                it.push(other);
+            }
+            Value::Array(items) => drop(items.pop().unwrap()),
+            Value::Object(fields) => drop(fields.insert("verified_by".into(), json!("us"))),
+        }
+        assert!(check(&evidence).is_err(), "a change to {pointer} was accepted");
+    }
+}
+
+#[test]
+fn a_querier_cannot_put_words_in_a_hosts_mouth() {
+    let decoy = GENUINE["witnesses"].as_array().unwrap().len() - 1;
+    for rejection in [
+        rejection_of_signed(|it| it["where"] = json!("true")),
+        rejection_of_signed(|it| it["witnesses"][decoy]["verdict"] = json!("match")),
+        rejection_of_signed(|it| it["witnesses"][0]["verdict"] = json!("no_match")),
+        // The same witnesses, passed off as those of a later sweep.
+        rejection_of_signed(|it| {
+            it["query"] = json!(it["query"].as_str().unwrap().replace("0101010101", "0101010102"));
+        }),
+    ] {
+        assert!(matches!(rejection, Rejection::InvalidWitness(_)), "{rejection}");
+    }
+    let renamed = rejection_of_signed(|it| it["witnesses"][0]["host"] = json!("h150"));
+    assert_eq!(renamed, Rejection::UnknownHost("h150".into()));
+    assert_eq!(rejection_of_signed(|it| it["id"] = json!("07".repeat(16))), Rejection::WrongQuery);
+}
+
+#[test]
+fn a_querier_cannot_count_a_host_twice_or_from_outside_the_sample() {
+    for rejection in [
+        rejection_of_signed(|it| it["witnesses"][1] = it["witnesses"][0].clone()),
+        rejection_of_signed(|it| it["withheld"][0] = it["witnesses"][0]["agent"].clone()),
+        rejection_of_signed(|it| it["unheard"] = json!([DECOYS[0], 2])),
+    ] {
+        assert!(matches!(rejection, Rejection::Repeated(_)), "{rejection}");
+    }
+    for rejection in [
+        rejection_of_signed(|it| it["cutoff"] = json!(Cutoff::at_share(0.1))),
+        rejection_of_signed(|it| it["rank_key"] = json!("09".repeat(16))),
+    ] {
+        assert!(matches!(rejection, Rejection::AboveCutoff(_)), "{rejection}");
+    }
+    let billions = rejection_of_signed(|it| it["unheard"] = json!([198, u32::MAX]));
+    assert!(matches!(billions, Rejection::UnknownHost(_)), "{billions}");
+}
+
+#[test]
+fn a_querier_cannot_claim_a_result_that_its_own_figures_do_not_give() {
+    for rejection in [
+        rejection_of_signed(|it| it["count"] = json!(1)),
+        rejection_of_signed(|it| it["complete"] = json!(false)),
+        rejection_of_signed(|it| it["coverage"]["probably_hidden"] = json!(30)),
+        rejection_of_signed(|it| it["coverage"]["failed"] = json!(195)),
+        rejection_of_signed(|it| it["tolerance"]["absent_ppm"] = json!(0)),
+    ] {
+        assert!(matches!(rejection, Rejection::WrongResult(..)), "{rejection}");
+    }
+    for rejection in [
+        rejection_of_signed(|it| it["coverage"]["fleet"]["heard"] = json!(196)),
+        rejection_of_signed(|it| it["unheard"] = json!([])),
+    ] {
+        assert_eq!(rejection, Rejection::WrongCoverage);
+    }
+}
+
+#[test]
+fn a_querier_cannot_convict_a_relay_that_did_not_sign() {
+    let framed = rejection_of_signed(|it| it["proofs"][0]["report"]["relay"] = json!(0));
+    assert_eq!(framed, Rejection::InvalidProof(0));
+}
+
+#[test]
+fn a_later_version_is_refused_with_advice_whatever_its_fields() {
+    let rejection = check(&json!({"version": 3})).unwrap_err();
+    assert!(rejection.to_string().contains("version 3 needs a newer release"), "{rejection}");
+}
+
+#[test]
+fn only_the_list_of_unheard_hosts_is_whole_when_the_matches_are_a_sample() {
+    let list =
+        |state| HostList::from_evidence(GENUINE.to_string().as_bytes(), &REGISTRY, state).unwrap();
+    let answer = check(&GENUINE).unwrap();
+    assert_eq!(list(HostState::Matched), HostList { hosts: answer.hosts, sampled: true });
+    assert_eq!(list(HostState::Withheld), HostList { hosts: answer.withheld_hosts, sampled: true });
+    assert_eq!(list(HostState::Unheard), HostList { hosts: answer.unheard_hosts, sampled: false });
+}
