@@ -12,7 +12,8 @@ import sys
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
-from verify import Rejected, require, verify
+from signatures import Rejected, require
+from verify import verify
 
 
 def call(path, body=None):

@@ -11,9 +11,25 @@ import unittest
 from pathlib import Path
 
 from ask import ask
-from verify import Rejected, verify
+from signatures import Rejected
+from verify import verify
 
 LAB = os.environ["TALLYPROOF_LAB"]
+FIRST_RELEASE = Path(__file__).parents[2] / "crates/sketch/tests/round-1"
+
+
+class FirstReleaseTest(unittest.TestCase):
+    def test_its_evidence_checks_out_until_it_is_altered(self):
+        registry = json.loads((FIRST_RELEASE / "fleet.json").read_text())["registry"]
+        for name, result in [
+            ("verified", (7, "verified")),
+            ("proof", (7, "verified")),
+            ("suspect", (3, "suspect")),
+        ]:
+            evidence = json.loads((FIRST_RELEASE / f"{name}.json").read_text())
+            self.assertEqual(verify(evidence, registry), result)
+            evidence["count"] += 1
+            self.assertRaisesRegex(Rejected, "result is wrong", verify, evidence, registry)
 
 
 class ExampleTest(unittest.TestCase):
@@ -47,7 +63,8 @@ class ExampleTest(unittest.TestCase):
     def test_exact_sampled_and_failing_questions_all_check_out(self):
         self.assertTrue(ask("role == 'server'")[0]["exact"])
         self.assertFalse(ask("role != 'pos'")[0]["exact"])
-        self.assertEqual(ask("no_such_fact ==\t'é \"\\n😀'")[0]["error_share"], 1)
+        failing = ask("no_such_fact ==\t'é \"\\n😀'")[0]
+        self.assertEqual((failing["error_share"], failing["status"]), (1, "incomplete"))
 
     def test_dark_stores_make_both_verifiers_say_suspect(self):
         self.fault("offline", *(store["name"] for store in self.lab["stores"][::2]))
@@ -70,6 +87,11 @@ class ExampleTest(unittest.TestCase):
             ("not in the sample", lambda it: it.update(cutoff="00" * 8)),
             ("another ID", lambda it: it.update(id="00" * 16)),
             ("result is wrong", lambda it: it.update(count=it["count"] + 1)),
+            ("result is wrong", lambda it: it["coverage"].update(probably_hidden=1000)),
+            ("result is wrong", lambda it: it["coverage"]["scope"].update(unheard=100)),
+            ("do not add up", lambda it: it["coverage"]["fleet"].update(switched_off=1)),
+            ("not a member", lambda it: it.update(unheard=[0, 2**32 - 1])),
+            ("later version", lambda it: it.update(version=3)),
             ("no querier signed", lambda it: it.update(asked_at="yesterday")),
         ]:
             altered = copy.deepcopy(evidence)

@@ -1,0 +1,96 @@
+"""What every version of evidence shares: the query, the members, and who signed what."""
+
+import json
+from hashlib import sha256
+
+from nacl.encoding import RawEncoder
+from nacl.exceptions import BadSignatureError
+from nacl.hash import siphash24
+from nacl.signing import VerifyKey
+
+VERDICTS = {"no_match": b"\0", "match": b"\1", "error": b"\2"}
+unhex = bytes.fromhex
+
+
+class Rejected(Exception):
+    """The evidence does not show what it claims."""
+
+
+def members_of(evidence, registry):
+    """The agents that counted when the question was asked, by number."""
+    version, query = evidence["registry_version"], unhex(evidence["query"])
+    require(version <= registry["version"], "the registry is too old")
+    require(query[:16] == unhex(evidence["id"]), "the query has another ID")
+    require(list(leb128s(query[21:]))[1] == version, "the query has another registry version")
+    return {
+        number: agent
+        for number, agent in enumerate(registry["agents"])
+        if agent["since"] <= version and (agent["until"] is None or version < agent["until"])
+    }
+
+
+def check_names(entries, members):
+    for entry in entries:
+        host = members.get(entry["agent"], {}).get("host")
+        require(host == entry["host"], f"{entry['host']!r} is misnamed")
+
+
+def check_witnesses(evidence, registry):
+    digest = sha256(b"tallyproof query v1" + unhex(evidence["query"])).digest()
+    for witness in evidence["witnesses"]:
+        opening = unhex(witness["salt"]) + VERDICTS[witness["verdict"]] + evidence["where"].encode()
+        seal = sha256(b"tallyproof seal v1" + opening).digest()[:16]
+        require(testified(registry, digest, witness, seal), f"{witness['host']!r} did not say that")
+
+
+def check_querier(evidence, registry):
+    rest = {key: value for key, value in evidence.items() if key != "signature"}
+    canonical = json.dumps(rest, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
+    text = b"tallyproof evidence v1" + sha256(canonical.encode()).digest()
+    require(signed(registry["fleet_key"], text, evidence["signature"]), "no querier signed this")
+
+
+def convicts(registry, proof):
+    digest, report = unhex(proof["query_digest"]), proof["report"]
+    text, forged = b"tallyproof report v1" + digest + be32(report["relay"]), False
+    for witness in report["witnesses"]:
+        seal = unhex(witness["seal"])
+        text += be32(witness["agent"]) + seal + unhex(witness["signature"])
+        if witness["agent"] < len(registry["agents"]):
+            forged |= not testified(registry, digest, witness, seal)
+    return forged and signed(registry["relays"][report["relay"]]["key"], text, report["signature"])
+
+
+def testified(registry, digest, witness, seal):
+    text = b"tallyproof witness v1" + digest + be32(witness["agent"]) + seal
+    return signed(registry["agents"][witness["agent"]]["key"], text, witness["signature"])
+
+
+def signed(key, text, signature):
+    try:
+        VerifyKey(unhex(key)).verify(text, unhex(signature))
+    except BadSignatureError:
+        return False
+    return True
+
+
+def rank(key, agent):
+    return int.from_bytes(siphash24(be32(agent), unhex(key), RawEncoder), "little")
+
+
+def be32(number):
+    return number.to_bytes(4, "big")
+
+
+def leb128s(data):
+    number = shift = 0
+    for byte in data:
+        number, shift = number | (byte & 0x7F) << shift, shift + 7
+        if byte < 0x80:
+            yield number
+            number = shift = 0
+
+
+def require(condition, otherwise):
+    if not condition:
+        raise Rejected(otherwise)
