@@ -1,27 +1,29 @@
 //! Datagrams into agents, relays and queriers.
 //!
 //! Random bytes never get past a MAC. So the input is a script for an attacker inside a running
-//! fleet, who takes real datagrams, edits them, and signs and MACs them again with the sender's keys.
+//! fleet, who takes real datagrams, edits them, and authenticates them again.
 
-use std::{collections::HashSet, ops::Range, time::Duration};
+use std::{collections::HashSet, fmt::Debug, ops::Range, time::Duration};
 
 use arbitrary::{Arbitrary, Unstructured};
-use serde::{Serialize, Serializer, ser::SerializeTuple};
+use serde::{Serialize, de::DeserializeOwned};
 use tallyproof_protocol::{
-    Event, MAX_DATAGRAM_BYTES, Signable, Signed, Wave, addressee,
-    wire::{self, Down, Frame, FromAgent, Kind, MAX_BODY_BYTES, News, Up, Welcome},
+    Event, addressee,
+    wire::{Aggregate, Down, Frame, FromAgent, Kind, Poll, Sweep, ToAgent, ToCollector, Up},
 };
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{Digest, QueryId, Report, Witness};
+use tallyproof_sketch::{Answer, Evidence};
 
 use crate::{
-    Edit, Target,
-    fleet::{AGENTS, BUDGET, Fleet, Letter, QUERIERS, REGISTRY, RELAYS, key, link_key},
+    Target,
+    fleet::{AGENTS, BUDGET, Fleet, Letter, QUERIERS, REGISTRY, RELAYS, key, question},
+    forgery::{Forger, Tampering},
 };
 
 const MAX_MOVES: usize = 64;
-const HEAD_BYTES: usize = 5;
-const MAC_BYTES: usize = 16;
+
+/// An honest fleet answers all that a script can ask in far fewer.
+const MAX_STEPS: usize = 200_000;
 
 pub const AGENT: Target = Target { name: "agent", run: |i| attack(AGENTS, i), seeds: scripts };
 pub const RELAY: Target = Target { name: "relay", run: |i| attack(RELAYS, i), seeds: scripts };
@@ -34,21 +36,33 @@ pub const FRAME: Target = Target {
     run: |input| {
         let _ = addressee(input);
         let Some(frame) = Frame::parse(input) else { return };
-        for wave in frame.ask().into_iter().flat_map(|(_, waves)| waves) {
-            let _ = postcard::from_bytes::<Signed<Wave>>(wave);
+        if let Ok(sweep) = postcard::from_bytes::<Sweep>(frame.sweep) {
+            sweep.decrypt(&key(0).question_secret());
         }
-        let (link, mut sealed) = (wire::LinkKey(key(0).derive("fuzz")), Vec::new());
-        link.write(&mut sealed, frame.kind, frame.id, &Bare(&input[HEAD_BYTES..]));
-        for frame in [Some(frame), Frame::parse(&sealed)].into_iter().flatten() {
-            let _ = (link.open::<Up>(frame), link.open::<Down>(frame));
-            let _ = (link.open::<FromAgent>(frame), link.open::<Welcome>(frame));
+        match frame.kind {
+            Kind::ToAgent => _ = decoded::<ToAgent>(frame),
+            Kind::FromParent | Kind::FromQuerier => _ = decoded::<Down<'_>>(frame),
+            Kind::FromChild => _ = decoded::<Up<'_>>(frame),
+            Kind::Poll => _ = decoded::<Poll>(frame),
+            Kind::ToCollector => _ = decoded::<ToCollector>(frame),
+            Kind::FromAgent => {
+                if let Some(FromAgent::Collected { receipts, .. }) = decoded(frame) {
+                    let mut merged = Aggregate::default();
+                    assert!(merged.merge(&receipts) && merged == receipts);
+                    assert_eq!(receipts.iter().count(), receipts.seats().len());
+                }
+            }
         }
     },
     seeds: || {
         let mut fleet = Fleet::asking();
+        fleet.announce();
         while fleet.answers() == 0 {
             fleet.step();
         }
+        let kind = |letter: &Letter| Frame::parse(&letter.bytes).map(|frame| frame.kind as u8);
+        let kinds: HashSet<_> = fleet.delivered.iter().filter_map(kind).collect();
+        assert_eq!(kinds.len(), 7, "the fleet no longer sends every kind of datagram");
         fleet.delivered.into_iter().map(|letter| letter.bytes).collect()
     },
 };
@@ -57,48 +71,48 @@ pub const FRAME: Target = Target {
 struct Move {
     /// Of the honest fleet, beforehand.
     steps: u8,
-    deed: Deed,
+    action: Action,
 }
 
+/// `back` counts back from the latest datagram that a victim got.
 #[derive(Arbitrary, Debug)]
-enum Deed {
-    Tamper(Tampering),
+enum Action {
+    Tamper {
+        back: u8,
+        how: Tampering,
+    },
     /// The next datagram for a victim is replaced, not just followed, by a forgery.
     Intercept(Tampering),
-    /// Counts back from the latest datagram that a victim got, which is then sent elsewhere.
     Misdirect {
         back: u8,
         from: u8,
         to: u8,
     },
     Lose(u8),
-    Ask(bool),
+    /// Up to three questions at once, so that sweeps carry several.
+    Ask {
+        at_second: bool,
+        questions: u8,
+    },
     Announce,
     Sleep {
         ms: u16,
     },
 }
 
-#[derive(Arbitrary, Debug)]
-struct Tampering {
-    back: u8,
-    edit: Edit,
-    more: [Option<Edit>; 2],
-    /// 0 leaves the MAC as it was. Over 63 also signs again.
-    effort: u8,
-    /// Turns a report into an accusation.
-    accuse: bool,
-}
-
 struct Attack {
     fleet: Fleet,
     victims: Range<usize>,
-    /// The ports whose signing keys have been used.
     traitors: HashSet<usize>,
 }
 
-/// Encodes as its bytes alone, with no length.
-struct Bare<'a>(&'a [u8]);
+/// A relay decodes what it passes on and encodes it again, which must not change its meaning.
+fn decoded<T: Serialize + DeserializeOwned + PartialEq + Debug>(frame: Frame<'_>) -> Option<T> {
+    let message: T = frame.peek()?;
+    let bytes = postcard::to_stdvec(&message).expect("messages always encode");
+    assert_eq!(postcard::from_bytes(&bytes).as_ref(), Ok(&message));
+    Some(message)
+}
 
 fn scripts() -> Vec<Vec<u8>> {
     let noise = |n: u8| (0..16).flat_map(move |block| key(0).derive(&format!("{n} {block}")).0);
@@ -106,22 +120,23 @@ fn scripts() -> Vec<Vec<u8>> {
 }
 
 fn attack(victims: Range<usize>, input: &[u8]) {
-    let (mut script, mut asked) = (Unstructured::new(input), 1);
+    let mut script = Unstructured::new(input);
     let mut attack = Attack { fleet: Fleet::asking(), victims, traitors: HashSet::new() };
     for _ in 0..MAX_MOVES {
-        let Some(Ok(Move { steps, deed })) = (!script.is_empty()).then(|| script.arbitrary())
+        let Some(Ok(Move { steps, action })) = (!script.is_empty()).then(|| script.arbitrary())
         else {
             break;
         };
         (0..steps % 16).for_each(|_| attack.fleet.step());
-        asked += usize::from(attack.commit(deed));
+        attack.act(action);
     }
 
     let Attack { mut fleet, traitors, .. } = attack;
-    let deadline = fleet.now + BUDGET;
-    while fleet.answers() < asked {
-        assert!(fleet.now <= deadline, "a question was not answered in time");
+    let (deadline, mut steps) = (fleet.now + BUDGET, 0..MAX_STEPS);
+    while fleet.answers() < fleet.asked {
+        assert!(steps.next().is_some(), "the fleet does not come to rest");
         fleet.step();
+        assert!(fleet.now <= deadline, "a question was not answered in time");
     }
     for event in fleet.events {
         match event {
@@ -129,148 +144,72 @@ fn attack(victims: Range<usize>, input: &[u8]) {
                 let port = RELAYS.start + proof.relay().index();
                 assert!(traitors.contains(&port), "an honest relay was convicted");
             }
-            Event::Answered { answer, evidence, .. } => {
-                assert_eq!(evidence.verify(&REGISTRY).as_ref(), Ok(&answer));
-                let matches = |host: &String| ["h0", "h1", "h2"].contains(&host.as_str());
-                assert!(answer.hosts.iter().all(matches), "a match was invented");
-            }
+            Event::Collected(_, collected) => check(collected.conclude(), &traitors),
+            Event::Refused(_) | Event::BackOn(..) => {}
+        }
+    }
+}
+
+/// Whatever the others do, an honest host is counted as it answered, or is named as missing.
+fn check((answer, evidence): (Answer, Evidence), traitors: &HashSet<usize>) {
+    assert_eq!(evidence.verify(&REGISTRY).as_ref(), Ok(&answer));
+    let limit = (0..=u8::MAX).find(|&limit| question(limit) == answer.expression);
+    for (n, _) in (0..).zip(AGENTS).filter(|(_, port)| !traitors.contains(port)) {
+        let host = format!("h{n}");
+        let is_counted = answer.hosts.contains(&host) || answer.withheld_hosts.contains(&host);
+        let is_unheard = evidence.statement.unheard.iter().any(|it| it == AgentId(n.into()));
+        match Some(n) < limit {
+            true => assert!(is_counted || is_unheard, "the match of {host} was hidden"),
+            false => assert!(!is_counted, "a match was invented for {host}"),
         }
     }
 }
 
 impl Attack {
-    /// Says whether a question was asked.
-    fn commit(&mut self, deed: Deed) -> bool {
-        let fleet = &mut self.fleet;
-        let victims = self.victims.clone();
+    fn act(&mut self, action: Action) {
+        let (fleet, victims) = (&mut self.fleet, self.victims.clone());
         let is_for_victim = |letter: &Letter| victims.contains(&letter.to);
         let past = |fleet: &Fleet, back: u8| {
             let all: Vec<_> = fleet.delivered.iter().rev().filter(|l| is_for_victim(l)).collect();
             all.get(usize::from(back) % all.len().max(1)).copied().cloned()
         };
-        match deed {
-            Deed::Tamper(how) => {
-                let letter = past(fleet, how.back);
-                letter.into_iter().for_each(|letter| self.tamper(letter, &how));
+        match action {
+            Action::Tamper { back, how } => {
+                past(fleet, back).into_iter().for_each(|letter| self.tamper(letter, &how));
             }
-            Deed::Intercept(how) => {
-                let next = fleet.in_flight.iter().position(is_for_victim);
-                let letter = next.and_then(|next| fleet.in_flight.remove(next));
-                letter.into_iter().for_each(|letter| self.tamper(letter, &how));
+            Action::Intercept(how) => {
+                // Queriers get few datagrams, and each is delivered soon after it is sent.
+                for _ in 0..64 {
+                    if let Some(next) = fleet.in_flight.iter().position(is_for_victim) {
+                        let letter = fleet.in_flight.remove(next).expect("it was just found");
+                        return self.tamper(letter, &how);
+                    }
+                    fleet.step();
+                }
             }
-            Deed::Misdirect { back, from, to } => {
+            Action::Misdirect { back, from, to } => {
                 let (from, to) = (from.into(), victims.start + usize::from(to) % victims.len());
                 if let Some(letter) = past(fleet, back) {
                     fleet.deliver(&Letter { from, to, ..letter });
                 }
             }
-            Deed::Lose(count) => {
+            Action::Lose(count) => {
                 fleet.in_flight.drain(..fleet.in_flight.len().min(usize::from(count % 8)));
             }
-            Deed::Ask(second) => return fleet.ask(second.into()),
-            Deed::Announce => fleet.announce(),
-            Deed::Sleep { ms } => fleet.now = fleet.now + Duration::from_millis(u64::from(ms) / 8),
-        }
-        false
-    }
-
-    fn tamper(&mut self, mut letter: Letter, how: &Tampering) {
-        let edited = |bytes: &[u8]| {
-            let mut bytes = bytes.to_vec();
-            how.more.iter().flatten().chain([&how.edit]).for_each(|edit| edit.apply(&mut bytes));
-            bytes
-        };
-        let frame = Frame::parse(&letter.bytes).expect("an honest node sent it");
-        let (signs, mut forged) = (how.effort > 63, Vec::new());
-        match frame.ask().filter(|_| frame.kind == Kind::Ask) {
-            Some((ask, waves)) if signs => {
-                let sign = |wave| {
-                    let Signed::<Wave> { content, .. } =
-                        postcard::from_bytes(&edited(wave)).ok()?;
-                    Some(content.signed(key(0)).to_bytes())
-                };
-                let waves: Vec<_> = waves.filter_map(sign).collect();
-                let waves: Vec<_> = waves.iter().map(Vec::as_slice).collect();
-                wire::write_ask(&mut forged, AgentId(frame.id), ask, &waves);
-            }
-            None if how.effort > 0 => {
-                let mut body = edited(&letter.bytes[HEAD_BYTES..letter.bytes.len() - MAC_BYTES]);
-                if signs {
-                    body = self.sign_again(frame, letter.from, &body, how.accuse).unwrap_or(body);
+            Action::Ask { at_second, questions } => {
+                for more in 0..=questions % 3 {
+                    fleet.ask(at_second.into(), (questions / 3 + more) % 10);
                 }
-                body.truncate(MAX_BODY_BYTES);
-                link_key(letter.from, letter.to).write(
-                    &mut forged,
-                    frame.kind,
-                    frame.id,
-                    &Bare(&body),
-                );
             }
-            _ => forged = edited(&letter.bytes),
-        }
-        forged.truncate(MAX_DATAGRAM_BYTES + 1);
-        letter.bytes = forged;
-        self.fleet.deliver(&letter);
-    }
-
-    fn sign_again(
-        &mut self,
-        frame: Frame,
-        from: usize,
-        body: &[u8],
-        accuse: bool,
-    ) -> Option<Vec<u8>> {
-        match frame.kind {
-            Kind::FromParent | Kind::FromQuerier => match postcard::from_bytes(body).ok()? {
-                Down::Wave(wave) => encode(Down::Wave(wave.content.signed(key(0)))),
-                Down::Bulletin(news) => encode(Down::Bulletin(news.content.signed(key(0)))),
-            },
-            Kind::FromAgent => {
-                let FromAgent::Witness { query, seal, .. } = postcard::from_bytes(body).ok()?
-                else {
-                    return None;
-                };
-                let witness =
-                    Witness::sign(key(from), &self.digest(query)?, AgentId(frame.id), seal);
-                encode(FromAgent::Witness { query, seal, signature: witness.signature })
+            Action::Announce => fleet.announce(),
+            Action::Sleep { ms } => {
+                fleet.now = fleet.now + Duration::from_millis(u64::from(ms) / 8);
             }
-            Kind::FromChild => {
-                let Up { query, news } = postcard::from_bytes(body).ok()?;
-                let (report, heard) = match news {
-                    News::Report { report, heard } => (report, heard),
-                    News::Accusation(report) => (report, Vec::new()),
-                };
-                let report =
-                    Report::sign(key(from), &self.digest(query)?, report.relay, report.witnesses);
-                self.traitors.insert(from);
-                let news =
-                    if accuse { News::Accusation(report) } else { News::Report { report, heard } };
-                encode(Up { query, news })
-            }
-            Kind::Ask | Kind::Welcome | Kind::FromPeer => None,
         }
     }
 
-    fn digest(&self, id: QueryId) -> Option<Digest> {
-        let digest = |letter: &Letter| {
-            (Frame::parse(&letter.bytes)?.kind == Kind::FromQuerier).then_some(())?;
-            let Down::Wave(wave) = postcard::from_bytes(&letter.bytes[HEAD_BYTES..]).ok()? else {
-                return None;
-            };
-            (wave.content.query.id == id).then(|| wave.content.query.digest())
-        };
-        self.fleet.delivered.iter().find_map(digest)
-    }
-}
-
-fn encode(message: impl Serialize) -> Option<Vec<u8>> {
-    postcard::to_stdvec(&message).ok()
-}
-
-impl Serialize for Bare<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut tuple = serializer.serialize_tuple(self.0.len())?;
-        self.0.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
-        tuple.end()
+    fn tamper(&mut self, letter: Letter, how: &Tampering) {
+        let bytes = Forger { fleet: &self.fleet, traitors: &mut self.traitors }.forge(&letter, how);
+        self.fleet.deliver(&Letter { bytes, ..letter });
     }
 }

@@ -11,7 +11,7 @@ use tallyproof_question::{Host, Question};
 use tallyproof_registry::{
     AgentId, Atlas, Chart, ChartDelta, Charts, Edit, Registry, RelayId, StoreId,
 };
-use tallyproof_sketch::{Evidence, Rejection};
+use tallyproof_sketch::{Evidence, HostList, HostState, verify};
 
 use crate::{
     Target,
@@ -22,8 +22,8 @@ static GENUINE: LazyLock<Evidence> = LazyLock::new(|| {
     let mut fleet = Fleet::asking();
     loop {
         fleet.step();
-        if let Some(Event::Answered { evidence, .. }) = fleet.events.pop() {
-            return evidence;
+        if let Some(Event::Collected(_, collected)) = fleet.events.pop() {
+            return collected.conclude().1;
         }
     }
 });
@@ -58,22 +58,50 @@ pub const EXPRESSION: Target = Target {
     },
 };
 
+/// Evidence of version 1, which nothing can make any more, and the registry that goes with it.
+const ROUND_1: [&[u8]; 3] = [
+    include_bytes!("../../crates/sketch/tests/round-1/verified.json"),
+    include_bytes!("../../crates/sketch/tests/round-1/suspect.json"),
+    include_bytes!("../../crates/sketch/tests/round-1/proof.json"),
+];
+static ROUND_1_REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
+    let json = include_bytes!("../../crates/sketch/tests/round-1/fleet.json");
+    Registry::from_signed_json(json).expect("a querier signed it")
+});
+
 pub const EVIDENCE: Target = Target {
     name: "evidence",
     run: |input| {
-        let (Ok(evidence), registry) = (Evidence::from_json(input), &*fleet::REGISTRY) else {
+        let Ok(mut document) = serde_json::from_slice::<Value>(input) else {
+            return assert!(verify(input, &fleet::REGISTRY).is_err());
+        };
+        let registry = match document.get("version") {
+            Some(_) => &**fleet::REGISTRY,
+            None => &*ROUND_1_REGISTRY,
+        };
+        for state in [HostState::Matched, HostState::Unheard, HostState::Withheld] {
+            let _ = HostList::from_evidence(input, registry, state);
+        }
+        if verify(input, registry).is_ok() {
+            let is_it =
+                |seed: &Vec<u8>| serde_json::from_slice(seed).is_ok_and(|it: Value| it == document);
+            assert!((EVIDENCE.seeds)().iter().any(is_it), "altered evidence was accepted");
+        }
+
+        // The count and status are worked out only for evidence that a querier signed.
+        let Some(_) = document.as_object_mut().and_then(|it| it.remove("signature")) else {
             return;
         };
-        let verdict = evidence.verify(registry);
-        if matches!(verdict, Ok(_) | Err(Rejection::BadSignature)) {
-            let members = registry.members_in(evidence.statement.registry_version);
-            let (answer, signed) = evidence.statement.clone().conclude(registry, &members, key(0));
-            assert_eq!(signed.verify(registry).map(|again| again.count), Ok(answer.count));
-            // Signing is deterministic, so this is the only evidence that a querier could have made.
-            assert!(verdict.is_err() || evidence == signed, "altered evidence was accepted");
-        }
+        document.sort_all_objects();
+        let text = [b"tallyproof evidence v1".as_slice(), &Sha256::digest(document.to_string())];
+        document["signature"] = json!(key(0).sign(&text.concat()));
+        let ours = Registry { fleet_key: key(0).public(), ..registry.clone() };
+        let _ = verify(document.to_string().as_bytes(), &ours);
     },
-    seeds: || vec![serde_json::to_vec(&*GENUINE).expect("evidence encodes")],
+    seeds: || {
+        let present = serde_json::to_vec(&*GENUINE).expect("evidence encodes");
+        ROUND_1.map(Vec::from).into_iter().chain([present]).collect()
+    },
 };
 
 pub const REGISTRY: Target = Target {

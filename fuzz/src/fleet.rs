@@ -9,7 +9,9 @@ use std::{
 };
 
 use tallyproof_protocol::{
-    Agent, Event, MAX_DATAGRAM_BYTES, Node, Outbox, Querier, Reader, Relay, Time, wire::LinkKey,
+    Agent, Event, MAX_DATAGRAM_BYTES, Node, Outbox, Querier, Relay, Subnet, SweepCache, Time,
+    Topology,
+    wire::{Down, Frame, Kind, LinkKey, SignedSweep},
 };
 use tallyproof_question::Host;
 use tallyproof_registry::{
@@ -19,10 +21,11 @@ use tallyproof_registry::{
 /// A node is known by its port. So many relays make two layers.
 pub const QUERIERS: Range<usize> = 0..2;
 pub const RELAYS: Range<usize> = 2..8;
-pub const AGENTS: Range<usize> = 8..14;
+pub const AGENTS: Range<usize> = 8..16;
+/// These agents are the first store, and share a LAN. The other store has none.
+const SEGMENT: Range<usize> = 8..13;
+const BROADCAST: usize = 300;
 pub const BUDGET: Duration = Duration::from_secs(4);
-/// Matches the first three agents.
-pub const QUESTION: &str = "n < 3";
 
 pub static REGISTRY: LazyLock<Arc<Registry>> = LazyLock::new(|| {
     let mut registry = Registry::new(key(0).public(), Settings { paths: 2, ..Settings::default() });
@@ -33,7 +36,8 @@ pub static REGISTRY: LazyLock<Arc<Registry>> = LazyLock::new(|| {
     }
     let stores = ["s0", "s1"].map(|name| registry.add_store(name.into()));
     for (n, port) in AGENTS.enumerate() {
-        registry.add_agent(format!("h{n}"), "west".into(), stores[n % 2], key(port).public());
+        let store = stores[usize::from(!SEGMENT.contains(&port))];
+        registry.add_agent(format!("h{n}"), "west".into(), store, key(port).public());
     }
     registry.lay_paths();
     assert!(registry.relays.iter().any(|relay| !relay.parents.is_empty()));
@@ -47,6 +51,9 @@ pub struct Fleet {
     pub now: Time,
     pub in_flight: VecDeque<Letter>,
     pub delivered: Vec<Letter>,
+    pub sweeps: Vec<SignedSweep>,
+    /// How many questions the queriers have taken.
+    pub asked: usize,
     pub events: Vec<Event>,
 }
 
@@ -65,10 +72,12 @@ pub fn key(port: usize) -> &'static SecretKey {
 }
 
 pub fn link_key(one: usize, other: usize) -> LinkKey {
-    if QUERIERS.contains(&one) && QUERIERS.contains(&other) {
-        return LinkKey(key(0).derive("tallyproof querier notes v1"));
-    }
     LinkKey::between(key(one), &key(other).public()).expect("these keys are sound")
+}
+
+/// Matches the first `limit` agents.
+pub fn question(limit: u8) -> String {
+    format!("n < {limit}")
 }
 
 pub fn address(port: usize) -> SocketAddr {
@@ -78,16 +87,23 @@ pub fn address(port: usize) -> SocketAddr {
 impl Fleet {
     /// Linked, with one question just asked.
     pub fn asking() -> Self {
-        let (now, charts, reader) = (Time::default(), Charts::new(&REGISTRY), Reader::new());
+        static TOPOLOGY: LazyLock<Arc<Topology>> =
+            LazyLock::new(|| Topology::new(key(0), REGISTRY.clone(), None).into());
+        let (now, charts, cache) = (Time::default(), Charts::new(&REGISTRY), SweepCache::default());
+        let network = "127.0.0.0/8".parse().expect("it is a network");
+        let subnet = Subnet { id: 1, network, broadcast: address(BROADCAST) };
         let querier = |port| {
             let (id, seed) = (QuerierId(port as _), [port as u8; 32]);
-            Querier::new(key(0).clone(), id, REGISTRY.clone(), seed, now)
+            Querier::new(key(0).clone(), id, TOPOLOGY.clone(), seed)
         };
         let relay = |(n, port)| Relay::new(key(port).clone(), charts.of(RelayId(n)), now);
         let agent = |(n, port): (u32, usize)| {
             let credentials = REGISTRY.credentials(key(0), AgentId(n));
             let host = Host::new("h", "s", "west", [("n".into(), n.into())].into_iter().collect());
-            Agent::new(key(port).clone(), credentials, host.into(), reader.clone(), n.into(), now)
+            let (key, cache) = (key(port).clone(), cache.clone());
+            let mut agent = Agent::new(key, credentials, host.into(), cache, n.into(), now);
+            agent.set_subnet(now, SEGMENT.contains(&port).then_some(subnet));
+            agent
         };
         let mut fleet = Self {
             queriers: QUERIERS.map(querier).collect(),
@@ -95,22 +111,21 @@ impl Fleet {
             agents: (0..).zip(AGENTS).map(agent).collect(),
             in_flight: VecDeque::new(),
             delivered: Vec::new(),
+            sweeps: Vec::new(),
+            asked: 0,
             events: Vec::new(),
             now,
         };
         while !fleet.agents.iter().all(Agent::is_linked) {
             fleet.step();
         }
-        fleet.ask(0);
+        fleet.ask(0, 3);
         fleet
     }
 
-    /// Says whether the querier took the question.
-    pub fn ask(&mut self, port: usize) -> bool {
-        let mut out = Outbox::default();
-        let asked = self.queriers[port].ask(self.now, 0, QUESTION, BUDGET, &mut out);
-        self.post(port, &out);
-        asked.is_ok()
+    pub fn ask(&mut self, port: usize, limit: u8) {
+        let asked = self.queriers[port].ask(self.now, 0, &question(limit), BUDGET);
+        self.asked += usize::from(asked.is_ok());
     }
 
     pub fn announce(&mut self) {
@@ -119,8 +134,12 @@ impl Fleet {
         self.post(0, &out);
     }
 
+    /// Refusals count too.
     pub fn answers(&self) -> usize {
-        self.events.iter().filter(|event| matches!(event, Event::Answered { .. })).count()
+        self.events
+            .iter()
+            .filter(|it| matches!(it, Event::Collected(..) | Event::Refused(_)))
+            .count()
     }
 
     /// Delivers one datagram, or if there is none, moves on to the next timer.
@@ -151,12 +170,26 @@ impl Fleet {
     fn post(&mut self, from: usize, out: &Outbox) {
         for datagram in out.iter() {
             assert!(datagram.bytes.len() <= MAX_DATAGRAM_BYTES, "a datagram is too large");
-            let (to, bytes) = (datagram.to.port().into(), datagram.bytes.to_vec());
-            self.in_flight.extend((to < AGENTS.end).then_some(Letter { from, to, bytes }));
+            let receivers = match usize::from(datagram.to.port()) {
+                BROADCAST => SEGMENT,
+                port => port..(port + 1).min(AGENTS.end),
+            };
+            let letter = |to| Letter { from, to, bytes: datagram.bytes.to_vec() };
+            self.in_flight.extend(receivers.map(letter));
+            self.note_sweep(datagram.bytes);
         }
         if let Some(querier) = self.queriers.get_mut(from) {
             self.events.extend(std::iter::from_fn(|| querier.poll()));
         }
+    }
+
+    fn note_sweep(&mut self, datagram: &[u8]) -> Option<()> {
+        let frame = Frame::parse(datagram).filter(|frame| frame.kind == Kind::FromQuerier)?;
+        let Down::Orders { sweep, .. } = frame.peek()? else { return None };
+        if self.sweeps.iter().all(|known| known.id() != sweep) {
+            self.sweeps.push(SignedSweep::parse(sweep, frame.sweep)?);
+        }
+        Some(())
     }
 
     fn node(&mut self, port: usize) -> &mut dyn Node {

@@ -7,6 +7,7 @@ mod documents;
 mod edit;
 mod files;
 mod fleet;
+mod forgery;
 
 pub use datagrams::{AGENT, FRAME, QUERIER, RELAY};
 pub use documents::{CHART, ENROLMENT, EVIDENCE, EXPRESSION, LEDGER, REGISTRY};
