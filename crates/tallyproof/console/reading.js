@@ -29,7 +29,6 @@ export function tone(answer) {
 /** The count in a table, where there is no room for words. */
 export function count(answer) {
   if (answer.count == null) return "?";
-  if (isFloor(answer)) return `${number(answer.count)}+`;
   return `${answer.exact ? "" : "≈ "}${number(answer.count)}`;
 }
 
@@ -85,15 +84,9 @@ export function trend(answers) {
   return { direction, first, last };
 }
 
-/** Whether the count is no estimate, but only the matches that were heard in a small sample. */
-function isFloor({ count, exact, interval }) {
-  return !exact && count === interval?.[0] && count < interval[1];
-}
-
 function matchesInWords(answer) {
   const { count, exact } = answer;
   if (count === 0) return "no match among the rest";
-  if (isFloor(answer)) return `${number(count)} or more hosts match`;
   if (!exact) return `about ${number(count)} hosts match`;
   return count === 1 ? "1 host matches" : `${number(count)} hosts match`;
 }
