@@ -15,8 +15,10 @@ fn a_real_agent_joins_and_is_counted_among_the_simulated_ones() {
     agent.current_dir(rig.dir.path()).args(["agent", "--config", "real/agent.toml"]);
     let _agent = Running(agent.spawn().unwrap());
 
+    // The simulated hosts have no `kernel`, and a question that fails on them all is incomplete.
+    let question = format!("host == 'real' && kernel == {:?} || n == 7", kernel.trim());
     eventually("the real agent answers with its real kernel", || {
-        let (code, mut answer) = rig.ask(&format!("kernel == {:?} || n == 7", kernel.trim()));
+        let (code, mut answer) = rig.ask(&question);
         answer["hosts"]
             .as_array_mut()
             .into_iter()
