@@ -6,14 +6,34 @@ use std::{
     os::fd::AsRawFd,
 };
 
-use nix::sys::socket::{ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, sendmmsg};
+use nix::sys::socket::{
+    ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, sendmmsg, sendmsg,
+};
 use tallyproof_protocol::Datagram;
+
+/// Keeps a send of full-sized copies under the 64 KiB that the kernel accepts.
+pub(crate) const MAX_COPIES_PER_PACKET: u8 = 32;
+
+/// Sends the copies of one datagram, as one packet. It allocates nothing for a single copy.
+fn one(socket: &UdpSocket, Datagram { to, bytes, copies }: Datagram<'_>) -> io::Result<()> {
+    if copies == 1 {
+        return socket.send_to(bytes, to).map(drop);
+    }
+    let (slices, segment) =
+        ([IoSlice::new(bytes); MAX_COPIES_PER_PACKET as usize], bytes.len() as u16);
+    let (split, to) = ([ControlMessage::UdpGsoSegments(&segment)], SockaddrStorage::from(to));
+    sendmsg(socket.as_raw_fd(), &slices[..copies.into()], &split, MsgFlags::empty(), Some(&to))?;
+    Ok(())
+}
 
 /// Sends some of `batch`, from the front, and returns how many. An error is about the first.
 ///
 /// All copies in one entry go as a single packet, which the kernel splits. It takes one size to
 /// split at for each call, so a call stops where the size changes.
 pub(crate) fn some(socket: &UdpSocket, batch: &[Datagram<'_>]) -> io::Result<usize> {
+    if let [only] = batch {
+        return one(socket, *only).map(|()| 1);
+    }
     let size = batch[0].bytes.len();
     let whole = batch.iter().take_while(|datagram| datagram.copies == 1).count();
     let alike = batch.iter().take_while(|datagram| datagram.bytes.len() == size).count();

@@ -25,8 +25,6 @@ const SLOT_BYTES: usize = 64 << 10;
 const SLOTS: usize = 16;
 /// Ends a round even under a flood, so that timers still fire.
 const MAX_BATCHES_PER_DRAIN: usize = 64;
-/// Keeps a send of full-sized copies under the 64 KiB that the kernel accepts.
-const MAX_COPIES_PER_PACKET: u8 = 32;
 const MAX_PACKETS_PER_SEND: usize = 64;
 /// How long one outbox may wait in all for room in the kernel's send buffer.
 const MAX_SEND_WAIT: Duration = Duration::from_millis(20);
@@ -82,7 +80,7 @@ impl UdpLink {
     /// virtual interfaces it is never split. It goes off for good if the kernel refuses it.
     pub fn set_offload(&mut self, offload: bool) {
         let possible = self.state.max_gso_segments() > 1;
-        self.copies_per_packet = if offload && possible { MAX_COPIES_PER_PACKET } else { 1 };
+        self.copies_per_packet = if offload && possible { send::MAX_COPIES_PER_PACKET } else { 1 };
     }
 
     pub fn offloads(&self) -> bool {
@@ -110,7 +108,16 @@ impl UdpLink {
     /// Every datagram's first packet leaves before any second, since a full queue drops neighbours
     /// together.
     pub fn send_all<'a>(&mut self, datagrams: impl IntoIterator<Item = Datagram<'a>>) {
-        let mut left: Vec<_> = datagrams.into_iter().filter(|it| it.copies > 0).collect();
+        let mut datagrams = datagrams.into_iter().filter(|it| it.copies > 0).peekable();
+        let Some(first) = datagrams.next() else { return };
+        // An agent nearly always has just one packet to send.
+        if datagrams.peek().is_none()
+            && first.copies <= self.copies_per_packet
+            && !first.bytes.is_empty()
+        {
+            return self.send_batch(&[first], &mut None);
+        }
+        let mut left: Vec<_> = [first].into_iter().chain(datagrams).collect();
         let (mut batch, mut deadline) = (Vec::new(), None);
         while !left.is_empty() {
             left.retain_mut(|datagram| {

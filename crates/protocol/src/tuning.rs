@@ -48,10 +48,10 @@ pub struct Tuning {
     pub spread_per_queueing: f64,
     /// How many witnesses, each over one route, are requested in the time that a sweep is spread over.
     pub witnesses_per_spread: f64,
-    /// The most sweeps that a querier has in progress.
-    pub max_open_sweeps: usize,
-    /// This many sweeps may follow each other closely. After that they get half of the time.
-    pub sweep_burst: u32,
+    /// The most batches that a querier has in progress.
+    pub max_open_batches: usize,
+    /// This many batches may follow each other closely. After that they get half of the time.
+    pub batch_burst: u32,
 }
 
 /// How many times each kind of datagram is sent. Copies leave in one system call and add no round
@@ -63,6 +63,7 @@ pub struct Copies {
     /// Between a relay and a collector, about a whole segment.
     pub collector: u8,
     pub poll: u8,
+    /// In reply to any poll but the first.
     pub to_collector: u8,
     /// Above the agents, in the first trip, which takes one route to each store.
     pub single_route: u8,
@@ -77,7 +78,7 @@ pub const TUNING: Tuning = Tuning {
         from_agent: 4,
         collector: 6,
         poll: 3,
-        to_collector: 2,
+        to_collector: 3,
         single_route: 7,
         several_routes: 4,
         hello: 3,
@@ -107,6 +108,6 @@ pub const TUNING: Tuning = Tuning {
     max_spread: Duration::from_millis(1500),
     spread_per_queueing: 3.0,
     witnesses_per_spread: 50_000.0,
-    max_open_sweeps: 4,
-    sweep_burst: 3,
+    max_open_batches: 6,
+    batch_burst: 3,
 };

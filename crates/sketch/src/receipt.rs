@@ -26,6 +26,11 @@ impl Verdicts {
         }
     }
 
+    /// Those of `count` queries, starting with `first`.
+    pub fn slice(self, first: usize, count: usize) -> Self {
+        Self(self.0.unbounded_shr(2 * first as u32) & used_bits(count))
+    }
+
     /// Whether every verdict is `NoMatch`, as it is on most hosts.
     pub fn is_all_no_match(self) -> bool {
         self.0 == 0
@@ -66,7 +71,13 @@ impl ReceiptKey {
     }
 
     /// An agent must never seal two different `verdicts` for one sweep: they would share a keystream.
-    pub fn seal(&self, sweep: &Digest, agent: AgentId, queries: u8, verdicts: Verdicts) -> Receipt {
+    pub fn seal(
+        &self,
+        sweep: &Digest,
+        agent: AgentId,
+        queries: usize,
+        verdicts: Verdicts,
+    ) -> Receipt {
         let ciphertext = self.apply_keystream(sweep, agent, queries, verdicts.0);
         Receipt { ciphertext, tag: self.tag(sweep, agent, ciphertext) }
     }
@@ -76,7 +87,7 @@ impl ReceiptKey {
     }
 
     /// Check the tag first.
-    pub fn decrypt(&self, sweep: &Digest, agent: AgentId, queries: u8, text: u32) -> Verdicts {
+    pub fn decrypt(&self, sweep: &Digest, agent: AgentId, queries: usize, text: u32) -> Verdicts {
         Verdicts(self.apply_keystream(sweep, agent, queries, text))
     }
 
@@ -85,9 +96,8 @@ impl ReceiptKey {
         Bytes(self.hash(sweep, agent, Purpose::Token, queries.into()).to_be_bytes())
     }
 
-    fn apply_keystream(&self, sweep: &Digest, agent: AgentId, queries: u8, text: u32) -> u32 {
-        let used_bits = !u32::MAX.unbounded_shl(2 * u32::from(queries));
-        (text ^ self.hash(sweep, agent, Purpose::Keystream, 0) as u32) & used_bits
+    fn apply_keystream(&self, sweep: &Digest, agent: AgentId, queries: usize, text: u32) -> u32 {
+        (text ^ self.hash(sweep, agent, Purpose::Keystream, 0) as u32) & used_bits(queries)
     }
 
     fn hash(&self, sweep: &Digest, agent: AgentId, purpose: Purpose, value: u32) -> u64 {
@@ -97,6 +107,10 @@ impl ReceiptKey {
         input[36..40].copy_from_slice(&value.to_be_bytes());
         SipHasher24::new_with_key(&self.0).hash(&input)
     }
+}
+
+fn used_bits(queries: usize) -> u32 {
+    !u32::MAX.unbounded_shl(2 * queries as u32)
 }
 
 #[cfg(test)]

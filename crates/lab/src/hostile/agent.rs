@@ -246,7 +246,7 @@ impl HostileAgent {
                 Some(ReceiptKey::new(&it.agent_secret).seal(
                     digest,
                     it.agent,
-                    sweep.queries,
+                    sweep.queries(),
                     verdicts,
                 ))
             }
@@ -285,7 +285,7 @@ impl HostileAgent {
         honest: Bytes<16>,
     ) -> Option<FromAgent> {
         let (random, sweep, it) = (Bytes(self.rng.random()), self.sweep(id)?, &self.credentials);
-        let digest = sweep.query(query).digest();
+        let digest = sweep.query(query).map(|it| it.digest()).unwrap_or_default();
         let seal = match (self.mode, self.claim(path)) {
             (AgentMode::NeverSign, _) => return None,
             (AgentMode::BadSeal, _) => random,

@@ -27,7 +27,12 @@ impl Conduct for Framer {
         let Some(order) = orders.first().filter(|_| is_due) else { return };
         let Some(&victim) = victims(me).choose(&mut me.rng) else { return };
         let witnesses = me.invent(order);
-        let report = Report::sign(&me.key, &at.sweep.query(0).digest(), victim, witnesses);
+        let report = Report::sign(
+            &me.key,
+            &at.sweep.query(0).map(|it| it.digest()).unwrap_or_default(),
+            victim,
+            witnesses,
+        );
         let lie = |route: Route| {
             let content = Content::Witnesses { query: 0, report: report.clone() };
             Reply { route, trip: order.task.trip, content }

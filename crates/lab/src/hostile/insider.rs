@@ -143,8 +143,12 @@ impl Insider {
             Work::Witnesses(all) => all.first().map_or(0, |(_, it)| it.queries.trailing_zeros()),
             Work::Receipts { .. } => 0,
         } as u8;
-        let report =
-            Report::sign(&self.key, &sweep.query(query).digest(), self.chart.relay, witnesses);
+        let report = Report::sign(
+            &self.key,
+            &sweep.query(query).map(|it| it.digest()).unwrap_or_default(),
+            self.chart.relay,
+            witnesses,
+        );
         let content = Content::Witnesses { query, report };
         Reply { route: self.route_to_here(&order.route), trip: order.task.trip, content }
     }

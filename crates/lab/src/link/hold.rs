@@ -53,6 +53,10 @@ impl Hold {
         true
     }
 
+    pub fn len(&self) -> usize {
+        self.held
+    }
+
     pub fn next_due_tick(&self) -> Option<u64> {
         let slot =
             (self.held > 0).then(|| self.slots.iter().position(|slot| !slot.is_empty()))??;

@@ -129,6 +129,13 @@ impl LossyLink {
         self.drain()
     }
 
+    /// For a link that sends only to itself: how many datagrams have yet to be read.
+    pub fn in_transit(&self) -> u64 {
+        let Traffic { sent, lost, duplicated, received, overflowed, .. } = self.traffic;
+        let arrived = received.datagrams + overflowed + self.hold.len() as u64;
+        (sent.datagrams + duplicated).saturating_sub(lost + arrived)
+    }
+
     pub fn next_due(&self) -> Option<Instant> {
         self.hold.next_due_tick().map(|tick| self.instant(tick))
     }
@@ -153,18 +160,31 @@ impl LossyLink {
 
     /// Hands over the datagrams that are due.
     pub fn deliver(&mut self, mut each: impl FnMut(SocketAddr, &[u8])) {
-        self.deliver_with_loss(|from, bytes, _| each(from, bytes));
+        self.release(u64::MAX, |from, bytes, _| each(from, bytes));
+    }
+
+    /// The same, but only those of the earliest tick, so that a backlog is taken in small steps.
+    pub fn deliver_some(&mut self, mut each: impl FnMut(SocketAddr, &[u8])) {
+        self.release(self.hold.next_due_tick().unwrap_or(0), |from, bytes, _| each(from, bytes));
     }
 
     /// The same, with a way to draw whether each receiver of a broadcast gets it.
     pub fn deliver_with_loss(
         &mut self,
+        each: impl FnMut(SocketAddr, &[u8], &mut dyn FnMut(usize) -> bool),
+    ) {
+        self.release(u64::MAX, each);
+    }
+
+    fn release(
+        &mut self,
+        last_tick: u64,
         mut each: impl FnMut(SocketAddr, &[u8], &mut dyn FnMut(usize) -> bool),
     ) {
         let Self { hold, cuts, traffic, dice, .. } = self;
         let now_us = self.start.elapsed().as_micros() as u64;
         let mut survives = |receiver: usize| dice.survivors(1, now_us / 1000, || receiver).0 > 0;
-        hold.release(now_us / self.tick_us, |from, bytes| {
+        hold.release(last_tick.min(now_us / self.tick_us), |from, bytes| {
             if cuts.hears(from) {
                 traffic.received += Flow::of(bytes, 1);
                 each(from, bytes, &mut survives);

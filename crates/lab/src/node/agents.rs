@@ -60,8 +60,9 @@ pub(super) fn run(
     let clock = Clock::start();
     let mut churn = Tracker::new(absences, crowd.first_id..crowd.first_id + agents);
     loop {
-        let until =
-            crowd.wake_at().map(|at| clock.instant(at)).into_iter().chain(lan.wake_at()).min();
+        // Rounded up to a millisecond, so that agents whose timers are close wake together.
+        let due = crowd.wake_at().into_iter().chain(lan.wake_at().map(|at| clock.time(at))).min();
+        let until = due.map(|at| clock.instant(Time { micros: at.micros.next_multiple_of(1000) }));
         if let Some(order) = supervisor.wait(&mut link, until)? {
             crowd.obey(order)?;
             supervisor.confirm(&crowd.receipt(&link))?;
@@ -72,8 +73,10 @@ pub(super) fn run(
             (seat.away, seat.excused) = (away, seat.excused || away);
         });
         let now = clock.now();
-        link.deliver(|from, datagram| crowd.receive(now, from, datagram));
-        lan.deliver(|seat, from, datagram| crowd.receive_from_lan(now, seat, from, datagram))?;
+        // Real hosts work side by side. If these took a whole backlog in one step, collectors
+        // would give up on their neighbours meanwhile.
+        link.deliver_some(|from, datagram| crowd.receive(now, from, datagram));
+        lan.deliver(|seat, from, datagram| crowd.receive_from_lan(now, seat, from, datagram));
         crowd.wake(now);
         crowd.flush(|seat, outbox| {
             for datagram in outbox.iter() {
@@ -83,6 +86,7 @@ pub(super) fn run(
                 }
             }
         });
+        lan.read()?;
     }
 }
 
@@ -164,9 +168,8 @@ impl Crowd {
         }
     }
 
-    /// Rounded up to a millisecond, so that agents whose timers are close wake together.
     fn wake_at(&self) -> Option<Time> {
-        self.alarms.peek().map(|Reverse((at, _))| Time { micros: at.micros.next_multiple_of(1000) })
+        self.alarms.peek().map(|Reverse((at, _))| *at)
     }
 
     fn wake(&mut self, now: Time) {

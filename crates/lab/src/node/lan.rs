@@ -92,18 +92,24 @@ impl Lan {
         }
     }
 
-    /// Only this process sends to the socket, so it knows when to look without watching it.
+    /// Takes in what has been sent. Only this process sends to the socket, so it knows when to look
+    /// without watching it.
+    pub fn read(&mut self) -> io::Result<()> {
+        if let Some(sent) = self.last_sent {
+            self.link.read_now()?;
+            let is_pending = self.link.in_transit() > 0 && sent.elapsed() < DELIVERED_WITHIN;
+            self.last_sent = is_pending.then_some(sent);
+        }
+        Ok(())
+    }
+
     pub fn wake_at(&self) -> Option<Instant> {
         let look_again = self.last_sent.map(|_| Instant::now() + DELAY);
         self.link.next_due().into_iter().chain(look_again).min()
     }
 
     /// Hands over what is due, with the position of the agent that it is for.
-    pub fn deliver(&mut self, mut each: impl FnMut(usize, SocketAddr, &[u8])) -> io::Result<()> {
-        if let Some(sent) = self.last_sent {
-            self.link.read_now()?;
-            self.last_sent = Some(sent).filter(|sent| sent.elapsed() < DELIVERED_WITHIN);
-        }
+    pub fn deliver(&mut self, mut each: impl FnMut(usize, SocketAddr, &[u8])) {
         let Self { link, first_id, segment_of, members, .. } = self;
         link.deliver_with_loss(|from, bytes, survives| {
             let Some(frame) = Frame::parse(bytes) else { return };
@@ -116,6 +122,5 @@ impl Lan {
                 each(member, from, bytes);
             }
         });
-        Ok(())
     }
 }

@@ -191,7 +191,9 @@ impl Agent {
         let at = self.evaluate(now, poll.sweep, frame.sweep)?;
         self.open[at].polls_left = self.open[at].polls_left.checked_sub(1)?;
         let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(at) };
-        out.write(from, TUNING.copies.to_collector, |buffer| {
+        // Another poll takes only milliseconds, so the first reply goes without copies.
+        let copies = if poll.attempt == 1 { 1 } else { TUNING.copies.to_collector };
+        out.write(from, copies, |buffer| {
             key.write(buffer, Kind::ToCollector, frame.id, &reply, &[]);
         });
         Some(())
@@ -228,7 +230,7 @@ impl Agent {
 
     fn receipt(&self, at: usize) -> Receipt {
         let OpenSweep { opened, verdicts, .. } = &self.open[at];
-        let (digest, queries) = (&opened.signed.digest, opened.signed.sweep.queries);
+        let (digest, queries) = (&opened.signed.digest, opened.expressions.len());
         self.receipt_key.seal(digest, self.credentials.agent, queries, *verdicts)
     }
 
@@ -240,9 +242,10 @@ impl Agent {
             return;
         }
         for (query, expression) in (0..).zip(&opened.expressions) {
-            if (request.queries >> query) & 1 == 1 {
-                let (digest, verdict) =
-                    (opened.signed.query(query).digest(), verdicts.get(query.into()));
+            if (request.queries >> query) & 1 == 1
+                && let Some(digest) = opened.signed.query(query).map(|query| query.digest())
+            {
+                let verdict = verdicts.get(query.into());
                 let seal =
                     Opening::new(&self.credentials.agent_secret, &digest, verdict).seal(expression);
                 let signature = Witness::sign(&self.key, &digest, agent, seal).signature;

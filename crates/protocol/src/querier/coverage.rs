@@ -10,8 +10,8 @@ use tallyproof_sketch::{
 };
 
 use super::{
+    batch::{OpenQuery, Presence, Receipts},
     blame::{EarlierMatches, Missing},
-    sweep::{OpenQuery, Presence, Receipts},
 };
 use crate::{Time, wire::Seats};
 

@@ -6,11 +6,15 @@ use std::{
     sync::Arc,
 };
 
+use rand::{Rng, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, RelayId, StoreId};
 use tallyproof_sketch::Proof;
 
-use super::{Topology, sweep::TripLoss};
+use super::{
+    Topology,
+    batch::{Batch, Presence, TripLoss},
+};
 use crate::wire::{PartId, Route};
 
 #[derive(Default)]
@@ -53,6 +57,26 @@ impl LastHeard {
 }
 
 impl FleetState {
+    /// Learns from a batch that has just finished.
+    pub fn update(&mut self, batch: &Batch, trip_loss: Option<f64>) {
+        let (receipts, registry) = (&batch.receipts, &batch.receipts.topology.registry);
+        self.unheard_stores = receipts.unheard_stores();
+        self.preferred_routes.extend(batch.better_routes());
+        let silent = [Presence::Unheard, Presence::SwitchedOff].map(|it| receipts.agents(it));
+        self.last_heard.update(batch.unix_ms, registry.version, silent.into_iter().flatten());
+        if let Some(share) = trip_loss {
+            let tops = registry.serving().filter(|(_, relay)| relay.parents.is_empty());
+            self.trip_loss.update(share, tops.count());
+        }
+    }
+
+    /// A host that was only slow is expected again, unless a later batch says otherwise.
+    pub fn note_late_receipts(&mut self, batch: &Batch) {
+        if self.last_heard.swept_at == Some(batch.unix_ms) {
+            self.last_heard.silent.retain(|&agent, _| batch.receipts.verdicts(agent).is_none());
+        }
+    }
+
     /// The routes to a part that avoid every relay in quarantine.
     pub fn routes<'a>(&self, topology: &'a Topology, part: usize) -> Vec<&'a Route> {
         let is_open = |route: &&Route| route.iter().all(|it| !self.quarantined.contains_key(it));
@@ -68,4 +92,10 @@ impl FleetState {
         let spread_out = (id.store.index() + 4 * id.number as usize) % routes.len().max(1);
         routes.iter().find(|&&route| Some(route) == preferred).or(routes.get(spread_out)).copied()
     }
+}
+
+/// One of `routes` for each relay that they end at.
+pub fn one_to_each_relay<'a>(routes: &[&'a Route], rng: &mut impl Rng) -> Vec<&'a Route> {
+    let by_relay = routes.chunk_by(|a, b| a.last() == b.last());
+    by_relay.filter_map(|routes| routes.choose(rng).copied()).collect()
 }

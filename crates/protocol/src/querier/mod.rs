@@ -1,56 +1,52 @@
-//! The querier: batches the questions that are waiting into sweeps, paces them, and remembers what
-//! each one showed of the fleet.
+//! The querier: starts the questions that are waiting as a batch, has each batch make its trips,
+//! and remembers what they showed of the fleet.
 
+mod batch;
 mod blame;
 mod coverage;
+mod first_trip;
 mod fleet_state;
 mod pacer;
-mod sweep;
+mod queue;
 mod topology;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    net::SocketAddr,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId, SecretKey};
-use tallyproof_sketch::{NamedRelay, Proof, Serial, Statement, Verdict, Verdicts};
+use tallyproof_sketch::{NamedRelay, Proof, Serial, Statement, Verdict};
 
 use self::{
-    blame::{Droppers, EarlierMatches},
+    batch::{Batch, Outcome},
+    blame::{Droppers, EarlierMatches, accusations},
+    first_trip::FirstTrip,
     fleet_state::FleetState,
     pacer::Pacer,
-    sweep::{OpenSweep, Outcome, Presence},
+    queue::{Queue, Request},
 };
-pub use self::{coverage::Collected, fleet_state::LastHeard, topology::Topology};
+pub use self::{coverage::Collected, fleet_state::LastHeard, queue::Ticket, topology::Topology};
 use crate::{
     Node, Outbox, Time,
     rtt::RttEstimator,
     tuning::TUNING,
-    wire::{Announcement, Down, Frame, Kind, Sweep, Up},
+    wire::{Announcement, Down, Frame, Kind, Sweep},
 };
 
 /// What the sweep of an idle fleet asks. To a relay it is one more question that nobody matches.
 const IDLE_QUESTION: &str = "false";
 
-/// A question is taken only if its sweep should start within this time.
+/// A question is taken only if its batch should start within this time.
 const MAX_QUEUE_WAIT: Duration = Duration::from_millis(2000);
-
-/// The relays of an unheard store are named if it has this many hosts. Fewer may just be down.
-const HOSTS_TO_NAME_RELAYS: u32 = 3;
 
 pub struct Querier {
     key: SecretKey,
-    next_serial: Serial,
     next_ticket: Ticket,
     topology: Arc<Topology>,
-    /// Questions that are waiting for a sweep, oldest first.
-    waiting: VecDeque<Request>,
-    sweeps: Vec<OpenSweep>,
+    queue: Queue,
+    /// Oldest first.
+    batches: Vec<Batch>,
+    first_trip: FirstTrip,
     fleet: FleetState,
     earlier: EarlierMatches,
     droppers: Droppers,
@@ -62,27 +58,13 @@ pub struct Querier {
     rng: StdRng,
 }
 
-/// Stands for a question until it is answered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
-
-#[derive(Clone)]
-struct Request {
-    /// `None` for the sweep of an idle fleet.
-    ticket: Option<Ticket>,
-    expression: String,
-    asked_at: Time,
-    unix_ms: u64,
-    deadline: Time,
-}
-
 pub enum Event {
     Collected(Ticket, Box<Collected>),
-    /// The question waited so long for a sweep that too little time was left to run it.
+    /// The question waited so long for its turn that too little time was left to run it.
     Refused(Ticket),
     /// A relay that is not yet in quarantine should be.
     Proven(Proof),
-    /// A sweep that began at this time heard these hosts, which had given notice of being off.
+    /// A batch that began at this time heard these hosts, which had given notice of being off.
     BackOn(Time, Vec<AgentId>),
 }
 
@@ -100,7 +82,7 @@ pub struct Controllers {
     pub queueing: Duration,
     pub spread: Duration,
     pub sweeps_started: u32,
-    pub open_sweeps: usize,
+    pub open_batches: usize,
     pub waiting_questions: usize,
 }
 
@@ -114,11 +96,15 @@ impl Querier {
         let mut rng = StdRng::from_seed(seed);
         Self {
             key,
-            next_serial: Serial { querier: id, boot: Bytes(rng.random()), number: 0 },
+            first_trip: FirstTrip::new(Serial {
+                querier: id,
+                boot: Bytes(rng.random()),
+                number: 0,
+            }),
             next_ticket: Ticket(rng.random::<u32>().into()),
             topology,
-            waiting: VecDeque::new(),
-            sweeps: Vec::new(),
+            queue: Queue::default(),
+            batches: Vec::new(),
             fleet: FleetState::default(),
             earlier: EarlierMatches::default(),
             droppers: Droppers::default(),
@@ -138,13 +124,13 @@ impl Querier {
         expression: &str,
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
-        if self.room(now) == 0 || !Sweep::can_carry(&[expression]) {
+        if self.room(now) == 0 || !Sweep::can_carry(&[expression], 1) {
             return Err(Overloaded);
         }
         let (ticket, deadline) = (self.next_ticket, now + budget.min(TUNING.sweep_lifetime));
         self.next_ticket.0 += 1;
         let expression = expression.into();
-        self.waiting.push_back(Request {
+        self.queue.push(Request {
             ticket: Some(ticket),
             expression,
             asked_at: now,
@@ -157,16 +143,9 @@ impl Querier {
     /// About how many more questions could be started in time.
     pub fn room(&self, now: Time) -> usize {
         let left = MAX_QUEUE_WAIT.saturating_sub(self.pacer.next_start() - now);
-        let by_window = 3 * self.rtt.timeout() / TUNING.max_open_sweeps as u32;
+        let by_window = 3 * self.rtt.timeout() / TUNING.max_open_batches as u32;
         let gap = self.pacer.sustained_gap(self.topology.hosts.len()).max(by_window);
-        let sweeps = 1 + left.div_duration_f64(gap) as usize;
-        // Long questions fill a sweep sooner.
-        let (mut rest, mut needed) = (self.expressions(), 0);
-        while !rest.is_empty() && !Sweep::can_carry(&rest) {
-            rest.drain(..batch_size(&rest));
-            needed += Verdicts::MAX_QUERIES;
-        }
-        (sweeps * Verdicts::MAX_QUERIES).saturating_sub(needed + rest.len())
+        self.queue.room(1 + left.div_duration_f64(gap) as usize)
     }
 
     pub fn poll(&mut self) -> Option<Event> {
@@ -190,7 +169,7 @@ impl Querier {
                 key.write(
                     buffer,
                     Kind::FromQuerier,
-                    self.next_serial.querier.0.into(),
+                    self.first_trip.next_serial.querier.0.into(),
                     &message,
                     &[],
                 );
@@ -198,7 +177,7 @@ impl Querier {
         }
     }
 
-    /// Sweeps in progress finish under the version that they began with.
+    /// Batches in progress finish under the version that they began with.
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         self.topology = topology;
     }
@@ -232,7 +211,10 @@ impl Querier {
     }
 
     pub fn health(&self) -> Health {
-        let (registry, (proofs, suspected)) = (&self.topology.registry, self.accusations(&[]));
+        let (registry, (proofs, suspected)) = (
+            &self.topology.registry,
+            accusations(&self.topology, &self.fleet, &self.droppers, &[]),
+        );
         let stores =
             self.fleet.unheard_stores.iter().filter_map(|(it, _)| registry.stores.get(it.index()));
         Health {
@@ -247,239 +229,167 @@ impl Querier {
             min_rtt: self.rtt.min(),
             queueing: self.pacer.queueing,
             spread: self.pacer.spread(self.topology.hosts.len()),
-            sweeps_started: self.next_serial.number,
-            open_sweeps: self.open_sweeps(),
-            waiting_questions: self.waiting.len(),
+            sweeps_started: self.first_trip.next_serial.number,
+            open_batches: self.open_batches(),
+            waiting_questions: self.queue.len(),
         }
     }
 
-    fn open_sweeps(&self) -> usize {
-        self.sweeps.iter().filter(|sweep| sweep.is_collecting()).count()
+    fn open_batches(&self) -> usize {
+        self.batches.iter().filter(|batch| batch.is_collecting()).count()
     }
 
-    fn expressions(&self) -> Vec<&str> {
-        self.waiting.iter().map(|request| request.expression.as_str()).collect()
+    /// The batches that are on their first trip.
+    fn asking(&self) -> impl Iterator<Item = &Batch> {
+        self.batches.iter().filter(|batch| batch.unasked > 0)
+    }
+
+    /// How many of the waiting questions could join them.
+    fn joiners(&self) -> usize {
+        let asked =
+            self.asking().flat_map(|batch| &batch.queries).map(|it| &*it.request.expression);
+        let is_current = self.asking().all(|it| Arc::ptr_eq(&it.receipts.topology, &self.topology));
+        if is_current { self.queue.fitting(asked.collect(), self.asking().count() + 1) } else { 0 }
     }
 
     fn next_start(&self) -> Option<Time> {
-        let wanted = self
-            .waiting
-            .front()
-            .map(|first| first.asked_at)
-            .or(self.idle_sweep.map(|(due, _)| due));
-        wanted
-            .filter(|_| self.open_sweeps() < TUNING.max_open_sweeps)
-            .map(|at| at.max(self.pacer.next_start()))
+        let idle_at =
+            self.idle_sweep.map(|(due, _)| due).filter(|_| self.asking().next().is_none());
+        let wanted = if self.joiners() > 0 { Some(Time::default()) } else { idle_at };
+        let has_room = self.open_batches() < TUNING.max_open_batches;
+        wanted.filter(|_| has_room).map(|at| at.max(self.pacer.next_start()))
     }
 
-    /// When a question that is still waiting must be refused, since a sweep would be cut short and
-    /// look like an attack. One that was given very little time gets half of it to wait.
-    fn last_start(&self, request: &Request) -> Time {
-        let needed = self.pacer.spread(self.topology.hosts.len())
-            + self.pacer.queueing
-            + 3 * self.rtt.timeout();
-        let budget = request.deadline - request.asked_at;
-        request.asked_at + budget.saturating_sub(needed).max(budget / 2)
+    /// How long a batch needs, with some slack. One that is cut short would look like an attack.
+    fn time_needed(&self) -> Duration {
+        self.pacer.spread(self.topology.hosts.len()) + self.pacer.queueing + 3 * self.rtt.timeout()
     }
 
-    fn start_sweep(&mut self, now: Time) {
-        let mut requests: Vec<_> = self.waiting.drain(..batch_size(&self.expressions())).collect();
-        if let Some((due, (read_at, unix_ms))) = &mut self.idle_sweep {
+    fn start_batch(&mut self, now: Time) {
+        let mut requests = self.queue.take(self.joiners());
+        if let Some((due, (asked_at, unix_ms))) = self.idle_sweep.as_mut() {
             // At a random time, so that relays cannot tell an idle sweep by the clock.
             *due = now + TUNING.idle_sweep_every.mul_f64(self.rng.random_range(0.7..1.3));
             let (expression, deadline) = (IDLE_QUESTION.into(), now + TUNING.sweep_lifetime / 2);
             let idle = Request {
                 ticket: None,
                 expression,
-                asked_at: *read_at,
+                asked_at: *asked_at,
                 unix_ms: *unix_ms,
                 deadline,
             };
             requests.extend(requests.is_empty().then_some(idle));
         }
-        let expressions: Vec<_> =
-            requests.iter().map(|request| request.expression.as_str()).collect();
-        let (nonce, version) = (Bytes(self.rng.random()), self.topology.registry.version);
-        let sweep =
-            Sweep::new(nonce, self.next_serial, version, &expressions, &self.key.question_secret());
-        self.next_serial.number += 1;
-
         let (topology, hosts) = (Arc::clone(&self.topology), self.topology.hosts.len());
-        let (sweep, spread) = ((sweep.sign(&self.key), requests), self.pacer.spread(hosts));
-        self.sweeps.push(OpenSweep::new(now, sweep, topology, &self.fleet, spread, &mut self.rng));
-        self.pacer.start(now, hosts);
+        let shared = self.asking().map(|batch| batch.unasked).max().unwrap_or(0);
+        self.pacer.start(now, hosts, 1.0 - shared as f64 / topology.parts.len().max(1) as f64);
+        let (queries, spread) = ((self.first_trip.next_serial, requests), self.pacer.spread(hosts));
+        if shared == 0 {
+            self.first_trip.restart(now, spread, &topology, &mut self.rng);
+        }
+        self.batches.push(Batch::new(now, queries, topology, &self.fleet, spread, &mut self.rng));
     }
 
-    /// Returns false once the sweep is of no more use.
-    fn advance(&mut self, now: Time, sweep: &mut OpenSweep, out: &mut Outbox) -> bool {
-        let known = sweep.reports.proofs.len();
-        let outcome = sweep.wake(now, (&self.key, &self.fleet), &mut self.rtt, &mut self.rng, out);
-        self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
+    /// Returns false once the batch is of no more use.
+    fn advance(&mut self, now: Time, batch: &mut Batch, out: &mut Outbox) -> bool {
+        let known = batch.reports.proofs.len();
+        let outcome = batch.wake(now, (&self.key, &self.fleet), &mut self.rtt, &mut self.rng, out);
+        self.events.extend(batch.reports.proofs[known..].iter().cloned().map(Event::Proven));
         match outcome {
             None => {}
             Some(Outcome::Finished { complete, lateness, trip_loss }) => {
-                self.fleet.unheard_stores = sweep.receipts.unheard_stores();
-                self.answer(now, sweep, complete, Time { micros: u64::MAX });
+                self.fleet.update(batch, trip_loss);
+                self.answer(now, batch, complete, Time { micros: u64::MAX });
                 lateness.into_iter().for_each(|lateness| self.pacer.update(lateness));
-                let tops = self.topology.registry.serving().filter(|(_, it)| it.parents.is_empty());
-                if let Some(share) = trip_loss {
-                    self.fleet.trip_loss.update(share, tops.count());
-                }
-                self.fleet.preferred_routes.extend(sweep.better_routes());
-                let silent =
-                    [Presence::Unheard, Presence::SwitchedOff].map(|it| sweep.receipts.agents(it));
-                self.fleet.last_heard.update(
-                    sweep.unix_ms,
-                    sweep.signed.sweep.registry_version,
-                    silent.into_iter().flatten(),
-                );
-                let back_on = sweep.back_on();
+                let back_on = batch.back_on();
                 self.events.extend(
-                    (!back_on.is_empty()).then_some(Event::BackOn(sweep.started_at, back_on)),
+                    (!back_on.is_empty()).then_some(Event::BackOn(batch.started_at, back_on)),
                 );
             }
             Some(Outcome::Closed) => {
-                self.droppers.update(now, &sweep.answered_requests(), &sweep.reports.delivered);
-                // A host that was only slow is expected again, unless a later sweep says otherwise.
-                if self.fleet.last_heard.swept_at == Some(sweep.unix_ms) {
-                    self.fleet
-                        .last_heard
-                        .silent
-                        .retain(|&it, _| sweep.receipts.verdicts(it).is_none());
-                }
+                self.droppers.update(now, &batch.answered_requests(), &batch.reports.delivered);
+                self.fleet.note_late_receipts(batch);
                 return false;
             }
         }
         true
     }
 
-    /// Answers the sweep's queries whose deadline is no later than `until`.
-    fn answer(&mut self, now: Time, sweep: &mut OpenSweep, complete: bool, until: Time) {
-        for query in
-            sweep.queries.iter_mut().filter(|it| !it.is_answered && it.request.deadline <= until)
+    /// Answers the batch's queries whose deadline is no later than `until`.
+    fn answer(&mut self, now: Time, batch: &mut Batch, complete: bool, until: Time) {
+        let Batch { queries, receipts, reports, .. } = batch;
+        for query in queries.iter_mut().filter(|it| !it.is_answered && it.request.deadline <= until)
         {
             query.is_answered = true;
-            let Some(ticket) = query.request.ticket else { continue };
+            let Request { ticket: Some(ticket), expression, unix_ms, .. } = &query.request else {
+                continue;
+            };
             let mut collected =
-                Collected::new(now, query, &sweep.receipts, self.earlier.clone(), self.key.clone());
+                Collected::new(now, query, receipts, self.earlier.clone(), self.key.clone());
             (collected.proofs, collected.suspected_relays) =
-                self.accusations(&sweep.reports.proofs);
+                accusations(&receipts.topology, &self.fleet, &self.droppers, &reports.proofs);
             collected.complete = complete;
-            self.events.push_back(Event::Collected(ticket, Box::new(collected)));
+            self.events.push_back(Event::Collected(*ticket, Box::new(collected)));
 
             let asked = (query.sketch.iter().collect(), query.decoys.iter().copied().collect());
             let may_match = |agent| {
-                sweep
-                    .receipts
-                    .verdicts(agent)
-                    .is_none_or(|it| it.get(query.index) == Verdict::Match)
+                receipts.verdicts(agent).is_none_or(|it| it.get(query.index) == Verdict::Match)
             };
-            self.earlier.remember(
-                &query.request.expression,
-                query.request.unix_ms,
-                asked,
-                may_match,
-            );
+            self.earlier.remember(expression, *unix_ms, asked, may_match);
         }
     }
 
-    /// One proof for each relay that is in quarantine or in `fresh`, and the names of the others
-    /// that are suspected: those that drop witnesses, and those that serve an unheard store.
-    fn accusations(&self, fresh: &[Proof]) -> (Vec<Proof>, Vec<String>) {
-        let registry = &self.topology.registry;
-        let serving = |relay: &RelayId| registry.relays.get(relay.index()).filter(|it| !it.removed);
-        let proofs = self
-            .fleet
-            .quarantined
-            .values()
-            .chain(fresh)
-            .filter(|it| serving(&it.relay()).is_some());
-        let proofs: BTreeMap<_, _> = proofs.map(|proof| (proof.relay(), proof)).collect();
-
-        // If no store was heard, the trouble is more likely this querier's own.
-        let is_cut_off = self.fleet.unheard_stores.len() >= self.topology.stores().count();
-        let dark = self
-            .fleet
-            .unheard_stores
-            .iter()
-            .filter(|(_, hosts)| *hosts >= HOSTS_TO_NAME_RELAYS && !is_cut_off);
-        let serving_dark = dark
-            .filter_map(|(store, _)| registry.stores.get(store.index()))
-            .flat_map(|it| &it.relays);
-        let suspected: BTreeSet<_> =
-            self.droppers.named(registry).chain(serving_dark.copied()).collect();
-        let unproven = suspected.iter().filter(|relay| !proofs.contains_key(relay));
-        let names = unproven.filter_map(serving).map(|relay| relay.name.clone()).collect();
-        (proofs.into_values().cloned().collect(), names)
-    }
-
     fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
-        let (top, id) = (RelayId(frame.id), frame.peek()?);
-        let sweep = self.sweeps.iter_mut().rfind(|sweep| sweep.signed.id() == id)?;
+        let (top, sweep) = (RelayId(frame.id), frame.peek()?);
+        let mut batches =
+            self.batches.iter_mut().filter(|it| it.wants(sweep, &frame.mac)).peekable();
         let is_top = self.topology.registry.relays.get(top.index())?.parents.is_empty();
-        (is_top && !sweep.has_seen(&frame.mac) && !self.fleet.quarantined.contains_key(&top))
+        (is_top && batches.peek().is_some() && !self.fleet.quarantined.contains_key(&top))
             .then_some(())?;
-        let Up { replies, .. } = self.topology.relay_key(top)?.open(frame)?;
-        sweep.take(now, top, frame.mac, replies.into_owned());
+        let up = self.topology.relay_key(top)?.open(frame)?;
+        batches.for_each(|batch| batch.take(now, top, frame.mac, &up));
         Some(())
     }
 }
 
-impl Request {
-    fn unix_ms_at(&self, now: Time) -> u64 {
-        self.unix_ms + (now - self.asked_at).as_millis() as u64
-    }
-}
-
-/// How many of these questions, from the first, one sweep can carry.
-fn batch_size(expressions: &[&str]) -> usize {
-    (1..=expressions.len()).take_while(|&size| Sweep::can_carry(&expressions[..size])).count()
-}
-
 impl Node for Querier {
     fn receive(&mut self, now: Time, _from: SocketAddr, datagram: &[u8], _out: &mut Outbox) {
-        Frame::parse(datagram)
-            .filter(|it| it.kind == Kind::FromChild)
-            .and_then(|it| self.take_up(now, it));
+        let frame = Frame::parse(datagram).filter(|frame| frame.kind == Kind::FromChild);
+        frame.and_then(|frame| self.take_up(now, frame));
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
-        loop {
-            let mut sweeps = std::mem::take(&mut self.sweeps);
-            sweeps.retain_mut(|sweep| {
-                let is_kept = sweep.wake_at() > now || self.advance(now, sweep, out);
-                self.answer(now, sweep, false, now);
+        while self.wake_at().is_some_and(|due| due <= now) {
+            let late = self.queue.take_late(now, self.time_needed());
+            self.events.extend(late.map(Event::Refused));
+            if self.next_start().is_some_and(|start| start <= now) {
+                self.start_batch(now);
+            }
+            self.first_trip.send(
+                now,
+                &mut self.batches,
+                (&self.key, &self.fleet),
+                &mut self.rng,
+                out,
+            );
+            let mut batches = std::mem::take(&mut self.batches);
+            batches.retain_mut(|batch| {
+                let is_kept = batch.wake_at() > now || self.advance(now, batch, out);
+                self.answer(now, batch, false, now);
                 is_kept
             });
-            self.sweeps = sweeps;
-            if self.next_start().is_none_or(|start| start > now) {
-                break;
-            }
-            self.refuse_late(now);
-            if self.next_start().is_some_and(|start| start <= now) {
-                self.start_sweep(now);
-            }
+            self.batches = batches;
         }
-        self.refuse_late(now);
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let unanswered = self.sweeps.iter().flat_map(|it| &it.queries).filter(|it| !it.is_answered);
-        (self.sweeps.iter().map(OpenSweep::wake_at))
+        let unanswered =
+            self.batches.iter().flat_map(|it| &it.queries).filter(|it| !it.is_answered);
+        (self.batches.iter().map(Batch::wake_at))
             .chain(unanswered.map(|query| query.request.deadline))
-            .chain(self.waiting.iter().map(|request| self.last_start(request)))
+            .chain(self.asking().next().map(|_| self.first_trip.due()))
+            .chain(self.queue.next_late(self.time_needed()))
             .chain(self.next_start())
             .min()
-    }
-}
-
-impl Querier {
-    fn refuse_late(&mut self, now: Time) {
-        let (late, rest): (VecDeque<_>, _) = std::mem::take(&mut self.waiting)
-            .into_iter()
-            .partition(|it| self.last_start(it) <= now);
-        self.waiting = rest;
-        self.events
-            .extend(late.into_iter().filter_map(|request| request.ticket).map(Event::Refused));
     }
 }

@@ -1,4 +1,4 @@
-//! The congestion controller: how fast hosts are asked, and when the next sweep may start.
+//! The congestion controller: how fast hosts are asked, and when the next batch may start.
 //!
 //! Its one signal is how late the first trip's receipts are. A full queue, a starved CPU and a
 //! link that drops what it cannot carry all make them late, the last by way of the relays' retries.
@@ -9,11 +9,14 @@ use std::time::Duration;
 
 use crate::{Time, tuning::TUNING};
 
+/// What a batch costs, as a share of a first trip, if it shares all of that. Its other trips are its own.
+const LEAST_COST: f64 = 0.3;
+
 pub struct Pacer {
     /// How much later receipts have been than the round trip and the pacing explain.
     pub queueing: Duration,
     next_start: Time,
-    /// When the sweeps so far will have been paid for at the sustained rate.
+    /// When the batches so far will have been paid for at the sustained rate.
     repaid_at: Time,
 }
 
@@ -27,28 +30,30 @@ impl Pacer {
         }
     }
 
-    /// The time over which a sweep asks this many hosts.
+    /// The time over which the first trip asks this many hosts.
     pub fn spread(&self, hosts: usize) -> Duration {
         let [fastest, slowest] = [TUNING.max_hosts_per_s, TUNING.min_hosts_per_s]
             .map(|rate| Duration::from_secs_f64(hosts as f64 / rate).min(TUNING.max_spread));
         self.queueing.mul_f64(TUNING.spread_per_queueing).clamp(fastest, slowest)
     }
 
-    /// The time from one sweep to the next while questions keep coming.
+    /// The time from one batch to the next while questions keep coming. It leaves the fleet idle
+    /// for half of the time.
     pub fn sustained_gap(&self, hosts: usize) -> Duration {
-        2 * self.gap(hosts)
+        2 * (self.spread(hosts) + self.queueing + 2 * TUNING.jitter)
     }
 
     pub fn next_start(&self) -> Time {
         self.next_start
     }
 
-    pub fn start(&mut self, now: Time, hosts: usize) {
+    /// A batch starts that has this share of its first trip to itself. A few may follow each other
+    /// closely, as in a token bucket.
+    pub fn start(&mut self, now: Time, hosts: usize, unshared: f64) {
         let sustained = self.sustained_gap(hosts);
-        self.repaid_at = self.repaid_at.max(now) + sustained;
-        let in_debt_for =
-            (self.repaid_at - now).saturating_sub(sustained * (TUNING.sweep_burst - 1));
-        self.next_start = now + self.gap(hosts).max(in_debt_for);
+        self.repaid_at = self.repaid_at.max(now) + sustained.mul_f64(unshared.max(LEAST_COST));
+        let in_debt_for = (self.repaid_at - now).saturating_sub(sustained * TUNING.batch_burst);
+        self.next_start = now + in_debt_for.max(TUNING.jitter);
     }
 
     /// Takes how much longer than the round trip and the pacing a sweep's receipts took.
@@ -58,10 +63,6 @@ impl Pacer {
         // One stall says little, so a single sample can at most about double the spread.
         let sample = queueing.min(self.queueing * 6 + 6 * TUNING.jitter);
         self.queueing = (self.queueing * 5 + sample) / 6;
-    }
-
-    fn gap(&self, hosts: usize) -> Duration {
-        self.spread(hosts) + self.queueing + 2 * TUNING.jitter
     }
 }
 
@@ -90,14 +91,14 @@ mod tests {
     }
 
     #[test]
-    fn a_few_sweeps_may_follow_closely_and_the_rest_get_half_of_the_time() {
+    fn a_few_batches_may_follow_closely_and_the_rest_get_half_of_the_time() {
         let mut pacer = Pacer::new();
         let mut gap = |_| {
             let now = pacer.next_start();
-            pacer.start(now, HOSTS);
+            pacer.start(now, HOSTS, 1.0);
             pacer.next_start() - now
         };
         let gaps: Vec<_> = (0..20).map(&mut gap).collect();
-        assert_eq!((gaps[1], gaps[19]), (gaps[0], 2 * gaps[0]));
+        assert_eq!((gaps[1], gaps[19]), (TUNING.jitter, pacer.sustained_gap(HOSTS)));
     }
 }

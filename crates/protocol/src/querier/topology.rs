@@ -81,6 +81,11 @@ impl Topology {
         Self { members, parts, hosts, places, routes, relay_keys, registry }
     }
 
+    /// About how many hosts may be unheard before an answer is suspect.
+    pub(super) fn tolerated(&self) -> usize {
+        (self.hosts.len() as f64 * self.registry.settings.tolerated_offline) as usize
+    }
+
     pub(super) fn place(&self, agent: AgentId) -> Option<Place> {
         *self.places.get(agent.index())?
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::{Rng, seq::IteratorRandom};
 use tallyproof_registry::{RelayId, SecretKey};
-use tallyproof_sketch::{Checked, Receipt, Report, Witness};
+use tallyproof_sketch::{Checked, Query, Receipt, Report, Witness};
 
 use super::stores::Part;
 use crate::{
@@ -195,9 +195,9 @@ impl Job {
         for of_one_query in self.witnesses.chunk_by(|a, b| a.0 == b.0) {
             for some in of_one_query.chunks(WITNESSES_PER_REPORT) {
                 let (query, witnesses) = (some[0].0, some.iter().map(|&(_, it)| it).collect());
-                let report =
-                    Report::sign(key, &cx.sweep.query(query).digest(), cx.relay, witnesses);
-                new.push(Content::Witnesses { query, report });
+                let sign = |it: Query| Report::sign(key, &it.digest(), cx.relay, witnesses);
+                let report = cx.sweep.query(query).map(sign);
+                new.extend(report.map(|report| Content::Witnesses { query, report }));
             }
         }
         self.witnesses.clear();

@@ -177,6 +177,7 @@ impl Relay {
         job.routes.push(route.clone());
         let so_far = job.reported.clone();
         sweep.report(now, relay, trip, &[route], &so_far);
+        sweep.set_timer();
         Some(())
     }
 
@@ -252,11 +253,12 @@ impl Relay {
                 let (witness, agent_key) =
                     (Witness { agent, seal, signature }, self.chart.agent_key(agent)?);
                 for job in jobs.filter(|job| job.wants_witness(query, seat)) {
-                    let checked = witness.check(&signed.query(query).digest(), &agent_key);
+                    let checked = witness.check(&signed.query(query)?.digest(), &agent_key);
                     job.take_witness(now, (query, seat), checked, &mut cx);
                 }
             }
         }
+        self.sweeps[at].set_timer();
         Some(())
     }
 }
@@ -279,10 +281,11 @@ impl Node for Relay {
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         let relay = self.chart.relay;
-        for sweep in &mut self.sweeps {
+        let is_due = |due: Option<Time>| due.is_some_and(|due| due <= now);
+        for sweep in self.sweeps.iter_mut().filter(|it| is_due(it.jobs_at) || is_due(it.send_at)) {
             let mut jobs = std::mem::take(&mut sweep.jobs);
             jobs.retain_mut(|job| {
-                if job.wake_at().is_none_or(|due| due > now) {
+                if !is_due(job.wake_at()) {
                     return true;
                 }
                 let Some(part) = self.stores.part(job.task.part) else { return false };
@@ -292,14 +295,14 @@ impl Node for Relay {
                 true
             });
             sweep.jobs = jobs;
-            if sweep.send_at.is_some_and(|due| due <= now) {
+            sweep.set_timer();
+            if is_due(sweep.send_at) {
                 sweep.send_up(relay, &self.neighbours, out);
             }
         }
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let jobs = self.sweeps.iter().flat_map(|sweep| &sweep.jobs).filter_map(Job::wake_at);
-        jobs.chain(self.sweeps.iter().filter_map(|sweep| sweep.send_at)).min()
+        self.sweeps.iter().flat_map(|sweep| [sweep.jobs_at, sweep.send_at]).flatten().min()
     }
 }

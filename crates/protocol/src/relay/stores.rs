@@ -1,11 +1,6 @@
 //! A relay's links to the agents of the stores that it serves.
 
-use std::{
-    cell::Cell,
-    collections::{BTreeMap, HashMap},
-    net::SocketAddr,
-    time::Duration,
-};
+use std::{cell::Cell, collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Chart, RelayId, SecretKey};
@@ -31,7 +26,9 @@ pub struct Contact {
 #[derive(Default)]
 pub struct Stores {
     parts: BTreeMap<PartId, Part>,
-    places: HashMap<AgentId, (PartId, u8)>,
+    /// In order of ID. A hash table would cost more, since it is nearly always cold in the cache.
+    agents: Vec<AgentId>,
+    places: Vec<(PartId, u8)>,
 }
 
 #[derive(Default)]
@@ -57,7 +54,7 @@ pub struct AgentLink {
 impl Stores {
     /// Keeps what is known of the agents that are still served.
     pub fn update(&mut self, chart: &Chart) {
-        let mut old = std::mem::take(self);
+        let (mut old, mut places) = (std::mem::take(self), BTreeMap::new());
         for served in &chart.stores {
             for &(agent, seat) in &served.agents {
                 let (id, seat) = PartId::of(served.store, seat);
@@ -66,9 +63,10 @@ impl Stores {
                 let part = self.parts.entry(id).or_default();
                 part.links.insert(part.seats.position(seat), link);
                 part.seats.insert(seat);
-                self.places.insert(agent, (id, seat));
+                places.insert(agent, (id, seat));
             }
         }
+        (self.agents, self.places) = places.into_iter().unzip();
     }
 
     pub fn part(&mut self, id: PartId) -> Option<&mut Part> {
@@ -77,7 +75,7 @@ impl Stores {
 
     /// The agent's part and seat, and the link to it.
     pub fn link(&mut self, agent: AgentId) -> Option<((PartId, u8), &mut AgentLink)> {
-        let &(part, seat) = self.places.get(&agent)?;
+        let (part, seat) = self.places[self.agents.binary_search(&agent).ok()?];
         Some(((part, seat), self.part(part)?.link_mut(seat)?))
     }
 

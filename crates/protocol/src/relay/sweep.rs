@@ -21,6 +21,8 @@ pub struct RelayedSweep {
     /// Replies that are waiting to go up, by the parent or querier that they are for.
     replies: BTreeMap<u32, Vec<Reply>>,
     pub send_at: Option<Time>,
+    /// No job is due before this.
+    pub jobs_at: Option<Time>,
 }
 
 /// How much more a child may send, going by the orders that it was given. A child that floods
@@ -35,7 +37,12 @@ struct Quota {
 impl RelayedSweep {
     pub fn new(now: Time, signed: SignedSweep) -> Self {
         let (jobs, seen, quotas, replies) = Default::default();
-        Self { signed, arrived_at: now, jobs, seen, quotas, replies, send_at: None }
+        Self { signed, arrived_at: now, jobs, seen, quotas, replies, send_at: None, jobs_at: None }
+    }
+
+    /// Call it whenever a job has changed.
+    pub fn set_timer(&mut self) {
+        self.jobs_at = self.jobs.iter().filter_map(Job::wake_at).min();
     }
 
     /// Passes each order to the next relay on its route.
@@ -83,11 +90,10 @@ impl RelayedSweep {
         reply.route.windows(2).any(|hop| hop == [chart.relay, child]).then_some(())?;
         if let Content::Witnesses { query, report } = &reply.content {
             quota.reports = quota.reports.checked_sub(1)?;
+            let digest = self.signed.query(*query)?.digest();
             let key =
                 chart.relay_key(report.relay).filter(|_| reply.route.last() == Some(&report.relay));
-            if !key
-                .is_some_and(|key| report.is_signed_by(&key, &self.signed.query(*query).digest()))
-            {
+            if !key.is_some_and(|key| report.is_signed_by(&key, &digest)) {
                 *quota = Quota::default();
                 return None;
             }

@@ -13,4 +13,4 @@ pub use messages::{
     ToCollector, Up, WITNESSES_PER_REPORT, WitnessRequest, Work,
 };
 pub use seats::{PartId, Seats};
-pub use sweep::{SignedSweep, Sweep, SweepId};
+pub use sweep::{BatchHeader, SignedSweep, Sweep, SweepId};

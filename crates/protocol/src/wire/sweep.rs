@@ -9,21 +9,34 @@ const PADDING_BYTES: usize = 32;
 /// Holds the longest question, and leaves a datagram room for the largest order.
 const MAX_QUESTIONS_BYTES: usize = 800;
 
+const BATCH_HEADER_BYTES: usize = 22;
+
 const DOMAIN: &[u8] = b"tallyproof sweep v2";
 
 /// The start of a signed sweep's digest, by which messages name it.
 pub type SweepId = Bytes<8>;
 
-/// One pass over the fleet, for all the questions that were waiting when it began.
+/// The questions that are being put to the fleet at one moment.
+///
+/// A batch of questions that arrives during a pass over the fleet joins it at once. The querier then
+/// signs a new sweep, for the hosts that are still to come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sweep {
-    /// Random, so that nobody can foresee the digest.
-    pub nonce: Bytes<16>,
     pub serial: Serial,
     pub registry_version: u32,
-    pub queries: u8,
-    /// Encrypted for the agents. The signature covers it, so it needs no tag.
+    pub batches: Vec<BatchHeader>,
+    /// Those of all the batches, encrypted for the agents. The signature covers them.
     pub questions: Vec<u8>,
+}
+
+/// Stands for the same queries in every sweep that carries it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchHeader {
+    /// Random, so that nobody can foresee the queries' IDs.
+    pub nonce: Bytes<16>,
+    /// That of the first sweep to carry it.
+    pub number: u32,
+    pub queries: u8,
 }
 
 /// A sweep and the bytes that carry it, which end in a signature that may not have been checked.
@@ -35,31 +48,42 @@ pub struct SignedSweep {
 }
 
 impl Sweep {
-    /// Whether one sweep can carry all of these.
-    pub fn can_carry(expressions: &[&str]) -> bool {
+    /// Whether one sweep can carry all of these, in this many batches.
+    pub fn can_carry(expressions: &[&str], batches: usize) -> bool {
+        let headers = BATCH_HEADER_BYTES * batches.saturating_sub(1);
         expressions.len() <= Verdicts::MAX_QUERIES
-            && encode(expressions).len() <= MAX_QUESTIONS_BYTES
+            && encode(expressions).len() + headers <= MAX_QUESTIONS_BYTES
     }
 
     pub fn new(
-        nonce: Bytes<16>,
         serial: Serial,
         registry_version: u32,
+        batches: Vec<BatchHeader>,
         expressions: &[&str],
         question_secret: &Secret,
     ) -> Self {
-        let mut questions = encode(expressions);
-        questions.resize(questions.len().next_multiple_of(PADDING_BYTES).max(2 * PADDING_BYTES), 0);
-        apply_keystream(&mut questions, question_secret, &nonce);
-        Self { nonce, serial, registry_version, queries: expressions.len() as u8, questions }
+        let mut sweep = Self { serial, registry_version, batches, questions: encode(expressions) };
+        sweep.questions = sweep.apply_keystream(question_secret);
+        sweep
+    }
+
+    pub fn queries(&self) -> usize {
+        self.batches.iter().map(|batch| usize::from(batch.queries)).sum()
     }
 
     pub fn decrypt(&self, question_secret: &Secret) -> Option<Vec<String>> {
-        let mut bytes = self.questions.clone();
-        apply_keystream(&mut bytes, question_secret, &self.nonce);
-        postcard::from_bytes(&bytes)
-            .ok()
-            .filter(|all: &Vec<_>| all.len() == usize::from(self.queries))
+        let expressions = postcard::from_bytes(&self.apply_keystream(question_secret)).ok();
+        expressions.filter(|all: &Vec<_>| all.len() == self.queries())
+    }
+
+    /// Each sweep has a key of its own, so the cipher's nonce can be fixed.
+    fn apply_keystream(&self, secret: &Secret) -> Vec<u8> {
+        let unique =
+            postcard::to_stdvec(&(self.serial, &self.batches)).expect("numbers always encode");
+        let (key, mut bytes): ([u8; 32], _) =
+            (blake3::keyed_hash(&secret.0, &unique).into(), self.questions.clone());
+        ChaCha20::new(&key.into(), &[0; 12].into()).apply_keystream(&mut bytes);
+        bytes
     }
 
     pub fn sign(self, fleet: &SecretKey) -> SignedSweep {
@@ -75,8 +99,7 @@ impl SignedSweep {
         let sweep: Sweep = postcard::from_bytes(bytes).ok()?;
         let signed =
             Self { sweep, digest: Bytes(blake3::hash(bytes).into()), bytes: bytes.to_vec() };
-        (signed.id() == id && usize::from(signed.sweep.queries) <= Verdicts::MAX_QUERIES)
-            .then_some(signed)
+        (signed.id() == id && signed.sweep.queries() <= Verdicts::MAX_QUERIES).then_some(signed)
     }
 
     pub fn is_by(&self, fleet: &PublicKey) -> bool {
@@ -90,20 +113,26 @@ impl SignedSweep {
     }
 
     /// The query that its question at `index` is part of.
-    pub fn query(&self, index: u8) -> Query {
-        let id = Bytes::truncated(blake3::keyed_hash(&self.digest.0, &[index]).as_bytes());
-        Query { id, serial: self.sweep.serial, registry_version: self.sweep.registry_version }
+    pub fn query(&self, index: u8) -> Option<Query> {
+        let Sweep { serial, registry_version, batches, .. } = &self.sweep;
+        let mut places =
+            batches.iter().flat_map(|batch| (0..batch.queries).map(move |at| (batch, at)));
+        places.nth(index.into()).map(|(batch, at)| batch.query(at, *serial, *registry_version))
+    }
+}
+
+impl BatchHeader {
+    /// Its query at `index`. `serial` is that of any sweep by the same run of the same querier.
+    pub fn query(&self, index: u8, serial: Serial, registry_version: u32) -> Query {
+        let id = Bytes::truncated(blake3::hash(&[&self.nonce.0[..], &[index]].concat()).as_bytes());
+        Query { id, serial: Serial { number: self.number, ..serial }, registry_version }
     }
 }
 
 fn encode(expressions: &[&str]) -> Vec<u8> {
-    postcard::to_stdvec(expressions).expect("text always encodes")
-}
-
-/// Each sweep has a key of its own, so the cipher's nonce can be fixed.
-fn apply_keystream(bytes: &mut [u8], secret: &Secret, nonce: &Bytes<16>) {
-    let key: [u8; 32] = blake3::keyed_hash(&secret.0, &nonce.0).into();
-    ChaCha20::new(&key.into(), &[0; 12].into()).apply_keystream(bytes);
+    let mut bytes = postcard::to_stdvec(expressions).expect("text always encodes");
+    bytes.resize(bytes.len().next_multiple_of(PADDING_BYTES).max(2 * PADDING_BYTES), 0);
+    bytes
 }
 
 #[cfg(test)]
@@ -117,13 +146,15 @@ mod tests {
 
     fn sweep(expressions: &[&str]) -> Sweep {
         let serial = Serial { querier: QuerierId(0), boot: Bytes([0; 4]), number: 0 };
-        Sweep::new(Bytes([2; 16]), serial, 1, expressions, &SECRET)
+        let batch =
+            BatchHeader { nonce: Bytes([2; 16]), number: 0, queries: expressions.len() as u8 };
+        Sweep::new(serial, 1, vec![batch], expressions, &SECRET)
     }
 
     #[test]
     fn the_longest_question_fits_and_comes_back_whole() {
         let longest = "x".repeat(MAX_EXPRESSION_BYTES);
-        assert!(Sweep::can_carry(&[&longest]) && !Sweep::can_carry(&[&longest, &longest]));
+        assert!(Sweep::can_carry(&[&longest], 1) && !Sweep::can_carry(&[&longest], 2));
         assert_eq!(sweep(&[&longest]).decrypt(&SECRET), Some(vec![longest]));
     }
 

@@ -104,7 +104,7 @@ pub async fn render(service: &Service) -> String {
         seconds("queueing_seconds", "How late receipts have lately been.", state.queueing);
         seconds("spread_seconds", "The time over which a sweep asks the fleet.", state.spread);
         gauge("sweeps_started", "Sweeps since this querier started.", state.sweeps_started.into());
-        gauge("open_sweeps", "Sweeps in progress here.", state.open_sweeps as u64);
+        gauge("open_batches", "Batches in progress here.", state.open_batches as u64);
         gauge(
             "waiting_questions",
             "Questions waiting for a sweep.",

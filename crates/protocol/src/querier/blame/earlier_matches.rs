@@ -10,7 +10,7 @@ use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{HostCounts, chance_of_at_least};
 
-use crate::querier::sweep::{Presence, Receipts};
+use crate::querier::batch::{Presence, Receipts};
 
 const MAX_QUESTIONS: usize = 1024;
 

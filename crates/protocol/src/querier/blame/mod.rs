@@ -4,4 +4,4 @@ mod earlier_matches;
 mod relays;
 
 pub use earlier_matches::{EarlierMatches, Missing};
-pub use relays::Droppers;
+pub use relays::{Droppers, accusations};

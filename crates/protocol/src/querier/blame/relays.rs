@@ -9,8 +9,13 @@ use std::{
 };
 
 use tallyproof_registry::{Registry, RelayId};
+use tallyproof_sketch::Proof;
 
-use crate::{Time, wire::Route};
+use crate::{
+    Time,
+    querier::{Topology, fleet_state::FleetState},
+    wire::Route,
+};
 
 /// A relay is named once chance would explain its losses less often than this.
 const FALSE_NAMINGS: f64 = 1e-7;
@@ -20,6 +25,9 @@ const LEAST_LOSS: f64 = 0.03;
 
 /// Witnesses share datagrams, so no more than this many losses in one sweep count as independent.
 const LOSSES_PER_SWEEP: i32 = 2;
+
+/// The relays of an unheard store are named if it has this many hosts. Fewer may just be down.
+const HOSTS_TO_NAME_RELAYS: u32 = 3;
 
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
 
@@ -62,7 +70,7 @@ impl Droppers {
         }
     }
 
-    pub fn named(&self, registry: &Registry) -> impl Iterator<Item = RelayId> {
+    fn named(&self, registry: &Registry) -> impl Iterator<Item = RelayId> {
         let is_named = |&(relay, suspicion): &(&RelayId, &Suspicion)| {
             let parents = registry.relays.get(relay.index()).map_or(0, |it| it.parents.len());
             suspicion.chance < FALSE_NAMINGS && suspicion.parents.len() >= parents.min(2)
@@ -73,4 +81,29 @@ impl Droppers {
     pub fn forget(&mut self, relay: RelayId) {
         self.0.remove(&relay);
     }
+}
+
+/// One proof for each relay that is in quarantine or in `fresh`, and the names of the others that
+/// are suspected: those that drop witnesses, and those that serve an unheard store.
+pub fn accusations(
+    topology: &Topology,
+    fleet: &FleetState,
+    droppers: &Droppers,
+    fresh: &[Proof],
+) -> (Vec<Proof>, Vec<String>) {
+    let registry = &topology.registry;
+    let serving = |relay: &RelayId| registry.relays.get(relay.index()).filter(|it| !it.removed);
+    let proofs = fleet.quarantined.values().chain(fresh).map(|proof| (proof.relay(), proof));
+    let proofs: BTreeMap<_, _> = proofs.filter(|(relay, _)| serving(relay).is_some()).collect();
+
+    let mut suspected: BTreeSet<_> = droppers.named(registry).collect();
+    // If no store was heard, the trouble is more likely this querier's own.
+    if fleet.unheard_stores.len() < topology.stores().count() {
+        let dark = fleet.unheard_stores.iter().filter(|(_, hosts)| *hosts >= HOSTS_TO_NAME_RELAYS);
+        let dark = dark.filter_map(|(store, _)| registry.stores.get(store.index()));
+        suspected.extend(dark.flat_map(|store| &store.relays));
+    }
+    let unproven = suspected.iter().filter(|relay| !proofs.contains_key(relay));
+    let names = unproven.filter_map(serving).map(|relay| relay.name.clone()).collect();
+    (proofs.into_values().cloned().collect(), names)
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{OpenSweep, Presence};
+use super::{Batch, Presence};
 use crate::{Time, rtt::RttEstimator, tuning::TUNING};
 
 /// This share of the expected hosts is too little to keep the first trip open for.
@@ -51,7 +51,7 @@ impl Trip {
     }
 }
 
-impl OpenSweep {
+impl Batch {
     pub(super) fn outstanding(&self) -> Outstanding {
         let queries = self.queries.iter().filter(|query| !query.is_answered);
         let witnesses =
@@ -115,7 +115,7 @@ impl OpenSweep {
         let wants_receipts = self.missing > 0
             && match trip.number {
                 0 => true,
-                1 => self.missing > self.tolerated() || self.has_dark_part(),
+                1 => self.missing > self.receipts.topology.tolerated() || self.has_dark_part(),
                 _ => recovered * 8 > self.missing,
             };
         let is_needed = trip.number == 0 || wants_witnesses || wants_receipts;
@@ -130,14 +130,8 @@ impl OpenSweep {
         Some((at - self.started_at).saturating_sub(rtt.min() + self.spread.mul_f64(0.9)))
     }
 
-    /// How many hosts may be unheard before an answer is suspect, roughly.
-    pub(super) fn tolerated(&self) -> usize {
-        let topology = &self.receipts.topology;
-        (topology.hosts.len() as f64 * topology.registry.settings.tolerated_offline) as usize
-    }
-
     pub(super) fn is_too_silent(&self) -> bool {
-        self.receipts.counts().unheard as usize > self.tolerated()
+        self.receipts.counts().unheard as usize > self.receipts.topology.tolerated()
     }
 
     /// Whether a part that was heard in the last sweep has not been heard at all. It may be slow.

@@ -1,10 +1,11 @@
-//! The account of one sweep: who was heard, and what each said.
+//! The account of one batch: who was heard, and what each said.
 
 use std::{ops::Range, sync::Arc};
 
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{HostCounts, Verdicts};
 
+use super::Carrier;
 use crate::{
     querier::{Topology, topology::Place},
     wire::{Aggregate, Seats, SignedSweep},
@@ -15,7 +16,7 @@ pub struct Receipts {
     pub topology: Arc<Topology>,
     /// These two are by part.
     heard: Vec<Seats>,
-    /// The hosts that had given notice when the sweep began.
+    /// The hosts that had given notice when the batch began.
     pub noticed: Vec<Seats>,
     /// In the order of [`Topology::hosts`].
     verdicts: Vec<Verdicts>,
@@ -52,7 +53,7 @@ impl Receipts {
     /// host's first receipt stands.
     pub fn insert(
         &mut self,
-        sweep: &SignedSweep,
+        Carrier { sweep, queries }: &Carrier,
         part: usize,
         aggregate: &Aggregate,
         mut each: impl FnMut(AgentId, Verdicts),
@@ -62,7 +63,8 @@ impl Receipts {
         {
             let at = self.index(part, seat);
             let (agent, key) = &self.topology.hosts[at];
-            self.verdicts[at] = key.decrypt(&sweep.digest, *agent, sweep.sweep.queries, ciphertext);
+            let all = key.decrypt(&sweep.digest, *agent, queries.end, ciphertext);
+            self.verdicts[at] = all.slice(queries.start, queries.len());
             each(*agent, self.verdicts[at]);
         }
         self.heard[part] |= aggregate.seats();

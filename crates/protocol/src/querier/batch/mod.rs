@@ -1,4 +1,4 @@
-//! A sweep that a querier has in progress.
+//! A batch: queries that started together, and make their trips together.
 
 mod orders;
 mod plan;
@@ -8,22 +8,28 @@ mod repeats;
 mod reports;
 mod trip;
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
-use rand::CryptoRng;
-use tallyproof_registry::{AgentId, RelayId, SecretKey};
+use rand::{CryptoRng, RngExt};
+use tallyproof_registry::{AgentId, Bytes, RelayId, SecretKey};
+use tallyproof_sketch::Serial;
 
-use self::{orders::Orders, plan::PartState, reports::Reports, trip::Trip};
 pub use self::{
+    orders::Orders,
+    plan::PartState,
     query::OpenQuery,
     receipts::{Presence, Receipts},
     repeats::TripLoss,
 };
-use super::{Request, Topology, fleet_state::FleetState};
+use self::{
+    reports::Reports,
+    trip::{Outstanding, Trip},
+};
+use super::{Topology, fleet_state::FleetState, queue::Request};
 use crate::{
     Outbox, Time,
     rtt::RttEstimator,
-    wire::{Aggregate, Content, Mac, PartId, Reply, Route, SignedSweep},
+    wire::{Aggregate, BatchHeader, Content, Mac, PartId, Reply, Route, SignedSweep, SweepId, Up},
 };
 
 /// Replies that come after the answer still show which hosts and relays are up.
@@ -35,8 +41,10 @@ const RESCUES_TO_SWITCH: usize = 4;
 /// Bounds what a top relay that floods can make the querier keep.
 const MAX_SEEN: usize = 1 << 18;
 
-pub struct OpenSweep {
-    pub signed: SignedSweep,
+pub struct Batch {
+    pub header: BatchHeader,
+    /// The sweeps that have carried its questions, each to some of the parts.
+    carriers: Vec<Carrier>,
     pub started_at: Time,
     pub unix_ms: u64,
     pub queries: Vec<OpenQuery>,
@@ -48,7 +56,8 @@ pub struct OpenSweep {
     state: State,
     orders: Orders,
     parts: Vec<PartState>,
-    /// The time over which the first trip's orders leave.
+    /// How many parts have yet to be asked, and how long it took to ask them all.
+    pub unasked: usize,
     spread: Duration,
     /// How many hosts it expects to hear, how many of those it has not, and how many it has in all.
     expected: usize,
@@ -64,6 +73,12 @@ pub struct OpenSweep {
     wake_at: Time,
 }
 
+/// A sweep, and where in it a batch's queries are.
+pub struct Carrier {
+    sweep: Arc<SignedSweep>,
+    queries: Range<usize>,
+}
+
 #[derive(Clone, Copy)]
 enum State {
     /// `is_timed` says whether it has given its sample of the round trip.
@@ -76,7 +91,7 @@ enum State {
     },
 }
 
-/// What a sweep has just done.
+/// What a batch has just done.
 pub enum Outcome {
     /// Every query can be answered. The rest is what it has measured.
     Finished { complete: bool, lateness: Option<Duration>, trip_loss: Option<f64> },
@@ -84,29 +99,36 @@ pub enum Outcome {
     Closed,
 }
 
-impl OpenSweep {
+impl Batch {
+    /// `serial` is that of the first sweep that will carry it.
     pub fn new(
         now: Time,
-        (signed, requests): (SignedSweep, Vec<Request>),
+        (serial, requests): (Serial, Vec<Request>),
         topology: Arc<Topology>,
         fleet: &FleetState,
         spread: Duration,
         rng: &mut impl CryptoRng,
     ) -> Self {
+        let (nonce, queries) = (Bytes(rng.random()), requests.len() as u8);
+        let header = BatchHeader { nonce, number: serial.number, queries };
         let unix_ms = requests.first().map_or(0, |first| first.unix_ms_at(now));
-        let open = |(at, request)| OpenQuery::new(request, at, signed.query(at as u8), rng);
-        let mut sweep = Self {
+        let query = |at: usize| header.query(at as u8, serial, topology.registry.version);
+        let open = |(at, request)| OpenQuery::new(request, at, query(at), rng);
+        let at_start = Outstanding { receipts: topology.hosts.len(), witnesses: 0 };
+        Self {
+            header,
+            carriers: Vec::new(),
             started_at: now,
             unix_ms,
             queries: requests.into_iter().enumerate().map(open).collect(),
-            signed,
-            orders: Orders::new(now, spread.as_secs_f64() / topology.hosts.len().max(1) as f64),
-            receipts: Arc::new(Receipts::new(topology, &fleet.switched_off)),
             reports: Reports::default(),
             seen: HashSet::new(),
-            state: State::Lingering { until: now },
-            parts: Vec::new(),
-            spread,
+            state: State::Collecting { trip: Trip::new(now, 0, at_start, 0), is_timed: true },
+            orders: Orders::new(now, spread, &topology),
+            parts: vec![PartState::default(); topology.parts.len()],
+            unasked: topology.parts.len(),
+            spread: Duration::ZERO,
+            receipts: Arc::new(Receipts::new(topology, &fleet.switched_off)),
             expected: 0,
             missing: 0,
             heard: 0,
@@ -115,35 +137,56 @@ impl OpenSweep {
             repeat_until: now,
             repeats: 0,
             wake_at: now,
-        };
-        sweep.plan_first_trip(fleet, rng);
-        sweep.state =
-            State::Collecting { trip: Trip::new(now, 0, sweep.outstanding(), 0), is_timed: true };
-        sweep
+        }
     }
 
     pub fn is_collecting(&self) -> bool {
         matches!(self.state, State::Collecting { .. })
     }
 
-    pub fn has_seen(&self, datagram: &Mac) -> bool {
-        self.seen.contains(datagram)
+    /// From now on, this sweep carries it. Its queries start at `first`.
+    pub fn board(&mut self, sweep: Arc<SignedSweep>, first: usize) {
+        self.carriers.push(Carrier { sweep, queries: first..first + self.queries.len() });
+    }
+
+    /// Notes that its present sweep has been sent to a part.
+    pub fn asked(&mut self, now: Time, part: usize, state: PartState) {
+        self.expected += state.expected.len();
+        self.missing += state.expected.len();
+        self.parts[part] = PartState { carrier: Some(self.carriers.len() - 1), ..state };
+        self.unasked -= 1;
+        if self.unasked == 0 {
+            (self.spread, self.wake_at) = (now - self.started_at, now);
+            self.orders.begin_trip(now);
+        }
+    }
+
+    /// Whether a datagram about this sweep may be news to it.
+    pub fn wants(&self, sweep: SweepId, datagram: &Mac) -> bool {
+        self.carrier(sweep).is_some() && !self.seen.contains(datagram)
     }
 
     /// Takes the replies in a datagram that `top` is known to have sent.
-    pub fn take(&mut self, now: Time, top: RelayId, datagram: Mac, replies: Vec<Reply>) {
+    pub fn take(&mut self, now: Time, top: RelayId, datagram: Mac, up: &Up<'_>) {
+        let Some(carrier) = self.carrier(up.sweep) else { return };
         self.seen.extend((self.seen.len() < MAX_SEEN).then_some(datagram));
-        self.orders.informed.insert(top);
+        self.orders.informed.insert((up.sweep, top));
+        let own = self.carriers[carrier].queries.clone();
         for Reply { route, content, .. } in
-            replies.into_iter().filter(|it| it.route.first() == Some(&top))
+            up.replies.iter().filter(|it| it.route.first() == Some(&top))
         {
             match content {
                 Content::Receipts { part, receipts } => {
-                    _ = self.take_receipts(now, route, part, &receipts)
+                    self.take_receipts(now, (carrier, route), *part, receipts);
                 }
-                Content::Witnesses { query, report } => {
-                    self.reports.push(query.into(), route, report)
+                Content::Witnesses { query, report } if own.contains(&usize::from(*query)) => {
+                    self.reports.push(
+                        usize::from(*query) - own.start,
+                        route.clone(),
+                        report.clone(),
+                    );
                 }
+                Content::Witnesses { .. } => {}
             }
         }
         if self.is_collecting() || self.reports.has_unchecked() {
@@ -151,37 +194,37 @@ impl OpenSweep {
         }
     }
 
+    fn carrier(&self, sweep: SweepId) -> Option<usize> {
+        self.carriers.iter().position(|carrier| carrier.sweep.id() == sweep)
+    }
+
     /// An aggregate that is not authentic counts as absent. It proves nothing, since an agent can
     /// spoil one as well as a relay can.
     fn take_receipts(
         &mut self,
         now: Time,
-        route: Route,
+        (carrier, route): (usize, &Route),
         id: PartId,
         aggregate: &Aggregate,
     ) -> Option<()> {
         let part = self.receipts.topology.part_index(id)?;
         let (state, new) =
             (&mut self.parts[part], aggregate.seats() - self.receipts.seats(part, Presence::Heard));
-        let is_first_route = state.route.as_ref() == Some(&route);
+        let is_first_route = state.route.as_ref() == Some(route);
         let is_allowed = aggregate.seats().len() == 1 || (is_first_route && !state.is_spoiled);
-        (is_allowed && !new.is_empty()).then_some(())?;
-        if !self.receipts.is_authentic(&self.signed, part, aggregate) {
+        (is_allowed && state.carrier == Some(carrier) && !new.is_empty()).then_some(())?;
+        let carrier = &self.carriers[carrier];
+        if !self.receipts.is_authentic(&carrier.sweep, part, aggregate) {
             state.is_spoiled |= is_first_route;
             return None;
         }
-        Arc::make_mut(&mut self.receipts).insert(
-            &self.signed,
-            part,
-            aggregate,
-            |agent, verdicts| {
-                if !verdicts.is_all_no_match() {
-                    self.queries
-                        .iter_mut()
-                        .for_each(|it| it.take_verdict(agent, verdicts.get(it.index)));
-                }
-            },
-        );
+        Arc::make_mut(&mut self.receipts).insert(carrier, part, aggregate, |agent, verdicts| {
+            if !verdicts.is_all_no_match() {
+                self.queries
+                    .iter_mut()
+                    .for_each(|it| it.take_verdict(agent, verdicts.get(it.index)));
+            }
+        });
 
         let expected = (new & state.expected).len();
         (self.heard, self.missing) = (self.heard + new.len(), self.missing - expected);
@@ -189,7 +232,7 @@ impl OpenSweep {
             self.arrivals.push((now, self.arrivals.last().map_or(0, |&(_, all)| all) + new.len()));
         } else if expected > 0 {
             state.rescued += expected;
-            state.rescuer.get_or_insert(route);
+            state.rescuer.get_or_insert_with(|| route.clone());
         }
         Some(())
     }
@@ -222,7 +265,12 @@ impl OpenSweep {
                 return Some(self.finish(now, false, rtt));
             };
 
-            self.orders.send(now, &self.signed, &self.receipts.topology, out);
+            if self.unasked > 0 {
+                self.wake_at = deadline;
+                return None;
+            }
+
+            self.orders.send(now, &self.receipts.topology, out);
             let left = self.outstanding();
             trip.note_progress(now, left, self.expected);
             if !is_timed && left.witnesses * 2 < trip.at_start.witnesses {
@@ -240,7 +288,7 @@ impl OpenSweep {
             }
 
             tracing::debug!(
-                sweep = self.signed.sweep.serial.number,
+                batch = self.header.number,
                 queries = self.queries.len(),
                 trip = trip.number,
                 sent_ms = (self.orders.sent_at - self.started_at).as_millis() as u64,
@@ -303,6 +351,7 @@ impl OpenSweep {
 
     fn finish(&mut self, now: Time, complete: bool, rtt: &RttEstimator) -> Outcome {
         self.orders.clear();
+        self.unasked = 0;
         self.wake_at = now + LINGER;
         self.state = State::Lingering { until: self.wake_at };
         Outcome::Finished { complete, lateness: self.lateness(rtt), trip_loss: self.trip_loss() }

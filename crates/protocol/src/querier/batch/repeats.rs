@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use super::{OpenSweep, Presence};
+use super::{Batch, Presence};
 use crate::{Time, tuning::TUNING};
 
 /// Silence is believed once chance would explain it less often than this.
@@ -47,7 +47,7 @@ impl TripLoss {
     }
 }
 
-impl OpenSweep {
+impl Batch {
     /// Whether the answers are at stake, and little enough is missing to ask for it again and again.
     pub(super) fn wants_repeat(&self, now: Time) -> bool {
         let queries = || self.queries.iter().filter(|query| !query.is_answered);

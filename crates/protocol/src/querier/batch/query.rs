@@ -1,4 +1,4 @@
-//! One query of a sweep: its sample, and the witnesses that have come for it.
+//! One query of a batch: its sample, and the witnesses that have come for it.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -7,11 +7,11 @@ use tallyproof_registry::{AgentId, Bytes, SecretKey};
 use tallyproof_sketch::{Checked, Digest, Opening, Query, Rank, Sketch, Verdict, Witness};
 
 use super::Receipts;
-use crate::{querier::Request, tuning::TUNING};
+use crate::{querier::queue::Request, tuning::TUNING};
 
 pub struct OpenQuery {
     pub request: Request,
-    /// Its position in the sweep.
+    /// Its position in the batch.
     pub index: usize,
     pub query: Query,
     pub digest: Digest,

@@ -1,0 +1,84 @@
+//! The questions that are waiting to start.
+
+use std::time::Duration;
+
+use tallyproof_sketch::Verdicts;
+
+use crate::{Time, wire::Sweep};
+
+/// Stands for a question until it is answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+pub struct Request {
+    /// `None` for the sweep of an idle fleet.
+    pub ticket: Option<Ticket>,
+    pub expression: String,
+    pub asked_at: Time,
+    pub unix_ms: u64,
+    pub deadline: Time,
+}
+
+impl Request {
+    pub fn unix_ms_at(&self, now: Time) -> u64 {
+        self.unix_ms + (now - self.asked_at).as_millis() as u64
+    }
+
+    /// One that was given less than twice the time that is `needed` may wait for half of its own.
+    fn last_start(&self, needed: Duration) -> Time {
+        let budget = self.deadline - self.asked_at;
+        self.asked_at + budget.saturating_sub(needed).max(budget / 2)
+    }
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub struct Queue(Vec<Request>);
+
+impl Queue {
+    pub fn push(&mut self, request: Request) {
+        self.0.push(request);
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// How many fit a sweep that has `asked` in it already, and would then have this many batches.
+    pub fn fitting(&self, asked: Vec<&str>, batches: usize) -> usize {
+        fitting(&self.0, asked, batches)
+    }
+
+    pub fn take(&mut self, count: usize) -> Vec<Request> {
+        self.0.drain(..count).collect()
+    }
+
+    /// About how many more questions this many sweeps could carry. Long ones fill a sweep sooner.
+    pub fn room(&self, mut sweeps: usize) -> usize {
+        let mut rest = &self.0[..];
+        while let size = fitting(rest, Vec::new(), 1)
+            && size < rest.len()
+            && sweeps > 0
+        {
+            (rest, sweeps) = (&rest[size..], sweeps - 1);
+        }
+        (sweeps * Verdicts::MAX_QUERIES).saturating_sub(rest.len())
+    }
+
+    /// When a question will next have too little time left.
+    pub fn next_late(&self, needed: Duration) -> Option<Time> {
+        self.0.iter().map(|request| request.last_start(needed)).min()
+    }
+
+    pub fn take_late(&mut self, now: Time, needed: Duration) -> impl Iterator<Item = Ticket> {
+        self.0.extract_if(.., move |it| it.last_start(needed) <= now).filter_map(|it| it.ticket)
+    }
+}
+
+fn fitting<'a>(requests: &'a [Request], mut asked: Vec<&'a str>, batches: usize) -> usize {
+    let fits = |request: &&'a Request| {
+        asked.push(&request.expression);
+        Sweep::can_carry(&asked, batches)
+    };
+    requests.iter().take_while(fits).count()
+}
