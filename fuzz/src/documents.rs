@@ -5,12 +5,13 @@ use std::sync::LazyLock;
 
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
-use tallyproof::enrolment::{AgentApplication, Badge, CheckIn, Member, RelayApplication};
+use tallyproof::agent::Identity;
+use tallyproof::enrolment::{
+    AgentApplication, Badge, Certificate, CheckIn, Member, RelayApplication,
+};
 use tallyproof_protocol::Event;
 use tallyproof_question::{Host, Question};
-use tallyproof_registry::{
-    AgentId, Atlas, Chart, ChartDelta, Charts, Edit, Registry, RelayId, StoreId,
-};
+use tallyproof_registry::{AgentId, Atlas, Chart, ChartDelta, Charts, Edit, Registry, RelayId};
 use tallyproof_sketch::{Evidence, Rejection};
 
 use crate::{
@@ -135,10 +136,13 @@ pub const ENROLMENT: Target = Target {
         if let Ok(Ok(badge)) = str::from_utf8(input).map(str::parse::<Badge>) {
             badge.is_signed_by(key(AGENTS.start).public(), key(0).public());
         }
+        if let Ok(Ok(certificate)) = str::from_utf8(input).map(str::parse::<Certificate>) {
+            certificate.covers(input, &key(0).public());
+        }
         let _ = serde_json::from_slice(input).map(|it: AgentApplication| it.is_genuine());
         let _ = serde_json::from_slice(input).map(|it: RelayApplication| it.is_genuine());
-        if let Ok(CheckIn { card, .. }) = serde_json::from_slice(input) {
-            run_after(|fleet| fleet.agents[0].update(card));
+        if let Ok(CheckIn { identity, .. }) = serde_json::from_slice(input) {
+            run_after(|fleet| fleet.agents[0].update(identity.credentials.card));
         }
     },
     seeds: || {
@@ -146,7 +150,10 @@ pub const ENROLMENT: Target = Target {
         let documents = [
             json!(AgentApplication::new(own, "h0".into(), "s0".into(), "west".into())),
             json!(RelayApplication::new(own, "r0".into(), address(1))),
-            json!(CheckIn { card: fleet::REGISTRY.card(StoreId(0)), again_in_s: 600 }),
+            json!(CheckIn {
+                identity: Identity::of(AgentId(0), &fleet::REGISTRY, key(0)),
+                again_in_s: 600
+            }),
         ];
         let badge = Badge::new(Member::Agent(AgentId(0)), own, key(0).public()).token();
         documents.map(|it| it.to_string()).into_iter().chain([badge]).map(Into::into).collect()

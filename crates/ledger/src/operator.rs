@@ -88,7 +88,8 @@ impl Operator {
         self.change(Change::new().put(ADDRESSES, &id.to_string(), address.to_string())).await
     }
 
-    async fn change(&self, change: Change) -> Result<(), Unavailable> {
+    /// It does not say whether the change's expectations held.
+    pub async fn change(&self, change: Change) -> Result<(), Unavailable> {
         let request = Request::Lead { task: Task::Write(Command::change(change)?), pass_on: true };
         let mut failure = Unavailable::new("no querier is ready");
         // More than once, because an election may be under way.

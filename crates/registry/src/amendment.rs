@@ -1,23 +1,40 @@
 //! How one version of the registry becomes the next.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AgentEntry, AgentId, PublicKey, QuerierEntry, QuerierId, Registry, RelayEntry, RelayId,
-    StoreEntry, StoreId,
+    Settings, StoreEntry, StoreId,
 };
 
 /// Something that an operator or a new node asks for. Whoever takes it checks names and keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Edit {
-    AddAgent { host: String, store: String, region: String, key: PublicKey },
+    AddAgent {
+        host: String,
+        store: String,
+        region: String,
+        key: PublicKey,
+    },
     RemoveAgent(AgentId),
-    AddRelay { name: String, key: PublicKey, address: SocketAddr },
+    AddRelay {
+        name: String,
+        key: PublicKey,
+        address: SocketAddr,
+    },
     RemoveRelay(RelayId),
     MoveQuerier(QuerierId, SocketAddr),
+    /// Gives a store these relays, which must be among [`Registry::lowest_relays`].
+    MoveStore(StoreId, Vec<RelayId>),
+    UseLan(StoreId, bool),
+    /// Check them with [`Settings::check`] first.
+    Configure(Settings),
+    /// Makes a new version and changes nothing else.
+    Renew,
 }
 
 /// The entries that differ from the version before. It records the outcome of edits and not the
@@ -25,17 +42,40 @@ pub enum Edit {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Amendment {
     pub version: u32,
+    /// The version that it applies to. In round 1 that was always one less.
+    after: Option<u32>,
     queriers: Vec<(usize, QuerierEntry)>,
     relays: Vec<(usize, RelayEntry)>,
     stores: Vec<(usize, StoreEntry)>,
     agents: Vec<(usize, AgentEntry)>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    settings: Option<Settings>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    without_lan: Option<BTreeSet<StoreId>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    shunned: Option<BTreeSet<(StoreId, RelayId)>>,
+}
+
+impl Amendment {
+    pub fn applies_to(&self, registry: &Registry) -> bool {
+        self.after.or(self.version.checked_sub(1)) == Some(registry.version)
+    }
 }
 
 impl Registry {
     /// What `edits` would change, all in one new version.
     pub fn amendment<'a>(&self, edits: impl IntoIterator<Item = &'a Edit>) -> Amendment {
+        self.amendment_from(0, edits)
+    }
+
+    /// The same, with a version of at least `least`.
+    pub fn amendment_from<'a>(
+        &self,
+        least: u32,
+        edits: impl IntoIterator<Item = &'a Edit>,
+    ) -> Amendment {
         let mut next = self.clone();
-        next.version += 1;
+        next.version = least.max(self.version + 1);
         edits.into_iter().for_each(|edit| next.edit(edit));
         // Hosts come and go all day, and no path should move for that.
         if next.relays != self.relays || next.stores.len() != self.stores.len() {
@@ -43,30 +83,34 @@ impl Registry {
         }
         Amendment {
             version: next.version,
+            after: Some(self.version),
             queriers: changed(&self.queriers, next.queriers),
             relays: changed(&self.relays, next.relays),
             stores: changed(&self.stores, next.stores),
             agents: changed(&self.agents, next.agents),
+            settings: Some(next.settings).filter(|new| *new != self.settings),
+            without_lan: Some(next.without_lan).filter(|new| *new != self.without_lan),
+            shunned: Some(next.shunned).filter(|new| *new != self.shunned),
         }
     }
 
     /// Panics unless the amendment was made from this version.
     pub fn amend(&mut self, amendment: Amendment) {
-        assert_eq!(amendment.version, self.version + 1, "amendments apply in order");
+        assert!(amendment.applies_to(self), "amendments apply in order");
         self.version = amendment.version;
         overwrite(&mut self.queriers, amendment.queriers);
         overwrite(&mut self.relays, amendment.relays);
         overwrite(&mut self.stores, amendment.stores);
         overwrite(&mut self.agents, amendment.agents);
+        self.settings = amendment.settings.unwrap_or(self.settings);
+        amendment.without_lan.into_iter().for_each(|stores| self.without_lan = stores);
+        amendment.shunned.into_iter().for_each(|paths| self.shunned = paths);
     }
 
     fn edit(&mut self, edit: &Edit) {
         match edit.clone() {
             Edit::AddAgent { host, store, region, key } => {
-                let store = match self.stores.iter().position(|entry| entry.name == store) {
-                    Some(known) => StoreId(known as u32),
-                    None => self.add_store(store),
-                };
+                let store = self.store_named(&store).unwrap_or_else(|| self.add_store(store));
                 self.add_agent(host, region, store, key);
             }
             Edit::RemoveAgent(agent) => {
@@ -77,6 +121,15 @@ impl Registry {
             }
             Edit::RemoveRelay(relay) => self.relays[relay.index()].removed = true,
             Edit::MoveQuerier(querier, address) => self.queriers[querier.index()].address = address,
+            Edit::MoveStore(store, relays) => {
+                let old = std::mem::replace(&mut self.stores[store.index()].relays, relays.clone());
+                self.shunned.extend(old.into_iter().map(|relay| (store, relay)));
+                self.shunned.retain(|(from, relay)| *from != store || !relays.contains(relay));
+            }
+            Edit::UseLan(store, true) => _ = self.without_lan.remove(&store),
+            Edit::UseLan(store, false) => _ = self.without_lan.insert(store),
+            Edit::Configure(settings) => self.settings = settings,
+            Edit::Renew => {}
         }
     }
 }

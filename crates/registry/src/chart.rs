@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AgentId, PublicKey, Registry, RelayId, StoreId};
 
+/// Starts a chart's file. Those of round 1 have no header.
+const HEADER: &[u8] = b"tallyproof chart 2\n";
+
 /// The part of the registry that one relay needs. It holds no secret and no host name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chart {
@@ -38,6 +41,9 @@ pub struct ServedStore {
     pub relays: Vec<RelayId>,
     /// Its agents and their seats, in order of both. Agents that have left leave gaps in the seats.
     pub agents: Vec<(AgentId, u32)>,
+    /// Whether its agents may talk to each other. A relay learns of a change within seconds, and an
+    /// agent only at its next check-in.
+    pub lan: bool,
 }
 
 impl Chart {
@@ -49,17 +55,65 @@ impl Chart {
         look_up(&self.relays_below, relay)
     }
 
-    pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a chart always encodes")
+    /// Whether some ID or seat means one thing here and another in `other`, as it can only after
+    /// a restore. Nothing that a relay has worked out from one of them holds under the other.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        fn differ<K: Ord + Copy, V: PartialEq + Copy>(these: &[(K, V)], those: &[(K, V)]) -> bool {
+            these.iter().any(|&(id, this)| look_up(those, id).is_some_and(|that| this != that))
+        }
+        let ((seats, holders), (other_seats, other_holders)) = (self.seating(), other.seating());
+        self.relay != other.relay
+            || differ(&self.relays_below, &other.relays_below)
+            || differ(&self.agents_below, &other.agents_below)
+            || differ(&seats, &other_seats)
+            || differ(&holders, &other_holders)
     }
 
+    /// Each served agent's seat, and each seat's agent.
+    fn seating(&self) -> (Sorted<AgentId, Seat>, Sorted<Seat, AgentId>) {
+        let (mut seats, mut holders) = (Vec::new(), Vec::new());
+        for ServedStore { store, agents, .. } in &self.stores {
+            seats.extend(agents.iter().map(|&(agent, seat)| (agent, (*store, seat))));
+            holders.extend(agents.iter().map(|&(agent, seat)| ((*store, seat), agent)));
+        }
+        seats.sort_unstable();
+        holders.sort_unstable();
+        (seats, holders)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_extend(self, HEADER.to_vec()).expect("a chart always encodes")
+    }
+
+    /// A chart from round 1 has no seats. It is read as an empty one of version 0, which says who
+    /// the relay is, so that it can fetch a whole one.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, postcard::Error> {
-        postcard::from_bytes(bytes)
+        if let Some(chart) = bytes.strip_prefix(HEADER) {
+            return postcard::from_bytes(chart);
+        }
+        let (_, relay, fleet_key, paths, queriers): (u32, _, _, _, _) =
+            postcard::from_bytes(bytes)?;
+        let (version, parents, children, stores, relays_below, agents_below) = Default::default();
+        Ok(Self {
+            version,
+            relay,
+            fleet_key,
+            paths,
+            queriers,
+            parents,
+            children,
+            stores,
+            relays_below,
+            agents_below,
+        })
     }
 }
 
-fn look_up<Id: Ord + Copy>(keys: &[(Id, PublicKey)], id: Id) -> Option<PublicKey> {
-    keys.binary_search_by_key(&id, |&(id, _)| id).ok().map(|at| keys[at].1)
+type Seat = (StoreId, u32);
+type Sorted<K, V> = Vec<(K, V)>;
+
+fn look_up<K: Ord + Copy, V: Copy>(sorted: &[(K, V)], id: K) -> Option<V> {
+    sorted.binary_search_by_key(&id, |&(id, _)| id).ok().map(|at| sorted[at].1)
 }
 
 /// Draws the chart of any relay in one registry.
@@ -120,6 +174,7 @@ impl Atlas {
             store,
             relays: registry.stores[store.index()].relays.clone(),
             agents: self.agents[store.index()].iter().map(seated).collect(),
+            lan: registry.uses_lan(store),
         };
         let below = self.relays_below(relay);
         Chart {
@@ -141,7 +196,7 @@ impl Atlas {
     }
 
     /// In order of ID.
-    pub(crate) fn agents_in(&self, store: StoreId) -> &[AgentId] {
+    pub fn agents_in(&self, store: StoreId) -> &[AgentId] {
         &self.agents[store.index()]
     }
 

@@ -145,6 +145,27 @@ mod tests {
     }
 
     #[test]
+    fn charts_contradict_each_other_only_if_a_restore_came_between_them() {
+        let history = history();
+        let (backup, _) = &history[20];
+        let relay = backup.stores[0].relays[0];
+        let charts: Vec<_> = history[20..].iter().map(|(r, atlas)| atlas.chart(r, relay)).collect();
+        assert!(charts.iter().all(|chart| !chart.contradicts(&charts[0])));
+
+        let after_enrolling = |seed| {
+            let (store, key) = (backup.stores[0].name.clone(), SecretKey::from_seed(seed).public());
+            let edit = Edit::AddAgent { host: "new".into(), store, region: "west".into(), key };
+            let mut registry = backup.clone();
+            registry.amend(registry.amendment(&[edit]));
+            let secret = registry.agent_secret(&fleet(), AgentId(backup.agents.len() as u32));
+            (Atlas::new(&registry).chart(&registry, relay), secret)
+        };
+        let (lost, new) = (after_enrolling([2; 32]), after_enrolling([3; 32]));
+        assert!(new.0.contradicts(&lost.0));
+        assert_ne!(new.1, lost.1);
+    }
+
+    #[test]
     fn the_newest_registry_still_knows_who_counted_in_every_version() {
         let history = history();
         let (newest, _) = history.last().unwrap();

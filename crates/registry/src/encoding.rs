@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Registry, Settings, StoreId};
+use crate::{Registry, RelayId, Settings, StoreId};
 
 /// Postcard numbers the variants by position, so add new ones at the end.
 #[derive(Serialize, Deserialize)]
@@ -13,12 +13,22 @@ enum Extension {
     ToleratedAbsent(f64),
     NoLans,
     NoLanIn(StoreId),
+    Shunned((StoreId, RelayId)),
 }
 
 pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
     // No `..` here, so that a new field cannot be left unsigned by mistake.
-    let Registry { version, fleet_key, settings, queriers, relays, stores, agents, without_lan } =
-        registry;
+    let Registry {
+        version,
+        fleet_key,
+        settings,
+        queriers,
+        relays,
+        stores,
+        agents,
+        without_lan,
+        shunned,
+    } = registry;
     let Settings { paths, max_children, tolerated_offline, keepalive_s, tolerated_absent, lan } =
         *settings;
 
@@ -30,6 +40,7 @@ pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
         extensions.push(Extension::NoLans);
     }
     extensions.extend(without_lan.iter().copied().map(Extension::NoLanIn));
+    extensions.extend(shunned.iter().copied().map(Extension::Shunned));
 
     let settings = (paths, max_children, tolerated_offline, keepalive_s);
     let bytes =
@@ -53,6 +64,7 @@ pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Registry> {
             Extension::ToleratedAbsent(share) => registry.settings.tolerated_absent = share,
             Extension::NoLans => registry.settings.lan = false,
             Extension::NoLanIn(store) => _ = registry.without_lan.insert(store),
+            Extension::Shunned(path) => _ = registry.shunned.insert(path),
         }
     }
     Ok(registry)

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, hash::Hasher};
 
 use siphasher::sip::SipHasher13;
 
-use crate::{MAX_PATHS, Registry, RelayId};
+use crate::{MAX_PATHS, Registry, RelayId, StoreId};
 
 pub(crate) const UNPLACED: u8 = u8::MAX;
 
@@ -20,14 +20,16 @@ impl Registry {
         }
         for (above, below) in layers.iter().zip(layers.iter().skip(1)) {
             let parents = |id: &RelayId| (1, self.relays[id.index()].parents.clone());
-            let laid = spread(below.iter().map(parents).collect(), above, paths);
+            let laid = spread(below.iter().map(parents).collect(), above, paths, |_, _| false);
             for (id, parents) in below.iter().zip(laid) {
                 self.relays[id.index()].parents = parents;
             }
         }
 
         let stores = self.stores.iter().map(|s| (u64::from(s.seats.max(1)), s.relays.clone()));
-        let laid = spread(stores.collect(), layers.last().map_or(&[], Vec::as_slice), paths);
+        let lowest = layers.last().map_or(&[][..], Vec::as_slice);
+        let shuns = |store, relay| self.shunned.contains(&(StoreId(store as u32), relay));
+        let laid = spread(stores.collect(), lowest, paths, shuns);
         for (store, relays) in self.stores.iter_mut().zip(laid) {
             store.relays = relays;
         }
@@ -66,10 +68,12 @@ fn widths(relays: usize, paths: usize, max_children: usize) -> Vec<usize> {
 }
 
 /// Gives each `(weight, current parents)` child `paths` parents from `above`, least loaded first.
+/// A child gets a parent that it `shuns` only when there are too few others.
 fn spread(
     children: Vec<(u64, Vec<RelayId>)>,
     above: &[RelayId],
     paths: usize,
+    shuns: impl Fn(usize, RelayId) -> bool,
 ) -> Vec<Vec<RelayId>> {
     let paths = paths.min(above.len());
     let (weights, mut parents): (Vec<u64>, Vec<_>) = children.into_iter().unzip();
@@ -106,9 +110,13 @@ fn spread(
     heaviest_first.sort_by_key(|&child| Reverse(weights[child]));
     for child in heaviest_first {
         let mut taken = Vec::new();
+        let mut spare = above.len() - paths;
         while parents[child].len() < paths {
             let Reverse((mut load, _, relay)) = lightest.pop().expect("paths <= above.len()");
-            if !parents[child].contains(&relay) {
+            let is_new = !parents[child].contains(&relay);
+            if is_new && spare > 0 && shuns(child, relay) {
+                spare -= 1;
+            } else if is_new {
                 parents[child].push(relay);
                 load += weights[child];
             }
@@ -122,7 +130,7 @@ fn spread(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{SecretKey, Settings};
+    use crate::{Edit, SecretKey, Settings};
 
     fn laid(relays: u32, stores: u32) -> Registry {
         let key = SecretKey::from_seed([1; 32]).public();
@@ -164,6 +172,24 @@ mod tests {
                 let above = |id: &RelayId| registry.relays[id.index()].layer + 1 == relay.layer;
                 assert!(relay.parents.iter().all(above));
             }
+        }
+    }
+
+    #[test]
+    fn a_moved_store_returns_to_its_old_relays_only_when_there_are_no_others() {
+        let mut registry = laid(12, 2);
+        let old = registry.stores[1].relays.clone();
+        let mut others = registry.lowest_relays();
+        others.retain(|relay| !old.contains(relay));
+        registry.amend(registry.amendment(&[Edit::MoveStore(StoreId(1), others[..3].to_vec())]));
+        assert_eq!(registry.stores[1].relays, others[..3]);
+
+        while let Some(relay) = others.pop() {
+            registry.amend(registry.amendment(&[Edit::RemoveRelay(relay)]));
+            let usable = registry.lowest_relays().iter().filter(|id| !old.contains(id)).count();
+            let relays = &registry.stores[1].relays;
+            assert_eq!(relays.len(), 3);
+            assert_eq!(relays.iter().filter(|id| !old.contains(id)).count(), usable.min(3));
         }
     }
 

@@ -13,6 +13,7 @@ pub const MAX_PATHS: usize = 6;
 /// the newest registry can check the evidence of any earlier version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Registry {
+    /// Grows with every change, and not always by one.
     pub version: u32,
     /// Signs queries, evidence and this registry. Every querier holds its secret half.
     pub fleet_key: PublicKey,
@@ -24,6 +25,9 @@ pub struct Registry {
     /// The stores whose LAN an operator has turned off.
     #[serde(default)]
     pub without_lan: BTreeSet<StoreId>,
+    /// The relays that an operator has moved each store away from. No new layout puts it back.
+    #[serde(default)]
+    pub shunned: BTreeSet<(StoreId, RelayId)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,8 +86,18 @@ pub enum RegistryError {
 
 impl Registry {
     pub fn new(fleet_key: PublicKey, settings: Settings) -> Self {
-        let (queriers, relays, stores, agents, without_lan) = Default::default();
-        Self { version: 1, fleet_key, settings, queriers, relays, stores, agents, without_lan }
+        let (queriers, relays, stores, agents, without_lan, shunned) = Default::default();
+        Self {
+            version: 1,
+            fleet_key,
+            settings,
+            queriers,
+            relays,
+            stores,
+            agents,
+            without_lan,
+            shunned,
+        }
     }
 
     /// The store has no paths until [`Self::lay_paths`].
@@ -138,6 +152,16 @@ impl Registry {
 
     pub fn relay_named(&self, name: &str) -> Option<RelayId> {
         self.serving().find(|(_, relay)| relay.name == name).map(|(id, _)| id)
+    }
+
+    pub fn store_named(&self, name: &str) -> Option<StoreId> {
+        self.stores.iter().position(|store| store.name == name).map(|at| StoreId(at as u32))
+    }
+
+    /// The relays that can serve stores, which are those of the layer furthest from the queriers.
+    pub fn lowest_relays(&self) -> Vec<RelayId> {
+        let lowest = self.serving().map(|(_, relay)| relay.layer).max();
+        self.serving().filter(|(_, relay)| Some(relay.layer) == lowest).map(|(id, _)| id).collect()
     }
 
     /// Whether the store's agents may talk to each other. Either switch can turn that off.

@@ -1,6 +1,6 @@
 //! The files in `round-1/` were written by that release, for a fleet of 12 agents and 3 relays.
 
-use tallyproof_registry::{Registry, RegistryError, SecretKey, StoreId};
+use tallyproof_registry::{Chart, Registry, RegistryError, RelayId, SecretKey, StoreId};
 
 const DOCUMENT: &[u8] = include_bytes!("round-1/fleet.json");
 const FILE: &[u8] = include_bytes!("round-1/registry.bin");
@@ -15,13 +15,21 @@ fn a_registry_from_round_1_loads_and_verifies_with_the_new_defaults() {
 }
 
 #[test]
+fn a_chart_from_round_1_is_enough_to_fetch_a_whole_one() {
+    let chart = Chart::from_bytes(include_bytes!("round-1/chart.bin")).unwrap();
+    let fleet_key = Registry::from_bytes(FILE).unwrap().fleet_key;
+    assert_eq!((chart.version, chart.relay, chart.fleet_key), (0, RelayId(0), fleet_key));
+}
+
+#[test]
 fn every_field_added_since_is_stored_and_signed() {
     let key = SecretKey::from_seed([1; 32]);
     let original = Registry { fleet_key: key.public(), ..Registry::from_bytes(FILE).unwrap() };
-    let changes: [fn(&mut Registry); 3] = [
+    let changes: [fn(&mut Registry); 4] = [
         |registry| registry.settings.tolerated_absent = 0.35,
         |registry| registry.settings.lan = false,
         |registry| _ = registry.without_lan.insert(StoreId(0)),
+        |registry| _ = registry.shunned.insert((StoreId(0), RelayId(1))),
     ];
     for change in changes {
         let mut changed = original.clone();

@@ -81,7 +81,7 @@ pub struct AgentConfig {
     pub key_file: PathBuf,
     /// What it was given when it enrolled. It holds secrets.
     pub credentials_file: PathBuf,
-    /// Holds only the newest list of its store's relays.
+    /// Holds only what it learnt at its last check-in, such as its store's relays.
     pub data_dir: PathBuf,
     /// Any port will do, since the agent opens every link itself.
     pub listen_udp: SocketAddr,

@@ -7,13 +7,16 @@ use std::net::SocketAddr;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Card, PublicKey, RelayId, SecretKey, Signature};
+use tallyproof_registry::{AgentId, Chart, PublicKey, RelayId, SecretKey, Signature};
 use utoipa::ToSchema;
+
+use crate::agent::Identity;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct AgentApplication {
     pub host: String,
     pub store: String,
+    /// Leave it empty to take the store's.
     pub region: String,
     /// Ed25519, in hex.
     #[schema(value_type = String, pattern = "^[0-9a-f]{64}$")]
@@ -37,12 +40,38 @@ pub struct RelayApplication {
     pub signature: Signature,
 }
 
+/// The fleet key's signature on an enrolment. If a restore makes the queriers forget a node, this
+/// is the token that lets it back in.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Certificate {
+    /// A registry version that had this enrolment. For an agent, it is the first.
+    pub version: u32,
+    signature: Signature,
+}
+
+/// What a node sends when the queriers do not know its badge.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Readmission<A> {
+    pub application: A,
+    pub certificate: Certificate,
+}
+
+/// The reply to a relay that enrols.
+#[derive(Serialize, Deserialize)]
+pub struct RelayIdentity {
+    #[serde(flatten)]
+    pub chart: Chart,
+    pub certificate: Certificate,
+}
+
 /// The reply to an agent's check-in.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct CheckIn {
+    /// As at enrolment. It differs if the host was moved or renamed, or the registry restored.
     #[schema(value_type = Object)]
-    pub card: Card,
-    /// When to come again. It grows with the fleet, so that the queriers' load does not.
+    pub identity: Identity,
+    /// When to come again. It grows with the fleet, so that the queriers' load does not, and is
+    /// short for an agent that says it is unlinked.
     pub again_in_s: u32,
 }
 
@@ -79,6 +108,15 @@ impl AgentApplication {
         self.key.is_sound() && self.key.verify(&signed, &self.signature)
     }
 
+    /// What a [`Certificate`] for this application covers.
+    pub fn terms(&self) -> Vec<u8> {
+        Self::terms_for(&self.key, &self.host, &self.store, &self.region)
+    }
+
+    pub fn terms_for(key: &PublicKey, host: &str, store: &str, region: &str) -> Vec<u8> {
+        [&key.0.0[..], &Self::signed_bytes(host, store, region)].concat()
+    }
+
     fn signed_bytes(host: &str, store: &str, region: &str) -> Vec<u8> {
         format!("tallyproof enrol agent v1\n{host}\n{store}\n{region}\n").into()
     }
@@ -95,8 +133,44 @@ impl RelayApplication {
         self.key.is_sound() && self.key.verify(&signed, &self.signature)
     }
 
+    /// What a [`Certificate`] for this application covers.
+    pub fn terms(&self) -> Vec<u8> {
+        [&self.key.0.0[..], &Self::signed_bytes(&self.name, self.address)].concat()
+    }
+
     fn signed_bytes(name: &str, address: SocketAddr) -> Vec<u8> {
         format!("tallyproof enrol relay v1\n{name}\n{address}\n").into()
+    }
+}
+
+impl Certificate {
+    pub fn new(fleet: &SecretKey, version: u32, terms: &[u8]) -> Self {
+        Self { version, signature: fleet.sign(&Self::signed_bytes(version, terms)) }
+    }
+
+    pub fn covers(&self, terms: &[u8], fleet_key: &PublicKey) -> bool {
+        fleet_key.verify(&Self::signed_bytes(self.version, terms), &self.signature)
+    }
+
+    pub fn token(&self) -> String {
+        format!("certificate_{}_{}", self.version, self.signature)
+    }
+
+    fn signed_bytes(version: u32, terms: &[u8]) -> Vec<u8> {
+        [b"tallyproof certificate v1".as_slice(), &version.to_be_bytes(), terms].concat()
+    }
+}
+
+impl FromStr for Certificate {
+    type Err = ();
+
+    fn from_str(token: &str) -> Result<Self, ()> {
+        let fields = token.strip_prefix("certificate_").and_then(|rest| rest.split_once('_'));
+        let (version, signature) = fields.ok_or(())?;
+        Ok(Self {
+            version: version.parse().map_err(drop)?,
+            signature: signature.parse().map_err(drop)?,
+        })
     }
 }
 

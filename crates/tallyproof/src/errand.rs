@@ -6,26 +6,28 @@
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
+use serde::Serialize;
 use tallyproof_net::Waker;
 
 use crate::client::{Client, Reply};
 use crate::config::ClientConfig;
+use crate::enrolment::Readmission;
 
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
-pub struct Errand {
+pub struct Errand<T> {
     config: ClientConfig,
     waker: Waker,
-    running: Option<Receiver<Result<Reply>>>,
+    running: Option<Receiver<Result<T>>>,
     due: Instant,
     /// No haste brings the next request before this.
     not_before: Instant,
     pause: Duration,
 }
 
-impl Errand {
+impl<T: Send + 'static> Errand<T> {
     /// The first request is due at a random time `within` from now.
     pub fn new(config: ClientConfig, waker: Waker, within: Duration) -> Self {
         let now = Instant::now();
@@ -48,12 +50,19 @@ impl Errand {
         }
     }
 
-    /// Starts a GET of `path` if one is due, and returns its reply once that has come. The caller
-    /// must then say how it went, with [`Self::rest`] or [`Self::back_off`].
-    pub fn poll(&mut self, path: impl FnOnce() -> String) -> Option<Result<Reply>> {
+    pub fn set_token(&mut self, token: String) {
+        self.config.token = token;
+    }
+
+    /// Starts the request that `prepare` makes if one is due, and returns its outcome once that has
+    /// come. The caller must then say how it went, with [`Self::rest`] or [`Self::back_off`].
+    pub fn poll<R>(&mut self, prepare: impl FnOnce() -> R) -> Option<Result<T>>
+    where
+        R: FnOnce(&Client) -> Result<T> + Send + 'static,
+    {
         let Some(running) = &self.running else {
             if Instant::now() >= self.due {
-                self.start(path());
+                self.start(prepare());
             }
             return None;
         };
@@ -75,18 +84,23 @@ impl Errand {
 
     /// It did not. The pause doubles each time, so that a whole fleet that is failing is no storm.
     pub fn back_off(&mut self) {
-        self.not_before = Instant::now() + jittered(self.pause);
-        self.due = self.not_before;
-        self.pause = LONGEST_PAUSE.min(self.pause * 2);
+        self.back_off_up_to(LONGEST_PAUSE);
     }
 
-    fn start(&mut self, path: String) {
+    pub fn back_off_up_to(&mut self, longest: Duration) {
+        let pause = self.pause.min(longest);
+        self.not_before = Instant::now() + jittered(pause);
+        self.due = self.not_before;
+        self.pause = FIRST_PAUSE.max(pause * 2);
+    }
+
+    fn start(&mut self, request: impl FnOnce(&Client) -> Result<T> + Send + 'static) {
         let (sender, receiver) = mpsc::channel();
         let (config, waker) = (self.config.clone(), self.waker.clone());
         let request = move || {
             let client = Client::new(&config)?;
             client.prefer(rand::random::<u8>().into());
-            client.get(&path)?.success()
+            request(&client)
         };
         let spawned = std::thread::Builder::new().name("errand".into()).spawn(move || {
             sender.send(request()).ok();
@@ -101,4 +115,26 @@ impl Errand {
 
 fn jittered(about: Duration) -> Duration {
     about.mul_f64(rand::random_range(0.75..1.25))
+}
+
+/// GETs `path`. If the queriers do not know the badge, it POSTs the readmission to its route.
+pub fn get_or_ask_back_in(
+    client: &Client,
+    path: &str,
+    readmission: Option<(&str, Readmission<impl Serialize>)>,
+) -> Result<Fetched> {
+    match (client.get(path)?, readmission) {
+        (Reply { status: 401, .. }, Some((route, Readmission { application, certificate }))) => {
+            let reply =
+                client.with_token(&certificate.token()).post(route, &application)?.success()?;
+            ensure!(reply.status != 202, "the queriers had forgotten us, and are taking us back");
+            Ok(Fetched::Readmitted(reply))
+        }
+        (reply, _) => reply.success().map(Fetched::Got),
+    }
+}
+
+pub enum Fetched {
+    Got(Reply),
+    Readmitted(Reply),
 }

@@ -38,7 +38,7 @@ impl Newcomers {
     /// Returns once the host has its credentials, and its agent is starting.
     pub fn enrol(&self, client: &Client, host: &str, store: &str) -> Result<()> {
         let key = SecretKey::generate();
-        let application = AgentApplication::new(&key, host.into(), store.into(), "new".into());
+        let application = AgentApplication::new(&key, host.into(), store.into(), String::new());
         let identity =
             client.until_done(|client| client.post("/v1/hosts", &application))?.json()?;
         self.arrivals.send((key, identity)).map_err(|_| anyhow!("the newcomers have stopped"))?;
@@ -57,7 +57,7 @@ fn run(
         let due = agents.values().filter_map(Agent::wake_at).min();
         if link.wait(due.map(|due| clock.instant(due)), bell.as_fd())? {
             std::io::Read::read_exact(&mut bell, &mut [0])?;
-            let (key, Identity { host, store, region, credentials }) = arrived.recv()?;
+            let (key, Identity { host, store, region, credentials, .. }) = arrived.recv()?;
             let host = Arc::new(Host::new(&host, &store, &region, Default::default()));
             let (id, seed) = (credentials.agent, rand::random());
             agents

@@ -5,95 +5,104 @@ use std::time::{Duration, Instant};
 
 use tallyproof_net::Waker;
 use tallyproof_protocol::Agent;
-use tallyproof_registry::{Card, Credentials, PublicKey, SecretKey};
+use tallyproof_registry::{Credentials, SecretKey};
 
+use super::Identity;
+use crate::client::Client;
 use crate::config::{AgentConfig, ClientConfig};
 use crate::enrolment::{Badge, CheckIn, Member};
-use crate::errand::Errand;
+use crate::errand::{Errand, Fetched, get_or_ask_back_in};
 use crate::files;
 
 /// On a lossy link a relay may take a few tries to answer. After this, it may have been replaced.
 const PATIENCE: Duration = Duration::from_secs(5);
 const FIRST_CHECK_IN_WITHIN: Duration = Duration::from_secs(60);
+/// An unlinked agent follows the pause that it was last given, and this one if that was longer.
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 pub struct CardKeeper {
-    errand: Errand,
+    /// Also says whether the request was that of an unlinked agent.
+    errand: Errand<(CheckIn, bool)>,
+    key: SecretKey,
     path: PathBuf,
-    fleet_key: PublicKey,
-    card: Card,
-    /// How often the queriers want it to check in.
-    period: Duration,
-    /// Since when some relay has not been answering.
+    identity: Identity,
+    /// Since when its relays have been failing it.
     unlinked_since: Option<Instant>,
 }
 
 impl CardKeeper {
-    /// Also puts the newest card on this host's disk into `credentials`.
-    pub fn new(
-        config: &AgentConfig,
-        key: &SecretKey,
-        credentials: &mut Credentials,
-        waker: Waker,
-    ) -> Self {
-        let (path, fleet_key) = (config.data_dir.join("card.json"), credentials.fleet_key);
-        let saved = files::read(&path).ok().and_then(|json| serde_json::from_slice(&json).ok());
-        if let Some::<(PublicKey, Card)>((fleet, card)) = saved
-            && (fleet, card.store) == (fleet_key, credentials.card.store)
-            && card.version > credentials.card.version
-        {
-            credentials.card = card;
-        }
+    pub fn new(config: &AgentConfig, key: &SecretKey, identity: Identity, waker: Waker) -> Self {
+        let Credentials { agent, fleet_key, .. } = identity.credentials;
         let client = ClientConfig {
             url: config.queriers.clone(),
-            token: Badge::new(Member::Agent(credentials.agent), key, fleet_key).token(),
+            token: Badge::new(Member::Agent(agent), key, fleet_key).token(),
             ca_cert: Some(config.ca_cert.clone()),
         };
         let errand = Errand::new(client, waker, FIRST_CHECK_IN_WITHIN);
-        let (card, period) = (credentials.card.clone(), Duration::from_secs(600));
-        Self { errand, path, fleet_key, card, period, unlinked_since: None }
+        let path = Identity::saved_in(config);
+        Self { errand, key: key.clone(), path, identity, unlinked_since: None }
     }
 
     pub fn due(&self) -> Option<Instant> {
         self.errand.due()
     }
 
-    pub fn tend(&mut self, agent: &mut Agent) {
-        let linked = agent.is_linked() && !self.card.relays.is_empty();
+    /// Returns the agent's new identity, if it has one. This keeper and `agent` are then spent.
+    pub fn tend(&mut self, agent: &mut Agent) -> Option<Identity> {
+        let has_relays = !self.identity.credentials.card.relays.is_empty();
+        let linked = agent.is_linked() && has_relays;
         self.unlinked_since = (!linked).then(|| self.unlinked_since.unwrap_or_else(Instant::now));
-        let adrift = self.card.relays.is_empty()
-            || self.unlinked_since.is_some_and(|since| since.elapsed() >= PATIENCE);
-        if adrift {
-            self.errand.hasten(PATIENCE, self.period);
+        let unlinked =
+            !has_relays || self.unlinked_since.is_some_and(|since| since.elapsed() >= PATIENCE);
+        if unlinked {
+            self.errand.hasten(PATIENCE, LONGEST_PAUSE);
         }
-        let Some(reply) = self.errand.poll(|| "/v1/card".into()) else { return };
-        match reply.and_then(|reply| reply.json()) {
-            Ok(CheckIn { card, again_in_s }) => {
-                self.period = Duration::from_secs(again_in_s.into());
-                let moved = card.version > self.card.version && self.adopt(card, agent);
-                if adrift && !moved {
-                    self.errand.back_off();
-                } else {
-                    self.errand.rest(self.period);
-                }
+        let request = || {
+            let path = format!("/v1/card?have={}&unlinked={unlinked}", self.identity.version());
+            let readmission = self.identity.readmission(&self.key);
+            move |client: &Client| {
+                let readmission = readmission.map(|it| ("/v1/readmissions/hosts", it));
+                let (Fetched::Got(reply) | Fetched::Readmitted(reply)) =
+                    get_or_ask_back_in(client, &path, readmission)?;
+                Ok((reply.json()?, unlinked))
             }
+        };
+        let (CheckIn { identity, again_in_s }, was_unlinked) = match self.errand.poll(request)? {
+            Ok(reply) => reply,
             Err(error) => {
                 tracing::warn!("cannot check in: {error:#}");
                 self.errand.back_off();
+                return None;
             }
+        };
+        let again = Duration::from_secs(again_in_s.into());
+        if was_unlinked {
+            self.errand.back_off_up_to(again);
+        } else {
+            self.errand.rest(again);
         }
+        // An older one is from a querier that lags, or has been restored and is about to renew.
+        (identity.version() >= self.identity.version()).then(|| self.adopt(identity, agent))?
     }
 
-    /// Returns whether the relays have changed.
-    fn adopt(&mut self, card: Card, agent: &mut Agent) -> bool {
-        let moved = card.relays != self.card.relays;
-        self.card = card.clone();
-        agent.update(card);
-        if moved {
-            tracing::info!(version = self.card.version, "this store has new relays");
-            self.unlinked_since = None;
-            let json = serde_json::to_vec(&(self.fleet_key, &self.card)).expect("a card encodes");
-            files::write(&self.path, &json).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    fn adopt(&mut self, new: Identity, agent: &mut Agent) -> Option<Identity> {
+        let old = std::mem::replace(&mut self.identity, new.clone());
+        let (was, card) = (&old.credentials.card, &new.credentials.card);
+        let (is_same, moved) = (new.is_same_agent(&old), card.relays != was.relays);
+        if !is_same || moved || card.lan != was.lan || new.certificate != old.certificate {
+            let json = serde_json::to_vec(&new).expect("an identity always encodes");
+            files::write_secret(&self.path, &json).unwrap_or_else(|e| tracing::warn!("{e:#}"));
         }
-        moved
+        if !is_same {
+            return Some(new);
+        }
+        if moved {
+            tracing::info!(version = card.version, "this store has new relays");
+            self.unlinked_since = None;
+        }
+        if card != was {
+            agent.update(new.credentials.card);
+        }
+        None
     }
 }

@@ -2,46 +2,52 @@
 
 mod card;
 mod fresh;
+mod identity;
 mod notices;
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
-use tallyproof_net::{Driver, UdpLink};
+use tallyproof_net::{Driver, UdpLink, Waker};
 use tallyproof_protocol::{Agent, Reader};
 use tallyproof_question::Host;
-use tallyproof_registry::Credentials;
+use tallyproof_registry::SecretKey;
 
 use self::card::CardKeeper;
 use self::fresh::WithFreshFacts;
+pub use self::identity::Identity;
 use self::notices::Notices;
 use crate::config::AgentConfig;
 use crate::files;
 use crate::stop::Stop;
 
-/// What the querier gives an agent that enrols, and what the agent keeps in `credentials_file`.
-#[derive(Serialize, Deserialize)]
-pub struct Identity {
-    pub host: String,
-    pub store: String,
-    pub region: String,
-    pub credentials: Credentials,
-}
-
 /// Answers until SIGTERM or SIGINT, and then gives notice that it is switching off.
 pub fn run(config: AgentConfig) -> Result<()> {
     let key = files::read_key(&config.key_file)?;
-    let Identity { host, store, region, mut credentials } =
-        serde_json::from_slice(&files::read(&config.credentials_file)?).with_context(|| {
-            format!("{} is damaged: enrol this host again", config.credentials_file.display())
-        })?;
+    let mut identity = Identity::load(&config, &key)?;
     let mut link = UdpLink::bind(config.listen_udp)
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
     let stop = Stop::on_signal(&link.waker())?;
-    let mut keeper = CardKeeper::new(&config, &key, &mut credentials, link.waker());
-    let notices = Notices::new(&config, &key, &credentials);
+    let (waker, mut driver) = (link.waker(), Driver::new(link));
+    while let Some(next) = answer_as(identity, &config, &key, &mut driver, &waker, &stop)? {
+        identity = next;
+    }
+    Ok(())
+}
+
+/// Returns early with a new identity if the host is moved or renamed, or the registry restored.
+fn answer_as(
+    identity: Identity,
+    config: &AgentConfig,
+    key: &SecretKey,
+    driver: &mut Driver<UdpLink>,
+    waker: &Waker,
+    stop: &Stop,
+) -> Result<Option<Identity>> {
+    let mut keeper = CardKeeper::new(config, key, identity.clone(), waker.clone());
+    let Identity { host, store, region, credentials, .. } = identity;
+    let notices = Notices::new(config, key, &credentials);
     tracing::info!(host, store, "answering");
 
     let watcher = tallyproof_facts::watch(&config.facts).context("cannot gather facts")?;
@@ -53,19 +59,20 @@ pub fn run(config: AgentConfig) -> Result<()> {
         }
     };
 
-    let mut driver = Driver::new(link);
     let host = new_facts().expect("the first call always gives facts");
-    let mut agent = Agent::new(key, credentials, host, Reader::new(), rand::random(), driver.now());
+    let mut agent =
+        Agent::new(key.clone(), credentials, host, Reader::new(), rand::random(), driver.now());
     notices.switch_on();
     while !stop.requested() {
         let mut node = WithFreshFacts { agent: &mut agent, refresh };
         driver.turn_until(&mut node, keeper.due()).context("the agent's socket failed")?;
-        keeper.tend(&mut agent);
+        if let Some(next) = keeper.tend(&mut agent) {
+            return Ok(Some(next));
+        }
     }
-    drop(driver);
     match notices.switch_off() {
         Ok(()) => tracing::info!("gave notice of switching off"),
         Err(error) => tracing::warn!("cannot give notice, so this host will be unheard: {error:#}"),
     }
-    Ok(())
+    Ok(None)
 }

@@ -39,7 +39,10 @@ impl Notices {
         let notices = self.clone();
         spawn(move || {
             let mut pause = FIRST_PAUSE;
-            while let Err(error) = notices.send(rand::random::<u8>().into()) {
+            // Ours is the last handle if the agent has since taken another identity.
+            while Arc::strong_count(&notices.notifier) > 1
+                && let Err(error) = notices.send(rand::random::<u8>().into())
+            {
                 tracing::warn!("cannot give notice of being on: {error:#}");
                 thread::sleep(pause.mul_f64(rand::random_range(0.75..1.25)));
                 pause = LONGEST_PAUSE.min(pause * 2);

@@ -7,6 +7,7 @@ mod host_list;
 mod ledger;
 mod manual;
 mod members;
+mod settings;
 mod setup;
 
 use std::path::PathBuf;
@@ -37,6 +38,8 @@ enum Command {
     Certify(setup::Certify),
     Enrol(setup::Enrol),
     Host(members::Host),
+    Store(settings::Store),
+    Settings(settings::Settings),
     RemoveRelay(members::RemoveRelay),
     MoveQuerier(members::MoveQuerier),
     Lift(members::Lift),
@@ -88,6 +91,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Certify(certify) => certify.run()?,
         Command::Enrol(enrol) => enrol.run()?,
         Command::Host(host) => host.run()?,
+        Command::Store(store) => store.run()?,
+        Command::Settings(settings) => settings.run()?,
         Command::RemoveRelay(remove) => remove.run()?,
         Command::MoveQuerier(querier) => querier.run()?,
         Command::Lift(lift) => lift.run()?,

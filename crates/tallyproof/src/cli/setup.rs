@@ -83,7 +83,7 @@ pub struct Enrol {
 
 #[derive(Subcommand)]
 enum Newcomer {
-    /// Enrol this host. Needs a token with the agent role
+    /// Enrol this host, or move or rename it. Needs a token with the agent role
     Agent {
         /// [default: this machine's host name]
         #[arg(long)]
@@ -91,8 +91,9 @@ enum Newcomer {
         /// The site that it is in. Hosts of one store share their relays
         #[arg(long)]
         store: String,
-        #[arg(long, default_value = "default")]
-        region: String,
+        /// Needed only for the first host of a store [default: the store's, or else "default"]
+        #[arg(long)]
+        region: Option<String>,
     },
     /// Enrol a relay. Needs a token with the relay role
     Relay {
@@ -173,8 +174,10 @@ impl Enrol {
         let config = match self.role {
             Newcomer::Agent { host, store, region } => {
                 let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
-                let labels = [host.unwrap_or_else(own_name), store, region];
-                setup::enrol_agent(&dir, &data_dir, &fleet, labels)?
+                let labels = [host.unwrap_or_else(own_name), store, region.unwrap_or_default()];
+                let (config, it) = setup::enrol_agent(&dir, &data_dir, &fleet, labels)?;
+                println!("This host is {}, in store {}, region {}.", it.host, it.store, it.region);
+                config
             }
             Newcomer::Relay { name, address } => {
                 setup::enrol_relay(&dir, &data_dir, &fleet, name, address)?

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
 use tallyproof_ledger::{Change, Scan};
@@ -18,17 +18,58 @@ const SAVE_EVERY: Duration = Duration::from_secs(10);
 const CHECK_INS_PER_S: u32 = 50;
 const AT_MOST_EVERY_S: u32 = 60;
 
-/// Those not saved yet. Only enrolled agents get in, which bounds it.
+/// An agent whose relays are failing it comes this often, to see whether its store has been moved.
+const UNLINKED_EVERY_S: u32 = 30;
+/// When there are many such agents they come less often, so that one querier gets about this many.
+const UNLINKED_PER_S: u32 = 100;
+
+/// Only enrolled agents get in, which bounds it.
 #[derive(Default)]
-pub struct CheckIns(Mutex<BTreeSet<AgentId>>);
+pub struct CheckIns {
+    unsaved: Mutex<BTreeSet<AgentId>>,
+    unlinked: Mutex<Unlinked>,
+}
+
+/// The agents that have lately said that their relays are failing them. Each counts once, however
+/// often it says so.
+#[derive(Default)]
+struct Unlinked {
+    agents: BTreeSet<AgentId>,
+    since: Option<Instant>,
+    /// How many there were in the period before `since`.
+    earlier: usize,
+}
+
+impl Unlinked {
+    fn record(&mut self, agent: AgentId, now: Instant) -> u32 {
+        let (age, period) = (now - *self.since.get_or_insert(now), self.pause_s() * 2);
+        let periods = age.as_secs() / u64::from(period);
+        if periods > 0 {
+            let earlier = if periods == 1 { self.agents.len() } else { 0 };
+            *self = Self { agents: BTreeSet::new(), since: Some(now), earlier };
+        }
+        self.agents.insert(agent);
+        self.pause_s()
+    }
+
+    fn pause_s(&self) -> u32 {
+        (self.agents.len().max(self.earlier) as u32 / UNLINKED_PER_S).max(UNLINKED_EVERY_S)
+    }
+}
 
 impl CheckIns {
     pub fn record(&self, agent: AgentId) {
         self.unsaved().insert(agent);
     }
 
+    /// Returns how long this agent should wait between check-ins while it stays unlinked.
+    pub fn record_unlinked(&self, agent: AgentId) -> u32 {
+        let mut unlinked = self.unlinked.lock().expect("nothing panics while holding the count");
+        unlinked.record(agent, Instant::now())
+    }
+
     fn unsaved(&self) -> MutexGuard<'_, BTreeSet<AgentId>> {
-        self.0.lock().expect("nothing panics while holding the check-ins")
+        self.unsaved.lock().expect("nothing panics while holding the check-ins")
     }
 }
 
@@ -74,4 +115,18 @@ pub fn unseen_since(service: &Service, cutoff: Timestamp) -> Result<Vec<AgentId>
         notice.is_none_or(|notice| notice.at_s < cutoff.as_second() && !notice.is_off_at(now_s))
     });
     Ok(unseen)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unlinked_agents_are_slowed_by_their_number_and_not_by_one_that_repeats_itself() {
+        let (mut unlinked, now) = (Unlinked::default(), Instant::now());
+        assert_eq!((0..100_000).map(|_| unlinked.record(AgentId(0), now)).last(), Some(30));
+        assert_eq!((0..100_000).map(|n| unlinked.record(AgentId(n), now)).last(), Some(1000));
+        assert_eq!(unlinked.record(AgentId(0), now + Duration::from_secs(2000)), 1000);
+        assert_eq!(unlinked.record(AgentId(0), now + Duration::from_secs(4000)), 30);
+    }
 }

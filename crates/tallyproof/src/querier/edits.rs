@@ -3,6 +3,7 @@
 //! Every relay has to fetch every version, so a large fleet gets at most one in ten seconds,
 //! however many hosts come and go.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -10,16 +11,20 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Row, Scan};
-use tallyproof_registry::{AgentId, Edit, Registry};
+use tallyproof_registry::{AgentId, Edit, PublicKey, Registry};
 
+use super::applicant::{Applicant, Standing};
+use super::fleet::Edition;
 use super::tables::{self, AMENDMENTS, PENDING};
-use super::{Refusal, Service, aside, check_ins, chore, ledger_deadline, rollout};
+use super::{Refusal, Service, aside, check_ins, chore, history, ledger_deadline, restore};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The time between versions, for each relay that must fetch them.
 const PACE_PER_RELAY: Duration = Duration::from_micros(3300);
 /// And for each agent, since every querier copies the registry to make a version.
 const PACE_PER_AGENT: Duration = Duration::from_micros(20);
+/// And at least this, so that versions do not run ahead of the clock that numbers them.
+const LEAST_PACE: Duration = Duration::from_secs(1);
 const MAX_EDITS_PER_VERSION: usize = 10_000;
 
 #[derive(Serialize, Deserialize)]
@@ -35,7 +40,7 @@ pub struct Pending {
 #[derive(Default)]
 pub struct Backlog(AtomicBool);
 
-/// What is known of one host, relay or querier. Only one edit to it can wait at a time.
+/// What is known of one host, relay, store or the like. Only one edit to it can wait at a time.
 pub struct Subject {
     key: String,
     pub pending: Option<Edit>,
@@ -124,55 +129,100 @@ pub async fn publish(service: Arc<Service>) {
 fn next_version_due(service: &Service) -> Instant {
     let newest = service.fleet.newest();
     let relays = newest.registry.serving().count() as u32;
-    newest.arrived + (PACE_PER_RELAY * relays).max(PACE_PER_AGENT * newest.registered)
+    newest.arrived
+        + (PACE_PER_RELAY * relays).max(PACE_PER_AGENT * newest.registered).max(LEAST_PACE)
 }
 
 async fn make_version(service: &Arc<Service>, rows: Vec<Row>) -> Result<(), Refusal> {
-    let (registry, shared) = (current(service).await, service.clone());
-    let change = aside(move || plan(&shared, &registry, &rows)).await?;
+    current(service).await;
+    let (edition, shared) = (service.fleet.newest(), service.clone());
+    let change = aside(move || plan(&shared, &edition, &rows)).await?;
     // After a conflict the rows are still there, or another querier has dealt with them.
     service.ledger.change(change, ledger_deadline()).await?;
     Ok(())
 }
 
-fn plan(service: &Service, registry: &Registry, rows: &[Row]) -> Result<Change, Refusal> {
-    let version = rollout::key(registry.version + 1);
-    let mut change = Change::new().expect(AMENDMENTS, &version, None);
-    let mut edits = Vec::new();
-    let mut next_agent = registry.agents.len() as u32;
+fn plan(service: &Service, edition: &Edition, rows: &[Row]) -> Result<Change, Refusal> {
+    let registry = &*edition.registry;
+    let mut change = history::expect_newest(&service.ledger, registry)?;
+    let mut waiting = Vec::new();
     for row in rows {
         change = change.expect(PENDING, &row.key, Some(row.revision)).delete(PENDING, &row.key);
-        let Pending { edit, by, action, subject } = tables::decode(row)?;
-        if !still_applies(service, registry, &edit) {
-            continue;
-        }
-        change = match edit {
-            Edit::AddAgent { .. } => {
-                next_agent += 1;
-                check_ins::note(change, AgentId(next_agent - 1))
-            }
-            Edit::RemoveAgent(agent) => check_ins::forget(change, agent),
-            _ => change,
-        };
-        change = tables::also_audited(change, &by, &action, &subject);
-        edits.push(edit);
+        waiting.push(tables::decode::<Pending>(row)?);
     }
-    if edits.is_empty() {
+    // Revocations go first, so that a host cannot escape one by changing its name.
+    waiting.sort_by_key(|pending| !matches!(pending.edit, Edit::RemoveAgent(_)));
+
+    let mut batch = Batch::default();
+    for Pending { edit, by, action, subject } in waiting {
+        if batch.add(service, edition, edit) {
+            change = tables::also_audited(change, &by, &action, &subject);
+        }
+    }
+    if batch.edits.is_empty() {
         return Ok(change);
     }
-    Ok(change.put(AMENDMENTS, &version, tables::encode(&registry.amendment(&edits))))
+    let mut new_agents = (registry.agents.len() as u32..).map(AgentId);
+    for edit in &batch.edits {
+        change = match edit {
+            Edit::AddAgent { .. } => new_agents.next().into_iter().fold(change, check_ins::note),
+            Edit::RemoveAgent(agent) => check_ins::forget(change, *agent),
+            _ => change,
+        };
+    }
+    let amendment = registry.amendment_from(restore::least_version(), &batch.edits);
+    Ok(history::append(change, registry, &amendment))
+}
+
+/// The edits that go into one version.
+#[derive(Default)]
+struct Batch {
+    edits: Vec<Edit>,
+    /// The agents' keys that they touch.
+    keys: HashSet<PublicKey>,
+    /// The region of each store that they add a host to.
+    regions: HashMap<String, String>,
+}
+
+impl Batch {
+    /// Returns false for an edit that is dropped. Its client will ask again, and be told why.
+    fn add(&mut self, service: &Service, edition: &Edition, edit: Edit) -> bool {
+        let registry = &*edition.registry;
+        let Edit::AddAgent { host, store, region, key } = edit else {
+            let applies = still_applies(registry, &edit);
+            if applies && let Edit::RemoveAgent(id) = edit {
+                self.keys.insert(registry.agents[id.index()].key);
+            }
+            self.edits.extend(applies.then_some(edit));
+            return applies;
+        };
+        let applicant = Applicant { host, store, region: Some(region), key };
+        let Ok(Standing::New { region, replaces }) = applicant.standing(&service.fleet, edition)
+        else {
+            return false;
+        };
+        let Applicant { host, store, .. } = applicant;
+        let agreed = self.regions.entry(store.clone()).or_insert_with(|| region.clone());
+        if *agreed != region || !self.keys.insert(key) {
+            return false;
+        }
+        self.edits.extend(replaces.map(Edit::RemoveAgent));
+        self.edits.push(Edit::AddAgent { host, store, region, key });
+        true
+    }
 }
 
 /// An edit was checked when it was submitted, but another may have been made in between.
-fn still_applies(service: &Service, registry: &Registry, edit: &Edit) -> bool {
+fn still_applies(registry: &Registry, edit: &Edit) -> bool {
     match edit {
-        Edit::AddAgent { host, key, .. } => {
-            let mut earlier = service.fleet.agents_named(registry, host).into_iter();
-            earlier.all(|id| {
-                let agent = &registry.agents[id.index()];
-                agent.until.is_some() && agent.key != *key
-            })
+        Edit::AddAgent { .. } | Edit::Renew => true,
+        Edit::MoveStore(store, relays) => {
+            let lowest = registry.lowest_relays();
+            registry.stores[store.index()].relays != *relays
+                && relays.iter().all(|relay| lowest.contains(relay))
         }
+        Edit::UseLan(store, lan) => registry.without_lan.contains(store) == *lan,
+        Edit::Configure(settings) => registry.settings != *settings,
         Edit::RemoveAgent(id) => registry.agents.get(id.index()).is_some_and(|a| a.until.is_none()),
         Edit::AddRelay { name, .. } => registry.relays.iter().all(|relay| relay.name != *name),
         Edit::RemoveRelay(id) => {

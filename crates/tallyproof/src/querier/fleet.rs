@@ -1,12 +1,12 @@
 //! The registry, as this querier knows it.
 
-use std::collections::{HashMap, VecDeque};
-use std::sync::{Arc, Mutex};
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
 use bytes::Bytes;
 use tallyproof_ledger::Revision;
-use tallyproof_registry::{AgentId, Atlas, Registry, SecretKey};
+use tallyproof_registry::{AgentId, Atlas, PublicKey, Registry, SecretKey, StoreId};
 use tokio::sync::watch;
 
 use super::aside;
@@ -42,6 +42,8 @@ pub struct Edition {
 struct HostIndex {
     indexed: usize,
     agents: HashMap<String, Vec<AgentId>>,
+    /// By the start of the key, which takes a fifth of the memory that whole keys would.
+    keys: BTreeSet<([u8; 8], AgentId)>,
 }
 
 impl Fleet {
@@ -84,14 +86,28 @@ impl Fleet {
 
     /// Every agent that has enrolled as `host`, oldest first. Only the last can still count.
     pub fn agents_named(&self, registry: &Registry, host: &str) -> Vec<AgentId> {
+        let index = self.index(registry);
+        let named = index.agents.get(host).into_iter().flatten().copied();
+        named.filter(|agent| agent.index() < registry.agents.len()).collect()
+    }
+
+    /// The last agent to have enrolled with `key`. If it no longer counts, the key was revoked.
+    pub fn latest_with_key(&self, registry: &Registry, key: &PublicKey) -> Option<AgentId> {
+        let (start, end) = (key_start(key), AgentId(registry.agents.len() as u32));
+        let index = self.index(registry);
+        let mut alike = index.keys.range((start, AgentId(0))..(start, end)).map(|&(_, id)| id);
+        alike.rfind(|id| registry.agents[id.index()].key == *key)
+    }
+
+    fn index(&self, registry: &Registry) -> MutexGuard<'_, HostIndex> {
         let mut index = self.hosts.lock().expect("nothing panics while holding the index");
         for (at, agent) in registry.agents.iter().enumerate().skip(index.indexed) {
             let named = index.agents.entry(agent.host.clone());
             named.or_insert_with(|| Vec::with_capacity(1)).push(AgentId(at as u32));
+            index.keys.insert((key_start(&agent.key), AgentId(at as u32)));
             index.indexed = at + 1;
         }
-        let named = index.agents.get(host).into_iter().flatten().copied();
-        named.filter(|agent| agent.index() < registry.agents.len()).collect()
+        index
     }
 
     pub async fn document(&self) -> Bytes {
@@ -105,7 +121,17 @@ impl Fleet {
     }
 }
 
+fn key_start(key: &PublicKey) -> [u8; 8] {
+    *key.0.0.first_chunk().expect("a key has 32 bytes")
+}
+
 impl Edition {
+    /// That of the store's longest-standing host, other than `except`.
+    pub fn region_of(&self, store: StoreId, except: Option<AgentId>) -> Option<&str> {
+        let first = self.atlases[0].agents_in(store).iter().find(|&&id| Some(id) != except)?;
+        Some(&self.registry.agents[first.index()].region)
+    }
+
     pub fn new(registry: Arc<Registry>, mut atlases: VecDeque<Arc<Atlas>>) -> Self {
         atlases.push_front(Arc::new(Atlas::new(&registry)));
         atlases.truncate(ATLASES_KEPT);

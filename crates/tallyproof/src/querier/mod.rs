@@ -2,11 +2,13 @@
 
 mod admission;
 mod api;
+mod applicant;
 mod asking;
 mod check_ins;
 mod downloads;
 mod edits;
 mod fleet;
+mod history;
 mod https;
 mod leases;
 mod metrics;
@@ -14,6 +16,7 @@ mod overlay;
 mod presence;
 mod quarantine;
 mod refusal;
+mod restore;
 mod rollout;
 mod tables;
 mod tokens;
@@ -24,7 +27,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tallyproof_ledger::{Ledger, PeerTls};
 use tallyproof_net::{Link, UdpLink};
-use tallyproof_registry::{QuerierId, Registry, SecretKey};
+use tallyproof_registry::{MAX_TOLERATED_OFFLINE, QuerierId, Registry, SecretKey};
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
@@ -36,12 +39,14 @@ use self::check_ins::CheckIns;
 use self::downloads::Downloads;
 use self::edits::Backlog;
 use self::fleet::Fleet;
+pub use self::history::first_snapshot;
 use self::https::{Connections, Server};
 use self::leases::Leases;
 use self::metrics::Metrics;
 use self::overlay::Overlay;
 pub use self::presence::HostState;
 use self::refusal::Refusal;
+use self::restore::Renewal;
 use crate::config::QuerierConfig;
 use crate::files;
 
@@ -80,6 +85,7 @@ struct Service {
     leases: Leases,
     downloads: Downloads,
     backlog: Backlog,
+    renewal: Renewal,
     admission: Admission,
     connections: Connections,
     metrics: Metrics,
@@ -150,6 +156,7 @@ async fn serve<L: Link>(
         leases,
         downloads: Downloads::default(),
         backlog: Backlog::default(),
+        renewal: Renewal::default(),
         admission: Admission::new(config.max_in_flight),
         connections: Connections::default(),
         metrics: Metrics::new(),
@@ -157,6 +164,7 @@ async fn serve<L: Link>(
     });
     tokio::spawn(rollout::follow(service.clone()));
     tokio::spawn(edits::publish(service.clone()));
+    tokio::spawn(history::compact(service.clone()));
     tokio::spawn(check_ins::save(service.clone()));
     tokio::spawn(leases::follow(service.clone()));
     tokio::spawn(leases::write(service.clone(), notices));
@@ -179,13 +187,18 @@ async fn serve<L: Link>(
 
 fn first_registry(config: &QuerierConfig, key: &SecretKey) -> Result<(QuerierId, Arc<Registry>)> {
     let path = config.registry_file.display();
-    let registry = Registry::from_bytes(&files::read(&config.registry_file)?)
+    let mut registry = Registry::from_bytes(&files::read(&config.registry_file)?)
         .with_context(|| format!("{path} is damaged: copy it from another querier"))?;
     ensure!(
         registry.fleet_key == key.public(),
         "{} is not the key of the fleet in {path}",
         config.key_file.display()
     );
+    // Round 1 took any tolerance, and such a fleet must still start.
+    if registry.settings.tolerance() < registry.settings.tolerated_offline {
+        registry.settings.tolerated_offline = registry.settings.tolerance();
+        tracing::warn!("{path} tolerates too many silent hosts: using {MAX_TOLERATED_OFFLINE}");
+    }
     let position = (registry.queriers.iter().position(|querier| querier.name == config.name))
         .with_context(|| format!("{path} has no querier named {:?}: fix `name`", config.name))?;
     Ok((QuerierId(position as u8), Arc::new(registry)))

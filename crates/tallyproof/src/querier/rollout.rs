@@ -7,23 +7,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tallyproof_ledger::Scan;
-use tallyproof_registry::{Amendment, Registry};
+use tallyproof_registry::Registry;
 use tokio::time::{sleep, sleep_until};
 
 use super::fleet::Edition;
-use super::tables::{self, AMENDMENTS};
-use super::{Refusal, Service, aside, leases};
+use super::tables::AMENDMENTS;
+use super::{Refusal, Service, aside, history, leases};
 
 /// From announcing a version to using it.
 const GRACE: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-/// Bounds the memory that a long history takes while it is replayed.
-const AMENDMENTS_AT_ONCE: usize = 256;
-
-pub fn key(version: u32) -> String {
-    format!("{version:010}")
-}
 
 pub async fn follow(service: Arc<Service>) {
     // What is on the disk is replayed while the ledger finds out what is not.
@@ -90,24 +83,7 @@ async fn advance(service: &Arc<Service>) {
 fn amended(service: &Service) -> Result<Edition, Refusal> {
     let revision = *service.ledger.watch(AMENDMENTS).borrow();
     let old = service.fleet.newest();
-    let mut registry = old.registry.clone();
-    loop {
-        let after = Some(key(registry.version));
-        let scan = Scan { after, limit: AMENDMENTS_AT_ONCE, ..Scan::default() };
-        let rows = service.ledger.scan(AMENDMENTS, scan)?;
-        for row in &rows {
-            let amendment: Amendment = tables::decode(row)?;
-            if amendment.version != registry.version + 1 {
-                return Err(Refusal::unavailable(
-                    "`registry_file` does not belong with this ledger",
-                ));
-            }
-            Arc::make_mut(&mut registry).amend(amendment);
-        }
-        if rows.len() < AMENDMENTS_AT_ONCE {
-            break;
-        }
-    }
+    let registry = history::replay(&service.ledger, old.registry.clone())?;
     let unchanged = registry.version == old.registry.version;
     Ok(Edition { revision, ..if unchanged { old } else { Edition::new(registry, old.atlases) } })
 }

@@ -16,8 +16,10 @@ pub const TOKEN_NAMES: &str = "token-names";
 pub const QUARANTINE: &str = "quarantine";
 /// By the question's name.
 pub const QUESTIONS: &str = "questions";
-/// By the version that each makes.
+/// The registry's changes since its last snapshot. See [`super::history`].
 pub const AMENDMENTS: &str = "amendments";
+/// That snapshot, in pieces.
+pub const SNAPSHOTS: &str = "registry-snapshots";
 /// Edits that are waiting for the next version, by what they are about.
 pub const PENDING: &str = "pending-edits";
 /// When each agent last checked in, by its ID.

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tallyproof_net::Waker;
-use tallyproof_protocol::Relay;
+use tallyproof_protocol::{Relay, Time};
 use tallyproof_registry::{Chart, SecretKey};
 
-use crate::client::Reply;
+use crate::client::Client;
 use crate::config::{ClientConfig, RelayConfig};
-use crate::enrolment::{Badge, ChartNews, Member};
-use crate::errand::Errand;
+use crate::enrolment::{Badge, ChartNews, Member, Readmission, RelayApplication, RelayIdentity};
+use crate::errand::{Errand, Fetched, get_or_ask_back_in};
 use crate::files;
 
 /// Spreads out the requests of relays that all start, or all hear of a new version, at once.
@@ -21,8 +21,14 @@ const RETRY_AT_MOST: Duration = Duration::from_secs(10);
 /// A large chart is megabytes, and an old copy only means a longer delta after a restart.
 const SAVE_AT_MOST_EVERY: Duration = Duration::from_secs(60);
 
+/// Beside `chart_file`.
+pub const CERTIFICATE_FILE: &str = "certificate.json";
+
 pub struct ChartKeeper {
-    errand: Errand,
+    errand: Errand<Fetched>,
+    key: SecretKey,
+    /// Relays that enrolled in round 1 have none.
+    readmission: Option<Readmission<RelayApplication>>,
     path: PathBuf,
     saved_version: u32,
     save_after: Instant,
@@ -33,10 +39,8 @@ pub fn load(config: &RelayConfig) -> Result<Chart> {
     let first = Chart::from_bytes(&files::read(&config.chart_file)?).with_context(|| {
         format!("{} is not a chart: enrol this relay again", config.chart_file.display())
     })?;
-    let newer = files::read(&path(config)).ok().and_then(|bytes| intact(&bytes)).filter(|newer| {
-        (newer.fleet_key, newer.relay) == (first.fleet_key, first.relay)
-            && newer.version > first.version
-    });
+    let saved = files::read(&path(config)).ok().and_then(|bytes| intact(&bytes));
+    let newer = saved.filter(|it| it.fleet_key == first.fleet_key && it.version > first.version);
     Ok(newer.unwrap_or(first))
 }
 
@@ -47,8 +51,11 @@ impl ChartKeeper {
             token: Badge::new(Member::Relay(chart.relay), key, chart.fleet_key).token(),
             ca_cert: Some(config.ca_cert.clone()),
         };
+        let readmission = files::read(&config.chart_file.with_file_name(CERTIFICATE_FILE));
         Self {
             errand: Errand::new(client, waker, SPREAD),
+            key: key.clone(),
+            readmission: readmission.ok().and_then(|json| serde_json::from_slice(&json).ok()),
             path: path(config),
             saved_version: chart.version,
             save_after: Instant::now(),
@@ -59,13 +66,17 @@ impl ChartKeeper {
         self.errand.due()
     }
 
-    pub fn tend(&mut self, relay: &mut Relay) {
+    pub fn tend(&mut self, relay: &mut Relay, now: Time) {
         if relay.wanted_version().is_some() {
             self.errand.hasten(SPREAD, RETRY_AT_MOST);
         }
-        let path = || format!("/v1/chart?have={}", relay.chart().version);
-        let Some(reply) = self.errand.poll(path) else { return };
-        match reply.and_then(|reply| apply(relay, &reply)) {
+        let request = || {
+            let path = format!("/v1/chart?have={}", relay.chart().version);
+            let readmission = self.readmission.clone().map(|it| ("/v1/readmissions/relays", it));
+            move |client: &Client| get_or_ask_back_in(client, &path, readmission)
+        };
+        let Some(fetched) = self.errand.poll(request) else { return };
+        match fetched.and_then(|fetched| self.apply(relay, fetched, now)) {
             Ok((_, again)) if relay.wanted_version().is_none() => self.errand.rest(again),
             Ok((true, _)) => self.errand.rest(SPREAD),
             // That querier has not heard of the version yet.
@@ -89,17 +100,37 @@ impl ChartKeeper {
             self.save_after = Instant::now() + SAVE_AT_MOST_EVERY;
         }
     }
-}
 
-/// Returns whether the chart changed, and when to look again.
-fn apply(relay: &mut Relay, reply: &Reply) -> Result<(bool, Duration)> {
-    let ChartNews { signed_delta, again_in_s } = postcard::from_bytes(&reply.body)?;
-    if let Some(delta) = &signed_delta {
-        let chart = relay.chart().updated(delta)?;
-        tracing::debug!(version = chart.version, bytes = delta.len(), "updated the chart");
-        relay.update(chart);
+    /// Returns whether the chart changed, and when to look again.
+    fn apply(
+        &mut self,
+        relay: &mut Relay,
+        fetched: Fetched,
+        now: Time,
+    ) -> Result<(bool, Duration)> {
+        let (chart, again) = match fetched {
+            Fetched::Readmitted(reply) => (Some(reply.json::<RelayIdentity>()?.chart), SPREAD),
+            Fetched::Got(reply) => {
+                let ChartNews { signed_delta, again_in_s } = postcard::from_bytes(&reply.body)?;
+                let chart = signed_delta.map(|delta| relay.chart().updated(&delta)).transpose()?;
+                (chart, Duration::from_secs(again_in_s.into()))
+            }
+        };
+        let Some(chart) = chart else { return Ok((false, again)) };
+        tracing::debug!(version = chart.version, "updated the chart");
+        if chart.contradicts(relay.chart()) {
+            tracing::warn!("the registry was restored, so this relay is starting afresh");
+            let badge = Badge::new(Member::Relay(chart.relay), &self.key, chart.fleet_key);
+            self.errand.set_token(badge.token());
+            let addresses = relay.addresses();
+            *relay = Relay::new(self.key.clone(), chart, now);
+            relay.restore(addresses);
+            self.save_after = Instant::now();
+        } else {
+            relay.update(chart);
+        }
+        Ok((true, again))
     }
-    Ok((signed_delta.is_some(), Duration::from_secs(again_in_s.into())))
 }
 
 /// A key that the disk has damaged would be carried forward by every delta, hence the hash.

@@ -10,6 +10,7 @@ use tallyproof_net::{Driver, Link, UdpLink};
 use tallyproof_protocol::{Node, Relay};
 use tallyproof_registry::{Chart, SecretKey};
 
+pub(crate) use self::chart::CERTIFICATE_FILE;
 use self::chart::ChartKeeper;
 use crate::config::RelayConfig;
 use crate::files;
@@ -62,7 +63,7 @@ pub fn run<L: Link, N: RelayNode>(
     while !stop.requested() {
         let until = keeper.due().map_or(save_at, |due| due.min(save_at));
         driver.turn_until(&mut node, Some(until)).context("the relay's socket failed")?;
-        keeper.tend(node.relay());
+        keeper.tend(node.relay(), driver.now());
         if Instant::now() >= save_at {
             let changed = save_addresses(node.relay(), &addresses, &mut saved);
             pause = if changed { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };

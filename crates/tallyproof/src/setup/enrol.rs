@@ -4,30 +4,32 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use tallyproof_registry::{Chart, SecretKey};
+use tallyproof_registry::SecretKey;
 
 use crate::agent::Identity;
 use crate::client::Client;
 use crate::config::{AgentConfig, ClientConfig, RelayConfig};
-use crate::enrolment::{AgentApplication, RelayApplication};
+use crate::enrolment::{AgentApplication, Readmission, RelayApplication, RelayIdentity};
 use crate::files;
+use crate::relay::CERTIFICATE_FILE;
 
 /// Makes a key in `dir`, enrols it, and writes the agent's config beside it unless there is one.
-/// `labels` are the host's name, store and region. Safe to repeat.
+/// `labels` are the host's name, store and region, which may be empty. Safe to repeat, and with
+/// other labels it moves or renames the host. Returns the config's path, and what was enrolled.
 pub fn enrol_agent(
     dir: &Path,
     data_dir: &Path,
     fleet: &ClientConfig,
     labels: [String; 3],
-) -> Result<PathBuf> {
+) -> Result<(PathBuf, Identity)> {
     let key = own_key(&dir.join("agent.key"))?;
     let [host, store, region] = labels;
     let application = AgentApplication::new(&key, host, store, region);
     let reply = join(dir, fleet)?.until_done(|client| client.post("/v1/hosts", &application))?;
-    let Identity { credentials, .. } = reply.json()?;
+    let identity: Identity = reply.json()?;
     files::write_secret(&dir.join("credentials.json"), &reply.body)?;
 
-    let relay = credentials.card.relays.first().map(|relay| relay.address);
+    let relay = identity.credentials.card.relays.first().map(|relay| relay.address);
     let config = AgentConfig {
         key_file: "agent.key".into(),
         credentials_file: "credentials.json".into(),
@@ -42,7 +44,7 @@ pub fn enrol_agent(
     if !path.exists() {
         config.save(&path)?;
     }
-    Ok(path)
+    Ok((path, identity))
 }
 
 /// Like [`enrol_agent`], for a relay that others can reach at `address`.
@@ -56,7 +58,10 @@ pub fn enrol_relay(
     let key = own_key(&dir.join("relay.key"))?;
     let application = RelayApplication::new(&key, name, address);
     let reply = join(dir, fleet)?.until_done(|client| client.post("/v1/relays", &application))?;
-    files::write_secret(&dir.join("chart.bin"), &reply.json::<Chart>()?.to_bytes())?;
+    let RelayIdentity { chart, certificate } = reply.json()?;
+    files::write_secret(&dir.join("chart.bin"), &chart.to_bytes())?;
+    let readmission = serde_json::to_vec(&Readmission { application, certificate })?;
+    files::write_secret(&dir.join(CERTIFICATE_FILE), &readmission)?;
 
     let config = RelayConfig {
         key_file: "relay.key".into(),

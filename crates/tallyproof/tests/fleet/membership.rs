@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use tallyproof::enrolment::AgentApplication;
 use tallyproof_registry::SecretKey;
 
-use crate::rig::{QUESTION, Rig};
+use crate::rig::{QUESTION, Rig, eventually};
 
 #[test]
 fn a_revoked_host_counts_for_nothing_and_old_evidence_still_verifies() {
@@ -63,4 +63,41 @@ fn an_enrolment_token_cannot_take_a_hosts_name_or_secret() {
     assert_eq!(thief.post("/v1/hosts", &application).unwrap().status, 400);
     let badge = format!("agent_0_{}", application.signature);
     assert_eq!(rig.client_with(&badge).get("/v1/card").unwrap().status, 401);
+}
+
+/// Enrols the agent in directory `h0` again, as `host`.
+fn again<'a>(host: &'a str, place: &[&'a str]) -> Vec<&'a str> {
+    [&["enrol", "agent", "--dir", "h0", "--host", host], place].concat()
+}
+
+#[test]
+fn a_host_that_enrols_in_another_store_moves_there_and_takes_its_region() {
+    let rig = Rig::start(3, 3, 2);
+    let other = ["--dir", "other", "--host", "other", "--store", "s7", "--region", "west"];
+    rig.run(&[&["enrol", "agent"], &other[..]].concat());
+
+    let complaint = rig.refusal(&again("h0", &["--store", "s7", "--region", "east"]));
+    assert!(complaint.contains("store s7 is in region west"), "{complaint}");
+    rig.run(&again("h0", &["--store", "s7"]));
+    rig.run(&["host", "revoke", "other"]);
+    eventually("the running agent answers from its new store", || {
+        rig.ask(r#"store == "s7" && region == "west""#).1["hosts"] == json!(["h0"])
+    });
+    rig.await_hosts(0, 2);
+    assert!(rig.run(&["audit"]).contains("h0 in s0 to h0 in s7"));
+}
+
+#[test]
+fn a_host_that_enrols_under_another_name_leaves_no_ghost_and_cannot_escape_revocation() {
+    let rig = Rig::start(3, 3, 2);
+    rig.run(&again("till", &["--store", "s0"]));
+    assert_eq!(rig.get("/v1/status")["registered"], 2);
+    eventually("the running agent answers under its new name", || {
+        rig.ask(r#"host == "till""#).1["hosts"] == json!(["till"])
+    });
+    assert!(rig.refusal(&again("h1", &["--store", "s0"])).contains("another key"));
+
+    assert!(rig.refusal(&["host", "revoke", "h0"]).contains("revoke till instead"));
+    rig.run(&["host", "revoke", "till"]);
+    assert!(rig.refusal(&again("third", &["--store", "s0"])).contains("revoked"));
 }

@@ -86,6 +86,17 @@ impl Rig {
         succeeded(self.command(args).output().unwrap())
     }
 
+    /// Runs a command that must fail, and returns its complaint.
+    pub fn refusal(&self, args: &[&str]) -> String {
+        let output = self.command(args).output().unwrap();
+        assert!(!output.status.success(), "{args:?} succeeded");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    pub fn get(&self, path: &str) -> Value {
+        self.client.get(path).unwrap().success().unwrap().json().unwrap()
+    }
+
     /// The exit code and JSON of `tallyproof ask`.
     pub fn ask(&self, expression: &str) -> (i32, Value) {
         let output = self.command(&["ask", expression, "--json"]).output().unwrap();

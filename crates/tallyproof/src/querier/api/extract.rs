@@ -8,7 +8,7 @@ use axum::http::{StatusCode, header};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
-use crate::enrolment::{Badge, Member};
+use crate::enrolment::{Badge, Certificate, Member};
 use crate::querier::https::{Connection, Owner};
 use crate::querier::{Refusal, Service, tokens};
 use crate::token::{Role, Token};
@@ -43,6 +43,9 @@ role!(NewRelay, Role::Relay);
 
 /// An agent or relay that is in the registry, and has shown its badge.
 pub struct Enrolled(pub Member);
+
+/// A certificate, which the handler must check against the application that comes with it.
+pub struct Claimed(pub Certificate);
 
 /// A JSON body, whatever its `Content-Type`, so that plain `curl -d` works.
 pub struct Body<T>(pub T);
@@ -121,6 +124,16 @@ impl FromRequestParts<Arc<Service>> for Enrolled {
             )),
             None => Err(stranger()),
         }
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Claimed {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        let stranger =
+            |()| Refusal::unauthorized("this route is for nodes that were once enrolled");
+        bearer(parts)?.parse().map(Self).map_err(stranger)
     }
 }
 

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Serialize;
-use tallyproof_registry::{Registry, RelayId};
+use tallyproof_registry::{Registry, RelayId, StoreId};
 use tallyproof_sketch::Offence;
 use utoipa::ToSchema;
 
@@ -55,6 +55,8 @@ pub struct Store {
     region: Option<String>,
     agents: u32,
     relays: Vec<String>,
+    /// Whether its hosts are allowed to talk to each other.
+    lan_allowed: bool,
     state: StoreState,
 }
 
@@ -121,11 +123,13 @@ pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refu
         *agents += 1;
         region.get_or_insert(&agent.region);
     }
-    let stores = registry.stores.iter().zip(members).map(|(entry, (agents, region))| Store {
+    let stores = (0..).map(StoreId).zip(&registry.stores).zip(members);
+    let stores = stores.map(|((id, entry), (agents, region))| Store {
         name: entry.name.clone(),
         region: region.cloned(),
         agents,
         relays: names(&registry, &entry.relays),
+        lan_allowed: registry.uses_lan(id),
         state: if unheard.contains(&entry.name) { StoreState::Unheard } else { StoreState::Ok },
     });
     Ok(Json(Stores { stores: stores.filter(|store| store.agents > 0).collect() }))
@@ -178,6 +182,6 @@ fn at_large(relay: &str) -> Refusal {
     Refusal::not_found(format!("no relay named {relay:?} is in quarantine"))
 }
 
-fn names(registry: &Registry, relays: &[RelayId]) -> Vec<String> {
+pub fn names(registry: &Registry, relays: &[RelayId]) -> Vec<String> {
     relays.iter().map(|relay| registry.relays[relay.index()].name.clone()).collect()
 }

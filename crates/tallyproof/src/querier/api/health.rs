@@ -23,6 +23,8 @@ pub struct QuerierStatus {
     /// Every querier's URL.
     queriers: Vec<String>,
     registry_version: u32,
+    /// The version that its questions use, which lags a few seconds while relays fetch the newest.
+    registry_version_in_force: Option<u32>,
     registered: u32,
     saved_answers: u64,
 }
@@ -41,6 +43,7 @@ pub async fn status(State(service): App, _: Reader) -> Json<QuerierStatus> {
         leader: service.leader().map(Into::into),
         queriers: peers.iter().map(|peer| peer.url.clone()).collect(),
         registry_version: registry.version,
+        registry_version_in_force: service.fleet.in_force(),
         registered: registry.registered_in(registry.version),
         saved_answers: ledger.answers,
     })

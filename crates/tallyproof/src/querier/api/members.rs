@@ -4,20 +4,19 @@ use std::net::SocketAddr;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::Change;
-use tallyproof_registry::{Edit, QuerierId};
+use tallyproof_registry::{AgentEntry, Edit, QuerierId};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Path, Reader};
-use super::{App, pending};
+use super::{App, done_from, pending};
 use crate::querier::edits::{self, Pending, Subject};
 use crate::querier::presence::{Presence, Snapshot};
 use crate::querier::tables::{self, PENDING};
-use crate::querier::{Refusal, Service, aside, check_ins, leases, ledger_deadline};
+use crate::querier::{Refusal, aside, check_ins, leases, ledger_deadline};
 
 const MAX_EXPIRED_AT_ONCE: usize = 10_000;
 
@@ -96,7 +95,12 @@ pub async fn revoke_host(
         return Err(still_enrolling(&host));
     }
     let id = *known.agents.last().ok_or_else(|| unknown("host", &host))?;
-    if let Some(until) = known.registry.agents[id.index()].until {
+    let agent = &known.registry.agents[id.index()];
+    if let Some(until) = agent.until {
+        let latest = service.fleet.latest_with_key(&known.registry, &agent.key).unwrap_or(id);
+        if let AgentEntry { host: name, until: None, .. } = &known.registry.agents[latest.index()] {
+            return Err(Refusal::conflict(format!("{host} was renamed: revoke {name} instead")));
+        }
         return Ok(done_from(&service, until));
     }
     let (edit, action) = (Edit::RemoveAgent(id), "host.revoke".into());
@@ -191,15 +195,6 @@ pub async fn move_querier(
     let action = "querier.move".into();
     known.submit(&service, Pending { edit, by: admin.name, action, subject }).await?;
     Ok(pending())
-}
-
-/// The reply to a change that is in the registry from `version` on.
-fn done_from(service: &Service, version: u32) -> Response {
-    if service.fleet.in_force() >= Some(version) {
-        StatusCode::NO_CONTENT.into_response()
-    } else {
-        pending()
-    }
 }
 
 fn still_enrolling(name: &str) -> Refusal {

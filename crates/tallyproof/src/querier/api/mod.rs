@@ -1,6 +1,7 @@
 //! The HTTPS API. Its OpenAPI document is generated from the handlers.
 
 mod access;
+mod check_in;
 mod console;
 mod enrol;
 mod extract;
@@ -12,6 +13,8 @@ mod places;
 mod queries;
 mod questions;
 mod schemas;
+mod settings;
+mod stores;
 mod vocabulary;
 
 use std::sync::Arc;
@@ -80,9 +83,15 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(members::host, members::revoke_host))
         .routes(routes!(members::expire_hosts))
         .routes(routes!(members::move_querier))
-        .routes(routes!(enrol::chart))
-        .routes(routes!(enrol::card))
+        .routes(routes!(check_in::chart))
+        .routes(routes!(check_in::card))
+        .routes(routes!(enrol::readmit_agent))
+        .routes(routes!(enrol::readmit_relay))
         .routes(routes!(fleet::stores))
+        .routes(routes!(stores::spare_relays))
+        .routes(routes!(stores::move_store))
+        .routes(routes!(stores::use_lan))
+        .routes(routes!(settings::show, settings::change))
         .routes(routes!(fleet::quarantined, fleet::lift_all))
         .routes(routes!(fleet::proof, fleet::lift))
         .routes(routes!(access::whoami))
@@ -120,6 +129,15 @@ fn pending() -> Response {
     let headers = [(header::RETRY_AFTER, "1")];
     (StatusCode::ACCEPTED, headers, axum::Json(serde_json::json!({ "status": "pending" })))
         .into_response()
+}
+
+/// The reply to a change that is in the registry from `version` on.
+fn done_from(service: &Service, version: u32) -> Response {
+    if service.fleet.in_force() >= Some(version) {
+        StatusCode::NO_CONTENT.into_response()
+    } else {
+        pending()
+    }
 }
 
 async fn freshen(service: &Service) {

@@ -1,0 +1,79 @@
+//! Who an agent is, as the queriers last told it.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::{AgentId, Credentials, Registry, SecretKey};
+
+use crate::config::AgentConfig;
+use crate::enrolment::{AgentApplication, Certificate, Readmission};
+use crate::files;
+
+/// What the querier gives an agent that enrols or checks in.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Identity {
+    pub host: String,
+    pub store: String,
+    pub region: String,
+    pub credentials: Credentials,
+    /// An agent that enrolled in round 1 has none until it checks in.
+    pub certificate: Option<Certificate>,
+}
+
+impl Identity {
+    pub fn of(agent: AgentId, registry: &Registry, fleet: &SecretKey) -> Self {
+        let entry = &registry.agents[agent.index()];
+        let (host, region) = (entry.host.clone(), entry.region.clone());
+        let store = registry.stores[entry.store.index()].name.clone();
+        let terms = AgentApplication::terms_for(&entry.key, &host, &store, &region);
+        let certificate = Some(Certificate::new(fleet, entry.since, &terms));
+        Self { host, store, region, credentials: registry.credentials(fleet, agent), certificate }
+    }
+
+    /// The one from enrolment, unless `data_dir` has a newer one for the same key and fleet.
+    pub(super) fn load(config: &AgentConfig, key: &SecretKey) -> Result<Self> {
+        let enrolled: Self = serde_json::from_slice(&files::read(&config.credentials_file)?)
+            .with_context(|| {
+                format!("{} is damaged: enrol this host again", config.credentials_file.display())
+            })?;
+        let saved = files::read(&Self::saved_in(config)).ok();
+        let newer =
+            saved.and_then(|json| serde_json::from_slice(&json).ok()).filter(|it: &Self| {
+                let is_ours =
+                    it.readmission(key).is_some_and(|Readmission { application, certificate }| {
+                        certificate.covers(&application.terms(), &enrolled.credentials.fleet_key)
+                    });
+                is_ours && it.version() >= enrolled.version()
+            });
+        Ok(newer.unwrap_or(enrolled))
+    }
+
+    pub(super) fn saved_in(config: &AgentConfig) -> PathBuf {
+        config.data_dir.join("identity.json")
+    }
+
+    pub(super) fn version(&self) -> u32 {
+        self.credentials.card.version
+    }
+
+    /// Whether they differ in no more than what a running agent can take from a new card.
+    pub(super) fn is_same_agent(&self, other: &Self) -> bool {
+        let essence = |Self { host, store, region, credentials: it, .. }: &Self| {
+            (
+                [host, store, region].map(String::clone),
+                it.agent,
+                it.card.store,
+                it.seat,
+                it.agent_secret,
+            )
+        };
+        essence(self) == essence(other)
+    }
+
+    pub(super) fn readmission(&self, key: &SecretKey) -> Option<Readmission<AgentApplication>> {
+        let Self { host, store, region, certificate, .. } = self.clone();
+        let application = AgentApplication::new(key, host, store, region);
+        Some(Readmission { application, certificate: certificate? })
+    }
+}

@@ -1,0 +1,96 @@
+//! The routes by which enrolled agents and relays learn of changes.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use tallyproof_registry::ChartDelta;
+use utoipa::IntoParams;
+
+use super::App;
+use super::extract::{Enrolled, Query};
+use crate::agent::Identity;
+use crate::enrolment::{ChartNews, CheckIn, Member};
+use crate::querier::{Refusal, check_ins, chore, edits, restore};
+
+/// All relays together look for a new chart unprompted about this often.
+const CHART_LOOKS_PER_S: u32 = 3;
+const LOOK_AT_MOST_EVERY_S: u32 = 30;
+/// For a node whose version is newer than ours, which lasts only until we catch up or renew.
+const WHEN_AHEAD_S: u32 = 5;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Have {
+    /// The version of the relay's chart.
+    have: u32,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AgentState {
+    /// The version of the agent's card.
+    #[serde(default)]
+    have: u32,
+    /// Whether its relays are failing it.
+    #[serde(default)]
+    unlinked: bool,
+}
+
+/// Fetch changes to the caller's chart
+///
+/// For relays, whose token is a signature by their own key.
+#[utoipa::path(get, path = "/v1/chart", tag = "enrolment", params(Have),
+    responses((status = 200, description = "A signed delta, if there is anything newer.",
+        content_type = "application/octet-stream")))]
+pub async fn chart(
+    State(service): App,
+    Enrolled(member): Enrolled,
+    Query(Have { have }): Query<Have>,
+) -> Result<Response, Refusal> {
+    let Member::Relay(relay) = member else { return Err(not_yours()) };
+    let download = service.downloads.begin(relay)?;
+    restore::renew_if_lost(&service, have).await?;
+    let version = edits::current(&service).await.version;
+    let (newest, key) = (service.fleet.newest(), service.fleet.key.clone());
+    let usual_s =
+        (newest.registry.relays.len() as u32 / CHART_LOOKS_PER_S).max(LOOK_AT_MOST_EVERY_S);
+    let again_in_s = if have > version { WHEN_AHEAD_S } else { usual_s };
+    let draw = move || {
+        let old = newest.atlases.iter().find(|atlas| atlas.version == have).map(AsRef::as_ref);
+        ChartDelta::new(&newest.registry, &newest.atlases[0], old, relay).to_signed_bytes(&key)
+    };
+    let signed_delta = if have < version { Some(chore(draw).await) } else { None };
+    let news = postcard::to_stdvec(&ChartNews { signed_delta, again_in_s });
+    let format = [(header::CONTENT_TYPE, "application/octet-stream")];
+    Ok((format, download.of(news.expect("news always encodes"))).into_response())
+}
+
+/// Check in, and fetch the caller's card
+///
+/// For agents, whose token is a signature by their own key.
+#[utoipa::path(get, path = "/v1/card", tag = "enrolment", params(AgentState),
+    responses((status = 200, description = "Its credentials, and its store's relays.", body = CheckIn)))]
+pub async fn card(
+    State(service): App,
+    Enrolled(member): Enrolled,
+    Query(AgentState { have, unlinked }): Query<AgentState>,
+) -> Result<Json<CheckIn>, Refusal> {
+    let Member::Agent(agent) = member else { return Err(not_yours()) };
+    service.check_ins.record(agent);
+    restore::renew_if_lost(&service, have).await?;
+    let newest = service.fleet.newest();
+    let usual_s = check_ins::period_s(newest.registered);
+    let again_in_s = match unlinked {
+        _ if have > newest.registry.version => WHEN_AHEAD_S,
+        true => service.check_ins.record_unlinked(agent).min(usual_s),
+        false => usual_s,
+    };
+    let identity = Identity::of(agent, &newest.registry, &service.fleet.key);
+    Ok(Json(CheckIn { identity, again_in_s }))
+}
+
+fn not_yours() -> Refusal {
+    Refusal::new(StatusCode::FORBIDDEN, "agents have cards, and relays have charts")
+}
