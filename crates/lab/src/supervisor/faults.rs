@@ -42,6 +42,9 @@ impl Fleet {
                 let plan = self.plan.clone();
                 start_all(self.chosen(&nodes)?, &plan)?;
                 self.find(&nodes)?.into_iter().try_for_each(|node| self.await_https(node))?;
+                if self.find(&nodes)?.iter().any(|&node| node < plan.queriers) {
+                    self.import.begin();
+                }
             }
             Fault::Pause { nodes } => {
                 let mut chosen = self.chosen(&nodes)?;

@@ -16,6 +16,7 @@ use tallyproof_registry::{AgentId, Bytes, Registry, RelayId};
 
 use super::{
     hosts::Labels,
+    import::Import,
     notices::Notifiers,
     prepare::{Layout, Prepared},
     process::Process,
@@ -45,6 +46,7 @@ pub(super) struct Fleet {
     /// Set by `heal`, until enough queriers have been up to do it.
     pub quarantine_to_lift: bool,
     pub notifiers: Notifiers,
+    pub import: Import,
     _claims: (std::fs::File, super::ports::Claim),
 }
 
@@ -53,7 +55,13 @@ impl Fleet {
     pub fn start(prepared: Prepared, control: SocketAddr) -> Result<Self> {
         let manifest = describe(&prepared, control);
         let (mut processes, crowds) = (nodes(&prepared), crowds(prepared.plan.own_agents()));
-        let Prepared { layout, plan, fleet_key, registry, entries, claims, .. } = prepared;
+        let Prepared { layout, plan, fleet_key, registry, setup, entries, claims, .. } = prepared;
+        let client = Client::new(&manifest.client_config())?;
+        let mut import = Import::new(&layout, &setup, &client, registry.version)?;
+        // One machine is enough, and every querier is about to start.
+        if processes[0].state != State::Elsewhere {
+            import.begin();
+        }
         let here: Vec<_> = processes.iter_mut().filter(|p| p.state == State::Down).collect();
         eprintln!("Starting {} queriers and relays", here.len());
         start_all(here, &plan)?;
@@ -85,7 +93,8 @@ impl Fleet {
         })?;
 
         Ok(Self {
-            client: Client::new(&manifest.client_config())?,
+            client,
+            import,
             labels: Labels::new(&layout.fleet(), entries),
             quarantine_to_lift: false,
             notifiers: Notifiers::new(),
@@ -108,7 +117,8 @@ impl Fleet {
         }
         let waiting = |&querier: &usize| {
             self.processes[querier].is_live()
-                && !self.client.get_at(querier, "/readyz").is_ok_and(|reply| reply.status == 200)
+                && !(self.client.get_at(querier, "/readyz").is_ok_and(|reply| reply.status == 200)
+                    && self.import.is_in_force_at(querier))
         };
         let queriers = (0..self.plan.queriers).filter(waiting);
         let queriers = queriers.map(|querier| self.processes[querier].name.clone()).collect();

@@ -3,6 +3,7 @@
 mod faults;
 mod fleet;
 mod hosts;
+mod import;
 mod notices;
 mod ports;
 mod prepare;

@@ -39,6 +39,11 @@ impl Layout {
         self.0.join("fleet")
     }
 
+    /// The whole fleet. The queriers' own first registry has no relays or agents.
+    pub fn registry(&self) -> PathBuf {
+        self.fleet().join("registry.bin")
+    }
+
     pub fn relay(&self, name: &str) -> PathBuf {
         self.fleet().join("relays").join(name)
     }
@@ -75,12 +80,18 @@ pub(super) fn prepare(dir: &Path, options: &Options) -> Result<Prepared> {
     let earlier = setup::open_fleet(&layout.fleet())?;
     let has_past = earlier.is_some();
     let (registry, mut setup) = match earlier {
+        Some(setup) if layout.registry().exists() => {
+            (Registry::from_bytes(&fs::read(layout.registry())?)?, setup)
+        }
+        // A lab from round 1 has its fleet in the queriers' first registry.
         Some(setup) => (setup::first_registry(&setup)?, setup),
         None => {
             eprintln!("Making keys for {} agents, from seed {}", plan.agents, plan.seed.0);
-            let registry = register(&plan, &fleet_key, &entries);
+            let first = first_registry(&plan, &fleet_key);
+            let registry = register(first.clone(), &plan, &entries);
+            fs::write(layout.registry(), registry.to_bytes())?;
             let sites: Vec<_> = (0..plan.queriers).map(|q| site(&layout, &plan, q)).collect();
-            let setup = setup::create_fleet(&layout.fleet(), &fleet_key, &registry, &sites)?;
+            let setup = setup::create_fleet(&layout.fleet(), &fleet_key, &first, &sites)?;
             declare_facts(&setup, &entries)?;
             (registry, setup)
         }
@@ -111,7 +122,8 @@ fn lock(layout: &Layout) -> Result<File> {
     Ok(lock)
 }
 
-fn register(plan: &Plan, fleet_key: &SecretKey, entries: &[Entry]) -> Registry {
+/// What `tallyproof init` makes.
+fn first_registry(plan: &Plan, fleet_key: &SecretKey) -> Registry {
     let settings = Settings {
         paths: plan.paths as u8,
         max_children: plan.max_children,
@@ -120,6 +132,11 @@ fn register(plan: &Plan, fleet_key: &SecretKey, entries: &[Entry]) -> Registry {
     let mut registry = Registry::new(fleet_key.public(), settings);
     let querier = |q| QuerierEntry { name: querier_name(q), address: plan.querier_address(q) };
     registry.queriers = (0..plan.queriers).map(querier).collect();
+    registry
+}
+
+fn register(mut registry: Registry, plan: &Plan, entries: &[Entry]) -> Registry {
+    registry.version += 1;
     for relay in 0..plan.relays {
         let key = plan.seed.key("relay", relay).public();
         registry.add_relay(format!("r{relay:04}"), key, plan.relay_address(relay));

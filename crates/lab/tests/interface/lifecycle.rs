@@ -101,3 +101,18 @@ fn bench(flags: &[&str]) -> Value {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     serde_json::from_slice(&output.stdout).unwrap()
 }
+
+#[test]
+fn queriers_start_as_init_leaves_them_and_get_the_fleet_from_the_ledger() {
+    let rig = Rig::with_inventory(&[]);
+    let first = fs::read(rig.dir.path().join("fleet/q1/registry.bin")).unwrap();
+    let first = tallyproof_registry::Registry::from_bytes(&first).unwrap();
+    assert_eq!((first.agents.len(), first.relays.len()), (0, 0));
+    assert_eq!(rig.verified("n < 5")["registered"], 200);
+
+    let queriers = ["q1", "q2", "q3", "q4", "q5"];
+    rig.fault(&[&["kill"], &queriers[..]].concat());
+    fs::remove_dir_all(rig.dir.path().join("data")).unwrap();
+    rig.fault(&[&["start"], &queriers[..]].concat());
+    eventually("the fleet is back", || rig.ask("n < 5").1["count"] == 5);
+}
