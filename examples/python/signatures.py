@@ -52,13 +52,16 @@ def check_querier(evidence, registry):
 
 def convicts(registry, proof):
     digest, report = unhex(proof["query_digest"]), proof["report"]
-    text, forged = b"tallyproof report v1" + digest + be32(report["relay"]), False
+    text, keys, forged = digest + be32(report["relay"]), b"", False
     for witness in report["witnesses"]:
         seal = unhex(witness["seal"])
         text += be32(witness["agent"]) + seal + unhex(witness["signature"])
         if witness["agent"] < len(registry["agents"]):
+            keys += unhex(registry["agents"][witness["agent"]]["key"])
             forged |= not testified(registry, digest, witness, seal)
-    return forged and signed(registry["relays"][report["relay"]]["key"], text, report["signature"])
+    texts = [b"tallyproof report v2" + text + keys, b"tallyproof report v1" + text]
+    relay_key = registry["relays"][report["relay"]]["key"]
+    return forged and any(signed(relay_key, text, report["signature"]) for text in texts)
 
 
 def testified(registry, digest, witness, seal):

@@ -181,9 +181,11 @@ impl Forger<'_> {
     /// Has the relay that a report names sign it, unless it already has.
     fn sign(&mut self, report: &mut Report, sweep: &SignedSweep, query: u8) {
         let port = RELAYS.start + report.relay.index() % RELAYS.len();
-        let digest = sweep.query(query).digest();
-        let signed = Report::sign(key(port), &digest, report.relay, report.witnesses.clone());
-        if signed != *report {
+        let digest = sweep.query(query).map(|query| query.digest()).unwrap_or_default();
+        let (witnesses, agent_key) = (report.witnesses.clone(), |agent| REGISTRY.agent_key(agent));
+        if let Some(signed) = Report::sign(key(port), &digest, report.relay, witnesses, agent_key)
+            && signed != *report
+        {
             self.traitors.insert(port);
             *report = signed;
         }

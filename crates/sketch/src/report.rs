@@ -1,5 +1,5 @@
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{PublicKey, Registry, RelayId, SecretKey, Signature};
+use tallyproof_registry::{AgentId, PublicKey, Registry, RelayId, SecretKey, Signature};
 
 use crate::{Digest, Witness};
 
@@ -13,29 +13,56 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn sign(key: &SecretKey, query: &Digest, relay: RelayId, witnesses: Vec<Witness>) -> Self {
-        Self { signature: key.sign(&signed_bytes(query, relay, &witnesses)), relay, witnesses }
+    /// `agent_key` gives the keys that the relay checked the witnesses against, and the signature
+    /// covers them. `None` if it lacks one.
+    pub fn sign(
+        key: &SecretKey,
+        query: &Digest,
+        relay: RelayId,
+        witnesses: Vec<Witness>,
+        agent_key: impl Fn(AgentId) -> Option<PublicKey>,
+    ) -> Option<Self> {
+        let unsigned = Self { relay, witnesses, signature: Signature::default() };
+        Some(Self { signature: key.sign(&unsigned.signed_bytes(query, agent_key)?), ..unsigned })
     }
 
-    pub fn is_signed_by(&self, key: &PublicKey, query: &Digest) -> bool {
-        key.verify(&signed_bytes(query, self.relay, &self.witnesses), &self.signature)
+    /// False, too, if the relay had another key for one of the agents, as it may after a restore.
+    pub fn is_signed_by(
+        &self,
+        key: &PublicKey,
+        query: &Digest,
+        agent_key: impl Fn(AgentId) -> Option<PublicKey>,
+    ) -> bool {
+        self.signed_bytes(query, agent_key).is_some_and(|text| key.verify(&text, &self.signature))
     }
-}
 
-fn signed_bytes(query: &Digest, relay: RelayId, witnesses: &[Witness]) -> Vec<u8> {
-    let mut bytes = [b"tallyproof report v1".as_slice(), &query.0, &relay.0.to_be_bytes()].concat();
-    for witness in witnesses {
-        bytes.extend(witness.agent.0.to_be_bytes());
-        bytes.extend(witness.seal.0);
-        bytes.extend(witness.signature.0);
+    fn signed_bytes(
+        &self,
+        query: &Digest,
+        agent_key: impl Fn(AgentId) -> Option<PublicKey>,
+    ) -> Option<Vec<u8>> {
+        let mut bytes = self.bytes_without_keys(b"tallyproof report v2", query);
+        for witness in &self.witnesses {
+            bytes.extend(agent_key(witness.agent)?.0.0);
+        }
+        Some(bytes)
     }
-    bytes
+
+    fn bytes_without_keys(&self, domain: &[u8], query: &Digest) -> Vec<u8> {
+        let mut bytes = [domain, &query.0, &self.relay.0.to_be_bytes()].concat();
+        for witness in &self.witnesses {
+            bytes.extend(witness.agent.0.to_be_bytes());
+            bytes.extend(witness.seal.0);
+            bytes.extend(witness.signature.0);
+        }
+        bytes
+    }
 }
 
 /// A relay's signature on a witness that is not valid for the query that it was reported for.
 ///
-/// An honest relay never makes one. It signs only what it has verified, the digest is part of
-/// what it signs, and an agent's key is the same in every version of the registry.
+/// An honest relay never makes one. It signs only what it has verified, and the digest and
+/// the agents' keys are part of what it signs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proof {
@@ -51,12 +78,16 @@ impl Proof {
     /// An agent that `registry` does not know proves nothing: it may have enrolled since.
     pub fn holds(&self, registry: &Registry) -> bool {
         let Self { query_digest, report } = self;
+        let agent_key = |agent| registry.agent_key(agent);
         let is_forged = |witness: &Witness| {
-            let agent = registry.agents.get(witness.agent.index());
-            agent.is_some_and(|agent| witness.check(query_digest, &agent.key).is_none())
+            agent_key(witness.agent).is_some_and(|key| witness.check(query_digest, &key).is_none())
         };
-        let relay = registry.relays.get(report.relay.index());
-        relay.is_some_and(|relay| report.is_signed_by(&relay.key, query_digest))
-            && report.witnesses.iter().any(is_forged)
+        // Relays of the first release signed no keys, and proofs against them still stand.
+        let first_release = report.bytes_without_keys(b"tallyproof report v1", query_digest);
+        let is_signed = registry.relays.get(report.relay.index()).is_some_and(|relay| {
+            report.is_signed_by(&relay.key, query_digest, agent_key)
+                || relay.key.verify(&first_release, &report.signature)
+        });
+        is_signed && report.witnesses.iter().any(is_forged)
     }
 }

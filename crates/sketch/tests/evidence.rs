@@ -52,7 +52,9 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
         (0..60).map(AgentId).filter(|&it| cutoff.covers(Rank::of(&rank_key, it))).collect();
     let withheld = sample.split_off(sample.len() - 1);
     let forged = Witness { agent: AgentId(0), seal: Bytes([4; 16]), signature: Bytes([5; 64]) };
-    let report = Report::sign(&key(241), &digest, RelayId(1), vec![forged]);
+    let report =
+        Report::sign(&key(241), &digest, RelayId(1), vec![forged], |it| REGISTRY.agent_key(it))
+            .unwrap();
     let fleet = HostCounts { heard: 195, unheard: 2, switched_off: 3 };
     let statement = Statement {
         version: Statement::VERSION,

@@ -143,14 +143,23 @@ impl Insider {
             Work::Witnesses(all) => all.first().map_or(0, |(_, it)| it.queries.trailing_zeros()),
             Work::Receipts { .. } => 0,
         } as u8;
-        let report = Report::sign(
-            &self.key,
-            &sweep.query(query).map(|it| it.digest()).unwrap_or_default(),
-            self.chart.relay,
-            witnesses,
-        );
+        let report = self.sign(sweep, query, self.chart.relay, witnesses);
         let content = Content::Witnesses { query, report };
         Reply { route: self.route_to_here(&order.route), trip: order.task.trip, content }
+    }
+
+    /// A report in the name of `relay`, under its own signature.
+    pub fn sign(
+        &self,
+        sweep: &SignedSweep,
+        query: u8,
+        relay: RelayId,
+        witnesses: Vec<Witness>,
+    ) -> Report {
+        let digest = sweep.query(query).map(|query| query.digest()).unwrap_or_default();
+        let agent_key = |agent| self.chart.agent_key(agent).or(Some(self.key.public()));
+        Report::sign(&self.key, &digest, relay, witnesses, agent_key)
+            .expect("every agent has a key")
     }
 
     /// Witnesses in the names of the hosts that `order` wants, where it knows who those are, and

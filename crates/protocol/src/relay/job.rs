@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use rand::{Rng, seq::IteratorRandom};
-use tallyproof_registry::{RelayId, SecretKey};
+use tallyproof_registry::{Chart, SecretKey};
 use tallyproof_sketch::{Checked, Query, Receipt, Report, Witness};
 
 use super::stores::Part;
@@ -45,7 +45,7 @@ pub struct Job {
 
 /// What a job needs of its relay.
 pub struct Context<'a> {
-    pub relay: RelayId,
+    pub chart: &'a Chart,
     pub sweep: &'a SignedSweep,
     pub part: &'a mut Part,
     pub rtt: &'a mut RttEstimator,
@@ -195,8 +195,11 @@ impl Job {
         for of_one_query in self.witnesses.chunk_by(|a, b| a.0 == b.0) {
             for some in of_one_query.chunks(WITNESSES_PER_REPORT) {
                 let (query, witnesses) = (some[0].0, some.iter().map(|&(_, it)| it).collect());
-                let sign = |it: Query| Report::sign(key, &it.digest(), cx.relay, witnesses);
-                let report = cx.sweep.query(query).map(sign);
+                let agent_key = |agent| cx.chart.agent_key(agent);
+                let sign = |it: Query| {
+                    Report::sign(key, &it.digest(), cx.chart.relay, witnesses, agent_key)
+                };
+                let report = cx.sweep.query(query).and_then(sign);
                 new.extend(report.map(|report| Content::Witnesses { query, report }));
             }
         }
@@ -251,7 +254,8 @@ impl Job {
         let (Some(contact), Some(key)) = (link.contact, link.key) else { return };
         let attempt = self.task.trip.wrapping_mul(TUNING.ask_attempts).wrapping_add(self.attempts);
         link.last_mac.take();
-        let message = ToAgent::Ask { relay: cx.relay, sweep: cx.sweep.id(), attempt, request };
+        let message =
+            ToAgent::Ask { relay: cx.chart.relay, sweep: cx.sweep.id(), attempt, request };
         let copies = match request {
             Request::Collect { .. } => TUNING.copies.collector,
             Request::Receipt | Request::Witness(_) => TUNING.copies.to_agent,

@@ -170,7 +170,8 @@ impl Relay {
             Some(known) => &mut sweep.jobs[known],
             None => {
                 let part = self.stores.part(task.part)?;
-                let cx = Context { relay, sweep: &sweep.signed, part, rtt: &mut self.rtt };
+                let cx =
+                    Context { chart: &self.chart, sweep: &sweep.signed, part, rtt: &mut self.rtt };
                 sweep.jobs.push_mut(Job::start(now, task, &cx, &mut self.rng, out))
             }
         };
@@ -238,8 +239,12 @@ impl Relay {
         let at = find(&self.sweeps, id)?;
         let RelayedSweep { signed, jobs, .. } = &mut self.sweeps[at];
         let jobs = jobs.iter_mut().filter(|job| job.task.part == part);
-        let mut cx =
-            Context { relay, sweep: signed, part: self.stores.part(part)?, rtt: &mut self.rtt };
+        let mut cx = Context {
+            chart: &self.chart,
+            sweep: signed,
+            part: self.stores.part(part)?,
+            rtt: &mut self.rtt,
+        };
         match message {
             FromAgent::Hello { .. } => {}
             FromAgent::Receipt { receipt, .. } => {
@@ -289,7 +294,8 @@ impl Node for Relay {
                     return true;
                 }
                 let Some(part) = self.stores.part(job.task.part) else { return false };
-                let cx = Context { relay, sweep: &sweep.signed, part, rtt: &mut self.rtt };
+                let cx =
+                    Context { chart: &self.chart, sweep: &sweep.signed, part, rtt: &mut self.rtt };
                 let contents = job.wake(now, &self.key, &cx, out);
                 sweep.report(now, relay, job.task.trip, &job.routes, &contents);
                 true

@@ -93,8 +93,8 @@ impl RelayedSweep {
             let digest = self.signed.query(*query)?.digest();
             let key =
                 chart.relay_key(report.relay).filter(|_| reply.route.last() == Some(&report.relay));
-            if !key.is_some_and(|key| report.is_signed_by(&key, &digest)) {
-                *quota = Quota::default();
+            if !key.is_some_and(|key| report.is_signed_by(&key, &digest, |it| chart.agent_key(it)))
+            {
                 return None;
             }
         }

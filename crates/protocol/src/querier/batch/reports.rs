@@ -72,9 +72,9 @@ impl Reports {
         let distinct: BTreeSet<_> = reports.iter().flat_map(|(_, it)| &it.witnesses).collect();
         let new =
             distinct.into_iter().filter(|witness| query.should_verify(witness, fleet, receipts));
-        let agents = &receipts.topology.registry.agents;
+        let registry = &receipts.topology.registry;
         let with_keys: Option<Vec<_>> =
-            new.map(|&it| Some((it, agents.get(it.agent.index())?.key))).collect();
+            new.map(|&it| Some((it, registry.agent_key(it.agent)?))).collect();
         let checked: Vec<Checked> = Witness::check_all(&with_keys?, &query.digest, rng)?;
         checked.into_iter().for_each(|witness| query.insert(witness, fleet, receipts));
         self.delivered.extend(reports.iter().map(|(route, _)| route.clone()));
@@ -86,7 +86,9 @@ impl Reports {
     fn blame(&mut self, query: &OpenQuery, route: &Route, report: &Report, receipts: &Receipts) {
         let registry = &receipts.topology.registry;
         let maker = registry.relays.get(report.relay.index());
-        let is_signed = maker.is_some_and(|maker| report.is_signed_by(&maker.key, &query.digest));
+        let agent_key = |agent| registry.agent_key(agent);
+        let is_signed =
+            maker.is_some_and(|it| report.is_signed_by(&it.key, &query.digest, agent_key));
         self.ignored.insert(if is_signed { report.relay } else { route[0] });
         let proof = Proof { query_digest: query.digest, report: report.clone() };
         self.proofs.extend((is_signed && proof.holds(registry)).then_some(proof));
