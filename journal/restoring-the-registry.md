@@ -29,8 +29,8 @@ Revoking a name that has been changed is refused with the new name, or an admin 
 
 **What it rests on.** The queriers' clocks must not be behind the lost versions. If they are, secrets are still safe, but a relay may keep a wrong chart.
 
-**What is not closed.** A relay that cannot reach the queriers over HTTPS keeps its lost chart, and is still convicted. We reproduced that in
-`a_relay_that_cannot_fetch_its_chart_after_a_restore_is_not_convicted`, which is ignored until a report's signature covers the keys that its relay checked.
+**The last gap.** A relay that cannot reach the queriers over HTTPS keeps its lost chart, and was still convicted. We reproduced that in
+`a_relay_that_cannot_fetch_its_chart_after_a_restore_is_not_convicted`. A report's signature now covers the keys that its relay checked, so such a report proves nothing.
 
 **The tests, run against round 1's code.** All pass now.
 
