@@ -43,7 +43,11 @@ pub async fn spare_relays(
     let store = find(&registry, &name)?;
     let ids = |names: &[String]| names.iter().filter_map(|it| registry.relay_named(it)).collect();
     let quarantined: Vec<_> = ids(&quarantine::names(&service)?);
-    let accused = service.overlay.health().await?.named_relays.into_iter().map(|it| it.relay);
+    let accused = crate::querier::sweeper::health(&service)
+        .await?
+        .named_relays
+        .into_iter()
+        .map(|it| it.relay);
     let accused: Vec<_> = ids(&accused.collect::<Vec<_>>());
 
     let chosen = choose(&registry, store, &quarantined, &accused);
