@@ -1,11 +1,13 @@
 //! What outside scripts rely on, tested the way they use it: through the two programs, `lab.json`
 //! and HTTPS.
 
+mod accounting;
 mod analyst;
 mod api;
 mod bench;
 mod check;
 mod faults;
+mod forwarding;
 mod ledger;
 mod lifecycle;
 mod links;
