@@ -39,6 +39,7 @@ pub struct PartState {
 impl Batch {
     /// Requests the witnesses that are lacking, and asks again for the receipts that are.
     pub(super) fn plan_later_trip(&mut self, trip: u8, fleet: &FleetState, rng: &mut impl Rng) {
+        self.expect_those_coming_back();
         let topology = self.receipts.topology.clone();
         let missing: Vec<_> = (0..self.parts.len()).map(|part| self.missing_in(part)).collect();
 
@@ -86,6 +87,19 @@ impl Batch {
 
     pub(super) fn missing_in(&self, part: usize) -> Seats {
         self.parts[part].expected - self.receipts.seats(part, Presence::Heard)
+    }
+
+    /// Where most of a part's silent hosts have been heard again, an outage has ended. The rest are
+    /// then waited for like any others, or the answer could leave just before their receipts arrive.
+    fn expect_those_coming_back(&mut self) {
+        for (at, part) in self.parts.iter_mut().enumerate() {
+            let rest = part.unexpected - self.receipts.seats(at, Presence::Heard);
+            if rest.len() * 2 < part.unexpected.len() {
+                let more = (rest - part.expected).len();
+                (self.expected, self.missing) = (self.expected + more, self.missing + more);
+                (part.expected, part.unexpected) = (part.expected | rest, Seats::default());
+            }
+        }
     }
 
     fn request_witnesses(
