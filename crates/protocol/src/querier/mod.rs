@@ -206,6 +206,11 @@ impl Querier {
         }
     }
 
+    /// Whether its present batches have had time to hear the fleet, and have heard nobody.
+    pub fn hears_nobody(&self) -> bool {
+        self.batches.iter().filter_map(Batch::has_heard_any).max() == Some(false)
+    }
+
     pub fn last_heard(&self) -> &LastHeard {
         &self.fleet.last_heard
     }

@@ -23,6 +23,8 @@ use super::{Refusal, Service, aside, chore, ledger_deadline};
 /// Kept back from a forwarded question's time, for the reply to travel.
 const REPLY_TRAVEL: Duration = Duration::from_millis(100);
 
+const CHECK_REACH_EVERY: Duration = Duration::from_millis(100);
+
 /// How often a querier that does not sweep reads the answers that were saved meanwhile, how many
 /// it reads when it starts, and how many after that.
 const LEARN_EVERY: Duration = Duration::from_millis(500);
@@ -165,13 +167,25 @@ async fn forward<T: DeserializeOwned>(
 async fn reply(service: &Service, call: Call) -> Bytes {
     match call {
         Call::Count { expression, held, within } => {
-            match count_here(service, expression, held, Instant::now() + within).await {
-                Ok(counted) => encode(Some(Some(counted))),
-                Err(refusal) => encode(refusal.is_overload().then_some(None::<()>)),
+            tokio::select! {
+                biased;
+                () = until_cut_off(service) => encode(None::<()>),
+                counted = count_here(service, expression, held, Instant::now() + within) => match counted {
+                    Ok(counted) => encode(Some(Some(counted))),
+                    Err(refusal) => encode(refusal.is_overload().then_some(None::<()>)),
+                },
             }
         }
         Call::Health => encode(service.overlay.read(Querier::health).await.ok()),
         Call::LastHeard => encode(service.overlay.read(|it| it.last_heard().clone()).await.ok()),
+    }
+}
+
+/// A sweep that hears nobody goes on trying for all of its time. The leader may be the only one that
+/// is cut off, so it hands a question back while its caller still has time to sweep.
+async fn until_cut_off(service: &Service) {
+    while !service.overlay.read(Querier::hears_nobody).await.unwrap_or(true) {
+        tokio::time::sleep(CHECK_REACH_EVERY).await;
     }
 }
 

@@ -166,6 +166,12 @@ impl Batch {
         self.carrier(sweep).is_some() && !self.seen.contains(datagram)
     }
 
+    /// Whether it has heard any host, or `None` while its first trip may yet.
+    pub fn has_heard_any(&self) -> Option<bool> {
+        let is_early = matches!(self.state, State::Collecting { trip, .. } if trip.number == 0);
+        (self.heard > 0 || !is_early).then_some(self.heard > 0)
+    }
+
     /// Takes the replies in a datagram that `top` is known to have sent.
     pub fn take(&mut self, now: Time, top: RelayId, datagram: Mac, up: &Up<'_>) {
         let Some(carrier) = self.carrier(up.sweep) else { return };
