@@ -11,9 +11,7 @@ use tallyproof::enrolment::{
 };
 use tallyproof_protocol::Event;
 use tallyproof_question::{Host, Question};
-use tallyproof_registry::{
-    AgentId, Atlas, Chart, ChartDelta, Charts, Edit, Registry, RelayId, StoreId,
-};
+use tallyproof_registry::{AgentId, Atlas, Chart, ChartDelta, Charts, Edit, Registry, RelayId};
 use tallyproof_sketch::{Evidence, HostList, HostState, verify};
 
 use crate::{

@@ -143,7 +143,7 @@ impl Forger<'_> {
                 }
                 FromAgent::Witness { sweep, query, seal, .. } => {
                     self.traitors.insert(from);
-                    let digest = find(sweep)?.query(query).digest();
+                    let digest = find(sweep)?.query(query)?.digest();
                     let signature =
                         Witness::sign(key(from), &digest, agent_at(from), seal).signature;
                     FromAgent::Witness { sweep, query, seal, signature }

@@ -12,7 +12,7 @@ use tallyproof_protocol::{
         SweepId, Up, WITNESSES_PER_REPORT, Work, split_to_fit,
     },
 };
-use tallyproof_registry::{AgentId, Bytes, Chart, Neighbour, SecretKey};
+use tallyproof_registry::{AgentId, Bytes, Chart, Neighbour, RelayId, SecretKey};
 use tallyproof_sketch::{Report, Witness};
 
 use super::COPIES;
