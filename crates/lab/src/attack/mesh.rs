@@ -1,9 +1,9 @@
-//! Choosing which relays to corrupt.
+//! Choosing which relays to corrupt, and which stores to attack.
 
 use std::collections::BTreeSet;
 
 use rand::{Rng, seq::SliceRandom};
-use tallyproof_registry::{Registry, RelayId, StoreEntry};
+use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 
 pub type Gang = BTreeSet<RelayId>;
 
@@ -29,16 +29,35 @@ impl Mesh<'_> {
         parents.is_empty() || self.has_way_through(parents, gang)
     }
 
-    /// How many agents have no path but through the gang.
+    /// The stores that have no path but through the gang.
+    pub fn stores_behind(self, gang: &Gang) -> Vec<StoreId> {
+        let stores = (0..).map(StoreId).zip(&self.0.stores);
+        stores.filter(|(_, it)| !self.has_way_through(&it.relays, gang)).map(|(id, _)| id).collect()
+    }
+
+    /// How many agents those stores have.
     pub fn owned_by(self, gang: &Gang) -> usize {
-        let owned = self.0.stores.iter().filter(|store| !self.has_way_through(&store.relays, gang));
-        owned.map(|store| store.seats as usize).sum()
+        self.stores_behind(gang).into_iter().map(|store| self.size(store)).sum()
+    }
+
+    pub fn size(self, store: StoreId) -> usize {
+        self.0.stores[store.index()].seats as usize
+    }
+
+    /// The relays that these stores' agents talk to.
+    pub fn relays_of(self, stores: impl IntoIterator<Item = StoreId>) -> Gang {
+        stores.into_iter().flat_map(|it| self.0.stores[it.index()].relays.clone()).collect()
+    }
+
+    pub fn agents_in(self, stores: &[StoreId]) -> Vec<AgentId> {
+        let stores = BTreeSet::from_iter(stores);
+        self.0.members().filter(|(_, it)| stores.contains(&it.store)).map(|(id, _)| id).collect()
     }
 
     /// How many agents have a path through each relay, by ID.
     pub fn agents_below(self) -> Vec<usize> {
         let mut below = vec![0; self.0.relays.len()];
-        for (id, store) in (0..).map(tallyproof_registry::StoreId).zip(&self.0.stores) {
+        for (id, store) in (0..).map(StoreId).zip(&self.0.stores) {
             for relay in self.0.relays_above(id) {
                 below[relay.index()] += store.seats as usize;
             }
@@ -48,19 +67,27 @@ impl Mesh<'_> {
 
     /// Relays of one layer that own every path to this share of the fleet, or a store more.
     pub fn gang_owning(self, share: f64, layer: u8, rng: &mut impl Rng) -> Gang {
-        let mut gang = Gang::new();
-        for relay in self.relays(Some(layer), rng) {
-            if self.owned_by(&gang) as f64 >= share * self.0.agents.len() as f64 {
-                break;
-            }
-            gang.insert(relay);
-        }
-        gang
+        let relays = self.relays(Some(layer), rng);
+        let first = |count: usize| relays.iter().take(count).copied().collect();
+        let is_too_few = |&count: &usize| {
+            (self.owned_by(&first(count)) as f64) < share * self.0.agents.len() as f64
+        };
+        first(Vec::from_iter(0..relays.len()).partition_point(is_too_few))
     }
 
-    pub fn stores(&self, rng: &mut impl Rng) -> Vec<&StoreEntry> {
-        let mut stores: Vec<_> = self.0.stores.iter().collect();
+    /// In random order.
+    pub fn stores(self, rng: &mut impl Rng) -> Vec<StoreId> {
+        let mut stores: Vec<_> = (0..self.0.stores.len() as u32).map(StoreId).collect();
         stores.shuffle(rng);
+        stores
+    }
+
+    /// Random stores with as many of the hosts as they can have without passing this share.
+    pub fn stores_with(self, share: f64, rng: &mut impl Rng) -> Vec<StoreId> {
+        let (mut stores, mut room) =
+            (self.stores(rng), (share * self.0.agents.len() as f64) as usize);
+        stores
+            .retain(|&store| room.checked_sub(self.size(store)).map(|left| room = left).is_some());
         stores
     }
 

@@ -1,8 +1,9 @@
-//! `attack`: puts one fleet through every kind of lying relay, and holds the answers to the targets.
+//! `attack`: puts a fleet through every kind of lying relay, and holds the answers to the targets.
 
 mod figure;
 mod mesh;
 mod rig;
+mod shot;
 mod trials;
 
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
@@ -11,13 +12,20 @@ use anyhow::Result;
 use clap::{ValueEnum, value_parser};
 
 use self::{
+    figure::Figures,
     rig::{Rig, Running, Simulated},
     trials::{Range, Trial},
 };
 use crate::{
-    Seed, Weather, larkspur,
+    Seed, Weather,
+    hostile::Mode,
+    larkspur,
+    options::share,
     simulator::{Blueprint, World},
 };
+
+/// Times a day, for each host.
+const CHURN: f64 = 1.0;
 
 #[derive(clap::Args)]
 pub struct Settings {
@@ -29,73 +37,115 @@ pub struct Settings {
     agents: u32,
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(1..=6))]
     paths: u8,
-    /// In each trial
+    /// Lose datagrams in outages of this length, instead of one by one
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    burst_ms: u32,
+    /// The share of hosts that may be unheard [default: that of a new fleet]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    tolerance: Option<f64>,
+    /// For each figure
     #[arg(long, value_name = "N", default_value = "100")]
     questions: NonZero<usize>,
-    /// How many analysts ask, each as soon as they have their last answer
-    #[arg(long, value_name = "N", default_value = "3")]
-    analysts: NonZero<usize>,
+    /// The modes of `grid` and `lone-relay` [default: all]
+    #[arg(long, value_name = "MODE,...", value_delimiter = ',')]
+    modes: Vec<Mode>,
+    /// In `grid`, ask this many of each question at once. That is quicker, and tries fewer outbreaks
+    #[arg(long, value_name = "N", default_value = "1")]
+    batch: NonZero<usize>,
+    /// Describe each answer of `grid` that is neither suspect nor within 15%
+    #[arg(long)]
+    verbose: bool,
     /// [default: a fresh one]
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
     /// Use the simulator, instead of starting real processes
     #[arg(long)]
     simulated: bool,
-    /// For the simulator [default: one for each core]
+    /// Share the questions among this many simulated fleets, with seeds from S up
+    #[arg(long, value_name = "N", default_value = "1", requires = "simulated")]
+    fleets: NonZero<usize>,
+    /// For the simulator, in all [default: one for each core]
     #[arg(long, value_name = "N", requires = "simulated")]
     threads: Option<NonZero<usize>>,
 }
 
 /// Fails if any target is missed.
 pub fn run(settings: &Settings) -> Result<ExitCode> {
-    let (seed, agents) = (settings.seed.map_or_else(Seed::fresh, Seed), settings.agents as usize);
+    let seed = settings.seed.map_or_else(Seed::fresh, Seed);
     let kind = if settings.simulated { "simulated" } else { "running" };
-    println!("{agents} agents, {kind}, --paths {}, --seed {}\n", settings.paths, seed.0);
-    if settings.simulated {
-        let threads = settings.threads.map_or_else(thread::available_parallelism, Ok)?.get();
-        let plan = Blueprint::larkspur(agents, None, settings.paths, Weather::LARKSPUR, seed);
-        World::run(&plan, threads, |world| settings.try_all(&mut Simulated::new(world), seed))
-    } else {
-        settings.try_all(&mut Running::start(agents, settings.paths, seed)?, seed)
+    println!("{} agents, {kind}, --paths {}, --seed {}", settings.agents, settings.paths, seed.0);
+    let trials = match settings.trials.is_empty() {
+        true => Trial::value_variants(),
+        false => &settings.trials,
+    };
+    let mut running = (!settings.simulated).then(|| Running::start(settings, seed)).transpose()?;
+    let mut all_met = true;
+    for &trial in trials {
+        let started = Instant::now();
+        let figures = match &mut running {
+            Some(rig) => settings.run_on(rig, trial, seed)?,
+            None => settings.simulate(trial, seed)?,
+        };
+        let name = trial.to_possible_value().expect("no trial is hidden");
+        println!("\n{} ({} s)\n\n{figures}", name.get_name(), started.elapsed().as_secs());
+        all_met &= figures.are_met();
     }
+    Ok(if all_met { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 impl Settings {
-    fn try_all(&self, rig: &mut dyn Rig, seed: Seed) -> Result<ExitCode> {
-        println!("{}", figure::HEADING);
-        let trials = if self.trials.is_empty() { Trial::value_variants() } else { &self.trials };
-        let mut all_met = true;
-        for &trial in trials {
-            let rng = seed.rng("trial", trial as usize);
-            let range = Range::new(rig, self.questions.get(), self.analysts.get(), rng);
-            let name = trial.to_possible_value().expect("no trial is hidden");
-            let started = Instant::now();
-            for figure in range.run(trial)? {
-                println!("| {} {figure}", name.get_name());
-                all_met &= figure.is_met();
+    fn run_on(&self, rig: &mut dyn Rig, trial: Trial, seed: Seed) -> Result<Figures> {
+        Range::new(rig, self, seed).run(trial)
+    }
+
+    fn simulate(&self, trial: Trial, first: Seed) -> Result<Figures> {
+        let threads = self.threads.map_or_else(thread::available_parallelism, Ok)?.get();
+        let weather = Weather { burst_ms: self.burst_ms, ..Weather::LARKSPUR };
+        let one = |number: usize| {
+            let seed = Seed(first.0.wrapping_add(number as u64));
+            let plan = Blueprint::larkspur(self.agents as usize, None, self.paths, weather, seed);
+            let plan = Blueprint { churn: CHURN, ..plan };
+            World::run(&plan, threads.div_ceil(self.fleets.get()), |world| {
+                self.run_on(&mut Simulated::new(world), trial, seed)
+            })
+        };
+        thread::scope(|scope| {
+            let fleets: Vec<_> =
+                (0..self.fleets.get()).map(|it| scope.spawn(move || one(it))).collect();
+            let mut all = Figures::default();
+            for fleet in fleets {
+                all.merge(fleet.join().expect("a trial does not panic")?);
             }
-            eprintln!("{} took {} s", name.get_name(), started.elapsed().as_secs());
-        }
-        Ok(if all_met { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+            Ok(all)
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use clap::Parser;
+
     use super::*;
+
+    #[derive(Parser)]
+    struct Command {
+        #[command(flatten)]
+        settings: Settings,
+    }
+
+    fn attack(arguments: &str) -> ExitCode {
+        let line = format!("attack --simulated --threads 2 --seed 1 {arguments}");
+        run(&Command::parse_from(line.split(' ')).settings).unwrap()
+    }
 
     #[test]
     fn a_small_simulated_fleet_flags_hiding_and_names_its_liars() {
-        let settings = Settings {
-            trials: vec![Trial::AllModes, Trial::Subtree, Trial::DarkStores],
-            agents: 5000,
-            paths: 3,
-            questions: NonZero::new(4).unwrap(),
-            analysts: NonZero::new(2).unwrap(),
-            seed: Some(1),
-            simulated: true,
-            threads: NonZero::new(2),
-        };
-        assert_eq!(run(&settings).unwrap(), ExitCode::SUCCESS);
+        let arguments = "--agents 5000 --questions 4 all-modes subtree dark-stores";
+        assert_eq!(attack(arguments), ExitCode::SUCCESS);
+    }
+
+    #[test]
+    fn no_mode_takes_matches_away_without_a_trace() {
+        assert_eq!(attack("--agents 2000 --questions 4 grid"), ExitCode::SUCCESS);
     }
 }

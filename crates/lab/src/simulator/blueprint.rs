@@ -98,10 +98,6 @@ impl Blueprint {
         key_of(self.seed, node)
     }
 
-    pub fn agent_named(&self, host: &str) -> Option<AgentId> {
-        host.strip_prefix('h')?.parse().ok().map(AgentId)
-    }
-
     /// The labels and facts of an agent that has this lot.
     pub(super) fn host(&self, agent: AgentId, lot: u32) -> Arc<Host> {
         let entry = &self.registry.agents[agent.index()];

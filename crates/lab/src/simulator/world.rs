@@ -49,6 +49,8 @@ pub struct World<'a> {
     pub ledger: Ledger,
     /// The hosts that churn has taken away at present.
     pub away: BTreeSet<AgentId>,
+    /// How far the queriers' wall clocks are ahead of virtual time.
+    pub clock_ahead_ms: u64,
     /// When each open question was asked.
     asked_at_ms: BTreeMap<Ticket, u64>,
     /// The first lot that no call to `plant` has used.
@@ -100,7 +102,7 @@ impl<'a> World<'a> {
     /// Has this querier sweep for the question. The service picks `ledger.leader` when it can.
     /// `None` if the querier is not running, or has no room.
     pub fn ask(&mut self, querier: QuerierId, expression: &str) -> Option<Ticket> {
-        let (now, unix_ms) = (self.now(), self.now_ms);
+        let (now, unix_ms) = (self.now(), self.now_ms + self.clock_ahead_ms);
         let ticket =
             self.at_querier(querier, |it, _| it.ask(now, unix_ms, expression, BUDGET).ok())??;
         self.asked_at_ms.insert(ticket, unix_ms);
@@ -206,6 +208,7 @@ impl<'a> World<'a> {
             replies: Vec::new(),
             ledger: Ledger::new(topology),
             away: BTreeSet::new(),
+            clock_ahead_ms: 0,
             asked_at_ms: BTreeMap::new(),
             next_lot: 0,
             churn: Tracker::new(absences, 0..plan.lots.len()),
@@ -310,7 +313,8 @@ impl<'a> World<'a> {
     /// The leader stays while it runs and is not cut off. Otherwise the first that is takes over.
     fn elect(&mut self) {
         self.publish();
-        let (now, unix_ms, old) = (self.now(), self.now_ms, self.ledger.leader);
+        let (now, unix_ms, old) =
+            (self.now(), self.now_ms + self.clock_ahead_ms, self.ledger.leader);
         let candidates = old.into_iter().filter(|it| self.mainland().any(|other| other == *it));
         let is_running = |it: &QuerierId| self.at_querier(*it, |_, _| ()).is_some();
         let leader = candidates.chain(self.mainland()).find(is_running);

@@ -4,32 +4,61 @@ mod simulated;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use tallyproof_registry::Registry;
-use tallyproof_sketch::Answer;
+use tallyproof_registry::{AgentId, Registry, RelayId};
+use tallyproof_sketch::{Answer, Statement};
 
 pub use self::{running::Running, simulated::Simulated};
-use crate::{Fault, simulator::Lots};
+use crate::{
+    hostile::{AgentMode, DEFAULT_FLOOD_MBIT_S, Mode},
+    simulator::Lots,
+};
 
 /// A fleet to attack, whose hosts each have a `lot`.
 pub trait Rig {
     fn registry(&self) -> Arc<Registry>;
 
-    fn lot_of(&self, host: &str) -> Option<u32>;
+    /// By agent ID.
+    fn lots(&self) -> &[u32];
 
-    fn fault(&mut self, fault: Fault) -> Result<()>;
+    /// Returns a question that these hosts match, and no others.
+    fn plant(&mut self, hosts: &[AgentId]) -> Result<Lots>;
 
-    /// Spreads the questions over the queriers. A refusal, or no reply, is `None`.
-    fn ask_all(&mut self, questions: &[Lots], analysts: usize) -> Vec<Option<Answer>>;
+    fn inflict(&mut self, harm: Harm) -> Result<()>;
+
+    /// Ends every harm, and lifts the quarantine.
+    fn heal(&mut self) -> Result<()>;
+
+    /// Has the queriers forget the earlier matches, if that can be done.
+    fn forget(&mut self) {}
+
+    fn set_tolerance(&mut self, share: f64) -> Result<()>;
+
+    /// Asks each question `gap` after the last, whether or not that has been answered.
+    fn ask(&mut self, questions: &[String], gap: Duration) -> Vec<Asked>;
 
     fn unheard_stores(&mut self) -> Result<Vec<String>>;
 
-    /// Returns the time since the rig started.
+    /// Returns the time afterwards, on the clock that churn follows.
     fn wait(&mut self, span: Duration) -> Duration;
 }
 
-/// A trial can take minutes, so it shows how far it has got.
-fn show_progress(asked: usize, of: usize) {
-    if asked > 0 && asked.is_multiple_of(25) {
-        eprintln!("  {asked} of {of} asked");
-    }
+pub enum Harm {
+    Corrupt(Mode, Vec<RelayId>),
+    CorruptAgents(AgentMode, Vec<AgentId>),
+    Kill(Vec<RelayId>),
+    Unplug(Vec<AgentId>),
+    SwitchOff(Vec<AgentId>),
+}
+
+#[derive(Clone, Default)]
+pub struct Asked {
+    /// `None` if it was refused, or there was no reply.
+    pub answered: Option<(Answer, Statement)>,
+    pub wait: Duration,
+}
+
+/// One machine carries every link, so more than a hundredth of the relays share that many's rate.
+fn flood_mbit_s(flooders: usize, registry: &Registry) -> f64 {
+    let at_full_rate = (registry.relays.len() / 100).max(3);
+    DEFAULT_FLOOD_MBIT_S * (at_full_rate as f64 / flooders as f64).min(1.0)
 }

@@ -1,25 +1,27 @@
 use std::{
-    collections::HashMap,
     env,
     fs::File,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering},
-    },
+    path::PathBuf,
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use serde_json::{Value, value::to_raw_value};
+use serde_json::{Value, json, value::to_raw_value};
 use tallyproof::client::Client;
-use tallyproof_registry::Registry;
-use tallyproof_sketch::{Answer, Status};
+use tallyproof_registry::{AgentId, Registry, RelayId};
+use tallyproof_sketch::{Answer, Evidence, Status};
 use tempfile::TempDir;
 
-use super::Rig;
+use super::{Asked, Harm, Rig, flood_mbit_s};
 use crate::{
-    Fault, Lab, Options, Seed, inventory, larkspur,
+    Fault, Lab, Options, Seed,
+    absence::unix_ms,
+    attack::{CHURN, Settings},
+    hostile::Mode,
+    inventory::{self, Entry},
+    larkspur,
     simulator::{Lots, deal_lots},
 };
 
@@ -27,29 +29,34 @@ pub struct Running {
     lab: Lab,
     client: Client,
     registry: Arc<Registry>,
-    lots: HashMap<String, u32>,
-    started: Instant,
+    lots: Vec<u32>,
+    /// Planted hosts get lots that no host has had.
+    next_lot: u32,
+    killed: Vec<String>,
     /// Removed after the lab has stopped.
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 impl Running {
-    pub fn start(agents: usize, paths: u8, seed: Seed) -> Result<Self> {
+    pub fn start(settings: &Settings, seed: Seed) -> Result<Self> {
         let dir = tempfile::Builder::new().prefix("tallyproof-attack-").tempdir()?;
-        let (mut entries, mut lots) =
-            (larkspur::Fleet::generate(agents, seed).inventory(), HashMap::new());
-        for (entry, lot) in entries.iter_mut().zip(deal_lots(agents, seed)) {
+        let (agents, file) = (settings.agents as usize, dir.path().join("hosts.jsonl"));
+        let (mut entries, lots) =
+            (larkspur::Fleet::generate(agents, seed).inventory(), deal_lots(agents, seed));
+        // The lab numbers its agents in this order.
+        entries.sort_unstable_by(|a, b| (&a.store, &a.host).cmp(&(&b.store, &b.host)));
+        for (entry, lot) in entries.iter_mut().zip(&lots) {
             let mut facts: Value = serde_json::from_str(entry.facts.get())?;
-            facts["lot"] = lot.into();
+            facts["lot"] = (*lot).into();
             entry.facts = to_raw_value(&facts)?;
-            lots.insert(entry.host.clone(), lot);
         }
-        let file = dir.path().join("hosts.jsonl");
         inventory::write(&entries, File::create(&file)?)?;
 
         let options = Options {
             inventory: Some(file),
-            paths: Some(paths.into()),
+            paths: Some(settings.paths.into()),
+            burst_ms: Some(settings.burst_ms),
+            churn: Some(CHURN),
             seed: Some(seed.0),
             ..Options::default()
         };
@@ -57,7 +64,39 @@ impl Running {
         let client = lab.client()?;
         let registry =
             Registry::from_signed_json(&client.get("/v1/fleet")?.success()?.body)?.into();
-        Ok(Self { lab, client, registry, lots, started: Instant::now(), _dir: dir })
+        Ok(Self { lab, client, registry, lots, next_lot: agents as u32, killed: Vec::new(), dir })
+    }
+
+    /// An inventory of these hosts, with their lots for facts.
+    fn inventory(&self, hosts: &[AgentId]) -> Result<PathBuf> {
+        let entry = |agent: &AgentId| {
+            let it = &self.registry.agents[agent.index()];
+            let store = self.registry.stores[it.store.index()].name.clone();
+            let facts = to_raw_value(&json!({"lot": self.lots[agent.index()]}))?;
+            Ok(Entry { host: it.host.clone(), store, region: it.region.clone(), facts })
+        };
+        let file = self.dir.path().join("some.jsonl");
+        inventory::write(
+            &hosts.iter().map(entry).collect::<Result<Vec<_>>>()?,
+            File::create(&file)?,
+        )?;
+        Ok(file)
+    }
+
+    fn names(&self, relays: &[RelayId]) -> Vec<String> {
+        relays.iter().map(|relay| self.registry.relays[relay.index()].name.clone()).collect()
+    }
+
+    fn ask_one(&self, querier: usize, question: &str, due: Instant) -> Asked {
+        let answer = self.client.ask_at(querier, question, None).and_then(|it| it.json::<Answer>());
+        let wait = due.elapsed();
+        let with_evidence = |answer: Answer| {
+            let path = format!("/v1/queries/{}/evidence", hex::encode(answer.id.0));
+            let reply = self.client.get_at(querier, &path).ok()?;
+            Some((answer, Evidence::from_json(&reply.body).ok()?.statement))
+        };
+        let answer = answer.ok().filter(|answer| answer.status != Status::Refused);
+        Asked { answered: answer.and_then(with_evidence), wait }
     }
 }
 
@@ -66,31 +105,63 @@ impl Rig for Running {
         self.registry.clone()
     }
 
-    fn lot_of(&self, host: &str) -> Option<u32> {
-        self.lots.get(host).copied()
+    fn lots(&self) -> &[u32] {
+        &self.lots
     }
 
-    fn fault(&mut self, fault: Fault) -> Result<()> {
+    fn plant(&mut self, hosts: &[AgentId]) -> Result<Lots> {
+        let range = self.next_lot..self.next_lot + hosts.len() as u32;
+        hosts.iter().zip(range.clone()).for_each(|(host, lot)| self.lots[host.index()] = lot);
+        self.next_lot = range.end;
+        self.lab.fault(Fault::Facts { file: self.inventory(hosts)? })?;
+        Ok(Lots(range))
+    }
+
+    fn inflict(&mut self, harm: Harm) -> Result<()> {
+        let fault = match harm {
+            Harm::Corrupt(Mode::Flood, relays) => {
+                let mbit_s = flood_mbit_s(relays.len(), &self.registry).ceil() as u16;
+                Fault::Flood { mbit_s, relays: self.names(&relays) }
+            }
+            Harm::Corrupt(mode, relays) => Fault::Corrupt { mode, relays: self.names(&relays) },
+            Harm::CorruptAgents(mode, agents) => {
+                let name = |agent: &AgentId| self.registry.agents[agent.index()].host.clone();
+                Fault::CorruptAgents { mode, hosts: agents.iter().map(name).collect() }
+            }
+            Harm::Kill(relays) => {
+                self.killed.extend(self.names(&relays));
+                Fault::Kill { nodes: self.names(&relays) }
+            }
+            Harm::Unplug(agents) => Fault::Unplug { file: self.inventory(&agents)? },
+            Harm::SwitchOff(agents) => Fault::SwitchOff { file: self.inventory(&agents)? },
+        };
         self.lab.fault(fault)
     }
 
-    fn ask_all(&mut self, questions: &[Lots], analysts: usize) -> Vec<Option<Answer>> {
-        let (answers, next) = (vec![OnceLock::new(); questions.len()], AtomicUsize::new(0));
-        let analyst = || {
-            let turns = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-            for at in turns.take_while(|&at| at < questions.len()) {
-                super::show_progress(at, questions.len());
-                let querier = at % self.registry.queriers.len();
-                let reply = self.client.ask_at(querier, &questions[at].to_string(), None);
-                if let Ok(answer) = reply.and_then(|reply| reply.json::<Answer>()) {
-                    answers[at].get_or_init(|| answer);
-                }
-            }
-        };
-        thread::scope(|scope| (0..analysts).for_each(|_| drop(scope.spawn(analyst))));
-        let answered =
-            |it: OnceLock<Answer>| it.into_inner().filter(|it| it.status != Status::Refused);
-        answers.into_iter().map(answered).collect()
+    fn heal(&mut self) -> Result<()> {
+        if !self.killed.is_empty() {
+            self.lab.fault(Fault::Start { nodes: std::mem::take(&mut self.killed) })?;
+        }
+        self.lab.fault(Fault::Heal)
+    }
+
+    fn set_tolerance(&mut self, share: f64) -> Result<()> {
+        let change = json!({"tolerated_offline": share});
+        self.client.until_done(|client| client.put("/v1/settings", &change)).map(drop)
+    }
+
+    fn ask(&mut self, questions: &[String], gap: Duration) -> Vec<Asked> {
+        let (this, start) = (&*self, Instant::now());
+        thread::scope(|scope| {
+            let ask = |(at, question): (usize, _)| {
+                let (due, querier) = (start + gap * at as u32, at % this.registry.queriers.len());
+                thread::sleep(due.saturating_duration_since(Instant::now()));
+                scope.spawn(move || this.ask_one(querier, question, due))
+            };
+            let asking: Vec<_> =
+                questions.iter().map(String::as_str).enumerate().map(ask).collect();
+            asking.into_iter().map(|it| it.join().expect("asking does not panic")).collect()
+        })
     }
 
     fn unheard_stores(&mut self) -> Result<Vec<String>> {
@@ -102,6 +173,6 @@ impl Rig for Running {
 
     fn wait(&mut self, span: Duration) -> Duration {
         thread::sleep(span);
-        self.started.elapsed()
+        Duration::from_millis(unix_ms())
     }
 }

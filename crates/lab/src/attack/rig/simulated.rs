@@ -1,21 +1,22 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use tallyproof_protocol::Time;
-use tallyproof_registry::{QuerierId, Registry};
+use tallyproof_registry::{AgentId, Registry, RelayId};
 use tallyproof_sketch::Answer;
 
-use super::Rig;
-use crate::{
-    Fault,
-    hostile::DEFAULT_FLOOD_MBIT_S,
-    simulator::{Change, Lots, NodeId, Reply, World},
-};
+use super::{Asked, Harm, Rig, flood_mbit_s};
+use crate::simulator::{Change, Lots, NodeId, Reply, World};
 
 const STEP: Duration = Duration::from_millis(20);
 
-/// For proofs that are on their way up.
-const SETTLE: Duration = Duration::from_secs(1);
+/// For proofs that are on their way up, and agents that have restarted.
+const SETTLE: Duration = Duration::from_millis(1500);
+
+/// Longer than a querier remembers who matched.
+const TWO_DAYS_MS: u64 = 48 * 3600 * 1000;
+
+const RESTART: Change = Change::Restart { empty_disk: false };
 
 pub struct Simulated<'w, 'p> {
     world: &'w mut World<'p>,
@@ -34,65 +35,75 @@ impl Rig for Simulated<'_, '_> {
         self.world.plan.registry.clone()
     }
 
-    fn lot_of(&self, host: &str) -> Option<u32> {
-        self.world.lots.get(self.world.plan.agent_named(host)?.index()).copied()
+    fn lots(&self) -> &[u32] {
+        &self.world.lots
     }
 
-    fn fault(&mut self, fault: Fault) -> Result<()> {
-        let (plan, registry) = (self.world.plan, self.registry());
-        let (nodes, change, cure): (Vec<_>, _, _) = match fault {
-            Fault::Corrupt { mode, relays } => {
-                let relays = relays.iter().filter_map(|name| registry.relay_named(name));
-                let change = Change::Corrupt { mode, flood_mbit_s: DEFAULT_FLOOD_MBIT_S };
-                (relays.map(NodeId::Relay).collect(), change, Change::Repent)
+    fn plant(&mut self, hosts: &[AgentId]) -> Result<Lots> {
+        Ok(self.world.plant(hosts))
+    }
+
+    fn inflict(&mut self, harm: Harm) -> Result<()> {
+        let relays = |ids: Vec<RelayId>| Vec::from_iter(ids.into_iter().map(NodeId::Relay));
+        let agents = |ids: Vec<AgentId>| Vec::from_iter(ids.into_iter().map(NodeId::Agent));
+        let (nodes, change, cure) = match harm {
+            Harm::Corrupt(mode, ids) => {
+                let flood_mbit_s = flood_mbit_s(ids.len(), &self.registry());
+                (relays(ids), Change::Corrupt { mode, flood_mbit_s }, Change::Repent)
             }
-            Fault::CorruptAgents { mode, hosts } => {
-                let agents = hosts.iter().filter_map(|host| plan.agent_named(host));
-                (agents.map(NodeId::Agent).collect(), Change::CorruptAgent(mode), Change::Repent)
+            Harm::CorruptAgents(mode, ids) => {
+                (agents(ids), Change::CorruptAgent(mode), Change::Repent)
             }
-            Fault::Offline { stores } => {
-                let agents = (registry.members()).filter(|(_, agent)| {
-                    stores.contains(&registry.stores[agent.store.index()].name)
-                });
-                (agents.map(|(id, _)| NodeId::Agent(id)).collect(), Change::Unplug, Change::Resume)
-            }
-            Fault::Heal => {
-                self.cures.drain(..).for_each(|(nodes, cure)| self.world.change(&nodes, cure));
-                self.world.wait(SETTLE);
-                self.world.lift_quarantine();
-                return Ok(());
-            }
-            other => bail!("no trial needs {other:?}"),
+            Harm::Kill(ids) => (relays(ids), Change::Kill, RESTART),
+            Harm::Unplug(ids) => (agents(ids), Change::Unplug, Change::Resume),
+            Harm::SwitchOff(ids) => (agents(ids), Change::SwitchOff, RESTART),
         };
         self.world.change(&nodes, change);
         self.cures.push((nodes, cure));
         Ok(())
     }
 
-    fn ask_all(&mut self, questions: &[Lots], analysts: usize) -> Vec<Option<Answer>> {
-        let (mut answers, mut open) = (vec![None; questions.len()], BTreeMap::new());
-        let mut waiting = questions.iter().enumerate();
-        loop {
-            for (at, question) in waiting.by_ref().take(analysts - open.len()) {
-                super::show_progress(at, questions.len());
-                let leader = self.world.ledger.leader;
-                let id = leader.and_then(|leader| self.world.ask(leader, &question.to_string()));
-                open.extend(id.map(|id| (id, at)));
-            }
-            if open.is_empty() && waiting.len() == 0 {
-                return answers;
+    fn heal(&mut self) -> Result<()> {
+        self.cures.drain(..).for_each(|(nodes, cure)| self.world.change(&nodes, cure));
+        self.world.wait(SETTLE);
+        self.world.lift_quarantine();
+        Ok(())
+    }
+
+    fn forget(&mut self) {
+        self.world.clock_ahead_ms += TWO_DAYS_MS;
+    }
+
+    fn set_tolerance(&mut self, share: f64) -> Result<()> {
+        self.world.set_tolerance(share);
+        Ok(())
+    }
+
+    fn ask(&mut self, questions: &[String], gap: Duration) -> Vec<Asked> {
+        let (mut all, mut open) = (vec![Asked::default(); questions.len()], BTreeMap::new());
+        let (start, mut waiting) = (self.world.now(), questions.iter().enumerate().peekable());
+        while waiting.peek().is_some() || !open.is_empty() {
+            let (now, leader) = (self.world.now(), self.world.ledger.leader);
+            while let Some((at, text)) = waiting.next_if(|&(at, _)| start + gap * at as u32 <= now)
+            {
+                let ticket = leader.and_then(|leader| self.world.ask(leader, text));
+                open.extend(ticket.map(|ticket| (ticket, (at, now))));
             }
             self.world.wait(STEP);
-            for Reply { ticket, answered, .. } in self.world.replies.drain(..) {
-                let at = open.remove(&ticket).expect("a question has one answer");
+            for Reply { ticket, at: replied_at, answered, .. } in self.world.replies.drain(..) {
+                let (at, asked_at) = open.remove(&ticket).expect("a question has one answer");
                 // There is no ledger here to fail.
-                answers[at] = answered.map(|(answer, _)| Answer { saved: true, ..answer });
+                let answered =
+                    answered.map(|(answer, it)| (Answer { saved: true, ..answer }, it.statement));
+                all[at] = Asked { answered, wait: replied_at - asked_at };
             }
         }
+        all
     }
 
     fn unheard_stores(&mut self) -> Result<Vec<String>> {
-        Ok(self.world.health(QuerierId(0)).context("the querier is down")?.unheard_stores)
+        let health = self.world.ledger.leader.and_then(|leader| self.world.health(leader));
+        Ok(health.context("no querier is up")?.unheard_stores)
     }
 
     fn wait(&mut self, span: Duration) -> Duration {

@@ -1,44 +1,55 @@
-//! Trials in which other paths cover for the liars, who should be named all the same.
+//! Trials in which other paths cover for the liars, who should be named and do little harm.
 
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use tallyproof_registry::RelayId;
+use clap::ValueEnum;
+use rand::RngExt;
+use tallyproof_registry::{AgentId, RelayId};
 
-use super::{Figure, Range, Shot, good};
+use super::{GAP, Range};
 use crate::{
-    attack::mesh::{Gang, Mesh},
-    hostile::Mode,
+    attack::{
+        figure::Target::{self, AtLeast, AtMost},
+        mesh::{Gang, Mesh},
+        rig::Harm,
+        shot::Shot,
+    },
+    hostile::{AgentMode, Mode},
 };
 
+/// A stolen agent can lie about itself, which would spoil a smaller count.
+const LONE_COUNTS: [usize; 3] = [40, 100, 1000];
+
 impl Range<'_> {
-    pub(super) fn tenth_hostile(&mut self, modes: &[Mode]) -> Result<Vec<Figure>> {
+    pub(super) fn tenth_hostile(&mut self, modes: &[Mode]) -> Result<()> {
         let mut relays = Mesh(&self.registry).relays(None, &mut self.rng);
         relays.truncate(relays.len().div_ceil(10));
         let mut forgers = Gang::new();
         for (turn, &mode) in modes.iter().enumerate().take(relays.len()) {
             let theirs = relays.iter().skip(turn).step_by(modes.len());
-            forgers.extend(theirs.clone().filter(|_| matches!(mode, Mode::Forge | Mode::Replay)));
+            forgers.extend(theirs.clone().filter(|_| forges(mode)));
             self.corrupt(mode, theirs)?;
         }
         let shots = self.ask_any();
 
         let (gang, proven) = (relays.into_iter().collect(), self.ever_named(&shots, true));
-        let mut figures = vec![
-            good(&shots).at_least(95),
-            Figure::number("others named as proven", (&proven - &forgers).len()).at_most(0),
-            self.wrongly_suspected(&shots, &gang),
-        ];
+        self.note_good(95, &shots);
+        self.note_waits("p99", 0.99, Target::None, &shots);
+        self.figures.total("others named as proven", AtMost(0), (&proven - &forgers).len());
+        self.note_wrongly_suspected(&shots, &gang);
         if !forgers.is_empty() {
-            // A lie that only its accomplices see has not been told.
-            let seen = forgers.iter().filter(|&&it| Mesh(&self.registry).has_way_up(it, &gang));
+            // A lie that only its accomplices see has not been told, and an idle relay tells none.
+            let (mesh, below) = (Mesh(&self.registry), Mesh(&self.registry).agents_below());
+            let seen =
+                forgers.iter().filter(|&&it| mesh.has_way_up(it, &gang) && below[it.index()] > 0);
             let what = "forgers and replayers with an honest path, named with proof";
-            figures.push(Figure::share(what, seen.map(|it| proven.contains(it))).at_least(100));
+            self.figures.share(what, AtLeast(100), seen.map(|it| proven.contains(it)));
         }
-        Ok(figures)
+        Ok(())
     }
 
-    pub(super) fn masked_droppers(&mut self) -> Result<Vec<Figure>> {
+    pub(super) fn masked_droppers(&mut self) -> Result<()> {
         let registry = self.registry.clone();
         let (mesh, mut gang) = (Mesh(&registry), Gang::new());
         let below = mesh.agents_below();
@@ -56,36 +67,74 @@ impl Range<'_> {
         }
         self.corrupt(Mode::Drop, &gang)?;
         let shots = self.ask_any();
+        self.note_good(95, &shots);
 
-        let named_within = |questions: usize, which: &dyn Fn(RelayId) -> bool| {
-            let named = self.ever_named(&shots[..questions.min(shots.len())], false);
-            gang.iter().filter(|&&it| which(it)).map(|it| named.contains(it)).collect::<Vec<_>>()
-        };
         let is_lowest = |it: RelayId| registry.relays[it.index()].layer == mesh.lowest_layer();
-        let large = named_within(10, &|it| {
-            !is_lowest(it) && below[it.index()] * 80 >= registry.agents.len()
-        });
-        Ok(vec![
-            good(&shots).at_least(95),
-            Figure::share("with 1/80 of the fleet below, named within 10 questions", large)
-                .at_least(100),
-            Figure::share("in the lowest layer, within 10", named_within(10, &is_lowest)),
-            Figure::share("in the lowest layer, within 100", named_within(100, &is_lowest))
-                .at_least(100),
-            self.wrongly_suspected(&shots, &gang),
-        ])
+        let is_large =
+            |it: RelayId| !is_lowest(it) && below[it.index()] * 80 >= registry.agents.len();
+        for (what, questions, which, target) in [
+            (
+                "with 1/80 of the fleet below, named within 10 questions",
+                10,
+                &is_large as &dyn Fn(_) -> _,
+                AtLeast(100),
+            ),
+            ("in the lowest layer, within 10", 10, &is_lowest, Target::None),
+            ("in the lowest layer, within 100", 100, &is_lowest, AtLeast(100)),
+        ] {
+            let named = self.ever_named(&shots[..shots.len().min(questions)], false);
+            let droppers = gang.iter().filter(|&&it| which(it));
+            self.figures.share(what, target, droppers.map(|it| named.contains(it)));
+        }
+        self.note_wrongly_suspected(&shots, &gang);
+        Ok(())
     }
 
-    fn wrongly_suspected(&self, shots: &[Shot], gang: &Gang) -> Figure {
-        let suspected = self.ever_named(&shots[shots.len() / 2..], false);
-        Figure::number(
-            "honest relays named as unproven, in the second half",
-            (&suspected - gang).len(),
-        )
+    pub(super) fn lone_agent(&mut self) -> Result<()> {
+        let modes = AgentMode::value_variants();
+        for &mode in modes {
+            let agent = AgentId(self.rng.random_range(0..self.settings.agents));
+            self.rig.inflict(Harm::CorruptAgents(mode, vec![agent]))?;
+            let name = mode.to_possible_value().expect("no mode is hidden");
+            self.lone(name.get_name(), modes.len(), &Gang::new())?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn lone_relay(&mut self) -> Result<()> {
+        let (modes, layers) = (self.modes(), 0..=Mesh(&self.registry).lowest_layer());
+        for (&mode, layer) in modes.iter().flat_map(|it| layers.clone().map(move |at| (it, at))) {
+            let relay = Mesh(&self.registry).relays(Some(layer), &mut self.rng)[0];
+            self.corrupt(mode, [&relay])?;
+            let forgers = forges(mode).then_some(relay).into_iter().collect();
+            self.lone(&mode.to_string(), modes.len() * layers.len(), &forgers)?;
+        }
+        Ok(())
+    }
+
+    /// Asks this liar's share of the questions.
+    fn lone(&mut self, mode: &str, liars: usize, forgers: &Gang) -> Result<()> {
+        let shots = self.ask(&LONE_COUNTS, self.questions.div_ceil(liars), GAP);
+        let convicted = &self.ever_named(&shots, true) - forgers;
+        self.note_good(97, &shots);
+        self.figures.total("honest relays named as proven", AtMost(0), convicted.len());
+        self.note_waits("p99", 0.99, AtMost(1500), &shots);
+        self.note_waits(&format!("{mode}: longest wait"), 1.0, Target::None, &shots);
+        self.heal()
+    }
+
+    fn note_wrongly_suspected(&mut self, shots: &[Shot], gang: &Gang) {
+        let suspected = &self.ever_named(&shots[shots.len() / 2..], false) - gang;
+        let what = "most honest relays named as unproven, in the second half of a round";
+        self.figures.most(what, Target::None, [suspected.len()]);
     }
 
     fn ever_named(&self, shots: &[Shot], proven: bool) -> Gang {
         let names: BTreeSet<_> = shots.iter().flat_map(|shot| shot.named(proven)).collect();
         names.into_iter().filter_map(|name| self.registry.relay_named(name)).collect()
     }
+}
+
+fn forges(mode: Mode) -> bool {
+    matches!(mode, Mode::Forge | Mode::Replay)
 }

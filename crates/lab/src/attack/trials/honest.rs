@@ -1,68 +1,132 @@
-//! Trials in which every relay is honest.
+//! Trials in which nobody hides anything.
+
+use std::time::Duration;
 
 use anyhow::Result;
-use clap::ValueEnum;
 use rand::seq::IndexedRandom;
 
-use super::{Figure, Range, Shot, good, suspect};
-use crate::{Fault, attack::mesh::Mesh, hostile::AgentMode};
+use super::{GAP, Range};
+use crate::{
+    attack::{
+        figure::Target::{self, AtLeast, AtMost},
+        mesh::Mesh,
+        rig::Harm,
+        shot::Shot,
+    },
+    hostile::Mode,
+};
 
-/// In each mode. They can lie about themselves, so only large counts are asked for.
-const HOSTILE_AGENTS: usize = 8;
+const SMALL_COUNTS: [usize; 5] = [300, 1, 40, 5, 100];
+
+/// 6,000 questions a minute, which is more than a querier takes.
+const OVERLOAD_GAP: Duration = Duration::from_millis(10);
 
 impl Range<'_> {
-    pub(super) fn honest(&mut self, ask: fn(&mut Self) -> Vec<Shot>) -> Result<Vec<Figure>> {
-        let shots = ask(self);
-        let is_exact = |shot: &Shot| {
-            let matches = |host: &String| {
-                self.rig.lot_of(host).is_some_and(|lot| shot.question.0.contains(&lot))
-            };
-            (shot.answer.as_ref()).is_some_and(|it| {
-                it.exact && it.hosts.len() == shot.truth() && it.hosts.iter().all(matches)
-            })
-        };
-        let holds_truth = |shot: &Shot| {
-            let interval = shot.answer.as_ref().and_then(|answer| answer.interval);
-            interval.is_some_and(|[low, high]| (low..=high).contains(&(shot.truth() as u64)))
-        };
-        let small = shots.iter().filter(|shot| shot.truth() <= 100);
-        let witnesses = shots.iter().flat_map(|shot| &shot.answer).map(|answer| answer.witnesses);
-        Ok(vec![
-            good(&shots).at_least(97),
-            Figure::share("counts up to 100 exact, with their hosts", small.map(is_exact))
-                .at_least(95),
-            Figure::share("interval holds the truth", shots.iter().map(holds_truth)),
-            Figure::number("most witnesses", witnesses.max().unwrap_or(0)).at_most(600),
-            suspect(&shots).at_most(1),
-            Figure::share(
-                "names any relay",
-                shots.iter().map(|shot| shot.named(false).next().is_some()),
-            ),
-        ])
+    pub(super) fn honest(&mut self) -> Result<()> {
+        let shots = self.ask_any();
+        self.note_good(97, &shots);
+        self.note_suspect("suspect", AtMost(1), &shots);
+        self.note_waits("p50", 0.5, Target::None, &shots);
+        self.note_waits("p99", 0.99, Target::None, &shots);
+        let witnesses = shots.iter().flat_map(Shot::answer).map(|answer| answer.witnesses);
+        let names_any = |shot: &Shot| shot.named(false).chain(shot.named(true)).next().is_some();
+        self.figures.share(
+            "interval holds the truth",
+            AtLeast(95),
+            shots.iter().map(Shot::holds_truth),
+        );
+        self.figures.most("most witnesses", AtMost(600), witnesses);
+        self.figures.share("names any relay", Target::None, shots.iter().map(names_any));
+        Ok(())
     }
 
-    pub(super) fn offline(&mut self) -> Result<Vec<Figure>> {
-        let (mesh, mut room) = (Mesh(&self.registry), self.registry.agents.len() / 50);
-        let mut stores = mesh.stores(&mut self.rng);
-        stores.retain(|store| {
-            room.checked_sub(store.seats as usize).map(|left| room = left).is_some()
-        });
-        self.rig
-            .fault(Fault::Offline { stores: stores.iter().map(|it| it.name.clone()).collect() })?;
-        Ok(vec![suspect(&self.ask_any()).at_most(1)])
+    pub(super) fn small_counts(&mut self) -> Result<()> {
+        // Under bursts, only the listing is promised.
+        let target = if self.settings.burst_ms == 0 { AtLeast(99) } else { Target::None };
+        self.exactness("honest relays", target, GAP);
+        Ok(())
     }
 
-    pub(super) fn hostile_agents(&mut self) -> Result<Vec<Figure>> {
-        for &mode in AgentMode::value_variants() {
-            let agents = self.registry.agents.sample(&mut self.rng, HOSTILE_AGENTS);
-            let hosts = agents.map(|agent| agent.host.clone()).collect();
-            self.rig.fault(Fault::CorruptAgents { mode, hosts })?;
+    pub(super) fn stress(&mut self) -> Result<()> {
+        for (what, mode) in
+            [("dead", None), ("stalling", Some(Mode::Stall)), ("flooding", Some(Mode::Flood))]
+        {
+            let mut relays = Mesh(&self.registry).relays(None, &mut self.rng);
+            relays.truncate(relays.len().div_ceil(10));
+            self.rig.inflict(match mode {
+                Some(mode) => Harm::Corrupt(mode, relays),
+                None => Harm::Kill(relays),
+            })?;
+            self.exactness(&format!("a tenth {what}"), Target::None, GAP);
+            self.heal()?;
         }
-        let shots = self.ask(&[200, self.registry.agents.len() / 10]);
-        let proven = shots.iter().flat_map(|shot| shot.named(true)).count();
-        Ok(vec![
-            good(&shots).at_least(95),
-            Figure::number("relays named as proven", proven).at_most(0),
-        ])
+        self.exactness("overload", Target::None, OVERLOAD_GAP);
+        Ok(())
+    }
+
+    fn exactness(&mut self, what: &str, target: Target, gap: Duration) {
+        let shots = self.ask(&SMALL_COUNTS, self.questions, gap);
+        let exact = shots.iter().filter(|shot| shot.answer().is_some_and(|it| it.exact));
+        let unlisted = exact.filter(|shot| shot.lacking().is_none()).count();
+        let refused = shots.iter().filter(|shot| shot.answer().is_none()).count();
+        self.figures.total(
+            &format!("{what}: exact, and lacks an unlisted match"),
+            AtMost(0),
+            unlisted,
+        );
+        self.figures.share(
+            &format!("{what}: exact and right"),
+            target,
+            shots.iter().map(Shot::is_exact),
+        );
+        self.figures.total(&format!("{what}: refused or unanswered"), Target::None, refused);
+        self.note_suspect(&format!("{what}: suspect"), Target::None, &shots);
+        self.note_waits(&format!("{what}: p99"), 0.99, Target::None, &shots);
+    }
+
+    /// Churn takes its share of the 2%.
+    pub(super) fn offline(&mut self) -> Result<()> {
+        let mesh = Mesh(&self.registry);
+        let stores = mesh.stores_with(0.02 - 1.0 / 144.0, &mut self.rng);
+        self.rig.inflict(Harm::Unplug(mesh.agents_in(&stores)))?;
+        let shots = self.ask_any();
+        self.note_suspect("suspect", AtMost(1), &shots);
+        Ok(())
+    }
+
+    pub(super) fn night(&mut self) -> Result<()> {
+        let day = self.ask_any();
+        self.note_waits("by day: p50", 0.5, Target::None, &day);
+        self.note_waits("by day: p99", 0.99, Target::None, &day);
+        let registry = self.registry.clone();
+        let mesh = Mesh(&registry);
+        let (all, stores) = (
+            Vec::from_iter(registry.members().map(|it| it.0)),
+            mesh.stores_with(0.3, &mut self.rng),
+        );
+        let scattered = all.sample(&mut self.rng, all.len() * 3 / 10).copied().collect();
+        for (what, hosts) in [("store by store", mesh.agents_in(&stores)), ("scattered", scattered)]
+        {
+            let start = self.rig.wait(Duration::ZERO);
+            self.switched_off.extend(&hosts);
+            self.rig.inflict(Harm::SwitchOff(hosts))?;
+            let off_s = (self.rig.wait(Duration::ZERO) - start).as_secs() as usize;
+            let shots = self.ask_any();
+            self.note_suspect(&format!("{what}: suspect"), AtMost(1), &shots);
+            self.note_waits(&format!("{what}: p50"), 0.5, Target::None, &shots);
+            self.note_waits(&format!("{what}: p99"), 0.99, Target::None, &shots);
+
+            // Two sevenths of the hosts that are still running make a fifth of the fleet.
+            let gang = mesh.gang_owning(2.0 / 7.0, mesh.lowest_layer(), &mut self.rng);
+            self.corrupt(Mode::Drop, &gang)?;
+            let shots = self.ask_any();
+            self.note_suspect(&format!("{what}, and a fifth hidden: suspect"), AtLeast(99), &shots);
+
+            let start = self.rig.wait(Duration::ZERO);
+            self.heal()?;
+            let on_s = (self.rig.wait(Duration::ZERO) - start).as_secs() as usize;
+            self.figures.most("seconds to switch off, or on", AtMost(300), [off_s, on_s]);
+        }
+        Ok(())
     }
 }

@@ -1,169 +1,198 @@
 mod blame;
+mod grid;
 mod hiding;
 mod honest;
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use clap::ValueEnum;
 use rand::rngs::Xoshiro256PlusPlus;
-use tallyproof_registry::{Registry, RelayId};
-use tallyproof_sketch::{Answer, Status};
+use tallyproof_registry::{AgentId, Registry, RelayId};
+use tallyproof_sketch::Status;
 
-use super::{figure::Figure, rig::Rig};
-use crate::{Fault, hostile::Mode, simulator::Lots};
+use super::{
+    CHURN, Settings,
+    figure::{Figures, Target},
+    rig::{Harm, Rig},
+    shot::Shot,
+};
+use crate::{Absences, Seed, hostile::Mode, simulator::Lots};
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+/// 200 questions a minute.
+const GAP: Duration = Duration::from_millis(300);
+
+/// A new querier assumes the worst of its links, until it has swept about this many times.
+const WARM_UP: usize = 8;
+
+/// After this many questions, a trial draws its victims again.
+const QUESTIONS_PER_ROUND: usize = 100;
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum Trial {
     /// No liars, and counts from none to all
     Honest,
+    /// No liars, and counts up to 300, which should be exact
+    SmallCounts,
+    /// Each mode against outbreaks of every size and shape, asked about four times
+    Grid,
+    /// Exact counts with a tenth of the relays dead, stalling or flooding, and in overload
+    Stress,
+    /// Stores go dark, with and without anybody asking
+    DarkStores,
     /// Stores with 2% of the hosts are offline
     Offline,
-    /// Some agents turn hostile, in every way at once
-    HostileAgents,
+    /// 30% of the hosts switch off, and then relays hide a fifth of the fleet as well
+    Night,
+    /// A fifth of the fleet is hidden, store by store or host by host, at 300 questions a minute
+    Fifth,
+    /// Upper relays drop an eighth of the fleet. With --paths 1, that is one relay
+    Subtree,
+    /// One stolen agent, in each mode in turn
+    LoneAgent,
+    /// One hostile relay, in each mode and layer in turn
+    LoneRelay,
     /// A few relays in each layer drop, and other paths cover for them
     MaskedDroppers,
     /// A tenth of the relays frame the others
     Frame,
     /// A tenth of the relays turn hostile, in every mode at once
     AllModes,
-    /// `hide-matches` owns every path to half of the fleet, and each question is new
-    HideMatches,
-    /// The same, and each question is asked 50 times
-    Learning,
-    /// Stores go dark, and nobody asks anything
-    DarkStores,
-    /// The top relays drop the fifth of the fleet that ranks highest
-    HighRanks,
-    /// Upper relays drop an eighth of the fleet. With --paths 1, that is one relay
-    Subtree,
-    /// The lowest relays drop a fifth of the fleet
-    Fifth,
     /// A tenth of the relays forge or replay
     Forgers,
-    /// No liars, and only counts that should be exact
-    SmallCounts,
 }
 
 /// A fleet, for the length of one trial.
 pub struct Range<'a> {
     rig: &'a mut dyn Rig,
+    settings: &'a Settings,
     registry: Arc<Registry>,
+    absences: Absences,
+    switched_off: HashSet<AgentId>,
+    /// How many to ask for each figure, in this round.
     questions: usize,
-    analysts: usize,
+    figures: Figures,
     rng: Xoshiro256PlusPlus,
-    unanswered: usize,
-}
-
-/// A question, and what became of it.
-struct Shot {
-    question: Lots,
-    answer: Option<Answer>,
 }
 
 impl<'a> Range<'a> {
-    pub fn new(
-        rig: &'a mut dyn Rig,
-        questions: usize,
-        analysts: usize,
-        rng: Xoshiro256PlusPlus,
-    ) -> Self {
-        Self { registry: rig.registry(), rig, questions, analysts, rng, unanswered: 0 }
+    pub fn new(rig: &'a mut dyn Rig, settings: &'a Settings, seed: Seed) -> Self {
+        Self {
+            registry: rig.registry(),
+            rig,
+            settings,
+            absences: Absences { seed, per_day: CHURN },
+            switched_off: HashSet::new(),
+            questions: settings.questions.get().div_ceil(settings.fleets.get()),
+            figures: Figures::default(),
+            rng: seed.rng("trial", 0),
+        }
     }
 
-    pub fn run(mut self, trial: Trial) -> Result<Vec<Figure>> {
-        let mut figures = match trial {
-            Trial::Honest => self.honest(Self::ask_any),
-            Trial::SmallCounts => self.honest(|range| range.ask(&[0, 5, 40, 100])),
-            Trial::Offline => self.offline(),
-            Trial::HostileAgents => self.hostile_agents(),
-            Trial::MaskedDroppers => self.masked_droppers(),
-            Trial::Frame => self.tenth_hostile(&[Mode::Frame]),
-            Trial::AllModes => self.tenth_hostile(clap::ValueEnum::value_variants()),
-            Trial::HideMatches => self.hide_matches(),
-            Trial::Learning => self.learning(),
-            Trial::DarkStores => self.dark_stores(),
-            Trial::HighRanks => self.high_ranks(),
-            Trial::Subtree => self.subtree(),
-            Trial::Forgers => self.tenth_hostile(&[Mode::Forge, Mode::Replay]),
-            Trial::Fifth => self.fifth(),
-        }?;
-        if self.unanswered > 0 {
-            figures.push(Figure::number(
-                "refused or unanswered, and counted against",
-                self.unanswered,
-            ));
+    pub fn run(mut self, trial: Trial) -> Result<Figures> {
+        if let Some(share) = self.settings.tolerance {
+            self.rig.set_tolerance(share)?;
         }
-        self.rig.fault(Fault::Heal)?;
-        Ok(figures)
+        let rounds =
+            if trial == Trial::Grid { 1 } else { self.questions.div_ceil(QUESTIONS_PER_ROUND) };
+        self.questions = self.questions.div_ceil(rounds);
+        self.ask(&[0], WARM_UP, 3 * GAP);
+        self.heal()?;
+        for _ in 0..rounds {
+            match trial {
+                Trial::Honest => self.honest(),
+                Trial::SmallCounts => self.small_counts(),
+                Trial::Grid => self.grid(),
+                Trial::Stress => self.stress(),
+                Trial::DarkStores => self.dark_stores(),
+                Trial::Offline => self.offline(),
+                Trial::Night => self.night(),
+                Trial::Fifth => self.fifth(),
+                Trial::Subtree => self.subtree(),
+                Trial::LoneAgent => self.lone_agent(),
+                Trial::LoneRelay => self.lone_relay(),
+                Trial::MaskedDroppers => self.masked_droppers(),
+                Trial::Frame => self.tenth_hostile(&[Mode::Frame]),
+                Trial::AllModes => self.tenth_hostile(Mode::value_variants()),
+                Trial::Forgers => self.tenth_hostile(&[Mode::Forge, Mode::Replay]),
+            }?;
+            self.heal()?;
+        }
+        Ok(self.figures)
+    }
+
+    /// One more sweep follows, so that the querier expects to hear the hosts that were hidden.
+    fn heal(&mut self) -> Result<()> {
+        self.rig.heal()?;
+        self.rig.forget();
+        self.switched_off.clear();
+        self.rig.ask(&["false".into()], Duration::ZERO);
+        Ok(())
     }
 
     fn corrupt<'r>(
         &mut self,
         mode: Mode,
-        relays: impl IntoIterator<Item = &'r RelayId>,
+        gang: impl IntoIterator<Item = &'r RelayId>,
     ) -> Result<()> {
-        let relays = relays.into_iter().map(|&relay| self.name(relay).into()).collect();
-        self.rig.fault(Fault::Corrupt { mode, relays })
+        self.rig.inflict(Harm::Corrupt(mode, gang.into_iter().copied().collect()))
     }
 
-    fn name(&self, relay: RelayId) -> &str {
-        &self.registry.relays[relay.index()].name
+    fn modes(&self) -> &'a [Mode] {
+        if self.settings.modes.is_empty() { Mode::value_variants() } else { &self.settings.modes }
     }
 
-    /// New questions, with counts from none to all.
-    fn ask_any(&mut self) -> Vec<Shot> {
+    /// From none to all.
+    fn any_counts(&self) -> [usize; 11] {
         let all = self.registry.agents.len();
-        self.ask(&[0, all / 10, 5, all / 100, 40, all / 2, 100, all, 400, all / 25, 1500])
+        [0, all / 10, 5, all / 100, 40, all / 2, 100, all, 400, all / 25, 1500]
+    }
+
+    fn ask_any(&mut self) -> Vec<Shot> {
+        self.ask(&self.any_counts(), self.questions, GAP)
     }
 
     /// New questions, with these counts in turn.
-    fn ask(&mut self, counts: &[usize]) -> Vec<Shot> {
-        let draw = |&count| Lots::draw(count, self.registry.agents.len(), &mut self.rng);
-        let questions: Vec<_> = counts.iter().cycle().take(self.questions).map(draw).collect();
-        self.ask_these(questions, self.analysts)
+    fn ask(&mut self, counts: &[usize], questions: usize, gap: Duration) -> Vec<Shot> {
+        let draw = |&count| (Lots::draw(count, self.registry.agents.len(), &mut self.rng), 0);
+        let questions: Vec<_> = counts.iter().cycle().take(questions).map(draw).collect();
+        self.ask_these(&questions, gap)
     }
 
-    fn ask_these(&mut self, questions: Vec<Lots>, analysts: usize) -> Vec<Shot> {
-        let answers = self.rig.ask_all(&questions, analysts);
-        self.unanswered += answers.iter().filter(|answer| answer.is_none()).count();
-        questions
-            .into_iter()
-            .zip(answers)
-            .map(|(question, answer)| Shot { question, answer })
-            .collect()
-    }
-}
-
-impl Shot {
-    fn truth(&self) -> usize {
-        self.question.0.len()
-    }
-
-    fn is(&self, status: Status) -> bool {
-        self.answer.as_ref().is_some_and(|answer| answer.status == status)
-    }
-
-    fn is_within(&self, percent: u64) -> bool {
-        let (count, truth) = (self.answer.as_ref().and_then(|it| it.count), self.truth() as u64);
-        count.is_some_and(|count| count.abs_diff(truth) * 100 <= percent * truth)
+    /// Each question comes with the number of its wording.
+    fn ask_these(&mut self, questions: &[(Lots, usize)], gap: Duration) -> Vec<Shot> {
+        let texts: Vec<_> = questions.iter().map(|(lots, wording)| lots.worded(*wording)).collect();
+        let start = self.rig.wait(Duration::ZERO);
+        let replies = self.rig.ask(&texts, gap);
+        let lots = self.rig.lots();
+        let judge =
+            |(at, ((Lots(range), _), asked)): (u32, (&(Lots, usize), super::rig::Asked))| {
+                let agents = (0..).map(AgentId).zip(lots);
+                let matches =
+                    agents.filter(|(_, lot)| range.contains(lot)).map(|(it, _)| it).collect();
+                let due_ms = (start + gap * at).as_millis() as u64;
+                let span =
+                    due_ms.saturating_sub(100)..=due_ms + asked.wait.as_millis() as u64 + 100;
+                Shot::new(asked, matches, |agent| {
+                    self.switched_off.contains(&agent)
+                        || self.absences.during(agent.index(), span.clone()).any(|is_away| is_away)
+                })
+            };
+        (0..).zip(questions.iter().zip(replies)).map(judge).collect()
     }
 
-    /// Verified, saved and within 15%.
-    fn is_good(&self) -> bool {
-        self.is(Status::Verified) && self.is_within(15) && self.answer.iter().all(|it| it.saved)
+    fn note_suspect(&mut self, what: &str, target: Target, shots: &[Shot]) {
+        self.figures.share(what, target, shots.iter().map(|shot| shot.is(Status::Suspect)));
     }
 
-    /// The relays that it names, with proof or without.
-    fn named(&self, proven: bool) -> impl Iterator<Item = &str> {
-        let named = self.answer.iter().flat_map(|answer| &answer.named_relays);
-        named.filter(move |it| it.proven == proven).map(|it| it.relay.as_str())
+    fn note_good(&mut self, least: u32, shots: &[Shot]) {
+        let good = shots.iter().map(Shot::is_good);
+        self.figures.share("verified, saved and within 15%", Target::AtLeast(least), good);
     }
-}
 
-fn suspect(shots: &[Shot]) -> Figure {
-    Figure::share("suspect", shots.iter().map(|shot| shot.is(Status::Suspect)))
-}
-
-fn good(shots: &[Shot]) -> Figure {
-    Figure::share("verified, saved and within 15%", shots.iter().map(Shot::is_good))
+    fn note_waits(&mut self, what: &str, quantile: f64, target: Target, shots: &[Shot]) {
+        // A refusal is no quick answer.
+        let wait = |shot: &Shot| shot.answer().map_or(Duration::from_secs(5), |_| shot.wait);
+        self.figures.waits(&format!("{what}, ms"), quantile, target, shots.iter().map(wait));
+    }
 }

@@ -1,0 +1,158 @@
+//! Every mode against outbreaks of every size and shape, with gangs of every reach.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, SliceRandom},
+};
+use tallyproof_registry::{AgentId, StoreId};
+use tallyproof_sketch::Status;
+
+use super::Range;
+use crate::{
+    attack::{
+        figure::Target,
+        mesh::{Gang, Mesh},
+        shot::{Outcome, Shot},
+    },
+    hostile::Mode,
+    simulator::Lots,
+};
+
+/// A smaller fleet has no more than a fifth of its hosts match.
+const COUNTS: [usize; 6] = [1, 5, 40, 300, 4000, 20_000];
+
+/// How many stores the matches are in. `None` scatters them.
+const STORES: [Option<usize>; 6] = [None, None, Some(1), Some(3), Some(10), Some(30)];
+
+/// The share of the fleet to which the gang owns every path. `None` is just the matches' stores.
+const REACH: [(Option<f64>, &str); 4] = [
+    (None, "1 those stores"),
+    (Some(0.1), "2 a tenth"),
+    (Some(0.5), "3 half"),
+    (Some(1.0), "4 all"),
+];
+
+impl Range<'_> {
+    pub(super) fn grid(&mut self) -> Result<()> {
+        let outbreaks = self.questions.div_ceil(4 * self.settings.batch.get());
+        for &mode in self.modes() {
+            let first = self.rng.random_range(0..REACH.len());
+            for turn in first..first + outbreaks {
+                self.outbreak(mode, REACH[turn % REACH.len()])?;
+                self.heal()?;
+            }
+            eprintln!("{mode} is done");
+        }
+        Ok(())
+    }
+
+    fn outbreak(&mut self, mode: Mode, (reach, owned): (Option<f64>, &str)) -> Result<()> {
+        let registry = self.registry.clone();
+        let mesh = Mesh(&registry);
+        let count = *COUNTS.choose(&mut self.rng).expect("there are counts");
+        let (count, stores) =
+            (count.min(registry.agents.len() / 5), STORES[self.rng.random_range(0..STORES.len())]);
+        let layer =
+            reach.map_or(mesh.lowest_layer(), |_| self.rng.random_range(0..=mesh.lowest_layer()));
+        let gang = reach.map(|share| mesh.gang_owning(share, layer, &mut self.rng));
+
+        let (question, hosts) = match stores {
+            None => {
+                let question = Lots::draw(count, registry.agents.len(), &mut self.rng);
+                let agents = (0..).map(AgentId).zip(self.rig.lots());
+                let hosts =
+                    agents.filter(|(_, lot)| question.0.contains(lot)).map(|it| it.0).collect();
+                (question, hosts)
+            }
+            Some(stores) => {
+                let hosts = self.bunch(count, stores, gang.as_ref());
+                (self.rig.plant(&hosts)?, hosts)
+            }
+        };
+        let store_of = |agent: &AgentId| registry.agents[agent.index()].store;
+        let gang = gang.unwrap_or_else(|| mesh.relays_of(hosts.iter().map(store_of)));
+        self.corrupt(mode, &gang)?;
+
+        let spread = stores.map_or("scattered".into(), |stores| format!("in {stores:>2} stores"));
+        let decade = COUNTS.iter().rfind(|&&least| least <= hosts.len()).unwrap_or(&1);
+        let cell = [
+            format!("mode: {mode}"),
+            format!("matches: {decade:>5} or more"),
+            format!("outbreak: {spread}"),
+            format!("owned: {owned}"),
+            format!("layer: {layer}"),
+        ];
+        let (start, half) = (question.0.start, question.0.len().div_ceil(2) as u32);
+        let sweeps: [&[_]; 3] = [
+            &[("1 first", question.clone(), 0)],
+            &[("2 repeated", question.clone(), 0)],
+            &[("3 reworded", question, 1), ("4 narrowed", Lots(start..start + half), 0)],
+        ];
+        for askings in sweeps {
+            let batch = askings.iter().cycle().take(askings.len() * self.settings.batch.get());
+            let questions =
+                Vec::from_iter(batch.clone().map(|(_, it, wording)| (it.clone(), *wording)));
+            for ((asking, ..), shot) in batch.zip(self.ask_these(&questions, Duration::ZERO)) {
+                self.judge(mode, &cell, asking, hosts.len(), &shot);
+            }
+        }
+        Ok(())
+    }
+
+    /// Up to `count` hosts of this many stores, behind the gang if there is one. If random stores
+    /// have too few hosts, it takes the largest.
+    fn bunch(&mut self, count: usize, stores: usize, gang: Option<&Gang>) -> Vec<AgentId> {
+        let mesh = Mesh(&self.registry);
+        let mut chosen: Vec<StoreId> = match gang {
+            Some(gang) => mesh.stores_behind(gang),
+            None => mesh.stores(&mut self.rng),
+        };
+        chosen.shuffle(&mut self.rng);
+        if chosen.iter().take(stores).map(|&store| mesh.size(store)).sum::<usize>() < count {
+            chosen.sort_by_key(|&store| std::cmp::Reverse(mesh.size(store)));
+        }
+        chosen.truncate(stores);
+        let mut hosts = mesh.agents_in(&chosen);
+        hosts.shuffle(&mut self.rng);
+        hosts.truncate(count);
+        hosts
+    }
+
+    fn judge(&mut self, mode: Mode, cell: &[String], asking: &str, planted: usize, shot: &Shot) {
+        let (outcome, figures) = (shot.outcome(&self.registry), &mut self.figures);
+        figures.outcome("all", Target::AtLeast(99), outcome);
+        figures.outcome(&cell[0], Target::AtLeast(99), outcome);
+        for what in cell[1..].iter().chain([&format!("asking: {asking}")]) {
+            figures.outcome(what, Target::None, outcome);
+        }
+        let is_safe = matches!(outcome, Outcome::Suspect | Outcome::Near);
+        if matches!(mode, Mode::HideOutbreak | Mode::HideLearned) && planted >= 5 {
+            let what = format!("{mode}, 5 or more matches: suspect or within 15%");
+            figures.share(&what, Target::AtLeast(99), [is_safe]);
+        }
+        if shot.is(Status::Verified) {
+            figures.share(
+                "verified: the interval holds the truth",
+                Target::None,
+                [shot.holds_truth()],
+            );
+        }
+        let lacks_unlisted = shot.answer().is_some_and(|it| it.exact) && shot.lacking().is_none();
+        figures.total(
+            "exact, and lacks a match that is not listed",
+            Target::AtMost(0),
+            lacks_unlisted.into(),
+        );
+        if self.settings.verbose && !is_safe {
+            let told = shot.answer().map(|it| (it.status, it.count, it.interval, it.unheard_count));
+            eprintln!(
+                "{outcome:?}: {}, {asking}: {} match: {told:?}",
+                cell.join(", "),
+                shot.matches.len()
+            );
+        }
+    }
+}
