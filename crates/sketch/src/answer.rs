@@ -63,7 +63,7 @@ pub struct Answer {
     /// The same, for hosts that have switched off. Malware can stop an agent too.
     #[serde(default)]
     pub switched_off_hosts: Vec<String>,
-    /// Stores in which hosts should be running, and none was heard.
+    /// Stores in which hosts should be running, and none was heard, or most were not.
     pub unheard_stores: Vec<String>,
     pub named_relays: Vec<NamedRelay>,
     /// Whether the answer and its evidence are on three disks. The API fills it in.

@@ -10,6 +10,9 @@ const FALSE_ALARMS: f64 = 0.001;
 /// In a handful of hosts no silence is unlikely, so this share is too much in any case.
 const NEVER_TOLERATED: f64 = 0.2;
 
+/// How rarely chance may make one store look short of hosts. A fleet has thousands.
+const FALSE_SHORTFALLS: f64 = 1e-6;
+
 /// What the receipts of one query show. Only a querier can check a receipt, so in evidence these
 /// figures rest on its signature.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,7 +22,7 @@ pub struct Coverage {
     pub scope: HostCounts,
     pub matched: u32,
     pub failed: u32,
-    /// Unheard hosts in the scope whose whole store is unheard.
+    /// Unheard hosts in the scope whose store is unheard, or short of hosts.
     pub in_unheard_stores: u32,
     /// How many of the unheard hosts probably match: earlier matches that fell silent together,
     /// and a fair share of the hosts missing from a store that has both matches and too much silence.
@@ -57,6 +60,18 @@ impl HostCounts {
         f64::from(self.unheard) / self.running().max(1) as f64
     }
 
+    /// Whether this store lacks more hosts than it would if they were missing at the fleet's rate.
+    pub fn is_short_for(self, fleet: Self) -> bool {
+        let rate = fleet.unheard_share();
+        self.unheard_share() > rate
+            && chance_of_at_least(self.unheard.into(), self.running(), rate) < FALSE_SHORTFALLS
+    }
+
+    /// Whether this store counts as unheard. Relays cannot prevent that by letting a few hosts through.
+    pub fn is_dark_for(self, fleet: Self) -> bool {
+        self.unheard > self.heard && (self.heard == 0 || self.is_short_for(fleet))
+    }
+
     /// Whether more are unheard than hosts that fail on their own, at the tolerated rate, explain.
     pub fn exceeds(self, tolerance: Tolerance) -> bool {
         let rate = f64::from(tolerance.unheard_ppm) / 1e6;
@@ -77,10 +92,7 @@ impl std::ops::AddAssign for HostCounts {
 impl From<Settings> for Tolerance {
     fn from(settings: Settings) -> Self {
         let ppm = |share: f64| (share * 1e6).round() as u32;
-        Self {
-            unheard_ppm: ppm(settings.tolerated_offline),
-            absent_ppm: ppm(settings.tolerated_absent),
-        }
+        Self { unheard_ppm: ppm(settings.tolerance()), absent_ppm: ppm(settings.tolerated_absent) }
     }
 }
 
@@ -106,6 +118,16 @@ mod tests {
         assert!(!exceeds(391_800, 8_200, 20_000));
         assert!(exceeds(391_600, 8_400, 20_000));
         assert!(exceeds(200_000, 40_000, 120_000));
+    }
+
+    #[test]
+    fn a_store_is_dark_if_most_of_it_is_missing_and_the_fleet_is_not() {
+        let hosts = |heard, unheard| HostCounts { heard, unheard, switched_off: 0 };
+        let fleet = hosts(397_000, 3000);
+        assert!(hosts(2, 188).is_dark_for(fleet) && hosts(0, 1).is_dark_for(fleet));
+        assert!(hosts(170, 20).is_short_for(fleet) && !hosts(170, 20).is_dark_for(fleet));
+        assert!(!hosts(185, 5).is_short_for(fleet) && !hosts(1, 2).is_dark_for(fleet));
+        assert!(!hosts(60, 130).is_dark_for(hosts(120_000, 280_000)));
     }
 
     #[test]

@@ -33,7 +33,7 @@ pub struct Collected {
     matched: u32,
     failed: u32,
     witnesses: Vec<(Checked, Opening)>,
-    withheld: Vec<AgentId>,
+    pub(super) withheld: Vec<AgentId>,
     pub(super) complete: bool,
     pub(super) proofs: Vec<Proof>,
     pub(super) suspected_relays: Vec<String>,
@@ -76,7 +76,8 @@ impl Collected {
         let is_in_scope = |agent| {
             topology.place(agent).is_some_and(|it| scope[it.part as usize].contains(it.seat))
         };
-        let [silent, off] = self.earlier.missing(&self.expression, receipts, is_in_scope);
+        let [silent, off] =
+            self.earlier.missing((&self.expression, self.index), receipts, is_in_scope);
         let unheard_stores = receipts.unheard_stores();
         let testimony = |&(witness, Opening { salt, verdict }): &(Checked, Opening)| {
             let (agent, signature) = (witness.agent, witness.signature);
@@ -145,15 +146,17 @@ impl Collected {
         let (fleet, Self { matched, failed, .. }) = (receipts.counts(), self);
         let mut coverage =
             Coverage { fleet, matched: *matched, failed: *failed, ..Coverage::default() };
-        let usual = fleet.unheard_share().max(topology.registry.settings.tolerated_offline);
+        let usual = fleet.unheard_share().max(topology.registry.settings.tolerance());
         let mut hidden = 0.0;
         for (_, parts) in topology.stores() {
             let mut store = HostCounts::default();
             parts.clone().for_each(|part| store += receipts.counts_of(part, scope[part]));
             coverage.scope += store;
-            if receipts.counts_in(parts.clone()).heard == 0 {
+            let whole = receipts.counts_in(parts.clone());
+            if whole.heard == 0 || whole.is_short_for(fleet) {
                 coverage.in_unheard_stores += store.unheard;
-            } else if store.unheard_share() > usual
+            }
+            if store.unheard_share() > usual
                 && chance_of_at_least(store.unheard.into(), store.running(), usual)
                     < FALSE_ALARMS_PER_STORE
             {
@@ -164,27 +167,29 @@ impl Collected {
                 hidden += f64::from(store.unheard) * matches as f64 / f64::from(store.heard.max(1));
             }
         }
-        coverage.probably_hidden = (hidden.round() as u32).max(silent.unexplained.len() as u32);
+        let hidden = hidden.max(silent.unexplained.values().sum());
+        coverage.probably_hidden = (hidden.round() as u32).min(coverage.scope.unheard);
         coverage
     }
 
-    /// Earlier matches come first, then hosts beside a match, then others that could match. Hosts
-    /// of a store that is wholly unheard come last, since the store is listed.
+    /// Earlier matches come first, then hosts of a store that is short of hosts or has a match,
+    /// then others that could match. Hosts of an unheard store come last, since the store is listed.
     fn unheard_examples(&self, scope: &[Seats], silent: &Missing) -> Vec<AgentId> {
         let (receipts, topology) = (&self.receipts, &self.receipts.topology);
         let store_of = |agent: AgentId| topology.registry.agents[agent.index()].store;
         let with_matches: BTreeSet<_> = self.sketch.iter().map(store_of).collect();
-        let mut groups = Vec::new();
+        let (fleet, mut groups) = (receipts.counts(), Vec::new());
         for (store, parts) in topology.stores() {
-            let is_dark = receipts.counts_in(parts.clone()).heard == 0;
+            let whole = receipts.counts_in(parts.clone());
+            let (is_dark, is_short) = (whole.is_dark_for(fleet), whole.is_short_for(fleet));
             for part in parts {
                 let unheard = receipts.seats(part, Presence::Unheard);
                 groups.push((
-                    (false, is_dark, !with_matches.contains(&store)),
+                    (false, is_dark, !is_short, !with_matches.contains(&store)),
                     part,
                     unheard & scope[part],
                 ));
-                groups.push(((true, is_dark, true), part, unheard - scope[part]));
+                groups.push(((true, is_dark, true, true), part, unheard - scope[part]));
             }
         }
         groups.retain(|(.., seats)| !seats.is_empty());

@@ -19,7 +19,7 @@ use tallyproof_sketch::{NamedRelay, Proof, Serial, Statement, Verdict};
 
 use self::{
     batch::{Batch, Outcome},
-    blame::{Droppers, EarlierMatches, accusations},
+    blame::{Asking, Droppers, EarlierMatches, accusations},
     first_trip::FirstTrip,
     fleet_state::FleetState,
     pacer::Pacer,
@@ -200,7 +200,9 @@ impl Querier {
         let matches =
             matches.iter().map(|it| it.agent).chain(saved.withheld.iter().copied()).collect();
         let decoys = decoys.iter().map(|it| it.agent).collect();
-        self.earlier.remember(&saved.expression, unix_ms, (matches, decoys), |_| true);
+        let (withheld, matched) = (saved.withheld.clone(), saved.coverage.matched);
+        let asking = Asking { matches, withheld, decoys, matched };
+        self.earlier.remember(&saved.expression, unix_ms, asking, |_| true);
         if self.fleet.last_heard.swept_at < Some(unix_ms) {
             self.fleet.last_heard.update(unix_ms, saved.registry_version, saved.unheard.iter());
         }
@@ -334,9 +336,14 @@ impl Querier {
             (collected.proofs, collected.suspected_relays) =
                 accusations(&receipts.topology, &self.fleet, &self.droppers, &reports.proofs);
             collected.complete = complete;
+            let asked = Asking {
+                matches: query.sketch.iter().collect(),
+                withheld: collected.withheld.clone(),
+                decoys: query.decoys.iter().copied().collect(),
+                matched: query.matched,
+            };
             self.events.push_back(Event::Collected(*ticket, Box::new(collected)));
 
-            let asked = (query.sketch.iter().collect(), query.decoys.iter().copied().collect());
             let may_match = |agent| {
                 receipts.verdicts(agent).is_none_or(|it| it.get(query.index) == Verdict::Match)
             };

@@ -83,7 +83,7 @@ impl Topology {
 
     /// About how many hosts may be unheard before an answer is suspect.
     pub(super) fn tolerated(&self) -> usize {
-        (self.hosts.len() as f64 * self.registry.settings.tolerated_offline) as usize
+        (self.hosts.len() as f64 * self.registry.settings.tolerance()) as usize
     }
 
     pub(super) fn place(&self, agent: AgentId) -> Option<Place> {

@@ -137,10 +137,11 @@ impl Receipts {
         counts
     }
 
-    /// The stores in which no host was heard, and how many should have been.
+    /// The stores that were not heard, and how many hosts each lacks.
     pub fn unheard_stores(&self) -> Vec<(StoreId, u32)> {
         let stores = self.topology.stores().map(|(store, parts)| (store, self.counts_in(parts)));
-        let unheard = stores.filter(|(_, counts)| counts.heard == 0 && counts.unheard > 0);
+        let fleet = self.counts();
+        let unheard = stores.filter(|(_, counts)| counts.is_dark_for(fleet));
         unheard.map(|(store, counts)| (store, counts.unheard)).collect()
     }
 

@@ -2,13 +2,13 @@
 //! querier remembers them too, and notices when they fall silent together, whatever it is asking.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
 use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{HostCounts, chance_of_at_least};
+use tallyproof_sketch::{HostCounts, Verdict, chance_of_at_least};
 
 use crate::querier::batch::{Presence, Receipts};
 
@@ -28,6 +28,9 @@ const FALSE_ALARMS: f64 = 0.001;
 /// However well the fleet is doing, hosts are taken to be missing at least this often.
 const LEAST_RATE: f64 = 0.002;
 
+/// If fewer of a question's matches are heard, they say nothing about the others.
+const FEWEST_TO_GO_BY: usize = 5;
+
 /// By question, least recently asked first. It is cheap to clone.
 #[derive(Clone, Default)]
 pub struct EarlierMatches(VecDeque<Arc<Asked>>);
@@ -39,15 +42,29 @@ struct Asked {
     /// The latest first, in both.
     matches: Vec<AgentId>,
     decoys: Vec<AgentId>,
+    /// How many hosts matched, of which `matches` may be only a sample.
+    matched: u32,
+    /// Matches whose witnesses were withheld in such numbers as to spoil an asking.
+    spoiled: Vec<AgentId>,
+}
+
+/// What one asking showed the relays.
+pub struct Asking {
+    /// Those in the sample, with the `withheld`.
+    pub matches: Vec<AgentId>,
+    pub withheld: Vec<AgentId>,
+    pub decoys: Vec<AgentId>,
+    pub matched: u32,
 }
 
 /// Earlier matches that one query did not hear.
 #[derive(Default)]
 pub struct Missing {
-    /// Those of its own question, and all of `unexplained`.
+    /// Those of its own question, and those of any question that are missing far more often than
+    /// other hosts.
     pub listed: BTreeSet<AgentId>,
-    /// Those of any question whose witnesses are missing far more often than other hosts.
-    pub unexplained: BTreeSet<AgentId>,
+    /// For each of the latter, how many matches of the present question it probably stands for.
+    pub unexplained: BTreeMap<AgentId, f64>,
 }
 
 impl EarlierMatches {
@@ -56,18 +73,25 @@ impl EarlierMatches {
         &mut self,
         expression: &str,
         unix_ms: u64,
-        (matches, decoys): (Vec<AgentId>, Vec<AgentId>),
+        Asking { matches, mut withheld, decoys, matched }: Asking,
         may_match: impl Fn(AgentId) -> bool,
     ) {
         let known = self.0.iter().rposition(|asked| asked.expression == expression);
         let old = known.and_then(|at| self.0.remove(at)).unwrap_or_default();
+        if withheld.len() * 10 <= matches.len() {
+            withheld.clear();
+        }
+        let is_still_missing = |&agent: &AgentId| may_match(agent) && !matches.contains(&agent);
+        let spoiled =
+            latest(withheld, old.spoiled.iter().copied().filter(is_still_missing), MAX_MATCHES);
         let matches =
             latest(matches, old.matches.iter().copied().filter(|&it| may_match(it)), MAX_MATCHES);
         let decoys = latest(decoys, old.decoys.iter().copied(), MAX_DECOYS);
         // Labels are no secret, so relays learn nothing from a question that reads no fact.
         if !matches.is_empty() && Question::compile(expression).is_ok_and(|it| it.reads_facts()) {
             let (expression, unix_ms) = (expression.into(), unix_ms.max(old.unix_ms));
-            self.0.push_back(Arc::new(Asked { expression, unix_ms, matches, decoys }));
+            let asked = Asked { expression, unix_ms, matches, decoys, matched, spoiled };
+            self.0.push_back(Arc::new(asked));
         }
         self.0.retain(|asked| unix_ms.saturating_sub(asked.unix_ms) < REMEMBERED_MS);
         self.0.drain(..self.0.len().saturating_sub(MAX_QUESTIONS));
@@ -77,7 +101,7 @@ impl EarlierMatches {
     /// `could_match` the present question count.
     pub fn missing(
         &self,
-        expression: &str,
+        (expression, query): (&str, usize),
         receipts: &Receipts,
         could_match: impl Fn(AgentId) -> bool,
     ) -> [Missing; 2] {
@@ -98,16 +122,46 @@ impl EarlierMatches {
                 let is_unexplained = [matches, witnesses]
                     .into_iter()
                     .any(|some| chance(some, fleet, presence) < threshold);
-                let hosts = asked.matches.iter().copied().filter(|_| is_same || is_unexplained);
-                for host in
-                    hosts.filter(|&it| receipts.presence(it) == Some(presence) && could_match(it))
-                {
+                let is_missing =
+                    |&it: &AgentId| receipts.presence(it) == Some(presence) && could_match(it);
+                if is_same {
+                    missing.listed.extend(asked.matches.iter().copied().filter(is_missing));
+                }
+                // Relays have shown an interest in the hosts of a spoiled asking, however few.
+                let suspects = if is_unexplained { &asked.matches } else { &asked.spoiled };
+                let mut weight = None;
+                for host in suspects.iter().copied().filter(is_missing) {
+                    let weight =
+                        *weight.get_or_insert_with(|| asked.weight(query, receipts, &could_match));
                     missing.listed.insert(host);
-                    missing.unexplained.extend(is_unexplained.then_some(host));
+                    let most = missing.unexplained.entry(host).or_default();
+                    *most = weight.max(*most);
                 }
             }
         }
         [unheard, off]
+    }
+}
+
+impl Asked {
+    /// How many matches of this query one of its own stands for. Those that are still heard show how
+    /// far the two questions overlap, so a dark store does not put every other question in doubt.
+    fn weight(
+        &self,
+        query: usize,
+        receipts: &Receipts,
+        could_match: impl Fn(AgentId) -> bool,
+    ) -> f64 {
+        let heard = self
+            .matches
+            .iter()
+            .filter(|&&it| could_match(it))
+            .filter_map(|&it| receipts.verdicts(it));
+        let heard: Vec<_> = heard.map(|verdicts| verdicts.get(query)).collect();
+        let matching = heard.iter().filter(|&&verdict| verdict == Verdict::Match).count();
+        let overlap =
+            if heard.len() < FEWEST_TO_GO_BY { 1.0 } else { matching as f64 / heard.len() as f64 };
+        overlap * (f64::from(self.matched) / self.matches.len() as f64).max(1.0)
     }
 }
 
