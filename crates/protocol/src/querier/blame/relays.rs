@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tallyproof_registry::{Registry, RelayId};
+use tallyproof_registry::{Registry, RelayId, StoreId};
 use tallyproof_sketch::Proof;
 
 use crate::{
@@ -26,7 +26,7 @@ const LEAST_LOSS: f64 = 0.03;
 /// Witnesses share datagrams, so no more than this many losses in one sweep count as independent.
 const LOSSES_PER_SWEEP: i32 = 2;
 
-/// The relays of an unheard store are named if it has this many hosts. Fewer may just be down.
+/// The relays above an unheard store are named if it has this many hosts. Fewer may just be down.
 const HOSTS_TO_NAME_RELAYS: u32 = 3;
 
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
@@ -46,7 +46,9 @@ impl Droppers {
     /// `requests` has the route of each request for a witness that arrived by some route, and
     /// `delivered` has the routes that brought any.
     pub fn update(&mut self, now: Time, requests: &[&Route], delivered: &BTreeSet<Route>) {
-        let working: BTreeSet<_> = delivered.iter().flatten().collect();
+        // A top relay can write any route on a reply, so only those that were requested count.
+        let used = requests.iter().copied().filter(|&route| delivered.contains(route));
+        let working: BTreeSet<_> = used.flatten().collect();
         self.0
             .retain(|relay, it| !working.contains(relay) && now - it.updated_at < FORGOTTEN_AFTER);
 
@@ -84,7 +86,7 @@ impl Droppers {
 }
 
 /// One proof for each relay that is in quarantine or in `fresh`, and the names of the others that
-/// are suspected: those that drop witnesses, and those that serve an unheard store.
+/// are suspected: those that drop witnesses, and those above an unheard store.
 pub fn accusations(
     topology: &Topology,
     fleet: &FleetState,
@@ -96,14 +98,30 @@ pub fn accusations(
     let proofs = fleet.quarantined.values().chain(fresh).map(|proof| (proof.relay(), proof));
     let proofs: BTreeMap<_, _> = proofs.filter(|(relay, _)| serving(relay).is_some()).collect();
 
-    let mut suspected: BTreeSet<_> = droppers.named(registry).collect();
-    // If no store was heard, the trouble is more likely this querier's own.
-    if fleet.unheard_stores.len() < topology.stores().count() {
-        let dark = fleet.unheard_stores.iter().filter(|(_, hosts)| *hosts >= HOSTS_TO_NAME_RELAYS);
-        let dark = dark.filter_map(|(store, _)| registry.stores.get(store.index()));
-        suspected.extend(dark.flat_map(|store| &store.relays));
-    }
+    let above_unheard = above_unheard_stores(topology, &fleet.unheard_stores);
+    let suspected: BTreeSet<_> = droppers.named(registry).chain(above_unheard).collect();
     let unproven = suspected.iter().filter(|relay| !proofs.contains_key(relay));
     let names = unproven.filter_map(serving).map(|relay| relay.name.clone()).collect();
     (proofs.into_values().cloned().collect(), names)
+}
+
+/// For each route to an unheard store, the highest relay below which no store was heard, or else the
+/// last. `unheard` is in order, and has each store's number of hosts.
+fn above_unheard_stores(topology: &Topology, unheard: &[(StoreId, u32)]) -> Vec<RelayId> {
+    // If no store was heard, the trouble is more likely this querier's own.
+    if unheard.is_empty() || unheard.len() >= topology.stores().count() {
+        return Vec::new();
+    }
+    let (mut has_heard_store, mut dark) = (vec![false; topology.registry.relays.len()], Vec::new());
+    for (store, parts) in topology.stores() {
+        let routes = topology.routes(parts.start);
+        match unheard.binary_search_by_key(&store, |&(id, _)| id) {
+            Ok(at) => dark.extend(routes.iter().filter(|_| unheard[at].1 >= HOSTS_TO_NAME_RELAYS)),
+            Err(_) => routes.iter().flatten().for_each(|it| has_heard_store[it.index()] = true),
+        }
+    }
+    let suspect = |route: &Route| {
+        route.iter().find(|it| !has_heard_store[it.index()]).or(route.last()).copied()
+    };
+    dark.into_iter().filter_map(suspect).collect()
 }
