@@ -277,7 +277,8 @@ impl Querier {
         if let Some((due, (asked_at, unix_ms))) = self.idle_sweep.as_mut() {
             // At a random time, so that relays cannot tell an idle sweep by the clock.
             *due = now + TUNING.idle_sweep_every.mul_f64(self.rng.random_range(0.7..1.3));
-            let (expression, deadline) = (IDLE_QUESTION.into(), now + TUNING.sweep_lifetime / 2);
+            let (expression, deadline) =
+                (IDLE_QUESTION.into(), now + TUNING.sweep_lifetime * 3 / 4);
             let idle = Request {
                 ticket: None,
                 expression,
@@ -304,18 +305,18 @@ impl Querier {
         self.events.extend(batch.reports.proofs[known..].iter().cloned().map(Event::Proven));
         match outcome {
             None => {}
-            Some(Outcome::Finished { complete, lateness, trip_loss }) => {
+            Some(Outcome::Finished { lateness, trip_loss }) => {
                 self.fleet.update(batch, trip_loss);
-                self.answer(now, batch, complete, Time { micros: u64::MAX });
+                self.answer(now, batch, Time { micros: u64::MAX });
                 lateness.into_iter().for_each(|lateness| self.pacer.update(lateness));
-                let back_on = batch.back_on();
-                self.events.extend(
-                    (!back_on.is_empty()).then_some(Event::BackOn(batch.started_at, back_on)),
-                );
             }
             Some(Outcome::Closed) => {
                 self.droppers.update(now, &batch.answered_requests(), &batch.reports.delivered);
                 self.fleet.note_late_receipts(batch);
+                let back_on = batch.back_on();
+                self.events.extend(
+                    (!back_on.is_empty()).then_some(Event::BackOn(batch.started_at, back_on)),
+                );
                 return false;
             }
         }
@@ -323,8 +324,8 @@ impl Querier {
     }
 
     /// Answers the batch's queries whose deadline is no later than `until`.
-    fn answer(&mut self, now: Time, batch: &mut Batch, complete: bool, until: Time) {
-        let Batch { queries, receipts, reports, .. } = batch;
+    fn answer(&mut self, now: Time, batch: &mut Batch, until: Time) {
+        let Batch { queries, receipts, reports, is_complete, .. } = batch;
         for query in queries.iter_mut().filter(|it| !it.is_answered && it.request.deadline <= until)
         {
             query.is_answered = true;
@@ -335,7 +336,7 @@ impl Querier {
                 Collected::new(now, query, receipts, self.earlier.clone(), self.key.clone());
             (collected.proofs, collected.suspected_relays) =
                 accusations(&receipts.topology, &self.fleet, &self.droppers, &reports.proofs);
-            collected.complete = complete;
+            collected.complete = *is_complete;
             let asked = Asking {
                 matches: query.sketch.iter().collect(),
                 withheld: collected.withheld.clone(),
@@ -387,7 +388,7 @@ impl Node for Querier {
             let mut batches = std::mem::take(&mut self.batches);
             batches.retain_mut(|batch| {
                 let is_kept = batch.wake_at() > now || self.advance(now, batch, out);
-                self.answer(now, batch, false, now);
+                self.answer(now, batch, now);
                 is_kept
             });
             self.batches = batches;

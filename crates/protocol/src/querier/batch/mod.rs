@@ -35,9 +35,6 @@ use crate::{
 /// Replies that come after the answer still show which hosts and relays are up.
 const LINGER: Duration = Duration::from_millis(1000);
 
-/// A part moves to another route if its own failed this many of its hosts, or half of them.
-const RESCUES_TO_SWITCH: usize = 4;
-
 /// Bounds what a top relay that floods can make the querier keep.
 const MAX_SEEN: usize = 1 << 18;
 
@@ -51,6 +48,9 @@ pub struct Batch {
     /// Shared with the answers that are being worked out.
     pub receipts: Arc<Receipts>,
     pub reports: Reports,
+    /// Whether the second trip has ended. Every host has then had its chance over every route, so an
+    /// answer is judged by what it lacks, even if its time runs out in a later trip.
+    pub is_complete: bool,
     /// The datagrams that it has taken, since most that arrive are copies.
     seen: HashSet<Mac>,
     state: State,
@@ -94,7 +94,7 @@ enum State {
 /// What a batch has just done.
 pub enum Outcome {
     /// Every query can be answered. The rest is what it has measured.
-    Finished { complete: bool, lateness: Option<Duration>, trip_loss: Option<f64> },
+    Finished { lateness: Option<Duration>, trip_loss: Option<f64> },
     /// It is of no more use.
     Closed,
 }
@@ -122,6 +122,7 @@ impl Batch {
             unix_ms,
             queries: requests.into_iter().enumerate().map(open).collect(),
             reports: Reports::default(),
+            is_complete: false,
             seen: HashSet::new(),
             state: State::Collecting { trip: Trip::new(now, 0, at_start, 0), is_timed: true },
             orders: Orders::new(now, spread, &topology),
@@ -235,6 +236,7 @@ impl Batch {
         let expected = (new & state.expected).len();
         (self.heard, self.missing) = (self.heard + new.len(), self.missing - expected);
         if is_first_route {
+            state.has_route_answered = true;
             self.arrivals.push((now, self.arrivals.last().map_or(0, |&(_, all)| all) + new.len()));
         } else if expected > 0 {
             state.rescued += expected;
@@ -268,7 +270,7 @@ impl Batch {
             let Some(deadline) =
                 unanswered.map(|it| it.request.deadline).max().filter(|&it| it > now)
             else {
-                return Some(self.finish(now, false, rtt));
+                return Some(self.finish(now, rtt));
             };
 
             if self.unasked > 0 {
@@ -305,6 +307,7 @@ impl Batch {
                 "a trip has ended"
             );
             if trip.number == 1 {
+                self.is_complete = true;
                 self.first_requests = Some((trip.at_start.witnesses, left.witnesses));
                 let time_left = (deadline - now).saturating_sub(2 * rtt.timeout());
                 self.repeat_until = now + fleet.trip_loss.patience().min(time_left);
@@ -314,7 +317,7 @@ impl Batch {
                 self.repeats += 1;
                 self.expect_everyone();
             } else if next.is_none() {
-                return Some(self.finish(now, true, rtt));
+                return Some(self.finish(now, rtt));
             }
             let fruitless = next.unwrap_or(trip.fruitless);
             self.orders.begin_trip(now);
@@ -331,9 +334,7 @@ impl Batch {
     /// Each part that its first route has failed, with the route that did better.
     pub fn better_routes(&self) -> impl Iterator<Item = (PartId, Route)> {
         self.parts.iter().zip(&self.receipts.topology.parts).filter_map(|(state, part)| {
-            let has_failed =
-                state.rescued >= RESCUES_TO_SWITCH.min(state.expected.len().div_ceil(2));
-            Some((part.id, state.rescuer.clone().filter(|_| has_failed)?))
+            Some((part.id, state.rescuer.clone().filter(|_| state.has_route_failed())?))
         })
     }
 
@@ -355,11 +356,11 @@ impl Batch {
             .collect()
     }
 
-    fn finish(&mut self, now: Time, complete: bool, rtt: &RttEstimator) -> Outcome {
+    fn finish(&mut self, now: Time, rtt: &RttEstimator) -> Outcome {
         self.orders.clear();
         self.unasked = 0;
         self.wake_at = now + LINGER;
         self.state = State::Lingering { until: self.wake_at };
-        Outcome::Finished { complete, lateness: self.lateness(rtt), trip_loss: self.trip_loss() }
+        Outcome::Finished { lateness: self.lateness(rtt), trip_loss: self.trip_loss() }
     }
 }

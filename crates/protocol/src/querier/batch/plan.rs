@@ -18,6 +18,9 @@ use crate::{
 /// This many leave a datagram room for the longest sweep.
 const WITNESS_REQUESTS_PER_ORDER: usize = 16;
 
+/// A route has failed a part if others rescued this many of its hosts, or half of them.
+const RESCUES_TO_SWITCH: usize = 4;
+
 /// What a batch knows of one part, besides its receipts.
 #[derive(Clone, Default)]
 pub struct PartState {
@@ -29,11 +32,18 @@ pub struct PartState {
     pub carrier: Option<usize>,
     /// The route of the first trip, which alone may bring folded receipts.
     pub route: Option<Route>,
-    /// Whether that route has brought an aggregate that is not authentic.
+    /// Whether that route has brought an aggregate that is authentic, and one that is not.
+    pub has_route_answered: bool,
     pub is_spoiled: bool,
     /// How many expected hosts were first heard in a later trip, and the first route to bring one.
     pub rescued: usize,
     pub rescuer: Option<Route>,
+}
+
+impl PartState {
+    pub fn has_route_failed(&self) -> bool {
+        self.rescued >= RESCUES_TO_SWITCH.min(self.expected.len().div_ceil(2))
+    }
 }
 
 impl Batch {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{Batch, Presence};
+use super::{Batch, PartState, Presence};
 use crate::{Time, rtt::RttEstimator, tuning::TUNING};
 
 /// This share of the expected hosts is too little to keep the first trip open for.
@@ -77,7 +77,7 @@ impl Batch {
         let timeout = quiet.max(sent_at + rtt.timeout()).min(limit);
         if trip.number == 0 {
             let are_few = self.missing as f64 <= STRAGGLERS * self.expected as f64;
-            if are_few && self.can_speculate() && !self.is_too_silent() {
+            if are_few && self.heard > 0 && self.can_speculate() && !self.is_too_silent() {
                 sent_at
             } else if self.missing * 2 > self.expected {
                 // A stall, or an outage. Asking everybody over every route would make a stall worse.
@@ -87,7 +87,9 @@ impl Batch {
             }
         } else if self.wants_repeat(now) {
             sent_at + TUNING.repeat_every
-        } else if left.witnesses > 0 {
+        } else if trip.number > 1 && self.has_dark_part() {
+            timeout.max(self.started_at + TUNING.max_trip_wait)
+        } else if left.witnesses > 0 || self.has_part_without_route() {
             timeout
         } else if self.missing == 0 && !self.is_too_silent() {
             sent_at
@@ -96,7 +98,9 @@ impl Batch {
         } else {
             // The witnesses came from hosts that are known to be up, and were asked at the same
             // time. So the others have had their chance too.
-            (sent_at + rtt.min()).max(progress_at + TUNING.jitter / 2).min(limit)
+            (sent_at + rtt.smoothed() + TUNING.jitter)
+                .max(progress_at + TUNING.jitter / 2)
+                .min(limit)
         }
     }
 
@@ -132,6 +136,13 @@ impl Batch {
 
     pub(super) fn is_too_silent(&self) -> bool {
         self.receipts.counts().unheard as usize > self.receipts.topology.tolerated()
+    }
+
+    /// Whether hosts are missing whose first route has failed. No relay has yet had to ask them again.
+    fn has_part_without_route(&self) -> bool {
+        let has_failed = |part: &PartState| !part.has_route_answered || part.has_route_failed();
+        (0..self.parts.len())
+            .any(|at| has_failed(&self.parts[at]) && !self.missing_in(at).is_empty())
     }
 
     /// Whether a part that was heard in the last sweep has not been heard at all. It may be slow.
