@@ -62,7 +62,9 @@ impl Pacer {
         let queueing = lateness.saturating_sub(3 * TUNING.jitter);
         // One stall says little, so a single sample can at most about double the spread.
         let sample = queueing.min(self.queueing * 6 + 6 * TUNING.jitter);
-        self.queueing = (self.queueing * 5 + sample) / 6;
+        // Nothing is late until a tenth of the hosts are, so speeding up overshoots by a step.
+        let memory = if sample > self.queueing { 5 } else { 7 };
+        self.queueing = (self.queueing * memory + sample) / (memory + 1);
     }
 }
 
