@@ -1,19 +1,9 @@
-use std::collections::BTreeMap;
-
 use proptest::prelude::*;
-use tallyproof_protocol::{
-    Relay,
-    wire::{Frame, FromAgent, Kind, LinkKey},
-};
-use tallyproof_registry::{Charts, RelayId};
+use tallyproof_protocol::Relay;
+use tallyproof_registry::{Charts, Edit, RelayId};
 use tallyproof_sketch::{Answer, Status};
 
-use crate::world::{STORES, World, host, key};
-
-#[track_caller]
-pub fn assert_exactly(answer: &Answer, count: u64) {
-    assert_eq!((answer.status, answer.count, answer.exact), (Status::Verified, Some(count), true));
-}
+use crate::world::{STORES, World, assert_exactly, key, ms, port};
 
 #[test]
 fn three_lossy_layers_count_small_numbers_exactly_and_large_ones_closely() {
@@ -21,18 +11,15 @@ fn three_lossy_layers_count_small_numbers_exactly_and_large_ones_closely() {
     assert!(world.registry.relays.iter().any(|relay| relay.layer == 2));
     assert_exactly(&world.ask("n < 0"), 0);
     assert_exactly(&world.ask("n < 100"), 100);
-    // Six copies miss one of a sample's 592 agents in one question of 25, and each stands for ten.
-    let shortfalls = [(); 60].map(|()| {
+    assert_exactly(&world.ask("n < 512"), 512);
+    for _ in 0..60 {
         let answer = world.ask("true");
-        assert_eq!(answer.status, Status::Verified);
-        6000_u64.checked_sub(answer.count.unwrap()).expect("no more than every host matches")
-    });
-    assert!(shortfalls.iter().all(|&short| short <= 21), "{shortfalls:?}");
-    assert!(shortfalls.iter().filter(|&&short| short > 0).count() <= 7, "{shortfalls:?}");
+        assert_eq!((answer.status, answer.count), (Status::Verified, Some(6000)));
+    }
     let answer = world.ask("n < 1200 || missing");
-    assert_eq!((answer.status, answer.witnesses), (Status::Verified, 592));
+    assert_eq!((answer.status, answer.witnesses), (Status::Verified, 600));
     assert!(answer.count.unwrap().abs_diff(1200) <= 180);
-    assert!((answer.error_share - 0.8).abs() < 0.1);
+    assert_eq!((answer.matching_receipts, answer.error_share), (Some(1200), 0.8));
 }
 
 #[test]
@@ -44,30 +31,25 @@ fn a_store_with_one_live_path_is_still_counted_exactly() {
         dead.extend([first, second]);
         paths = &world.registry.relays[third.index()].parents;
     }
-    world.kill(dead);
+    world.kill(&dead);
     assert_exactly(&world.ask(&format!("n % {STORES} == 0 && n < 1200")), 100);
 }
 
-/// Six copies miss one of 100 matches in about one question in 150, so one draw shows nothing.
 #[test]
-fn a_tree_counts_100_exactly_95_times_in_100() {
+fn a_tree_counts_100_exactly_every_time() {
     let mut world = World::new(2000, 60, 1, 8);
-    let mut short = 0;
-    for n in 0..40 {
-        let answer = world.ask(&format!("n >= {n} && n < {n} + 100"));
-        let missed = u64::from(answer.count != Some(100));
-        assert_exactly(&answer, 100 - missed);
-        short += missed;
-    }
-    assert!(short <= 2, "{short} of 40 were short");
+    (0..40).for_each(|n| assert_exactly(&world.ask(&format!("n >= {n} && n < {n} + 100")), 100));
 }
 
 #[test]
 fn a_sixth_of_the_stores_cut_off_is_suspect() {
     let mut world = World::new(2400, 40, 3, 3);
     world.unplug(|n| n % STORES < 2);
-    assert_eq!(world.ask("true").status, Status::Suspect);
-    assert_eq!(world.ask("false").status, Status::Suspect);
+    for question in ["true", "false"] {
+        let answer = world.ask(question);
+        assert_eq!((answer.status, answer.unheard_count), (Status::Suspect, 400));
+        assert_eq!(answer.unheard_stores, ["s0", "s1"]);
+    }
 }
 
 #[test]
@@ -75,56 +57,125 @@ fn hearing_nothing_is_suspect_within_the_budget() {
     let mut world = World::new(2, 3, 3, 4);
     world.loss = 1.0;
     let answer = world.ask("true");
-    assert_eq!((answer.status, answer.interval), (Status::Suspect, Some([0, 2])));
+    assert_eq!(
+        (answer.status, answer.count, answer.interval),
+        (Status::Suspect, None, Some([0, 2]))
+    );
 }
 
 #[test]
 fn a_network_that_comes_back_in_mid_query_costs_only_time() {
-    let mut world = World::new(3000, 40, 3, 9);
-    let mut ticks = 0;
-    world.loss = 1.0;
-    let answer = world.ask_while("n < 50", |world| {
-        ticks += 1;
-        world.loss = if ticks < 300 { 1.0 } else { 0.2 };
-    });
-    assert_exactly(&answer, 50);
-}
-
-#[test]
-fn an_agent_keeps_its_verdict_when_its_facts_change_between_retries() {
-    let mut world = World::new(120, 3, 3, 6);
-    let mut said = BTreeMap::new();
-    world.meddle = Box::new(move |port, out| {
-        for datagram in out.iter() {
-            let frame = Frame::parse(datagram.bytes).unwrap();
-            let link = || LinkKey::between(&key(port), &key(datagram.to.port().into()).public());
-            if frame.kind == Kind::FromAgent
-                && let Some(FromAgent::Witness { seal, .. }) = link().unwrap().open(frame)
-            {
-                assert_eq!(*said.entry(port).or_insert(seal), seal);
-            }
+    for is_warm in [false, true] {
+        let mut world = World::new(3000, 40, 3, 9);
+        if is_warm {
+            world.warm_up();
         }
-    });
-    let mut ticks = 0;
-    let answer = world.ask_while("n % 2 == 0", |world| {
-        ticks += 1;
-        world.agents.iter_mut().for_each(|agent| agent.set_host(host(ticks)));
-    });
-    assert_eq!(answer.count.unwrap() + answer.complement.unwrap(), 120);
+        let back_at = world.now + ms(1500);
+        world.drop_if(move |sent| sent.now < back_at);
+        assert_exactly(&world.ask("n < 50"), 50);
+    }
 }
 
 #[test]
-fn restarted_relays_answer_at_once_with_their_disks_and_within_half_a_minute_without() {
+fn a_question_that_fails_everywhere_is_incomplete_and_not_exact() {
+    let answer = World::new(600, 12, 3, 5).ask("missing == 1");
+    assert_eq!((answer.status, answer.exact, answer.error_share), (Status::Incomplete, false, 1.0));
+}
+
+#[test]
+fn a_dark_store_makes_only_the_questions_about_it_suspect() {
+    let mut world = World::with_stores(1000, 100, 12, 3, 6);
+    world.unplug(|n| n % 100 == 7);
+    for (question, status, interval) in [
+        ("store == 's8' && n >= 0", Status::Verified, [10, 10]),
+        ("store == 's7' && n >= 0", Status::Suspect, [0, 10]),
+        ("host == 'h107'", Status::Suspect, [0, 1]),
+        ("host == 'h108'", Status::Verified, [1, 1]),
+        ("region == 'west' && n < 5", Status::Verified, [5, 15]),
+    ] {
+        let answer = world.ask(question);
+        assert_eq!((answer.status, answer.interval), (status, Some(interval)), "{question}");
+        assert_eq!(answer.unheard_stores, ["s7"]);
+    }
+}
+
+#[test]
+fn hosts_that_are_switched_off_are_counted_apart_up_to_the_ceiling() {
+    let mut world = World::new(1200, 12, 3, 7);
+    assert_exactly(&world.ask("n == 0"), 1);
+    for (off, status) in [(360, Status::Verified), (780, Status::Suspect)] {
+        world.switch_off(0..off);
+        world.unplug(move |n| n < off as usize);
+        let answer = world.ask("n == 0");
+        assert_eq!(
+            (answer.status, answer.switched_off, answer.unheard_count),
+            (status, off.into(), 0)
+        );
+        assert_eq!(answer.switched_off_hosts, ["h0"]);
+    }
+}
+
+#[test]
+fn a_host_that_runs_in_spite_of_its_notice_is_counted_and_its_notice_ended() {
+    let mut world = World::new(120, 3, 3, 8);
+    world.loss = 0.0;
+    for off in [5, 120] {
+        world.switch_off(0..off);
+        let answer = world.ask("n < 10");
+        world.wait(2);
+        assert_exactly(&answer, 10);
+        assert_eq!(std::mem::take(&mut world.back_on).len(), off as usize);
+    }
+}
+
+#[test]
+fn a_registry_cannot_tolerate_so_much_silence_that_a_sixth_of_the_fleet_could_hide() {
+    let mut world = World::new(2400, 12, 3, 9);
+    std::sync::Arc::make_mut(&mut world.registry).settings.tolerated_offline = 0.3;
+    world.amend(&[]);
+    world.unplug(|n| n < 400);
+    assert_eq!(world.ask("false").status, Status::Suspect);
+}
+
+#[test]
+fn restarted_relays_answer_at_once_with_their_disks_and_within_a_minute_without() {
     let mut world = World::new(120, 9, 3, 7);
+    world.watch();
     for has_disk in [true, false] {
         let charts = Charts::new(&world.registry);
         for (id, relay) in (0..).map(RelayId).zip(&mut world.relays) {
-            let addresses = if has_disk { relay.addresses() } else { Vec::new() };
-            *relay = Relay::new(key(1 + id.index()), charts.of(id), world.now);
-            relay.restore(addresses);
+            let contacts = if has_disk { relay.contacts() } else { Vec::new() };
+            *relay = Relay::new(key(port(id)), charts.of(id), world.now);
+            relay.restore(contacts);
         }
-        world.wait(if has_disk { 0 } else { 30 });
+        world.wait(if has_disk { 0 } else { 45 });
         assert_exactly(&world.ask("n < 30"), 30);
+    }
+}
+
+#[test]
+fn the_controllers_follow_a_fleet_that_grows_from_nothing() {
+    let mut world = World::with_stores(0, 0, 30, 3, 10);
+    world.watch();
+    world.wait(60);
+    assert_exactly(&world.ask("true"), 0);
+    for size in [1, 30, 6000] {
+        let enrol = |n| Edit::AddAgent {
+            host: format!("h{n}"),
+            store: format!("s{}", n / 200),
+            region: "west".into(),
+            key: key(world.agent_port(n)).public(),
+        };
+        let edits: Vec<_> = (world.agents.len()..size).map(enrol).collect();
+        world.amend(&edits);
+        for _ in 0..8 {
+            let wait = world.time("n < 40", size.min(40) as u64);
+            assert!(wait < ms(800), "{wait:?} with {size} hosts");
+        }
+        // Three links, there and back.
+        let controllers = world.querier.controllers();
+        assert!((ms(120)..ms(220)).contains(&controllers.smoothed_rtt), "{controllers:?}");
+        assert!(world.querier.room(world.now) >= 100, "{controllers:?}");
     }
 }
 
@@ -138,8 +189,11 @@ proptest! {
         let answers = |seed, duplication| {
             let mut world = World::new(2000, 12, 3, seed);
             (world.loss, world.duplication) = (0.0, duplication);
-            ["n < 600", "n < 20", "n >= 20"].map(|expression| {
-                Answer { answered_at: String::new(), ..world.ask(expression) }
+            [(2, "n < 600"), (3, "n < 20"), (4, "n >= 20")].map(|(boot, expression)| {
+                // So that both fleets get the same query, and the same sample.
+                world.restart_querier(boot);
+                let (asked_at, answered_at) = Default::default();
+                Answer { asked_at, answered_at, ..world.ask(expression) }
             })
         };
         prop_assert_eq!(answers(seed, duplication), answers(0, 0.0));

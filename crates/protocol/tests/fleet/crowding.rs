@@ -1,66 +1,91 @@
-//! Links with short queues, which drop whatever is sent while they are full.
+//! Links that lose many datagrams at once: in an outage, or because a short queue is full.
 
-use std::{cell::Cell, collections::BTreeSet, rc::Rc};
-
-use tallyproof_protocol::{
-    Outbox,
-    wire::{Frame, Kind},
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    rc::Rc,
 };
+
 use tallyproof_sketch::Status;
 
-use crate::{counting::assert_exactly, world::World};
-
-fn kind(bytes: &[u8]) -> Kind {
-    Frame::parse(bytes).unwrap().kind
-}
+use crate::world::{World, assert_exactly};
 
 #[test]
 fn a_match_is_counted_though_all_that_it_sends_at_one_moment_is_lost() {
     let mut world = World::new(2400, 40, 3, 1);
     world.wait(1);
-    let (matching, mut spoken) = (1 + world.relays.len()..6 + world.relays.len(), BTreeSet::new());
-    world.meddle = Box::new(move |port, out| {
-        if matching.contains(&port) && !out.is_empty() && spoken.insert(port) {
-            out.clear();
-        }
+    let (matching, mut first_spoke) = (world.agent_port(0)..world.agent_port(5), BTreeMap::new());
+    world.drop_if(move |sent| {
+        matching.contains(&sent.from)
+            && *first_spoke.entry(sent.from).or_insert(sent.now) == sent.now
     });
     assert_exactly(&world.ask("n < 5"), 5);
 }
 
-/// Has all the relays share one interface, which passes so many asks in each tick of 5 ms. Returns
-/// a count of those that it has dropped.
-fn share_an_interface(world: &mut World, asks_per_tick: u32) -> Rc<Cell<u32>> {
-    let (dropped, mut room) = (Rc::new(Cell::new(0)), 0);
+#[test]
+fn a_tree_whose_links_are_out_a_fifth_of_the_time_is_verified_every_time() {
+    let mut world = World::new(120, 12, 1, 2);
+    world.loss = 0.0;
+    world.drop_if(|sent| {
+        let (mut hasher, offset) = (DefaultHasher::new(), (37 * sent.from + 11 * sent.to()) as u64);
+        (sent.from, sent.to(), (sent.now.micros / 1000 + offset) / 100).hash(&mut hasher);
+        hasher.finish().is_multiple_of(5)
+    });
+    for _ in 0..40 {
+        let answer = world.ask("n < 30");
+        assert_eq!(answer.status, Status::Verified, "{:?}", answer.reason);
+        assert!(answer.count.unwrap() + answer.unheard_count >= 30);
+    }
+}
+
+/// Has all the relays share one interface, which passes so many asks in a millisecond and queues
+/// those of 40 ms. Returns a count of those that it has dropped.
+fn share_an_interface(world: &mut World, asks_per_ms: u64) -> Rc<Cell<u64>> {
+    let (dropped, mut room, mut then) = (Rc::new(Cell::new(0)), 0, world.now);
     let counter = dropped.clone();
-    world.meddle = Box::new(move |port, out: &mut Outbox| {
-        if port == 0 {
-            room = (room + asks_per_tick).min(8 * asks_per_tick);
+    world.drop_if(move |sent| {
+        let passed_ms = (sent.now - std::mem::replace(&mut then, sent.now)).as_millis() as u64;
+        room = (room + passed_ms * asks_per_ms).min(40 * asks_per_ms);
+        let cost = sent.request().map_or(0, |_| sent.datagram.copies.into());
+        let is_full = room < cost;
+        if is_full {
+            counter.set(counter.get() + cost)
+        } else {
+            room -= cost
         }
-        for datagram in std::mem::take(out).iter() {
-            let cost = if kind(datagram.bytes) == Kind::Ask { datagram.copies.into() } else { 0 };
-            match room.checked_sub(cost) {
-                Some(left) => {
-                    room = left;
-                    out.push(datagram.to, datagram.bytes, datagram.copies);
-                }
-                None => counter.set(counter.get() + cost),
-            }
-        }
+        is_full
     });
     dropped
 }
 
-#[test]
-fn sweeps_slow_down_until_the_network_carries_them() {
-    const SWEEP: u32 = 6 * 12_000;
+/// How many asks a sweep of 12,000 hosts takes.
+const SWEEP: u64 = 3 * 12_000;
+
+/// The asks that are dropped, and whether the count is exact, for the 12th to the 21st question on
+/// an interface that needs this long for a sweep.
+fn once_settled(sweep_ms: u64) -> Vec<(u64, bool)> {
     let mut world = World::with_stores(12_000, 120, 90, 3, 2);
-    let dropped = share_an_interface(&mut world, SWEEP / 25);
+    world.warm_up();
+    let dropped = share_an_interface(&mut world, SWEEP / sweep_ms);
     let mut ask = || {
         let answer = world.ask("n < 100");
         (dropped.take(), answer.status == Status::Verified && answer.count == Some(100))
     };
     assert!(ask().0 > SWEEP / 2);
-    let later: Vec<_> = (0..20).map(|_| ask()).skip(10).collect();
+    (0..20).map(|_| ask()).skip(10).collect()
+}
+
+#[test]
+fn sweeps_slow_down_until_the_network_carries_them() {
+    let later = once_settled(125);
     assert!(later.iter().all(|&(dropped, _)| dropped < SWEEP / 4), "{later:?}");
+    assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
+}
+
+/// The pacer answers lateness in proportion, so it stays this slow only while something is late.
+#[test]
+fn limit_a_network_three_times_as_slow_keeps_dropping_asks_though_the_counts_are_exact() {
+    let later = once_settled(400);
     assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
 }

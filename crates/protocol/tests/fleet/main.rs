@@ -1,7 +1,14 @@
 mod attacks;
+mod batching;
 mod counting;
 mod crowding;
 mod evidence;
+mod hiding;
+mod lans;
+mod meddling;
 mod misleading;
+mod receipts;
+mod releases;
+mod routes;
 mod watching;
 mod world;

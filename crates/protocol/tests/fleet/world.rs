@@ -1,43 +1,51 @@
 //! A whole fleet in memory, on virtual time, over links that lose, repeat and reorder.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::{
-    Agent, Datagram, Event, MAX_DATAGRAM_BYTES, Node, Outbox, Querier, Reader, Relay, Time,
-    wire::{Down, Frame, Kind, LinkKey, News, Up},
+    Agent, Event, MAX_DATAGRAM_BYTES, Node, Outbox, Querier, Relay, Subnet, SweepCache, Ticket,
+    Time, Topology,
+    wire::{Down, Frame, SignedSweep},
 };
 use tallyproof_question::Host;
 use tallyproof_registry::{
-    Charts, QuerierEntry, QuerierId, Registry, RelayId, SecretKey, Settings,
+    AgentId, Charts, Edit, QuerierEntry, QuerierId, Registry, RelayId, SecretKey, Settings,
 };
-use tallyproof_sketch::{Answer, Evidence, Proof, Query};
+use tallyproof_sketch::{Answer, Evidence, Proof, Status};
+
+use crate::meddling::{Meddler, Sent};
 
 pub const BUDGET: Duration = Duration::from_millis(4300);
-const TICK: Duration = Duration::from_millis(5);
 pub const STORES: usize = 12;
-
-type Meddler = Box<dyn FnMut(usize, &mut Outbox)>;
+pub const BROADCAST: usize = u16::MAX as usize;
+const TICK: Duration = Duration::from_millis(1);
 
 /// A node is known by its port: the querier is 0, then come the relays, then the agents.
 pub struct World {
     pub registry: Arc<Registry>,
+    pub querier: Querier,
     pub relays: Vec<Relay>,
     pub agents: Vec<Agent>,
     pub loss: f64,
     pub duplication: f64,
     /// How long each port holds back what it sends.
     pub delay: Box<dyn Fn(usize) -> Duration>,
-    /// Sees what each port sends, and may change it.
-    pub meddle: Meddler,
-    /// Sees each query as it is asked.
-    pub on_query: Box<dyn FnMut(&Query)>,
+    /// Each in turn sees every datagram that is sent, and may change it.
+    pub meddlers: Vec<Meddler>,
     pub now: Time,
-    pub querier: Querier,
+    /// Every sweep so far.
+    pub sweeps: Vec<SignedSweep>,
     pub proofs: Vec<Proof>,
+    pub back_on: Vec<AgentId>,
     /// That of the last answer.
     pub evidence: Option<Evidence>,
-    in_flight: BTreeMap<usize, Vec<(Time, usize, Vec<u8>)>>,
+    /// `None` stands for a refusal.
+    pub replies: BTreeMap<Ticket, Option<Answer>>,
+    /// By port, the segment that each agent is really on.
+    pub segments: BTreeMap<usize, u32>,
+    in_flight: BTreeMap<Time, Vec<(usize, usize, Vec<u8>)>>,
+    cache: SweepCache,
     rng: StdRng,
 }
 
@@ -49,18 +57,27 @@ pub fn address(port: usize) -> SocketAddr {
     ([127, 0, 0, 1], port as u16).into()
 }
 
-/// A host whose one fact is `n`.
-pub fn host(n: usize) -> Arc<Host> {
-    Arc::new(Host::new("h", "s", "west", [("n".into(), n.into())].into_iter().collect()))
+pub fn port(relay: RelayId) -> usize {
+    1 + relay.index()
+}
+
+pub fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+#[track_caller]
+pub fn assert_exactly(answer: &Answer, count: u64) {
+    let found = (answer.status, answer.count, answer.exact);
+    assert_eq!(found, (Status::Verified, Some(count), true), "{:?}", answer.reason);
 }
 
 impl World {
-    /// The seed decides the network's luck, and not the query IDs.
+    /// The seed decides the network's luck, and not the first query's ID.
     pub fn new(agents: usize, relays: usize, paths: u8, seed: u64) -> Self {
         Self::with_stores(agents, STORES, relays, paths, seed)
     }
 
-    /// Agent `n` is in store `n % stores`.
+    /// Agent `n` is host `h{n}` in store `s{n % stores}`, and its one fact is `n`. None is on a LAN.
     pub fn with_stores(agents: usize, stores: usize, relays: usize, paths: u8, seed: u64) -> Self {
         // As many layers as there are relays for.
         let settings = Settings { paths, max_children: 0, ..Settings::default() };
@@ -70,40 +87,99 @@ impl World {
             registry.add_relay(format!("r{n}"), key(1 + n).public(), address(1 + n));
         }
         let stores: Vec<_> = (0..stores).map(|n| registry.add_store(format!("s{n}"))).collect();
-        let agent_key = |n| key(1 + relays + n);
         for n in 0..agents {
-            let store = stores[n % stores.len()];
-            registry.add_agent(format!("h{n}"), "west".into(), store, agent_key(n).public());
+            let (store, key) = (stores[n % stores.len()], key(1 + relays + n).public());
+            registry.add_agent(format!("h{n}"), "west".into(), store, key);
         }
         registry.lay_paths();
 
-        let (registry, now, reader) = (Arc::new(registry), Time::default(), Reader::new());
+        let (registry, now) = (Arc::new(registry), Time::default());
         let charts = Charts::new(&registry);
-        let relays = registry.serving().map(|(id, _)| id);
-        let agents = registry.members().map(|(id, _)| {
-            let (n, credentials) = (id.index(), registry.credentials(&key(0), id));
-            Agent::new(agent_key(n), credentials, host(n), reader.clone(), n as u64, now)
-        });
+        let relay = |(id, _)| Relay::new(key(port(id)), charts.of(id), now);
+        let topology = Topology::new(&key(0), registry.clone(), None);
         let mut world = Self {
-            relays: relays.map(|id| Relay::new(key(1 + id.index()), charts.of(id), now)).collect(),
-            agents: agents.collect(),
-            querier: Querier::new(key(0), QuerierId(0), registry.clone(), [1; 32], now),
+            querier: Querier::new(key(0), QuerierId(0), topology.into(), [1; 32]),
+            relays: registry.serving().map(relay).collect(),
+            agents: Vec::new(),
             registry: registry.clone(),
-            proofs: Vec::new(),
-            evidence: None,
             loss: 0.2,
             duplication: 0.0,
             delay: Box::new(|_| Duration::ZERO),
-            meddle: Box::new(|_, _| {}),
-            on_query: Box::new(|_| {}),
+            meddlers: Vec::new(),
             now,
+            sweeps: Vec::new(),
+            proofs: Vec::new(),
+            back_on: Vec::new(),
+            evidence: None,
+            replies: BTreeMap::new(),
+            segments: BTreeMap::new(),
             in_flight: BTreeMap::new(),
+            cache: SweepCache::default(),
             rng: StdRng::seed_from_u64(seed),
         };
-        while !world.agents.iter().all(Agent::is_linked) {
-            world.tick();
-        }
+        world.start_new_agents();
         world
+    }
+
+    pub fn agent_port(&self, n: usize) -> usize {
+        1 + self.relays.len() + n
+    }
+
+    pub fn relay_ports(&self) -> Range<usize> {
+        1..self.agent_port(0)
+    }
+
+    pub fn store_relays(&self, store: usize) -> Vec<RelayId> {
+        self.registry.stores[store].relays.clone()
+    }
+
+    /// Makes a new version of the registry, gives it to every node, and starts the new agents.
+    pub fn amend(&mut self, edits: &[Edit]) {
+        let amendment = self.registry.amendment(edits);
+        Arc::make_mut(&mut self.registry).amend(amendment);
+        self.querier.set_topology(Topology::new(&key(0), self.registry.clone(), None).into());
+        let charts = Charts::new(&self.registry);
+        (0..).zip(&mut self.relays).for_each(|(id, relay)| relay.update(charts.of(RelayId(id))));
+        for (agent, entry) in self.agents.iter_mut().zip(&self.registry.agents) {
+            agent.update(self.registry.card(entry.store));
+        }
+        self.start_new_agents();
+    }
+
+    pub fn restart_querier(&mut self, seed: u8) {
+        let topology = Topology::new(&key(0), self.registry.clone(), None);
+        self.querier = Querier::new(key(0), QuerierId(0), topology.into(), [seed; 32]);
+    }
+
+    /// Agent `n` as it is when it starts with an empty disk.
+    pub fn new_agent(&self, n: usize) -> Agent {
+        let credentials = self.registry.credentials(&key(0), AgentId(n as u32));
+        let (key, cache) = (key(self.agent_port(n)), self.cache.clone());
+        Agent::new(key, credentials, self.host(n, n), cache, n as u64, self.now)
+    }
+
+    pub fn set_fact(&mut self, agents: Range<usize>, fact: usize) {
+        for n in agents {
+            let host = self.host(n, fact);
+            self.agents[n].set_host(host);
+        }
+    }
+
+    /// Moves an agent to a segment, which must not be one that another store uses.
+    pub fn plug(&mut self, n: usize, id: u32) {
+        let network = "127.0.0.0/8".parse().unwrap();
+        self.agents[n]
+            .set_subnet(self.now, Some(Subnet { id, network, broadcast: address(BROADCAST) }));
+        self.segments.insert(self.agent_port(n), id);
+    }
+
+    pub fn switch_off(&mut self, agents: impl Iterator<Item = u32>) {
+        self.querier.set_switched_off(Arc::new(agents.map(AgentId).collect()));
+    }
+
+    /// Has the querier sweep the fleet when nobody asks.
+    pub fn watch(&mut self) {
+        self.querier.set_watching(self.now, self.now.micros / 1000, true);
     }
 
     /// Asks, and returns an answer that came in time and that its evidence bears out.
@@ -112,129 +188,142 @@ impl World {
     }
 
     pub fn ask_while(&mut self, expression: &str, mut each_tick: impl FnMut(&mut Self)) -> Answer {
-        let (mut out, deadline) = (Outbox::default(), self.now + BUDGET);
-        self.querier.ask(self.now, 0, expression, BUDGET, &mut out).unwrap();
-        let first = out.iter().last().unwrap();
-        let link = LinkKey::between(&key(0), &key(first.to.port().into()).public()).unwrap();
-        if let Some(Down::Wave(wave)) = link.open(Frame::parse(first.bytes).unwrap()) {
-            (self.on_query)(&wave.content.query);
-        }
-        self.send(0, &mut out);
-        loop {
-            assert!(self.now <= deadline, "no answer within the budget");
+        let (ticket, deadline) = (self.submit(expression).unwrap(), self.now + BUDGET);
+        while !self.replies.contains_key(&ticket) {
+            assert!(self.now < deadline, "no answer within the budget");
             self.tick();
             each_tick(self);
-            while let Some(event) = self.querier.poll() {
-                match event {
-                    Event::Proven(proof) => self.proofs.push(proof),
-                    Event::Answered { answer, evidence, .. } => {
-                        assert_eq!(evidence.verify(&self.registry).as_ref(), Ok(&answer));
-                        self.evidence = Some(evidence);
-                        return answer;
-                    }
-                }
-            }
         }
+        self.replies.remove(&ticket).flatten().expect("the question was refused")
+    }
+
+    /// How long an answer takes that has this exact count.
+    #[track_caller]
+    pub fn time(&mut self, expression: &str, count: u64) -> Duration {
+        let asked_at = self.now;
+        assert_exactly(&self.ask(expression), count);
+        self.now - asked_at
+    }
+
+    /// Asks enough for the querier to have measured the links, and lets the last replies arrive.
+    pub fn warm_up(&mut self) {
+        (0..16).for_each(|_| assert_exactly(&self.ask("n < 0"), 0));
+        self.wait(2);
+    }
+
+    /// Asks without waiting. The answer will be among `replies`.
+    pub fn submit(&mut self, expression: &str) -> Option<Ticket> {
+        self.querier.ask(self.now, self.now.micros / 1000, expression, BUDGET).ok()
     }
 
     pub fn wait(&mut self, seconds: u64) {
-        let until = self.now + Duration::from_secs(seconds);
-        while self.now < until {
-            self.tick();
-        }
+        self.pass(Duration::from_secs(seconds));
     }
 
-    /// From now on, these relays send nothing.
-    pub fn kill(&mut self, relays: Vec<RelayId>) {
-        self.silence(move |port| relays.iter().any(|relay| port == 1 + relay.index()));
-    }
-
-    /// From now on, the agents whose `n` this picks send nothing.
-    pub fn unplug(&mut self, agents: impl Fn(usize) -> bool + 'static) {
-        let first = 1 + self.relays.len();
-        self.silence(move |port| port.checked_sub(first).is_some_and(&agents));
-    }
-
-    fn silence(&mut self, ports: impl Fn(usize) -> bool + 'static) {
-        self.meddle = Box::new(move |port, out| {
-            if ports(port) {
-                out.clear();
-            }
-        });
-    }
-
-    /// From now on, `relay` sends its parents what `edit` makes of its news.
-    pub fn corrupt(
-        &mut self,
-        relay: RelayId,
-        mut edit: impl FnMut(News) -> Option<News> + 'static,
-    ) {
-        let own = 1 + relay.index();
-        self.meddle = Box::new(move |port, out| {
-            if port != own {
-                return;
-            }
-            for Datagram { to, bytes, copies } in std::mem::take(out).iter() {
-                let frame = Frame::parse(bytes).unwrap();
-                if frame.kind != Kind::FromChild {
-                    out.push(to, bytes, copies);
-                    continue;
-                }
-                let link = LinkKey::between(&key(own), &key(to.port().into()).public()).unwrap();
-                let Up { query, news } = link.open(frame).unwrap();
-                if let Some(news) = edit(news) {
-                    let up = Up { query, news };
-                    out.write(to, copies, |buffer| link.write(buffer, frame.kind, frame.id, &up));
-                }
-            }
-        });
+    pub fn pass(&mut self, time: Duration) {
+        (0..time.as_millis()).for_each(|_| self.tick());
     }
 
     /// Hands `bytes` to the node at port `to` on the next tick, whatever the network's luck.
     pub fn inject(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
-        self.in_flight.entry(to).or_default().push((self.now, from, bytes));
+        self.in_flight.entry(self.now + TICK).or_default().push((from, to, bytes));
     }
 
     pub fn tick(&mut self) {
         self.now = self.now + TICK;
-        let (now, relays, mut out) = (self.now, self.relays.len(), Outbox::default());
-        for port in 0..=relays + self.agents.len() {
-            let node: &mut dyn Node = match port {
-                0 => &mut self.querier,
-                _ if port <= relays => &mut self.relays[port - 1],
-                _ => &mut self.agents[port - 1 - relays],
-            };
-            let inbox = self.in_flight.entry(port).or_default();
-            for (_, from, bytes) in inbox.extract_if(.., |(due, ..)| *due <= now) {
-                node.receive(now, address(from), &bytes, &mut out);
+        let (now, mut out, ports) =
+            (self.now, Outbox::default(), self.agent_port(self.agents.len()));
+        for (from, to, bytes) in self.in_flight.remove(&now).unwrap_or_default() {
+            if to < ports {
+                self.node(to).receive(now, address(from), &bytes, &mut out);
+                self.send(to, &mut out);
             }
+        }
+        for port in 0..ports {
+            let node = self.node(port);
             if node.wake_at().is_some_and(|at| at <= now) {
                 node.wake(now, &mut out);
                 assert!(node.wake_at().is_none_or(|at| at > now), "a driver would spin");
+                self.send(port, &mut out);
             }
-            self.send(port, &mut out);
+        }
+        while let Some(event) = self.querier.poll() {
+            match event {
+                Event::Proven(proof) => self.proofs.push(proof),
+                Event::BackOn(_, agents) => self.back_on.extend(agents),
+                Event::Refused(ticket) => assert!(self.replies.insert(ticket, None).is_none()),
+                Event::Collected(ticket, collected) => {
+                    let (answer, evidence) = collected.conclude();
+                    assert_eq!(evidence.verify(&self.registry).as_ref(), Ok(&answer));
+                    assert!(self.replies.insert(ticket, Some(answer)).is_none());
+                    self.evidence = Some(evidence);
+                }
+            }
+        }
+    }
+
+    fn host(&self, n: usize, fact: usize) -> Arc<Host> {
+        let entry = &self.registry.agents[n];
+        let (store, facts) =
+            (&self.registry.stores[entry.store.index()].name, [("n".into(), fact.into())]);
+        Arc::new(Host::new(&entry.host, store, &entry.region, facts.into_iter().collect()))
+    }
+
+    fn start_new_agents(&mut self) {
+        let first = self.agents.len();
+        (first..self.registry.agents.len()).for_each(|n| self.agents.push(self.new_agent(n)));
+        while !self.agents[first..].iter().all(Agent::is_linked) {
+            self.pass(ms(50));
+        }
+    }
+
+    fn node(&mut self, port: usize) -> &mut dyn Node {
+        match port.checked_sub(self.agent_port(0)) {
+            Some(n) => &mut self.agents[n],
+            None if port == 0 => &mut self.querier,
+            None => &mut self.relays[port - 1],
         }
     }
 
     fn send(&mut self, from: usize, out: &mut Outbox) {
-        (self.meddle)(from, out);
-        for datagram in out.iter() {
+        for frame in out.iter().filter(|_| from == 0).filter_map(|it| Frame::parse(it.bytes)) {
+            if let Some(Down::Orders { sweep, .. }) = frame.peek()
+                && self.sweeps.iter().rev().all(|known| known.id() != sweep)
+            {
+                self.sweeps.extend(SignedSweep::parse(sweep, frame.sweep));
+            }
+        }
+        for meddler in &mut self.meddlers {
+            for datagram in std::mem::take(out).iter() {
+                meddler(Sent { now: self.now, from, datagram, sweeps: &self.sweeps }, out);
+            }
+        }
+        for datagram in std::mem::take(out).iter() {
             assert!(datagram.bytes.len() <= MAX_DATAGRAM_BYTES);
-            let inbox = self.in_flight.entry(datagram.to.port().into()).or_default();
-            let mut arrive = |after_ms| {
-                let due = self.now + (self.delay)(from) + Duration::from_millis(after_ms);
-                inbox.push((due, from, datagram.bytes.to_vec()));
+            let (to, segment) = (datagram.to.port().into(), self.segments.get(&from));
+            let (receivers, delay_ms) = if from.min(to) < self.agent_port(0) {
+                (vec![to], 20..30)
+            } else {
+                let beside =
+                    self.segments.iter().filter(|&(&it, on)| it != from && Some(on) == segment);
+                (
+                    beside.map(|(&it, _)| it).filter(|&it| to == BROADCAST || to == it).collect(),
+                    1..2,
+                )
             };
-            for _ in 0..datagram.copies {
-                if !self.rng.random_bool(self.loss) {
-                    arrive(self.rng.random_range(20..30));
-                }
-                if self.rng.random_bool(self.duplication) {
-                    // Late enough, sometimes, to land in the next query.
-                    arrive(self.rng.random_range(0..3000));
+            for to in receivers.repeat(datagram.copies.into()) {
+                let copy = (!self.rng.random_bool(self.loss)).then(|| delay_ms.clone());
+                // Late enough, sometimes, to land in the next query.
+                let duplicate = self.rng.random_bool(self.duplication).then_some(1..3000);
+                for delay_ms in copy.into_iter().chain(duplicate) {
+                    let due = self.now + (self.delay)(from) + ms(self.rng.random_range(delay_ms));
+                    self.in_flight.entry(due).or_default().push((
+                        from,
+                        to,
+                        datagram.bytes.to_vec(),
+                    ));
                 }
             }
         }
-        out.clear();
     }
 }

@@ -1,0 +1,66 @@
+//! Questions that wait together share a sweep, and nothing else.
+
+use tallyproof_question::MAX_EXPRESSION_BYTES;
+use tallyproof_sketch::{Answer, Status};
+
+use crate::world::{BUDGET, World, assert_exactly, ms};
+
+fn ask_together(world: &mut World, questions: &[String]) -> Vec<Answer> {
+    let tickets: Vec<_> = questions.iter().map(|it| world.submit(it).unwrap()).collect();
+    world.pass(BUDGET);
+    tickets.iter().map(|ticket| world.replies.remove(ticket).unwrap().unwrap()).collect()
+}
+
+#[test]
+fn sixteen_questions_share_a_sweep_and_each_gets_its_own_answer() {
+    let mut world = World::new(1200, 12, 3, 1);
+    let mut questions: Vec<_> = (0..15).map(|n| format!("n >= {n} && n < {}", 4 * n)).collect();
+    questions.insert(7, "missing".into());
+    let mut answers = ask_together(&mut world, &questions);
+    assert_eq!(world.sweeps.len(), 1);
+    assert_eq!(answers.remove(7).status, Status::Incomplete);
+    for (n, answer) in (0..).zip(&answers) {
+        assert_exactly(answer, 3 * n);
+        assert!((n..4 * n).all(|host| answer.hosts.contains(&format!("h{host}"))));
+    }
+}
+
+#[test]
+fn the_same_question_twice_in_a_sweep_gets_two_independent_samples() {
+    let answers = ask_together(&mut World::new(2000, 12, 3, 2), &["true".into(), "true".into()]);
+    let shared = answers[0].hosts.iter().filter(|host| answers[1].hosts.contains(host)).count();
+    assert!(answers[0].id != answers[1].id && (80..180).contains(&shared), "{shared} of 512");
+}
+
+/// The world checks the length of every datagram. Here the lists of seats do not compress.
+#[test]
+fn the_longest_questions_and_lists_of_hosts_fit_their_datagrams() {
+    let mut world = World::with_stores(600, 1, 150, 3, 3);
+    (0..600).for_each(|n| world.plug(n, n as u32 % 2));
+    world.wait(2);
+    world.switch_off((0..600).step_by(3));
+    world.unplug(|n| n % 3 == 0);
+    let padded = |bytes: usize| format!("n < 30 && host != '{}'", "x".repeat(bytes - 20));
+    for questions in [vec![padded(MAX_EXPRESSION_BYTES); 2], vec![padded(48); 16]] {
+        ask_together(&mut world, &questions).iter().for_each(|answer| assert_exactly(answer, 20));
+    }
+    assert_eq!(world.sweeps.len(), 3);
+}
+
+#[test]
+fn in_overload_each_question_is_refused_or_answered_exactly_and_in_time() {
+    let mut world = World::new(24, 3, 3, 4);
+    let (mut tickets, mut turned_away) = (Vec::new(), 0);
+    for _ in 0..1500 {
+        match world.submit("n < 3") {
+            Some(ticket) => tickets.push((ticket, world.now + BUDGET)),
+            None => turned_away += 1,
+        }
+        world.pass(ms(2));
+    }
+    for (ticket, deadline) in tickets {
+        world.pass(deadline - world.now);
+        world.replies[&ticket].iter().for_each(|answer| assert_exactly(answer, 3));
+    }
+    assert!(turned_away > 0 && world.replies.values().flatten().count() > 300);
+}

@@ -1,0 +1,113 @@
+//! Relays that own every path to a store, and try to hide its matches.
+
+use std::collections::BTreeSet;
+
+use tallyproof_protocol::wire::{FromAgent, Kind, Request};
+use tallyproof_sketch::Status;
+
+use crate::world::{World, assert_exactly};
+
+/// Forty hosts of `s0`.
+const OUTBREAK: &str = "n % 60 == 0 && n < 2400";
+
+fn fleet(seed: u64) -> World {
+    World::with_stores(6000, 60, 150, 3, seed)
+}
+
+#[test]
+fn an_outbreak_whose_witnesses_are_dropped_is_suspect_and_every_host_of_it_is_named() {
+    let mut world = fleet(1);
+    world.withhold(&world.store_relays(0));
+    let answer = world.ask(OUTBREAK);
+    assert_eq!((answer.status, answer.exact), (Status::Suspect, false));
+    assert_eq!((answer.matching_receipts, answer.withheld_hosts.len()), (Some(40), 40));
+}
+
+#[test]
+fn relays_that_spoil_one_asking_cannot_hide_whoever_testified_from_a_reworded_one() {
+    for has_restarted in [false, true] {
+        let mut world = fleet(2);
+        world.withhold(&world.store_relays(0));
+        let first = world.agent_port(0);
+        let requested = world.tap(move |sent| {
+            matches!(sent.request(), Some(Request::Witness(_))).then(|| sent.to() - first)
+        });
+        world.ask(OUTBREAK);
+        let learned: BTreeSet<_> = requested.try_iter().filter(|n| n % 60 == 0).collect();
+        if has_restarted {
+            world.restart_querier(2);
+            world.querier.learn_from(0, &world.evidence.as_ref().unwrap().statement);
+        }
+
+        world.heal();
+        world.unplug(move |n| learned.contains(&n));
+        for wording in ["n < 2400 && n % 60 == 0", "n % 60 < 1 && n <= 2399"] {
+            let answer = world.ask(wording);
+            assert_eq!((answer.status, answer.silent_hosts.len()), (Status::Suspect, 40));
+        }
+    }
+}
+
+#[test]
+fn two_of_a_stores_three_relays_hide_nothing_by_asking_only_some_of_its_hosts() {
+    let mut world = fleet(29);
+    let hostile: Vec<_> =
+        world.store_relays(0)[..2].iter().map(|relay| 1 + relay.index()).collect();
+    world.drop_if(move |sent| {
+        hostile.contains(&sent.from) && sent.request().is_some() && sent.to() % 7 > 0
+    });
+    (1..=10).for_each(|n| assert_exactly(&world.ask(&format!("n % 60 == 0 && n > -{n}")), 100));
+}
+
+#[test]
+fn no_host_testifies_until_a_querier_has_its_receipt_and_no_relay_can_tell_what_that_says() {
+    let mut world = World::new(1200, 12, 3, 3);
+    world.loss = 0.0;
+    let said = world.tap(|sent| Some((sent.from, sent.message::<FromAgent>(Kind::FromAgent)?)));
+    let overheard =
+        world.tap(|sent| sent.datagram.bytes.windows(7).any(|it| it == b"n < 400").then_some(()));
+    assert_exactly(&world.ask("n < 400"), 400);
+    assert_eq!(overheard.try_iter().count(), 0);
+
+    let (mut heard, mut testified, mut ciphertexts) =
+        (BTreeSet::new(), BTreeSet::new(), [[0; 4]; 2]);
+    for (from, message) in said.try_iter() {
+        match message {
+            FromAgent::Receipt { receipt, .. } if heard.insert(from) => {
+                ciphertexts[usize::from(from < world.agent_port(400))]
+                    [receipt.ciphertext as usize] += 1;
+            }
+            FromAgent::Witness { .. } => {
+                assert!(heard.contains(&from));
+                testified.insert(from);
+            }
+            _ => {}
+        }
+    }
+    assert!(testified.range(world.agent_port(400)..).count() >= 88);
+    assert!(ciphertexts[0].iter().all(|times| (150..250).contains(times)), "{ciphertexts:?}");
+    assert!(ciphertexts[1].iter().all(|times| (65..135).contains(times)), "{ciphertexts:?}");
+}
+
+#[test]
+fn a_store_that_is_hidden_from_questions_and_let_through_for_idle_sweeps_is_listed_every_time() {
+    let mut world = World::new(240, 12, 3, 31);
+    world.watch();
+    for _ in 0..4 {
+        world.unplug(|n| n % 12 == 5);
+        assert_eq!(world.ask("n == 5").unheard_stores, ["s5"]);
+        world.heal();
+        world.wait(35);
+        assert_eq!(world.querier.health().unheard_stores, [""; 0]);
+    }
+    assert_eq!(world.ask("n == 5").unheard_stores, [""; 0]);
+}
+
+#[test]
+fn limit_matches_that_relays_know_beforehand_can_be_made_to_look_crashed_but_are_listed() {
+    let mut world = fleet(4);
+    world.unplug(|n| n < 3);
+    let answer = world.ask("n < 3");
+    assert_exactly(&answer, 0);
+    assert_eq!(answer.unheard_hosts, ["h0", "h1", "h2"]);
+}

@@ -1,0 +1,144 @@
+//! Store LANs carry traffic, and can never change a count.
+
+use std::{collections::BTreeSet, sync::mpsc};
+
+use tallyproof_protocol::{
+    Node, Outbox,
+    wire::{FromAgent, Kind, Request},
+};
+
+use crate::{
+    meddling::with_ciphertexts,
+    world::{BROADCAST, STORES, World, address, assert_exactly},
+};
+
+const AGENTS: usize = 600;
+
+/// Each store has two segments of 25 hosts.
+fn fleet(seed: u64) -> World {
+    let mut world = World::new(AGENTS, 12, 3, seed);
+    (0..AGENTS).for_each(|n| world.plug(n, (n % (2 * STORES)) as u32));
+    world.wait(3);
+    world
+}
+
+/// The ports of the agents that are asked for their own receipt alone.
+fn tap_direct(world: &mut World) -> mpsc::Receiver<usize> {
+    world.tap(|sent| (sent.request() == Some(Request::Receipt)).then(|| sent.to()))
+}
+
+#[track_caller]
+fn assert_everyone_is_heard(world: &mut World) {
+    let answer = world.ask("n < 100");
+    assert_exactly(&answer, 100);
+    assert_eq!(answer.complement, Some(AGENTS as u64 - 100));
+}
+
+#[test]
+fn collectors_spare_the_uplinks_nearly_every_receipt_and_are_drawn_afresh() {
+    let mut world = fleet(1);
+    let direct = tap_direct(&mut world);
+    let collectors = world
+        .tap(|sent| matches!(sent.request(), Some(Request::Collect { .. })).then(|| sent.to()));
+    (0..10).for_each(|_| assert_everyone_is_heard(&mut world));
+    assert!(direct.try_iter().count() < 10 * AGENTS / 20);
+    assert!(collectors.try_iter().collect::<BTreeSet<_>>().len() > 5 * 2 * STORES);
+}
+
+#[test]
+fn hosts_on_isolated_ports_are_asked_directly_until_their_lan_is_mended() {
+    for isolated in [AGENTS / 10, AGENTS] {
+        let mut world = fleet(2);
+        let segments = world.segments.clone();
+        (0..isolated).for_each(|n| _ = world.segments.remove(&world.agent_port(n)));
+        (0..6).for_each(|_| assert_everyone_is_heard(&mut world));
+
+        world.segments = segments;
+        (0..6).for_each(|_| assert_everyone_is_heard(&mut world));
+        let direct = tap_direct(&mut world);
+        assert_everyone_is_heard(&mut world);
+        assert!(direct.try_iter().count() < AGENTS / 20);
+    }
+}
+
+#[test]
+fn a_collector_that_is_dead_costs_its_segment_only_time() {
+    let mut world = fleet(3);
+    world.warm_up();
+    let mut collector = None;
+    world.drop_if(move |sent| {
+        if matches!(sent.request(), Some(Request::Collect { .. })) && sent.to() > 13 + 100 {
+            collector.get_or_insert(sent.to());
+        }
+        collector == Some(sent.from)
+    });
+    for _ in 0..3 {
+        let answer = world.ask("n < 100");
+        assert_exactly(&answer, 100);
+        assert_eq!(answer.unheard_count, 1);
+    }
+}
+
+#[test]
+fn collectors_that_garble_their_segments_change_nothing() {
+    let mut world = fleet(4);
+    world.meddle(|sent, out| match sent.message(Kind::FromAgent) {
+        Some(FromAgent::Collected { sweep, receipts }) => {
+            let receipts = with_ciphertexts(&receipts, |text| text ^ 1);
+            sent.rewrite(&FromAgent::Collected { sweep, receipts }, out);
+        }
+        _ => sent.pass(out),
+    });
+    (0..3).for_each(|_| assert_everyone_is_heard(&mut world));
+}
+
+#[test]
+fn a_host_that_moves_is_counted_at_once_and_then_polled_on_its_new_segment() {
+    let mut world = fleet(5);
+    assert_everyone_is_heard(&mut world);
+    world.plug(0, STORES as u32);
+    assert_everyone_is_heard(&mut world);
+
+    world.wait(3);
+    world.loss = 0.0;
+    let direct = tap_direct(&mut world);
+    assert_everyone_is_heard(&mut world);
+    assert_eq!(direct.try_iter().count(), 0);
+}
+
+#[test]
+fn a_store_whose_lan_is_turned_off_sends_nothing_on_it() {
+    let mut world = fleet(6);
+    let store = world.registry.agents[0].store;
+    std::sync::Arc::make_mut(&mut world.registry).without_lan.insert(store);
+    world.amend(&[]);
+    let first = world.agent_port(0);
+    let polling =
+        world.tap(move |sent| (sent.to() == BROADCAST).then(|| (sent.from - first) % STORES));
+    assert_everyone_is_heard(&mut world);
+    assert!(polling.try_iter().collect::<BTreeSet<_>>().into_iter().eq(1..STORES));
+}
+
+#[test]
+fn replayed_polls_get_few_replies_and_none_outside_the_subnet() {
+    let mut world = fleet(7);
+    let first = world.agent_port(0);
+    let polls = world.tap(move |sent| {
+        (sent.to() == BROADCAST && (sent.from - first) % STORES == 0)
+            .then(|| sent.datagram.bytes.to_vec())
+    });
+    (0..8).for_each(|_| assert_everyone_is_heard(&mut world));
+    let polls: Vec<_> = polls.try_iter().collect();
+
+    let mut reflected = |victim| {
+        let mut out = Outbox::default();
+        for poll in polls.iter().cycle().take(1000 * polls.len()) {
+            world.now = world.now + crate::world::ms(10);
+            world.agents[0].receive(world.now, victim, poll, &mut out);
+        }
+        out.iter().map(|it| usize::from(it.copies) * it.bytes.len()).sum::<usize>()
+    };
+    assert_eq!(reflected(([192, 0, 2, 1], 53).into()), 0);
+    let sent_once: usize = polls.iter().map(Vec::len).sum();
+    assert!((1..2 * sent_once).contains(&reflected(address(9999))));
+}

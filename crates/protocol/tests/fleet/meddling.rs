@@ -1,0 +1,230 @@
+//! Ways to watch, drop and change what nodes send. Each lasts until [`World::heal`].
+
+use std::{sync::mpsc, time::Duration};
+
+use serde::{Serialize, de::DeserializeOwned};
+use tallyproof_protocol::{
+    Datagram, Outbox, Time,
+    wire::{
+        Aggregate, Content, Down, Frame, FromAgent, Kind, LinkKey, Order, Reply, Request,
+        SignedSweep, SweepId, ToAgent, Up,
+    },
+};
+use tallyproof_registry::{AgentId, Registry, RelayId};
+use tallyproof_sketch::{Opening, Receipt, ReceiptKey, Report, Verdict, Witness};
+
+use crate::world::{World, key, ms, port};
+
+/// Puts whatever should be sent instead into the outbox.
+pub type Meddler = Box<dyn FnMut(Sent<'_>, &mut Outbox)>;
+
+#[derive(Clone, Copy)]
+pub struct Sent<'a> {
+    pub now: Time,
+    pub from: usize,
+    pub datagram: Datagram<'a>,
+    pub sweeps: &'a [SignedSweep],
+}
+
+impl<'a> Sent<'a> {
+    pub fn to(self) -> usize {
+        self.datagram.to.port().into()
+    }
+
+    pub fn frame(self) -> Frame<'a> {
+        Frame::parse(self.datagram.bytes).unwrap()
+    }
+
+    pub fn message<T: DeserializeOwned>(self, kind: Kind) -> Option<T> {
+        Frame::parse(self.datagram.bytes).filter(|frame| frame.kind == kind)?.peek()
+    }
+
+    /// What a relay asks of an agent.
+    pub fn request(self) -> Option<Request> {
+        let ToAgent::Ask { request, .. } = self.message(Kind::ToAgent)? else { return None };
+        Some(request)
+    }
+
+    /// What the querier tells a top relay.
+    pub fn orders(self) -> Vec<Order> {
+        match self.message(Kind::FromQuerier) {
+            Some(Down::Orders { orders, .. }) => orders.into_owned(),
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn pass(self, out: &mut Outbox) {
+        out.push(self.datagram.to, self.datagram.bytes, self.datagram.copies);
+    }
+
+    /// Sends another message in its place, under the right key.
+    pub fn rewrite(self, message: &impl Serialize, out: &mut Outbox) {
+        let (frame, link) = (self.frame(), link(self.from, self.to()));
+        out.write(self.datagram.to, self.datagram.copies, |buffer| {
+            link.write(buffer, frame.kind, frame.id, message, frame.sweep);
+        });
+    }
+
+    fn sweep(self, id: SweepId) -> &'a SignedSweep {
+        self.sweeps.iter().rfind(|sweep| sweep.id() == id).unwrap()
+    }
+}
+
+impl World {
+    pub fn heal(&mut self) {
+        self.meddlers.clear();
+        self.delay = Box::new(|_| Duration::ZERO);
+    }
+
+    pub fn meddle(&mut self, meddler: impl FnMut(Sent<'_>, &mut Outbox) + 'static) {
+        self.meddlers.push(Box::new(meddler));
+    }
+
+    pub fn drop_if(&mut self, mut is_lost: impl FnMut(Sent<'_>) -> bool + 'static) {
+        self.meddle(move |sent, out| {
+            if !is_lost(sent) {
+                sent.pass(out);
+            }
+        });
+    }
+
+    /// Returns what `pick` makes of each datagram that is sent from now on.
+    pub fn tap<T: 'static, I: IntoIterator<Item = T>>(
+        &mut self,
+        mut pick: impl FnMut(Sent<'_>) -> I + 'static,
+    ) -> mpsc::Receiver<T> {
+        let (seen, receiver) = mpsc::channel();
+        self.drop_if(move |sent| {
+            pick(sent).into_iter().for_each(|it| _ = seen.send(it));
+            false
+        });
+        receiver
+    }
+
+    /// These relays send nothing.
+    pub fn kill(&mut self, relays: &[RelayId]) {
+        let ports: Vec<_> = relays.iter().copied().map(port).collect();
+        self.drop_if(move |sent| ports.contains(&sent.from));
+    }
+
+    /// The agents whose `n` this picks send nothing.
+    pub fn unplug(&mut self, agents: impl Fn(usize) -> bool + 'static) {
+        let first = self.agent_port(0);
+        self.drop_if(move |sent| sent.from.checked_sub(first).is_some_and(&agents));
+    }
+
+    pub fn hold_back(&mut self, ports: impl Fn(usize) -> bool + 'static, delay_ms: u64) {
+        self.delay = Box::new(move |port| ms(if ports(port) { delay_ms } else { 0 }));
+    }
+
+    /// These relays send up what `edit` makes of each reply.
+    pub fn corrupt<I: IntoIterator<Item = Reply>>(
+        &mut self,
+        relays: &[RelayId],
+        mut edit: impl FnMut(&SignedSweep, Reply) -> I + 'static,
+    ) {
+        let ports: Vec<_> = relays.iter().copied().map(port).collect();
+        self.meddle(move |sent, out| match sent.message::<Up<'_>>(Kind::FromChild) {
+            Some(Up { sweep, replies }) if ports.contains(&sent.from) => {
+                for reply in replies.iter().flat_map(|it| edit(sent.sweep(sweep), it.clone())) {
+                    sent.rewrite(&Up { sweep, replies: vec![reply].into() }, out);
+                }
+            }
+            _ => sent.pass(out),
+        });
+    }
+
+    /// A top relay tells the querier this about the latest sweep, whatever the network's luck.
+    pub fn reply_from(&mut self, top: RelayId, reply: Reply) {
+        let up = Up { sweep: self.sweeps.last().unwrap().id(), replies: vec![reply].into() };
+        self.inject(port(top), 0, datagram((port(top), 0), (Kind::FromChild, top.0), &up, &[]));
+    }
+
+    /// These relays pass up receipts and no witness.
+    pub fn withhold(&mut self, relays: &[RelayId]) {
+        self.corrupt(relays, |_, it| matches!(it.content, Content::Receipts { .. }).then_some(it));
+    }
+
+    /// Agent `n` sends its relays what `edit` makes of each answer to a sweep.
+    pub fn steal(
+        &mut self,
+        n: usize,
+        mut edit: impl FnMut(&SignedSweep, FromAgent) -> Option<FromAgent> + 'static,
+    ) {
+        let own = self.agent_port(n);
+        self.meddle(move |sent, out| {
+            match sent.message(Kind::FromAgent).filter(|_| sent.from == own) {
+                None | Some(FromAgent::Hello { .. }) => sent.pass(out),
+                Some(
+                    message @ (FromAgent::Receipt { sweep, .. }
+                    | FromAgent::Collected { sweep, .. }
+                    | FromAgent::Witness { sweep, .. }),
+                ) => edit(sent.sweep(sweep), message)
+                    .into_iter()
+                    .for_each(|it| sent.rewrite(&it, out)),
+            }
+        });
+    }
+
+    /// Agent `n` claims to match every question, and signs nothing.
+    pub fn claim_and_never_sign(&mut self, n: usize) {
+        let registry = self.registry.clone();
+        self.steal(n, move |sweep, message| {
+            let receipt = matching_receipt(&registry, sweep, n);
+            matches!(message, FromAgent::Receipt { .. })
+                .then_some(FromAgent::Receipt { sweep: sweep.id(), receipt })
+        });
+    }
+}
+
+pub fn link(from: usize, to: usize) -> LinkKey {
+    LinkKey::between(&key(from), &key(to).public()).unwrap()
+}
+
+pub fn datagram(
+    (from, to): (usize, usize),
+    (kind, id): (Kind, u32),
+    message: &impl Serialize,
+    sweep: &[u8],
+) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    link(from, to).write(&mut bytes, kind, id, message, sweep);
+    bytes
+}
+
+/// What whoever holds agent `n`'s secrets can seal.
+pub fn matching_receipt(registry: &Registry, sweep: &SignedSweep, n: usize) -> Receipt {
+    let (agent, verdicts) = (AgentId(n as u32), [Verdict::Match; 16].into_iter().collect());
+    let key = ReceiptKey::new(&registry.agent_secret(&key(0), agent));
+    key.seal(&sweep.digest, agent, sweep.sweep.queries(), verdicts)
+}
+
+/// And what they can sign, for the sweep's first query.
+pub fn matching_witness(world: &World, sweep: &SignedSweep, n: usize, expression: &str) -> Witness {
+    let (agent, digest) = (AgentId(n as u32), sweep.query(0).unwrap().digest());
+    let opening =
+        Opening::new(&world.registry.agent_secret(&key(0), agent), &digest, Verdict::Match);
+    Witness::sign(&key(world.agent_port(n)), &digest, agent, opening.seal(expression))
+}
+
+/// Signed by `relay`, whatever the witnesses are worth.
+pub fn report(
+    registry: &Registry,
+    (sweep, query): (&SignedSweep, u8),
+    relay: RelayId,
+    witnesses: &[Witness],
+) -> Report {
+    let (key, digest) = (key(port(relay)), sweep.query(query).unwrap().digest());
+    Report::sign(&key, &digest, relay, witnesses.to_vec(), |agent| registry.agent_key(agent))
+        .unwrap()
+}
+
+/// The same seats and tag, with each ciphertext changed by `edit`.
+pub fn with_ciphertexts(receipts: &Aggregate, edit: impl Fn(u32) -> u32) -> Aggregate {
+    let mut changed = Aggregate::default();
+    for (seat, ciphertext) in receipts.iter() {
+        changed.insert(seat, Receipt { ciphertext: edit(ciphertext), tag: 0 });
+    }
+    changed.tag = receipts.tag;
+    changed
+}

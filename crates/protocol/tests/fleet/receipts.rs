@@ -1,0 +1,184 @@
+//! What can go wrong with receipts, and with folding them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyproof_protocol::{
+    Node, Outbox,
+    wire::{Aggregate, Content, FromAgent, Kind, Reply, Work},
+};
+use tallyproof_sketch::Status;
+
+use crate::{
+    meddling::with_ciphertexts,
+    world::{STORES, World, address, assert_exactly, ms},
+};
+
+/// A hostile relay's change to an aggregate, given the one that it sent for that part before.
+type Edit = fn(&Aggregate, Option<&Aggregate>) -> Vec<Aggregate>;
+
+fn assert_harmless(edit: Edit) {
+    let mut world = World::new(1200, 12, 3, 1);
+    let mut last = BTreeMap::new();
+    // Wherever the first trip goes, it meets the edit.
+    let relays: Vec<_> = world.registry.serving().map(|(id, _)| id).collect();
+    world.corrupt(&relays, move |_, reply| match &reply.content {
+        &Content::Receipts { part, ref receipts } if reply.trip == 0 => {
+            let edited = edit(receipts, last.insert(part, receipts.clone()).as_ref()).into_iter();
+            edited
+                .map(|receipts| Reply {
+                    content: Content::Receipts { part, receipts },
+                    ..reply.clone()
+                })
+                .collect()
+        }
+        _ => vec![reply],
+    });
+    for _ in 0..3 {
+        let answer = world.ask("n < 30");
+        assert_exactly(&answer, 30);
+        assert_eq!((answer.matching_receipts, answer.complement), (Some(30), Some(1170)));
+        assert_eq!(world.proofs, []);
+    }
+}
+
+#[test]
+fn an_aggregate_that_arrives_twice_counts_once() {
+    assert_harmless(|receipts, _| vec![receipts.clone(); 2]);
+}
+
+#[test]
+fn receipts_that_are_folded_in_twice_count_as_absent_and_are_asked_for_again() {
+    assert_harmless(|receipts, _| {
+        let mut cancelled = receipts.clone();
+        cancelled.tag = 0;
+        vec![cancelled]
+    });
+}
+
+#[test]
+fn a_relay_cannot_flip_a_verdict() {
+    assert_harmless(|receipts, _| vec![with_ciphertexts(receipts, |text| text ^ 1)]);
+}
+
+#[test]
+fn the_receipts_of_an_earlier_sweep_are_worth_nothing() {
+    assert_harmless(|receipts, last| vec![last.unwrap_or(receipts).clone()]);
+}
+
+#[test]
+fn a_stolen_agent_with_a_bad_tag_makes_only_itself_unheard() {
+    let mut world = World::new(1200, 12, 3, 2);
+    world.steal(STORES * 50, |_, mut message| {
+        if let FromAgent::Receipt { receipt, .. } = &mut message {
+            receipt.tag ^= 1;
+        }
+        Some(message)
+    });
+    for _ in 0..5 {
+        let answer = world.ask(&format!("n % {STORES} == 0 && n < 360"));
+        assert_exactly(&answer, 30);
+        assert_eq!((answer.unheard_hosts, answer.named_relays), (vec!["h600".into()], vec![]));
+    }
+}
+
+#[test]
+fn garbage_from_other_routes_neither_displaces_receipts_nor_sets_off_retries() {
+    let mut world = World::new(1200, 12, 3, 3);
+    world.loss = 0.0;
+    let mut tops = BTreeSet::new();
+    let orders = world.tap(|sent| sent.orders());
+    let mut retries = 0;
+    let answer = world.ask_while("n < 30", |world| {
+        for order in orders.try_iter() {
+            let Work::Receipts { expected, .. } = order.task.work else { continue };
+            retries += usize::from(order.task.trip > 0 && expected.len() > 6);
+            tops.insert(order.route[0]);
+            let mut receipts = Aggregate::default();
+            let receipt = tallyproof_sketch::Receipt { ciphertext: 1, tag: 7 };
+            expected.iter().for_each(|seat| _ = receipts.insert(seat, receipt));
+            for &top in tops.iter().filter(|&&top| top != order.route[0]) {
+                for route in [order.route.clone(), [top, order.route[1]].into_iter().collect()] {
+                    let content =
+                        Content::Receipts { part: order.task.part, receipts: receipts.clone() };
+                    world.reply_from(top, Reply { route, trip: 0, content });
+                }
+            }
+        }
+    });
+    assert_exactly(&answer, 30);
+    assert_eq!((answer.complement, retries), (Some(1170), 0));
+}
+
+#[test]
+fn an_agent_keeps_its_verdict_when_its_facts_change_between_retries() {
+    let mut world = World::new(120, 3, 3, 6);
+    let said = world.tap(|sent| match sent.message(Kind::FromAgent)? {
+        FromAgent::Receipt { receipt, .. } => Some((sent.from, "receipt", format!("{receipt:?}"))),
+        FromAgent::Witness { seal, .. } => Some((sent.from, "witness", format!("{seal:?}"))),
+        _ => None,
+    });
+    // So that every host is asked again, over every route.
+    let relays = world.store_relays(0);
+    world.corrupt(&relays, |_, reply| (reply.trip > 0).then_some(reply));
+    let mut ticks = 0;
+    let answer = world.ask_while("n % 2 == 0", |world| {
+        ticks += 1;
+        world.set_fact(0..120, ticks);
+    });
+    assert_eq!(answer.count.unwrap() + answer.complement.unwrap(), 120);
+    let said: BTreeSet<_> = said.try_iter().collect();
+    assert_eq!(
+        said.iter().map(|(from, what, _)| (from, what)).collect::<BTreeSet<_>>().len(),
+        said.len()
+    );
+}
+
+#[test]
+fn limit_an_agent_answers_an_old_sweep_again_only_if_it_has_lost_its_disk() {
+    let mut world = World::new(12, 3, 3, 30);
+    let agent = world.agent_port(0);
+    let asks = world.tap(move |sent| {
+        sent.request().filter(|_| sent.to() == agent).map(|_| sent.datagram.bytes.to_vec())
+    });
+    world.ask("true");
+    let replay = asks.recv().unwrap();
+    world.wait(10);
+    world.ask("false");
+
+    let mut restarted = world.new_agent(0);
+    restarted.restore_replay_window(&world.agents[0].replay_window());
+    let wiped = world.new_agent(0);
+    for (mut agent, answers) in [(world.agents.remove(0), false), (restarted, false), (wiped, true)]
+    {
+        let mut out = Outbox::default();
+        agent.receive(world.now, address(1), &replay, &mut out);
+        assert_eq!(!out.is_empty(), answers);
+    }
+}
+
+#[test]
+fn a_host_that_has_just_died_is_listed_and_costs_little_time() {
+    let mut world = World::new(2400, 40, 3, 7);
+    world.warm_up();
+    let usual = (0..5).map(|_| world.time("n < 30", 30)).max().unwrap();
+    for dead in 100..110 {
+        world.unplug(move |n| n == dead);
+        let wait = world.time("n < 30", 30);
+        assert!(wait < usual + ms(100), "{wait:?}, and {usual:?} is usual");
+    }
+    assert_eq!(world.ask("n < 30").unheard_count, 10);
+}
+
+#[test]
+fn a_stolen_agent_that_claims_a_match_and_never_signs_is_named_and_costs_bounded_time() {
+    let mut world = World::new(1200, 40, 3, 8);
+    world.warm_up();
+    world.claim_and_never_sign(700);
+    for (matches, status) in [(30, Status::Verified), (0, Status::Suspect)] {
+        let asked_at = world.now;
+        let answer = world.ask(&format!("n < {matches}"));
+        assert_eq!((answer.status, answer.count, answer.exact), (status, Some(matches), false));
+        assert_eq!((answer.withheld_hosts, answer.named_relays), (vec!["h700".into()], vec![]));
+        assert!(world.now - asked_at < ms(1500), "{:?}", world.now - asked_at);
+    }
+}
