@@ -20,7 +20,7 @@ pub(crate) use self::{
     blueprint::{Blueprint, NodeId, Shape, deal_lots},
     change::Change,
     question::Lots,
-    shard::Cost,
+    shard::{Cost, SeenReport},
     world::{BUDGET, Reply, World},
 };
 use crate::Seed;

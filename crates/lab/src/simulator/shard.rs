@@ -1,15 +1,11 @@
 //! The nodes that one thread runs, a millisecond at a time.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rustix::time::{ClockId, clock_gettime};
 use tallyproof_protocol::{
     Event, MAX_DATAGRAM_BYTES, Node, Outbox, SweepCache, Time, Topology,
-    wire::{Frame, Kind},
+    wire::{Content, Frame, Kind, Route, SweepId, Up},
 };
 use tallyproof_registry::{Charts, QuerierId, meter::signatures_checked};
 
@@ -45,8 +41,8 @@ pub struct Shard {
     alarms: BTreeMap<u64, Vec<u32>>,
     /// Nodes that were due again as soon as they had been woken.
     pub spins: u64,
-    /// Senders and receivers, by position, of the replies that have arrived.
-    pub reports: BTreeSet<(usize, usize)>,
+    /// It is `None` until somebody wants to know.
+    pub reports: Option<Vec<SeenReport>>,
     out: Outbox,
 }
 
@@ -82,6 +78,14 @@ pub struct Cost {
     pub signature_checks: u64,
     /// CPU time, and so the one figure that does not follow from the seed.
     pub busy: Duration,
+}
+
+/// A relay's report of witnesses, as it reaches a node on its way up.
+pub struct SeenReport {
+    pub at: Time,
+    pub sweep: SweepId,
+    pub route: Route,
+    pub has_reached_querier: bool,
 }
 
 impl Placement {
@@ -127,7 +131,7 @@ impl Shard {
             events: Vec::new(),
             alarms: BTreeMap::new(),
             spins: 0,
-            reports: BTreeSet::new(),
+            reports: None,
             out: Outbox::default(),
         }
     }
@@ -175,17 +179,15 @@ impl Shard {
     }
 
     pub fn deliver(&mut self, now_ms: u64, from: u32, at: usize, bytes: &[u8]) {
-        let Slot { state, is_away: false, position, .. } = &mut self.slots[at] else { return };
+        let Slot { state, is_away: false, .. } = &mut self.slots[at] else { return };
         match state {
             State::Running => {
-                let (address, to) = (blueprint::address(from as usize), *position);
+                let address = blueprint::address(from as usize);
                 self.act(now_ms, at, |body, out| body.receive(time(now_ms), address, bytes, out));
                 if let Some(cost) = self.costs.get_mut(at) {
                     cost.bytes_in += bytes.len() as u64;
                 }
-                if Frame::parse(bytes).is_some_and(|frame| frame.kind == Kind::FromChild) {
-                    self.reports.insert((from as usize, to));
-                }
+                self.note_reports(time(now_ms), at, bytes);
             }
             State::Paused(waiting) if waiting.len() < MAX_WAITING => {
                 waiting.push((from, bytes.to_vec()));
@@ -204,6 +206,21 @@ impl Shard {
         let result = self.run(now_ms, at, action);
         self.set_alarm(now_ms, at);
         result
+    }
+
+    fn note_reports(&mut self, at: Time, slot: usize, bytes: &[u8]) -> Option<()> {
+        let seen = self.reports.as_mut()?;
+        let Up { sweep, replies } =
+            Frame::parse(bytes).filter(|it| it.kind == Kind::FromChild)?.peek()?;
+        let has_reached_querier = matches!(self.slots[slot].body, Body::Querier(_));
+        let reports = replies.iter().filter(|it| matches!(it.content, Content::Witnesses { .. }));
+        seen.extend(reports.map(|it| SeenReport {
+            at,
+            sweep,
+            route: it.route.clone(),
+            has_reached_querier,
+        }));
+        Some(())
     }
 
     fn wake(&mut self, now_ms: u64, at: usize) {

@@ -22,7 +22,7 @@ use super::{
     ledger::Ledger,
     post::Parcel,
     question::Lots,
-    shard::{Cost, Placement, Shard, State, cpu_time, time},
+    shard::{Cost, Placement, SeenReport, Shard, State, cpu_time, time},
 };
 use crate::{Absences, absence::Tracker};
 
@@ -179,9 +179,9 @@ impl<'a> World<'a> {
         (0..servers).map(cost).collect()
     }
 
-    /// Whose replies have reached whom since the last call, by position.
-    pub fn take_reports(&self) -> BTreeSet<(usize, usize)> {
-        each(|shard| std::mem::take(&mut shard.reports)).into_iter().flatten().collect()
+    /// The reports that have arrived anywhere since the last call. The first call starts the record.
+    pub fn take_reports(&self) -> Vec<SeenReport> {
+        each(|shard| shard.reports.replace(Vec::new())).into_iter().flatten().flatten().collect()
     }
 
     /// How often a node would have made its driver spin.

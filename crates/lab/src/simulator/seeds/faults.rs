@@ -187,7 +187,13 @@ impl Faults {
             && self.has_path_above(world, relay)
     }
 
-    pub fn has_path_above(&self, world: &World<'_>, relay: RelayId) -> bool {
+    /// Whether every relay above this one is honest and alive.
+    pub fn has_only_paths_above(&self, world: &World<'_>, relay: RelayId) -> bool {
+        let mut parents = world.plan.registry.relays[relay.index()].parents.iter();
+        parents.all(|&it| self.is_path(world, it) && self.has_only_paths_above(world, it))
+    }
+
+    fn has_path_above(&self, world: &World<'_>, relay: RelayId) -> bool {
         let parents = &world.plan.registry.relays[relay.index()].parents;
         parents.is_empty() || parents.iter().any(|&parent| self.is_path(world, parent))
     }

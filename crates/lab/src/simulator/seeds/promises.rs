@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     hostile::Mode,
-    simulator::{Change, NodeId, World},
+    simulator::{Change, NodeId, SeenReport, World},
 };
 
 const MAX_WITNESSES: usize = 600;
@@ -145,32 +145,42 @@ impl Tally {
         Ok(())
     }
 
-    /// For when a querier on the mainland has asked a few questions under these faults.
-    pub fn check_blame(&mut self, world: &World<'_>, faults: &Faults) -> Result<()> {
+    /// For when queriers on the mainland have asked two questions under these faults. `reports` are
+    /// those of the sweeps since the faults last changed, and `witnesses` testified in the last.
+    pub fn check_blame(
+        &mut self,
+        world: &World<'_>,
+        faults: &Faults,
+        reports: &[SeenReport],
+        witnesses: &[AgentId],
+    ) -> Result<()> {
         for relay in world.ledger.quarantine.keys() {
             ensure!(
                 faults.ever_forged.contains(relay),
                 "{relay:?} is in quarantine, and never forged"
             );
         }
-        // A link that loses in bursts can swallow every copy of a lie, and then there is no proof.
-        let (plan, reports) = (world.plan, world.take_reports());
-        let has_been_heard = |relay: RelayId| {
-            let from = plan.position(NodeId::Relay(relay));
-            let parents = &plan.registry.relays[relay.index()].parents;
-            let mut listeners = plan.nodes().take(plan.servers()).filter(|node| match node {
-                NodeId::Relay(other) => parents.contains(other) && faults.is_path(world, *other),
-                _ => parents.is_empty(),
-            });
-            plan.weather.burst_ms == 0
-                || listeners.any(|node| reports.contains(&(from, plan.position(node))))
+        // A forger lies in reply to an order, and the lie climbs that order's route. A link that
+        // loses in bursts can swallow every copy of it, and then there is no proof.
+        let (registry, has_bursts) = (&world.plan.registry, world.plan.weather.burst_ms > 0);
+        let is_sound = |relay: &RelayId| faults.is_path(world, *relay);
+        let has_lied = |relay: RelayId| {
+            reports.iter().filter(|it| it.has_reached_querier || !has_bursts).any(|report| {
+                let hops = report.route.split_last();
+                hops.is_some_and(|(last, above)| *last == relay && above.iter().all(is_sound))
+            })
+        };
+        let was_asked_to = |relay: RelayId| {
+            let mut stores = witnesses.iter().map(|it| registry.agents[it.index()].store);
+            !has_bursts
+                && stores.any(|store| registry.stores[store.index()].relays.contains(&relay))
+                && faults.has_only_paths_above(world, relay)
         };
         for (&node, change) in &faults.hostile {
             if let (NodeId::Relay(relay), Change::Corrupt { mode: Mode::Forge | Mode::Replay, .. }) =
                 (node, change)
                 && faults.is_up(node)
-                && faults.has_path_above(world, relay)
-                && has_been_heard(relay)
+                && (has_lied(relay) || was_asked_to(relay))
             {
                 ensure!(
                     world.ledger.quarantine.contains_key(&relay),

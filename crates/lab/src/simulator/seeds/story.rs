@@ -1,12 +1,16 @@
 //! One seed's run: storms, in which faults strike among the questions, each followed by a calm in
 //! which the faults stay as they are and more is promised. At the end everything is mended.
 
-use std::{collections::BTreeMap, fmt::Arguments, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Arguments,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use rand::{RngExt, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
-use tallyproof_protocol::Ticket;
-use tallyproof_registry::{QuerierId, StoreId};
+use tallyproof_protocol::{Ticket, wire::SweepId};
+use tallyproof_registry::{AgentId, QuerierId, StoreId};
 
 use super::{
     account::{Asked, Question},
@@ -16,7 +20,7 @@ use super::{
 use crate::{
     Seed, Weather,
     node::Segments,
-    simulator::{BUDGET, Blueprint, Lots, NodeId, Reply, Shape, World},
+    simulator::{BUDGET, Blueprint, Lots, NodeId, Reply, SeenReport, Shape, World},
 };
 
 const STEP: Duration = Duration::from_millis(50);
@@ -32,6 +36,9 @@ struct Story<'w, 'p> {
     faults: Faults,
     open: BTreeMap<Ticket, Asked>,
     last_question: Option<Question>,
+    last_witnesses: Vec<AgentId>,
+    /// Those that `take_reports` has seen. Relays may replay them for a long time.
+    old_sweeps: BTreeSet<SweepId>,
     tally: Tally,
     narrate: bool,
 }
@@ -40,8 +47,18 @@ pub fn tell(seed: Seed, narrate: bool) -> Result<Tally> {
     let plan = draw_fleet(seed, narrate);
     World::run(&plan, 1, |world| {
         let (rng, tally) = (seed.rng("story", 0), Tally { seeds: 1, ..Tally::default() });
-        let (faults, open, last_question) = Default::default();
-        let mut story = Story { world, rng, faults, open, last_question, tally, narrate };
+        let (faults, open, last_question, last_witnesses, old_sweeps) = Default::default();
+        let mut story = Story {
+            world,
+            rng,
+            faults,
+            open,
+            last_question,
+            last_witnesses,
+            old_sweeps,
+            tally,
+            narrate,
+        };
         story.unfold().with_context(|| format!("at {} ms", story.world.now().micros / 1000))?;
         Ok(story.tally)
     })
@@ -87,6 +104,7 @@ fn draw_fleet(seed: Seed, narrate: bool) -> Blueprint {
 
 impl Story<'_, '_> {
     fn unfold(&mut self) -> Result<()> {
+        self.take_reports();
         self.wait(Duration::ZERO)?;
         for _ in 0..self.rng.random_range(1..=2) {
             self.storm()?;
@@ -119,7 +137,7 @@ impl Story<'_, '_> {
     fn calm(&mut self) -> Result<()> {
         let since = self.world.now();
         self.wait(SETTLE)?;
-        self.world.take_reports();
+        self.take_reports();
         let mut from_mainland = 0;
         for _ in 0..2 {
             from_mainland += usize::from(self.ask(true)?);
@@ -127,13 +145,22 @@ impl Story<'_, '_> {
         }
         self.wait(SETTLE)?;
         if from_mainland == 2 {
-            self.tally.check_blame(self.world, &self.faults)?;
+            let reports = self.take_reports();
+            self.tally.check_blame(self.world, &self.faults, &reports, &self.last_witnesses)?;
         }
         if self.rng.random_bool(0.15) {
             self.wait((since + STORES_LISTED_WITHIN) - self.world.now())?;
             self.tally.check_stores(self.world, &self.faults, since)?;
         }
         Ok(())
+    }
+
+    /// Those of new sweeps, which have had time to climb to a querier.
+    fn take_reports(&mut self) -> Vec<SeenReport> {
+        let (old, mut reports) = (self.old_sweeps.clone(), self.world.take_reports());
+        self.old_sweeps.extend(reports.iter().map(|it| it.sweep));
+        reports.retain(|it| !old.contains(&it.sweep) && self.world.now() - it.at >= SETTLE / 2);
+        reports
     }
 
     fn strike(&mut self, fault: Fault) {
@@ -220,6 +247,7 @@ impl Story<'_, '_> {
             let statement = &evidence.statement;
             let matches = statement.matches().map(|it| it.agent).chain(statement.withheld.clone());
             self.faults.ever_matched.extend(matches);
+            self.last_witnesses = statement.witnesses.iter().map(|it| it.agent).collect();
         }
         Ok(())
     }
