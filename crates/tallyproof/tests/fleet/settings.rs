@@ -17,7 +17,7 @@ fn the_tolerance_changes_on_a_running_fleet_and_never_to_over_twelve_percent() {
     let shown = rig.run(&["settings", "--tolerated-offline", "0.12", "--tolerated-absent", "0.7"]);
     assert_eq!(serde_json::from_str::<Value>(&shown).unwrap()["tolerated_absent"], 0.7);
     let evidence = format!("/v1/queries/{}/evidence", rig.ask("true").1["id"].as_str().unwrap());
-    assert_eq!(rig.get(&evidence)["tolerated_offline_ppm"], 120_000);
+    assert_eq!(rig.get(&evidence)["tolerance"]["unheard_ppm"], 120_000);
     assert!(rig.run(&["audit"]).contains("tolerated_offline from 0.02 to 0.12"));
 
     assert!(rig.refusal(&["settings", "--tolerated-offline", "0.121"]).contains("0 to 0.12"));
