@@ -73,7 +73,7 @@ static ROUND_1_REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
 pub const EVIDENCE: Target = Target {
     name: "evidence",
     run: |input| {
-        let Ok(mut document) = serde_json::from_slice::<Value>(input) else {
+        let Ok(document) = serde_json::from_slice::<Value>(input) else {
             return assert!(verify(input, &fleet::REGISTRY).is_err());
         };
         let registry = match document.get("version") {
@@ -83,21 +83,16 @@ pub const EVIDENCE: Target = Target {
         for state in [HostState::Matched, HostState::Unheard, HostState::Withheld] {
             let _ = HostList::from_evidence(input, registry, state);
         }
+        // Signing is deterministic, so `signed` is the only form in which our fleet could have made it.
+        let signed = signed_again(document.clone());
         if verify(input, registry).is_ok() {
-            let is_it =
-                |seed: &Vec<u8>| serde_json::from_slice(seed).is_ok_and(|it: Value| it == document);
-            assert!((EVIDENCE.seeds)().iter().any(is_it), "altered evidence was accepted");
+            let is_it = |old| serde_json::from_slice(old).is_ok_and(|old: Value| old == document);
+            let is_genuine = signed.as_ref() == Some(&document) || ROUND_1.into_iter().any(is_it);
+            assert!(is_genuine, "altered evidence was accepted");
         }
-
         // The count and status are worked out only for evidence that a querier signed.
-        let Some(_) = document.as_object_mut().and_then(|it| it.remove("signature")) else {
-            return;
-        };
-        document.sort_all_objects();
-        let text = [b"tallyproof evidence v1".as_slice(), &Sha256::digest(document.to_string())];
-        document["signature"] = json!(key(0).sign(&text.concat()));
         let ours = Registry { fleet_key: key(0).public(), ..registry.clone() };
-        let _ = verify(document.to_string().as_bytes(), &ours);
+        let _ = signed.map(|signed| verify(signed.to_string().as_bytes(), &ours));
     },
     seeds: || {
         let present = serde_json::to_vec(&*GENUINE).expect("evidence encodes");
@@ -194,6 +189,14 @@ pub const LEDGER: Target = Target {
     run: tallyproof_ledger::seams::decode_peer_frame,
     seeds: || (0..10).map(|kind| [[kind].as_slice(), &[0, 1].repeat(24)].concat()).collect(),
 };
+
+fn signed_again(mut evidence: Value) -> Option<Value> {
+    evidence.as_object_mut()?.remove("signature");
+    evidence.sort_all_objects();
+    let text = [b"tallyproof evidence v1".as_slice(), &Sha256::digest(evidence.to_string())];
+    evidence["signature"] = json!(key(0).sign(&text.concat()));
+    Some(evidence)
+}
 
 fn run_after(change: impl FnOnce(&mut Fleet)) {
     let mut fleet = Fleet::asking();
