@@ -11,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use serde_json::Value;
 
 use crate::{
     Fault, Lab, Manifest,
@@ -23,6 +24,8 @@ const DIR: &str = "target/demo";
 const AGENTS_PER_CORE: usize = 12_500;
 /// About twice what an agent and its share of the relays take.
 const MEMORY_BYTES_PER_AGENT: u64 = 30_000;
+const MALWARE: &str = "till-skimmer";
+const OUTBREAK_HOSTS: usize = 30;
 
 pub fn run(agents: Option<usize>) -> Result<()> {
     let dir = Path::new(DIR);
@@ -32,19 +35,20 @@ pub fn run(agents: Option<usize>) -> Result<()> {
     let program = std::env::current_exe()?;
     let (tallyproof, config) =
         (program.with_file_name("tallyproof"), dir.join("fleet/client.toml"));
-    let ask = |condition: &Condition| {
+    let ask_knowing = |condition: &str, truth: usize| {
         println!("\n$ tallyproof ask '{condition}'");
         let mut command = Command::new(&tallyproof);
-        command.args(["ask", &condition.to_string(), "--config"]).arg(&config);
+        command.args(["ask", condition, "--config"]).arg(&config);
         for name in ["TALLYPROOF_URL", "TALLYPROOF_TOKEN", "TALLYPROOF_CA_CERT"] {
             command.env_remove(name);
         }
         command
             .status()
             .context("cannot run `tallyproof`: build it with `cargo build --release`")?;
-        println!("(the lab knows the true count: {})", fleet.count(condition));
+        println!("(the lab knows the true count: {truth})");
         Ok::<_, anyhow::Error>(())
     };
+    let ask = |condition: &Condition| ask_knowing(&condition.to_string(), fleet.count(condition));
 
     heading("A common answer is estimated from a few hundred signed witnesses");
     let common = Condition::Signature(1);
@@ -55,6 +59,18 @@ pub fn run(agents: Option<usize>) -> Result<()> {
     let rare = { on_tills }.find(|condition| (2..12).contains(&fleet.count(condition)));
     let rare = rare.unwrap_or_else(|| Catalogue::new(&fleet, plan.seed).matching(5).condition);
     ask(&rare)?;
+
+    let store = manifest.stores.iter().max_by_key(|store| store.agents).context("no stores")?;
+    let infected = infect(&lab, dir, &fleet, &store.name)?;
+    let outbreak = format!("{MALWARE:?} in signatures");
+    heading(&format!("Malware reaches {infected} hosts in {}, whose relays hide it", store.name));
+    lab.fault(Fault::Corrupt { mode: Mode::HideOutbreak, relays: store.relays.clone() })?;
+    ask_knowing(&outbreak, infected)?;
+    heading("Now they make those hosts look crashed. The querier remembers them");
+    // The relays learn from a sweep only once it has been over for a moment.
+    thread::sleep(Duration::from_millis(500));
+    ask_knowing(&outbreak, infected)?;
+    lab.fault(Fault::Heal)?;
 
     let forgers = forgers(&manifest);
     heading(&format!("Relays {} now invent witnesses. They get caught", forgers.join(" and ")));
@@ -124,6 +140,21 @@ fn agents_that_fit() -> usize {
     let by_memory = (memory / MEMORY_BYTES_PER_AGENT) as usize / 1000 * 1000;
     let by_cores = thread::available_parallelism().map_or(1, usize::from) * AGENTS_PER_CORE;
     by_cores.min(by_memory).clamp(1000, larkspur::AGENTS)
+}
+
+/// Has the scanners of some of a store's hosts find `MALWARE`. Returns how many.
+fn infect(lab: &Lab, dir: &Path, fleet: &Fleet, store: &str) -> Result<usize> {
+    let hosts = fleet.hosts.iter().filter(|host| larkspur::store_name(host.store) == store);
+    let mut lines = Vec::new();
+    for host in hosts.take(OUTBREAK_HOSTS) {
+        let mut entry: Value = serde_json::from_str(&serde_json::to_string(&host.entry())?)?;
+        entry["facts"]["signatures"].as_array_mut().context("no signatures")?.push(MALWARE.into());
+        lines.push(format!("{entry}\n"));
+    }
+    let file = std::path::absolute(dir.join("outbreak.jsonl"))?;
+    fs::write(&file, lines.concat())?;
+    lab.fault(Fault::Facts { file })?;
+    Ok(lines.len())
 }
 
 /// One that reports to the queriers, and one that serves the largest store.
