@@ -1,23 +1,43 @@
 // What an answer means, in plain words. The command line's reading.rs says the same.
 
-import { number, percent } from "./format.js";
+import { number, percent, plural, roughly } from "./format.js";
 
 /** From this share of failures up, the question is more likely at fault than the hosts. */
 const NEARLY_ALL = 0.9;
+
+/** A smaller share of the fleet reads better as a number of hosts. */
+const NOTABLE_SHARE = 0.01;
+
+/** The longest of the lists in an answer that are only examples. */
+const MAX_LISTED_HOSTS = 100;
 
 export const OFFENCES = {
   forged_witness: "signed a forged witness",
   dropped_witnesses: "is down, or drops witnesses",
 };
 
-/** The registered hosts, by what they said. The last three are scaled up from the roll call. */
+export const UNHEARD_STORES =
+  "Any of their hosts may match. If a store’s link is up, give it other relays with `tallyproof store move STORE`.";
+
+/** The registered hosts, by what their receipts said. */
 export function split(answer) {
-  const [matched, complement] = [answer.count ?? 0, answer.complement ?? 0];
+  const matched = answer.matching_receipts ?? answer.count ?? 0;
+  const [complement, switchedOff] = [answer.complement ?? 0, answer.switched_off ?? 0];
   const heard = matched + complement;
   const failed = Math.min(complement, Math.round(answer.error_share * heard));
-  const unheard = Math.max(0, answer.registered - heard);
-  return { matched, notMatched: complement - failed, failed, unheard };
+  const unheard = Math.max(0, answer.registered - heard - switchedOff);
+  return { matched, notMatched: complement - failed, failed, unheard, switchedOff };
 }
+
+/** Answers of the first release have no receipts, so their split is estimated from a sample. */
+export const hasReceipts = (answer) =>
+  answer.matching_receipts != null || answer.unheard_count > 0 || answer.switched_off > 0;
+
+/** Whether only a sample of the matches was asked to testify. */
+export const isSample = ({ exact, count, hosts }) => !exact && count > hosts.length;
+
+export const switchedOffShare = ({ switched_off = 0, registered }) =>
+  switched_off / Math.max(1, registered);
 
 export const failsNearlyEverywhere = (answer) => answer.error_share >= NEARLY_ALL;
 
@@ -29,36 +49,48 @@ export function tone(answer) {
 /** The count in a table, where there is no room for words. */
 export function count(answer) {
   if (answer.count == null) return "?";
-  return `${answer.exact ? "" : "≈ "}${number(answer.count)}`;
+  if (isSample(answer)) return `≈ ${number(answer.count)}`;
+  return `${number(answer.count)}${answer.exact ? "" : "+"}`;
 }
 
 /** Says "no host matches" only when the fleet said so. Any other zero leads with what is unknown. */
 export function headline(answer) {
-  const { status, count, silent_share: silent } = answer;
+  const { status, count } = answer;
   if (count == null) return "No answer from the fleet";
   const matches = matchesInWords(answer);
   if (status === "suspect") {
-    if (silent > 0) return `No answer from ${percent(silent)} of the fleet; ${matches}`;
-    return `No answer from hosts that matched before${count ? `; ${matches}` : ""}`;
+    return isMuchWithheld(answer) ? withholding(answer) : `${absence(answer)}; ${matches}`;
   }
   if (failsNearlyEverywhere(answer)) return "The question failed on nearly every host";
   if (status === "incomplete") {
-    return count ? `Time ran out; so far, ${matches}` : "Time ran out before any match was found";
+    return count ? `Time ran out; so far, ${matches}` : "Time ran out before any match was proven";
   }
-  if (count) return matches.replace("about", "About");
-  const unsure = silent > 0 || answer.error_share > 0 || answer.unheard_stores.length > 0;
-  return unsure ? "No match among the hosts that could answer" : "No host matches";
+  if (count) return matches[0].toUpperCase() + matches.slice(1);
+  return gaps(answer).length ? "No match among the hosts that could answer" : "No host matches";
+}
+
+/** The line beside the count, which says what the count leaves out. */
+export function account(answer) {
+  const missing = gaps(answer).join(", ");
+  if (missing) return `Not in the count: ${missing}.`;
+  return hasReceipts(answer)
+    ? "Every registered host was heard."
+    : "No host was seen to be missing, but only a sample was checked.";
 }
 
 export function advice(answer) {
-  if (answer.status === "suspect") return "Treat the silent hosts as unknown, not as clean.";
-  if (failsNearlyEverywhere(answer)) {
-    return "A host that fails is not a host that said no. Check the facts’ names and types.";
+  if (answer.status === "suspect") {
+    if (isMuchWithheld(answer)) {
+      return "Relays may be hiding an outbreak. Treat the withheld hosts as matches.";
+    }
+    const later = answer.switched_off > answer.unheard_count ? " Ask again when more are on." : "";
+    return `Treat the missing hosts as unknown, not as clean.${later}`;
   }
+  if (failsNearlyEverywhere(answer)) return "A host that fails is not a host that said no.";
   if (answer.status !== "verified") return "Do not rely on this count.";
   return answer.silent_share > 0
-    ? "Every witness is valid, and no more hosts are silent than may be offline at any time."
-    : "Every witness is valid, and the fleet is accounted for.";
+    ? "Every witness is valid, and no more hosts are unheard than is tolerated."
+    : "Every witness is valid.";
 }
 
 /**
@@ -70,8 +102,9 @@ export function trend(answers) {
   const isVerified = (answer) => answer.status === "verified";
   const low = (answer) => answer.interval[0];
   // Silence stretches the upper end, which would mask a rise among the hosts that are heard.
-  const high = (answer) =>
-    isVerified(answer) ? answer.interval[1] : 2 * answer.count - low(answer);
+  const heard = (answer) =>
+    Math.max(answer.count, answer.matching_receipts ?? 2 * answer.count - low(answer));
+  const high = (answer) => (isVerified(answer) ? answer.interval[1] : heard(answer));
   const later = (known, next) => (isVerified(next) || low(next) >= low(known) ? next : known);
   const last = counted.reduce(later, counted[0]);
   const earlier = counted.slice(0, counted.indexOf(last));
@@ -87,6 +120,61 @@ export function trend(answers) {
 function matchesInWords(answer) {
   const { count, exact } = answer;
   if (count === 0) return "no match among the rest";
-  if (!exact) return `about ${number(count)} hosts match`;
-  return count === 1 ? "1 host matches" : `${number(count)} hosts match`;
+  if (isSample(answer)) return `about ${number(count)} hosts match`;
+  return `${exact ? "" : "at least "}${plural(count, "host")} ${count === 1 ? "matches" : "match"}`;
+}
+
+function gaps(answer) {
+  const { failed, unheard, switchedOff } = split(answer);
+  const hosts = (count) => {
+    if (count === 0) return "some hosts";
+    return hasReceipts(answer) ? plural(count, "host") : `about ${roughly(count)} hosts`;
+  };
+  const earlier = ({ length } = []) =>
+    length && `${length}${length >= MAX_LISTED_HOSTS ? " or more" : ""} matched before`;
+  const part = (count, what, ...details) => {
+    const detail = details.filter(Boolean).join(", ");
+    return (count || detail) && `${hosts(count)} ${what}${detail && ` (${detail})`}`;
+  };
+  const [stores, withheld] = [answer.unheard_stores.length, answer.withheld_hosts?.length];
+  // The first release's split does not always add up, so its remainder alone is not silence.
+  const silent = answer.silent_share > 0 || answer.count == null ? unheard : 0;
+  return [
+    withheld &&
+      (isSample(answer)
+        ? `${percent(withheldShare(answer))} of the matches withheld`
+        : `${plural(withheld, "matching host")} withheld`),
+    part(silent, "unheard", stores && plural(stores, "whole store"), earlier(answer.silent_hosts)),
+    part(switchedOff, "switched off", earlier(answer.switched_off_hosts)),
+    part(failed, "on which the question failed"),
+  ].filter(Boolean);
+}
+
+function withheldShare({ withheld_hosts: withheld = [], hosts }) {
+  return withheld.length / Math.max(1, withheld.length + hosts.length);
+}
+
+function isMuchWithheld(answer) {
+  return withheldShare(answer) > Math.min(0.1, answer.silent_share);
+}
+
+function withholding(answer) {
+  const { matched } = split(answer);
+  const say = matched === 1 ? "says that it matches" : "say that they match";
+  const share = answer.hosts.length
+    ? `${percent(withheldShare(answer))} of the witnesses never arrived`
+    : "no witness arrived";
+  return `${plural(matched, "host")} ${say}, but ${share}`;
+}
+
+function absence(answer) {
+  const { registered, switched_off: off = 0, unheard_count: unheard = 0, silent_share } = answer;
+  const absent = (off + unheard) / Math.max(1, registered);
+  if (off > unheard && (absent > 0.5 || unheard === 0)) {
+    return `${percent(absent)} of the fleet is switched off or unheard`;
+  }
+  if (silent_share >= NOTABLE_SHARE) return `No answer from ${percent(silent_share)} of the fleet`;
+  if (unheard === 0 || answer.silent_hosts?.length)
+    return "No answer from hosts that matched before";
+  return `No answer from ${plural(unheard, "host")}`;
 }

@@ -5,7 +5,7 @@ import { button, fill, form, h, link, table } from "../dom.js";
 import { moment, percent, sentence } from "../format.js";
 import { bar, statusBadge } from "../parts/answer.js";
 import { questionsView } from "../parts/questions.js";
-import { count } from "../reading.js";
+import { count, switchedOffShare } from "../reading.js";
 
 const PAGE_SIZE = 25;
 const STATUSES = ["", "verified", "suspect", "incomplete"];
@@ -15,7 +15,8 @@ const COLUMNS = [
   ["th", "Question"],
   ["th", "Status"],
   ["th.figure", "Matched"],
-  ["th.figure", "No answer"],
+  ["th.figure", "Unheard"],
+  ["th.figure", "Off"],
   ["th.figure", "Failed"],
   ["th", "The fleet"],
 ];
@@ -81,6 +82,7 @@ function row(answer) {
     h("td", statusBadge(answer)),
     h("td.figure", h("strong", count(answer))),
     share(answer.silent_share),
+    h("td.figure.quiet", percent(switchedOffShare(answer))),
     share(answer.error_share),
     h("td", bar(answer)),
   );

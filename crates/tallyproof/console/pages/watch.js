@@ -4,7 +4,7 @@ import { get, mayAsk } from "../api.js";
 import { button, fill, h, link, sleep, table } from "../dom.js";
 import { ask } from "../failover.js";
 import { clock, moment, number, percent, sentence } from "../format.js";
-import { statusBadge, warningsView } from "../parts/answer.js";
+import { accountView, statusBadge, warningsView } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";
 import { editor } from "../parts/editor.js";
 import * as reading from "../reading.js";
@@ -26,7 +26,8 @@ const COLUMNS = [
   ["th", "Status"],
   ["th.figure", "Matched"],
   ["th.figure", "95% interval"],
-  ["th.figure", "No answer"],
+  ["th.figure", "Unheard"],
+  ["th.figure", "Switched off"],
   ["th.wide", "Remarks"],
 ];
 
@@ -107,6 +108,7 @@ function watchView(where, points) {
         h("span.quiet.end", moment(latest.asked_at)),
       ),
       h("h2.headline", reading.headline(latest)),
+      latest.id && accountView(latest),
       h("p.advice", trendInWords(reading.trend(points))),
       warningsView(latest),
       chart(points),
@@ -145,6 +147,7 @@ function row(point) {
       `td.figure.${point.silent_share ? "notable" : "quiet"}`,
       point.id && percent(point.silent_share),
     ),
+    h("td.figure.quiet", point.id && percent(reading.switchedOffShare(point))),
     h(
       "td.wide.quiet",
       point.saved === false && "Not saved. ",

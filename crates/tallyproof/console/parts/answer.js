@@ -1,6 +1,6 @@
 // One answer. It leads with what is known, and never lets silence pass for "no".
 
-import { file, mayAsk, post, session } from "../api.js";
+import { file, get, mayAsk, post, session } from "../api.js";
 import { button, download, fill, h, link, withCode } from "../dom.js";
 import { csv, moment, number, percent, plural, roughly, sentence } from "../format.js";
 import * as reading from "../reading.js";
@@ -8,7 +8,7 @@ import { fixButton, slip } from "./editor.js";
 import { hostsView, nameList, placesOf } from "./hosts.js";
 import { namingForm } from "./questions.js";
 
-const NAMES_SHOWN = 24;
+const NAMES_SHOWN = 12;
 
 /** `reword` puts another expression in the box. */
 export function answerView(answer, reword) {
@@ -23,6 +23,7 @@ export function answerView(answer, reword) {
         h("span.quiet.end", provenance(answer)),
       ),
       h("h2.headline", reading.headline(answer)),
+      accountView(answer),
       h("p.advice", advice, answer.status === "suspect" && whoIsSilent()),
       warningsView(answer, reword),
       reading.failsNearlyEverywhere(answer) && slips(answer, reword),
@@ -63,6 +64,10 @@ export function warningsView({ warnings = [], where }, reword) {
   return h("div.slips.warnings", lines);
 }
 
+export function accountView(answer) {
+  return h("p.account", reading.account(answer));
+}
+
 export function statusBadge(answer) {
   return h(`span.badge.${reading.tone(answer)}`, answer.status);
 }
@@ -75,43 +80,26 @@ export function bar(answer) {
 }
 
 function breakdown(answer) {
-  const { matched, notMatched, failed, unheard } = reading.split(answer);
+  const { matched, notMatched, failed, unheard, switchedOff } = reading.split(answer);
+  const hasReceipts = reading.hasReceipts(answer);
   const share = (hosts) => `${percent(hosts / Math.max(1, answer.registered))} of the fleet`;
   const estimate = (hosts) => (hosts ? `≈ ${roughly(hosts)}` : "None seen");
-  const allHeard = answer.exact && failed + unheard === 0;
-  const tile = (kind, label, hosts, figure, remark) =>
+  const tile = (kind, label, hosts, remark = share(hosts), old = estimate(hosts)) =>
     h(
-      `div.tile${hosts ? "" : ".empty"}`,
+      `div.tile${hosts || kind === "matched" ? "" : ".empty"}`,
       { "data-part": kind },
       h("dt", h(`span.swatch.${kind}`), label),
-      h("dd.figure", figure),
+      h("dd.figure", hasReceipts ? number(hosts) : old),
       h("dd.quiet", remark),
     );
   const answered = [
-    tile("matched", "Matched", true, reading.count(answer), certainty(answer)),
-    tile(
-      "notMatched",
-      "Did not match",
-      notMatched,
-      (allHeard ? number : estimate)(notMatched),
-      share(notMatched),
-    ),
+    tile("matched", "Matched", matched, certainty(answer), reading.count(answer)),
+    tile("notMatched", "Did not match", notMatched),
   ];
   const unknown = [
-    tile(
-      "failed",
-      "Failed",
-      failed,
-      estimate(failed),
-      failed ? share(failed) : "missing fact or wrong type",
-    ),
-    tile(
-      "unheard",
-      "No answer",
-      unheard,
-      estimate(unheard),
-      unheard ? share(unheard) : "on the secret roll call",
-    ),
+    tile("failed", "Failed", failed),
+    tile("unheard", "Unheard", unheard),
+    hasReceipts && tile("switchedOff", "Switched off", switchedOff),
   ];
   const group = (title, tiles) => h("section", h("h3", title), h("dl", tiles));
   return [
@@ -124,13 +112,20 @@ function breakdown(answer) {
   ];
 }
 
-/** The interval assumes that silent hosts are like the rest, which a suspect answer puts in doubt. */
-function certainty({ status, interval, exact }) {
-  if (!interval) return "no count";
-  if (status === "suspect") return "and any number of the silent";
+/** The interval assumes that scattered silent hosts are like the rest, which suspicion puts in doubt. */
+function certainty(answer) {
+  const { status, count, interval, exact, matching_receipts: receipts } = answer;
+  if (count == null || !interval) return "no count";
   const [low, high] = interval;
-  if (low < high) return `${number(low)} to ${number(high)}, 95% sure`;
-  return exact ? "an exact count" : "estimated from a sample";
+  const remarks = [
+    receipts != null && receipts !== count && "by their receipts",
+    status === "suspect"
+      ? answer.silent_share + reading.switchedOffShare(answer) > 0 && "and any of the missing"
+      : low < high && `${number(low)} to ${number(high)}, 95% sure`,
+  ].filter(Boolean);
+  if (remarks.length) return remarks.map((remark) => h("div", remark));
+  if (exact) return "an exact count";
+  return receipts == null ? "estimated from a sample" : "by their receipts";
 }
 
 function savedBadge({ saved }) {
@@ -196,7 +191,7 @@ function actions(answer) {
 /** Each row says how far to trust it, since a file is soon parted from this page. */
 async function downloadCsv(answer) {
   const about = [
-    answer.exact ? "every match heard" : "sample",
+    answer.exact ? "every match heard" : reading.isSample(answer) ? "sample" : "proven matches",
     answer.status,
     answer.where,
     answer.asked_at,
@@ -212,26 +207,60 @@ async function downloadCsv(answer) {
   download(`hosts-${answer.id}.csv`, new Blob([csv([titles, ...rows])], { type: "text/csv" }));
 }
 
-function trouble({ named_relays, unheard_stores, silent_hosts = [] }) {
+/** Each list of what the count leaves out, with what to do about it. */
+function trouble(answer) {
+  const { withheld_hosts = [], silent_hosts = [], switched_off_hosts = [] } = answer;
   const relay = ({ relay }) => h("a", { href: link("fleet", { relay }) }, relay);
   const store = (store) => h("a", { href: link("fleet", { store }) }, store);
   const charges = Map.groupBy(
-    named_relays.toSorted((a, b) => b.proven - a.proven),
+    answer.named_relays.toSorted((a, b) => b.proven - a.proven),
     ({ offence, proven }) =>
-      `${proven ? "Proven" : "Unproven"}: ${reading.OFFENCES[offence] ?? offence}`,
+      proven
+        ? `Proven: ${reading.OFFENCES[offence] ?? offence}. Choose one to see the proof.`
+        : `Unproven: ${reading.OFFENCES[offence] ?? offence}. A store’s outage looks the same.`,
   );
   const sections = [
-    ...[...charges].map(([charge, relays]) =>
-      names("Named relays", charge, relays.map(relay), relays[0].proven),
+    names(
+      "Withheld hosts",
+      "Their receipts say that they match, and their witnesses never arrived. Treat them as matches. If it happens again, run `tallyproof store move STORE`.",
+      withheld_hosts,
+      { tone: "bad" },
     ),
-    names("Stores out of reach", "Their hosts may match or not", unheard_stores.map(store)),
-    names("Earlier matches now silent", "They were asked again by name", silent_hosts),
+    names(
+      "Earlier matches now unheard",
+      "Relays may be hiding them. Look at these hosts directly.",
+      silent_hosts,
+    ),
+    names(
+      "Earlier matches switched off",
+      "Malware can stop an agent too. Check that they are really off.",
+      switched_off_hosts,
+    ),
+    names("Unheard stores", reading.UNHEARD_STORES, answer.unheard_stores.map(store)),
+    ...[...charges].map(([charge, relays]) =>
+      names("Named relays", charge, relays.map(relay), { tone: relays[0].proven ? "bad" : "warn" }),
+    ),
+    unheardHosts(answer),
   ];
   return sections.some(Boolean) && h("div.trouble", sections);
 }
 
-function names(title, remark, items, proven = false) {
+function unheardHosts({ id, saved, unheard_count: total, unheard_hosts: hosts = [] }) {
+  const downloadAll = async () => {
+    const { hosts } = await get(`/v1/queries/${id}/hosts?state=unheard`);
+    const rows = [["host", "state", "answer"], ...hosts.map((host) => [host, "unheard", id])];
+    download(`unheard-${id}.csv`, new Blob([csv(rows)], { type: "text/csv" }));
+  };
+  const some = total > hosts.length ? `These are ${hosts.length} of them. ` : "";
+  return names("Unheard hosts", `${some}The likeliest matches come first.`, hosts, {
+    total,
+    action: saved && h("div.row.actions", button("", "Download all unheard hosts", downloadAll)),
+  });
+}
+
+function names(title, remark, items, { tone = "warn", total = items.length, action } = {}) {
   if (items.length === 0) return false;
-  const heading = h("h2", title, h(`span.badge.${proven ? "bad" : "warn"}`, number(items.length)));
-  return h("section.card", heading, h("p.quiet", remark), nameList(items, NAMES_SHOWN));
+  const heading = h("h2", title, h(`span.badge.${tone}`, number(total)));
+  const list = nameList(items, NAMES_SHOWN);
+  return h("section.card", heading, h("p.quiet", withCode(remark)), list, action);
 }

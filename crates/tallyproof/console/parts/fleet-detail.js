@@ -1,7 +1,7 @@
 // Beside the map: who is in trouble, and all about the chosen relay or store.
 
 import { get, remove, session } from "../api.js";
-import { button, download, fill, h } from "../dom.js";
+import { button, download, fill, h, withCode } from "../dom.js";
 import { moment, number, plural, sentence } from "../format.js";
 import { OFFENCES } from "../reading.js";
 import { reach } from "./fleet-map.js";
@@ -10,8 +10,9 @@ import { nameList } from "./hosts.js";
 const CHIPS_SHOWN = 18;
 const TONES = { ok: "good", unheard: "warn", accused: "warn", quarantined: "bad" };
 const MEANINGS = {
-  unheard: "Its hosts have lately been out of reach, so answers say nothing about them.",
-  accused: `It ${OFFENCES.dropped_witnesses}. Omission cannot be proven, so it stays in service.`,
+  unheard:
+    "None of its hosts is heard, so answers say nothing about them. If its link is up, give it other relays with `tallyproof store move`.",
+  accused: `It ${OFFENCES.dropped_witnesses}. A store’s outage looks the same. Nothing is proven, so it stays in service.`,
   quarantined: `It ${OFFENCES.forged_witness}. Answers are built from the other paths.`,
 };
 
@@ -61,7 +62,8 @@ export function detailView(node, choose, changed) {
       h(`span.badge.${TONES[node.state]}`, node.state),
       button(".plain.end", "Close", () => choose()),
     ),
-    node.state !== "ok" && h("p", forged ? `It ${OFFENCES.forged_witness}.` : MEANINGS[node.state]),
+    node.state !== "ok" &&
+      h("p", forged ? `It ${OFFENCES.forged_witness}.` : withCode(MEANINGS[node.state])),
     pairs(facts),
     node.state === "quarantined" && proofView(node, changed),
   );

@@ -3,6 +3,7 @@
 import { post } from "../api.js";
 import { button, fill, h } from "../dom.js";
 import { number, plural } from "../format.js";
+import { isSample } from "../reading.js";
 
 const STORES_SHOWN = 5;
 const HOSTS_SHOWN = 3;
@@ -14,24 +15,36 @@ export async function placesOf(hosts) {
   return hosts.map((host) => found.get(host) ?? { host, store: "unknown", region: "unknown" });
 }
 
-export function hostsView({ hosts, exact, count }) {
+export function hostsView(answer) {
+  const { hosts, count } = answer;
+  const sampled = isSample(answer) && hosts.length;
   const regions = h("div.regions");
   const places = placesOf(hosts);
   const show = async (text) => {
     const fits = (place) => Object.values(place).some((name) => name.toLowerCase().includes(text));
     const found = largestFirst((await places).filter(fits), "region");
-    fill(regions, found.length ? found.map(regionView) : h("p.quiet", "None of these fits."));
+    fill(
+      regions,
+      found.length
+        ? found.map((region) => regionView(region, sampled))
+        : h("p.quiet", "None of these fits."),
+    );
   };
   const oninput = ({ target }) => show(target.value.toLowerCase());
   show("");
 
   const sample = `${number(hosts.length)} of about ${number(count)}, drawn at random. A host that is not here may still match.`;
+  const [badge, remark] = answer.exact
+    ? ["all", "Every match among the hosts that answered."]
+    : sampled
+      ? ["sample", sample]
+      : ["proven", "These signed that they match. There may be more."];
   return h(
     "section.card.hosts",
     h(
       "div.row",
-      h("h2", "Hosts", h("span.badge", exact ? "all" : "sample")),
-      h("span.quiet", exact ? "Every match among the hosts that answered." : sample),
+      h("h2", "Hosts", h("span.badge", badge)),
+      h("span.quiet", remark),
       h("input.end", {
         type: "search",
         placeholder: "Filter",
@@ -44,25 +57,27 @@ export function hostsView({ hosts, exact, count }) {
 }
 
 /** The first few of `names`, and a button for the rest unless it would save only one. */
-export function nameList(names, few) {
+export function nameList(names, few, rest = "more") {
   const list = h("ul.names");
   const item = (name) => h("li", name);
   const showAll = () => fill(list, names.map(item));
   if (names.length <= few + 1) return showAll();
-  const more = button(".plain", `${number(names.length - few)} more`, showAll);
+  const more = button(".plain", `${number(names.length - few)} ${rest}`, showAll);
   return fill(list, [...names.slice(0, few), more].map(item));
 }
 
-function regionView([region, places]) {
+/** `sampled` is the size of the sample, if it is one. Its numbers would be misread as counts. */
+function regionView([region, places], sampled) {
   const stores = largestFirst(places, "store");
   const list = h("dl");
   const storeView = ([store, hosts]) => [
-    h("dt", store, h("span.quiet", number(hosts.length))),
+    h("dt", store, !sampled && h("span.quiet", number(hosts.length))),
     h(
       "dd",
       nameList(
         hosts.map(({ host }) => host),
         HOSTS_SHOWN,
+        sampled ? "more sampled" : "more",
       ),
     ),
   ];
@@ -73,13 +88,12 @@ function regionView([region, places]) {
   };
   show(STORES_SHOWN);
   const more = stores.length - STORES_SHOWN;
+  const size = sampled
+    ? `${Math.round((100 * places.length) / sampled) || "<1"}% of the sample`
+    : `${number(places.length)} in ${plural(stores.length, "store")}`;
   return h(
     "section",
-    h(
-      "h3",
-      region,
-      h("span.quiet", `${number(places.length)} in ${plural(stores.length, "store")}`),
-    ),
+    h("h3", region, h("span.quiet", size)),
     list,
     more > 0 && button(".plain", plural(more, "more store"), showAll),
   );

@@ -112,7 +112,7 @@ pub async fn render(service: &Service) -> String {
         );
     }
     if let Ok(health) = sweeper::health(service).await {
-        gauge("unheard_stores", "Stores lately out of reach.", health.unheard_stores.len() as u64);
+        gauge("unheard_stores", "Stores with no host heard.", health.unheard_stores.len() as u64);
         gauge(
             "named_relays",
             "Relays accused, with proof or not.",

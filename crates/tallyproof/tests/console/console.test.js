@@ -56,7 +56,8 @@ afterEach(async () => {
 test("a verified answer names its hosts, has a link, and has evidence that verifies", async () => {
   assert.equal(await ask('patch == "7.2"'), "12 hosts match");
   assert.deepEqual(await badges(), ["Verified", "Saved"]);
-  assert.deepEqual(await figures(), ["12", "1,188", "None seen", "None seen"]);
+  assert.deepEqual(await figures(), ["12", "1,188", "0", "0", "0"]);
+  assert.equal(await account(), "Every registered host was heard.");
   await page.getByText("facts at most 10 s old").waitFor();
   await see(".hosts h2", "all");
   await see(".regions section", /^east8 in 2 stores.*s7.*till-7(?!\d)/);
@@ -73,25 +74,40 @@ test("a verified answer names its hosts, has a link, and has evidence that verif
 
 test("a common answer has an interval, and its hosts are labelled as a sample", async () => {
   assert.match(await ask("n >= 100"), /^About 1,\d\d\d hosts match$/);
-  await see("[data-part=matched]", /\d to 1,\d\d\d, 95% sure/);
+  assert.deepEqual(await figures(), ["1,100", "100", "0", "0", "0"]);
+  // Now and then the sample gives the receipts' very figure, and the interval has no width.
+  const isSpotOn = (await page.locator(".headline").textContent()).includes("1,100");
+  await see("[data-part=matched]", isSpotOn ? "by their receipts" : /\d to 1,\d\d\d, 95% sure/);
   await see(".hosts h2", "sample");
+  await see(".regions h3", /^east\d\d% of the sample$/);
+  assert.equal(await page.locator(".regions dt .quiet").count(), 0);
 });
 
 test("no match, failure and silence each read differently", async () => {
   assert.equal(await ask("n < 0"), "No host matches");
   assert.equal(await ask('pacth == "7.2"'), "The question failed on nearly every host");
-  assert.deepEqual(await figures(), ["0", "None seen", "≈ 1,200", "None seen"]);
+  assert.deepEqual(await figures(), ["0", "0", "1,200", "0", "0"]);
   await page.locator(".slips").getByRole("button", { name: "patch" }).click();
   assert.equal(await page.locator("#where").inputValue(), 'patch == "7.2"');
 
   const { usual, cases } = JSON.parse(readFileSync(new URL("readings.json", import.meta.url)));
   const read = async (answer) => {
-    const { headline, split } = await import("/console/reading.js");
-    return { headline: headline(answer), split: Object.values(split(answer)) };
+    const { account, headline, split } = await import("/console/reading.js");
+    const parts = Object.values(split(answer));
+    return { headline: headline(answer), account: account(answer), split: parts };
   };
   for (const { answer, ...expected } of cases) {
     assert.deepEqual(await page.evaluate(read, { ...usual, ...answer }), expected);
   }
+});
+
+test("an answer that the first release saved shows its figures as estimates", async () => {
+  const { usual } = JSON.parse(readFileSync(new URL("readings.json", import.meta.url)));
+  const json = { ...usual, silent_share: 0.005, complement: 398_000 };
+  await page.route(`**/v1/queries/${usual.id}`, (route) => route.fulfill({ json }));
+  await page.goto(`${lab.queriers[0].url}/#/ask?answer=${usual.id}`);
+  assert.equal(await account(), "Not in the count: about 2,000 hosts unheard.");
+  assert.deepEqual(await figures(), ["0", "≈ 398,000", "None seen", "≈ 2,000"]);
 });
 
 test("a version that is compared as text gets a warning, and a fix that is a click away", async () => {
@@ -237,7 +253,7 @@ test("when relays drop, the answer is suspect and leads with the silence", async
     /^No answer from [\d.]+% of the fleet; no match among the rest$/,
   );
   assert.deepEqual(await badges(), ["Suspect", "Saved"]);
-  assert.match((await figures())[3], /^≈ /);
+  assert.ok(Number((await figures())[3].replace(",", "")) >= 400);
   await until(async () => {
     await ask("n < 0");
     return (
@@ -247,9 +263,48 @@ test("when relays drop, the answer is suspect and leads with the silence", async
         .count()) > 0
     );
   });
+  await see(".trouble .card", /Unheard stores.*tallyproof store move/);
+  const { stdout } = await lab.tallyproof("show", page.url().slice(-32));
+  assert.match(stdout, /Not in the count: [\d,]+ hosts unheard \(\d+ whole stores/);
+  assert.match(stdout, /For all: tallyproof show \w+ --hosts unheard/);
+  const all = readFileSync(await download("Download all unheard hosts"), "utf8");
+  assert.equal(all.match(/"unheard"/g).length, Number((await figures())[3].replace(",", "")));
   await page.getByRole("link", { name: "See who is out of reach" }).click();
   await page.locator(`.map .unheard[title^="${cutOff[0].name}:"]`).click();
   await see(".detail", /Store s\d+unheard/);
+  await heal();
+});
+
+test("hosts that are switched off or unplugged are counted apart, and earlier matches named", async () => {
+  const question = "n >= 1000 && n < 1100";
+  assert.equal(await ask(question), "100 hosts match");
+  await lab.stopHosts("switch-off", HOSTS.slice(700, 1001));
+  await lab.stopHosts("unplug", [HOSTS[1001], HOSTS[1150]]);
+  const line =
+    "Not in the count: 2 hosts unheard (1 matched before), 301 hosts switched off (1 matched before).";
+  await until(async () => (await ask(question)) && (await figures())[4] === "301");
+  assert.equal(await account(), line);
+  assert.deepEqual(await figures(), ["98", "799", "0", "2", "301"]);
+  await see(".trouble .card", /Earlier matches switched off.*till-1000/);
+  await see(".trouble .card", /Earlier matches now unheard.*till-1001/);
+  await see(".trouble .card", /Unheard hosts2.*till-1001till-1150/);
+  const { stdout } = await lab.tallyproof("show", page.url().slice(-32));
+  assert.ok(stdout.replaceAll("\n", " ").includes(line), stdout);
+  assert.match(stdout, /switched off +301/);
+  await heal();
+});
+
+test("an outbreak that its store's relays hide is named, and never reads as no match", async () => {
+  const question = "n % 12 == 3 && n > 240 && n < 600";
+  const { relays } = lab.stores.find(({ name }) => name === "s3");
+  await lab.fault("corrupt", "hide-outbreak", ...relays);
+  const headline = await ask(question);
+  assert.deepEqual(await badges(), ["Suspect", "Saved"]);
+  assert.equal(headline, "30 hosts say that they match, but no witness arrived");
+  assert.match(await account(), /^Not in the count: 30 matching hosts withheld/);
+  await see(".trouble .card", /Withheld hosts30.*till-243/);
+  const { stdout } = await lab.tallyproof("show", page.url().slice(-32));
+  assert.match(stdout, /Withheld hosts \(30\)\n  till-243/);
   await heal();
 });
 
@@ -292,6 +347,7 @@ const go = (name) => page.getByRole("navigation").getByRole("link", { name }).cl
 const press = (name) => page.getByRole("button", { name, exact: true }).click();
 const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 const badges = () => page.locator(".answer .badge").allInnerTexts();
+const account = () => page.locator(".account").textContent();
 const figures = () => page.locator(".tile .figure").allTextContents();
 
 async function download(name) {
@@ -301,7 +357,7 @@ async function download(name) {
 
 async function heal() {
   await lab.fault("heal");
-  const isWhole = ({ stdout }) => JSON.parse(stdout).silent_share === 0;
+  const isWhole = ({ stdout }) => JSON.parse(stdout).complement === HOSTS.length;
   await until(() => lab.tallyproof("ask", "n < 0", "--json").then(isWhole, () => false));
 }
 

@@ -43,6 +43,8 @@ export async function startLab(hosts) {
   return {
     ...manifest,
     fault,
+    /** `how` is "switch-off" or "unplug". */
+    stopHosts: (how, entries) => fault(how, inventory(`${how}.jsonl`, entries)),
     setFacts: (entries) => fault("facts", inventory("changed.jsonl", entries)),
     tallyproof: (...words) => run(join(PROGRAMS, "tallyproof"), words, { env, cwd: dir }),
     async stop() {

@@ -17,6 +17,11 @@ use crate::client::Client;
 const NAMES_SHOWN: usize = 10;
 const BAR_CELLS: u64 = 60;
 
+pub const UNHEARD_STORES: &str = "Any of their hosts may match. If a store's link is up, give it \
+    other relays with `tallyproof store move STORE`.";
+const UNPROVEN_RELAYS: &str = "Unproven: a dead relay or a store's outage looks the same. \
+    `tallyproof stores` shows which unheard stores use them.";
+
 /// Prints all of an answer. A client adds where its hosts are, and what may be misspelt.
 pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Result<()> {
     let limit = if in_full { usize::MAX } else { NAMES_SHOWN };
@@ -26,8 +31,8 @@ pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Re
     print(client.into_iter().flat_map(|client| slips(client, answer)))?;
     print(bar(answer))?;
     print(hosts(answer, client, limit))?;
-    print(names("Hosts that matched before and are now silent", &answer.silent_hosts, limit))?;
-    print(names("Stores out of reach", &answer.unheard_stores, limit))?;
+    print(missing(answer, limit))?;
+    print(unheard(answer, client.is_some() && answer.saved, limit))?;
     print(relays(answer, limit))
 }
 
@@ -53,7 +58,8 @@ pub fn tone(answer: &Answer) -> Style {
 pub fn count(answer: &Answer) -> String {
     match answer.count {
         Some(count) if answer.exact => number(count),
-        Some(count) => format!("~{}", number(count)),
+        Some(count) if reading::is_sample(answer) => format!("~{}", number(count)),
+        Some(count) => format!("{}+", number(count)),
         None => "?".into(),
     }
 }
@@ -91,11 +97,15 @@ pub fn slips(client: &Client, answer: &Answer) -> Vec<String> {
 fn summary(answer: &Answer) -> Vec<String> {
     let status = paint(tone(answer).bold(), reading::status(answer).to_uppercase());
     let mut lines = vec![format!("{status}  {}", paint(BOLD, reading::headline(answer)))];
+    lines.extend(wrap("", reading::account(answer).split(' ')));
     let mut text = String::new();
-    // The interval assumes that silent hosts are like the rest, which suspicion puts in doubt.
+    // The interval assumes that scattered silent hosts are like the rest, which suspicion puts in doubt.
     let interval = answer.interval.filter(|_| answer.status != Status::Suspect);
     if let Some([low, high]) = interval.filter(|[low, high]| low < high) {
         text += &format!("95% interval: {} to {}. ", number(low), number(high));
+    }
+    if let Some(receipts) = answer.matching_receipts.filter(|_| reading::is_sample(answer)) {
+        text += &format!("The count is from a sample; receipts say {}. ", number(receipts));
     }
     if let Some(reason) = &answer.reason {
         text += &format!("Why: {}. ", harmless(reason));
@@ -114,28 +124,26 @@ fn facts_age(age_s: u32) -> String {
 
 /// Each part has its own character, so that the bar reads without colour too.
 fn bar(answer: &Answer) -> Vec<String> {
-    let Split { matched, not_matched, failed, unheard } = reading::split(answer);
+    let Split { matched, not_matched, failed, unheard, switched_off } = reading::split(answer);
+    let has_receipts = reading::has_receipts(answer);
     let parts = [
-        ("█", BLUE, "matched", matched, answer.exact),
-        (
-            "░",
-            PLAIN,
-            "did not match",
-            not_matched,
-            matched + not_matched == answer.registered && answer.exact,
-        ),
-        ("x", RED, "failed", failed, false),
-        ("?", YELLOW, "no answer", unheard, false),
+        ("█", BLUE, "matched", matched),
+        ("░", PLAIN, "did not match", not_matched),
+        ("x", RED, "failed", failed),
+        ("?", YELLOW, "unheard", unheard),
+        ("-", DIM, "switched off", switched_off),
     ];
+    // The first release knew nothing of switching off.
+    let parts = &parts[..if has_receipts { 5 } else { 4 }];
     let registered = answer.registered.max(1);
     let (mut bar, mut legend) = (String::from("  "), Vec::new());
-    for (mark, style, label, hosts, exact) in parts {
+    for &(mark, style, label, hosts) in parts {
         let cells = ((hosts * BAR_CELLS + registered / 2) / registered).max(hosts.min(1));
         bar += &paint(style, mark.repeat(cells.min(BAR_CELLS) as usize));
         let figure = match hosts {
-            _ if exact => number(hosts),
-            0 => "none seen".into(),
+            _ if has_receipts => number(hosts),
             _ if label == "matched" => count(answer),
+            0 => "none seen".into(),
             _ => format!("~{}", roughly(hosts)),
         };
         let share = paint(DIM, format!("{:>7}", percent(hosts as f64 / registered as f64)));
@@ -157,7 +165,11 @@ fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> 
         host: String,
     }
 
-    let title = if answer.exact { "Hosts that match" } else { "A random sample of the matches" };
+    let title = match answer.exact {
+        true => "Hosts that match",
+        false if reading::is_sample(answer) => "A random sample of the matches",
+        false => "Hosts that are proven to match",
+    };
     // Names are sorted, so the first few would all be from one store.
     let (total, few) = (answer.hosts.len(), answer.hosts.len().min(limit));
     let shown: Vec<_> = (0..few).map(|n| &answer.hosts[n * total / few]).collect();
@@ -175,6 +187,59 @@ fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> 
     section(title, table(&rows), total, limit)
 }
 
+/// Each list of what the count leaves out, with what to do about it.
+fn missing(answer: &Answer, limit: usize) -> Vec<String> {
+    let lists = [
+        (
+            "Withheld hosts",
+            &answer.withheld_hosts,
+            "Their receipts say that they match, and their witnesses never arrived. Treat them as \
+             matches. If it happens again, run `tallyproof store move STORE`.",
+        ),
+        (
+            "Earlier matches that are now unheard",
+            &answer.silent_hosts,
+            "Relays may be hiding them. Look at these hosts directly.",
+        ),
+        (
+            "Earlier matches that have switched off",
+            &answer.switched_off_hosts,
+            "Malware can stop an agent too. Check that they are really off.",
+        ),
+        ("Unheard stores", &answer.unheard_stores, UNHEARD_STORES),
+    ];
+    let list =
+        |(title, all, step): (&str, &Vec<String>, &str)| with_step(names(title, all, limit), step);
+    lists.into_iter().flat_map(list).collect()
+}
+
+fn unheard(answer: &Answer, can_fetch: bool, limit: usize) -> Vec<String> {
+    let shown: Vec<_> = answer.unheard_hosts.iter().take(limit).map(|it| harmless(it)).collect();
+    if shown.is_empty() {
+        return Vec::new();
+    }
+    let total = answer.unheard_count;
+    let mut lines = vec![String::new(), paint(BOLD, format!("Unheard hosts ({})", number(total)))];
+    lines.extend(wrap("  ", shown.iter().map(String::as_str)));
+    let more = total.saturating_sub(shown.len() as u64);
+    if more > 0 {
+        let more = format!("  and {} more. The likeliest matches come first.", number(more));
+        lines.push(paint(DIM, more));
+    }
+    if more > 0 && can_fetch {
+        lines.push(paint(DIM, format!("  For all: tallyproof show {} --hosts unheard", answer.id)));
+    }
+    lines
+}
+
+/// Adds what to do next to a section, unless that is empty.
+fn with_step(mut section: Vec<String>, step: &str) -> Vec<String> {
+    if !section.is_empty() {
+        section.extend(wrap("  ", step.split(' ')).into_iter().map(|line| paint(DIM, line)));
+    }
+    section
+}
+
 fn names(title: &str, names: &[String], limit: usize) -> Vec<String> {
     let shown: Vec<_> = names.iter().take(limit).map(|name| harmless(name)).collect();
     section(title, wrap("  ", shown.iter().map(String::as_str)), names.len(), limit)
@@ -187,7 +252,11 @@ fn relays(answer: &Answer, limit: usize) -> Vec<String> {
         let name = paint(if named.proven { RED } else { YELLOW }, harmless(&named.relay));
         format!("  {name} {}", reading::charge(named))
     });
-    section("Named relays", lines.collect(), relays.len(), limit)
+    let step = match relays.iter().all(|named| named.proven) {
+        true => "They are quarantined. `tallyproof relays --proof RELAY` prints the proof.",
+        false => UNPROVEN_RELAYS,
+    };
+    with_step(section("Named relays", lines.collect(), relays.len(), limit), step)
 }
 
 fn section(title: &str, mut lines: Vec<String>, total: usize, limit: usize) -> Vec<String> {

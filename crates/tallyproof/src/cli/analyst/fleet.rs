@@ -1,4 +1,4 @@
-//! Who is out of reach or under suspicion: `relays` and `stores`.
+//! Who is unheard or under suspicion: `relays` and `stores`.
 
 use anstyle::Style;
 use anyhow::{Result, bail};
@@ -8,16 +8,17 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tallyproof_sketch::Offence;
 
-use super::reading;
 use super::terminal::{
-    BOLD, GREEN, PLAIN, RED, YELLOW, heading, number, paint, print, print_json, table,
+    BOLD, DIM, GREEN, PLAIN, RED, YELLOW, heading, number, paint, print, print_json, table, wrap,
 };
+use super::{display, reading};
 use crate::cli::{Connection, escaped};
 use crate::client::Client;
 
 /// List relays that are accused or quarantined
 ///
-/// A relay is quarantined on proof that it lied. One that is only accused may just be down.
+/// A relay is quarantined on proof that it lied. One that is only accused may just be down, or
+/// serve a store that is.
 #[derive(Args)]
 #[command(after_help = "Examples:
   tallyproof relays
@@ -31,7 +32,9 @@ pub struct Relays {
     proof: Option<String>,
 }
 
-/// List stores that are out of reach
+/// List stores in which hosts should be running, and none is heard
+///
+/// If such a store's link is up, `tallyproof store move` gives it other relays.
 #[derive(Args)]
 #[command(after_help = "Examples:\n  tallyproof stores\n  tallyproof stores s0017 s0018")]
 pub struct Stores {
@@ -94,7 +97,8 @@ impl Relays {
             [name, state, (PLAIN, relay.address), (PLAIN, parents), (PLAIN, offence)]
         };
         let titles = ["RELAY", "STATE", "ADDRESS", "REPORTS TO", "OFFENCE"];
-        self.listing.run(&client, "relays", summary, titles, row)
+        self.listing.run(&client, "relays", summary, titles, row)?;
+        Ok(())
     }
 }
 
@@ -104,7 +108,7 @@ impl Stores {
             let unheard = || all.iter().filter(|store| store.state != "ok");
             let (stores, hosts) = (unheard().count(), unheard().map(|store| store.agents).sum());
             let all = number(all.len() as u64);
-            format!("{all} stores: {stores} out of reach, with {} hosts", number(hosts))
+            format!("{all} stores: {stores} unheard, with {} hosts", number(hosts))
         };
         let row = |store: Store| {
             let region = store.region.unwrap_or_default();
@@ -118,11 +122,17 @@ impl Stores {
             ]
         };
         let titles = ["STORE", "STATE", "REGION", "HOSTS", "RELAYS"];
-        self.listing.run(&self.listing.connection.client()?, "stores", summary, titles, row)
+        let client = self.listing.connection.client()?;
+        if self.listing.run(&client, "stores", summary, titles, row)? {
+            let step = format!("Unheard stores are in no count. {}", display::UNHEARD_STORES);
+            print(wrap("", step.split(' ')).into_iter().map(|line| paint(DIM, line)))?;
+        }
+        Ok(())
     }
 }
 
 impl Listing {
+    /// Returns whether it printed a table with anything in it that is not well.
     fn run<T: DeserializeOwned, const N: usize>(
         &self,
         client: &Client,
@@ -130,7 +140,7 @@ impl Listing {
         summary: impl Fn(&[T]) -> String,
         titles: [&str; N],
         row: impl Fn(T) -> [(Style, String); N],
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let mut reply: Value = client.get(&format!("/v1/{kind}"))?.success()?.json()?;
         let all: Vec<Value> = serde_json::from_value(reply[kind].take())?;
         let is_listed = |name: &&String| all.iter().any(|item| item["name"] == **name);
@@ -139,7 +149,8 @@ impl Listing {
         }
         let chosen: Vec<_> = all.iter().filter(|item| self.wants(item)).collect();
         if self.json {
-            return Ok(print_json(json!({ kind: chosen }).to_string().as_bytes())?);
+            print_json(json!({ kind: chosen }).to_string().as_bytes())?;
+            return Ok(false);
         }
         let all: Vec<_> = all.iter().map(T::deserialize).collect::<Result<_, _>>()?;
         print([paint(BOLD, summary(&all))])?;
@@ -147,7 +158,8 @@ impl Listing {
         for item in &chosen {
             rows.push(row(T::deserialize(*item)?));
         }
-        Ok(print(table(&rows).into_iter().filter(|_| !chosen.is_empty()))?)
+        print(table(&rows).into_iter().filter(|_| !chosen.is_empty()))?;
+        Ok(chosen.iter().any(|item| item["state"] != "ok"))
     }
 
     fn wants(&self, item: &Value) -> bool {

@@ -1,27 +1,46 @@
 //! What an answer means, in plain words. The console's `reading.js` says the same.
 
-use tallyproof_sketch::{Answer, NamedRelay, Offence, Status};
+use tallyproof_sketch::{Answer, MAX_LISTED_HOSTS, NamedRelay, Offence, Status};
 
-use super::terminal::{number, percent};
+use super::terminal::{number, percent, plural, roughly};
 
 /// From this share of failures up, the question is more likely at fault than the hosts.
 const NEARLY_ALL: f64 = 0.9;
 
-/// The registered hosts, by what they said. The last three are scaled up from the roll call.
+/// A smaller share of the fleet reads better as a number of hosts.
+const NOTABLE_SHARE: f64 = 0.01;
+
+/// The registered hosts, by what their receipts said.
 #[derive(Debug, PartialEq)]
 pub struct Split {
     pub matched: u64,
     pub not_matched: u64,
     pub failed: u64,
     pub unheard: u64,
+    pub switched_off: u64,
 }
 
 pub fn split(answer: &Answer) -> Split {
-    let (matched, complement) = (answer.count.unwrap_or(0), answer.complement.unwrap_or(0));
+    let matched = answer.matching_receipts.or(answer.count).unwrap_or(0);
+    let (complement, switched_off) = (answer.complement.unwrap_or(0), answer.switched_off);
     let heard = matched + complement;
     let failed = complement.min((answer.error_share * heard as f64).round() as u64);
-    let unheard = answer.registered.saturating_sub(heard);
-    Split { matched, not_matched: complement - failed, failed, unheard }
+    let unheard = answer.registered.saturating_sub(heard + switched_off);
+    Split { matched, not_matched: complement - failed, failed, unheard, switched_off }
+}
+
+/// Answers of the first release have no receipts, so their split is estimated from a sample.
+pub fn has_receipts(answer: &Answer) -> bool {
+    answer.matching_receipts.is_some() || answer.unheard_count + answer.switched_off > 0
+}
+
+/// Whether only a sample of the matches was asked to testify.
+pub fn is_sample(answer: &Answer) -> bool {
+    !answer.exact && answer.count.is_some_and(|count| count > answer.hosts.len() as u64)
+}
+
+pub fn switched_off_share(answer: &Answer) -> f64 {
+    answer.switched_off as f64 / answer.registered.max(1) as f64
 }
 
 pub fn fails_nearly_everywhere(answer: &Answer) -> bool {
@@ -40,43 +59,122 @@ pub fn status(answer: &Answer) -> &'static str {
 /// Says "no host matches" only when the fleet said so. Any other zero leads with what is unknown.
 pub fn headline(answer: &Answer) -> String {
     let Some(count) = answer.count else { return "No answer from the fleet".into() };
-    let unsure = answer.silent_share > 0.0 || answer.error_share > 0.0;
-    let matches = match (count, answer.exact) {
-        (0, _) => "no match among the rest".into(),
-        (1, true) => "1 host matches".into(),
-        (_, true) => format!("{} hosts match", number(count)),
-        (_, false) => format!("about {} hosts match", number(count)),
+    let matches = match count {
+        0 => "no match among the rest".into(),
+        _ if is_sample(answer) => format!("about {} hosts match", number(count)),
+        _ => {
+            let bound = if answer.exact { "" } else { "at least " };
+            let verb = if count == 1 { "matches" } else { "match" };
+            format!("{bound}{} {verb}", plural(count, "host"))
+        }
     };
     match answer.status {
-        Status::Suspect if answer.silent_share > 0.0 => {
-            format!("No answer from {} of the fleet; {matches}", percent(answer.silent_share))
-        }
-        Status::Suspect if count == 0 => "No answer from hosts that matched before".into(),
-        Status::Suspect => format!("No answer from hosts that matched before; {matches}"),
+        Status::Suspect if is_much_withheld(answer) => withholding(answer),
+        Status::Suspect => format!("{}; {matches}", absence(answer)),
         _ if fails_nearly_everywhere(answer) => "The question failed on nearly every host".into(),
-        Status::Incomplete if count == 0 => "Time ran out before any match was found".into(),
+        Status::Incomplete if count == 0 => "Time ran out before any match was proven".into(),
         Status::Incomplete => format!("Time ran out; so far, {matches}"),
-        _ if count == 0 && (unsure || !answer.unheard_stores.is_empty()) => {
-            "No match among the hosts that could answer".into()
+        _ if count > 0 => matches[..1].to_uppercase() + &matches[1..],
+        _ if gaps(answer).is_empty() => "No host matches".into(),
+        _ => "No match among the hosts that could answer".into(),
+    }
+}
+
+/// The line beside the count, which says what the count leaves out.
+pub fn account(answer: &Answer) -> String {
+    match gaps(answer).join(", ") {
+        gaps if !gaps.is_empty() => format!("Not in the count: {gaps}."),
+        _ if has_receipts(answer) => "Every registered host was heard.".into(),
+        _ => "No host was seen to be missing, but only a sample was checked.".into(),
+    }
+}
+
+fn gaps(answer: &Answer) -> Vec<String> {
+    let Split { failed, unheard, switched_off, .. } = split(answer);
+    let hosts = |hosts| match has_receipts(answer) {
+        true => plural(hosts, "host"),
+        false => format!("about {} hosts", roughly(hosts)),
+    };
+    let earlier = |names: &[String]| match names.len() {
+        0 => None,
+        MAX_LISTED_HOSTS.. => Some(format!("{MAX_LISTED_HOSTS} or more matched before")),
+        some => Some(format!("{some} matched before")),
+    };
+    let stores = answer.unheard_stores.len() as u64;
+    let stores = (stores > 0).then(|| plural(stores, "whole store"));
+    let part = |count, what, details: &[Option<String>]| {
+        let details = details.iter().flatten().cloned().collect::<Vec<_>>().join(", ");
+        match (count, details.is_empty()) {
+            (0, true) => None,
+            (0, false) => Some(format!("some hosts {what} ({details})")),
+            (_, true) => Some(format!("{} {what}", hosts(count))),
+            (_, false) => Some(format!("{} {what} ({details})", hosts(count))),
         }
-        _ if count == 0 => "No host matches".into(),
-        _ => matches.replacen("about", "About", 1),
+    };
+    // The first release's split does not always add up, so its remainder alone is not silence.
+    let unheard = if answer.silent_share > 0.0 || answer.count.is_none() { unheard } else { 0 };
+    let withheld = answer.withheld_hosts.len() as u64;
+    let withheld = (withheld > 0).then(|| match is_sample(answer) {
+        true => format!("{} of the matches withheld", percent(withheld_share(answer))),
+        false => format!("{} withheld", plural(withheld, "matching host")),
+    });
+    let parts = [
+        withheld,
+        part(unheard, "unheard", &[stores, earlier(&answer.silent_hosts)]),
+        part(switched_off, "switched off", &[earlier(&answer.switched_off_hosts)]),
+        part(failed, "on which the question failed", &[]),
+    ];
+    parts.into_iter().flatten().collect()
+}
+
+fn withheld_share(answer: &Answer) -> f64 {
+    let withheld = answer.withheld_hosts.len();
+    withheld as f64 / (withheld + answer.hosts.len()).max(1) as f64
+}
+
+/// Whether withholding says more about a suspect answer than silence does.
+fn is_much_withheld(answer: &Answer) -> bool {
+    withheld_share(answer) > answer.silent_share.min(0.1)
+}
+
+fn withholding(answer: &Answer) -> String {
+    let matched = split(answer).matched;
+    let say = if matched == 1 { "says that it matches" } else { "say that they match" };
+    let share = match answer.hosts.len() {
+        0 => "no witness arrived".into(),
+        _ => format!("{} of the witnesses never arrived", percent(withheld_share(answer))),
+    };
+    format!("{} {say}, but {share}", plural(matched, "host"))
+}
+
+fn absence(answer: &Answer) -> String {
+    let Answer { registered, switched_off, unheard_count: unheard, silent_share, .. } = *answer;
+    let absent = (switched_off + unheard) as f64 / registered.max(1) as f64;
+    if switched_off > unheard && (absent > 0.5 || unheard == 0) {
+        format!("{} of the fleet is switched off or unheard", percent(absent))
+    } else if silent_share >= NOTABLE_SHARE {
+        format!("No answer from {} of the fleet", percent(silent_share))
+    } else if unheard == 0 || !answer.silent_hosts.is_empty() {
+        "No answer from hosts that matched before".into()
+    } else {
+        format!("No answer from {}", plural(unheard, "host"))
     }
 }
 
 pub fn advice(answer: &Answer) -> &'static str {
     match answer.status {
-        Status::Suspect => {
-            "Treat the silent hosts as unknown, not as clean. `tallyproof stores` and \
-             `tallyproof relays` show who is out of reach."
+        Status::Suspect if is_much_withheld(answer) => {
+            "Relays may be hiding an outbreak. Treat the withheld hosts as matches."
         }
-        _ if fails_nearly_everywhere(answer) => {
-            "A host that fails is not a host that said no. Check the facts' names and types."
+        Status::Suspect if answer.switched_off > answer.unheard_count => {
+            "Treat the missing hosts as unknown, not as clean. Ask again when more are on."
         }
+        Status::Suspect => "Treat the missing hosts as unknown, not as clean.",
+        _ if fails_nearly_everywhere(answer) => "A host that fails is not a host that said no.",
         Status::Verified if answer.silent_share > 0.0 => {
-            "Every witness is valid, and no more hosts are silent than may be offline at any time."
+            "Every witness is valid, and no more hosts are unheard than is tolerated."
         }
-        Status::Verified => "Every witness is valid, and the fleet is accounted for.",
+        Status::Verified => "Every witness is valid.",
         Status::Incomplete | Status::Refused => "Do not rely on this count.",
     }
 }
@@ -107,9 +205,11 @@ mod tests {
             let mut fields = cases["usual"].as_object().unwrap().clone();
             fields.extend(case["answer"].as_object().unwrap().clone());
             let answer: Answer = serde_json::from_value(fields.into()).unwrap();
-            let Split { matched, not_matched, failed, unheard } = split(&answer);
+            let Split { matched, not_matched, failed, unheard, switched_off } = split(&answer);
+            let split = [matched, not_matched, failed, unheard, switched_off];
             assert_eq!(headline(&answer), case["headline"]);
-            assert_eq!(Value::from([matched, not_matched, failed, unheard]), case["split"]);
+            assert_eq!(account(&answer), case["account"]);
+            assert_eq!(Value::from(split), case["split"]);
         }
     }
 }

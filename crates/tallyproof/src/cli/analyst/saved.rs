@@ -104,7 +104,8 @@ impl History {
             eprintln!("No saved answer fits.");
             return Ok(());
         }
-        let titles = ["ID", "ASKED", "BY", "STATUS", "MATCHED", "NO ANSWER", "FAILED", "QUESTION"];
+        let titles =
+            ["ID", "ASKED", "BY", "STATUS", "MATCHED", "UNHEARD", "OFF", "FAILED", "QUESTION"];
         let mut rows = vec![heading(titles)];
         for answer in found {
             let answer: Answer = serde_json::from_str(answer.get())?;
@@ -114,7 +115,8 @@ impl History {
                 (PLAIN, answer.asked_by.clone().unwrap_or_default()),
                 (display::tone(&answer), reading::status(&answer).into()),
                 (BOLD, format!("{:>7}", display::count(&answer))),
-                (PLAIN, format!("{:>9}", percent(answer.silent_share))),
+                (PLAIN, format!("{:>7}", percent(answer.silent_share))),
+                (PLAIN, format!("{:>6}", percent(reading::switched_off_share(&answer)))),
                 (PLAIN, format!("{:>6}", percent(answer.error_share))),
                 (PLAIN, answer.expression),
             ]);

@@ -103,6 +103,10 @@ pub fn number(value: u64) -> String {
     }
 }
 
+pub fn plural(count: u64, noun: &str) -> String {
+    format!("{} {noun}{}", number(count), if count == 1 { "" } else { "s" })
+}
+
 /// For figures scaled up from a few hundred hosts, whose last digits mean nothing.
 pub fn roughly(value: u64) -> String {
     let unit = 10_u64.pow(value.max(1).ilog10().saturating_sub(2));

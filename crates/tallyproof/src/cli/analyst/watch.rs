@@ -16,6 +16,7 @@ use crate::cli::{Connection, seconds};
 ///
 /// Prints a line for each answer, and says "up" or "down" when its interval has moved clear of
 /// where it was. A suspect or incomplete count may be low, so it can show a rise but never a fall.
+/// What the count leaves out is spelt out whenever it changes in kind.
 /// Carries on through outages. With --times, exits as `ask` would for the last answer.
 #[derive(Args)]
 #[command(after_help = r#"Examples:
@@ -43,7 +44,7 @@ impl Watch {
         let expression = self.wording.expression(&client)?;
         let period = Duration::from_secs(self.every.max(1).into());
         let (mut due, mut trend, mut code) = (Instant::now(), Trend::default(), REFUSED);
-        let mut first = true;
+        let (mut first, mut earlier_lists) = (true, [false; 4]);
         for _ in 0..self.times.unwrap_or(u64::MAX) {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             due = Instant::now() + period;
@@ -62,24 +63,35 @@ impl Watch {
                 print((!self.json).then(|| paint(DIM, HEADING)))?;
             }
             print((!self.json).then(|| line(&answer, trend.follow(&answer))))?;
+            if std::mem::replace(&mut earlier_lists, lists(&answer)) != earlier_lists {
+                let account = format!("{:10}{}", "", reading::account(&answer));
+                print((!self.json).then(|| paint(DIM, account)))?;
+            }
             code = ask::exit_code(&answer);
         }
         Ok(ExitCode::from(code))
     }
 }
 
-const HEADING: &str = "TIME      STATUS       MATCHED        95% INTERVAL  NO ANSWER  FAILED";
+const HEADING: &str = "TIME      STATUS       MATCHED        95% INTERVAL  UNHEARD     OFF  FAILED";
+
+/// Which of the lists that the columns cannot show have anything in them.
+fn lists(answer: &Answer) -> [bool; 4] {
+    let Answer { withheld_hosts, silent_hosts, switched_off_hosts, unheard_stores, .. } = answer;
+    [withheld_hosts, silent_hosts, switched_off_hosts, unheard_stores].map(|it| !it.is_empty())
+}
 
 fn line(answer: &Answer, change: &str) -> String {
     let interval =
         answer.interval.map(|[low, high]| format!("{} to {}", number(low), number(high)));
     let line = format!(
-        "{}  {}{}{:>20}{:>11}{:>8}  {change}",
+        "{}  {}{}{:>20}{:>9}{:>8}{:>8}  {change}",
         local_time(&answer.asked_at, "%T"),
         paint(display::tone(answer), format!("{:10}", reading::status(answer))),
         paint(BOLD, format!("{:>10}", display::count(answer))),
         interval.unwrap_or_default(),
         percent(answer.silent_share),
+        percent(reading::switched_off_share(answer)),
         percent(answer.error_share),
     );
     let unsaved = if answer.saved { String::new() } else { paint(RED, "  not saved") };
@@ -102,7 +114,8 @@ impl Level {
         let (count, [low, high]) = (answer.count?, answer.interval?);
         let is_verified = answer.status == Status::Verified;
         // Silence stretches the upper end, which would mask a rise among the hosts that are heard.
-        let high = if is_verified { high } else { count + count.saturating_sub(low) };
+        let heard = answer.matching_receipts.unwrap_or(count + count.saturating_sub(low));
+        let high = if is_verified { high } else { heard.max(count) };
         Some(Self { low, high, is_verified })
     }
 }
@@ -150,6 +163,21 @@ mod tests {
         assert_eq!(changes([("verified", 3, [3, 3]), few, many, many]), ["", "", "up", ""]);
         assert_eq!(changes([few, many]), ["", "up, or newly heard"]);
         assert_eq!(changes([many, ("suspect", 610, [545, 9000])]), ["", ""]);
+    }
+
+    #[test]
+    fn the_noise_of_sampling_is_no_rise_between_suspect_answers() {
+        let mut trend = Trend::default();
+        let changes = [38_000, 41_000].map(|count| {
+            trend.follow(&Answer {
+                status: Status::Suspect,
+                count: Some(count),
+                matching_receipts: Some(40_000),
+                interval: Some([count.min(40_000), 50_000]),
+                ..Answer::default()
+            })
+        });
+        assert_eq!(changes, ["", ""]);
     }
 
     #[test]

@@ -37,7 +37,7 @@ pub struct Relay {
 #[serde(rename_all = "snake_case")]
 pub enum RelayState {
     Ok,
-    /// This querier has lately named it.
+    /// Named without proof: replies do not come through it, or it serves an unheard store.
     Accused,
     /// Shut out on proof, which `/v1/quarantine/{relay}` has.
     Quarantined,
@@ -64,7 +64,7 @@ pub struct Store {
 #[serde(rename_all = "snake_case")]
 pub enum StoreState {
     Ok,
-    /// Lately out of this querier's reach.
+    /// Hosts should be running in it, and the latest sweeps heard none.
     Unheard,
 }
 
