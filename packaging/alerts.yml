@@ -28,7 +28,43 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} stores are out of reach, and their hosts are in no count."
+          summary: "{{ $value }} stores are unheard, and their hosts are in no count. If a store's link is up, run `tallyproof store move`."
+
+      - alert: TallyproofRelaysAccused
+        expr: min(tallyproof_named_relays - tallyproof_quarantined_relays) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: Relays are down, drop replies, or serve an unheard store. `tallyproof relays` lists them.
+
+      # Keep this a little under `tallyproof settings --tolerated-absent`, which is 0.6 by default.
+      - alert: TallyproofMostHostsSwitchedOff
+        expr: min(tallyproof_switched_off_hosts / tallyproof_registered_hosts) > 0.55
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: So many hosts are switched off that answers are suspect, or soon will be.
+
+      - alert: TallyproofNobodySweeps
+        expr: sum(changes(tallyproof_sweeps_started[5m])) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: No querier is sweeping the fleet, so a store could go unheard without an alert.
+
+      - alert: TallyproofSeveralQueriersSweep
+        expr: count(changes(tallyproof_sweeps_started[5m]) > 0) > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Queriers cannot forward questions to the leader, so the fleet is doing extra work.
+
+      - alert: TallyproofFleetCongested
+        expr: tallyproof_queueing_seconds > 0.3 and changes(tallyproof_sweeps_started[2m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Receipts come late, so sweeps have slowed down. Look at the top relays' CPU and links.
 
       - alert: TallyproofAnswersNotVerified
         expr: |
