@@ -119,6 +119,8 @@ export function trend(answers) {
 
 function matchesInWords(answer) {
   const { count, exact } = answer;
+  if (count === 0 && failsNearlyEverywhere(answer))
+    return "the question failed on nearly all the rest";
   if (count === 0) return "no match among the rest";
   if (isSample(answer)) return `about ${number(count)} hosts match`;
   return `${exact ? "" : "at least "}${plural(count, "host")} ${count === 1 ? "matches" : "match"}`;

@@ -60,6 +60,7 @@ pub fn status(answer: &Answer) -> &'static str {
 pub fn headline(answer: &Answer) -> String {
     let Some(count) = answer.count else { return "No answer from the fleet".into() };
     let matches = match count {
+        0 if fails_nearly_everywhere(answer) => "the question failed on nearly all the rest".into(),
         0 => "no match among the rest".into(),
         _ if is_sample(answer) => format!("about {} hosts match", number(count)),
         _ => {
