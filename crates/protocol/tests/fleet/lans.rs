@@ -124,7 +124,7 @@ fn replayed_polls_get_few_replies_and_none_outside_the_subnet() {
     let mut world = fleet(7);
     let first = world.agent_port(0);
     let polls = world.tap(move |sent| {
-        (sent.to() == BROADCAST && (sent.from - first) % STORES == 0)
+        (sent.to() == BROADCAST && (sent.from - first).is_multiple_of(STORES))
             .then(|| sent.datagram.bytes.to_vec())
     });
     (0..8).for_each(|_| assert_everyone_is_heard(&mut world));
