@@ -67,7 +67,8 @@ pub struct Batch {
     arrivals: Vec<(Time, usize)>,
     /// How many witnesses the second trip requested, and how many of them it ended without.
     first_requests: Option<(usize, usize)>,
-    /// Until when trips may be repeats, and how many have been.
+    /// For how long and until when trips may be repeats, and how many have been.
+    patience: Duration,
     repeat_until: Time,
     repeats: u8,
     wake_at: Time,
@@ -135,6 +136,7 @@ impl Batch {
             heard: 0,
             arrivals: Vec::new(),
             first_requests: None,
+            patience: fleet.trip_loss.patience(),
             repeat_until: now,
             repeats: 0,
             wake_at: now,
@@ -281,7 +283,8 @@ impl Batch {
             self.orders.send(now, &self.receipts.topology, out);
             let left = self.outstanding();
             trip.note_progress(now, left, self.expected);
-            if !is_timed && left.witnesses * 2 < trip.at_start.witnesses {
+            // The first quarter are timed, since on bad links the rest have needed a retry.
+            if !is_timed && left.witnesses * 4 < trip.at_start.witnesses * 3 {
                 rtt.update(now - trip.started_at);
                 is_timed = true;
             }
@@ -309,8 +312,8 @@ impl Batch {
             if trip.number == 1 {
                 self.is_complete = true;
                 self.first_requests = Some((trip.at_start.witnesses, left.witnesses));
-                let time_left = (deadline - now).saturating_sub(2 * rtt.timeout());
-                self.repeat_until = now + fleet.trip_loss.patience().min(time_left);
+                let time_left = (deadline - now).saturating_sub(rtt.timeout());
+                self.repeat_until = now + self.patience.min(time_left);
             }
             let next = self.next_trip(&trip, left);
             if self.wants_repeat(now) {

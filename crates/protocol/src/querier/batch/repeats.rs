@@ -62,6 +62,11 @@ impl Batch {
                 || (0..self.parts.len()).any(is_too_silent))
     }
 
+    /// Whether repeats would go on for longer than the first trip could wait.
+    pub(super) fn can_leave_to_repeats(&self) -> bool {
+        self.patience > TUNING.max_trip_wait && self.missing <= TUNING.max_repeated
+    }
+
     /// Hosts that were silent in the last sweep too are from now on asked like any others.
     pub(super) fn expect_everyone(&mut self) {
         for (at, part) in self.parts.iter_mut().enumerate() {

@@ -79,7 +79,7 @@ impl Batch {
             let are_few = self.missing as f64 <= STRAGGLERS * self.expected as f64;
             if are_few && self.heard > 0 && self.can_speculate() && !self.is_too_silent() {
                 sent_at
-            } else if self.missing * 2 > self.expected {
+            } else if self.missing * 2 > self.expected && !self.can_leave_to_repeats() {
                 // A stall, or an outage. Asking everybody over every route would make a stall worse.
                 limit
             } else {
@@ -91,7 +91,7 @@ impl Batch {
             timeout.max(self.started_at + TUNING.max_trip_wait)
         } else if left.witnesses > 0 || self.has_part_without_route() {
             timeout
-        } else if self.missing == 0 && !self.is_too_silent() {
+        } else if self.receipts.counts().unheard == 0 {
             sent_at
         } else if self.is_too_silent() {
             timeout
