@@ -7,7 +7,7 @@ use tallyproof_protocol::{
     Event, MAX_DATAGRAM_BYTES, Node, Outbox, SweepCache, Time, Topology,
     wire::{Content, Frame, Kind, Route, SweepId, Up},
 };
-use tallyproof_registry::{Charts, QuerierId, meter::signatures_checked};
+use tallyproof_registry::{Charts, QuerierId, RelayId, meter::signatures_checked};
 
 use super::{
     blueprint::{self, Blueprint, NodeId},
@@ -80,7 +80,7 @@ pub struct Cost {
     pub busy: Duration,
 }
 
-/// A relay's report of witnesses, as it reaches a node on its way up.
+/// A relay's report of witnesses, as one of its route's relays passes it up.
 pub struct SeenReport {
     pub at: Time,
     pub sweep: SweepId,
@@ -187,7 +187,7 @@ impl Shard {
                 if let Some(cost) = self.costs.get_mut(at) {
                     cost.bytes_in += bytes.len() as u64;
                 }
-                self.note_reports(time(now_ms), at, bytes);
+                self.note_reports(time(now_ms), from, at, bytes);
             }
             State::Paused(waiting) if waiting.len() < MAX_WAITING => {
                 waiting.push((from, bytes.to_vec()));
@@ -208,12 +208,15 @@ impl Shard {
         result
     }
 
-    fn note_reports(&mut self, at: Time, slot: usize, bytes: &[u8]) -> Option<()> {
+    fn note_reports(&mut self, at: Time, from: u32, slot: usize, bytes: &[u8]) -> Option<()> {
         let seen = self.reports.as_mut()?;
         let Up { sweep, replies } =
             Frame::parse(bytes).filter(|it| it.kind == Kind::FromChild)?.peek()?;
         let has_reached_querier = matches!(self.slots[slot].body, Body::Querier(_));
-        let reports = replies.iter().filter(|it| matches!(it.content, Content::Witnesses { .. }));
+        let sender = RelayId(from.checked_sub(self.topology.registry.queriers.len() as u32)?);
+        let reports = replies.iter().filter(|it| {
+            matches!(it.content, Content::Witnesses { .. }) && it.route.contains(&sender)
+        });
         seen.extend(reports.map(|it| SeenReport {
             at,
             sweep,
