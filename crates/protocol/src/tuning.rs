@@ -29,11 +29,10 @@ pub struct Tuning {
     pub decoys: usize,
     /// The most extra witnesses that a sweep may request from hosts whose receipt is missing.
     pub speculative_witnesses: usize,
-    pub max_trips: u8,
     /// The longest that a trip waits after its last order has left.
     pub max_trip_wait: Duration,
-    /// Missing witnesses are given up after this many trips in a row that brought in nothing.
-    pub max_fruitless_trips: u8,
+    /// A witness, or a store that has just gone quiet, is given up after this many timeouts.
+    pub tries: u32,
     /// Where links lose whole trips, what is missing is asked for again this often.
     pub repeat_every: Duration,
     /// But only if no more hosts and witnesses than this are missing.
@@ -97,9 +96,8 @@ pub const TUNING: Tuning = Tuning {
 
     decoys: 88,
     speculative_witnesses: 800,
-    max_trips: 9,
     max_trip_wait: Duration::from_millis(1000),
-    max_fruitless_trips: 2,
+    tries: 3,
     repeat_every: Duration::from_millis(60),
     max_repeated: 5000,
 

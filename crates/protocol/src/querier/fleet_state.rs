@@ -13,7 +13,8 @@ use tallyproof_sketch::Proof;
 
 use super::{
     Topology,
-    batch::{Batch, Presence, TripLoss},
+    batch::{Batch, Presence},
+    trip_loss::TripLoss,
 };
 use crate::wire::{PartId, Route};
 
@@ -58,16 +59,12 @@ impl LastHeard {
 
 impl FleetState {
     /// Learns from a batch that has just finished.
-    pub fn update(&mut self, batch: &Batch, trip_loss: Option<f64>) {
+    pub fn update(&mut self, batch: &Batch) {
         let (receipts, registry) = (&batch.receipts, &batch.receipts.topology.registry);
         self.unheard_stores = receipts.unheard_stores();
         self.preferred_routes.extend(batch.better_routes());
         let silent = [Presence::Unheard, Presence::SwitchedOff].map(|it| receipts.agents(it));
         self.last_heard.update(batch.unix_ms, registry.version, silent.into_iter().flatten());
-        if let Some(share) = trip_loss {
-            let tops = registry.serving().filter(|(_, relay)| relay.parents.is_empty());
-            self.trip_loss.update(share, tops.count());
-        }
     }
 
     /// A host that was only slow is expected again, unless a later batch says otherwise.

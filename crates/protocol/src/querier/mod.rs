@@ -9,6 +9,7 @@ mod fleet_state;
 mod pacer;
 mod queue;
 mod topology;
+mod trip_loss;
 
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -80,6 +81,7 @@ pub struct Controllers {
     pub smoothed_rtt: Duration,
     pub min_rtt: Duration,
     pub queueing: Duration,
+    pub trip_loss: f64,
     pub spread: Duration,
     pub sweeps_started: u32,
     pub open_batches: usize,
@@ -235,6 +237,7 @@ impl Querier {
             smoothed_rtt: self.rtt.smoothed(),
             min_rtt: self.rtt.min(),
             queueing: self.pacer.queueing,
+            trip_loss: self.fleet.trip_loss.0,
             spread: self.pacer.spread(self.topology.hosts.len()),
             sweeps_started: self.first_trip.next_serial.number,
             open_batches: self.open_batches(),
@@ -305,13 +308,17 @@ impl Querier {
         self.events.extend(batch.reports.proofs[known..].iter().cloned().map(Event::Proven));
         match outcome {
             None => {}
-            Some(Outcome::Finished { lateness, trip_loss }) => {
-                self.fleet.update(batch, trip_loss);
+            Some(Outcome::Finished { lateness }) => {
+                self.fleet.update(batch);
                 self.answer(now, batch, Time { micros: u64::MAX });
                 lateness.into_iter().for_each(|lateness| self.pacer.update(lateness));
             }
             Some(Outcome::Closed) => {
-                self.droppers.update(now, &batch.answered_requests(), &batch.reports.delivered);
+                let answered = batch.answered_requests();
+                let routes: Vec<_> = answered.iter().map(|request| &request.route).collect();
+                self.droppers.update(now, &routes, &batch.reports.delivered);
+                let (lost, relays) = batch.reports.trip_loss(&answered);
+                self.fleet.trip_loss.update(lost, relays);
                 self.fleet.note_late_receipts(batch);
                 let back_on = batch.back_on();
                 self.events.extend(

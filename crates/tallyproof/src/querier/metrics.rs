@@ -103,6 +103,8 @@ pub async fn render(service: &Service) -> String {
         seconds("min_rtt_seconds", "The shortest recent round trip.", state.min_rtt);
         seconds("queueing_seconds", "How late receipts have lately been.", state.queueing);
         seconds("spread_seconds", "The time over which a sweep asks the fleet.", state.spread);
+        let help = "How often a whole trip fails a host that is up.";
+        register(&gauges, Gauge::new("trip_loss", help)).set(state.trip_loss);
         gauge("sweeps_started", "Sweeps since this querier started.", state.sweeps_started.into());
         gauge("open_batches", "Batches in progress here.", state.open_batches as u64);
         gauge(

@@ -4,7 +4,6 @@ mod orders;
 mod plan;
 mod query;
 mod receipts;
-mod repeats;
 mod reports;
 mod trip;
 
@@ -19,11 +18,10 @@ pub use self::{
     plan::PartState,
     query::OpenQuery,
     receipts::{Presence, Receipts},
-    repeats::TripLoss,
 };
 use self::{
-    reports::Reports,
-    trip::{Outstanding, Trip},
+    reports::{Reports, Requested},
+    trip::{Outstanding, Step, Trip},
 };
 use super::{Topology, fleet_state::FleetState, queue::Request};
 use crate::{
@@ -65,12 +63,11 @@ pub struct Batch {
     heard: usize,
     /// How many hosts the first trip had heard by each time.
     arrivals: Vec<(Time, usize)>,
-    /// How many witnesses the second trip requested, and how many of them it ended without.
-    first_requests: Option<(usize, usize)>,
-    /// For how long and until when trips may be repeats, and how many have been.
+    /// When the second trip began, and when a witness was last requested for the first time.
+    second_trip_at: Time,
+    requested_at: Time,
+    /// The extra time that bursts of loss call for.
     patience: Duration,
-    repeat_until: Time,
-    repeats: u8,
     wake_at: Time,
 }
 
@@ -82,20 +79,14 @@ pub struct Carrier {
 
 #[derive(Clone, Copy)]
 enum State {
-    /// `is_timed` says whether it has given its sample of the round trip.
-    Collecting {
-        trip: Trip,
-        is_timed: bool,
-    },
-    Lingering {
-        until: Time,
-    },
+    Collecting(Trip),
+    Lingering { until: Time },
 }
 
 /// What a batch has just done.
 pub enum Outcome {
-    /// Every query can be answered. The rest is what it has measured.
-    Finished { lateness: Option<Duration>, trip_loss: Option<f64> },
+    /// Every query can be answered. `lateness` is for the pacer.
+    Finished { lateness: Option<Duration> },
     /// It is of no more use.
     Closed,
 }
@@ -125,7 +116,7 @@ impl Batch {
             reports: Reports::default(),
             is_complete: false,
             seen: HashSet::new(),
-            state: State::Collecting { trip: Trip::new(now, 0, at_start, 0), is_timed: true },
+            state: State::Collecting(Trip::new(now, 0, at_start)),
             orders: Orders::new(now, spread, &topology),
             parts: vec![PartState::default(); topology.parts.len()],
             unasked: topology.parts.len(),
@@ -135,16 +126,15 @@ impl Batch {
             missing: 0,
             heard: 0,
             arrivals: Vec::new(),
-            first_requests: None,
+            second_trip_at: now,
+            requested_at: now,
             patience: fleet.trip_loss.patience(),
-            repeat_until: now,
-            repeats: 0,
             wake_at: now,
         }
     }
 
     pub fn is_collecting(&self) -> bool {
-        matches!(self.state, State::Collecting { .. })
+        matches!(self.state, State::Collecting(_))
     }
 
     /// From now on, this sweep carries it. Its queries start at `first`.
@@ -171,7 +161,7 @@ impl Batch {
 
     /// Whether it has heard any host, or `None` while its first trip may yet.
     pub fn has_heard_any(&self) -> Option<bool> {
-        let is_early = matches!(self.state, State::Collecting { trip, .. } if trip.number == 0);
+        let is_early = matches!(self.state, State::Collecting(trip) if trip.number == 0);
         (self.heard > 0 || !is_early).then_some(self.heard > 0)
     }
 
@@ -181,7 +171,7 @@ impl Batch {
         self.seen.extend((self.seen.len() < MAX_SEEN).then_some(datagram));
         self.orders.informed.insert((up.sweep, top));
         let own = self.carriers[carrier].queries.clone();
-        for Reply { route, content, .. } in
+        for Reply { route, trip, content } in
             up.replies.iter().filter(|it| it.route.first() == Some(&top))
         {
             match content {
@@ -191,6 +181,7 @@ impl Batch {
                 Content::Witnesses { query, report } if own.contains(&usize::from(*query)) => {
                     self.reports.push(
                         usize::from(*query) - own.start,
+                        *trip,
                         route.clone(),
                         report.clone(),
                     );
@@ -238,7 +229,6 @@ impl Batch {
         let expected = (new & state.expected).len();
         (self.heard, self.missing) = (self.heard + new.len(), self.missing - expected);
         if is_first_route {
-            state.has_route_answered = true;
             self.arrivals.push((now, self.arrivals.last().map_or(0, |&(_, all)| all) + new.len()));
         } else if expected > 0 {
             state.rescued += expected;
@@ -261,40 +251,30 @@ impl Batch {
     ) -> Option<Outcome> {
         self.reports.check(&mut self.queries, key, &self.receipts, rng);
         loop {
-            let (mut trip, mut is_timed) = match self.state {
-                State::Collecting { trip, is_timed } => (trip, is_timed),
+            let mut trip = match self.state {
+                State::Collecting(trip) => trip,
                 State::Lingering { until } => {
                     self.wake_at = until;
                     return (until <= now).then_some(Outcome::Closed);
                 }
             };
-            let unanswered = self.queries.iter().filter(|query| !query.is_answered);
             let Some(deadline) =
-                unanswered.map(|it| it.request.deadline).max().filter(|&it| it > now)
+                self.unanswered().map(|it| it.request.deadline).max().filter(|&it| it > now)
             else {
                 return Some(self.finish(now, rtt));
             };
-
-            if self.unasked > 0 {
-                self.wake_at = deadline;
-                return None;
-            }
-
             self.orders.send(now, &self.receipts.topology, out);
             let left = self.outstanding();
-            trip.note_progress(now, left, self.expected);
-            // The first quarter are timed, since on bad links the rest have needed a retry.
-            if !is_timed && left.witnesses * 4 < trip.at_start.witnesses * 3 {
-                rtt.update(now - trip.started_at);
-                is_timed = true;
-            }
-            self.state = State::Collecting { trip, is_timed };
-            self.wake_at = self
-                .orders
-                .due()
-                .unwrap_or_else(|| self.trip_ends_at(now, &trip, left, rtt))
-                .min(deadline);
-            if self.wake_at > now {
+            trip.observe(now, left, self.expected, rtt);
+            self.state = State::Collecting(trip);
+            let step = match self.orders.due() {
+                Some(due) => Step::WaitUntil(due),
+                None if self.unasked > 0 => Step::WaitUntil(deadline),
+                None if trip.number == 0 => self.step_first_trip(now, &trip, rtt),
+                None => self.step_later_trip(now, &trip, left, rtt),
+            };
+            if let Step::WaitUntil(until) = step {
+                self.wake_at = until.min(deadline);
                 return None;
             }
 
@@ -309,29 +289,18 @@ impl Batch {
                 missing_witnesses = left.witnesses,
                 "a trip has ended"
             );
-            if trip.number == 1 {
-                self.is_complete = true;
-                self.first_requests = Some((trip.at_start.witnesses, left.witnesses));
-                let time_left = (deadline - now).saturating_sub(rtt.timeout());
-                self.repeat_until = now + self.patience.min(time_left);
-            }
-            let next = self.next_trip(&trip, left);
-            if self.wants_repeat(now) {
-                self.repeats += 1;
-                self.expect_everyone();
-            } else if next.is_none() {
+            self.is_complete = trip.number > 0;
+            if let Step::Finish = step {
                 return Some(self.finish(now, rtt));
             }
-            let fruitless = next.unwrap_or(trip.fruitless);
             self.orders.begin_trip(now);
-            self.plan_later_trip(trip.number + 1, fleet, rng);
-            // Later trips repeat requests, so a reply may be to an earlier one (Karn's rule).
-            let is_timed = trip.number > 0;
-            self.state = State::Collecting {
-                trip: Trip::new(now, trip.number + 1, self.outstanding(), fruitless),
-                is_timed,
-            };
+            self.plan_later_trip(now, trip.number + 1, fleet, rng);
+            self.state = State::Collecting(Trip::new(now, trip.number + 1, self.outstanding()));
         }
+    }
+
+    fn unanswered(&self) -> impl Iterator<Item = &OpenQuery> {
+        self.queries.iter().filter(|query| !query.is_answered)
     }
 
     /// Each part that its first route has failed, with the route that did better.
@@ -350,13 +319,10 @@ impl Batch {
         noticed.iter().enumerate().flat_map(heard).collect()
     }
 
-    /// The route of each request for a witness that arrived by some route.
-    pub fn answered_requests(&self) -> Vec<&Route> {
-        let requests = self.reports.requests.iter();
-        requests
-            .filter(|(query, agent, _)| self.queries[*query].has_answered(*agent))
-            .map(|(.., it)| it)
-            .collect()
+    /// The requests for witnesses that arrived by some route, and so are known to have been sent.
+    pub fn answered_requests(&self) -> Vec<&Requested> {
+        let is_answered = |it: &&Requested| self.queries[it.query].has_answered(it.agent);
+        self.reports.requests.iter().filter(is_answered).collect()
     }
 
     fn finish(&mut self, now: Time, rtt: &RttEstimator) -> Outcome {
@@ -364,6 +330,6 @@ impl Batch {
         self.unasked = 0;
         self.wake_at = now + LINGER;
         self.state = State::Lingering { until: self.wake_at };
-        Outcome::Finished { lateness: self.lateness(rtt), trip_loss: self.trip_loss() }
+        Outcome::Finished { lateness: self.lateness(rtt) }
     }
 }

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use tallyproof_registry::AgentId;
 
-use super::{Batch, Carrier, Presence};
+use super::{Batch, Carrier, Presence, Requested};
 use crate::{
+    Time,
     querier::{
         fleet_state::{FleetState, one_to_each_relay},
         topology::Place,
@@ -26,14 +27,13 @@ const RESCUES_TO_SWITCH: usize = 4;
 pub struct PartState {
     /// The hosts that the last sweep heard, and that have not switched off since.
     pub expected: Seats,
-    /// Hosts that were silent in the last sweep, and have yet to be asked over every route.
+    /// Hosts that were silent last time, and are left for the second trip to ask over every route.
     pub unexpected: Seats,
     /// Which of the batch's sweeps went to the part. Every later trip there uses the same.
     pub carrier: Option<usize>,
     /// The route of the first trip, which alone may bring folded receipts.
     pub route: Option<Route>,
-    /// Whether that route has brought an aggregate that is authentic, and one that is not.
-    pub has_route_answered: bool,
+    /// Whether that route has brought an aggregate that is not authentic.
     pub is_spoiled: bool,
     /// How many expected hosts were first heard in a later trip, and the first route to bring one.
     pub rescued: usize,
@@ -48,9 +48,18 @@ impl PartState {
 
 impl Batch {
     /// Requests the witnesses that are lacking, and asks again for the receipts that are.
-    pub(super) fn plan_later_trip(&mut self, trip: u8, fleet: &FleetState, rng: &mut impl Rng) {
+    pub(super) fn plan_later_trip(
+        &mut self,
+        now: Time,
+        trip: u8,
+        fleet: &FleetState,
+        rng: &mut impl Rng,
+    ) {
         self.expect_those_coming_back();
         let topology = self.receipts.topology.clone();
+        if trip == 1 {
+            self.second_trip_at = now;
+        }
         let missing: Vec<_> = (0..self.parts.len()).map(|part| self.missing_in(part)).collect();
 
         // A missing host that turns out to match would cost another trip. So if they are few, they
@@ -69,7 +78,9 @@ impl Batch {
                 .copied()
                 .filter(|&it| query.covers(it) && !query.has_answered(it));
             for agent in query.lacking().chain(likely).collect::<Vec<_>>() {
-                query.request(agent);
+                if query.request(agent) {
+                    self.requested_at = now;
+                }
                 let place = topology.place(agent).expect("only members are heard or expected");
                 requests.entry(place).or_insert((agent, 0)).1 |= 1 << query.index;
             }
@@ -137,14 +148,24 @@ impl Batch {
         self.orders.push(sweep, routes, &task, cost);
         for &(_, (agent, queries)) in hosts {
             let query = queries.trailing_zeros() as usize;
-            self.reports.requests.extend(routes.iter().map(|&route| (query, agent, route.clone())));
+            self.reports.requests.extend(routes.iter().map(|&route| Requested {
+                trip,
+                query,
+                agent,
+                route: route.clone(),
+            }));
         }
     }
 
-    /// Asks for the receipts of `expected`, and of the part's unexpected hosts if that is still due.
+    /// Asks for the receipts of `expected`, and of the part's other unheard hosts unless they have
+    /// just been asked.
     fn ask_over_every_route(&mut self, trip: u8, part: usize, expected: Seats, fleet: &FleetState) {
-        let absent = std::mem::take(&mut self.parts[part].unexpected)
-            - self.receipts.seats(part, Presence::Heard);
+        let is_due = trip > 1 || !self.parts[part].unexpected.is_empty();
+        let absent = if is_due {
+            self.receipts.seats(part, Presence::Unheard) - expected
+        } else {
+            Seats::default()
+        };
         let (topology, hosts) = (&self.receipts.topology, (expected | absent).len());
         if let Some(carrier) = self.parts[part].carrier.filter(|_| hosts > 0) {
             let work = Work::Receipts { expected, absent, use_lan: false };

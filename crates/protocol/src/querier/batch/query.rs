@@ -86,8 +86,11 @@ impl OpenQuery {
         needed.filter(|agent| matches!(self.witnesses.get(agent), None | Some(Slot::Requested)))
     }
 
-    pub fn request(&mut self, agent: AgentId) {
+    /// Returns whether this is the first request.
+    pub fn request(&mut self, agent: AgentId) -> bool {
+        let is_first = !self.was_requested(agent);
         self.witnesses.entry(agent).or_insert(Slot::Requested);
+        is_first
     }
 
     pub fn was_requested(&self, agent: AgentId) -> bool {

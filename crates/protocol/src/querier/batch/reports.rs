@@ -12,27 +12,46 @@ use crate::wire::{Route, WITNESSES_PER_REPORT};
 #[derive(Default)]
 pub struct Reports {
     /// They wait so that many signatures can be checked in one batch. By query.
-    unchecked: BTreeMap<usize, Vec<(Route, Report)>>,
+    unchecked: BTreeMap<usize, Vec<(u8, Route, Report)>>,
     /// Relays whose reports are not looked at again in this sweep.
     ignored: BTreeSet<RelayId>,
     pub proofs: Vec<Proof>,
-    /// Each request for a witness: its query, its agent and its route.
-    pub requests: Vec<(usize, AgentId, Route)>,
+    pub requests: Vec<Requested>,
     /// The routes that have brought a witness.
     pub delivered: BTreeSet<Route>,
+    /// The hosts whose witness came in reply to the second trip, however late.
+    prompt: BTreeSet<AgentId>,
+}
+
+/// A request for a host's witness, over one route.
+pub struct Requested {
+    pub trip: u8,
+    /// The first of the queries in which it is to testify.
+    pub query: usize,
+    pub agent: AgentId,
+    pub route: Route,
 }
 
 impl Reports {
-    pub fn push(&mut self, query: usize, route: Route, report: Report) {
+    pub fn push(&mut self, query: usize, trip: u8, route: Route, report: Report) {
         let is_sound = route.last() == Some(&report.relay)
             && (1..=WITNESSES_PER_REPORT).contains(&report.witnesses.len());
         if is_sound && !self.is_ignored(&route) {
-            self.unchecked.entry(query).or_default().push((route, report));
+            self.unchecked.entry(query).or_default().push((trip, route, report));
         }
     }
 
     pub fn has_unchecked(&self) -> bool {
         !self.unchecked.is_empty()
+    }
+
+    /// The share of the second trip's `answered` requests that needed another trip, and how many
+    /// relays they went to.
+    pub fn trip_loss(&self, answered: &[&Requested]) -> (f64, usize) {
+        let first: Vec<_> = answered.iter().filter(|request| request.trip == 1).collect();
+        let lost = first.iter().filter(|request| !self.prompt.contains(&request.agent)).count();
+        let relays: BTreeSet<_> = first.iter().map(|request| request.route.last()).collect();
+        (lost as f64 / first.len().max(1) as f64, relays.len())
     }
 
     /// Adds the witnesses of valid reports to their queries. A report with an invalid witness is
@@ -50,7 +69,7 @@ impl Reports {
                 continue;
             }
             for one in reports.chunks(1) {
-                let (route, report) = &one[0];
+                let (_, route, report) = &one[0];
                 if !self.is_ignored(route)
                     && self.accept(query, one, fleet, receipts, rng).is_none()
                 {
@@ -64,12 +83,12 @@ impl Reports {
     fn accept(
         &mut self,
         query: &mut OpenQuery,
-        reports: &[(Route, Report)],
+        reports: &[(u8, Route, Report)],
         fleet: &SecretKey,
         receipts: &Receipts,
         rng: &mut impl CryptoRng,
     ) -> Option<()> {
-        let distinct: BTreeSet<_> = reports.iter().flat_map(|(_, it)| &it.witnesses).collect();
+        let distinct: BTreeSet<_> = reports.iter().flat_map(|(.., it)| &it.witnesses).collect();
         let new =
             distinct.into_iter().filter(|witness| query.should_verify(witness, fleet, receipts));
         let registry = &receipts.topology.registry;
@@ -77,7 +96,10 @@ impl Reports {
             new.map(|&it| Some((it, registry.agent_key(it.agent)?))).collect();
         let checked: Vec<Checked> = Witness::check_all(&with_keys?, &query.digest, rng)?;
         checked.into_iter().for_each(|witness| query.insert(witness, fleet, receipts));
-        self.delivered.extend(reports.iter().map(|(route, _)| route.clone()));
+        self.delivered.extend(reports.iter().map(|(_, route, _)| route.clone()));
+        let prompt =
+            reports.iter().filter(|(trip, ..)| *trip == 1).flat_map(|(.., it)| &it.witnesses);
+        self.prompt.extend(prompt.map(|witness| witness.agent));
         Some(())
     }
 

@@ -5,14 +5,16 @@
 
 use std::time::Duration;
 
-use super::{Batch, PartState, Presence};
+use tallyproof_sketch::HostCounts;
+
+use super::Batch;
 use crate::{Time, rtt::RttEstimator, tuning::TUNING};
 
-/// This share of the expected hosts is too little to keep the first trip open for.
+/// This share of the expected hosts is too little to keep a trip open for.
 const STRAGGLERS: f64 = 0.005;
 
-/// A part with this many hosts does not fall silent by chance.
-const SMALLEST_DARK_PART: usize = 4;
+/// About this share of the hosts stops running between two sweeps, at most.
+const NEWLY_DOWN: f64 = 0.0004;
 
 #[derive(Clone, Copy)]
 pub struct Trip {
@@ -23,8 +25,9 @@ pub struct Trip {
     pub at_start: Outstanding,
     /// The same at the last time that this shrank by much, and that time.
     progress: (Outstanding, Time),
-    /// How many trips in a row before it brought in no witness.
-    pub fruitless: u8,
+    /// Whether it has given its sample of the round trip. Only the second trip gives one, since a
+    /// later trip's replies may be to an earlier request (Karn's rule).
+    is_timed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -34,96 +37,164 @@ pub struct Outstanding {
     pub witnesses: usize,
 }
 
+pub enum Step {
+    WaitUntil(Time),
+    NextTrip,
+    Finish,
+}
+
 impl Trip {
-    pub fn new(now: Time, number: u8, at_start: Outstanding, fruitless: u8) -> Self {
-        Self { number, started_at: now, at_start, progress: (at_start, now), fruitless }
+    pub fn new(now: Time, number: u8, at_start: Outstanding) -> Self {
+        Self { number, started_at: now, at_start, progress: (at_start, now), is_timed: number != 1 }
     }
 
     /// A trickle is not progress.
-    pub fn note_progress(&mut self, now: Time, left: Outstanding, expected: usize) {
+    pub fn observe(
+        &mut self,
+        now: Time,
+        left: Outstanding,
+        expected: usize,
+        rtt: &mut RttEstimator,
+    ) {
         let (before, _) = self.progress;
-        let receipts = before.receipts - left.receipts;
-        if receipts as f64 > STRAGGLERS * expected as f64
-            || left.witnesses * 8 < before.witnesses * 7
-        {
+        let receipts = (before.receipts - left.receipts) as f64;
+        if receipts > STRAGGLERS * expected as f64 || left.witnesses * 8 < before.witnesses * 7 {
             self.progress = (left, now);
         }
+        // The first quarter are timed, since on bad links the rest have needed a retry.
+        if !self.is_timed && left.witnesses * 4 < self.at_start.witnesses * 3 {
+            rtt.update(now - self.started_at);
+            self.is_timed = true;
+        }
     }
+
+    /// When to stop waiting for replies to orders that had all left by `sent_at`.
+    fn timeout(&self, sent_at: Time, rtt: &RttEstimator) -> Time {
+        // Time for a relay to ask an agent again.
+        let quiet = self.progress.1 + rtt.smoothed() / 2 + TUNING.jitter;
+        quiet.max(sent_at + rtt.timeout()).min(limit(sent_at, rtt))
+    }
+}
+
+fn limit(sent_at: Time, rtt: &RttEstimator) -> Time {
+    sent_at + TUNING.max_trip_wait.max(2 * rtt.timeout())
 }
 
 impl Batch {
     pub(super) fn outstanding(&self) -> Outstanding {
-        let queries = self.queries.iter().filter(|query| !query.is_answered);
         let witnesses =
-            queries.map(|it| it.lacking().filter(|&agent| it.was_requested(agent)).count());
+            self.unanswered().map(|it| it.lacking().filter(|&host| it.was_requested(host)).count());
         Outstanding {
             receipts: self.receipts.topology.hosts.len() - self.heard,
             witnesses: witnesses.sum(),
         }
     }
 
-    /// When the trip ends if nothing more arrives. All its orders must have left.
-    pub(super) fn trip_ends_at(
+    /// The first trip ends as soon as the hosts that are missing could all testify in the second.
+    pub(super) fn step_first_trip(&self, now: Time, trip: &Trip, rtt: &RttEstimator) -> Step {
+        let (sent_at, are_few) =
+            (self.orders.sent_at, self.missing as f64 <= STRAGGLERS * self.expected as f64);
+        let ends_at = if are_few && self.heard > 0 && self.can_speculate() && !self.is_too_silent()
+        {
+            sent_at
+        } else if self.missing * 2 > self.expected && self.missing > TUNING.max_repeated {
+            // A stall, or an outage. Asking everybody over every route would make a stall worse.
+            limit(sent_at, rtt)
+        } else {
+            trip.timeout(sent_at, rtt)
+        };
+        if now < ends_at { Step::WaitUntil(ends_at) } else { Step::NextTrip }
+    }
+
+    /// Every host gets one round trip over every route. After that, trips follow each other for as
+    /// long as something is worth waiting for.
+    pub(super) fn step_later_trip(
         &self,
         now: Time,
         trip: &Trip,
         left: Outstanding,
         rtt: &RttEstimator,
-    ) -> Time {
-        let (sent_at, (_, progress_at)) = (self.orders.sent_at, trip.progress);
-        let limit = sent_at + TUNING.max_trip_wait.max(2 * rtt.timeout());
-        // Time for a relay to ask an agent again.
-        let quiet = progress_at + rtt.smoothed() / 2 + TUNING.jitter;
-        let timeout = quiet.max(sent_at + rtt.timeout()).min(limit);
-        if trip.number == 0 {
-            let are_few = self.missing as f64 <= STRAGGLERS * self.expected as f64;
-            if are_few && self.heard > 0 && self.can_speculate() && !self.is_too_silent() {
-                sent_at
-            } else if self.missing * 2 > self.expected && !self.can_leave_to_repeats() {
-                // A stall, or an outage. Asking everybody over every route would make a stall worse.
-                limit
-            } else {
-                timeout
-            }
-        } else if self.wants_repeat(now) {
+    ) -> Step {
+        let (sent_at, unheard) = (self.orders.sent_at, self.receipts.counts().unheard as usize);
+        let (round_trip, timeout) =
+            (sent_at + rtt.smoothed() + TUNING.jitter / 2, trip.timeout(sent_at, rtt));
+        let are_many =
+            self.missing as f64 > NEWLY_DOWN * self.expected as f64 || self.is_too_silent();
+        let all_asked_at = match (trip.number > 1 || unheard == 0, are_many) {
+            (true, _) => sent_at,
+            (false, true) => timeout,
+            (false, false) => round_trip,
+        };
+        let lacking: usize = self.unanswered().map(|query| query.lacking().count()).sum();
+
+        let is_bursty = !self.patience.is_zero() && unheard + lacking <= TUNING.max_repeated;
+        let retry_at = if lacking > left.witnesses && left.witnesses == 0 {
+            // A receipt has shown another match, and nothing else is awaited.
+            all_asked_at
+        } else if is_bursty && trip.number > 1 {
             sent_at + TUNING.repeat_every
-        } else if trip.number > 1 && self.has_dark_part() {
-            timeout.max(self.started_at + TUNING.max_trip_wait)
-        } else if left.witnesses > 0 || self.has_part_without_route() {
-            timeout
-        } else if self.receipts.counts().unheard == 0 {
-            sent_at
-        } else if self.is_too_silent() {
-            timeout
         } else {
-            // The witnesses came from hosts that are known to be up, and were asked at the same
-            // time. So the others have had their chance too.
-            (sent_at + rtt.smoothed() + TUNING.jitter)
-                .max(progress_at + TUNING.jitter / 2)
-                .min(limit)
+            timeout
+        };
+        let gives_up_at = self.gives_up_at(now, lacking, left, rtt).max(all_asked_at);
+        if now >= gives_up_at {
+            Step::Finish
+        } else if retry_at + rtt.min() > gives_up_at || trip.number == u8::MAX {
+            Step::WaitUntil(gives_up_at)
+        } else if now < retry_at {
+            Step::WaitUntil(retry_at)
+        } else {
+            Step::NextTrip
         }
     }
 
-    /// The number of fruitless trips so far, if another trip is to follow this one.
-    pub(super) fn next_trip(&self, trip: &Trip, left: Outstanding) -> Option<u8> {
-        let queries = || self.queries.iter().filter(|query| !query.is_answered);
-        let lacking: usize = queries().map(|query| query.lacking().count()).sum();
-        let needed: usize = queries().map(|it| it.sketch.iter().count() + it.decoys.len()).sum();
-        // While most witnesses are missing, the network is more likely stalled than hiding them.
-        let is_fruitless = left.witnesses >= trip.at_start.witnesses && lacking * 2 < needed;
-        let fruitless = if is_fruitless && left.witnesses > 0 { trip.fruitless + 1 } else { 0 };
-        let wants_witnesses =
-            lacking > left.witnesses || (lacking > 0 && fruitless < TUNING.max_fruitless_trips);
+    /// Until when the batch should keep asking, going by what it lacks now.
+    fn gives_up_at(
+        &self,
+        now: Time,
+        lacking: usize,
+        left: Outstanding,
+        rtt: &RttEstimator,
+    ) -> Time {
+        let usual = rtt.timeout() * TUNING.tries;
+        let needed: usize =
+            self.unanswered().map(|it| it.sketch.iter().count() + it.decoys.len()).sum();
+        if lacking > left.witnesses || lacking * 2 > needed {
+            // Some are yet to be requested. Or most are missing, which is more likely a stall.
+            return now + usual;
+        }
+        let for_witnesses = (lacking > 0).then(|| self.requested_at + usual + self.patience);
+        let heard_lately = |part: usize| HostCounts {
+            heard: (self.parts[part].expected.len() - self.missing_in(part).len()) as u32,
+            unheard: self.missing_in(part).len() as u32,
+            switched_off: 0,
+        };
+        // Hosts that were heard lately may be slow. The others get only what chance calls for.
+        let for_receipts = if self.exceeds_tolerance(heard_lately) {
+            Some(self.second_trip_at + usual + self.patience)
+        } else {
+            let all = |part| self.receipts.counts_in(part..part + 1);
+            let is_at_stake = !self.patience.is_zero() && self.exceeds_tolerance(all);
+            is_at_stake.then(|| self.second_trip_at + rtt.timeout() + self.patience)
+        };
+        for_witnesses.max(for_receipts).unwrap_or_default()
+    }
 
-        let recovered = trip.at_start.receipts - left.receipts;
-        let wants_receipts = self.missing > 0
-            && match trip.number {
-                0 => true,
-                1 => self.missing > self.receipts.topology.tolerated() || self.has_dark_part(),
-                _ => recovered * 8 > self.missing,
-            };
-        let is_needed = trip.number == 0 || wants_witnesses || wants_receipts;
-        (is_needed && trip.number - self.repeats + 1 < TUNING.max_trips).then_some(fruitless)
+    /// Whether the fleet or any store has too many unheard hosts, by these counts for each part.
+    fn exceeds_tolerance(&self, counts: impl Fn(usize) -> HostCounts) -> bool {
+        let (topology, mut fleet) = (&self.receipts.topology, HostCounts::default());
+        let tolerance = topology.registry.settings.into();
+        let mut stores = topology.stores().map(|(_, parts)| {
+            let mut store = HostCounts::default();
+            parts.for_each(|part| store += counts(part));
+            fleet += store;
+            store
+        });
+        stores.any(|store| store.exceeds(tolerance)) || fleet.exceeds(tolerance)
+    }
+
+    fn is_too_silent(&self) -> bool {
+        self.receipts.counts().unheard as usize > self.receipts.topology.tolerated()
     }
 
     /// How long the first trip's receipts took, beyond the round trip and the pacing. The slowest
@@ -132,24 +203,5 @@ impl Batch {
         let &(_, all) = self.arrivals.last()?;
         let &(at, _) = self.arrivals.iter().find(|&&(_, so_far)| so_far * 10 >= all * 9)?;
         Some((at - self.started_at).saturating_sub(rtt.min() + self.spread.mul_f64(0.9)))
-    }
-
-    pub(super) fn is_too_silent(&self) -> bool {
-        self.receipts.counts().unheard as usize > self.receipts.topology.tolerated()
-    }
-
-    /// Whether hosts are missing whose first route has failed. No relay has yet had to ask them again.
-    fn has_part_without_route(&self) -> bool {
-        let has_failed = |part: &PartState| !part.has_route_answered || part.has_route_failed();
-        (0..self.parts.len())
-            .any(|at| has_failed(&self.parts[at]) && !self.missing_in(at).is_empty())
-    }
-
-    /// Whether a part that was heard in the last sweep has not been heard at all. It may be slow.
-    fn has_dark_part(&self) -> bool {
-        (0..self.parts.len()).any(|part| {
-            self.parts[part].expected.len() >= SMALLEST_DARK_PART
-                && self.receipts.seats(part, Presence::Heard).is_empty()
-        })
     }
 }
