@@ -13,9 +13,6 @@ use crate::{Time, rtt::RttEstimator, tuning::TUNING};
 /// This share of the expected hosts is too little to keep a trip open for.
 const STRAGGLERS: f64 = 0.005;
 
-/// About this share of the hosts stops running between two sweeps, at most.
-const NEWLY_DOWN: f64 = 0.0004;
-
 #[derive(Clone, Copy)]
 pub struct Trip {
     /// Counts from zero.
@@ -116,14 +113,18 @@ impl Batch {
         rtt: &RttEstimator,
     ) -> Step {
         let (sent_at, unheard) = (self.orders.sent_at, self.receipts.counts().unheard as usize);
-        let (round_trip, timeout) =
-            (sent_at + rtt.smoothed() + TUNING.jitter / 2, trip.timeout(sent_at, rtt));
-        let are_many =
-            self.missing as f64 > NEWLY_DOWN * self.expected as f64 || self.is_too_silent();
-        let all_asked_at = match (trip.number > 1 || unheard == 0, are_many) {
-            (true, _) => sent_at,
-            (false, true) => timeout,
-            (false, false) => round_trip,
+        let timeout = trip.timeout(sent_at, rtt);
+        // A host whose first route failed may have one route left, whose relay needs time to retry.
+        let is_rescuing =
+            |at: usize| self.parts[at].has_route_failed() && !self.missing_in(at).is_empty();
+        let all_asked_at = if (0..self.parts.len()).any(is_rescuing) {
+            trip.timeout(self.second_trip_at, rtt)
+        } else if trip.number > 1 || unheard == 0 {
+            sent_at
+        } else if self.is_too_silent() {
+            timeout
+        } else {
+            sent_at + rtt.smoothed() + TUNING.jitter / 2
         };
         let lacking: usize = self.unanswered().map(|query| query.lacking().count()).sum();
 
@@ -159,11 +160,13 @@ impl Batch {
         let usual = rtt.timeout() * TUNING.tries;
         let needed: usize =
             self.unanswered().map(|it| it.sketch.iter().count() + it.decoys.len()).sum();
-        if lacking > left.witnesses || lacking * 2 > needed {
+        if lacking > left.witnesses || lacking * 2 > needed || self.missing * 2 > self.expected {
             // Some are yet to be requested. Or most are missing, which is more likely a stall.
             return now + usual;
         }
-        let for_witnesses = (lacking > 0).then(|| self.requested_at + usual + self.patience);
+        // A witness gets at least as long as its host's receipt took.
+        let wait = usual.max(self.requested_at - self.started_at);
+        let for_witnesses = (lacking > 0).then(|| self.requested_at + wait + self.patience);
         let heard_lately = |part: usize| HostCounts {
             heard: (self.parts[part].expected.len() - self.missing_in(part).len()) as u32,
             unheard: self.missing_in(part).len() as u32,
