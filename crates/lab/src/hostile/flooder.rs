@@ -79,7 +79,7 @@ impl Bait {
             _ => {
                 let receipt = Receipt { ciphertext: 0, tag: me.rng.random() };
                 let single =
-                    |seat| Content::Receipts { part, receipts: Aggregate::single(seat, receipt) };
+                    |seat| Content::Receipts { part, receipts: Aggregate::single(seat, receipt), over_lan: 0 };
                 (0..50).map(single).map(reply).collect()
             }
         };

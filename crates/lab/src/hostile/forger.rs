@@ -34,7 +34,7 @@ pub fn invent_receipts(me: &mut Insider, order: Order) -> Option<Reply> {
         receipts
             .insert(seat, Receipt { ciphertext: me.rng.random_range(0..4), tag: me.rng.random() });
     }
-    let content = Content::Receipts { part: order.task.part, receipts };
+    let content = Content::Receipts { part: order.task.part, receipts, over_lan: 0 };
     Some(Reply { route: order.route, trip: order.task.trip, content })
 }
 
@@ -56,7 +56,7 @@ impl Conduct for Replayer {
         let mut lies = vec![me.report(at.sweep, first, witnesses)];
         for Order { route, task, .. } in orders.iter() {
             if let Some((_, receipts)) = self.receipts.get(&task.part).filter(|(of, _)| *of != id) {
-                let content = Content::Receipts { part: task.part, receipts: receipts.clone() };
+                let content = Content::Receipts { part: task.part, receipts: receipts.clone(), over_lan: 0 };
                 lies.push(Reply { route: route.clone(), trip: task.trip, content });
             }
         }
@@ -69,7 +69,7 @@ impl Conduct for Replayer {
         let id = at.sweep.id();
         for reply in replies.drain(..) {
             match reply.content {
-                Content::Receipts { part, receipts } => {
+                Content::Receipts { part, receipts, .. } => {
                     self.receipts.insert(part, (id, receipts));
                 }
                 Content::Witnesses { report, .. } if self.witnesses.iter().all(|it| it.0 != id) => {

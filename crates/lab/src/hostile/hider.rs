@@ -190,7 +190,7 @@ impl Conduct for Hider {
     fn on_replies(&mut self, _: &mut Insider, _: Moment<'_>, replies: &mut Vec<Reply>) {
         let mut last = None;
         replies.retain(|reply| {
-            let Content::Receipts { part, receipts } = &reply.content else { return true };
+            let Content::Receipts { part, receipts, .. } = &reply.content else { return true };
             let key = (*part, reply.trip);
             last.take_if(|(of, _)| *of != key);
             let (_, hidden) = last.get_or_insert_with(|| (key, self.hidden(*part, reply.trip)));

@@ -24,6 +24,8 @@ pub struct FleetState {
     pub switched_off: Arc<Vec<AgentId>>,
     /// The stores that the latest sweep did not hear, and how many hosts each should have running.
     pub unheard_stores: Vec<(StoreId, u32)>,
+    /// The stores whose LAN it used, and how many hosts it heard over each.
+    pub lan_stores: Vec<(StoreId, u32)>,
     pub quarantined: BTreeMap<RelayId, Proof>,
     /// The route that last rescued each part from a route that had failed it.
     pub preferred_routes: HashMap<PartId, Route>,
@@ -61,6 +63,7 @@ impl FleetState {
     pub fn update(&mut self, batch: &Batch, trip_loss: Option<f64>) {
         let (receipts, registry) = (&batch.receipts, &batch.receipts.topology.registry);
         self.unheard_stores = receipts.unheard_stores();
+        self.lan_stores = batch.lan_stores();
         self.preferred_routes.extend(batch.better_routes());
         let silent = [Presence::Unheard, Presence::SwitchedOff].map(|it| receipts.agents(it));
         self.last_heard.update(batch.unix_ms, registry.version, silent.into_iter().flatten());

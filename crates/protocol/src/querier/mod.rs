@@ -10,11 +10,11 @@ mod pacer;
 mod queue;
 mod topology;
 
-use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::{BTreeMap, VecDeque}, net::SocketAddr, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId, SecretKey};
+use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId, SecretKey, StoreId};
 use tallyproof_sketch::{NamedRelay, Proof, Serial, Statement, Verdict};
 
 use self::{
@@ -72,6 +72,8 @@ pub enum Event {
 pub struct Health {
     pub unheard_stores: Vec<String>,
     pub named_relays: Vec<NamedRelay>,
+    /// By store, how many hosts the latest sweep heard over a LAN, if any. It is the relays' word.
+    pub lan_hosts: BTreeMap<String, u32>,
 }
 
 /// The state of the round-trip estimator and the pacer.
@@ -224,7 +226,11 @@ impl Querier {
         );
         let stores =
             self.fleet.unheard_stores.iter().filter_map(|(it, _)| registry.stores.get(it.index()));
+        let named = |&(store, hosts): &(StoreId, u32)| {
+            Some((registry.stores.get(store.index())?.name.clone(), hosts))
+        };
         Health {
+            lan_hosts: self.fleet.lan_stores.iter().filter_map(named).collect(),
             unheard_stores: stores.map(|store| store.name.clone()).collect(),
             named_relays: NamedRelay::list(registry, &proofs, &suspected),
         }

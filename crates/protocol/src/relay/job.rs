@@ -31,6 +31,8 @@ pub struct Job {
     waiting: Vec<(u8, Request)>,
     /// The seats whose receipt has not come.
     unheard: Seats,
+    /// The seats that a collector brought, and its own if it heard any other.
+    over_lan: Seats,
     receipts: Vec<Aggregate>,
     witnesses: Vec<(u8, Witness)>,
     /// The queries and seats whose witness has come.
@@ -85,6 +87,7 @@ impl Job {
             until_half: waiting.len().div_ceil(2),
             waiting,
             unheard,
+            over_lan: Seats::default(),
             receipts: Vec::new(),
             witnesses: Vec::new(),
             testified: Vec::new(),
@@ -128,6 +131,9 @@ impl Job {
                 link.lan_misses =
                     if heard.contains(seat) { 0 } else { link.lan_misses.saturating_add(1) };
             }
+        }
+        if heard.len() > 1 {
+            self.over_lan |= heard;
         }
         if !(heard & self.unheard).is_empty() {
             self.unheard -= heard;
@@ -189,8 +195,11 @@ impl Job {
         }
         self.report_at = None;
         let part = self.task.part;
-        let mut new: Vec<_> =
-            self.receipts.drain(..).map(|receipts| Content::Receipts { part, receipts }).collect();
+        let content = |receipts: Aggregate| {
+            let over_lan = (receipts.seats() & self.over_lan).len() as u16;
+            Content::Receipts { part, receipts, over_lan }
+        };
+        let mut new: Vec<_> = self.receipts.drain(..).map(content).collect();
         self.witnesses.sort_unstable();
         for of_one_query in self.witnesses.chunk_by(|a, b| a.0 == b.0) {
             for some in of_one_query.chunks(WITNESSES_PER_REPORT) {

@@ -147,6 +147,8 @@ pub enum Content {
     Receipts {
         part: PartId,
         receipts: Aggregate,
+        /// How many of them came over a LAN, on the relay's word. It is only shown to operators.
+        over_lan: u16,
     },
     /// The route's last relay has verified these witnesses, and signed that it did.
     Witnesses {

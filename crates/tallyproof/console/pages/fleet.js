@@ -43,12 +43,19 @@ export function fleetPage(chosen, left) {
     const queriers = await Promise.all(session.configured.map(querier));
     fill(freshness, `As of ${clock(Date.now())}`);
     // Drawing again would take the keyboard's focus away, so it is done only for news.
-    const latest = JSON.stringify([lists, queriers]);
-    if (latest === shown) return;
+    // How many hosts a LAN carried changes with every sweep, and is news only if it was none.
+    const coarse = (key, value) => (key === "lan_hosts" ? value > 0 : value);
+    const latest = JSON.stringify([lists, queriers], coarse);
+    const current = linked(lists[0].relays, lists[1].stores);
+    fill(summary, figures(current, queriers));
+    if (latest === shown) {
+      for (const [name, store] of fleet.store) store.lan_hosts = current.store.get(name).lan_hosts;
+      if (chosen.store && !detail.contains(document.activeElement)) showChoice();
+      return;
+    }
     shown = latest;
-    fleet = linked(lists[0].relays, lists[1].stores);
+    fleet = current;
     map.draw(fleet, queriers);
-    fill(summary, figures(fleet, queriers));
     fill(trouble, troubleView(fleet, choose));
     showChoice();
   }
@@ -104,6 +111,8 @@ function figures(fleet, queriers) {
     having("relay", "quarantined"),
   ];
   const hosts = unheard.reduce((sum, store) => sum + store.agents, 0);
+  const onLan = [...fleet.store.values()].filter((store) => store.lan_hosts > 0);
+  const lanHosts = onLan.reduce((sum, store) => sum + store.lan_hosts, 0);
   const down = queriers.filter(({ state }) => state !== "ready");
   const figure = (state, label, nodes, remark) =>
     h(
@@ -127,5 +136,11 @@ function figures(fleet, queriers) {
       `of ${number(fleet.relay.size)}, on proof`,
     ),
     figure("down", "Queriers not ready", down, `of ${queriers.length}, seen from this browser`),
+    figure(
+      "lan",
+      "Stores using a LAN",
+      onLan,
+      `of ${number(fleet.store.size)}, for ${plural(lanHosts, "host")}`,
+    ),
   ];
 }

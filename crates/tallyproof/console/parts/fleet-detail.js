@@ -47,7 +47,7 @@ export function detailView(node, choose, changed) {
   const hosts = stores.reduce((sum, store) => sum + store.agents, 0);
   const facts =
     node.kind === "store"
-      ? { Region: node.region, Hosts: number(node.agents), Relays: parents }
+      ? { Region: node.region, Hosts: number(node.agents), LAN: lanUse(node), Relays: parents }
       : {
           Address: node.address,
           Carries: `${plural(hosts, "host")} in ${plural(stores.length, "store")}`,
@@ -67,6 +67,12 @@ export function detailView(node, choose, changed) {
     pairs(facts),
     node.state === "quarantined" && proofView(node, changed),
   );
+}
+
+function lanUse({ lan_allowed, lan_hosts }) {
+  if (!lan_allowed) return "Turned off";
+  if (lan_hosts === 0) return "Not in use: every host is asked directly";
+  return `${plural(lan_hosts, "host")} last heard over it`;
 }
 
 function proofView({ name }, changed) {

@@ -16,7 +16,10 @@ export function fleetMap(choose) {
 
   function grid(members, among) {
     const cell = (node) => {
-      const made = h(`span.cell.${node.state}`, { title: `${node.name}: ${node.state}` });
+      const onLan = node.lan_hosts > 0;
+      const made = h(`span.cell.${node.state}${onLan ? ".lan" : ""}`, {
+        title: `${node.name}: ${node.state}${onLan ? ", using its LAN" : ""}`,
+      });
       nodes.set(made, node);
       cells.set(node, made);
       return made;

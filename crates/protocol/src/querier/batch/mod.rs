@@ -11,7 +11,7 @@ mod trip;
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
 use rand::{CryptoRng, RngExt};
-use tallyproof_registry::{AgentId, Bytes, RelayId, SecretKey};
+use tallyproof_registry::{AgentId, Bytes, RelayId, SecretKey, StoreId};
 use tallyproof_sketch::Serial;
 
 pub use self::{
@@ -185,8 +185,8 @@ impl Batch {
             up.replies.iter().filter(|it| it.route.first() == Some(&top))
         {
             match content {
-                Content::Receipts { part, receipts } => {
-                    self.take_receipts(now, (carrier, route), *part, receipts);
+                Content::Receipts { part, receipts, over_lan } => {
+                    self.take_receipts(now, (carrier, route), *part, receipts, *over_lan);
                 }
                 Content::Witnesses { query, report } if own.contains(&usize::from(*query)) => {
                     self.reports.push(
@@ -215,6 +215,7 @@ impl Batch {
         (carrier, route): (usize, &Route),
         id: PartId,
         aggregate: &Aggregate,
+        over_lan: u16,
     ) -> Option<()> {
         let part = self.receipts.topology.part_index(id)?;
         let (state, new) =
@@ -235,6 +236,7 @@ impl Batch {
             }
         });
 
+        state.over_lan += new.len().min(over_lan.into()) as u32;
         let expected = (new & state.expected).len();
         (self.heard, self.missing) = (self.heard + new.len(), self.missing - expected);
         if is_first_route {
@@ -339,6 +341,15 @@ impl Batch {
         self.parts.iter().zip(&self.receipts.topology.parts).filter_map(|(state, part)| {
             Some((part.id, state.rescuer.clone().filter(|_| state.has_route_failed())?))
         })
+    }
+
+    /// The stores in which some hosts were heard over a LAN, and how many.
+    pub fn lan_stores(&self) -> Vec<(StoreId, u32)> {
+        let count = |(store, parts)| {
+            let parts: &[PartState] = &self.parts[parts];
+            (store, parts.iter().map(|part| part.over_lan).sum())
+        };
+        self.receipts.topology.stores().map(count).filter(|&(_, hosts)| hosts > 0).collect()
     }
 
     /// The hosts that had given notice that they were off, and were heard all the same.

@@ -38,6 +38,8 @@ pub struct PartState {
     /// How many expected hosts were first heard in a later trip, and the first route to bring one.
     pub rescued: usize,
     pub rescuer: Option<Route>,
+    /// How many of its hosts were heard over a LAN, going by the relay.
+    pub over_lan: u32,
 }
 
 impl PartState {

@@ -35,6 +35,7 @@ pub struct Relays {
 /// List stores in which hosts should be running, and none is heard
 ///
 /// If such a store's link is up, `tallyproof store move` gives it other relays.
+/// ON LAN is how many of a store's hosts were last heard through a collector on its own network.
 #[derive(Args)]
 #[command(after_help = "Examples:\n  tallyproof stores\n  tallyproof stores s0017 s0018")]
 pub struct Stores {
@@ -71,6 +72,8 @@ struct Store {
     region: Option<String>,
     agents: u64,
     relays: Vec<String>,
+    lan_allowed: bool,
+    lan_hosts: u64,
     state: String,
 }
 
@@ -107,21 +110,24 @@ impl Stores {
         let summary = |all: &[Store]| {
             let unheard = || all.iter().filter(|store| store.state != "ok");
             let (stores, hosts) = (unheard().count(), unheard().map(|store| store.agents).sum());
-            let all = number(all.len() as u64);
-            format!("{all} stores: {stores} unheard, with {} hosts", number(hosts))
+            let on_lan = all.iter().filter(|store| store.lan_hosts > 0).count();
+            let [all, hosts, on_lan] = [all.len() as u64, hosts, on_lan as u64].map(number);
+            format!("{all} stores: {stores} unheard, with {hosts} hosts; {on_lan} using a LAN")
         };
         let row = |store: Store| {
             let region = store.region.unwrap_or_default();
             let (hosts, relays) = (format!("{:>5}", number(store.agents)), store.relays.join(" "));
+            let on_lan = if store.lan_allowed { number(store.lan_hosts) } else { "off".into() };
             [
                 (BOLD, store.name),
                 state(store.state),
                 (PLAIN, region),
                 (PLAIN, hosts),
+                (PLAIN, format!("{on_lan:>6}")),
                 (PLAIN, relays),
             ]
         };
-        let titles = ["STORE", "STATE", "REGION", "HOSTS", "RELAYS"];
+        let titles = ["STORE", "STATE", "REGION", "HOSTS", "ON LAN", "RELAYS"];
         let client = self.listing.connection.client()?;
         if self.listing.run(&client, "stores", summary, titles, row)? {
             let step = format!("Unheard stores are in no count. {}", display::UNHEARD_STORES);

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Serialize;
+use tallyproof_protocol::Health;
 use tallyproof_registry::{Registry, RelayId, StoreId};
 use tallyproof_sketch::Offence;
 use utoipa::ToSchema;
@@ -57,6 +58,8 @@ pub struct Store {
     relays: Vec<String>,
     /// Whether its hosts are allowed to talk to each other.
     lan_allowed: bool,
+    /// How many of its hosts the latest sweep heard over its LAN, on its relay's word.
+    lan_hosts: u32,
     state: StoreState,
 }
 
@@ -115,8 +118,8 @@ pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refu
 #[utoipa::path(get, path = "/v1/stores", tag = "fleet",
     responses((status = 200, description = "Those with hosts.", body = Stores)))]
 pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refusal> {
-    let unheard: HashSet<_> =
-        crate::querier::sweeper::health(&service).await?.unheard_stores.into_iter().collect();
+    let Health { unheard_stores, lan_hosts, .. } = crate::querier::sweeper::health(&service).await?;
+    let unheard: HashSet<_> = unheard_stores.into_iter().collect();
     let registry = service.fleet.registry();
     let mut members = vec![(0, None); registry.stores.len()];
     for (_, agent) in registry.members() {
@@ -131,6 +134,7 @@ pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refu
         agents,
         relays: names(&registry, &entry.relays),
         lan_allowed: registry.uses_lan(id),
+        lan_hosts: lan_hosts.get(&entry.name).copied().unwrap_or(0),
         state: if unheard.contains(&entry.name) { StoreState::Unheard } else { StoreState::Ok },
     });
     Ok(Json(Stores { stores: stores.filter(|store| store.agents > 0).collect() }))
