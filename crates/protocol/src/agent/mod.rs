@@ -60,8 +60,8 @@ struct OpenSweep {
     opened: Rc<OpenedSweep>,
     opened_at: Time,
     verdicts: Verdicts,
-    /// How many more polls it will answer, so that replaying one cannot amplify traffic.
-    polls_left: u8,
+    /// The latest poll that it has answered. None is answered twice, so a replay gets no reply.
+    last_poll: u8,
 }
 
 impl Agent {
@@ -189,7 +189,8 @@ impl Agent {
         (segment.key.verifies(frame) && segment.limiter.allows(now)).then_some(())?;
         let key = segment.key;
         let at = self.evaluate(now, poll.sweep, frame.sweep)?;
-        self.open[at].polls_left = self.open[at].polls_left.checked_sub(1)?;
+        (self.open[at].last_poll + 1..=TUNING.poll_attempts).contains(&poll.attempt).then_some(())?;
+        self.open[at].last_poll = poll.attempt;
         let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(at) };
         // Another poll takes only milliseconds, so the first reply goes without copies.
         let copies = if poll.attempt == 1 { 1 } else { TUNING.copies.to_collector };
@@ -223,8 +224,8 @@ impl Agent {
             let expired = self.open.pop_front()?.id;
             self.collections.retain(|collection| collection.sweep != expired);
         }
-        let (verdicts, polls_left) = (opened.evaluate(&self.host), 2 * TUNING.poll_attempts);
-        self.open.push_back(OpenSweep { id, opened, opened_at: now, verdicts, polls_left });
+        let verdicts = opened.evaluate(&self.host);
+        self.open.push_back(OpenSweep { id, opened, opened_at: now, verdicts, last_poll: 0 });
         Some(self.open.len() - 1)
     }
 
