@@ -110,7 +110,12 @@ impl Job {
             Some(folded) if self.task.trip == 0 => drop(folded.insert(seat, receipt)),
             _ => self.receipts.push(Aggregate::single(seat, receipt)),
         }
-        self.answered(now, seat, cx);
+        // A later trip may get a collector's own receipt before its aggregate. That is still
+        // awaited, since nothing else shows which hosts the LAN does not reach.
+        let collects = |&(by, it): &(u8, Request)| by == seat && it != Request::Receipt;
+        if !self.waiting.iter().any(collects) {
+            self.answered(now, seat, cx);
+        }
     }
 
     /// Takes a collector's aggregate. Whoever it should have heard and did not is asked directly.
