@@ -81,13 +81,19 @@ pub struct AgentConfig {
     pub key_file: PathBuf,
     /// What it was given when it enrolled. It holds secrets.
     pub credentials_file: PathBuf,
-    /// Holds only what it learnt at its last check-in, such as its store's relays.
+    /// Holds what it was last told when it checked in, and which sweeps it has answered.
     pub data_dir: PathBuf,
     /// Any port will do, since the agent opens every link itself.
     pub listen_udp: SocketAddr,
     /// As for a querier.
     #[serde(default = "default_udp_offload")]
     pub udp_offload: bool,
+    /// When false, it stays off its store's LAN whatever the fleet's settings say.
+    #[serde(default = "default_lan")]
+    pub lan: bool,
+    /// The UDP port for polls and their replies. Hosts share a segment only if they share this.
+    #[serde(default = "default_lan_port")]
+    pub lan_port: u16,
     /// The queriers' URLs, where it checks in now and then.
     pub queriers: Vec<String>,
     pub ca_cert: PathBuf,
@@ -143,6 +149,7 @@ impl AgentConfig {
         let Self { key_file, credentials_file, data_dir, ca_cert, .. } = &mut config;
         resolve(path, [key_file, credentials_file, data_dir, ca_cert]);
         resolve(path, config.facts.paths_mut());
+        ensure!(config.lan_port > 0, "{}: `lan_port` must not be 0", path.display());
         Ok(config)
     }
 
@@ -188,6 +195,14 @@ impl ClientConfig {
     pub fn save(&self, path: &Path) -> Result<()> {
         files::write_secret(path, toml::to_string(self)?.as_bytes())
     }
+}
+
+fn default_lan() -> bool {
+    true
+}
+
+pub fn default_lan_port() -> u16 {
+    7443
 }
 
 fn default_udp_offload() -> bool {

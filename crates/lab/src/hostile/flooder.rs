@@ -78,8 +78,11 @@ impl Bait {
             1..8 => vec![invent_receipts(me, order.clone())?; 12],
             _ => {
                 let receipt = Receipt { ciphertext: 0, tag: me.rng.random() };
-                let single =
-                    |seat| Content::Receipts { part, receipts: Aggregate::single(seat, receipt), over_lan: 0 };
+                let single = |seat| Content::Receipts {
+                    part,
+                    receipts: Aggregate::single(seat, receipt),
+                    over_lan: 0,
+                };
                 (0..50).map(single).map(reply).collect()
             }
         };

@@ -56,7 +56,8 @@ impl Conduct for Replayer {
         let mut lies = vec![me.report(at.sweep, first, witnesses)];
         for Order { route, task, .. } in orders.iter() {
             if let Some((_, receipts)) = self.receipts.get(&task.part).filter(|(of, _)| *of != id) {
-                let content = Content::Receipts { part: task.part, receipts: receipts.clone(), over_lan: 0 };
+                let content =
+                    Content::Receipts { part: task.part, receipts: receipts.clone(), over_lan: 0 };
                 lies.push(Reply { route: route.clone(), trip: task.trip, content });
             }
         }

@@ -189,7 +189,9 @@ impl Agent {
         (segment.key.verifies(frame) && segment.limiter.allows(now)).then_some(())?;
         let key = segment.key;
         let at = self.evaluate(now, poll.sweep, frame.sweep)?;
-        (self.open[at].last_poll + 1..=TUNING.poll_attempts).contains(&poll.attempt).then_some(())?;
+        (self.open[at].last_poll + 1..=TUNING.poll_attempts)
+            .contains(&poll.attempt)
+            .then_some(())?;
         self.open[at].last_poll = poll.attempt;
         let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(at) };
         // Another poll takes only milliseconds, so the first reply goes without copies.

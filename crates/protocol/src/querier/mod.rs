@@ -10,7 +10,12 @@ mod pacer;
 mod queue;
 mod topology;
 
-use std::{collections::{BTreeMap, VecDeque}, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};

@@ -151,10 +151,7 @@ pub enum Content {
         over_lan: u16,
     },
     /// The route's last relay has verified these witnesses, and signed that it did.
-    Witnesses {
-        query: u8,
-        report: Report,
-    },
+    Witnesses { query: u8, report: Report },
 }
 
 impl Order {

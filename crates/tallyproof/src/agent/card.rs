@@ -43,6 +43,10 @@ impl CardKeeper {
         Self { errand, key: key.clone(), path, identity, unlinked_since: None }
     }
 
+    pub fn credentials(&self) -> &Credentials {
+        &self.identity.credentials
+    }
+
     pub fn due(&self) -> Option<Instant> {
         self.errand.due()
     }
@@ -50,7 +54,8 @@ impl CardKeeper {
     /// Returns the agent's new identity, if it has one. This keeper and `agent` are then spent.
     pub fn tend(&mut self, agent: &mut Agent) -> Option<Identity> {
         let has_relays = !self.identity.credentials.card.relays.is_empty();
-        let linked = agent.is_linked() && has_relays;
+        // Relays that answer hellos and pass on no sweeps are of no more use than dead ones.
+        let linked = agent.is_linked() && !agent.is_idle() && has_relays;
         self.unlinked_since = (!linked).then(|| self.unlinked_since.unwrap_or_else(Instant::now));
         let unlinked =
             !has_relays || self.unlinked_since.is_some_and(|since| since.elapsed() >= PATIENCE);

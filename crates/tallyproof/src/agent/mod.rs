@@ -1,9 +1,11 @@
 //! The agent service: answers signed questions from facts that are gathered in the background.
 
 mod card;
-mod fresh;
+mod guard;
 mod identity;
+mod lan;
 mod notices;
+mod window;
 
 use std::sync::Arc;
 
@@ -14,9 +16,11 @@ use tallyproof_question::Host;
 use tallyproof_registry::SecretKey;
 
 use self::card::CardKeeper;
-use self::fresh::WithFreshFacts;
+use self::guard::Guarded;
 pub use self::identity::Identity;
+use self::lan::LanLink;
 use self::notices::Notices;
+use self::window::WindowFile;
 use crate::config::AgentConfig;
 use crate::files;
 use crate::stop::Stop;
@@ -29,7 +33,7 @@ pub fn run(config: AgentConfig) -> Result<()> {
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
     let stop = Stop::on_signal(&link.waker())?;
-    let (waker, mut driver) = (link.waker(), Driver::new(link));
+    let (waker, mut driver) = (link.waker(), Driver::new(LanLink::new(link, &config)));
     while let Some(next) = answer_as(identity, &config, &key, &mut driver, &waker, &stop)? {
         identity = next;
     }
@@ -41,7 +45,7 @@ fn answer_as(
     identity: Identity,
     config: &AgentConfig,
     key: &SecretKey,
-    driver: &mut Driver<UdpLink>,
+    driver: &mut Driver<LanLink>,
     waker: &Waker,
     stop: &Stop,
 ) -> Result<Option<Identity>> {
@@ -68,9 +72,14 @@ fn answer_as(
         rand::random(),
         driver.now(),
     );
+    let mut window = WindowFile::open(&config.data_dir)?;
+    agent.restore_replay_window(window.saved());
+    driver.link().reset();
     notices.switch_on();
     while !stop.requested() {
-        let mut node = WithFreshFacts { agent: &mut agent, refresh };
+        let now = driver.now();
+        driver.link().tend(&mut agent, keeper.credentials(), now);
+        let mut node = Guarded { agent: &mut agent, refresh, window: &mut window };
         driver.turn_until(&mut node, keeper.due()).context("the agent's socket failed")?;
         if let Some(next) = keeper.tend(&mut agent) {
             return Ok(Some(next));

@@ -36,6 +36,8 @@ pub fn enrol_agent(
         data_dir: std::path::absolute(data_dir)?,
         listen_udp: any_address(relay.is_some_and(|relay| relay.is_ipv6()), 0),
         udp_offload: tallyproof_net::DEFAULT_OFFLOAD,
+        lan: true,
+        lan_port: crate::config::default_lan_port(),
         queriers: fleet.url.clone(),
         ca_cert: "ca.pem".into(),
         facts: Default::default(),

@@ -7,6 +7,7 @@ mod fresh_facts;
 mod history;
 mod membership;
 mod notices;
+mod replay;
 mod restore;
 mod rig;
 mod settings;

@@ -118,7 +118,8 @@ pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refu
 #[utoipa::path(get, path = "/v1/stores", tag = "fleet",
     responses((status = 200, description = "Those with hosts.", body = Stores)))]
 pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refusal> {
-    let Health { unheard_stores, lan_hosts, .. } = crate::querier::sweeper::health(&service).await?;
+    let Health { unheard_stores, lan_hosts, .. } =
+        crate::querier::sweeper::health(&service).await?;
     let unheard: HashSet<_> = unheard_stores.into_iter().collect();
     let registry = service.fleet.registry();
     let mut members = vec![(0, None); registry.stores.len()];

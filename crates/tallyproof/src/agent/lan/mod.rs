@@ -1,0 +1,166 @@
+//! An agent's link to its relays, together with its sockets on the store's LAN.
+
+mod discover;
+mod sockets;
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+
+use netlink_sys::protocols::NETLINK_ROUTE;
+use nix::libc::{RTMGRP_IPV4_IFADDR, RTMGRP_IPV4_ROUTE, RTMGRP_LINK};
+use tallyproof_net::{Link, UdpLink};
+use tallyproof_protocol::wire::{Frame, Kind};
+use tallyproof_protocol::{Agent, Datagram, MAX_DATAGRAM_BYTES, Outbox, Subnet, Time};
+use tallyproof_registry::Credentials;
+
+use self::discover::{Attachment, NoLan, discover};
+use self::sockets::Sockets;
+use crate::config::AgentConfig;
+
+/// Changes to the network come in bursts, so it looks this long after the first.
+const SETTLE: Duration = Duration::from_millis(300);
+/// The kernel's notices leave out a gateway that is swapped, so it also looks this often.
+const LOOK_EVERY: Duration = Duration::from_secs(60);
+/// Ends a round even under a flood, so that the relays are still answered.
+const MAX_READS: usize = 1024;
+
+pub struct LanLink {
+    uplink: UdpLink,
+    /// `None` if this host's config keeps it off the LAN.
+    port: Option<u16>,
+    /// Becomes readable when an interface, an address or a route changes.
+    changes: Option<netlink_sys::Socket>,
+    look_at: Option<Instant>,
+    /// The pause after the next look that finds no gateway.
+    retry: Duration,
+    /// The version of the card at the last look, and what that look found.
+    found: Option<(u32, Result<Attachment, NoLan>)>,
+    sockets: Option<Sockets>,
+}
+
+impl LanLink {
+    pub fn new(uplink: UdpLink, config: &AgentConfig) -> Self {
+        let watch = || {
+            let failed = |error: &_| tracing::warn!("cannot watch for new addresses: {error}");
+            watch_network().inspect_err(failed).ok()
+        };
+        let (port, changes) = (config.lan.then_some(config.lan_port), config.lan.then(watch));
+        let (look_at, found, sockets) = Default::default();
+        Self { uplink, port, changes: changes.flatten(), look_at, retry: SETTLE, found, sockets }
+    }
+
+    /// Starts afresh, for a new [`Agent`].
+    pub fn reset(&mut self) {
+        (self.found, self.sockets) = (None, None);
+    }
+
+    /// Keeps `agent` on the segment that the host is on. It does nothing unless there is news.
+    pub fn tend(&mut self, agent: &mut Agent, credentials: &Credentials, now: Time) {
+        let card = &credentials.card;
+        let is_current = self.found.as_ref().is_some_and(|(version, _)| *version == card.version);
+        if is_current && self.look_at.is_none_or(|due| due > Instant::now()) {
+            return;
+        }
+        let port = self.port.filter(|_| card.lan);
+        let found = port.ok_or(NoLan::TurnedOff).and_then(|_| {
+            let local = self.uplink.local_address().map_err(|_| NoLan::NoRoute)?;
+            discover(local.ip(), &card.relays.iter().map(|it| it.address).collect::<Vec<_>>())
+        });
+        // The next hello makes the kernel ask for the gateway's address.
+        let awaits_gateway = found == Err(NoLan::NoGateway);
+        self.look_at =
+            port.map(|_| Instant::now() + if awaits_gateway { self.retry } else { LOOK_EVERY });
+        self.retry = if awaits_gateway { LOOK_EVERY.min(self.retry * 2) } else { SETTLE };
+
+        let is_new = self.found.as_ref().is_none_or(|(_, before)| *before != found);
+        if is_new || (found.is_ok() && self.sockets.is_none()) {
+            // Leaving first has the agent say hello, from what may be a new address.
+            self.sockets = None;
+            agent.set_subnet(now, None);
+            match (&found, port) {
+                (Ok(at), Some(port)) => agent.set_subnet(now, self.join(at, port, credentials)),
+                (Err(reason), _) => tracing::info!("using no LAN: {reason}"),
+                (Ok(_), None) => {}
+            }
+        }
+        self.found = Some((card.version, found));
+    }
+
+    fn join(&mut self, at: &Attachment, port: u16, credentials: &Credentials) -> Option<Subnet> {
+        let (network, broadcast) = (at.address.trunc(), (at.address.broadcast(), port).into());
+        let failed =
+            |error: &_| tracing::warn!("using no LAN: cannot listen on {broadcast}: {error}");
+        self.sockets = Some(Sockets::open(at, port).inspect_err(failed).ok()?);
+        // Keyed, so that relays learn nothing of the store's network from it.
+        let key = blake3::derive_key("tallyproof segment ID v1", &credentials.question_secret.0);
+        let hash = blake3::keyed_hash(&key, format!("{network} {port} {}", at.gateway).as_bytes());
+        let id = u32::from_be_bytes(*hash.as_bytes().first_chunk()?);
+        tracing::info!(interface = at.interface, %network, segment = id, "using the LAN");
+        Some(Subnet { id, network, broadcast })
+    }
+}
+
+/// Polls and their replies use the LAN's sockets and no other, in either direction.
+impl Link for LanLink {
+    fn send(&mut self, outbox: &Outbox) {
+        self.uplink.send_all(outbox.iter().filter(|datagram| !is_for_lan(datagram.bytes)));
+        let Some(Sockets { own, .. }) = &self.sockets else { return };
+        for Datagram { to, bytes, copies } in outbox.iter().filter(|it| is_for_lan(it.bytes)) {
+            (0..copies).for_each(|_| _ = own.send_to(bytes, to));
+        }
+    }
+
+    fn receive(
+        &mut self,
+        until: Option<Instant>,
+        each: &mut dyn FnMut(SocketAddr, &[u8]),
+    ) -> io::Result<()> {
+        let lan = self.sockets.iter().flat_map(Sockets::both);
+        let sources = [self.uplink.as_fd()].into_iter().chain(lan.map(AsFd::as_fd));
+        let sources = sources.chain(self.changes.as_ref().map(AsFd::as_fd));
+        let until = until.into_iter().chain(self.look_at).min();
+        let readable: Vec<_> = self.uplink.wait(sources, until)?.collect();
+        let mut readable = readable.into_iter();
+
+        if readable.next() == Some(true) {
+            self.uplink.drain(|arrival| {
+                if !is_for_lan(arrival.bytes) {
+                    each(arrival.from, arrival.bytes);
+                }
+            })?;
+        }
+        let lan = self.sockets.iter().flat_map(Sockets::both);
+        lan.filter(|_| readable.next() == Some(true)).for_each(|socket| drain(socket, each));
+        if let Some(changes) = self.changes.as_ref().filter(|_| readable.next() == Some(true)) {
+            // What changed does not matter, and nor does an overflow.
+            (0..MAX_READS).find(|_| changes.recv(&mut &mut [0; 64][..], 0).is_err());
+            self.look_at = self.look_at.map(|due| due.min(Instant::now() + SETTLE));
+            self.retry = SETTLE;
+        }
+        Ok(())
+    }
+}
+
+fn is_for_lan(datagram: &[u8]) -> bool {
+    Frame::parse(datagram).is_some_and(|frame| matches!(frame.kind, Kind::Poll | Kind::ToCollector))
+}
+
+fn drain(socket: &UdpSocket, each: &mut dyn FnMut(SocketAddr, &[u8])) {
+    let mut buffer = [0; MAX_DATAGRAM_BYTES];
+    for _ in 0..MAX_READS {
+        let Ok((length, from)) = socket.recv_from(&mut buffer) else { return };
+        if is_for_lan(&buffer[..length]) {
+            each(from, &buffer[..length]);
+        }
+    }
+}
+
+fn watch_network() -> io::Result<netlink_sys::Socket> {
+    let groups = (RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV4_ROUTE) as u32;
+    let mut socket = netlink_sys::Socket::new(NETLINK_ROUTE)?;
+    socket.bind(&netlink_sys::SocketAddr::new(0, groups))?;
+    socket.set_non_blocking(true)?;
+    Ok(socket)
+}

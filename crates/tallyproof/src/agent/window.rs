@@ -1,0 +1,59 @@
+//! The file that says which sweeps an agent has evaluated, so that a restart does not forget them.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+
+/// More than the largest window takes. Whatever follows a window is ignored when it is restored.
+const FILE_BYTES: usize = 4096;
+
+/// One page, which is overwritten in place. So a process that is killed leaves the old window or
+/// the new one, a disk that fills up later is no obstacle, and nothing waits for the disk.
+pub struct WindowFile {
+    path: PathBuf,
+    file: File,
+    saved: Vec<u8>,
+    is_failing: bool,
+}
+
+impl WindowFile {
+    pub fn open(data_dir: &Path) -> Result<Self> {
+        let path = data_dir.join("replay-window");
+        let open = || -> io::Result<_> {
+            fs::create_dir_all(data_dir)?;
+            let mut options = File::options();
+            let file = options.read(true).write(true).create(true).mode(0o600).open(&path)?;
+            let mut saved = Vec::new();
+            (&file).take(FILE_BYTES as u64).read_to_end(&mut saved)?;
+            saved.resize(FILE_BYTES, 0);
+            file.write_all_at(&saved, 0)?;
+            Ok((file, saved))
+        };
+        let (file, saved) = open().with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Self { path, file, saved, is_failing: false })
+    }
+
+    pub fn saved(&self) -> &[u8] {
+        &self.saved
+    }
+
+    /// Returns whether the file now holds `window`.
+    pub fn save(&mut self, window: Vec<u8>) -> bool {
+        if self.saved == window {
+            return true;
+        }
+        let written = self.file.write_all_at(&window, 0);
+        match &written {
+            Ok(()) => self.saved = window,
+            Err(_) if self.is_failing => {}
+            Err(error) => {
+                tracing::error!("silent until it can write {}: {error}", self.path.display());
+            }
+        }
+        self.is_failing = written.is_err();
+        written.is_ok()
+    }
+}
