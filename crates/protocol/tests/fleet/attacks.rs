@@ -79,7 +79,7 @@ fn the_keys_of_revoked_hosts_cannot_crowd_matches_out_of_the_sketch() {
             let entry = &world.registry.agents[n];
             let (part, seat) = PartId::of(entry.store, entry.seat);
             let receipts = Aggregate::single(seat, matching_receipt(&world.registry, &sweep, n));
-            world.reply_from(top, reply(Content::Receipts { part, receipts }));
+            world.reply_from(top, reply(Content::Receipts { part, receipts, over_lan: 0 }));
         }
         let witnesses: Vec<_> =
             (300..3000).map(|n| matching_witness(world, &sweep, n, "n < 20")).collect();

@@ -46,6 +46,17 @@ fn collectors_spare_the_uplinks_nearly_every_receipt_and_are_drawn_afresh() {
 }
 
 #[test]
+fn the_querier_learns_how_many_hosts_of_each_store_were_heard_over_its_lan() {
+    let mut world = fleet(8);
+    world.loss = 0.0;
+    let isolated = (0..AGENTS).filter(|n| n % STORES == 0);
+    isolated.for_each(|n| _ = world.segments.remove(&world.agent_port(n)));
+    assert_everyone_is_heard(&mut world);
+    let expected = (1..STORES).map(|store| (format!("s{store}"), (AGENTS / STORES) as u32));
+    assert_eq!(world.querier.health().lan_hosts, expected.collect());
+}
+
+#[test]
 fn hosts_on_isolated_ports_are_asked_directly_until_their_lan_is_mended() {
     for isolated in [AGENTS / 10, AGENTS] {
         let mut world = fleet(2);
@@ -128,6 +139,8 @@ fn replayed_polls_get_few_replies_and_none_outside_the_subnet() {
             .then(|| sent.datagram.bytes.to_vec())
     });
     (0..8).for_each(|_| assert_everyone_is_heard(&mut world));
+    world.segments.remove(&first);
+    assert_everyone_is_heard(&mut world);
     let polls: Vec<_> = polls.try_iter().collect();
 
     let mut reflected = |victim| {
@@ -139,6 +152,6 @@ fn replayed_polls_get_few_replies_and_none_outside_the_subnet() {
         out.iter().map(|it| usize::from(it.copies) * it.bytes.len()).sum::<usize>()
     };
     assert_eq!(reflected(([192, 0, 2, 1], 53).into()), 0);
-    let sent_once: usize = polls.iter().map(Vec::len).sum();
-    assert!((1..2 * sent_once).contains(&reflected(address(9999))));
+    // Only the polls of the last sweep, which it has not seen, are answered, and each only once.
+    assert!((1..2 * polls[0].len()).contains(&reflected(address(9999))));
 }

@@ -22,11 +22,11 @@ fn assert_harmless(edit: Edit) {
     // Wherever the first trip goes, it meets the edit.
     let relays: Vec<_> = world.registry.serving().map(|(id, _)| id).collect();
     world.corrupt(&relays, move |_, reply| match &reply.content {
-        &Content::Receipts { part, ref receipts } if reply.trip == 0 => {
+        &Content::Receipts { part, ref receipts, .. } if reply.trip == 0 => {
             let edited = edit(receipts, last.insert(part, receipts.clone()).as_ref()).into_iter();
             edited
                 .map(|receipts| Reply {
-                    content: Content::Receipts { part, receipts },
+                    content: Content::Receipts { part, receipts, over_lan: 0 },
                     ..reply.clone()
                 })
                 .collect()
@@ -98,8 +98,11 @@ fn garbage_from_other_routes_neither_displaces_receipts_nor_sets_off_retries() {
             expected.iter().for_each(|seat| _ = receipts.insert(seat, receipt));
             for &top in tops.iter().filter(|&&top| top != order.route[0]) {
                 for route in [order.route.clone(), [top, order.route[1]].into_iter().collect()] {
-                    let content =
-                        Content::Receipts { part: order.task.part, receipts: receipts.clone() };
+                    let content = Content::Receipts {
+                        part: order.task.part,
+                        receipts: receipts.clone(),
+                        over_lan: 0,
+                    };
                     world.reply_from(top, Reply { route, trip: 0, content });
                 }
             }
