@@ -164,8 +164,8 @@ impl Batch {
             // Some are yet to be requested. Or most are missing, which is more likely a stall.
             return now + usual;
         }
-        // A witness gets at least as long as its host's receipt took.
-        let wait = usual.max(self.requested_at - self.started_at);
+        // A witness gets a round trip longer than its host's receipt took.
+        let wait = usual.max(self.requested_at - self.started_at + rtt.min());
         let for_witnesses = (lacking > 0).then(|| self.requested_at + wait + self.patience);
         let heard_lately = |part: usize| HostCounts {
             heard: (self.parts[part].expected.len() - self.missing_in(part).len()) as u32,
