@@ -52,7 +52,8 @@ pub struct Settings {
     /// In `grid`, ask this many of each question at once. That is quicker, and tries fewer outbreaks
     #[arg(long, value_name = "N", default_value = "1")]
     batch: NonZero<usize>,
-    /// Describe each answer of `grid` that is neither suspect nor within 15%
+    /// Describe each answer of `grid` that is neither suspect nor within 15%, and each small count
+    /// that is not exact
     #[arg(long)]
     verbose: bool,
     /// [default: a fresh one]

@@ -1,9 +1,9 @@
 //! A question, what became of it, and how that compares with the truth.
 
-use std::{collections::HashSet, time::Duration};
+use std::{collections::HashSet, fmt, time::Duration};
 
 use tallyproof_registry::{AgentId, Registry};
-use tallyproof_sketch::{Answer, Statement, Status};
+use tallyproof_sketch::{Answer, Cutoff, Statement, Status};
 
 use super::rig::Asked;
 
@@ -88,7 +88,7 @@ impl Shot {
             statement.unheard.iter().chain(statement.withheld.clone()).collect();
         let (lacking, rest): (Vec<_>, Vec<_>) =
             self.matches.iter().partition(|it| listed.contains(it));
-        let is_whole = match statement.cutoff == tallyproof_sketch::Cutoff::ALL {
+        let is_whole = match statement.cutoff == Cutoff::ALL {
             true => statement.matches().map(|it| it.agent).eq(rest),
             false => answer.matching_receipts? >= rest.len() as u64,
         };
@@ -122,5 +122,18 @@ impl Shot {
     pub fn named(&self, proven: bool) -> impl Iterator<Item = &str> {
         let named = self.answer().into_iter().flat_map(|answer| &answer.named_relays);
         named.filter(move |it| it.proven == proven).map(|it| it.relay.as_str())
+    }
+}
+
+impl fmt::Display for Shot {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} match, and after {} ms ", self.matches.len(), self.wait.as_millis())?;
+        let Some(it) = self.answer() else { return write!(f, "there is no answer") };
+        let Answer { status, count, interval, unheard_count, withheld_hosts, .. } = it;
+        let withheld = withheld_hosts.len();
+        write!(
+            f,
+            "it is {status:?}: {count:?} in {interval:?}, {unheard_count} unheard, {withheld} withheld"
+        )
     }
 }

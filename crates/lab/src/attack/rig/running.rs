@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json, value::to_raw_value};
 use tallyproof::client::Client;
 use tallyproof_registry::{AgentId, Registry, RelayId};
@@ -91,12 +91,21 @@ impl Running {
         let answer = self.client.ask_at(querier, question, None).and_then(|it| it.json::<Answer>());
         let wait = due.elapsed();
         let with_evidence = |answer: Answer| {
+            ensure!(
+                answer.status != Status::Refused,
+                "refused: {}",
+                answer.reason.unwrap_or_default()
+            );
             let path = format!("/v1/queries/{}/evidence", hex::encode(answer.id.0));
-            let reply = self.client.get_at(querier, &path).ok()?;
-            Some((answer, Evidence::from_json(&reply.body).ok()?.statement))
+            let reply =
+                self.client.until_done(|client| client.get(&path)).context("no evidence")?;
+            Ok((answer, Evidence::from_json(&reply.body)?.statement))
         };
-        let answer = answer.ok().filter(|answer| answer.status != Status::Refused);
-        Asked { answered: answer.and_then(with_evidence), wait }
+        let answered = answer.and_then(with_evidence);
+        Asked {
+            answered: answered.inspect_err(|why| eprintln!("after {wait:?}, {why:#}")).ok(),
+            wait,
+        }
     }
 }
 

@@ -147,12 +147,7 @@ impl Range<'_> {
             lacks_unlisted.into(),
         );
         if self.settings.verbose && !is_safe {
-            let told = shot.answer().map(|it| (it.status, it.count, it.interval, it.unheard_count));
-            eprintln!(
-                "{outcome:?}: {}, {asking}: {} match: {told:?}",
-                cell.join(", "),
-                shot.matches.len()
-            );
+            eprintln!("{outcome:?}: {}, {asking}: {shot}", cell.join(", "));
         }
     }
 }

@@ -66,6 +66,9 @@ impl Range<'_> {
 
     fn exactness(&mut self, what: &str, target: Target, gap: Duration) {
         let shots = self.ask(&SMALL_COUNTS, self.questions, gap);
+        for shot in shots.iter().filter(|shot| self.settings.verbose && !shot.is_exact()) {
+            eprintln!("{what}: {shot}");
+        }
         let exact = shots.iter().filter(|shot| shot.answer().is_some_and(|it| it.exact));
         let unlisted = exact.filter(|shot| shot.lacking().is_none()).count();
         let refused = shots.iter().filter(|shot| shot.answer().is_none()).count();
