@@ -25,6 +25,10 @@ impl Range<'_> {
     pub(super) fn fifth(&mut self) -> Result<()> {
         let registry = self.registry.clone();
         let mesh = Mesh(&registry);
+        // What the same load costs this machine with nothing hidden.
+        let honest = self.ask(&self.any_counts(), self.questions / 2, BUSY_GAP);
+        self.note_waits("nothing hidden: p50", 0.5, Target::None, &honest);
+        self.note_waits("nothing hidden: longest wait", 1.0, Target::None, &honest);
         for (what, mode, reach) in [("stores", Mode::Drop, 0.2), ("hosts", Mode::HideFifth, 1.0)] {
             let gang = mesh.gang_owning(reach, mesh.lowest_layer(), &mut self.rng);
             self.corrupt(mode, &gang)?;
