@@ -49,8 +49,9 @@ pub struct Shard {
 pub struct Slot {
     pub body: Body,
     pub state: State,
-    /// Churn has cut it off, whatever its state.
+    /// Churn has cut it off, whatever its state, or ever has.
     pub is_away: bool,
+    pub was_away: bool,
     position: usize,
     alarm_ms: u64,
 }
@@ -149,7 +150,14 @@ impl Shard {
             NodeId::Querier(_) => {}
         }
         let (body, state) = (self.start(plan, 0, node, lot, chart), State::Running);
-        self.slots.push(Slot { body, state, is_away: false, position, alarm_ms: NEVER_MS });
+        self.slots.push(Slot {
+            body,
+            state,
+            is_away: false,
+            was_away: false,
+            position,
+            alarm_ms: NEVER_MS,
+        });
         self.act(0, self.slots.len() - 1, |_, _| ());
     }
 

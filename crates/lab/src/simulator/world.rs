@@ -218,10 +218,11 @@ impl<'a> World<'a> {
         }
     }
 
+    /// In a large fleet churn is always bringing some host back, so those are not waited for.
     fn is_linked(&self) -> bool {
         let linked = each(|shard| {
             shard.slots.iter().all(|slot| match &slot.body {
-                Body::Agent(agent) => slot.is_away || agent.shipped.is_linked(),
+                Body::Agent(agent) => slot.was_away || agent.shipped.is_linked(),
                 _ => true,
             })
         });
@@ -261,7 +262,9 @@ impl<'a> World<'a> {
         let span_ms = self.now_ms..self.now_ms + most_ms.min(self.plan.weather.delay_ms.into());
         let results = each(|shard| {
             for &(position, is_away) in &churned {
-                shard.find(position).into_iter().for_each(|at| shard.slots[at].is_away = is_away);
+                if let Some(at) = shard.find(position) {
+                    (shard.slots[at].is_away, shard.slots[at].was_away) = (is_away, true);
+                }
             }
             let mut parcels = self.in_flight[shard.index].lock().expect("no thread has panicked");
             parcels.drain(..).for_each(|parcel| shard.post.accept(parcel));
