@@ -25,7 +25,7 @@ fn the_commands_tell_no_match_from_no_answer() {
     says(&["ask", "n = 1"], 5, &["refused:", "\n  n = 1\n    ^\n"]);
     says(&["ask", "--named", "absent"], 1, &["no question is named"]);
     says(&["watch", "n = 1"], 5, &["^"]);
-    let watched = says(&["watch", "n < 3", "--every", "1s", "--times", "2"], 0, &["NO ANSWER"]);
+    let watched = says(&["watch", "n < 3", "--every", "1s", "--times", "2"], 0, &["UNHEARD"]);
     assert_eq!(watched.matches("verified").count(), 2);
 
     let id = rig.verified("n == 7 && host != '\x1b[2J'")["id"].clone();
