@@ -227,6 +227,29 @@ test("a wrong token is turned away, and signing out forgets the right one", asyn
   assert.equal(await page.evaluate(() => localStorage.length + sessionStorage.length), 0);
 });
 
+test("the fleet page shows which stores use their LAN", async () => {
+  await lab.fault("break-lan", "s3");
+  await lab.tallyproof("store", "lan", "s4", "off");
+  await until(async () => {
+    await lab.tallyproof("ask", "n < 0");
+    const { stores } = JSON.parse((await lab.tallyproof("stores", "--all", "--json")).stdout);
+    return stores.filter((store) => store.lan_hosts > 0).length === 10;
+  });
+  await page.getByRole("link", { name: "Fleet" }).click();
+  await see(".tile:has(.lan)", /Stores using a LAN\s*10\s*of 12/);
+  assert.equal(await page.locator(".map .lan").count(), 10);
+  for (const [store, use] of [
+    ["s3", /Not in use/],
+    ["s4", /Turned off/],
+    ["s5", /\d+ hosts last heard over it/],
+  ]) {
+    await page.getByTitle(`${store}:`).click();
+    await see(".detail .pairs", use);
+  }
+  await lab.tallyproof("store", "lan", "s4", "on");
+  await heal();
+});
+
 test("a forger is named, its proof is a click away, and an admin can lift its quarantine", async () => {
   const [forger] = lab.stores[0].relays;
   await lab.fault("corrupt", "forge", forger);
