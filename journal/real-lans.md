@@ -17,7 +17,7 @@ Only the chosen option in each row was built, except in the last.
 | Which sockets? | One on the broadcast address, shared by a host's agents, and one on the host's own address, both on port 7443. | The socket to the relays: it cannot have a TTL of 1, and a stateful firewall does not match a reply to a broadcast, so replies need a fixed port. |
 | How is the replay window kept? | One page, overwritten in place before a reply leaves, with no fsync. If that fails, the agent is silent. | Writing a new file and renaming it, which fails on a full disk. |
 | How does the querier learn who uses a LAN? | A count beside each aggregate, which is a byte or two. | A set of seats, which is up to 32. |
-| What stops a replayed poll? | Each attempt of a sweep is answered once. | The first version answered eight polls a sweep, copies or not. |
+| What stops a replayed poll? | Each attempt of a sweep is answered once. | The first version answered eight polls a sweep, even ones that it had answered before. |
 
 The window survives a crash or a kill of the agent. A power cut can lose its last half minute or so.
 
@@ -80,10 +80,9 @@ CI runs the same with 25 agents, less the wait for ports to close. Two runs, eac
 - **Run 2: two answers were verified but not saved.** The ledger saved nothing for seven seconds, and all three queriers lost their leader within the same millisecond.
   They share a disk, which other tests were using, so it probably stalled. That was not proven.
 
-## Wrong guesses
+## A wrong guess
 
-- That fewer than eight sweeps would wait for a broken LAN. Each relay needs three collectors to miss everyone twice, and sweeps overlap, so the bound is 18.
-- That LANs would halve this test's traffic at least. Counting witnesses apart showed why not.
+That fewer than eight sweeps would wait for a broken LAN. Each relay needs three collectors to miss everyone twice, and sweeps overlap, so the bound is 18.
 
 ## Not tried
 
