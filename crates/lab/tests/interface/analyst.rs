@@ -39,7 +39,7 @@ fn the_commands_tell_no_match_from_no_answer() {
     assert_eq!(says(&["history", "-n", "3"], 0, &["QUESTION"]).lines().count(), 4);
 
     says(&["relays"], 0, &["0 quarantined"]);
-    says(&["stores", "s3"], 0, &["10 stores: 0 out of reach", "s3     ok     west"]);
+    says(&["stores", "s3"], 0, &["10 stores: 0 unheard", "s3     ok     west"]);
     says(&["stores", "s33"], 1, &["--all lists them"]);
     rig.fault(&["offline", "s0", "s1", "s2", "s3", "s4"]);
     says(&["ask", "n < 0"], 3, &["SUSPECT  No answer from", "not as clean"]);
