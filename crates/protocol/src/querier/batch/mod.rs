@@ -159,10 +159,11 @@ impl Batch {
         self.carrier(sweep).is_some() && !self.seen.contains(datagram)
     }
 
-    /// Whether it has heard any host, or `None` while its first trip may yet.
+    /// Whether it has heard any host. Its silence says nothing while its first trip may yet hear one,
+    /// nor once it has stopped asking.
     pub fn has_heard_any(&self) -> Option<bool> {
-        let is_early = matches!(self.state, State::Collecting(trip) if trip.number == 0);
-        (self.heard > 0 || !is_early).then_some(self.heard > 0)
+        let is_retrying = matches!(self.state, State::Collecting(trip) if trip.number > 0);
+        (self.heard > 0 || is_retrying).then_some(self.heard > 0)
     }
 
     /// Takes the replies in a datagram that `top` is known to have sent.
