@@ -1,7 +1,10 @@
 //! How thousands of nodes share a few cores, where a real fleet's have one each. The lab is only
 //! slower without any of this, so failures are ignored.
 
-use rustix::process::{getpriority_process, nice, setpriority_process};
+use rustix::{
+    process::{getpriority_process, nice, setpriority_process},
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
 use thread_priority::{
     NormalThreadSchedulePolicy::Batch, ThreadPriority, ThreadSchedulePolicy,
     set_thread_priority_and_policy, thread_native_id,
@@ -29,5 +32,16 @@ pub(super) fn share_for(agents: usize) {
     if agents > 0 {
         let steps = (agents as f64 / AGENTS_AT_NICEST).log(SHARE_PER_STEP);
         let _ = nice((19.0 - steps).clamp(5.0, 19.0) as i32);
+    }
+}
+
+/// Keeps this thread on the `nth` of the cores that it may use. Two processes of agents that land on
+/// one core take twice as long, and every answer waits for them.
+pub(super) fn stay_on(nth: usize) {
+    let Ok(allowed) = sched_getaffinity(None) else { return };
+    if let Some(core) = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).nth(nth) {
+        let mut only = CpuSet::new();
+        only.set(core);
+        let _ = sched_setaffinity(None, &only);
     }
 }

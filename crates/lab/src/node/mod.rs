@@ -33,8 +33,9 @@ pub fn run() -> Result<()> {
         Job::Querier { config, addresses, ledger_delay_ms } => {
             querier::run(&config, addresses, ledger_delay_ms, wiring)
         }
-        Job::Relay { config } => relay::run(&config, wiring),
-        Job::Agents { agents, listen, sharing, absences } => {
+        Job::Relay { config, is_crowded } => relay::run(&config, is_crowded, wiring),
+        Job::Agents { agents, listen, sharing, absences, core } => {
+            core.into_iter().for_each(manners::stay_on);
             agents::run(agents, listen, sharing, absences, wiring)
         }
     }

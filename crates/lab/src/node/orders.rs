@@ -39,6 +39,7 @@ pub enum Job {
     },
     Relay {
         config: PathBuf,
+        is_crowded: bool,
     },
     /// An [`Enrolment`] for each agent follows, in order of ID.
     Agents {
@@ -46,6 +47,8 @@ pub enum Job {
         listen: IpAddr,
         sharing: bool,
         absences: Absences,
+        /// Which of the machine's cores to stay on.
+        core: Option<usize>,
     },
 }
 

@@ -8,7 +8,7 @@ use tallyproof_registry::SecretKey;
 use super::{Wiring, manners};
 use crate::hostile::{DEFAULT_FLOOD_MBIT_S, Hostile, Mode};
 
-pub(super) fn run(config: &Path, wiring: Wiring) -> Result<()> {
+pub(super) fn run(config: &Path, is_crowded: bool, wiring: Wiring) -> Result<()> {
     let config = RelayConfig::load(config)?;
     let ordered = &Cell::new(None);
     tallyproof::relay::run(
@@ -19,7 +19,11 @@ pub(super) fn run(config: &Path, wiring: Wiring) -> Result<()> {
             })
         },
         |relay, key, _| {
-            manners::share_for(relay.chart().stores.iter().map(|store| store.agents.len()).sum());
+            if is_crowded {
+                manners::share_for(
+                    relay.chart().stores.iter().map(|store| store.agents.len()).sum(),
+                );
+            }
             Corruptible { relay, key: key.clone(), ordered, hostile: None }
         },
     )

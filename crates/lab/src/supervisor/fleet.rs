@@ -30,6 +30,7 @@ use crate::{
 
 /// With fewer, another process would cost more than it saves.
 const MIN_AGENTS_PER_PROCESS: usize = 1000;
+const CROWDED_AGENTS_PER_CORE: usize = 4000;
 /// How long a querier gets to finish its questions and close its disk.
 const GRACE: Duration = Duration::from_secs(3);
 
@@ -74,6 +75,7 @@ impl Fleet {
                 listen: plan.own_ip(),
                 sharing: plan.sharing,
                 absences: plan.absences(),
+                core: is_crowded(&plan).then_some(number),
             };
             let name = format!("agents{number}");
             let log = layout.logs().join(format!("{name}.log"));
@@ -238,7 +240,7 @@ fn nodes(Prepared { layout, plan, registry, setup, .. }: &Prepared) -> Vec<Proce
     });
     let relays = registry.relays.iter().map(|relay| {
         let config = layout.relay(&relay.name).join("relay.toml");
-        (&relay.name, relay.address, Job::Relay { config })
+        (&relay.name, relay.address, Job::Relay { config, is_crowded: is_crowded(plan) })
     });
     let process = |(name, address, job): (&String, SocketAddr, Job)| {
         let log = layout.logs().join(format!("{name}.log"));
@@ -247,10 +249,18 @@ fn nodes(Prepared { layout, plan, registry, setup, .. }: &Prepared) -> Vec<Proce
     queriers.chain(relays).map(process).collect()
 }
 
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Whether one sweep keeps all of this machine's cores busy, so that it matters who gets them.
+fn is_crowded(plan: &Plan) -> bool {
+    plan.own_agents().len() >= CROWDED_AGENTS_PER_CORE * cores()
+}
+
 /// Divides the agents evenly over one process for each core.
 fn crowds(agents: Range<usize>) -> Vec<Range<usize>> {
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let count = agents.len().div_ceil(MIN_AGENTS_PER_PROCESS).min(cores);
+    let count = agents.len().div_ceil(MIN_AGENTS_PER_PROCESS).min(cores());
     let edge = |crowd: usize| agents.start + crowd * agents.len() / count;
     (0..count).map(|crowd| edge(crowd)..edge(crowd + 1)).collect()
 }
