@@ -49,8 +49,9 @@ pub struct Tuning {
     pub witnesses_per_spread: f64,
     /// The most batches that a querier has in progress.
     pub max_open_batches: usize,
-    /// This many batches may follow each other closely. After that they get half of the time.
+    /// This many batches may follow each other closely. After that they start this many first trips apart.
     pub batch_burst: u32,
+    pub slack: f64,
 }
 
 /// How many times each kind of datagram is sent. Copies leave in one system call and add no round
@@ -76,7 +77,7 @@ pub const TUNING: Tuning = Tuning {
         to_agent: 3,
         from_agent: 4,
         collector: 6,
-        poll: 3,
+        poll: 2,
         to_collector: 3,
         single_route: 7,
         several_routes: 4,
@@ -107,5 +108,6 @@ pub const TUNING: Tuning = Tuning {
     spread_per_queueing: 3.0,
     witnesses_per_spread: 50_000.0,
     max_open_batches: 6,
-    batch_burst: 3,
+    batch_burst: 2,
+    slack: 1.3,
 };

@@ -37,10 +37,10 @@ impl Pacer {
         self.queueing.mul_f64(TUNING.spread_per_queueing).clamp(fastest, slowest)
     }
 
-    /// The time from one batch to the next while questions keep coming. It leaves the fleet idle
-    /// for half of the time.
+    /// The time from one batch to the next while questions keep coming. It is what a first trip
+    /// takes, and some slack.
     pub fn sustained_gap(&self, hosts: usize) -> Duration {
-        2 * (self.spread(hosts) + self.queueing + 2 * TUNING.jitter)
+        (self.spread(hosts) + self.queueing).mul_f64(TUNING.slack) + 4 * TUNING.jitter
     }
 
     pub fn next_start(&self) -> Time {
@@ -93,7 +93,7 @@ mod tests {
     }
 
     #[test]
-    fn a_few_batches_may_follow_closely_and_the_rest_get_half_of_the_time() {
+    fn a_few_batches_may_follow_closely_and_the_rest_leave_some_slack() {
         let mut pacer = Pacer::new();
         let mut gap = |_| {
             let now = pacer.next_start();

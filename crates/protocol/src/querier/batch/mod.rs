@@ -66,6 +66,8 @@ pub struct Batch {
     /// When the second trip began, and when a witness was last requested for the first time.
     second_trip_at: Time,
     requested_at: Time,
+    /// When a receipt last said something other than no.
+    matched_at: Time,
     /// The extra time that bursts of loss call for.
     patience: Duration,
     wake_at: Time,
@@ -128,6 +130,7 @@ impl Batch {
             arrivals: Vec::new(),
             second_trip_at: now,
             requested_at: now,
+            matched_at: now,
             patience: fleet.trip_loss.patience(),
             wake_at: now,
         }
@@ -222,6 +225,7 @@ impl Batch {
         }
         Arc::make_mut(&mut self.receipts).insert(carrier, part, aggregate, |agent, verdicts| {
             if !verdicts.is_all_no_match() {
+                self.matched_at = now;
                 self.queries
                     .iter_mut()
                     .for_each(|it| it.take_verdict(agent, verdicts.get(it.index)));

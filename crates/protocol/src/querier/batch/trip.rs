@@ -165,7 +165,7 @@ impl Batch {
             return now + usual;
         }
         // A witness gets a round trip longer than its host's receipt took.
-        let wait = usual.max(self.requested_at - self.started_at + rtt.min());
+        let wait = usual.max(self.matched_at - self.started_at + rtt.min());
         let for_witnesses = (lacking > 0).then(|| self.requested_at + wait + self.patience);
         let heard_lately = |part: usize| HostCounts {
             heard: (self.parts[part].expected.len() - self.missing_in(part).len()) as u32,
