@@ -6,7 +6,12 @@ mod rig;
 mod shot;
 mod trials;
 
-use std::{num::NonZero, process::ExitCode, thread, time::Instant};
+use std::{
+    num::NonZero,
+    process::ExitCode,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use clap::{ValueEnum, value_parser};
@@ -46,6 +51,9 @@ pub struct Settings {
     /// For each figure
     #[arg(long, value_name = "N", default_value = "100")]
     questions: NonZero<usize>,
+    /// Questions a minute, in the trials that have no rate of their own
+    #[arg(long, value_name = "N", default_value = "200")]
+    rate: NonZero<u32>,
     /// The modes of `grid` and `lone-relay` [default: all]
     #[arg(long, value_name = "MODE,...", value_delimiter = ',')]
     modes: Vec<Mode>,
@@ -95,6 +103,11 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
 }
 
 impl Settings {
+    /// The time from one question to the next.
+    fn gap(&self) -> Duration {
+        Duration::from_secs(60) / self.rate.get()
+    }
+
     fn run_on(&self, rig: &mut dyn Rig, trial: Trial, seed: Seed) -> Result<Figures> {
         Range::new(rig, self, seed).run(trial)
     }

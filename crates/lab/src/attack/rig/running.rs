@@ -7,11 +7,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::{Value, json, value::to_raw_value};
-use tallyproof::client::Client;
+use tallyproof::client::{Client, Reply};
 use tallyproof_registry::{AgentId, Registry, RelayId};
-use tallyproof_sketch::{Answer, Evidence, Status};
+use tallyproof_sketch::{Answer, Evidence};
 use tempfile::TempDir;
 
 use super::{Asked, Harm, Rig, flood_mbit_s};
@@ -88,20 +88,16 @@ impl Running {
     }
 
     fn ask_one(&self, querier: usize, question: &str, due: Instant) -> Asked {
-        let answer = self.client.ask_at(querier, question, None).and_then(|it| it.json::<Answer>());
+        let reply = self.client.ask_at(querier, question, None);
         let wait = due.elapsed();
-        let with_evidence = |answer: Answer| {
-            ensure!(
-                answer.status != Status::Refused,
-                "refused: {}",
-                answer.reason.unwrap_or_default()
-            );
+        let with_evidence = |reply: Reply| {
+            let answer: Answer = reply.success()?.json()?;
             let path = format!("/v1/queries/{}/evidence", hex::encode(answer.id.0));
             let reply =
                 self.client.until_done(|client| client.get(&path)).context("no evidence")?;
             Ok((answer, Evidence::from_json(&reply.body)?.statement))
         };
-        let answered = answer.and_then(with_evidence);
+        let answered = reply.and_then(with_evidence);
         Asked {
             answered: answered.inspect_err(|why| eprintln!("after {wait:?}, {why:#}")).ok(),
             wait,

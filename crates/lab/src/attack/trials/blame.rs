@@ -7,7 +7,7 @@ use clap::ValueEnum;
 use rand::RngExt;
 use tallyproof_registry::{AgentId, RelayId};
 
-use super::{GAP, Range};
+use super::Range;
 use crate::{
     attack::{
         figure::Target::{self, AtLeast, AtMost},
@@ -114,7 +114,7 @@ impl Range<'_> {
 
     /// Asks this liar's share of the questions.
     fn lone(&mut self, mode: &str, liars: usize, forgers: &Gang) -> Result<()> {
-        let shots = self.ask(&LONE_COUNTS, self.questions.div_ceil(liars), GAP);
+        let shots = self.ask(&LONE_COUNTS, self.questions.div_ceil(liars), self.settings.gap());
         let convicted = &self.ever_named(&shots, true) - forgers;
         self.note_good(97, &shots);
         self.figures.total("honest relays named as proven", AtMost(0), convicted.len());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::seq::IndexedRandom;
 
-use super::{GAP, Range};
+use super::Range;
 use crate::{
     attack::{
         figure::Target::{self, AtLeast, AtMost},
@@ -43,7 +43,7 @@ impl Range<'_> {
     pub(super) fn small_counts(&mut self) -> Result<()> {
         // Under bursts, only the listing is promised.
         let target = if self.settings.burst_ms == 0 { AtLeast(99) } else { Target::None };
-        self.exactness("honest relays", target, GAP);
+        self.exactness("honest relays", target, self.settings.gap());
         Ok(())
     }
 
@@ -57,7 +57,7 @@ impl Range<'_> {
                 Some(mode) => Harm::Corrupt(mode, relays),
                 None => Harm::Kill(relays),
             })?;
-            self.exactness(&format!("a tenth {what}"), Target::None, GAP);
+            self.exactness(&format!("a tenth {what}"), Target::None, self.settings.gap());
             self.heal()?;
         }
         self.exactness("overload", Target::None, OVERLOAD_GAP);

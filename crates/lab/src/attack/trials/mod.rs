@@ -19,9 +19,6 @@ use super::{
 };
 use crate::{Absences, Seed, hostile::Mode, simulator::Lots};
 
-/// 200 questions a minute.
-const GAP: Duration = Duration::from_millis(300);
-
 /// A new querier assumes the worst of its links, until it has swept about this many times.
 const WARM_UP: usize = 8;
 
@@ -96,7 +93,7 @@ impl<'a> Range<'a> {
         let rounds =
             if trial == Trial::Grid { 1 } else { self.questions.div_ceil(QUESTIONS_PER_ROUND) };
         self.questions = self.questions.div_ceil(rounds);
-        self.ask(&[0], WARM_UP, 3 * GAP);
+        self.ask(&[0], WARM_UP, Duration::from_millis(900));
         self.heal()?;
         for _ in 0..rounds {
             match trial {
@@ -149,7 +146,7 @@ impl<'a> Range<'a> {
     }
 
     fn ask_any(&mut self) -> Vec<Shot> {
-        self.ask(&self.any_counts(), self.questions, GAP)
+        self.ask(&self.any_counts(), self.questions, self.settings.gap())
     }
 
     /// New questions, with these counts in turn.
