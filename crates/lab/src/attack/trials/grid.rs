@@ -41,7 +41,13 @@ impl Range<'_> {
         for &mode in self.modes() {
             let first = self.rng.random_range(0..REACH.len());
             for turn in first..first + outbreaks {
-                self.outbreak(mode, REACH[turn % REACH.len()])?;
+                let (reach, mesh) = (REACH[turn % REACH.len()], Mesh(&self.registry));
+                let count = *COUNTS.choose(&mut self.rng).expect("there are counts");
+                let count = count.min(self.registry.agents.len() / 5);
+                let stores = STORES[self.rng.random_range(0..STORES.len())];
+                let lowest = mesh.lowest_layer();
+                let layer = reach.0.map_or(lowest, |_| self.rng.random_range(0..=lowest));
+                self.outbreak(mode, (count, stores), reach, layer)?;
                 self.heal()?;
             }
             eprintln!("{mode} is done");
@@ -49,14 +55,26 @@ impl Range<'_> {
         Ok(())
     }
 
-    fn outbreak(&mut self, mode: Mode, (reach, owned): (Option<f64>, &str)) -> Result<()> {
+    pub(super) fn erase(&mut self) -> Result<()> {
+        let layer = Mesh(&self.registry).lowest_layer();
+        for _ in 0..self.questions.div_ceil(4 * self.settings.batch.get()) {
+            self.outbreak(Mode::HideOutbreak, (40, Some(1)), REACH[0], layer)?;
+            self.heal()?;
+            self.outbreak(Mode::HideLearned, (40, None), REACH[3], layer)?;
+            self.heal()?;
+        }
+        Ok(())
+    }
+
+    fn outbreak(
+        &mut self,
+        mode: Mode,
+        (count, stores): (usize, Option<usize>),
+        (reach, owned): (Option<f64>, &str),
+        layer: u8,
+    ) -> Result<()> {
         let registry = self.registry.clone();
         let mesh = Mesh(&registry);
-        let count = *COUNTS.choose(&mut self.rng).expect("there are counts");
-        let (count, stores) =
-            (count.min(registry.agents.len() / 5), STORES[self.rng.random_range(0..STORES.len())]);
-        let layer =
-            reach.map_or(mesh.lowest_layer(), |_| self.rng.random_range(0..=mesh.lowest_layer()));
         let gang = reach.map(|share| mesh.gang_owning(share, layer, &mut self.rng));
 
         let (question, hosts) = match stores {

@@ -33,6 +33,8 @@ pub enum Trial {
     SmallCounts,
     /// Each mode against outbreaks of every size and shape, asked about four times
     Grid,
+    /// The two attacks on 40 matches that beat the first release
+    Erase,
     /// Exact counts with a tenth of the relays dead, stalling or flooding, and in overload
     Stress,
     /// Stores go dark, with and without anybody asking
@@ -90,8 +92,11 @@ impl<'a> Range<'a> {
         if let Some(share) = self.settings.tolerance {
             self.rig.set_tolerance(share)?;
         }
-        let rounds =
-            if trial == Trial::Grid { 1 } else { self.questions.div_ceil(QUESTIONS_PER_ROUND) };
+        let rounds = if matches!(trial, Trial::Grid | Trial::Erase) {
+            1
+        } else {
+            self.questions.div_ceil(QUESTIONS_PER_ROUND)
+        };
         self.questions = self.questions.div_ceil(rounds);
         self.ask(&[0], WARM_UP, Duration::from_millis(900));
         self.heal()?;
@@ -100,6 +105,7 @@ impl<'a> Range<'a> {
                 Trial::Honest => self.honest(),
                 Trial::SmallCounts => self.small_counts(),
                 Trial::Grid => self.grid(),
+                Trial::Erase => self.erase(),
                 Trial::Stress => self.stress(),
                 Trial::DarkStores => self.dark_stores(),
                 Trial::Offline => self.offline(),
