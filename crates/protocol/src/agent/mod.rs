@@ -271,6 +271,16 @@ impl Agent {
         match self.collections.iter().position(|it| (it.sweep, it.relay) == (sweep, relay)) {
             Some(known) if self.collections[known].due.is_none() => self.report(known, out),
             Some(_) => {}
+            // The segment has a collector. Otherwise a relay could have every host poll all the others.
+            None if self.open[at].last_poll > 0 => {
+                let receipts = Aggregate::single(self.place().1, self.receipt(at));
+                self.send(
+                    relay,
+                    &FromAgent::Collected { sweep, receipts },
+                    TUNING.copies.from_agent,
+                    out,
+                );
+            }
             None => {
                 let own = Aggregate::single(self.place().1, self.receipt(at));
                 self.collections.push(Collection::new(now, sweep, relay, own, seats));
