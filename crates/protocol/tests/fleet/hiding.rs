@@ -111,3 +111,49 @@ fn limit_matches_that_relays_know_beforehand_can_be_made_to_look_crashed_but_are
     assert_exactly(&answer, 0);
     assert_eq!(answer.unheard_hosts, ["h0", "h1", "h2"]);
 }
+
+#[test]
+fn a_store_of_which_only_two_hosts_are_let_through_is_listed_and_widens_the_interval() {
+    let mut world = fleet(3);
+    world.unplug(|n| n % 60 == 0 && n < 5880);
+    let answer = world.ask(OUTBREAK);
+    assert_eq!((answer.count, answer.interval), (Some(0), Some([0, 98])));
+    assert_eq!(answer.unheard_stores, ["s0"]);
+}
+
+#[test]
+fn a_lone_host_that_goes_silent_after_it_spoiled_an_asking_is_not_taken_for_crashed() {
+    let mut world = fleet(4);
+    world.withhold(&world.store_relays(0));
+    assert_eq!(world.ask("n < 5").withheld_hosts, ["h0"]);
+    world.heal();
+    world.unplug(|n| n == 0);
+    let answer = world.ask("n <= 4");
+    assert_eq!((answer.status, answer.silent_hosts), (Status::Suspect, vec!["h0".into()]));
+}
+
+#[test]
+fn earlier_matches_in_a_dark_store_put_in_doubt_only_the_questions_that_overlap_theirs() {
+    let mut world = fleet(5);
+    assert_exactly(&world.ask("n % 60 < 2 && n < 1200"), 40);
+    world.unplug(|n| n % 60 == 0);
+    assert_exactly(&world.ask("n == 7"), 1);
+    assert_eq!(world.ask("n % 60 <= 1 && n < 600").status, Status::Suspect);
+}
+
+#[test]
+fn a_large_outage_is_only_probed_and_its_end_is_noticed_over_any_route() {
+    let mut world = fleet(6);
+    world.warm_up();
+    world.unplug(|n| n % 60 > 5);
+    world.ask("n < 0");
+    world.wait(3);
+    let asks = world.tap(|sent| sent.request().map(drop));
+    assert_eq!(world.ask("n < 0").status, Status::Suspect);
+    assert!(asks.try_iter().count() < 2 * 6000);
+
+    // The hosts come back, but some of their first routes do not.
+    world.heal();
+    world.kill(&world.store_relays(10)[1..]);
+    assert_exactly(&world.ask("n < 300"), 300);
+}

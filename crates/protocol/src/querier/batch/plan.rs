@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rand::Rng;
+use rand::{Rng, seq::IteratorRandom};
 use tallyproof_registry::AgentId;
 
 use super::{Batch, Carrier, Presence, Requested};
@@ -22,6 +22,9 @@ const WITNESS_REQUESTS_PER_ORDER: usize = 16;
 /// A route has failed a part if others rescued this many of its hosts, or half of them.
 const RESCUES_TO_SWITCH: usize = 4;
 
+/// In a large outage, this many of a part's silent hosts are asked over every route.
+const PROBES: usize = 4;
+
 /// What a batch knows of one part, besides its receipts.
 #[derive(Clone, Default)]
 pub struct PartState {
@@ -29,6 +32,8 @@ pub struct PartState {
     pub expected: Seats,
     /// Hosts that were silent last time, and are left for the second trip to ask over every route.
     pub unexpected: Seats,
+    /// Those that were asked in place of them all. If one answers, so may the rest.
+    pub probes: Seats,
     /// Which of the batch's sweeps went to the part. Every later trip there uses the same.
     pub carrier: Option<usize>,
     /// The route of the first trip, which alone may bring folded receipts.
@@ -97,8 +102,18 @@ impl Batch {
                 self.request_witnesses(trip, some, &routes);
             }
         }
+        let unheard = self.receipts.counts().unheard as usize;
+        let is_outage = unheard > topology.tolerated().max(TUNING.max_repeated);
         for (part, missing) in missing.into_iter().enumerate() {
-            self.ask_over_every_route(trip, part, missing, fleet);
+            let is_due = trip > 1 || !self.parts[part].unexpected.is_empty();
+            let silent = self.receipts.seats(part, Presence::Unheard) - missing;
+            let mut absent = if is_due { silent } else { Seats::default() };
+            // Asking them all, in every sweep, would keep an overloaded fleet from recovering.
+            if is_outage && absent.len() > PROBES {
+                absent = absent.iter().sample(rng, PROBES).into_iter().collect();
+                self.parts[part].probes |= absent;
+            }
+            self.ask_over_every_route(trip, part, (missing, absent), fleet);
         }
     }
 
@@ -112,12 +127,20 @@ impl Batch {
         self.parts[part].expected - self.receipts.seats(part, Presence::Heard)
     }
 
+    /// Whether a probe has been answered, and the hosts that it stood for have yet to be asked.
+    pub(super) fn has_answered_probe(&self) -> bool {
+        let mut parts = self.parts.iter().enumerate();
+        parts.any(|(at, it)| !(it.probes & self.receipts.seats(at, Presence::Heard)).is_empty())
+    }
+
     /// Where most of a part's silent hosts have been heard again, an outage has ended. The rest are
     /// then waited for like any others, or the answer could leave just before their receipts arrive.
     fn expect_those_coming_back(&mut self) {
         for (at, part) in self.parts.iter_mut().enumerate() {
-            let rest = part.unexpected - self.receipts.seats(at, Presence::Heard);
-            if rest.len() * 2 < part.unexpected.len() {
+            let heard = self.receipts.seats(at, Presence::Heard);
+            let rest = part.unexpected - heard;
+            if rest.len() * 2 < part.unexpected.len() || !(part.probes & heard).is_empty() {
+                part.probes = Seats::default();
                 let more = (rest - part.expected).len();
                 (self.expected, self.missing) = (self.expected + more, self.missing + more);
                 (part.expected, part.unexpected) = (part.expected | rest, Seats::default());
@@ -161,13 +184,13 @@ impl Batch {
 
     /// Asks for the receipts of `expected`, and of the part's other unheard hosts unless they have
     /// just been asked.
-    fn ask_over_every_route(&mut self, trip: u8, part: usize, expected: Seats, fleet: &FleetState) {
-        let is_due = trip > 1 || !self.parts[part].unexpected.is_empty();
-        let absent = if is_due {
-            self.receipts.seats(part, Presence::Unheard) - expected
-        } else {
-            Seats::default()
-        };
+    fn ask_over_every_route(
+        &mut self,
+        trip: u8,
+        part: usize,
+        (expected, absent): (Seats, Seats),
+        fleet: &FleetState,
+    ) {
         let (topology, hosts) = (&self.receipts.topology, (expected | absent).len());
         if let Some(carrier) = self.parts[part].carrier.filter(|_| hosts > 0) {
             let work = Work::Receipts { expected, absent, use_lan: false };

@@ -160,7 +160,11 @@ impl Batch {
         let usual = rtt.timeout() * TUNING.tries;
         let needed: usize =
             self.unanswered().map(|it| it.sketch.iter().count() + it.decoys.len()).sum();
-        if lacking > left.witnesses || lacking * 2 > needed || self.missing * 2 > self.expected {
+        if lacking > left.witnesses
+            || self.has_answered_probe()
+            || lacking * 2 > needed
+            || self.missing * 2 > self.expected
+        {
             // Some are yet to be requested. Or most are missing, which is more likely a stall.
             return now + usual;
         }
