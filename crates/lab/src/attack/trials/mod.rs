@@ -19,9 +19,6 @@ use super::{
 };
 use crate::{Absences, Seed, hostile::Mode, simulator::Lots};
 
-/// 200 questions a minute.
-const GAP: Duration = Duration::from_millis(300);
-
 /// A new querier assumes the worst of its links, until it has swept about this many times.
 const WARM_UP: usize = 8;
 
@@ -36,6 +33,8 @@ pub enum Trial {
     SmallCounts,
     /// Each mode against outbreaks of every size and shape, asked about four times
     Grid,
+    /// The two attacks on 40 matches that beat the first release
+    Erase,
     /// Exact counts with a tenth of the relays dead, stalling or flooding, and in overload
     Stress,
     /// Stores go dark, with and without anybody asking
@@ -93,16 +92,20 @@ impl<'a> Range<'a> {
         if let Some(share) = self.settings.tolerance {
             self.rig.set_tolerance(share)?;
         }
-        let rounds =
-            if trial == Trial::Grid { 1 } else { self.questions.div_ceil(QUESTIONS_PER_ROUND) };
+        let rounds = if matches!(trial, Trial::Grid | Trial::Erase) {
+            1
+        } else {
+            self.questions.div_ceil(QUESTIONS_PER_ROUND)
+        };
         self.questions = self.questions.div_ceil(rounds);
-        self.ask(&[0], WARM_UP, 3 * GAP);
+        self.ask(&[0], WARM_UP, Duration::from_millis(900));
         self.heal()?;
         for _ in 0..rounds {
             match trial {
                 Trial::Honest => self.honest(),
                 Trial::SmallCounts => self.small_counts(),
                 Trial::Grid => self.grid(),
+                Trial::Erase => self.erase(),
                 Trial::Stress => self.stress(),
                 Trial::DarkStores => self.dark_stores(),
                 Trial::Offline => self.offline(),
@@ -149,7 +152,7 @@ impl<'a> Range<'a> {
     }
 
     fn ask_any(&mut self) -> Vec<Shot> {
-        self.ask(&self.any_counts(), self.questions, GAP)
+        self.ask(&self.any_counts(), self.questions, self.settings.gap())
     }
 
     /// New questions, with these counts in turn.
