@@ -1,5 +1,7 @@
 # Lying relays, against the whole system
 
+This is round 1's protocol, and its trials. [hiding.md](hiding.md) has the same figures for receipts.
+
 [The sketch's figures](sketches.md) are 2,000 trials each, but have no links, waves or blame in them, and their relays fix a plan in
 advance. Here the links and blame are added, and then hostile relays that run the real protocol and react to it, under `tallyproof-lab attack`.
 
