@@ -1,53 +1,95 @@
 # The simulator, and what it found
 
-The protocol's own tests each play one story that we thought of. We wanted the stories that we had not, so
-`tallyproof-lab simulate` draws a fleet, its links and its faults from a seed, and checks [the promises](../docs/lab.md#simulate-it).
+`tallyproof-lab simulate` draws a small fleet, its links and its faults from a seed, runs the shipped state machines on virtual time, and checks
+[the promises](../docs/lab.md#simulate-it) against what really happened to each host. We keep it beside the protocol's own tests, because each of
+those plays one story that we thought of, and we wanted the stories that we had not.
 
 ## Choices
 
 **Real signatures.** Faking them would make a seed several times quicker, but forgery, framing and small-order parts are
 what we most need to test. So fleets are small instead: 96 seeds in 100 have under 150 agents, and the rest 1,700 to 4,000,
-which is enough for several waves. A seed takes about 0.4 CPU-seconds.
+which is enough for a sample and for stores of several parts. A seed takes about 0.4 CPU-seconds.
 
-**Threads without losing determinism.** No datagram arrives sooner than the links' delay, so each thread runs its nodes for that
-long alone, and then they swap their post. The same code thus runs one agent or four million. On a busy machine, though, every
-step waits for the thread that the scheduler kept waiting.
+**Threads without losing determinism.** No datagram leaves a store and arrives sooner than the links' delay, so each thread runs its nodes for that
+long alone, and then they swap their post. A LAN is quicker than that, so each store stays in one thread. The same code runs one agent or four million.
+On a busy machine, though, every step waits for the thread that the scheduler kept waiting.
 
-**No ledger.** A table stands in for the quarantine. Saved answers are checked on real disks, by `tallyproof-lab check`.
+**No ledger.** A table picks the leader, and passes on proofs, notices and saved answers. Saving is checked on real disks, by `tallyproof-lab check`.
 
-## What it found
+## What it found in the protocol with receipts
+
+At first 92 of 200 seeds failed, about half of them only because the hostile modes had not been written yet. The fleet tests found the rest of this table.
 
 | Seen | Cause | Change |
 |---|---|---|
-| 22 of the first 1,700 seeds were falsely suspect, all with bursty loss and few paths | Copies leave together, so a burst takes them all, and the querier gave up after two vain repeats | A fleet of up to 5,000 is asked again every 60 ms while the answer would be suspect |
-| 4 of them let a forger go unproven, all with bursty loss | The lie was lost, or the one sending of the accusation could be | Accusations are sent eight times, 60 ms apart |
-| Two seeds in 10,000 were suspect at the deadline | A stalling relay's trickle looked like progress, and put off the repeat | A wave is repeated by halfway to the deadline, and then for at least a second |
-| One answer was 3 ms late | A wave sent just before the deadline was not reviewed until after it | The review is never later than the deadline |
+| A fleet of eleven took 3 s, or ran out of time (seed 22) | A witness was paced as eight hosts' share of the fleet, however small that was | Witnesses are paced by their number, and no fleet is asked at under 20,000 hosts a second |
+| Under bursty loss, many honest fleets were suspect (seeds 20, 21, 36) | A burst takes every copy. A host that missed one sweep was then asked only once in each later one | The querier measures how often a whole trip is lost, and repeats for as long as chance could explain the silence |
+| `incomplete` with nothing of note missing (1547, 2185) | Time ran out in a late trip for a few stragglers | An answer is complete once every host has been asked over every route |
+| Suspect at the deadline, on slow and bursty links (1782, 3660) | Retries inflated the round trip, and waits of twice that left no time to repeat | The first quarter of the witnesses are timed, and a small fleet is not given the long wait for a stall |
+| An idle sweep listed a store that was in reach (2352, 3805) | It had 3 s, too little for its repeats | It has 4.5 s |
+| A host was missed on links that lose nothing (2605, 3119) | The second trip ended as soon as the witnesses were in | It lasts a round trip if anyone is unheard |
+| A store with one route left counted 98 of 100 | That trip ended before the relay could ask again | It waits for that, where the first route has failed |
+| A store 600 ms away was never counted | Nothing waited for it | A store that was heard lately is waited for |
+| A fleet that was all said to be off stayed so (109, 165) | With nobody expected, the sweep ended before any receipt | The first trip waits for someone, and late receipts end notices too |
+| A top relay that dropped a subtree was not named, and its stores' relays were | Only the last relay of a route was blamed | The highest relay with no heard store below it is named |
+| Any top relay could clear a dropper | The route on a reply was believed | Only routes that were requested count |
+| A full link dropped 29% of every fifth sweep's asks | The pacer sped up in steps of a sixth | Steps of an eighth |
 
-Larger fleets do not insist, since each repeat there wakes thousands of relays. With one path and bursty loss they can still be
-falsely suspect.
+For bursts we weighed two other rules, and built neither. Insisting in every fleet of up to 5,000, as the first release did, makes a dark store cost each
+question seconds on clean links too. Insisting at any size lets one stolen agent that never signs do the same. The measured rule has one cost: a
+querier that has just started assumes the worst, so its first suspect answers take about 3 s.
 
-## Where the checker was wrong
+Three limits are left, and the first two have a test:
 
-Two promises assumed something that was not so. The seeds, their faults and the time limits stayed as they were.
-
-- It demanded a proof against every forger within two questions. Under bursty loss the lie itself may never arrive. There, it now
-  demands the proof whenever an honest listener examined something from the forger. Under independent loss it is still unconditional.
-- It counted a relay as a live path 70 s after it lost its disk, even if it had been dead for all that time, and so had heard no
-  agent's hello. The 70 s now start when it is up.
+- **One slow host in a quick store is not waited for,** and is listed as unheard. Otherwise one stolen agent could slow every answer.
+- **A link that needs 400 ms for a sweep of 12,000 hosts keeps dropping asks,** at times a whole sweep's worth, though the counts stay exact. The pacer
+  answers lateness in proportion, so it stays slow only while something is late. We first wrote that test to demand under a quarter, and it failed.
+- **Under loss, a host in reach is now and then unheard.** The result below counts how often.
 
 ## Result
 
     tallyproof-lab simulate --seeds 10000
 
-All 10,000 kept every promise, at commit 47c8f73. They held 80,638 faults and 73,787 answers, of which 10,370 were suspect.
-34,350 answers had to be verified and were, 34,086 of them within 15%. 5,255 forgers had to be proven, and 2,177 dark stores listed.
-An earlier run of the same seeds found the table's last two rows, and the checker's second mistake. `cargo test` plays the first 24.
+RESULT
 
-At commit ddb02a5, three of them failed: 8629, 8677 and 9692. In between, an exact count that is still arriving at the deadline had
-become `incomplete`, and a trickling relay beside one bursty path could make any count look so. It took four tries to tell a queue from a
-trickle ([when-to-stop.md](when-to-stop.md)). **At c441173 all 10,000 keep every promise again,** with 34,092 of 34,350 within 15%.
+## Seed rules that were replaced
 
-Seed 8677 failed once more after an unrelated change had moved its luck. A narrow wave that had been repeated was widened only after a lull, and the
-trickling relay left none. It is now widened as soon as its bulk is in, as a first sending always was.
-**At 6a93aac all 10,000 pass,** with 34,163 of 34,350 within 15%.
+| First release | Now | Why |
+|---|---|---|
+| `verified` if every agent is up and truthful, and every store has an honest, live path | The same, and also while hosts are switched off, or silent within the tolerances and not earlier matches | Stricter. Notices and receipts allow it |
+| Each witness's verdict fits its host's facts | The same for withheld hosts, and the receipts' totals are bounded too. Every match is counted or listed | Stricter |
+| None | On links that lose nothing, every host in reach is heard. A host that is down, or a dark store, is listed by the first question | New |
+| Each question is answered | Or refused, which must not happen once faults stop changing | A question can now wait for its turn |
+| Every querier lists the dark stores within 60 s | The leader does, within 40 s | Only the leader watches, and the others forward `/v1/health` to it |
+| A forger with an honest path above it is proven within two questions | If its lie set out on an honest route, or it serves a store that testified and has only honest relays above it | **Narrower.** The querier picks the routes, and a relay that gets no order tells no lie |
+
+The checker was wrong twice on the way. It left hosts that had lied out of the most that could match, and it took a framer's report for the lie of the
+relay that it named (seed 2783). The seeds, their faults and the time limits stayed as they were.
+
+## Fleet tests that were replaced
+
+The tests in `evidence.rs`, and any that are not listed here, keep their bounds.
+
+| First release | Now |
+|---|---|
+| `three_lossy_layers_count_...` allowed 7 of 60 to be short, and `a_tree_counts_100_exactly_95_times_in_100` 2 of 40 | None may be short |
+| `duplicated_reordered_and_replayed_...` | The same, with the querier restarted for each question so that both fleets draw the same sample |
+| `restarted_relays_..._within_half_a_minute_without` their disks | **Looser:** 45 s. Idle sweeps are rarer, so an agent takes 40 s to notice |
+| `half_the_stores_going_dark_...` were cleared in 20 s | **Looser:** 35 s, for the same reason. A question clears them at once |
+| `no_moment_after_a_store_check_is_safe_...` | `idle_sweeps_come_at_random_...`. **Looser:** none comes within 17 s of the last sweep. But every question now checks every store |
+| `sweeps_slow_down_...` | The same bounds, as shares of a sweep that now has three copies and not six, on a querier that has warmed up |
+| `a_store_that_is_hidden_from_questions_...` was listed within 20 questions | By each one |
+| `a_store_that_is_hidden_from_every_first_sending_is_listed` | `..._every_first_trip_is_still_counted` |
+| `limit_two_relays_that_ask_only_the_scouts_...` lost up to 60 in 1,000 | `two_of_a_stores_three_relays_hide_nothing_...` |
+| `a_parent_that_brings_a_query_first_...` | `a_parent_that_brings_an_order_first_...`, on a whole fleet |
+| `hosts_that_claim_to_match_a_store_check_...` | `hosts_that_claim_to_match_an_idle_sweep_...` |
+| `limit_an_agent_answers_an_old_query_again_only_after_a_restart` | Only if it has lost its disk |
+| `an_asking_that_relays_cut_short_...` also wanted a count above 0 from that asking | It does not, since witnesses now come a trip later. The next asking is held to the same |
+| `limit_two_recalled_hosts_that_answer_late_...` left room for 4 to 10 | `two_matches_that_answer_late_...` leave room for 32 or more |
+| `limit_relays_that_make_sweeps_late_...` cost 300 to 500 ms | At most 500 ms |
+| `limit_relays_that_sit_out_the_first_sending_...` tripled four waits | None is doubled |
+| `notes_between_queriers_...`, `a_replayed_note_...` | Dropped, with the gossip |
+
+## In the first release
+
+The seeds found four faults, two of them under bursty loss, and the checker was wrong twice. That release's copy of this file has them.
