@@ -121,11 +121,17 @@ impl Batch {
             trip.timeout(self.second_trip_at, rtt)
         } else if trip.number > 1 || unheard == 0 {
             sent_at
-        } else if self.is_too_silent() {
+        } else if self.is_too_silent() || self.heard + self.missing > self.expected + unheard {
+            // The second holds if more hosts have come back than are still unheard, so the rest may too.
             timeout
         } else {
             sent_at + rtt.smoothed() + TUNING.jitter / 2
         };
+        // The estimate may be a new querier's guess, and no reply is quicker than this batch's first.
+        let quickest =
+            self.arrivals.first().filter(|_| unheard > 0).map(|&(at, _)| at - self.started_at);
+        let soonest = quickest.map(|it| self.second_trip_at + it * 9 / 8 + TUNING.jitter);
+        let all_asked_at = all_asked_at.max(soonest.unwrap_or_default());
         let lacking: usize = self.unanswered().map(|query| query.lacking().count()).sum();
 
         let is_bursty = !self.patience.is_zero() && unheard + lacking <= TUNING.max_repeated;
