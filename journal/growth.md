@@ -1,59 +1,52 @@
 # Growth from 4,000 to 4,000,000 agents
 
-Does a thousand times the fleet cost a thousand times as much, anywhere? **These figures are simulated:** the shipped state
-machines and real signatures, on links with 20% loss and 20 to 30 ms of delay. Computing takes no virtual time, so a wait is what
-the protocol and the links alone impose, and leaves out saving the answer.
+Receipts make the querier's work grow with the fleet, and we accept that in return for an account of every host. Answers are still right at 4,000,000
+agents, but there the querier needs 1.7 CPU-seconds for a sweep, and by extrapolation it misses the deadline at about 9,000,000.
 
-    tallyproof-lab simulate --agents 4000,40000,400000 --matches 40,0.1 --questions 9 --threads 8
-    tallyproof-lab simulate --agents 4000000 --matches 40,0.1 --questions 5 --threads 8    # half an hour of CPU, 15 GB
+**These figures are simulated:** the shipped state machines and real signatures, on links with 20% loss and 20 to 30 ms of delay, with nine hosts in ten
+on a LAN and each host vanishing once a day. Computing takes no virtual time and links have no limit, so a wait is what the protocol alone imposes,
+and leaves out saving the answer.
 
-Costs are medians for one question. The busiest relay is taken for each column apart. "Checks" are of signatures. All 64 answers
-were verified and within 15%, and all 32 counts of 40 were exact. The commit is `87cfeca`, and each size was run once.
+    tallyproof-lab simulate --agents 4000,40000,400000 --questions 9 --churn 1 --threads 3
+    tallyproof-lab simulate --agents 4000000 --questions 5 --churn 1 --threads 3    # 35 minutes of CPU, 17 GB
 
-A question that 40 hosts match, which must reach every agent:
+Costs are medians for one question that has a sweep to itself. Bytes count every copy, and no IP or UDP header. CPU time is the protocol's, with working
+out the answer and without the kernel's networking. It was taken on a busy machine, in a build with overflow checks and no link-time optimisation, so it is
+on the high side. The busiest top relay is taken for each column apart. The commit is `f0ce80e`, and each size was run once.
 
-| Agents | Relays | Layers | Most witnesses | Wait: median, most (ms) | Querier: datagrams in | checks | Busiest relay: datagrams in | out | checks |
-|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| 4,000 | 30 | 2 | 282 | 313, 320 | 382 | 270 | 574 | 1,220 | 272 |
-| 40,000 | 300 | 2 | 385 | 340, 347 | 975 | 354 | 993 | 2,594 | 269 |
-| 400,000 | 3,000 | 2 | 457 | 691, 700 | 3,971 | 530 | 570 | 4,540 | 160 |
-| 4,000,000 | 30,000 | 3 | 578 | 1,115, 1,123 | 13,237 | 1,880 | 6,334 | 5,053 | 1,342 |
+All 64 answers were verified and within 15%, and all 32 counts of 40 had every match that was running.
 
-A question that a tenth of the hosts match:
+| Agents | Relays | Layers | Matches | Wait: median, most (ms) | Querier: kB in | kB out | CPU (ms) | Top relay: kB in | kB out | CPU (ms) |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 4,000 | 30 | 2 | 40 | 353, 492 | 167 | 53 | 8 | 86 | 135 | 4 |
+| 40,000 | 300 | 2 | 40 | 367, 502 | 402 | 242 | 21 | 81 | 189 | 5 |
+| 400,000 | 3,000 | 2 | 40 | 388, 583 | 2,518 | 1,623 | 135 | 273 | 640 | 10 |
+| 4,000,000 | 30,000 | 3 | 40 | 1,197, 1,252 | 13,691 | 15,025 | 1,738 | 1,323 | 3,823 | 43 |
+| 4,000 | 30 | 2 | a tenth | 334, 342 | 516 | 89 | 23 | 231 | 320 | 11 |
+| 40,000 | 300 | 2 | a tenth | 338, 419 | 959 | 275 | 59 | 172 | 316 | 13 |
+| 400,000 | 3,000 | 2 | a tenth | 388, 468 | 2,467 | 1,642 | 172 | 217 | 563 | 9 |
+| 4,000,000 | 30,000 | 3 | a tenth | 1,192, 1,278 | 13,423 | 15,037 | 1,712 | 1,284 | 3,788 | 46 |
 
-| Agents | Relays | Layers | Most witnesses | Wait: median, most (ms) | Querier: datagrams in | checks | Busiest relay: datagrams in | out | checks |
-|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| 4,000 | 30 | 2 | 592 | 323, 558 | 356 | 611 | 339 | 1,176 | 466 |
-| 40,000 | 300 | 2 | 592 | 319, 323 | 637 | 697 | 970 | 1,274 | 254 |
-| 400,000 | 3,000 | 2 | 592 | 308, 313 | 859 | 686 | 1,840 | 3,032 | 109 |
-| 4,000,000 | 30,000 | 3 | 684 | 399, 404 | 1,030 | 812 | 3,779 | 4,733 | 123 |
+Signature checks do not grow. At every size the querier makes 128 for 40 matches, and at most 600 for a tenth.
 
-A thousand times the agents means about twice the witnesses at most, 3.6 times the median wait, and seven times the checks at the querier
-or the busiest relay. A common question hardly grows: its one step in wait is the [third layer](layers.md).
+## Where it stops working
 
-## What does grow
+- **Up to 400,000, the wait is two round trips.** A hundred times the fleet adds 35 to 55 ms.
+- **At 4,000,000 it takes over a second,** before any computing. Asking 6,000,000 hosts a second takes 670 ms, and the [third layer](layers.md) adds 100.
+- **The querier's CPU is the limit,** at about 0.4 µs a host, and the protocol has one thread. At 4,000,000 that is more than the pacer's 1.4 s between
+  sweeps, so under steady load it would have to slow down. A query has 4.3 s, which leaves room for about 9,000,000 hosts. We did not run that size.
+- **The querier's link comes next.** At 4,000,000 it sends 15 MB, most of it within the first trip, which is about 150 Mbit/s.
+- **Top relays are far from any limit,** though there are never more than 24 and so their share grows with the fleet.
+- **Repeats for bursty links stop at about 700,000.** They are made only while at most 5,000 hosts are unheard, and churn alone then keeps that many away.
 
-- **The time that a sweep is spread over.** A new querier allows a microsecond for each agent, up to 400 ms, and shortens that by half a
-  percent with each sweep that does not queue. These runs are too short for it to learn that simulated relays are never busy.
-- **The querier's passes over the fleet.** Working out the roll call hashes every agent's ID, so that part is linear. The simulator
-  also prints the real time spent in each node. For the rare question the querier's was 14, 28, 93 and 1,040 ms. The machine was
-  busy, so those overstate the CPU, but at 4,000,000 agents this would be the first thing to fix.
-- **Datagrams into the querier,** 35-fold for the rare question. Store checks ride on questions that reach everyone, with one witness for
-  each store whose turn it is, so they grow with the number of stores. That is probably part of it. We have not taken the figure apart.
-- **Fan-out.** The layout never has more than three layers or 24 top relays, so at 30,000 relays a top relay has 345 children.
-- **The fleet as a whole** still sends a rare question to every agent.
+## Against the first release
 
-## Earlier, at `47c8f73`
+That release was run at `87cfeca`, without churn or LANs. Rare questions are now quicker at 400,000. Common ones are slower, and far dearer at the
+querier, because they used to ask only a few thousand hosts.
 
-That commit had three layers from 40,000 agents up, and spread a first sweep over at most 250 ms.
-
-| Agents | 40 match: median wait (ms) | Querier: datagrams in | checks | A tenth match: median wait (ms) |
-|--:|--:|--:|--:|--:|
-| 4,000 | 313 | 375 | 266 | 317 |
-| 40,000 | 408 | 1,271 | 376 | 413 |
-| 400,000 | 555 | 2,634 | 523 | 408 |
-| 4,000,000 | 907 | 9,142 | 1,182 | 398 |
-
-Dropping a layer saved the common question 100 ms. **The rare question has become slower at the two largest sizes,** by 136 and 208 ms, and
-brings the querier half as many datagrams again. The longer sweep is the likely cause of the wait. It suits relays that share their cores,
-and is pure loss in a simulator.
+| Agents | 40 match: median wait then, now (ms) | A tenth match: then, now |
+|--:|--:|--:|
+| 4,000 | 313, 353 | 323, 334 |
+| 40,000 | 340, 367 | 319, 338 |
+| 400,000 | 691, 388 | 308, 388 |
+| 4,000,000 | 1,115, 1,197 | 399, 1,192 |

@@ -18,7 +18,7 @@ On a busy machine, though, every step waits for the thread that the scheduler ke
 
 ## What it found in the protocol with receipts
 
-At first 92 of 200 seeds failed, about half of them only because the hostile modes had not been written yet. The fleet tests found the rest of this table.
+At first 92 of 200 seeds failed, over a third of them only because the hostile modes had not been written yet. The rows that name no seed came from the fleet tests.
 
 | Seen | Cause | Change |
 |---|---|---|
@@ -50,7 +50,12 @@ Three limits are left, and the first two have a test:
 
     tallyproof-lab simulate --seeds 10000
 
-RESULT
+At commit `f0ce80e`, 9,998 kept every promise. They held 80,802 faults and 100,111 answers, of which 19,990 were suspect. 33,490 had to be verified and were,
+33,479 of them within 15%. 972 forgers had to be proven, and 463 dark stores listed. A host in reach went unheard 1,483 times in 6,309,689.
+
+Seeds 7099 and 7127 each missed a host on links that lose nothing, because the second trip ended too soon. In one the querier was new and its guess at the
+round trip too short, and in the other an outage had just ended. That trip now outlasts the batch's quickest reply, and waits its full time while hosts are
+coming back. After that change we ran only those two and the first 500, which pass. `cargo test` plays the first 24.
 
 ## Seed rules that were replaced
 
@@ -60,7 +65,7 @@ RESULT
 | Each witness's verdict fits its host's facts | The same for withheld hosts, and the receipts' totals are bounded too. Every match is counted or listed | Stricter |
 | None | On links that lose nothing, every host in reach is heard. A host that is down, or a dark store, is listed by the first question | New |
 | Each question is answered | Or refused, which must not happen once faults stop changing | A question can now wait for its turn |
-| Every querier lists the dark stores within 60 s | The leader does, within 40 s | Only the leader watches, and the others forward `/v1/health` to it |
+| Every querier lists the dark stores within 60 s | The leader does, within 40 s | Only the leader watches, and the others ask it |
 | A forger with an honest path above it is proven within two questions | If its lie set out on an honest route, or it serves a store that testified and has only honest relays above it | **Narrower.** The querier picks the routes, and a relay that gets no order tells no lie |
 
 The checker was wrong twice on the way. It left hosts that had lied out of the most that could match, and it took a framer's report for the lie of the
