@@ -347,26 +347,20 @@ impl Querier {
         for query in queries.iter_mut().filter(|it| !it.is_answered && it.request.deadline <= until)
         {
             query.is_answered = true;
-            let Request { ticket: Some(ticket), expression, unix_ms, .. } = &query.request else {
-                continue;
-            };
+            let Some(ticket) = query.request.ticket else { continue };
+            // Relays could hold one asking open, and hide what it has shown them from this one.
+            for Batch { queries, receipts, .. } in &mut self.batches {
+                for open in queries.iter_mut().filter(|it| it.has_shown_more) {
+                    self.earlier.remember_open(open, Vec::new(), receipts);
+                }
+            }
             let mut collected =
                 Collected::new(now, query, receipts, self.earlier.clone(), self.key.clone());
             (collected.proofs, collected.suspected_relays) =
                 accusations(&receipts.topology, &self.fleet, &self.droppers, &reports.proofs);
             collected.complete = *is_complete;
-            let asked = Asking {
-                matches: query.sketch.iter().collect(),
-                withheld: collected.withheld.clone(),
-                decoys: query.decoys.iter().copied().collect(),
-                matched: query.matched,
-            };
-            self.events.push_back(Event::Collected(*ticket, Box::new(collected)));
-
-            let may_match = |agent| {
-                receipts.verdicts(agent).is_none_or(|it| it.get(query.index) == Verdict::Match)
-            };
-            self.earlier.remember(expression, *unix_ms, asked, may_match);
+            self.earlier.remember_open(query, collected.withheld.clone(), receipts);
+            self.events.push_back(Event::Collected(ticket, Box::new(collected)));
         }
     }
 
@@ -403,13 +397,12 @@ impl Node for Querier {
                 &mut self.rng,
                 out,
             );
-            let mut batches = std::mem::take(&mut self.batches);
-            batches.retain_mut(|batch| {
-                let is_kept = batch.wake_at() > now || self.advance(now, batch, out);
-                self.answer(now, batch, now);
-                is_kept
-            });
-            self.batches = batches;
+            for _ in 0..self.batches.len() {
+                let mut batch = self.batches.remove(0);
+                let is_kept = batch.wake_at() > now || self.advance(now, &mut batch, out);
+                self.answer(now, &mut batch, now);
+                self.batches.extend(is_kept.then_some(batch));
+            }
         }
     }
 

@@ -188,6 +188,7 @@ impl Batch {
                         *trip,
                         route.clone(),
                         report.clone(),
+                        &self.receipts.topology.registry,
                     );
                 }
                 Content::Witnesses { .. } => {}
@@ -237,7 +238,8 @@ impl Batch {
         (self.heard, self.missing) = (self.heard + new.len(), self.missing - expected);
         if is_first_route {
             self.arrivals.push((now, self.arrivals.last().map_or(0, |&(_, all)| all) + new.len()));
-        } else if expected > 0 {
+        } else if expected > 0 && !matches!(self.state, State::Collecting(Trip { number: 0, .. })) {
+            // One that comes before it was asked for is no sign that the first route has failed.
             state.rescued += expected;
             state.rescuer.get_or_insert_with(|| route.clone());
         }

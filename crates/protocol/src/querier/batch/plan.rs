@@ -70,7 +70,7 @@ impl Batch {
         let missing: Vec<_> = (0..self.parts.len()).map(|part| self.missing_in(part)).collect();
 
         // A missing host that turns out to match would cost another trip. So if they are few, they
-        // all testify now, whatever their verdicts, which tells relays nothing.
+        // all testify now, whatever their verdicts and ranks, which tells relays nothing.
         let speculative: Vec<_> = match self.can_speculate() {
             true => {
                 missing.iter().enumerate().flat_map(|(at, &it)| topology.agents(at, it)).collect()
@@ -80,10 +80,7 @@ impl Batch {
         let mut requests = BTreeMap::<Place, (AgentId, u16)>::new();
         for query in self.queries.iter_mut().filter(|query| !query.is_answered) {
             query.draw_decoys(&self.receipts, rng);
-            let likely = speculative
-                .iter()
-                .copied()
-                .filter(|&it| query.covers(it) && !query.has_answered(it));
+            let likely = speculative.iter().copied().filter(|&it| !query.has_answered(it));
             for agent in query.lacking().chain(likely).collect::<Vec<_>>() {
                 if query.request(agent) {
                     self.requested_at = now;
@@ -119,8 +116,7 @@ impl Batch {
 
     /// Whether the expected hosts that are still missing are few enough to all testify.
     pub(super) fn can_speculate(&self) -> bool {
-        let shares: f64 = self.queries.iter().map(|query| query.sketch.cutoff().share()).sum();
-        self.missing as f64 * shares.max(1.0) <= TUNING.speculative_witnesses as f64
+        self.missing * self.queries.len() <= TUNING.speculative_witnesses
     }
 
     pub(super) fn missing_in(&self, part: usize) -> Seats {

@@ -22,6 +22,8 @@ pub struct OpenQuery {
     /// Hosts that do not match, and testify so that relays cannot tell which hosts do.
     pub decoys: BTreeSet<AgentId>,
     witnesses: HashMap<AgentId, Slot>,
+    /// Whether relays have seen requests that the querier has yet to remember.
+    pub has_shown_more: bool,
     pub is_answered: bool,
 }
 
@@ -46,6 +48,7 @@ impl OpenQuery {
             failed: 0,
             decoys: BTreeSet::new(),
             witnesses: HashMap::new(),
+            has_shown_more: false,
             is_answered: false,
         }
     }
@@ -76,7 +79,7 @@ impl OpenQuery {
     }
 
     /// Whether the agent would be in the sample if it matched.
-    pub fn covers(&self, agent: AgentId) -> bool {
+    fn covers(&self, agent: AgentId) -> bool {
         self.sketch.cutoff().covers(Rank::of(&self.sketch.key, agent))
     }
 
@@ -90,6 +93,7 @@ impl OpenQuery {
     pub fn request(&mut self, agent: AgentId) -> bool {
         let is_first = !self.was_requested(agent);
         self.witnesses.entry(agent).or_insert(Slot::Requested);
+        self.has_shown_more |= is_first;
         is_first
     }
 
@@ -102,7 +106,8 @@ impl OpenQuery {
     }
 
     /// Whether a witness is worth a signature check. One that nobody requested is, as it must be
-    /// forged. One that its seal shows to be of no use is put aside here.
+    /// forged. One that is of no use is put aside here, but only once its host's receipt is in. Until
+    /// then all are treated alike, or a relay could tell from a spoiled one whether to hide the host.
     pub fn should_verify(
         &mut self,
         witness: &Witness,
@@ -114,7 +119,9 @@ impl OpenQuery {
             Some(Slot::Held(held, _)) => **held != *witness,
             Some(Slot::Closed | Slot::Contradicted(..)) => false,
             Some(Slot::Requested) => {
-                let opening = self.open(witness, fleet, receipts);
+                let opening = receipts
+                    .verdicts(witness.agent)
+                    .and_then(|_| self.open(witness, fleet, receipts));
                 let is_useless = opening.is_some_and(|it| !self.needs(witness.agent, it.verdict));
                 if is_useless {
                     self.witnesses.insert(witness.agent, Slot::Closed);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::CryptoRng;
-use tallyproof_registry::{AgentId, RelayId, SecretKey};
+use tallyproof_registry::{AgentId, Registry, RelayId, SecretKey};
 use tallyproof_sketch::{Checked, Proof, Report, Witness};
 
 use super::{OpenQuery, Receipts};
@@ -33,8 +33,18 @@ pub struct Requested {
 }
 
 impl Reports {
-    pub fn push(&mut self, query: usize, trip: u8, route: Route, report: Report) {
+    /// Relays may have a newer `registry`, so a report that names a stranger is nobody's fault.
+    pub fn push(
+        &mut self,
+        query: usize,
+        trip: u8,
+        route: Route,
+        report: Report,
+        registry: &Registry,
+    ) {
         let is_sound = route.last() == Some(&report.relay)
+            && report.relay.index() < registry.relays.len()
+            && report.witnesses.iter().all(|it| it.agent.index() < registry.agents.len())
             && (1..=WITNESSES_PER_REPORT).contains(&report.witnesses.len());
         if is_sound && !self.is_ignored(&route) {
             self.unchecked.entry(query).or_default().push((trip, route, report));
@@ -107,10 +117,12 @@ impl Reports {
     /// fault, and if not, the top relay is.
     fn blame(&mut self, query: &OpenQuery, route: &Route, report: &Report, receipts: &Receipts) {
         let registry = &receipts.topology.registry;
-        let maker = registry.relays.get(report.relay.index());
         let agent_key = |agent| registry.agent_key(agent);
-        let is_signed =
-            maker.is_some_and(|it| report.is_signed_by(&it.key, &query.digest, agent_key));
+        let is_signed = report.is_signed_by(
+            &registry.relays[report.relay.index()].key,
+            &query.digest,
+            agent_key,
+        );
         self.ignored.insert(if is_signed { report.relay } else { route[0] });
         let proof = Proof { query_digest: query.digest, report: report.clone() };
         self.proofs.extend((is_signed && proof.holds(registry)).then_some(proof));

@@ -10,7 +10,7 @@ use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{HostCounts, Verdict, chance_of_at_least};
 
-use crate::querier::batch::{Presence, Receipts};
+use crate::querier::batch::{OpenQuery, Presence, Receipts};
 
 const MAX_QUESTIONS: usize = 1024;
 
@@ -95,6 +95,22 @@ impl EarlierMatches {
         }
         self.0.retain(|asked| unix_ms.saturating_sub(asked.unix_ms) < REMEMBERED_MS);
         self.0.drain(..self.0.len().saturating_sub(MAX_QUESTIONS));
+    }
+
+    /// The same for one of this querier's own queries, as far as it has come.
+    pub fn remember_open(
+        &mut self,
+        query: &mut OpenQuery,
+        withheld: Vec<AgentId>,
+        receipts: &Receipts,
+    ) {
+        query.has_shown_more = false;
+        let (matches, decoys) =
+            (query.sketch.iter().collect(), query.decoys.iter().copied().collect());
+        let asking = Asking { matches, withheld, decoys, matched: query.matched };
+        let may_match =
+            |agent| receipts.verdicts(agent).is_none_or(|it| it.get(query.index) == Verdict::Match);
+        self.remember(&query.request.expression, query.request.unix_ms, asking, may_match);
     }
 
     /// The earlier matches that are unheard, and those that are switched off. Only hosts that
