@@ -44,8 +44,23 @@ impl<const BOOTS: usize> ReplayWindow<BOOTS> {
 
 impl Window {
     fn is_for(&self, serial: Serial) -> bool {
-        (self.newest.querier, self.newest.boot) == (serial.querier, serial.boot)
+        is_same_run(self.newest, serial)
     }
+}
+
+/// Which of its open sweeps a node should forget to make room: the first of the run that has most.
+///
+/// A sweep that is forgotten is never answered again. If that were the first to have arrived, a
+/// neighbour could push out the present one with old ones that the node had missed.
+pub fn least_needed(open: impl Iterator<Item = Serial>) -> Option<usize> {
+    let mut open: Vec<_> = open.zip(0..).collect();
+    open.sort_unstable_by_key(|(it, _)| (it.querier.0, it.boot, it.number));
+    let runs = open.chunk_by(|a, b| is_same_run(a.0, b.0));
+    runs.max_by_key(|run| run.len()).map(|run| run[0].1)
+}
+
+fn is_same_run(a: Serial, b: Serial) -> bool {
+    (a.querier, a.boot) == (b.querier, b.boot)
 }
 
 #[cfg(test)]

@@ -22,7 +22,7 @@ pub use self::{cache::SweepCache, segment::Subnet};
 use crate::{
     Node, Outbox, Time,
     rate_limiter::RateLimiter,
-    replay_window::ReplayWindow,
+    replay_window::{ReplayWindow, least_needed},
     tuning::TUNING,
     wire::{
         Aggregate, Frame, FromAgent, Kind, LinkKey, Mac, PartId, Poll, Request, Seats, SweepId,
@@ -223,7 +223,11 @@ impl Agent {
 
         let is_old = |open: &OpenSweep| now - open.opened_at > TUNING.sweep_lifetime;
         while self.open.len() == MAX_OPEN_SWEEPS || self.open.front().is_some_and(is_old) {
-            let expired = self.open.pop_front()?.id;
+            let at = match self.open.front().is_some_and(is_old) {
+                true => 0,
+                false => least_needed(self.open.iter().map(|it| it.opened.signed.sweep.serial))?,
+            };
+            let expired = self.open.remove(at)?.id;
             self.collections.retain(|collection| collection.sweep != expired);
         }
         let verdicts = opened.evaluate(&self.host);

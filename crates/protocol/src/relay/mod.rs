@@ -22,17 +22,17 @@ use self::{
 };
 use crate::{
     Node, Outbox, Time,
-    replay_window::ReplayWindow,
+    replay_window::{ReplayWindow, least_needed},
     rtt::RttEstimator,
     tuning::TUNING,
-    wire::{Announcement, Down, Frame, FromAgent, Kind, Order, SignedSweep, SweepId, Up},
+    wire::{Announcement, Down, Frame, FromAgent, Kind, Order, SignedSweep, SweepId, Up, fits},
 };
 
 /// More than five queriers can have open at once.
 const MAX_SWEEPS: usize = 256;
 
-/// Bounds what a hostile parent can make a relay keep for one sweep.
-const MAX_SEEN: usize = 1 << 17;
+/// Bounds what each parent can make a relay keep for one sweep.
+const MAX_ORDERS: usize = 1 << 17;
 
 pub struct Relay {
     key: SecretKey,
@@ -131,7 +131,7 @@ impl Relay {
         self.used_version = self.used_version.max(signed.sweep.registry_version);
         self.sweeps.retain(|sweep| now - sweep.arrived_at < TUNING.sweep_lifetime);
         if self.sweeps.len() == MAX_SWEEPS {
-            self.sweeps.pop_front();
+            self.sweeps.remove(least_needed(self.sweeps.iter().map(|it| it.signed.sweep.serial))?);
         }
         self.sweeps.push_back(RelayedSweep::new(now, signed));
         Some(self.sweeps.len() - 1)
@@ -147,17 +147,18 @@ impl Relay {
     ) {
         let (own, sweep, key) = (self.chart.relay, &mut self.sweeps[at], self.neighbours.order_key);
         let ends_here = |order: &Order| order.route.last() == Some(&own);
+        orders.retain(|order| sweep.above(own, &order.route) == Some(sender));
+        let seen = sweep.orders.entry(sender).or_default();
         orders.retain(|order| {
-            sweep.above(own, &order.route) == Some(sender)
-                && !sweep.seen.contains(&order.mac)
+            !seen.contains(&order.mac)
                 && match ends_here(order) {
                     true => key.is_some_and(|key| order.is_authentic(&key, &sweep.signed.digest)),
-                    false => sweep.seen.len() < MAX_SEEN,
+                    false => seen.len() < MAX_ORDERS && fits(order, sweep.signed.bytes.len()),
                 }
-                && sweep.seen.insert(order.mac)
+                && seen.insert(order.mac)
         });
         let (own_orders, others) = orders.into_iter().partition(ends_here);
-        sweep.pass_down(own, others, &self.neighbours, out);
+        sweep.pass_down((sender, own), others, &self.neighbours, out);
         own_orders.into_iter().for_each(|order| _ = self.carry_out(now, at, order, out));
     }
 
@@ -199,14 +200,14 @@ impl Relay {
         let at = find(&self.sweeps, frame.peek()?)?;
         let sweep = &mut self.sweeps[at];
         (sweep.has_quota(child) && !sweep.seen.contains(&frame.mac)).then_some(())?;
-        let Up { replies, .. } =
-            link.key.open(frame).filter(|up: &Up<'_>| !up.replies.is_empty())?;
+        let Up { replies, .. } = link.key.open(frame)?;
         link.last_mac = frame.mac;
-        sweep.seen.insert(frame.mac);
-        replies
-            .into_owned()
-            .into_iter()
-            .try_for_each(|it| sweep.pass_up(now, child, it, &self.chart))
+        for reply in replies.into_owned() {
+            if sweep.pass_up(now, child, reply, &self.chart).is_some() {
+                sweep.seen.insert(frame.mac);
+            }
+        }
+        Some(())
     }
 
     fn take_from_agent(

@@ -15,9 +15,11 @@ pub struct RelayedSweep {
     pub signed: SignedSweep,
     pub arrived_at: Time,
     pub jobs: Vec<Job>,
-    /// The orders and the children's datagrams that it has taken, so that each is taken once.
+    /// The orders that it has taken from each parent, and the children's datagrams. Each is taken once.
+    pub orders: BTreeMap<u32, HashSet<Mac>>,
     pub seen: HashSet<Mac>,
-    quotas: BTreeMap<RelayId, Quota>,
+    /// By child, and by the parent or querier whose orders they were.
+    quotas: BTreeMap<(RelayId, u32), Quota>,
     /// Replies that are waiting to go up, by the parent or querier that they are for.
     replies: BTreeMap<u32, Vec<Reply>>,
     pub send_at: Option<Time>,
@@ -25,8 +27,8 @@ pub struct RelayedSweep {
     pub jobs_at: Option<Time>,
 }
 
-/// How much more a child may send, going by the orders that it was given. A child that floods
-/// uses up its own quota, and nobody else's.
+/// How much more a child may send towards one parent, going by that parent's orders. So a child that
+/// floods uses up its own quota, and neither a sibling's nor what the parent allows this relay.
 #[derive(Default)]
 struct Quota {
     replies: usize,
@@ -36,8 +38,18 @@ struct Quota {
 
 impl RelayedSweep {
     pub fn new(now: Time, signed: SignedSweep) -> Self {
-        let (jobs, seen, quotas, replies) = Default::default();
-        Self { signed, arrived_at: now, jobs, seen, quotas, replies, send_at: None, jobs_at: None }
+        let (jobs, orders, seen, quotas, replies) = Default::default();
+        Self {
+            signed,
+            arrived_at: now,
+            jobs,
+            orders,
+            seen,
+            quotas,
+            replies,
+            send_at: None,
+            jobs_at: None,
+        }
     }
 
     /// Call it whenever a job has changed.
@@ -48,7 +60,7 @@ impl RelayedSweep {
     /// Passes each order to the next relay on its route.
     pub fn pass_down(
         &mut self,
-        own: RelayId,
+        (above, own): (u32, RelayId),
         mut orders: Vec<Order>,
         links: &Neighbours,
         out: &mut Outbox,
@@ -59,7 +71,7 @@ impl RelayedSweep {
             let Some(child) = next(&orders[0]).and_then(|child| links.child(child)) else {
                 continue;
             };
-            let quota = self.quotas.entry(RelayId(child.id)).or_default();
+            let quota = self.quotas.entry((RelayId(child.id), above)).or_default();
             orders.iter().for_each(|order| quota.grant(&order.task.work));
             for orders in split_to_fit(orders, self.signed.bytes.len()) {
                 let message = Down::Orders { sweep: self.signed.id(), orders: orders.into() };
@@ -71,7 +83,7 @@ impl RelayedSweep {
     }
 
     pub fn has_quota(&self, child: RelayId) -> bool {
-        self.quotas.get(&child).is_some_and(|quota| quota.replies > 0)
+        self.quotas.range((child, 0)..=(child, u32::MAX)).any(|(_, quota)| quota.replies > 0)
     }
 
     /// Queues a child's reply, unless it is over its quota or is not what it claims to be.
@@ -85,7 +97,7 @@ impl RelayedSweep {
         reply: Reply,
         chart: &Chart,
     ) -> Option<()> {
-        let quota = self.quotas.get_mut(&child)?;
+        let quota = self.quotas.get_mut(&(child, self.above(chart.relay, &reply.route)?))?;
         quota.replies = quota.replies.checked_sub(1)?;
         reply.route.windows(2).any(|hop| hop == [chart.relay, child]).then_some(())?;
         if let Content::Witnesses { query, report } = &reply.content {

@@ -84,8 +84,6 @@ pub fn addressee(datagram: &[u8]) -> Option<AgentId> {
 
 /// Splits `items` into runs that each fit one datagram, beside a sweep of this many bytes.
 pub fn split_to_fit<T: Serialize>(items: &[T], sweep_bytes: usize) -> impl Iterator<Item = &[T]> {
-    let size =
-        |item| postcard::experimental::serialized_size(item).expect("messages always encode");
     let mut rest = items;
     std::iter::from_fn(move || {
         let mut bytes = sweep_bytes;
@@ -95,6 +93,15 @@ pub fn split_to_fit<T: Serialize>(items: &[T], sweep_bytes: usize) -> impl Itera
         });
         rest.split_off(..fitting.count().max(1))
     })
+}
+
+/// Whether one item fits a datagram, beside a sweep of this many bytes.
+pub fn fits(item: &impl Serialize, sweep_bytes: usize) -> bool {
+    size(item) + sweep_bytes <= ROOM_BYTES
+}
+
+fn size(item: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(item).expect("messages always encode")
 }
 
 /// The secret of two nodes, or of the agents of one store.

@@ -7,7 +7,7 @@ mod seats;
 mod sweep;
 
 pub use aggregate::Aggregate;
-pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, split_to_fit};
+pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, split_to_fit};
 pub use messages::{
     Announcement, Content, Down, FromAgent, Order, Poll, Reply, Request, Route, Task, ToAgent,
     ToCollector, Up, WITNESSES_PER_REPORT, WitnessRequest, Work,

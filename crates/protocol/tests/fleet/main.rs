@@ -12,4 +12,5 @@ mod receipts;
 mod releases;
 mod routes;
 mod watching;
+mod wearing;
 mod world;

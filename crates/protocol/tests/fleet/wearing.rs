@@ -1,0 +1,216 @@
+//! A hostile relay or two, which try to put the honest paths out of use.
+
+use std::collections::BTreeSet;
+
+use tallyproof_protocol::wire::{
+    Aggregate, BatchHeader, Content, Down, FromAgent, Kind, Order, PartId, Reply, Request, Route,
+    Seats, SignedSweep, Sweep, Task, ToAgent, Up, WitnessRequest, Work,
+};
+use tallyproof_registry::{AgentId, Bytes, Charts, Edit, QuerierId, RelayId, StoreId};
+use tallyproof_sketch::{Answer, Receipt, Serial, Witness};
+
+use crate::{
+    meddling::{datagram, report},
+    world::{STORES, World, assert_exactly, key, port},
+};
+
+const PART: PartId = PartId { store: StoreId(0), number: 0 };
+
+/// Sweeps of an earlier leader. A node that was off or new at the time has never seen them.
+fn old_sweeps(count: u32) -> Vec<SignedSweep> {
+    let sweep = |number| {
+        let serial = Serial { querier: QuerierId(1), boot: Bytes([7; 4]), number };
+        let batch = BatchHeader { nonce: Bytes([7; 16]), number, queries: 1 };
+        Sweep::new(serial, 1, vec![batch], &["false"], &key(0).question_secret()).sign(&key(0))
+    };
+    (0..count).map(sweep).collect()
+}
+
+/// Asks for the hosts of `s0`, and calls `attack` as soon as the sweep has left the querier.
+fn ask_with(world: &mut World, attack: impl FnOnce(&mut World, &SignedSweep)) -> Answer {
+    let (known, mut attack) = (world.sweeps.len(), Some(attack));
+    world.ask_while("n % 12 == 0", |world| {
+        if let Some(sweep) = world.sweeps.get(known).cloned()
+            && let Some(attack) = attack.take()
+        {
+            attack(world, &sweep);
+        }
+    })
+}
+
+fn ask_agent(world: &mut World, relay: RelayId, n: usize, sweep: &SignedSweep) {
+    let ask = ToAgent::Ask { relay, sweep: sweep.id(), attempt: 0, request: Request::Receipt };
+    let link = (port(relay), world.agent_port(n));
+    world.inject(link.0, link.1, datagram(link, (Kind::ToAgent, n as u32), &ask, &sweep.bytes));
+}
+
+/// The first relay of `route` sends the second these orders, which no querier made.
+fn invent(world: &mut World, route: &[RelayId], sweep: &SignedSweep, work: &Work, count: u64) {
+    let (link, task) =
+        ((port(route[0]), port(route[1])), Task { trip: 1, part: PART, work: work.clone() });
+    let route = Route::try_from(route).unwrap();
+    let order = |n: u64| Order { route: route.clone(), task: task.clone(), mac: n.to_be_bytes() };
+    for orders in Vec::from_iter((0..count).map(order)).chunks(32) {
+        let down = Down::Orders { sweep: sweep.id(), orders: orders.into() };
+        let id = (Kind::FromParent, route[0].0);
+        world.inject(link.0, link.1, datagram(link, id, &down, &sweep.bytes));
+    }
+}
+
+fn whole_part() -> Work {
+    Work::Receipts { expected: (0..=255).collect(), absent: Seats::default(), use_lan: false }
+}
+
+fn parents(world: &World, relay: RelayId) -> Vec<RelayId> {
+    world.registry.relays[relay.index()].parents.clone()
+}
+
+/// Three layers in which `s0` has one honest route left. Also another parent of its middle relay.
+fn one_route_left(seed: u64) -> (World, [RelayId; 3], RelayId) {
+    let mut world = World::new(240, 150, 3, seed);
+    let relays = world.store_relays(0);
+    let (last, middles) = (relays[0], parents(&world, relays[0]));
+    let (middle, tops) = (middles[0], parents(&world, middles[0]));
+    let (top, other) = (tops[0], tops[1]);
+    world.kill(&relays[1..]);
+    world.drop_if(move |sent| {
+        let is_cut = |from, to| sent.from == port(from) && sent.to() != port(to);
+        (is_cut(last, middle) || is_cut(middle, top))
+            && sent.message::<Up<'_>>(Kind::FromChild).is_some()
+    });
+    world.loss = 0.0;
+    world.time("n % 12 == 0", 20);
+    (world, [top, middle, last], other)
+}
+
+#[test]
+fn old_sweeps_do_not_make_agents_forget_the_present_one() {
+    let (mut world, old) = (World::new(1200, 12, 3, 60), old_sweeps(100));
+    let relay = world.store_relays(0)[0];
+    let answer = ask_with(&mut world, |world, sweep| {
+        for n in (0..1200).step_by(STORES) {
+            [sweep].into_iter().chain(&old).for_each(|it| ask_agent(world, relay, n, it));
+        }
+    });
+    assert_exactly(&answer, 100);
+}
+
+#[test]
+fn old_sweeps_do_not_make_relays_forget_the_present_one() {
+    let (mut world, old) = (World::new(1200, 12, 3, 61), old_sweeps(300));
+    let answer = ask_with(&mut world, |world, sweep| {
+        for relay in world.store_relays(0) {
+            let tops = parents(world, relay);
+            for (at, sweep) in [sweep].into_iter().chain(&old).enumerate() {
+                invent(world, &[tops[at % 2], relay], sweep, &whole_part(), 1);
+            }
+        }
+    });
+    assert_exactly(&answer, 100);
+}
+
+#[test]
+fn one_parents_orders_leave_room_for_anothers() {
+    let (mut world, [_, middle, _], hostile) = one_route_left(62);
+    let answer = ask_with(&mut world, |world, sweep| {
+        invent(world, &[hostile, middle, RelayId(9999)], sweep, &whole_part(), 140_000);
+    });
+    assert_exactly(&answer, 20);
+}
+
+#[test]
+fn a_child_cannot_spend_the_quota_that_one_parent_gave_it_on_another() {
+    let (mut world, [top, middle, last], hostile) = one_route_left(63);
+    let is_sibling = |&it: &RelayId| it != last && parents(&world, it).contains(&middle);
+    let (child, known) = ((0..150).map(RelayId).find(is_sibling).unwrap(), world.sweeps.len());
+    let (link, mut tag) = ((port(child), port(middle)), 0);
+    let answer = world.ask_while("n % 12 == 0", |world| {
+        let Some(sweep) = world.sweeps.get(known).cloned() else { return };
+        if tag == 0 {
+            invent(world, &[hostile, middle, child], &sweep, &whole_part(), 1000);
+        }
+        tag += 1;
+        let receipts = Aggregate::single(0, Receipt { ciphertext: 0, tag });
+        let content = Content::Receipts { part: PART, receipts, over_lan: 0 };
+        let reply = Reply { route: [top, middle, child].into(), trip: 1, content };
+        let up = Up { sweep: sweep.id(), replies: vec![reply; 40].into() };
+        world.inject(link.0, link.1, datagram(link, (Kind::FromChild, child.0), &up, &[]));
+    });
+    assert_exactly(&answer, 20);
+}
+
+/// The order comes without the sweep, which a relay appends.
+#[test]
+fn a_parent_cannot_make_a_relay_send_a_datagram_that_is_too_long() {
+    let (mut world, [_, middle, last], hostile) = one_route_left(64);
+    let answer = ask_with(&mut world, |world, sweep| {
+        let (route, link) = ([hostile, middle, last], (port(hostile), port(middle)));
+        invent(world, &route, sweep, &whole_part(), 1);
+        let request = WitnessRequest { queries: 1, token: Bytes([0; 8]) };
+        let task = Task { trip: 1, part: PART, work: Work::Witnesses(vec![(0, request); 110]) };
+        let orders = vec![Order { route: route.into(), task, mac: [9; 8] }].into();
+        let down = Down::Orders { sweep: sweep.id(), orders };
+        world.inject(link.0, link.1, datagram(link, (Kind::FromParent, hostile.0), &down, &[]));
+    });
+    assert_exactly(&answer, 20);
+}
+
+/// Relays get a new version of the registry some seconds before sweeps use it.
+#[test]
+fn a_report_about_a_host_that_has_just_enrolled_does_not_discredit_the_relays_above() {
+    let mut world = World::new(1200, 12, 3, 65);
+    let (mut newer, relay) = ((*world.registry).clone(), world.store_relays(0)[0]);
+    let (host, store, region) = ("new".into(), "s0".into(), "west".into());
+    newer.amend(newer.amendment(&[Edit::AddAgent {
+        host,
+        store,
+        region,
+        key: key(9999).public(),
+    }]));
+    let charts = Charts::new(&newer);
+    (0..).zip(&mut world.relays).for_each(|(id, relay)| relay.update(charts.of(RelayId(id))));
+
+    let forged = Witness { agent: AgentId(1200), seal: Bytes([0; 16]), signature: Bytes([0; 64]) };
+    world.corrupt(&[relay], move |sweep, reply| {
+        let report = report(&newer, (sweep, 0), relay, &[forged]);
+        Some(Reply { content: Content::Witnesses { query: 0, report }, ..reply })
+    });
+    (0..3).for_each(|_| assert_exactly(&world.ask("n < 30"), 30));
+}
+
+/// It asks every store unbidden, and sends the receipts singly while the others are still folding.
+#[test]
+fn a_relay_does_not_win_the_routes_of_others_by_answering_ahead_of_them() {
+    let (mut world, hostile) = (World::new(1200, 3, 3, 66), RelayId(0));
+    let first = world.agent_port(0);
+    let routed = world.tap(move |sent| {
+        let orders = sent.orders().into_iter();
+        orders.filter(move |it| it.task.trip == 0 && it.route[0] == hostile).map(|it| it.task.part)
+    });
+    let receipts = world.tap(move |sent| match sent.message(Kind::FromAgent)? {
+        FromAgent::Receipt { receipt, .. } if sent.to() == port(hostile) => {
+            Some((sent.from - first, receipt))
+        }
+        _ => None,
+    });
+    let mut has_asked = false;
+    world.ask_while("n < 30", |world| {
+        if let Some(sweep) = world.sweeps.first().cloned().filter(|_| !has_asked) {
+            has_asked = true;
+            (0..4 * STORES).for_each(|n| ask_agent(world, hostile, n, &sweep));
+        }
+        for (n, receipt) in receipts.try_iter() {
+            let entry = &world.registry.agents[n];
+            let (part, seat) = PartId::of(entry.store, entry.seat);
+            let receipts = Aggregate::single(seat, receipt);
+            let content = Content::Receipts { part, receipts, over_lan: 0 };
+            world.reply_from(
+                hostile,
+                Reply { route: Route::from_iter([hostile]), trip: 1, content },
+            );
+        }
+    });
+    let before = BTreeSet::from_iter(routed.try_iter());
+    world.ask("n < 30");
+    assert_eq!(BTreeSet::from_iter(routed.try_iter()).difference(&before).count(), 0);
+}
