@@ -45,6 +45,8 @@ pub struct Tuning {
     pub max_spread: Duration,
     /// A sweep is spread over this many times the queueing delay of the last few.
     pub spread_per_queueing: f64,
+    /// A part changes its route if its receipts took over this many times the median.
+    pub outlier_delay: f64,
     /// How many witnesses, each over one route, are requested in the time that a sweep is spread over.
     pub witnesses_per_spread: f64,
     /// The most batches that a querier has in progress.
@@ -106,6 +108,7 @@ pub const TUNING: Tuning = Tuning {
     min_hosts_per_s: 2e4,
     max_spread: Duration::from_millis(1500),
     spread_per_queueing: 3.0,
+    outlier_delay: 1.5,
     witnesses_per_spread: 50_000.0,
     max_open_batches: 6,
     batch_burst: 2,

@@ -6,7 +6,10 @@ use std::{
     sync::Arc,
 };
 
-use rand::{Rng, seq::IndexedRandom};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, RelayId, StoreId};
 use tallyproof_sketch::Proof;
@@ -14,6 +17,7 @@ use tallyproof_sketch::Proof;
 use super::{
     Topology,
     batch::{Batch, Presence},
+    blame::Droppers,
     trip_loss::TripLoss,
 };
 use crate::wire::{PartId, Route};
@@ -28,9 +32,10 @@ pub struct FleetState {
     /// The stores whose LAN it used, and how many hosts it heard over each.
     pub lan_stores: Vec<(StoreId, u32)>,
     pub quarantined: BTreeMap<RelayId, Proof>,
-    /// The route that last rescued each part from a route that had failed it.
+    /// The route that each part moved to when its own last failed it.
     pub preferred_routes: HashMap<PartId, Route>,
     pub trip_loss: TripLoss,
+    pub droppers: Droppers,
 }
 
 /// When hosts' receipts last arrived, in Unix milliseconds.
@@ -61,11 +66,19 @@ impl LastHeard {
 
 impl FleetState {
     /// Learns from a batch that has just finished.
-    pub fn update(&mut self, batch: &Batch) {
+    pub fn update(&mut self, batch: &Batch, rng: &mut impl Rng) {
         let (receipts, registry) = (&batch.receipts, &batch.receipts.topology.registry);
         self.unheard_stores = receipts.unheard_stores();
         self.lan_stores = batch.lan_stores();
-        self.preferred_routes.extend(batch.better_routes());
+        for (part, failed, rescuer) in batch.failed_routes() {
+            let routes = self.routes(&receipts.topology, part);
+            let is_other = |route: &&&Route| {
+                route.iter().zip(failed).all(|(a, b)| a != b) && self.droppers.trusts(route)
+            };
+            let next = || routes.iter().filter(is_other).choose(rng).copied();
+            let (id, better) = (receipts.topology.parts[part].id, rescuer.or_else(next).cloned());
+            self.preferred_routes.extend(better.map(|route| (id, route)));
+        }
         let silent = [Presence::Unheard, Presence::SwitchedOff].map(|it| receipts.agents(it));
         self.last_heard.update(batch.unix_ms, registry.version, silent.into_iter().flatten());
     }

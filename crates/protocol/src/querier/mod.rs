@@ -25,7 +25,7 @@ use tallyproof_sketch::{NamedRelay, Proof, Serial, Statement, Verdict};
 
 use self::{
     batch::{Batch, Outcome},
-    blame::{Asking, Droppers, EarlierMatches, accusations},
+    blame::{Asking, EarlierMatches, accusations},
     first_trip::FirstTrip,
     fleet_state::FleetState,
     pacer::Pacer,
@@ -55,7 +55,6 @@ pub struct Querier {
     first_trip: FirstTrip,
     fleet: FleetState,
     earlier: EarlierMatches,
-    droppers: Droppers,
     rtt: RttEstimator,
     pacer: Pacer,
     /// When to sweep if nobody has asked by then, and a reading of both clocks to date that by.
@@ -116,7 +115,6 @@ impl Querier {
             batches: Vec::new(),
             fleet: FleetState::default(),
             earlier: EarlierMatches::default(),
-            droppers: Droppers::default(),
             rtt: RttEstimator::default(),
             pacer: Pacer::new(),
             idle_sweep: None,
@@ -193,7 +191,7 @@ impl Querier {
 
     /// No order is routed through these relays.
     pub fn set_quarantine(&mut self, proofs: Vec<Proof>) {
-        self.fleet.quarantined.keys().for_each(|&relay| self.droppers.forget(relay));
+        self.fleet.quarantined.keys().for_each(|&relay| self.fleet.droppers.forget(relay));
         self.fleet.quarantined = proofs.into_iter().map(|proof| (proof.relay(), proof)).collect();
     }
 
@@ -227,10 +225,8 @@ impl Querier {
     }
 
     pub fn health(&self) -> Health {
-        let (registry, (proofs, suspected)) = (
-            &self.topology.registry,
-            accusations(&self.topology, &self.fleet, &self.droppers, &[]),
-        );
+        let (registry, (proofs, suspected)) =
+            (&self.topology.registry, accusations(&self.topology, &self.fleet, &[]));
         let stores =
             self.fleet.unheard_stores.iter().filter_map(|(it, _)| registry.stores.get(it.index()));
         let named = |&(store, hosts): &(StoreId, u32)| {
@@ -320,14 +316,16 @@ impl Querier {
         match outcome {
             None => {}
             Some(Outcome::Finished { lateness }) => {
-                self.fleet.update(batch);
+                self.fleet.update(batch, &mut self.rng);
                 self.answer(now, batch, Time { micros: u64::MAX });
-                lateness.into_iter().for_each(|lateness| self.pacer.update(lateness));
+                lateness
+                    .into_iter()
+                    .for_each(|lateness| self.pacer.update(now, batch.started_at, lateness));
             }
             Some(Outcome::Closed) => {
                 let answered = batch.answered_requests();
                 let routes: Vec<_> = answered.iter().map(|request| &request.route).collect();
-                self.droppers.update(now, &routes, &batch.reports.delivered);
+                self.fleet.droppers.update(now, &routes, &batch.reports.delivered);
                 let (lost, relays) = batch.reports.trip_loss(&answered);
                 self.fleet.trip_loss.update(lost, relays);
                 self.fleet.note_late_receipts(batch);
@@ -357,7 +355,7 @@ impl Querier {
             let mut collected =
                 Collected::new(now, query, receipts, self.earlier.clone(), self.key.clone());
             (collected.proofs, collected.suspected_relays) =
-                accusations(&receipts.topology, &self.fleet, &self.droppers, &reports.proofs);
+                accusations(&receipts.topology, &self.fleet, &reports.proofs);
             collected.complete = *is_complete;
             self.earlier.remember_open(query, collected.withheld.clone(), receipts);
             self.events.push_back(Event::Collected(ticket, Box::new(collected)));

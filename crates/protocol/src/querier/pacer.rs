@@ -15,6 +15,7 @@ const LEAST_COST: f64 = 0.3;
 pub struct Pacer {
     /// How much later receipts have been than the round trip and the pacing explain.
     pub queueing: Duration,
+    slowed_at: Time,
     next_start: Time,
     /// When the batches so far will have been paid for at the sustained rate.
     repaid_at: Time,
@@ -25,6 +26,7 @@ impl Pacer {
     pub fn new() -> Self {
         Self {
             queueing: 2 * TUNING.jitter,
+            slowed_at: Time::default(),
             next_start: Time::default(),
             repaid_at: Time::default(),
         }
@@ -56,12 +58,19 @@ impl Pacer {
         self.next_start = now + in_debt_for.max(TUNING.jitter);
     }
 
-    /// Takes how much longer than the round trip and the pacing a sweep's receipts took.
-    pub fn update(&mut self, lateness: Duration) {
+    /// Takes how much longer than the round trip the receipts of a batch took.
+    pub fn update(&mut self, now: Time, started_at: Time, lateness: Duration) {
         // Polling a segment and folding a store take this long when nothing is queued.
         let queueing = lateness.saturating_sub(3 * TUNING.jitter);
         // One stall says little, so a single sample can at most about double the spread.
         let sample = queueing.min(self.queueing * 6 + 6 * TUNING.jitter);
+        if sample > self.queueing {
+            // Batches that were in flight together met the same queue, which counts once.
+            if started_at < self.slowed_at {
+                return;
+            }
+            self.slowed_at = now;
+        }
         // Nothing is late until a tenth of the hosts are, so speeding up overshoots by a step.
         let memory = if sample > self.queueing { 5 } else { 7 };
         self.queueing = (self.queueing * memory + sample) / (memory + 1);
@@ -76,7 +85,9 @@ mod tests {
 
     /// The spread after many sweeps, each as late as `lateness` says for its spread.
     fn settled(pacer: &mut Pacer, lateness: impl Fn(Duration) -> Duration) -> u128 {
-        (0..40).for_each(|_| pacer.update(lateness(pacer.spread(HOSTS))));
+        (0..40).for_each(|_| {
+            pacer.update(Time::default(), Time::default(), lateness(pacer.spread(HOSTS)))
+        });
         pacer.spread(HOSTS).as_millis()
     }
 

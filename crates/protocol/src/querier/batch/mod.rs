@@ -1,5 +1,6 @@
 //! A batch: queries that started together, and make their trips together.
 
+mod delays;
 mod orders;
 mod plan;
 mod query;
@@ -13,15 +14,16 @@ use rand::{CryptoRng, RngExt};
 use tallyproof_registry::{AgentId, Bytes, RelayId, SecretKey, StoreId};
 use tallyproof_sketch::Serial;
 
+use self::{
+    delays::Delays,
+    reports::{Reports, Requested},
+    trip::{Outstanding, Step, Trip},
+};
 pub use self::{
     orders::Orders,
     plan::PartState,
     query::OpenQuery,
     receipts::{Presence, Receipts},
-};
-use self::{
-    reports::{Reports, Requested},
-    trip::{Outstanding, Step, Trip},
 };
 use super::{Topology, fleet_state::FleetState, queue::Request};
 use crate::{
@@ -54,15 +56,13 @@ pub struct Batch {
     state: State,
     orders: Orders,
     parts: Vec<PartState>,
-    /// How many parts have yet to be asked, and how long it took to ask them all.
+    /// How many parts have yet to be asked.
     pub unasked: usize,
-    spread: Duration,
     /// How many hosts it expects to hear, how many of those it has not, and how many it has in all.
     expected: usize,
     missing: usize,
     heard: usize,
-    /// How many hosts the first trip had heard by each time.
-    arrivals: Vec<(Time, usize)>,
+    delays: Delays,
     /// When the second trip began, and when a witness was last requested for the first time.
     second_trip_at: Time,
     requested_at: Time,
@@ -122,12 +122,11 @@ impl Batch {
             orders: Orders::new(now, spread, &topology),
             parts: vec![PartState::default(); topology.parts.len()],
             unasked: topology.parts.len(),
-            spread: Duration::ZERO,
             receipts: Arc::new(Receipts::new(topology, &fleet.switched_off)),
             expected: 0,
             missing: 0,
             heard: 0,
-            arrivals: Vec::new(),
+            delays: Delays::default(),
             second_trip_at: now,
             requested_at: now,
             matched_at: now,
@@ -149,10 +148,11 @@ impl Batch {
     pub fn asked(&mut self, now: Time, part: usize, state: PartState) {
         self.expected += state.expected.len();
         self.missing += state.expected.len();
-        self.parts[part] = PartState { carrier: Some(self.carriers.len() - 1), ..state };
+        self.parts[part] =
+            PartState { carrier: Some(self.carriers.len() - 1), asked_at: now, ..state };
         self.unasked -= 1;
         if self.unasked == 0 {
-            (self.spread, self.wake_at) = (now - self.started_at, now);
+            self.wake_at = now;
             self.orders.begin_trip(now);
         }
     }
@@ -237,7 +237,7 @@ impl Batch {
         let expected = (new & state.expected).len();
         (self.heard, self.missing) = (self.heard + new.len(), self.missing - expected);
         if is_first_route {
-            self.arrivals.push((now, self.arrivals.last().map_or(0, |&(_, all)| all) + new.len()));
+            self.delays.push(now - state.asked_at, part, new.len());
         } else if expected > 0 && !matches!(self.state, State::Collecting(Trip { number: 0, .. })) {
             // One that comes before it was asked for is no sign that the first route has failed.
             state.rescued += expected;
@@ -312,11 +312,15 @@ impl Batch {
         self.queries.iter().filter(|query| !query.is_answered)
     }
 
-    /// Each part that its first route has failed, with the route that did better.
-    pub fn better_routes(&self) -> impl Iterator<Item = (PartId, Route)> {
-        self.parts.iter().zip(&self.receipts.topology.parts).filter_map(|(state, part)| {
-            Some((part.id, state.rescuer.clone().filter(|_| state.has_route_failed())?))
-        })
+    /// Each part that its first route has failed or held up, with that route, and with one that did
+    /// better if there was any.
+    pub fn failed_routes(&self) -> impl Iterator<Item = (usize, &Route, Option<&Route>)> {
+        let failed = self
+            .parts
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.has_route_failed() || it.is_many(it.slow));
+        failed.filter_map(|(part, it)| Some((part, it.route.as_ref()?, it.rescuer.as_ref())))
     }
 
     /// The stores in which some hosts were heard over a LAN, and how many.
@@ -348,6 +352,8 @@ impl Batch {
         self.unasked = 0;
         self.wake_at = now + LINGER;
         self.state = State::Lingering { until: self.wake_at };
-        Outcome::Finished { lateness: self.lateness(rtt) }
+        let (delay, outliers) = self.delays.split().unzip();
+        outliers.into_iter().flatten().for_each(|(part, hosts)| self.parts[part].slow = hosts);
+        Outcome::Finished { lateness: delay.map(|delay| delay.saturating_sub(rtt.min())) }
     }
 }

@@ -43,13 +43,20 @@ pub struct PartState {
     /// How many expected hosts were first heard in a later trip, and the first route to bring one.
     pub rescued: usize,
     pub rescuer: Option<Route>,
+    /// How many came over the first route, but far later than other parts' did.
+    pub slow: usize,
+    pub asked_at: Time,
     /// How many of its hosts were heard over a LAN, going by the relay.
     pub over_lan: u32,
 }
 
 impl PartState {
     pub fn has_route_failed(&self) -> bool {
-        self.rescued >= RESCUES_TO_SWITCH.min(self.expected.len().div_ceil(2))
+        self.is_many(self.rescued)
+    }
+
+    pub fn is_many(&self, hosts: usize) -> bool {
+        hosts >= RESCUES_TO_SWITCH.min(self.expected.len().div_ceil(2)).max(1)
     }
 }
 
@@ -92,7 +99,7 @@ impl Batch {
         let requests: Vec<_> = requests.into_iter().collect();
         for of_part in requests.chunk_by(|a, b| a.0.part == b.0.part) {
             let mut routes = fleet.routes(&topology, of_part[0].0.part as usize);
-            if trip == 1 {
+            if trip == 1 && routes.iter().all(|route| fleet.droppers.trusts(route)) {
                 routes = one_to_each_relay(&routes, rng);
             }
             for some in of_part.chunks(WITNESS_REQUESTS_PER_ORDER) {

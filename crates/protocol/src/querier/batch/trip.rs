@@ -3,8 +3,6 @@
 //! Only authentic receipts and valid witnesses count as progress, and every wait has a limit. So a
 //! relay can neither end a query nor hold it open.
 
-use std::time::Duration;
-
 use tallyproof_sketch::HostCounts;
 
 use super::Batch;
@@ -128,8 +126,7 @@ impl Batch {
             sent_at + rtt.smoothed() + TUNING.jitter / 2
         };
         // The estimate may be a new querier's guess, and no reply is quicker than this batch's first.
-        let quickest =
-            self.arrivals.first().filter(|_| unheard > 0).map(|&(at, _)| at - self.started_at);
+        let quickest = self.delays.shortest().filter(|_| unheard > 0);
         let soonest = quickest.map(|it| self.second_trip_at + it * 9 / 8 + TUNING.jitter);
         let all_asked_at = all_asked_at.max(soonest.unwrap_or_default());
         let lacking: usize = self.unanswered().map(|query| query.lacking().count()).sum();
@@ -208,13 +205,5 @@ impl Batch {
 
     fn is_too_silent(&self) -> bool {
         self.receipts.counts().unheard as usize > self.receipts.topology.tolerated()
-    }
-
-    /// How long the first trip's receipts took, beyond the round trip and the pacing. The slowest
-    /// tenth is left out, so that a few relays cannot slow the fleet down.
-    pub(super) fn lateness(&self, rtt: &RttEstimator) -> Option<Duration> {
-        let &(_, all) = self.arrivals.last()?;
-        let &(at, _) = self.arrivals.iter().find(|&&(_, so_far)| so_far * 10 >= all * 9)?;
-        Some((at - self.started_at).saturating_sub(rtt.min() + self.spread.mul_f64(0.9)))
     }
 }

@@ -23,8 +23,8 @@ const FALSE_NAMINGS: f64 = 1e-7;
 /// Even on good links, a route is taken to lose this share.
 const LEAST_LOSS: f64 = 0.03;
 
-/// Witnesses share datagrams, so no more than this many losses in one sweep count as independent.
-const LOSSES_PER_SWEEP: i32 = 2;
+/// Routes share links, so no more than this many that fail in one batch count as independent.
+const LOSSES_PER_SWEEP: i32 = 4;
 
 /// The relays above an unheard store are named if it has this many hosts. Fewer may just be down.
 const HOSTS_TO_NAME_RELAYS: u32 = 3;
@@ -56,7 +56,7 @@ impl Droppers {
         let lost: Vec<_> = requests.iter().filter(|&&route| !delivered.contains(route)).collect();
         let loss = (lost.len() as f64 / requests.len().max(1) as f64).max(LEAST_LOSS);
         let mut losses = BTreeMap::<_, (i32, BTreeSet<RelayId>)>::new();
-        for route in lost {
+        for route in lost.into_iter().collect::<BTreeSet<_>>() {
             if let Some(at) = route.iter().position(|relay| !working.contains(relay)) {
                 let (count, parents) = losses.entry(route[at]).or_default();
                 *count += 1;
@@ -80,6 +80,11 @@ impl Droppers {
         self.0.iter().filter(is_named).map(|(&relay, _)| relay)
     }
 
+    /// Whether no relay on the route has lost a witness since it last delivered one.
+    pub fn trusts(&self, route: &Route) -> bool {
+        route.iter().all(|relay| !self.0.contains_key(relay))
+    }
+
     pub fn forget(&mut self, relay: RelayId) {
         self.0.remove(&relay);
     }
@@ -90,7 +95,6 @@ impl Droppers {
 pub fn accusations(
     topology: &Topology,
     fleet: &FleetState,
-    droppers: &Droppers,
     fresh: &[Proof],
 ) -> (Vec<Proof>, Vec<String>) {
     let registry = &topology.registry;
@@ -99,7 +103,7 @@ pub fn accusations(
     let proofs: BTreeMap<_, _> = proofs.filter(|(relay, _)| serving(relay).is_some()).collect();
 
     let above_unheard = above_unheard_stores(topology, &fleet.unheard_stores);
-    let suspected: BTreeSet<_> = droppers.named(registry).chain(above_unheard).collect();
+    let suspected: BTreeSet<_> = fleet.droppers.named(registry).chain(above_unheard).collect();
     let unproven = suspected.iter().filter(|relay| !proofs.contains_key(relay));
     let names = unproven.filter_map(serving).map(|relay| relay.name.clone()).collect();
     (proofs.into_values().cloned().collect(), names)
