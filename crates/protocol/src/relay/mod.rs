@@ -104,8 +104,11 @@ impl Relay {
                 let at = match find(&self.sweeps, sweep) {
                     Some(at) => at,
                     None => {
-                        link.limiter.allows(now).then_some(())?;
-                        self.open(now, SignedSweep::parse(sweep, frame.sweep)?, orders.first()?)?
+                        // Anyone can replay an old datagram, so only a new sweep is charged for.
+                        let signed = SignedSweep::parse(sweep, frame.sweep)?;
+                        (self.seen.is_new(signed.sweep.serial) && link.limiter.allows(now))
+                            .then_some(())?;
+                        self.open(now, signed, orders.first()?)?
                     }
                 };
                 self.take_orders(now, at, frame.id, orders.into_owned(), out);
@@ -125,8 +128,7 @@ impl Relay {
     fn open(&mut self, now: Time, signed: SignedSweep, order: &Order) -> Option<usize> {
         let is_vouched_for =
             self.neighbours.order_key.is_some_and(|key| order.is_authentic(&key, &signed.digest));
-        let is_new = self.seen.is_new(signed.sweep.serial);
-        (is_new && (is_vouched_for || signed.is_by(&self.chart.fleet_key))).then_some(())?;
+        (is_vouched_for || signed.is_by(&self.chart.fleet_key)).then_some(())?;
         self.seen.mark(signed.sweep.serial);
         self.used_version = self.used_version.max(signed.sweep.registry_version);
         self.sweeps.retain(|sweep| now - sweep.arrived_at < TUNING.sweep_lifetime);

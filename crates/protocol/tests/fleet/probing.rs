@@ -10,7 +10,7 @@ use tallyproof_sketch::{Status, Witness};
 
 use crate::{
     meddling::{Sent, report},
-    world::World,
+    world::{World, assert_exactly},
 };
 
 const STORES: usize = 60;
@@ -99,4 +99,26 @@ fn matches_that_one_asking_shows_cannot_be_hidden_from_another_that_overtakes_it
         (answer.status, answer.count, answer.silent_hosts.len()),
         (Status::Suspect, Some(0), 8)
     );
+}
+
+/// Relays hold back 4 hosts of every 20, and release them except where the others testify.
+#[test]
+fn limit_a_fifth_of_an_outbreak_in_small_stores_can_be_made_to_look_crashed_but_is_listed() {
+    let mut world = World::with_stores(6000, 300, 12, 3, 53);
+    world.warm_up();
+    let (first, mut testifying) = (world.agent_port(0), BTreeSet::new());
+    world.drop_if(move |sent| {
+        for task in sent.orders().into_iter().map(|order| order.task) {
+            if let Work::Witnesses(requests) = task.work {
+                let seats = requests.iter().map(|&(seat, _)| seat).filter(|&seat| seat >= 4);
+                testifying.extend(seats.map(|seat| (task.part.store.index(), seat)));
+            }
+        }
+        sent.from.checked_sub(first).filter(|&n| n < 1200).is_some_and(|n| {
+            testifying.is_empty() || testifying.range((n % 300, 0)..(n % 300, 20)).count() > 8
+        })
+    });
+    let answer = world.ask("n % 300 < 10");
+    assert_exactly(&answer, 160);
+    assert_eq!(answer.unheard_hosts.len(), 40);
 }

@@ -1,17 +1,20 @@
 //! A hostile relay or two, which try to put the honest paths out of use.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tallyproof_protocol::wire::{
-    Aggregate, BatchHeader, Content, Down, FromAgent, Kind, Order, PartId, Reply, Request, Route,
-    Seats, SignedSweep, Sweep, Task, ToAgent, Up, WitnessRequest, Work,
+use tallyproof_protocol::{
+    Node, Outbox,
+    wire::{
+        Aggregate, BatchHeader, Content, Down, FromAgent, Kind, Order, PartId, Reply, Request,
+        Route, Seats, SignedSweep, Sweep, Task, ToAgent, Up, WitnessRequest, Work,
+    },
 };
 use tallyproof_registry::{AgentId, Bytes, Charts, Edit, QuerierId, RelayId, StoreId};
 use tallyproof_sketch::{Answer, Receipt, Serial, Witness};
 
 use crate::{
     meddling::{datagram, report},
-    world::{STORES, World, assert_exactly, key, port},
+    world::{STORES, World, address, assert_exactly, key, ms, port},
 };
 
 const PART: PartId = PartId { store: StoreId(0), number: 0 };
@@ -213,4 +216,43 @@ fn a_relay_does_not_win_the_routes_of_others_by_answering_ahead_of_them() {
     let before = BTreeSet::from_iter(routed.try_iter());
     world.ask("n < 30");
     assert_eq!(BTreeSet::from_iter(routed.try_iter()).difference(&before).count(), 0);
+}
+
+/// It takes no key: only to have overheard the querier once.
+#[test]
+fn replays_of_an_old_datagram_do_not_use_up_a_relays_allowance_of_new_sweeps() {
+    let mut world = World::new(120, 12, 3, 67);
+    let overheard =
+        world.tap(|sent| (sent.from == 0).then(|| (sent.to(), sent.datagram.bytes.to_vec())));
+    world.time("n < 30", 30);
+    let old = BTreeMap::from_iter(overheard.try_iter());
+    world.wait(7);
+    world.time("n < 30", 30);
+    let replay = |world: &mut World| {
+        // Ahead of whatever the next tick brings, as most would be at a higher rate.
+        for (top, bytes) in &old {
+            world.relays[top - 1].receive(
+                world.now + ms(1),
+                address(0),
+                bytes,
+                &mut Outbox::default(),
+            );
+        }
+    };
+    for _ in 0..3000 {
+        replay(&mut world);
+        world.tick();
+    }
+    (0..5).for_each(|_| assert_exactly(&world.ask_while("n < 30", replay), 30));
+}
+
+#[test]
+fn matches_that_two_of_a_stores_three_relays_leave_out_are_waited_for() {
+    let mut world = World::new(1200, 40, 3, 71);
+    world.warm_up();
+    let hostile = Vec::from_iter(world.store_relays(0)[..2].iter().copied().map(port));
+    let matches = [0, 12, 24].map(|n| world.agent_port(n));
+    world.drop_if(move |sent| hostile.contains(&sent.from) && matches.contains(&sent.to()));
+    let short = (0..200).filter(|_| world.ask("n % 12 == 0 && n < 30").count != Some(3)).count();
+    assert!(short <= 2, "{short} of 200");
 }

@@ -115,8 +115,7 @@ impl Batch {
         let (sent_at, unheard) = (self.orders.sent_at, self.receipts.counts().unheard as usize);
         let timeout = trip.timeout(sent_at, rtt);
         // A host whose first route failed may have one route left, whose relay needs time to retry.
-        let is_rescuing =
-            |at: usize| self.parts[at].has_route_failed() && !self.missing_in(at).is_empty();
+        let is_rescuing = |at: usize| self.parts[at].rescued > 0 && !self.missing_in(at).is_empty();
         let all_asked_at = if (0..self.parts.len()).any(is_rescuing) {
             trip.timeout(self.second_trip_at, rtt)
         } else if trip.number > 1 || unheard == 0 {
