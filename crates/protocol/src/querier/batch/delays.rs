@@ -25,15 +25,16 @@ impl Delays {
 
     /// The delay within which nine in ten came, and how many hosts of each part were outliers.
     ///
-    /// Congestion delays most receipts. One that takes far longer than the median says more about
-    /// its route, and is left out, so that relays which stall cannot slow the fleet down.
-    pub fn split(&mut self) -> Option<(Duration, BTreeMap<usize, usize>)> {
+    /// A receipt that takes far longer than the median may have met a full queue or a relay that
+    /// stalls. One batch cannot tell which, so the pacer slows down and the part changes its route.
+    pub fn summary(&mut self) -> Option<(Duration, BTreeMap<usize, usize>)> {
         self.0.sort_unstable_by_key(|arrival| arrival.delay);
         let limit = quantile(&self.0, 0.5)?.mul_f64(TUNING.outlier_delay) + 4 * TUNING.jitter;
-        let (usual, slow) = self.0.split_at(self.0.partition_point(|it| it.delay <= limit));
         let mut outliers = BTreeMap::new();
-        slow.iter().for_each(|it| *outliers.entry(it.part).or_default() += it.hosts);
-        Some((quantile(usual, 0.9)?, outliers))
+        for arrival in self.0.iter().filter(|it| it.delay > limit) {
+            *outliers.entry(arrival.part).or_default() += arrival.hosts;
+        }
+        Some((quantile(&self.0, 0.9)?, outliers))
     }
 }
 

@@ -352,7 +352,7 @@ impl Batch {
         self.unasked = 0;
         self.wake_at = now + LINGER;
         self.state = State::Lingering { until: self.wake_at };
-        let (delay, outliers) = self.delays.split().unzip();
+        let (delay, outliers) = self.delays.summary().unzip();
         outliers.into_iter().flatten().for_each(|(part, hosts)| self.parts[part].slow = hosts);
         Outcome::Finished { lateness: delay.map(|delay| delay.saturating_sub(rtt.min())) }
     }
