@@ -1,0 +1,74 @@
+# An independent attack on receipts
+
+Somebody who had written neither the protocol nor the lab's hostile modes attacked it with their own strategies. Twelve worked and are fixed, each with a test that failed before;
+five more work in part, and are among the [threat model's limits](../docs/threat-model.md#limits).
+
+## How
+
+We read `crates/protocol` and `crates/sketch`, and asked of each decision what a relay sees of it, and of each bound who can use it up. What looked open was then played out in the
+tests' fleet in memory: the shipped nodes, 120 to 12,000 agents, virtual time, and 20% loss in most. Each figure is from one seed, unless it says otherwise.
+Nothing ran on real sockets or at 400,000 agents. The ledger, the HTTPS API and the signing of notices were not attacked.
+
+No attack inflated a count, convicted an honest relay or crashed a node. Only the first below left a count short by more than the hosts that were listed.
+
+## Attacks on the count, now fixed
+
+The tests are in [`probing.rs`](../crates/protocol/tests/fleet/probing.rs). These attackers own every path to the hosts that they hide, and know nothing of the matches beforehand.
+
+| Strategy | Before | The rule now |
+|---|---|---|
+| **Aim at the sample.** Hold back 780 receipts. The querier asks those hosts to testify that rank under the cutoff. Drop just those, and release the rest. | `verified`, **2,178 of 3,000**, with only 162 hosts unheard. Each hidden host took five off the count. | All missing hosts testify, or none. |
+| **Use the querier as an oracle.** Hold back a store's receipts. A top relay passes on its witnesses with spoiled signatures. The querier put aside those that did not match, unchecked, and asked again for the others. Hide those. | `verified, exact`, **0 of 8**. No store was listed, no relay named, and nothing remembered. | Until a host's receipt is in, its witness is checked whatever it says. |
+| **Overtake.** Withhold every witness, which holds an asking open for 4 s. Hide whoever was requested from a second asking. The querier remembered matches only on answering. | `verified, exact`, **0 of 8**, with no `silent_hosts`. | Before any answer, the querier remembers what its open queries have requested. |
+
+The first two have one cause: an economy made the querier's behaviour depend on a secret, while relays could still act on it.
+
+The first fix has a price. The first trip ends early once 800 witnesses would cover the missing hosts, and a common question used to count for only its sample's share of those.
+A batch of common questions now waits as long as one of rare questions does. A single question waits no longer, but up to 800 more hosts sign. We did not choose to
+leave common questions without speculation, since any late match in the sample would then cost a trip.
+
+## Attacks on answering, now fixed
+
+The tests are in [`wearing.rs`](../crates/protocol/tests/fleet/wearing.rs). Every store has an honest path throughout, so the threat model promised no change.
+
+| Who | Strategy | Before | The rule now |
+|---|---|---|---|
+| One store relay | Give each agent the present sweep, and then 100 old ones that it had missed. It forgot the present one, and then refused it as a replay. | The whole store unheard | Forget the first sweep of the run that has most. |
+| Two top relays | The same to a store's relays, with 300. | The whole store unheard | The same. |
+| One top relay | Send a middle relay 140,000 invented orders, which fill its room. | Its honest route dead | Each parent has its own room. |
+| A top and a store relay | One invents orders for the other, which spends that quota on replies towards an honest top relay. That uses up the middle relay's own quota. | Its honest route dead | Quotas are by child and parent, and a bad reply does not end its datagram. |
+| One store relay | Sign a report about a host that has just enrolled. Honest top relays know it 3 s before the querier does, which blamed them. | `suspect`, 2 of 30 | A report that names a stranger is dropped, and blames nobody. |
+| Anyone who once overheard the querier | Replay one datagram to each top relay, 1,000 times a second, just ahead of the real ones. | No host heard | Only a new sweep is charged to a link. |
+| Two of a store's three relays | Leave out three matches, one too few for the route to count as failed. | Short in 6 askings of 200 | Wait for any part that another route has helped. The test allows 2 of 200. |
+| One relay | Ask hosts unbidden, and send their receipts ahead of the first route's. | It took over the routes of 2 more stores of 12, in one sweep | Only a receipt that comes after the first trip is a rescue. |
+| One top relay | Send an order so long that it does not fit with the sweep. | An honest relay sent a datagram of over 1,200 bytes | Such an order is dropped. |
+
+The replay seemed harmless at first: when the real datagrams came first in each millisecond, enough copies got through.
+
+## What still works
+
+| Strategy | Result | Why it stays |
+|---|---|---|
+| In stores of 20, hold back 4 hosts of each, and keep them back where the others testify. | `verified, exact`, 160 of 200, interval 160 to 163. All 40 were in `unheard_hosts`. | No one store's silence is unlikely enough. Testing the stores with matches together might catch it. That is untried, and needs its false alarms measured. |
+| Learn the matches, make 2% of the fleet unheard, and hide as many as chance then explains. | Still `verified` without 3 of 10, 4 of 25, 5 of 40 or 10 of 100. Reworded, among 200 remembered questions: 4, 6, 7 and 11. | So many could have crashed. The threat model used to say one or two. |
+| Two of three relays leave out one match. Or they leave out a host that was unheard last time, with two parents of the third relay. | Missed in 1 asking of 300. The latter was missed in 8 of the first 9 askings, and never after. | Waiting for every host that may have just died would slow every answer. |
+| One relay drops the first trip, and is 8 ms ahead of the others in the second. | It keeps its stores. Answers took about 500 ms, and not 335. | It costs one trip. |
+| One stolen agent claims a match late, and never signs. We tried 26 delays, with and without a silent sweep before. | At worst 1.01 s with two layers and 1.12 s with three. In a store of four hosts, 1.15 s and **1.499 s**. | A slow host that really matches needs the same wait. A large fleet adds its pacing, so the last would pass 1.5 s there. |
+
+## What failed
+
+We ran one: a stolen agent that answers 4 s late, to inflate its relays' timeouts. All 60 answers were right, and the slowest took 381 ms. And one relay alone, leaving out three matches, lost none in 300 askings.
+
+These ended on reading the code, and were not run:
+
+| Strategy | What stops it |
+|---|---|
+| Count a host twice with overlapping aggregates, or through the two sweeps of a batch that joined a turn | A host's first receipt stands, and a part is bound to one sweep. |
+| Cancel or combine XORed tags | The querier recomputes every tag, over the seat's own ciphertext. |
+| Use a witness or a token for another query of the sweep | The digest and the token cover the query. |
+| Convict a relay with a report of another query, the first release's domain, or witnesses that pass for keys | The signature covers the domain and the digest, and the length fixes the number of witnesses. |
+| Have a stolen agent frame its relay | The relay checks each witness under the querier's own rule before it signs. |
+| Erase the memory of a match | A host is forgotten only on its own receipt, or with its whole question. |
+| Hide a running host as switched off | It ends its notice over HTTPS, where no relay is. |
+| Underflow a counter, or index past a part, with chosen seats, widths or query numbers | Seats are checked against the part first, and the rest on parsing. |
+| Make a querier or a relay keep without limit | All that a neighbour can add goes with its sweep, and relays hold at most 256 of those. |
