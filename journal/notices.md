@@ -67,6 +67,8 @@ agent's reply (20 trials). Listing 120,000 hosts took 0.8 s. An idle agent took 
 All of those were verified and saved. The longer tail may come from the notices, or from their senders, which share the cores with relays of low priority.
 A control that sent the notices to a second fleet could not tell: the machine was by then so overloaded that questions failed with no notices at all.
 Its medians were 0.46 s with none, 0.62 s with notices to the other fleet and 1.08 s with notices to this one, and saving took 30, 26 and 65 ms.
+In a second, shorter control nothing failed (102 questions each, load average over 300). In the same order, p50 was 0.42, 0.53 and 0.49 s, p90 was
+0.73, 1.85 and 1.40 s, and saving took 10, 17 and 28 ms. That puts the tail down to sharing the machine, and leaves saving somewhat slower.
 **So "notices do not slow answers" is not shown.** Repeat this on a quiet machine. If it is false, first lengthen `BETWEEN_BATCHES`, since a notice
 cost the queriers 2.9 ms of CPU in batches of 9, and 0.8 ms in batches of 100.
 
