@@ -79,9 +79,8 @@ The tests in `evidence.rs`, and any that are not listed here, keep their bounds.
 |---|---|
 | `three_lossy_layers_count_...` allowed 7 of 60 to be short, and `a_tree_counts_100_exactly_95_times_in_100` 2 of 40 | None may be short |
 | `duplicated_reordered_and_replayed_...` | The same, with the querier restarted for each question so that both fleets draw the same sample |
-| `restarted_relays_..._within_half_a_minute_without` their disks | **Looser:** 45 s. Idle sweeps are rarer, so an agent takes 40 s to notice |
-| `half_the_stores_going_dark_...` were cleared in 20 s | **Looser:** 35 s, for the same reason. A question clears them at once |
-| `no_moment_after_a_store_check_is_safe_...` | `idle_sweeps_come_at_random_...`. **Looser:** none comes within 17 s of the last sweep. But every question now checks every store |
+| `restarted_relays_..._within_half_a_minute_without` their disks, and `half_the_stores_going_dark_...` cleared in 20 s | The same. Both failed with an idle sweep every 25 s, and were loosened for a while. Idle sweeps now come every 14 s |
+| `no_moment_after_a_store_check_is_safe_...` | `idle_sweeps_come_at_random_...`. **Looser:** none comes within 9 s of the last sweep. But every question now checks every store |
 | `sweeps_slow_down_...` | The same bounds, as shares of a sweep that now has three copies and not six, on a querier that has warmed up |
 | `a_store_that_is_hidden_from_questions_...` was listed within 20 questions | By each one |
 | `a_store_that_is_hidden_from_every_first_sending_is_listed` | `..._every_first_trip_is_still_counted` |

@@ -87,7 +87,7 @@ pub const TUNING: Tuning = Tuning {
     },
 
     sweep_lifetime: Duration::from_secs(6),
-    idle_sweep_every: Duration::from_secs(25),
+    idle_sweep_every: Duration::from_secs(14),
     initial_rtt: Duration::from_millis(160),
     jitter: Duration::from_millis(15),
 

@@ -8,7 +8,7 @@ pub struct Credentials {
     pub agent: AgentId,
     pub seat: u32,
     pub fleet_key: PublicKey,
-    /// Shared with the queriers alone. It seals verdicts and decides the roll call.
+    /// Shared with the queriers alone. It seals verdicts and keys receipts.
     pub agent_secret: Secret,
     /// Shared by all agents and queriers. It encrypts questions.
     pub question_secret: Secret,

@@ -138,7 +138,7 @@ fn a_registry_cannot_tolerate_so_much_silence_that_a_sixth_of_the_fleet_could_hi
 }
 
 #[test]
-fn restarted_relays_answer_at_once_with_their_disks_and_within_a_minute_without() {
+fn restarted_relays_answer_at_once_with_their_disks_and_within_half_a_minute_without() {
     let mut world = World::new(120, 9, 3, 7);
     world.watch();
     for has_disk in [true, false] {
@@ -148,7 +148,7 @@ fn restarted_relays_answer_at_once_with_their_disks_and_within_a_minute_without(
             *relay = Relay::new(key(port(id)), charts.of(id), world.now);
             relay.restore(contacts);
         }
-        world.wait(if has_disk { 0 } else { 45 });
+        world.wait(if has_disk { 0 } else { 30 });
         assert_exactly(&world.ask("n < 30"), 30);
     }
 }

@@ -90,7 +90,7 @@ fn half_the_stores_going_dark_are_all_listed_within_a_minute_and_soon_cleared() 
     world.wait(60);
     assert_eq!(world.querier.health().unheard_stores.len(), 200);
     world.heal();
-    world.wait(35);
+    world.wait(20);
     assert_eq!(world.querier.health().unheard_stores, [""; 0]);
 }
 
@@ -124,7 +124,7 @@ fn analysts_who_ask_twenty_questions_a_minute_seldom_meet_an_idle_sweep() {
 }
 
 #[test]
-fn idle_sweeps_come_at_random_about_twice_a_minute_and_look_like_short_questions() {
+fn idle_sweeps_come_at_random_about_four_times_a_minute_and_look_like_short_questions() {
     let mut world = World::new(24, 3, 3, 27);
     world.watch();
     world.ask("n < 3");
@@ -135,8 +135,8 @@ fn idle_sweeps_come_at_random_about_twice_a_minute_and_look_like_short_questions
         }
         (world.now - since).as_secs()
     });
-    assert!((18..32).all(|gap_s| gaps_s.contains(&gap_s)), "{gaps_s:?}");
-    assert!(gaps_s.iter().all(|gap_s| (17..33).contains(gap_s)), "{gaps_s:?}");
+    assert!((10..18).all(|gap_s| gaps_s.contains(&gap_s)), "{gaps_s:?}");
+    assert!(gaps_s.iter().all(|gap_s| (9..19).contains(gap_s)), "{gaps_s:?}");
     assert!(world.sweeps.iter().all(|it| it.bytes.len() == world.sweeps[0].bytes.len()));
 }
 
