@@ -41,7 +41,7 @@ had a seed of its own. A reply that is not verified and saved is a miss.
 ### On a quiet machine
 
 Later we ran it three times on a 32-core EPYC with nothing else to do, on fresh seeds, taking turns with
-`963f53a`. [speed.md](speed.md) has three newer runs, against the present design.
+`963f53a`. [speed-of-round-1.md](speed-of-round-1.md) has three newer runs, against round 1.
 
     target/release/tallyproof-lab bench --agents 50000 --questions 15
     target/release/tallyproof-lab bench --questions 3 --rate 6

@@ -1,5 +1,7 @@
 # Noticing a dark store
 
+This entry is about the protocol at tag `round-1` (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run there, and
+
 ## The problem
 
 The roll call notices 3% of the fleet going quiet. A store is 0.05%, and may be one host. Yet "0 matches" must not quietly leave it out, and a relay

@@ -5,7 +5,7 @@ same constant, so we ship what we measure.
 
 ## The problem
 
-Round 1's figures had offload on, and the shipped program had it off. With it off, a question cost 12.1 CPU-seconds and not about 9.5 ([speed.md](speed.md)). Agents had no setting.
+Round 1's figures had offload on, and the shipped program had it off. With it off, a question cost 12.1 CPU-seconds and not about 9.5 ([speed-of-round-1.md](speed-of-round-1.md)). Agents had no setting.
 The test that compares the lab's plan with the configs that the shipped code writes fails at round 1 (`true` against `false`).
 
 It was off because a firewall once [dropped every copy together](changing-the-registry.md). So we measured where that happens.

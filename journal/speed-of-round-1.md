@@ -1,5 +1,7 @@
 # Speed, against its targets
 
+This entry is about the protocol at tag `round-1` (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run there, and
+
 At Larkspur the median wait is 0.72 s and a question costs 9.1 CPU-seconds. **The p99 of 1.0 s is met in only some runs, and
 the 600 questions a minute are missed.** No run below had an answer that `bench` calls wrong.
 

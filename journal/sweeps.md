@@ -10,7 +10,7 @@ Figures are from a quiet 32-core EPYC, one run each, with the same fleet and que
 
     tallyproof-lab bench --seed 7 --questions 45
 
-[speed.md](speed.md) has the final figures, on fresh data.
+[speed-of-round-1.md](speed-of-round-1.md) has the final figures, on fresh data.
 
 ## Fewer sends
 
