@@ -24,8 +24,8 @@ The tests are in [`probing.rs`](../crates/protocol/tests/fleet/probing.rs). Thes
 The first two have one cause: an economy made the querier's behaviour depend on a secret, while relays could still act on it.
 
 The first fix has a price. The first trip ends early once 800 witnesses would cover the missing hosts, and a common question used to count for only its sample's share of those.
-A batch of common questions now waits as long as one of rare questions does. A single question waits no longer, but up to 800 more hosts sign. We did not choose to
-leave common questions without speculation, since any late match in the sample would then cost a trip.
+A batch of common questions now waits as long as one of rare questions does. We did not time that. For single questions that a tenth of 100,000 simulated hosts match, 20 each way, the median wait went from 366 to 371 ms,
+the querier took in 1,799 kB and not 1,430, and the busiest store relay checked 143 signatures and not 13. The alternative was to leave common questions without speculation, but any late match in the sample would then cost a trip.
 
 ## Attacks on answering, now fixed
 
@@ -44,6 +44,8 @@ The tests are in [`wearing.rs`](../crates/protocol/tests/fleet/wearing.rs). Ever
 | One top relay | Send an order so long that it does not fit with the sweep. | An honest relay sent a datagram of over 1,200 bytes | Such an order is dropped. |
 
 The replay seemed harmless at first: when the real datagrams came first in each millisecond, enough copies got through.
+
+With all twelve fixes, 1,000 simulator seeds kept every promise.
 
 ## What still works
 
