@@ -185,3 +185,13 @@ fn a_stolen_agent_that_claims_a_match_and_never_signs_is_named_and_costs_bounded
         assert!(world.now - asked_at < ms(1500), "{:?}", world.now - asked_at);
     }
 }
+
+/// It starts out fearing bursty links, which would call for a wait of over 4 s.
+#[test]
+fn a_new_querier_learns_from_its_first_witnesses_not_to_wait_long_for_the_last() {
+    let mut world = World::with_stores(3000, 300, 300, 3, 8);
+    world.claim_and_never_sign(700);
+    let asked_at = world.now;
+    assert_eq!(world.ask("n < 300").withheld_hosts, ["h700"]);
+    assert!(world.now - asked_at < ms(2000), "{:?}", world.now - asked_at);
+}

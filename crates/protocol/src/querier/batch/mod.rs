@@ -302,6 +302,13 @@ impl Batch {
             if let Step::Finish = step {
                 return Some(self.finish(now, rtt));
             }
+            if trip.number == 1 {
+                // Even if all that is missing was lost by chance, the links may be better than feared.
+                let (mut loss, all) = (fleet.trip_loss, Vec::from_iter(&self.reports.requests));
+                let (lost, relays) = self.reports.trip_loss(&all);
+                loss.update(lost, relays);
+                self.patience = self.patience.min(loss.patience());
+            }
             self.orders.begin_trip(now);
             self.plan_later_trip(now, trip.number + 1, fleet, rng);
             self.state = State::Collecting(Trip::new(now, trip.number + 1, self.outstanding()));

@@ -55,10 +55,10 @@ impl Reports {
         !self.unchecked.is_empty()
     }
 
-    /// The share of the second trip's `answered` requests that needed another trip, and how many
-    /// relays they went to.
-    pub fn trip_loss(&self, answered: &[&Requested]) -> (f64, usize) {
-        let first: Vec<_> = answered.iter().filter(|request| request.trip == 1).collect();
+    /// The share of these requests of the second trip that it did not answer, and how many relays
+    /// they went to.
+    pub fn trip_loss(&self, requests: &[&Requested]) -> (f64, usize) {
+        let first: Vec<_> = requests.iter().filter(|request| request.trip == 1).collect();
         let lost = first.iter().filter(|request| !self.prompt.contains(&request.agent)).count();
         let relays: BTreeSet<_> = first.iter().map(|request| request.route.last()).collect();
         (lost as f64 / first.len().max(1) as f64, relays.len())
