@@ -55,7 +55,7 @@ At commit `f0ce80e`, 9,998 kept every promise. They held 80,802 faults and 100,1
 
 Seeds 7099 and 7127 each missed a host on links that lose nothing, because the second trip ended too soon. In one the querier was new and its guess at the
 round trip too short, and in the other an outage had just ended. That trip now outlasts the batch's quickest reply, and waits its full time while hosts are
-coming back. After that change we ran only those two and the first 500, which pass. `cargo test` plays the first 100, since the first 24 no longer hold a forger that must be proven.
+coming back. After that change we ran only those two and the first 500, which pass. `cargo test` plays the first 130.
 
 ## Seed rules that were replaced
 

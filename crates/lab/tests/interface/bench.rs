@@ -13,12 +13,11 @@ use crate::rig::{LAB, Rig, list, lock_ports, text};
 
 const AGENTS: usize = 2000;
 
-/// Its links lose nothing, so that every answer is right and only the judge is on trial.
 fn start() -> Rig {
     let _ports = lock_ports();
     Rig::spawn(
         tempfile::tempdir().unwrap(),
-        &["--agents", &AGENTS.to_string(), "--seed", "1", "--loss", "0"],
+        &["--agents", &AGENTS.to_string(), "--seed", "1", "--loss", "0.2"],
     )
     .ready()
 }
@@ -48,13 +47,18 @@ fn bench(rig: &Rig, flags: &str) -> (i32, Value) {
 #[test]
 fn an_exact_count_that_is_short_fails_the_benchmark() {
     let rig = start();
-    // `bench` changes one host for each question, so it cannot put all of these right by chance.
-    hide(&rig, 80, 9);
-    let (code, report) = bench(&rig, "--mix 80 --questions 8 --rate 120");
+    // `bench` changes a few hosts and puts them back. If it draws the hidden one, nothing is wrong.
+    let with_one_hidden = |_| {
+        hide(&rig, 20, 1);
+        let (code, report) = bench(&rig, "--mix 20 --questions 8 --rate 120");
+        let after = rig.verified(text(&report["outcomes"][0]["where"]));
+        (after["count"] == 19).then_some((code, report))
+    };
+    let (code, report) = (0..10).find_map(with_one_hidden).expect("a host stays hidden");
     assert_eq!(code, 1, "{}", report["outcomes"]);
     let mut flaws = list(&report["outcomes"]).iter().filter_map(|it| it["wrong"].as_str());
     assert!(
-        flaws.any(|flaw| flaw.contains("matches that it does not mention")),
+        flaws.any(|flaw| flaw.contains("lacks 1 matches that it does not mention")),
         "{}",
         report["outcomes"]
     );

@@ -143,6 +143,26 @@ fn hosts_that_claim_to_match_an_idle_sweep_cannot_make_later_answers_suspect() {
 }
 
 #[test]
+fn hosts_that_claim_to_match_an_idle_sweep_cannot_make_later_ones_repeat() {
+    let trips = |have_claimed: bool| {
+        let mut world = World::new(1200, 12, 3, 25);
+        world.loss = 0.0;
+        world.watch();
+        (0..2).filter(|_| have_claimed).for_each(|n| world.claim_and_never_sign(n));
+        world.wait(8);
+        world.unplug(|n| n < 2);
+        let orders = world.tap(|sent| sent.orders());
+        while world.sweeps.len() < 2 {
+            world.tick();
+        }
+        world.wait(5);
+        orders.try_iter().map(|order| order.task.trip).max().unwrap()
+    };
+    let (with_claims, without) = (trips(true), trips(false));
+    assert!(with_claims <= without, "{with_claims} trips, against {without}");
+}
+
+#[test]
 fn limit_two_hosts_that_match_and_go_silent_make_that_question_suspect_but_are_named() {
     let mut world = World::new(1200, 12, 3, 26);
     world.set_fact(0..2, 5000);

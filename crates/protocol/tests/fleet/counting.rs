@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use proptest::prelude::*;
 use tallyproof_protocol::Relay;
 use tallyproof_registry::{Charts, Edit, RelayId};
@@ -197,5 +199,22 @@ proptest! {
             })
         };
         prop_assert_eq!(answers(seed, duplication), answers(0, 0.0));
+    }
+
+    /// A querier that keeps running still knows the sweeps that the replays are of.
+    #[test]
+    fn replays_of_its_earlier_sweeps_never_change_a_queriers_next_answer(
+        seed: u64, duplication in 0.1..1.0
+    ) {
+        let mut world = World::new(2000, 12, 3, seed);
+        (world.loss, world.duplication) = (0.0, duplication);
+        for (expression, hosts) in [("n < 500", 0..500), ("n < 20", 0..20), ("n >= 1500", 1500..2000)] {
+            let answer = world.ask(expression);
+            let count = hosts.len() as u64;
+            assert_exactly(&answer, count);
+            prop_assert_eq!((answer.matching_receipts, answer.complement), (Some(count), Some(2000 - count)));
+            prop_assert_eq!(BTreeSet::from_iter(answer.hosts), hosts.map(|n| format!("h{n}")).collect());
+            prop_assert_eq!(answer.named_relays, []);
+        }
     }
 }

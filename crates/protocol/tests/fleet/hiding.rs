@@ -97,7 +97,7 @@ fn a_store_that_is_hidden_from_questions_and_let_through_for_idle_sweeps_is_list
         world.unplug(|n| n % 12 == 5);
         assert_eq!(world.ask("n == 5").unheard_stores, ["s5"]);
         world.heal();
-        world.wait(35);
+        world.wait(20);
         assert_eq!(world.querier.health().unheard_stores, [""; 0]);
     }
     assert_eq!(world.ask("n == 5").unheard_stores, [""; 0]);

@@ -1,6 +1,9 @@
 //! Store LANs carry traffic, and can never change a count.
 
-use std::{collections::BTreeSet, sync::mpsc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::mpsc,
+};
 
 use tallyproof_protocol::{
     Node, Outbox,
@@ -70,6 +73,26 @@ fn hosts_on_isolated_ports_are_asked_directly_until_their_lan_is_mended() {
         assert_everyone_is_heard(&mut world);
         assert!(direct.try_iter().count() < AGENTS / 20);
     }
+}
+
+/// Two collectors miss all but each other twice, and the third is one of them and misses the other.
+#[test]
+fn no_relay_waits_for_a_broken_segment_in_more_than_three_sweeps() {
+    let mut world = fleet(9);
+    world.segments.clear();
+    let first = world.agent_port(0);
+    let waits = world.tap(move |sent| {
+        let Request::Collect { expected, .. } = sent.request()? else { return None };
+        let segment = (sent.to() - first) % (2 * STORES);
+        (expected.len() > 1).then_some(((sent.from, segment), sent.sweeps.len()))
+    });
+    for _ in 0..12 {
+        assert_everyone_is_heard(&mut world);
+        world.wait(1);
+    }
+    let mut sweeps = BTreeMap::<_, BTreeSet<_>>::new();
+    waits.try_iter().for_each(|(by, sweep)| _ = sweeps.entry(by).or_default().insert(sweep));
+    assert_eq!(sweeps.values().map(BTreeSet::len).max(), Some(3), "{sweeps:?}");
 }
 
 #[test]

@@ -23,7 +23,11 @@ fn an_asking_that_relays_cut_short_does_not_stop_the_next_from_noticing_silent_m
 
     // The receipts come back when it is too late for the witnesses.
     hold_back_relays(&mut world, 980);
-    assert_ne!(world.ask("n < 24").status, Status::Verified);
+    let stalled = world.ask("n < 24");
+    assert!(
+        stalled.status != Status::Verified && stalled.matching_receipts > Some(0),
+        "{stalled:?}"
+    );
     world.heal();
     world.wait(5);
 

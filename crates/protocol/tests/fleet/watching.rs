@@ -142,14 +142,17 @@ fn idle_sweeps_come_at_random_about_four_times_a_minute_and_look_like_short_ques
 
 #[test]
 fn a_querier_that_was_cut_off_blames_no_store_once_it_hears_again() {
-    let mut world = World::with_stores(2400, 200, 40, 3, 12);
-    world.watch();
-    world.drop_if(|sent| sent.to() == 0);
-    world.wait(30);
-    let health = world.querier.health();
-    assert_eq!((health.unheard_stores.len(), health.named_relays), (200, vec![]));
+    for are_relays_dead in [false, true] {
+        let mut world = World::with_stores(2400, 200, 40, 3, 12);
+        world.watch();
+        let relays = world.relay_ports();
+        world.drop_if(move |sent| sent.to() == 0 || are_relays_dead && relays.contains(&sent.from));
+        world.wait(30);
+        let health = world.querier.health();
+        assert_eq!((health.unheard_stores.len(), health.named_relays), (200, vec![]));
 
-    world.heal();
-    let answer = world.ask("true");
-    assert_eq!((answer.status, answer.unheard_stores), (Status::Verified, vec![]));
+        world.heal();
+        let answer = world.ask("true");
+        assert_eq!((answer.status, answer.unheard_stores), (Status::Verified, vec![]));
+    }
 }

@@ -64,13 +64,18 @@ class Test:
         say(f"median wait {statistics.median(it for it, _ in self.analyst.since(0)) * 1000:.0f} ms")
         start = time.monotonic()
         self.flat.set_isolated(True)
+        isolated_at = time.monotonic()
         self.analyst.wait_for(30)
         assert self.fleet.on_lan()["flat"] <= 2, "only the two agents of one host hear each other"
         # A collector uses all its polls only if it is waiting for a host that it cannot hear.
         waiting = [it for it in self.tap.since(start, POLL, self.flat.hosts) if it.attempt == LAST_POLL]
         sweeps = len({it.sweep for it in waiting})
-        # Each of three relays learns it from three collectors, and two sweeps may be in flight.
-        assert 0 < sweeps <= 3 * 3 * 2, f"{sweeps} sweeps waited for a LAN that does not work"
+        assert waiting, "no sweep waited for the LAN"
+        # Each of three relays learns it from three collectors, or four if they include one of the two
+        # agents that share a host. One more sweep may start before the last has reported.
+        begun = {it.sweep for it in self.tap.since(isolated_at, POLL, self.flat.hosts) if it.attempt == 1}
+        late = len(begun & {it.sweep for it in waiting})
+        assert late <= 3 * (4 + 1), f"{late} sweeps waited for a LAN that does not work"
         say(f"ports isolated: direct after {waiting[-1].at - start:.2f} s and {sweeps} sweeps")
         say(f"  the first waits were {waits(self.analyst.since(start)[:6])}")
         self.flat.set_isolated(False)

@@ -51,7 +51,7 @@ mod tests {
 
     #[test]
     fn the_first_seeds_keep_every_promise() {
-        let (tally, failures) = play_all(0..100, 2);
+        let (tally, failures) = play_all(0..130, 2);
         assert_eq!(failures, []);
         assert!(tally.promised_verified > 0 && tally.suspect > 0 && tally.forgers_proven > 0);
     }

@@ -1,0 +1,61 @@
+# Fault tests that were changed or replaced
+
+A fault test that is wrong may be replaced only by one as strict, and someone who did not write the change must check that. This is that check, from tag `round-1`
+to commit `eb261f6`: most tests are as strict or stricter, and those that had been loosened without need were tightened again.
+
+We listed every Rust test whose text changed or vanished, and read the diffs of the scripts, the console's tests, the fuzz targets and the rules of `check`, `bench`, `attack` and `simulate`.
+The console's tests, `real-fleet.sh`, `idle-agent` and the changed tests of `faults.rs`, `analyst.rs` and `real_agent.rs` were read and not run.
+
+## Tightened again
+
+| Test | Had become | Now |
+|---|---|---|
+| `restarted_relays_..._within_half_a_minute_without` | 45 s | 30 s, as at first |
+| `half_the_stores_going_dark_...`, `a_store_that_is_hidden_from_questions_...` | Cleared in 35 s | 20 s, as at first |
+| `bench.rs` | No loss, and 9 of 80 hidden | 20% loss, and 1 of 20. It hides the host again if `bench` itself happens to put it back |
+| `the_first_seeds_keep_every_promise` | Its 24 seeds demanded no proof of a forger | 130 seeds. 10,000 now demand 972 proofs, where they demanded 5,255 |
+| `duplicated_reordered_and_replayed_...` | The querier restarts for each question, so it has forgotten what is replayed | A second test keeps it running |
+| `hosts_that_claim_to_match_a_store_check_...` | It no longer checked that later sweeps are not repeated | A second test does |
+| `a_querier_that_was_cut_off_...` | The relays stayed alive | With them alive, and dead |
+| `an_asking_that_relays_cut_short_...` | The spoiled asking need not have heard a match | It must have a matching receipt |
+| Real LANs: sweeps that wait for a broken LAN | 18 | 15, as below |
+
+**The first two rows were right, and the system had changed.** Idle sweeps had gone from about every 8 s to every 25 s, and an agent waits 1.6 times that before it says hello again.
+At 25 s two of those three tests failed, and `half_the_stores_...` passed by luck. Idle sweeps now come every 14 s, and all three pass.
+
+**The bound for a broken LAN.** A relay stops waiting for a host that two collectors in a row have missed. After two collectors only they are left, and the third is one of them
+and misses the other. So one relay waits three times, which a new fleet test asserts exactly. The real segment has two agents on one host, which hear each other, and that can make it four.
+Sweeps that overlap still teach it, so a second one in flight adds one and does not double the number. Three relays learn apart: 3 × (4 + 1) = 15, among the sweeps that start once every port is isolated.
+The first bound, under 8, was wrong, since three relays may need 9. Two runs took 3 each.
+
+## As strict, or stricter
+
+| Test | Why |
+|---|---|
+| The three tests of `facts` | They poll, where they had a callback. The steps are the same, and no wait is longer |
+| `a_querier_that_cannot_check_a_key_...`, `check_repeats`, `rules/saving.rs` | The exception for a repeat that warns is gone, and all that broke the old rules breaks the new |
+| The console's dead querier, dropping relays and `heal()` | They add the 503s, a figure for the unheard, and a receipt from every host |
+| `readings.json` | 12 of 16 cases read as before. One is reworded, two now name their silent hosts, and "4 or more" went with that wording. There are 30 |
+| `analyst.rs`, `real_agent.rs` | A question that fails everywhere must now be `incomplete`. The real agent must still give its kernel |
+| `real-fleet.sh` | Each datagram is still lost by itself, one time in five. It does not cover a firewall that [drops all copies together](offload.md), and never did |
+| `replayed_polls_get_few_replies_...` | Under two polls' worth of bytes, where it was twice all the polls |
+| `bench`'s judge | It now judges counts too. A listed host must have matched while the question was open, since facts now change |
+| The rest of `crates/protocol/tests/fleet` | As [simulator.md](simulator.md#fleet-tests-that-were-replaced) lists them. `a_parent_that_brings_an_order_first_...` fails if the relay's replay is removed, and `the_keys_of_revoked_hosts_...` if nobody is revoked |
+| The seeds' promises, but for the two below | Every answer that had to be `verified` still must, and each host must be accounted for. A host that has stopped lying is now given the benefit of the doubt in the count |
+| `attack` | The targets that remain are as high or higher. `grid` and `erase` replace the three trials of hiding. That only earlier matches are named as silent is left to the fleet tests |
+
+## Looser, for a reason
+
+| Test | Why |
+|---|---|
+| `idle-agent` allows 0.1% of a core for each 300 processes | [Seeing a process in 5 s](fresh-facts.md) has a budget of 1% among 3,000. Among 300 the limit is unchanged, and the agent is at it or just over |
+| No idle sweep comes soon after the last, so relays can tell that an early one is a question | Hiding a store from questions alone gains nothing, since every answer now lists it |
+| A seed demands a proof only if the forger had an order to lie about | A relay off the querier's routes tells no lie |
+| Only the leader must list dark stores, in 40 s and not 60 | The others no longer watch |
+
+## Their subject is gone
+
+- **Gossip and convoys:** the two tests of notes, and the fuzz input `endless-convoy`, a script for the old wire format. The fuzz targets still fail on a late answer or a timer that spins.
+- **Waves:** the unit tests of `pace`, `tempo`, `width`, `overrun`, `admission`, `carousel` and `summons`. `pacer.rs`, `batching.rs` and `crowding.rs` test what replaced them.
+- **Merging sketches:** only the querier holds one. Order and duplicates are still tested.
+- **`brief` and `freshness`** are tested as `wire/sweep.rs` and `replay_window.rs`. Two tests of experiments on the old protocol run at `round-1`.
