@@ -1,4 +1,4 @@
-use std::{fs, process::Command, time::Instant};
+use std::{fs, process::Command};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -26,9 +26,7 @@ fn the_same_directory_is_the_same_fleet_however_it_was_stopped() {
 fn a_fleet_that_starts_again_does_not_wait_for_a_revoked_host() {
     let mut rig = Rig::with_inventory(&[]);
     rig.client().until_done(|client| client.delete("/v1/hosts/h0")).unwrap();
-    let began = Instant::now();
-    rig.restart(Signal::TERM);
-    assert!(began.elapsed().as_secs() < 60, "it waited until it gave up");
+    assert!(rig.restart(Signal::TERM).as_secs() < 60, "it waited until it gave up");
     assert_eq!(rig.verified("n < 5")["count"], 4);
 }
 

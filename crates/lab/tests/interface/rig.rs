@@ -55,13 +55,16 @@ impl Rig {
     }
 
     /// Stops the lab with `signal`, checks that nothing is left of it, and starts it again.
-    pub fn restart(&mut self, signal: Signal) {
+    /// Returns how long it took, without the wait for other tests to release the ports.
+    pub fn restart(&mut self, signal: Signal) -> Duration {
         let (_ports, pids) = (lock_ports(), self.all_pids());
+        let began = Instant::now();
         kill_process(Pid::from_child(&self.up), signal).unwrap();
         assert_eq!(self.up.wait().unwrap().success(), signal == Signal::TERM);
         eventually("every process has ended", || !pids.iter().any(|&pid| is_alive(pid)));
         self.up = up(self.dir.path(), &[]);
         self.wait_for_manifest();
+        began.elapsed()
     }
 
     pub fn manifest(&self) -> Value {
