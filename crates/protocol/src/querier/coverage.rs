@@ -1,6 +1,9 @@
 //! From what a sweep collected for one query, to its answer and evidence.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, SecretKey, StoreId};
@@ -147,11 +150,16 @@ impl Collected {
         let mut coverage =
             Coverage { fleet, matched: *matched, failed: *failed, ..Coverage::default() };
         let usual = fleet.unheard_share().max(topology.registry.settings.tolerance());
-        let mut hidden = 0.0;
-        for (_, parts) in topology.stores() {
+        let (mut hidden, mut outbreak, mut sampled) = (0.0, Vec::new(), BTreeMap::new());
+        let weight = f64::from(*matched) / self.sketch.iter().count() as f64;
+        for agent in self.sketch.iter() {
+            *sampled.entry(topology.registry.agents[agent.index()].store).or_insert(0.0) += weight;
+        }
+        for (id, parts) in topology.stores() {
             let mut store = HostCounts::default();
             parts.clone().for_each(|part| store += receipts.counts_of(part, scope[part]));
             coverage.scope += store;
+            outbreak.extend(sampled.get(&id).map(|it| (it / f64::from(store.heard.max(1)), store)));
             let whole = receipts.counts_in(parts.clone());
             if whole.heard == 0 || whole.is_short_for(fleet) {
                 coverage.in_unheard_stores += store.unheard;
@@ -167,7 +175,8 @@ impl Collected {
                 hidden += f64::from(store.unheard) * matches as f64 / f64::from(store.heard.max(1));
             }
         }
-        let hidden = hidden.max(silent.unexplained.values().sum());
+        let hidden =
+            hidden.max(hidden_together(outbreak, usual)).max(silent.unexplained.values().sum());
         coverage.probably_hidden = (hidden.round() as u32).min(coverage.scope.unheard);
         coverage
     }
@@ -202,6 +211,26 @@ impl Collected {
     fn is_match(&self, agent: AgentId) -> bool {
         self.receipts.verdicts(agent).is_some_and(|it| it.get(self.index) == Verdict::Match)
     }
+}
+
+/// How many matches are probably hidden in stores that are each too small for their silence to
+/// stand out. It pools them, from the greatest share of matches down, and takes the pool whose
+/// silence is least likely.
+fn hidden_together(mut stores: Vec<(f64, HostCounts)>, usual: f64) -> f64 {
+    stores.sort_by(|a, b| b.0.total_cmp(&a.0));
+    let (mut pool, mut matches) = (HostCounts::default(), 0.0);
+    let (mut least_chance, mut hidden) = (FALSE_ALARMS_PER_STORE, 0.0);
+    for (share, store) in stores {
+        pool += store;
+        matches += f64::from(store.unheard) * share.min(1.0);
+        if pool.unheard_share() > usual {
+            let chance = chance_of_at_least(pool.unheard.into(), pool.running(), usual);
+            if chance < least_chance {
+                (least_chance, hidden) = (chance, matches);
+            }
+        }
+    }
+    hidden
 }
 
 fn rfc_3339(unix_ms: u64) -> String {

@@ -10,7 +10,7 @@ use tallyproof_sketch::{Status, Witness};
 
 use crate::{
     meddling::{Sent, report},
-    world::{World, assert_exactly},
+    world::World,
 };
 
 const STORES: usize = 60;
@@ -103,7 +103,7 @@ fn matches_that_one_asking_shows_cannot_be_hidden_from_another_that_overtakes_it
 
 /// Relays hold back 4 hosts of every 20, and release them except where the others testify.
 #[test]
-fn limit_a_fifth_of_an_outbreak_in_small_stores_can_be_made_to_look_crashed_but_is_listed() {
+fn a_fifth_of_an_outbreak_hidden_in_small_stores_is_suspect_and_in_the_interval() {
     let mut world = World::with_stores(6000, 300, 12, 3, 53);
     world.warm_up();
     let (first, mut testifying) = (world.agent_port(0), BTreeSet::new());
@@ -119,6 +119,7 @@ fn limit_a_fifth_of_an_outbreak_in_small_stores_can_be_made_to_look_crashed_but_
         })
     });
     let answer = world.ask("n % 300 < 10");
-    assert_exactly(&answer, 160);
+    assert_eq!((answer.status, answer.count), (Status::Suspect, Some(160)));
+    assert!(answer.interval.unwrap()[1] >= 200, "{:?}", answer.interval);
     assert_eq!(answer.unheard_hosts.len(), 40);
 }
