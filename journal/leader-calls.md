@@ -13,7 +13,7 @@ when the leader was killed: its lease of 600 ms, and then `openraft`'s random 30
 - Each call has a connection to itself, from a pool that Raft does not use. Its handler, and the encryption of its reply, run on the
   caller's runtime and not on the two threads that send heartbeats.
 - A call is sent at most once. Its caller can do the work itself, which is quicker than any retry.
-- It fails when its connection breaks, when the leader is no longer heard, or when the leader has said nothing about it for 1.2 s.
+- It fails when its connection breaks, when the leader is no longer heard, or when the leader has said nothing about it for 1.2 s, and 0.1 s more for each other open call.
   A running call is confirmed every 300 ms. A caller that hangs up cancels the handler.
 
 ## Elections
@@ -47,5 +47,7 @@ also fails every question that it is collecting.
   a way round through another querier, which could be the frozen one. It now goes round only a leader that did not reply. The next 20 trials took at most 728 ms.
 - **Turns were a fixed 50 ms.** With 20 ms of delay the slowest trials took 1.9 and 2.4 s. Our guess was that one candidate deposed another,
   and longer turns brought the slowest to 1.2 and 1.6 s. We did not confirm the cause from logs.
+- **A busy leader looked dead.** With 200 calls on a loaded machine, some heard nothing for 1.2 s and gave up, so their callers would have swept for themselves
+  just when that costs most. The wait now grows with the number of open calls. With half a core or less for the test, that no longer happens, but the leader then loses its lease.
 - **One of 200 simultaneous calls timed out** in a test. The listener's backlog was 128, and a lost SYN waits a second. It is now 2,048.
   In a network namespace, three kills under 200 calls overflowed it 26 times before, and never after.

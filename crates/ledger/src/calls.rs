@@ -15,13 +15,15 @@ use tokio::time::{sleep, sleep_until};
 
 use crate::consensus::LEASE;
 use crate::node::Node;
-use crate::peers::{Connection, Lane, Reply, Request, patience, within};
+use crate::peers::{Connection, Lane, Reply, Request, patience};
 use crate::{NodeId, Unavailable};
 
 /// How often the leader tells a caller that its call is still running.
 const KEEPALIVE: Duration = Duration::from_millis(300);
 /// Ends a call whose own connection has gone silent, though the leader's heartbeats still arrive.
 const SILENCE: Duration = LEASE.saturating_mul(2);
+/// Calls queue behind each other at a busy leader. Giving them up would only add to the load.
+const SILENCE_PER_OTHER_CALL: Duration = Duration::from_millis(100);
 
 /// After `Lost` or `TimedOut`, the leader may have done all of the work, some of it, or none.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,17 +71,40 @@ pub async fn call(node: &Node, request: Bytes, deadline: Instant) -> Result<Byte
 }
 
 async fn exchange(node: &Node, leader: NodeId, request: Bytes) -> io::Result<Reply> {
+    let open = OpenCall(Arc::clone(&node.open_calls));
     let mut connection = match node.peers.take_idle(leader, Lane::Calls) {
         Some(connection) => connection,
-        None => within(SILENCE, node.peers.connect(leader)).await?,
+        None => open.within(SILENCE, node.peers.connect(leader)).await?,
     };
-    within(patience(SILENCE, request.len()), connection.send(&Request::Call(request))).await?;
+    open.within(patience(SILENCE, request.len()), connection.send(&Request::Call(request))).await?;
     loop {
-        within(SILENCE, connection.readable()).await?;
+        open.within(SILENCE, connection.readable()).await?;
         let reply = connection.receive().await?;
         if !matches!(reply, Reply::Running) {
             node.peers.keep_idle(leader, Lane::Calls, connection);
             return Ok(reply);
+        }
+    }
+}
+
+struct OpenCall(Arc<()>);
+
+impl OpenCall {
+    /// Gives `work` until `limit`, and then some more time for each other call that is open.
+    async fn within<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let waiting = async {
+            sleep(limit).await;
+            // One reference is the node's, and one is this call's.
+            sleep(SILENCE_PER_OTHER_CALL * (Arc::strong_count(&self.0) as u32 - 2)).await;
+        };
+        tokio::select! {
+            biased;
+            result = work => result,
+            () = waiting => Err(io::ErrorKind::TimedOut.into()),
         }
     }
 }

@@ -31,6 +31,8 @@ pub struct Node {
     /// The vote of a leader whose process has ended, although its lease has not.
     pub dead_leader: watch::Sender<Option<Vote>>,
     pub handler: watch::Sender<Option<Handler>>,
+    /// Each call to the leader holds a clone, so its count of references tells how many are open.
+    pub open_calls: Arc<()>,
 }
 
 /// How far this querier has come since it opened its store. A disk fault starts it all again.
@@ -67,6 +69,7 @@ impl Node {
             leader: watch::Sender::new(None),
             dead_leader: watch::Sender::new(None),
             handler: watch::Sender::new(None),
+            open_calls: Arc::default(),
         }
     }
 
