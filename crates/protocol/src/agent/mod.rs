@@ -149,7 +149,7 @@ impl Agent {
     }
 
     fn take_from_relay(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
-        let message = frame.peek()?;
+        let (message, was_cut_off) = (frame.peek()?, !self.uplinks.iter().any(Uplink::is_up));
         let (ToAgent::Welcome { relay, .. } | ToAgent::Ask { relay, .. }) = message;
         let uplink = self.uplinks.iter_mut().find(|uplink| uplink.relay.relay == relay)?;
         (uplink.key.verifies(frame) && uplink.limiter.allows(now)).then_some(())?;
@@ -157,6 +157,11 @@ impl Agent {
             ToAgent::Ask { sweep, request, .. } => (sweep, request),
             ToAgent::Welcome { next_hello_ms, .. } => {
                 uplink.take_welcome(now, next_hello_ms, self.credentials.card.keepalive_s);
+                if was_cut_off {
+                    // Otherwise the other relays would lack its address for seconds, and be blamed.
+                    let others = self.uplinks.iter_mut().filter(|uplink| !uplink.is_up());
+                    others.for_each(|uplink| uplink.hello_at = now);
+                }
                 self.set_timer();
                 return None;
             }

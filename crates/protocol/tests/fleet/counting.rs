@@ -218,3 +218,19 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_host_that_is_back_links_to_all_its_relays_once_one_has_answered() {
+    let mut world = World::new(120, 9, 3, 7);
+    world.unplug(|n| n == 0);
+    world.wait(300);
+    world.heal();
+    let port = world.agent_port(0);
+    world.loss = 0.0;
+    let hellos = world.tap(move |sent| (sent.from == port).then_some(()));
+    while hellos.try_recv().is_err() {
+        world.tick();
+    }
+    world.pass(ms(200));
+    assert!(world.agents[0].is_linked());
+}
