@@ -46,6 +46,9 @@ pub struct Options {
     /// The share of datagrams that each link loses, each way [default: 0.2]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub loss: Option<f64>,
+    /// The same on store LANs, which never leave a machine [default: --loss]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    pub lan_loss: Option<f64>,
     /// Lose that share in outages of this length, instead of one by one [default: 0]
     #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(..=60_000))]
     pub burst_ms: Option<u32>,

@@ -122,6 +122,7 @@ impl Plan {
         let old = self.weather;
         self.weather = Weather {
             loss: options.loss.unwrap_or(old.loss),
+            lan_loss: options.lan_loss,
             duplicate: options.duplicate.unwrap_or(old.duplicate),
             delay_ms: options.delay_ms.unwrap_or(old.delay_ms),
             jitter_ms: options.jitter_ms.unwrap_or(old.jitter_ms),

@@ -150,6 +150,7 @@ impl Report {
 
         let (loss, longest) = (weather.loss * 100.0, weather.longest_delay().as_millis());
         write!(f, "\nlinks    {loss:.0}% loss, {}-{longest} ms", weather.delay_ms)?;
+        weather.lan_loss.iter().try_for_each(|loss| write!(f, ", {:.0}% on LANs", loss * 100.0))?;
         if weather.burst_ms > 0 {
             write!(f, ", in bursts of {} ms", weather.burst_ms)?;
         }

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Weather {
     pub loss: f64,
+    /// What a store's LAN loses, if that is not `loss`.
+    #[serde(default)]
+    pub lan_loss: Option<f64>,
     pub duplicate: f64,
     pub delay_ms: u32,
     pub jitter_ms: u32,
@@ -30,6 +33,7 @@ pub(super) struct Dice {
 impl Weather {
     pub const LARKSPUR: Self = Self {
         loss: 0.2,
+        lan_loss: None,
         duplicate: 0.0,
         delay_ms: 20,
         jitter_ms: 10,

@@ -66,7 +66,8 @@ pub(super) struct Lan {
 
 impl Lan {
     pub fn new(socket: UdpLink, weather: Weather) -> io::Result<Self> {
-        let weather = Weather { delay_ms: DELAY.as_millis() as u32, jitter_ms: 0, ..weather };
+        let (loss, delay_ms) = (weather.lan_loss.unwrap_or(weather.loss), DELAY.as_millis() as u32);
+        let weather = Weather { loss, delay_ms, jitter_ms: 0, ..weather };
         let (first_id, numbers, segment_of, members, last_sent) = Default::default();
         let (address, link) = (socket.local_address()?, LossyLink::new(vec![socket], weather));
         Ok(Self { link, address, first_id, numbers, segment_of, members, last_sent })
