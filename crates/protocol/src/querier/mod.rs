@@ -215,9 +215,12 @@ impl Querier {
         }
     }
 
-    /// Whether its present batches have had time to hear the fleet, and have heard nobody.
+    /// Whether a batch has had time to hear the fleet and has heard nobody, and nor have the others
+    /// lately. One that was open when the silence began stays open for seconds.
     pub fn hears_nobody(&self) -> bool {
-        self.batches.iter().filter_map(Batch::has_heard_any).max() == Some(false)
+        let heard_at = self.batches.iter().filter_map(|batch| batch.heard_at).max();
+        let mut retries = self.batches.iter().filter_map(Batch::retried_in_vain_at);
+        retries.any(|at| heard_at.is_none_or(|heard_at| heard_at + self.rtt.timeout() <= at))
     }
 
     pub fn last_heard(&self) -> &LastHeard {

@@ -156,3 +156,19 @@ fn a_querier_that_was_cut_off_blames_no_store_once_it_hears_again() {
         assert_eq!((answer.status, answer.unheard_stores), (Status::Verified, vec![]));
     }
 }
+
+#[test]
+fn a_querier_that_is_cut_off_in_mid_sweep_soon_knows_that_it_hears_nobody() {
+    for cut_after_ms in (0..500).step_by(100) {
+        let mut world = World::new(240, 40, 3, 13);
+        world.warm_up();
+        world.submit("true");
+        world.pass(Duration::from_millis(cut_after_ms));
+        assert!(!world.querier.hears_nobody());
+
+        world.drop_if(|sent| sent.to() == 0);
+        world.submit("n < 7");
+        world.wait(2);
+        assert!(world.querier.hears_nobody(), "cut off after {cut_after_ms} ms");
+    }
+}

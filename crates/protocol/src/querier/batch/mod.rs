@@ -62,6 +62,8 @@ pub struct Batch {
     expected: usize,
     missing: usize,
     heard: usize,
+    /// When it last heard a new host.
+    pub heard_at: Option<Time>,
     delays: Delays,
     /// When the second trip began, and when a witness was last requested for the first time.
     second_trip_at: Time,
@@ -126,6 +128,7 @@ impl Batch {
             expected: 0,
             missing: 0,
             heard: 0,
+            heard_at: None,
             delays: Delays::default(),
             second_trip_at: now,
             requested_at: now,
@@ -162,11 +165,11 @@ impl Batch {
         self.carrier(sweep).is_some() && !self.seen.contains(datagram)
     }
 
-    /// Whether it has heard any host. Its silence says nothing while its first trip may yet hear one,
-    /// nor once it has stopped asking.
-    pub fn has_heard_any(&self) -> Option<bool> {
-        let is_retrying = matches!(self.state, State::Collecting(trip) if trip.number > 0);
-        (self.heard > 0 || is_retrying).then_some(self.heard > 0)
+    /// When it last asked again, if it has yet to hear any host. Its silence says nothing while its
+    /// first trip may yet hear one, nor once it has stopped asking.
+    pub fn retried_in_vain_at(&self) -> Option<Time> {
+        let State::Collecting(trip) = self.state else { return None };
+        (trip.number > 0 && self.heard == 0).then_some(trip.started_at)
     }
 
     /// Takes the replies in a datagram that `top` is known to have sent.
@@ -236,6 +239,7 @@ impl Batch {
         state.over_lan += new.len().min(over_lan.into()) as u32;
         let expected = (new & state.expected).len();
         (self.heard, self.missing) = (self.heard + new.len(), self.missing - expected);
+        self.heard_at = Some(now);
         if is_first_route {
             self.delays.push(now - state.asked_at, part, new.len());
         } else if expected > 0 && !matches!(self.state, State::Collecting(Trip { number: 0, .. })) {
