@@ -308,7 +308,9 @@ impl Querier {
         if shared == 0 {
             self.first_trip.restart(now, spread, &topology, &mut self.rng);
         }
-        self.batches.push(Batch::new(now, queries, topology, &self.fleet, spread, &mut self.rng));
+        let mut batch = Batch::new(now, queries, topology, &self.fleet, spread, &mut self.rng);
+        batch.watched = self.earlier.spoiled().take(TUNING.max_repeated).collect();
+        self.batches.push(batch);
     }
 
     /// Returns false once the batch is of no more use.

@@ -72,6 +72,8 @@ pub struct Batch {
     matched_at: Time,
     /// The extra time that bursts of loss call for.
     patience: Duration,
+    /// Hosts that each deserve that time, since the answer's status may depend on them.
+    pub watched: Vec<AgentId>,
     wake_at: Time,
 }
 
@@ -134,6 +136,7 @@ impl Batch {
             requested_at: now,
             matched_at: now,
             patience: fleet.trip_loss.patience(),
+            watched: Vec::new(),
             wake_at: now,
         }
     }

@@ -5,7 +5,7 @@
 
 use tallyproof_sketch::HostCounts;
 
-use super::Batch;
+use super::{Batch, Presence};
 use crate::{Time, rtt::RttEstimator, tuning::TUNING};
 
 /// This share of the expected hosts is too little to keep a trip open for.
@@ -183,7 +183,9 @@ impl Batch {
             Some(self.second_trip_at + usual + self.patience)
         } else {
             let all = |part| self.receipts.counts_in(part..part + 1);
-            let is_at_stake = !self.patience.is_zero() && self.exceeds_tolerance(all);
+            let is_unheard = |&host| self.receipts.presence(host) == Some(Presence::Unheard);
+            let is_at_stake = !self.patience.is_zero()
+                && (self.exceeds_tolerance(all) || self.watched.iter().any(is_unheard));
             is_at_stake.then(|| self.second_trip_at + rtt.timeout() + self.patience)
         };
         for_witnesses.max(for_receipts).unwrap_or_default()

@@ -113,6 +113,11 @@ impl EarlierMatches {
         self.remember(&query.request.expression, query.request.unix_ms, asking, may_match);
     }
 
+    /// The hosts whose silence, even alone, can make an answer suspect. The latest come first.
+    pub fn spoiled(&self) -> impl Iterator<Item = AgentId> {
+        self.0.iter().rev().flat_map(|asked| asked.spoiled.iter().copied())
+    }
+
     /// The earlier matches that are unheard, and those that are switched off. Only hosts that
     /// `could_match` the present question count.
     pub fn missing(
