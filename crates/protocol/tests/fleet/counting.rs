@@ -1,7 +1,10 @@
-use std::collections::BTreeSet;
+use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 
 use proptest::prelude::*;
-use tallyproof_protocol::Relay;
+use tallyproof_protocol::{
+    Relay,
+    wire::{FromAgent, Kind},
+};
 use tallyproof_registry::{Charts, Edit, RelayId};
 use tallyproof_sketch::{Answer, Status};
 
@@ -233,4 +236,20 @@ fn a_host_that_is_back_links_to_all_its_relays_once_one_has_answered() {
     }
     world.pass(ms(200));
     assert!(world.agents[0].is_linked());
+}
+
+#[test]
+fn witnesses_that_are_slow_but_keep_coming_are_waited_for() {
+    let mut world = World::new(240, 40, 3, 14);
+    world.warm_up();
+    // As if the agents shared one processor, and took 1.4 s to sign in all.
+    let (first, is_witness) = (world.agent_port(0), Rc::new(Cell::new(false)));
+    let seen = is_witness.clone();
+    world.drop_if(move |sent| {
+        seen.set(matches!(sent.message(Kind::FromAgent), Some(FromAgent::Witness { .. })));
+        false
+    });
+    world.delay =
+        Box::new(move |port| ms(if is_witness.get() { 6 * (port - first) as u64 } else { 0 }));
+    assert_exactly(&world.ask("true"), 240);
 }

@@ -68,6 +68,8 @@ pub struct Batch {
     /// When the second trip began, and when a witness was last requested for the first time.
     second_trip_at: Time,
     requested_at: Time,
+    /// How many witnesses were awaited when that last shrank by much, over all trips, and that time.
+    awaited: (usize, Time),
     /// When a receipt last said something other than no.
     matched_at: Time,
     /// The extra time that bursts of loss call for.
@@ -132,6 +134,7 @@ impl Batch {
             delays: Delays::default(),
             second_trip_at: now,
             requested_at: now,
+            awaited: (0, now),
             matched_at: now,
             patience: fleet.trip_loss.patience(),
             wake_at: now,
@@ -279,6 +282,7 @@ impl Batch {
             self.orders.send(now, &self.receipts.topology, out);
             let left = self.outstanding();
             trip.observe(now, left, self.expected, rtt);
+            self.note_awaited(now, left.witnesses);
             self.state = State::Collecting(trip);
             let step = match self.orders.due() {
                 Some(due) => Step::WaitUntil(due),

@@ -53,7 +53,8 @@ impl Trip {
     ) {
         let (before, _) = self.progress;
         let receipts = (before.receipts - left.receipts) as f64;
-        if receipts > STRAGGLERS * expected as f64 || left.witnesses * 8 < before.witnesses * 7 {
+        if receipts > STRAGGLERS * expected as f64 || is_much_less(left.witnesses, before.witnesses)
+        {
             self.progress = (left, now);
         }
         // The first quarter are timed, since on bad links the rest have needed a retry.
@@ -71,6 +72,10 @@ impl Trip {
     }
 }
 
+fn is_much_less(witnesses: usize, before: usize) -> bool {
+    witnesses * 8 < before * 7
+}
+
 fn limit(sent_at: Time, rtt: &RttEstimator) -> Time {
     sent_at + TUNING.max_trip_wait.max(2 * rtt.timeout())
 }
@@ -82,6 +87,12 @@ impl Batch {
         Outstanding {
             receipts: self.receipts.topology.hosts.len() - self.heard,
             witnesses: witnesses.sum(),
+        }
+    }
+
+    pub(super) fn note_awaited(&mut self, now: Time, witnesses: usize) {
+        if witnesses > self.awaited.0 || is_much_less(witnesses, self.awaited.0) {
+            self.awaited = (witnesses, now);
         }
     }
 
@@ -172,7 +183,10 @@ impl Batch {
         }
         // A witness gets a round trip longer than its host's receipt took.
         let wait = usual.max(self.matched_at - self.started_at + rtt.min());
-        let for_witnesses = (lacking > 0).then(|| self.requested_at + wait + self.patience);
+        // While they keep coming, the rest are more likely queued than withheld.
+        let quiet_at = self.awaited.1 + rtt.timeout();
+        let for_witnesses =
+            (lacking > 0).then(|| quiet_at.max(self.requested_at + wait + self.patience));
         let heard_lately = |part: usize| HostCounts {
             heard: (self.parts[part].expected.len() - self.missing_in(part).len()) as u32,
             unheard: self.missing_in(part).len() as u32,
