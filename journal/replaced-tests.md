@@ -53,6 +53,14 @@ The first bound, under 8, was wrong, since three relays may need 9. Two runs too
 | A seed demands a proof only if the forger had an order to lie about | A relay off the querier's routes tells no lie |
 | Only the leader must list dark stores, in 40 s and not 60 | The others no longer watch |
 
+## Changed since, and checked separately
+
+| Test | Verdict |
+|---|---|
+| `a_fleet_that_starts_again_does_not_wait_for_a_revoked_host` (`bd6ccf1`) | As strict. The 60 s still cover stopping, starting and getting ready, and leave out only the queue for the ports. A lab that gives up takes over 60 s of that, and so still fails. Read and not run. |
+| `idle_sweeps_come_at_random_...` (`963d257`) | Slightly looser, and tightened. Whole seconds are coarser at 14 s: it allowed gaps within 36% of the period and not 32%, and demanded 8 different ones and not 14. It now counts in 25ths of the period, with the old bounds. |
+| `a_fifth_of_an_outbreak_hidden_in_small_stores_...` (`619c367`) | Stricter, since it demands `suspect` where it recorded a limit. But any alarm and any wide interval would do, so it now demands the 40 hidden matches as the reason, and 160 to 200. The limit that remains has a test again, in `pooling.rs`. |
+
 ## Their subject is gone
 
 - **Gossip and convoys:** the two tests of notes, and the fuzz input `endless-convoy`, a script for the old wire format. The fuzz targets still fail on a late answer or a timer that spins.

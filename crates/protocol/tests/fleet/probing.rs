@@ -120,6 +120,7 @@ fn a_fifth_of_an_outbreak_hidden_in_small_stores_is_suspect_and_in_the_interval(
     });
     let answer = world.ask("n % 300 < 10");
     assert_eq!((answer.status, answer.count), (Status::Suspect, Some(160)));
-    assert!(answer.interval.unwrap()[1] >= 200, "{:?}", answer.interval);
+    assert_eq!(answer.interval, Some([160, 200]));
+    assert!(answer.reason.unwrap().contains("40 hosts that probably match"));
     assert_eq!(answer.unheard_hosts.len(), 40);
 }

@@ -128,15 +128,16 @@ fn idle_sweeps_come_at_random_about_four_times_a_minute_and_look_like_short_ques
     let mut world = World::new(24, 3, 3, 27);
     world.watch();
     world.ask("n < 3");
-    let gaps_s = [(); 100].map(|()| {
+    // In 25ths of the period of 14 s.
+    let gaps = [(); 100].map(|()| {
         let (sweeps, since) = (world.sweeps.len(), world.now);
         while world.sweeps.len() == sweeps {
             world.tick();
         }
-        (world.now - since).as_secs()
+        ((world.now - since) * 25 / 14).as_secs()
     });
-    assert!((10..18).all(|gap_s| gaps_s.contains(&gap_s)), "{gaps_s:?}");
-    assert!(gaps_s.iter().all(|gap_s| (9..19).contains(gap_s)), "{gaps_s:?}");
+    assert!((18..32).all(|gap| gaps.contains(&gap)), "{gaps:?}");
+    assert!(gaps.iter().all(|gap| (17..33).contains(gap)), "{gaps:?}");
     assert!(world.sweeps.iter().all(|it| it.bytes.len() == world.sweeps[0].bytes.len()));
 }
 
