@@ -51,11 +51,61 @@ With all twelve fixes, 1,000 simulator seeds kept every promise.
 
 | Strategy | Result | Why it stays |
 |---|---|---|
-| In stores of 20, hold back 4 hosts of each, and keep them back where the others testify. | `verified, exact`, 160 of 200, interval 160 to 163. All 40 were in `unheard_hosts`. | No one store's silence is unlikely enough. **Since fixed:** the stores with matches are now tested together, and this answer is `suspect`, with 200 in its interval. A much smaller outbreak still escapes. |
+| In stores of 20, hold back 4 hosts of each, and keep them back where the others testify. | `verified, exact`, 160 of 200, interval 160 to 163. All 40 were in `unheard_hosts`. | No one store's silence is unlikely enough. **Since fixed:** the stores with matches are now tested together, and this answer is `suspect`, with 200 in its interval. [Some still escapes](#the-pooled-test-attacked). |
 | Learn the matches, make 2% of the fleet unheard, and hide as many as chance then explains. | Still `verified` without 3 of 10, 4 of 25, 5 of 40 or 10 of 100. Reworded, among 200 remembered questions: 4, 6, 7 and 11. | So many could have crashed. The threat model used to say one or two. |
 | Two of three relays leave out one match. Or they leave out a host that was unheard last time, with two parents of the third relay. | Missed in 1 asking of 300. The latter was missed in 8 of the first 9 askings, and never after. | Waiting for every host that may have just died would slow every answer. |
 | One relay drops the first trip, and is 8 ms ahead of the others in the second. | It keeps its stores. Answers took about 500 ms, and not 335. | It costs one trip. |
 | One stolen agent claims a match late, and never signs. We tried 26 delays, with and without a silent sweep before. | At worst 1.01 s with two layers and 1.12 s with three. In a store of four hosts, 1.15 s and **1.499 s**. | A slow host that really matches needs the same wait. A large fleet adds its pacing, so the last would pass 1.5 s there. |
+
+## The pooled test, attacked
+
+A second person, who had not written it, attacked `hidden_together`. It holds relays that do not know the matches to about a tenth of a large outbreak at the default tolerance, and to a quarter at 12%.
+These ran on 6,000 agents with 20% loss, once each, before a querier that remembered no match. The ignored tests of [`pooling.rs`](../crates/protocol/tests/fleet/pooling.rs) print them.
+
+*Blind* relays hold back some hosts of every store, and keep them back where the others testify. *Cover* is nearly the tolerated share of the fleet, kept unheard as well.
+Each cell is the lowest `verified` count that we got with the truth outside the interval, and then the interval's end. We tried a few amounts for each, so these are not proven bounds.
+
+| Relays | Matches | Tolerance 2% | Tolerance 12% |
+|---|---|---|---|
+| Blind | 40, in 2 stores of 20 | **34**, to 34 | 34, to 34 |
+| Blind | 200, in 10 stores of 20 | 190, to 191 | **160**, to 163 |
+| Blind | 500, in 25 stores of 20 | Not run | 425, to 435 |
+| Blind | 400, in 4 stores of 100 | 380, to 384 | 376, to 380 |
+| Blind, with cover | 400, in 4 stores of 100 | 380, to 394 | 328, to 387 |
+| Blind, with cover | 100, in one store of 100 | 91, to 96 | **75**, to 92 |
+| Blind, with half the cover | 300, scattered | None: 297, to 307 | None: 276, to 315 |
+| Know the stores | 500, in 25 stores of 20 | **416**, to 492 | Not run |
+| Know the hosts | 40, in 4 stores of 100 | **20**, to 21 | Not run |
+| Know the hosts | 100, in 10 or 50 stores of 100 | **50**, to 53 or 52 | Not run |
+
+With the truth inside the interval, blind relays also got a `verified` 16 of 20 and 180 of 200 at 2%, and 30 of 40 at 12%.
+
+- **A higher tolerance weakens the test,** which compares the pool with the tolerance even when the rest of the fleet is all heard. At 12%, the attack that it was written for works as before.
+- **Only the least likely pool is added up.** Hide 19 hosts in each of the first two stores and 2 in each of the other 23, and the first two are that pool. Of 84 hidden, 38 count, which is under a tenth.
+  Hiding 75 evenly is `suspect`. With 15 in each of three stores, the answer is a `verified` 411 of 500, though its interval holds the truth.
+- **It cannot see relays that know the hosts.** They hide matches only, and a few in each store.
+
+### False alarms
+
+Nobody is hostile here, and hosts are dead at random. Each cell is how many answers of 8 were `suspect`, with other dead hosts each time.
+
+| Hosts, and in each store | Dead, and tolerated | 40 scattered | 300 scattered | One whole store | Four whole stores |
+|---|---|---|---|---|---|
+| 6,000, 20 | 2%, 2% | 0 | 0 | 0 | 0 |
+| 6,000, 20 | 10%, 12% | 0 | 0 | 0 | 0 |
+| 6,000, 20 | 12%, 12% | 0 | **5** | 0 | 0 |
+| 6,000, 100 | 12%, 12% | 0 | 0 | 0 | 0 |
+| 20,000, 100 | 12%, 12% | 0 | 0 | 0 | 0 |
+| 20,000, 20 | 11%, 12% | 0 | 0 | 0 | 0 |
+| 20,000, 20 | 12%, 12% | 0 | 0 | 0 | 0 |
+| 6,000, 100 | 1% and 8 more in that store, 2% | 0 | 0 | 0 | 0 |
+| 6,000, 100 | 1% and 30 more in that store, 2% | 0 | 0 | 8 | 0 |
+
+The last row is as it should be: 30 of the 100 matches really were missing. With 12% dead in stores of 20, none of 8 questions that half or all of the fleet matched was `suspect`.
+
+**The 5 of 8 is a bug, and is not fixed.** The stores are ordered by matches over hosts *heard*, so of two with as many matches, the more silent comes first. The first pools are thus chosen for
+their silence, and then tested as if they were not: the real chance of an alarm is far above the 1 in 10,000 intended. All five said that 32 to 36 hosts had gone silent together.
+`measure_small_stores_at_12_percent` reproduces it.
 
 ## What failed
 

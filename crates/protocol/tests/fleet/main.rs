@@ -7,6 +7,7 @@ mod hiding;
 mod lans;
 mod meddling;
 mod misleading;
+mod pooling;
 mod probing;
 mod receipts;
 mod releases;

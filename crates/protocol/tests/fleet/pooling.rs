@@ -1,0 +1,224 @@
+//! How much escapes the pooled test of silence in stores with matches, and what it accuses falsely.
+//!
+//! The ignored tests print the tables of `journal/attack-on-receipts.md`.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::index::sample};
+use tallyproof_protocol::wire::Work;
+use tallyproof_sketch::{Answer, Status};
+
+use crate::world::World;
+
+const HOSTS: usize = 6000;
+
+fn fleet(hosts: usize, stores: usize, tolerance: f64) -> World {
+    let mut world = World::with_stores(hosts, stores, 12, 3, 60);
+    Arc::make_mut(&mut world.registry).settings.tolerated_offline = tolerance;
+    world.amend(&[]);
+    world
+}
+
+/// Makes these hosts the only ones with `n == 1`.
+fn infect(world: &mut World, hosts: impl IntoIterator<Item = usize>) {
+    world.set_fact(0..world.agents.len(), 0);
+    hosts.into_iter().for_each(|n| world.set_fact(n..n + 1, 1));
+}
+
+/// Lets the last sweep end, and starts a querier that remembers no match.
+fn start_afresh(world: &mut World, run: u8) {
+    world.heal();
+    world.wait(1);
+    world.restart_querier(run + 2);
+}
+
+/// Relays that know no match hold back `held` hosts of every store, and release them except where
+/// more than 6 others are asked to testify.
+fn hide_where_others_testify(world: &mut World, held: usize) {
+    let (first, stores) = (world.agent_port(0), world.registry.stores.len());
+    let mut testifying = BTreeSet::new();
+    world.drop_if(move |sent| {
+        for task in sent.orders().into_iter().map(|order| order.task) {
+            if let Work::Witnesses(requests) = task.work {
+                let seats = requests.iter().map(|it| usize::from(it.0)).filter(|&it| it >= held);
+                testifying.extend(seats.map(|seat| (task.part.store.index(), seat)));
+            }
+        }
+        sent.from.checked_sub(first).filter(|n| n / stores < held).is_some_and(|n| {
+            let store = n % stores;
+            testifying.is_empty() || testifying.range((store, 0)..(store + 1, 0)).count() > 6
+        })
+    });
+}
+
+fn outcome(answer: &Answer) -> (Status, u64, u64) {
+    (answer.status, answer.count.unwrap(), answer.interval.unwrap()[1])
+}
+
+#[test]
+fn limit_hiding_that_chance_explains_is_verified_and_outside_the_interval() {
+    for (tolerance, infected, held, count) in [(0.02, 2, 3, 34), (0.12, 10, 4, 160)] {
+        let mut world = fleet(HOSTS, 300, tolerance);
+        infect(&mut world, (0..HOSTS).filter(|n| n % 300 < infected));
+        hide_where_others_testify(&mut world, held);
+        let answer = world.ask("n == 1");
+        let (status, found, most) = outcome(&answer);
+        assert_eq!((status, found), (Status::Verified, count));
+        assert!(most < 20 * infected as u64, "{most}");
+        assert_eq!(answer.unheard_hosts.len(), infected * held);
+    }
+}
+
+fn measure_hiding(stores: usize, tolerance: f64, cases: &[(usize, &[usize])]) {
+    let (mut world, mut run) = (fleet(HOSTS, stores, tolerance), 0);
+    for &(infected, helds) in cases {
+        infect(&mut world, (0..HOSTS).filter(|n| n % stores < infected));
+        for &held in helds {
+            start_afresh(&mut world, run);
+            run += 1;
+            hide_where_others_testify(&mut world, held);
+            let (found, size) = (outcome(&world.ask("n == 1")), HOSTS / stores);
+            println!("tolerance {tolerance}, {infected} stores of {size}, {held} held: {found:?}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_blind_hiding_in_small_stores() {
+    measure_hiding(300, 0.02, &[(1, &[4, 5]), (2, &[3, 4]), (5, &[1, 2]), (10, &[1, 2, 3])]);
+    measure_hiding(300, 0.12, &[(2, &[3, 4, 5]), (10, &[3, 4, 5]), (25, &[3, 4])]);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_blind_hiding_in_large_stores() {
+    measure_hiding(60, 0.02, &[(1, &[5, 6, 9, 10, 11]), (4, &[4, 5, 10, 11])]);
+    measure_hiding(60, 0.12, &[(1, &[6, 12, 25]), (4, &[5, 6, 18, 19])]);
+}
+
+/// Relays know the matches beforehand, and hide `hidden` of them in each store.
+#[test]
+#[ignore = "a measurement"]
+fn measure_informed_hiding() {
+    let mut world = fleet(HOSTS, 60, 0.02);
+    let cases = [(1, 20, 5), (4, 10, 4), (4, 10, 5), (10, 10, 3), (10, 10, 5), (50, 2, 1)];
+    for (run, (stores, seats, hidden)) in (0..).zip(cases) {
+        infect(&mut world, (0..60 * seats).filter(|n| n % 60 < stores));
+        start_afresh(&mut world, run);
+        world.unplug(move |n| n % 60 < stores && n / 60 < hidden);
+        let found = outcome(&world.ask("n == 1"));
+        println!("informed, {stores} stores with {seats} matches, {hidden} hidden: {found:?}");
+    }
+}
+
+/// Relays also keep the tolerated share of the fleet unheard, so that a store is less easily short.
+#[test]
+#[ignore = "a measurement"]
+fn measure_blind_hiding_under_cover() {
+    for (tolerance, cover, cases) in [
+        (0.02, 110, [(1, 8), (1, 9), (1, 10), (4, 5), (4, 6)]),
+        (0.12, 700, [(1, 24), (1, 25), (1, 26), (4, 18), (4, 19)]),
+    ] {
+        let mut world = fleet(HOSTS, 60, tolerance);
+        for (run, (infected, held)) in (0..).zip(cases) {
+            infect(&mut world, (0..HOSTS).filter(|n| n % 60 < infected));
+            start_afresh(&mut world, run);
+            hide_where_others_testify(&mut world, held);
+            world.unplug(move |n| n < cover);
+            let found = outcome(&world.ask("n == 1"));
+            println!("cover {tolerance}, {infected} stores of 100, {held} held: {found:?}");
+        }
+    }
+}
+
+/// Relays know the outbreak's 25 stores. They make the first few the least likely pool by
+/// themselves, so that what they hide in the others is not added.
+#[test]
+#[ignore = "a measurement"]
+fn measure_hiding_behind_a_worse_store() {
+    let mut world = fleet(HOSTS, 300, 0.02);
+    infect(&mut world, (0..HOSTS).filter(|n| n % 300 < 25));
+    for (run, (worse, most, rest)) in (0..).zip([(0, 0, 3), (2, 19, 2), (3, 15, 2), (2, 19, 1)]) {
+        start_afresh(&mut world, run);
+        world.unplug(move |n| n % 300 < 25 && n / 300 < if n % 300 < worse { most } else { rest });
+        let found = outcome(&world.ask("n == 1"));
+        println!("{most} hidden in {worse} stores, and {rest} in the others: {found:?}");
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_blind_hiding_of_scattered_matches() {
+    for (tolerance, cover) in [(0.02, 110), (0.12, 700)] {
+        let mut world = fleet(HOSTS, 60, tolerance);
+        infect(&mut world, sample(&mut StdRng::seed_from_u64(62), HOSTS, 300));
+        for (run, held) in (0..).zip([0, 3, 15]) {
+            start_afresh(&mut world, run);
+            hide_where_others_testify(&mut world, held);
+            world.unplug(move |n| n < cover / 2);
+            println!("scattered {tolerance}, {held} held: {:?}", outcome(&world.ask("n == 1")));
+        }
+    }
+}
+
+/// Hosts are dead at random, and in the first store `outage` more are. Nobody is hostile.
+fn measure_false_alarms(hosts: usize, stores: usize, tolerance: f64, silence: f64, outage: usize) {
+    let (mut world, mut rng) = (fleet(hosts, stores, tolerance), StdRng::seed_from_u64(61));
+    let mut alarms = [0; 4];
+    for run in 0..8 {
+        let is_dead = |n| rng.random_bool(silence) || (n % stores == 0 && n / stores < outage);
+        let dead: Vec<_> = (0..hosts).map(is_dead).collect();
+        start_afresh(&mut world, run);
+        world.unplug(move |n| dead[n]);
+        let scattered = [40, 300].map(|matches| sample(&mut rng, hosts, matches).into_vec());
+        let bunched = [1, 4].map(|some| (0..hosts).filter(|n| n % stores < some).collect());
+        for (alarms, matches) in alarms.iter_mut().zip(scattered.into_iter().chain(bunched)) {
+            infect(&mut world, matches);
+            let answer = world.ask("n == 1");
+            if answer.status == Status::Suspect {
+                *alarms += 1;
+                println!("  {stores} {silence} {outage}: {:?} {:?}", answer.count, answer.reason);
+            }
+        }
+    }
+    println!("{hosts} in {stores}, {silence} of {tolerance} dead, {outage} out: {alarms:?} of 8");
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_common_questions_at_12_percent() {
+    let (mut world, mut rng) = (fleet(HOSTS, 300, 0.12), StdRng::seed_from_u64(63));
+    for run in 0..4 {
+        let dead = [(); HOSTS].map(|()| rng.random_bool(0.12));
+        start_afresh(&mut world, run);
+        world.unplug(move |n| dead[n]);
+        for matches in [3000, HOSTS] {
+            infect(&mut world, sample(&mut rng, HOSTS, matches));
+            let answer = world.ask("n == 1");
+            println!("{matches} matches: {:?} {:?}", outcome(&answer), answer.reason);
+        }
+    }
+}
+
+macro_rules! false_alarms {
+    ($($name:ident: $arguments:tt,)*) => {$(
+        #[test]
+        #[ignore = "a measurement"]
+        fn $name() {
+            measure_false_alarms $arguments;
+        }
+    )*};
+}
+
+false_alarms! {
+    measure_small_stores_at_2_percent: (HOSTS, 300, 0.02, 0.02, 0),
+    measure_small_stores_under_12_percent: (HOSTS, 300, 0.12, 0.10, 0),
+    measure_small_stores_at_12_percent: (HOSTS, 300, 0.12, 0.12, 0),
+    measure_large_stores_at_12_percent: (HOSTS, 60, 0.12, 0.12, 0),
+    measure_many_small_stores_at_12_percent: (20_000, 1000, 0.12, 0.12, 0),
+    measure_many_small_stores_under_12_percent: (20_000, 1000, 0.12, 0.11, 0),
+    measure_many_large_stores_at_12_percent: (20_000, 200, 0.12, 0.12, 0),
+    measure_a_small_outage: (HOSTS, 60, 0.02, 0.01, 8),
+    measure_a_partial_outage: (HOSTS, 60, 0.02, 0.01, 30),
+}
