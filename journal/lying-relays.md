@@ -135,7 +135,7 @@ when the hider is still holding back one that was recalled.
 ## What the attacks changed
 
 **Recall.** 24 recalled hosts were too few, as above. More had to fit in the same room, so three-byte tags became
-[48 slots of two bytes](../crates/sketch/src/summons.rs). Our first version, which the table measures, gave each agent two slots and took
+48 slots of two bytes. Our first version, which the table measures, gave each agent two slots and took
 the first that was free. That could leave out some of even 18 matches, and a test noticed. Now there are three, and agents move aside.
 
 **Vouching.** Parents say whom they have heard, and we believed anyone. One dropper at the top vouched for all below it, and none of

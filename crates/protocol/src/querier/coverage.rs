@@ -159,7 +159,7 @@ impl Collected {
             let mut store = HostCounts::default();
             parts.clone().for_each(|part| store += receipts.counts_of(part, scope[part]));
             coverage.scope += store;
-            outbreak.extend(sampled.get(&id).map(|it| (it / f64::from(store.heard.max(1)), store)));
+            outbreak.extend(sampled.get(&id).map(|&matches| (matches, store)));
             let whole = receipts.counts_in(parts.clone());
             if whole.heard == 0 || whole.is_short_for(fleet) {
                 coverage.in_unheard_stores += store.unheard;
@@ -217,12 +217,14 @@ impl Collected {
 /// stand out. It pools them, from the greatest share of matches down, and takes the pool whose
 /// silence is least likely.
 fn hidden_together(mut stores: Vec<(f64, HostCounts)>, usual: f64) -> f64 {
-    stores.sort_by(|a, b| b.0.total_cmp(&a.0));
+    // Not as a share of those heard, which would put the most silent stores first.
+    let density = |&(matches, store): &(f64, HostCounts)| matches / store.running() as f64;
+    stores.sort_by(|a, b| density(b).total_cmp(&density(a)));
     let (mut pool, mut matches) = (HostCounts::default(), 0.0);
     let (mut least_chance, mut hidden) = (FALSE_ALARMS_PER_STORE, 0.0);
-    for (share, store) in stores {
+    for (seen, store) in stores {
         pool += store;
-        matches += f64::from(store.unheard) * share.min(1.0);
+        matches += f64::from(store.unheard) * (seen / f64::from(store.heard.max(1))).min(1.0);
         if pool.unheard_share() > usual {
             let chance = chance_of_at_least(pool.unheard.into(), pool.running(), usual);
             if chance < least_chance {
