@@ -54,15 +54,20 @@ pub async fn call(node: &Node, request: Bytes, deadline: Instant) -> Result<Byte
     if leader == node.config.id {
         return Err(CallError::IsLeader);
     }
+    let open = OpenCall(Arc::clone(&node.open_calls));
+    let leader_is_lost = async {
+        _ = leaders.wait_for(|now| *now != Some(leader)).await;
+        open.allow_for_others().await;
+    };
     let lost = tokio::select! {
         biased;
         () = sleep_until(deadline.into()) => return Err(CallError::TimedOut),
-        reply = exchange(node, leader, request) => match reply {
+        reply = exchange(node, &open, leader, request) => match reply {
             Ok(Reply::Called(reply)) => return Ok(reply),
             Ok(other) => return Err(CallError::Refused(other.unwanted().to_string())),
             Err(error) => format!("the connection to querier {leader} broke: {error}"),
         },
-        _ = leaders.wait_for(|now| *now != Some(leader)) => {
+        () = leader_is_lost => {
             format!("querier {leader} is no longer heard as the leader")
         }
     };
@@ -70,8 +75,12 @@ pub async fn call(node: &Node, request: Bytes, deadline: Instant) -> Result<Byte
     Err(CallError::Lost(lost))
 }
 
-async fn exchange(node: &Node, leader: NodeId, request: Bytes) -> io::Result<Reply> {
-    let open = OpenCall(Arc::clone(&node.open_calls));
+async fn exchange(
+    node: &Node,
+    open: &OpenCall,
+    leader: NodeId,
+    request: Bytes,
+) -> io::Result<Reply> {
     let mut connection = match node.peers.take_idle(leader, Lane::Calls) {
         Some(connection) => connection,
         None => open.within(SILENCE, node.peers.connect(leader)).await?,
@@ -90,6 +99,11 @@ async fn exchange(node: &Node, leader: NodeId, request: Bytes) -> io::Result<Rep
 struct OpenCall(Arc<()>);
 
 impl OpenCall {
+    async fn allow_for_others(&self) {
+        // One reference is the node's, and one is this call's.
+        sleep(SILENCE_PER_OTHER_CALL * (Arc::strong_count(&self.0) as u32 - 2)).await;
+    }
+
     /// Gives `work` until `limit`, and then some more time for each other call that is open.
     async fn within<T>(
         &self,
@@ -98,8 +112,7 @@ impl OpenCall {
     ) -> io::Result<T> {
         let waiting = async {
             sleep(limit).await;
-            // One reference is the node's, and one is this call's.
-            sleep(SILENCE_PER_OTHER_CALL * (Arc::strong_count(&self.0) as u32 - 2)).await;
+            self.allow_for_others().await;
         };
         tokio::select! {
             biased;
