@@ -101,13 +101,11 @@ Nobody is hostile here, and hosts are dead at random. Each cell is how many answ
 | 6,000, 100 | 1% and 8 more in that store, 2% | 0 | 0 | 0 | 0 |
 | 6,000, 100 | 1% and 30 more in that store, 2% | 0 | 0 | 8 | 0 |
 
-**The 5 false alarms are since fixed,** and that case now has none. Stores were sorted by their matches as a share of the hosts heard, which put the most silent first.
-
 The last row is as it should be: 30 of the 100 matches really were missing. With 12% dead in stores of 20, none of 8 questions that half or all of the fleet matched was `suspect`.
 
-**The 5 of 8 is a bug, and is not fixed.** The stores are ordered by matches over hosts *heard*, so of two with as many matches, the more silent comes first. The first pools are thus chosen for
-their silence, and then tested as if they were not: the real chance of an alarm is far above the 1 in 10,000 intended. All five said that 32 to 36 hosts had gone silent together.
-`measure_small_stores_at_12_percent` reproduces it.
+**The 5 of 8 was a bug, since fixed.** The stores were ordered by matches over hosts *heard*, so of two with as many matches, the more silent came first. The first pools were thus chosen for
+their silence, and then tested as if they were not: the real chance of an alarm was far above the 1 in 10,000 intended. All five said that 32 to 36 hosts had gone silent together.
+They are now ordered by matches over hosts running, and `measure_small_stores_at_12_percent` gives 0 of 8.
 
 ## What failed
 

@@ -41,7 +41,7 @@ A question always takes two trips. The querier's work now grows with the fleet: 
 
 ## What failed, and wrong guesses
 
-- **We expected a much smaller querier, and did not get one.** Without its unit tests it has 2,971 lines, against 2,867. Its named constants fell from 93 to 27, to which
+- **We expected a much smaller querier, and did not get one.** Without its unit tests it has 3,046 lines, against 2,867. Its named constants fell from 93 to 27, to which
   add the 32 numbers in `tuning.rs`, which it shares with relays and agents. The estimators of loss and the roll call went. Routing, which relays used to do, came in,
   and so did the exact account of who was heard.
 - **We expected a fixed three trips to be enough.** Seeds with bursty loss, slow stores and stores with one route left each lost hosts. We first added three rules, for fruitless trips,

@@ -1,13 +1,38 @@
 # Speed, against its targets
 
 With receipts, one machine answers 600 questions a minute, and stores' uplinks carry an eighth of the bytes. A single question is only a little faster than it was,
-and **the p99 of 0.7 s is missed.**
+**the p99 of 0.7 s is missed,** and [on 30 separate machines](many-machines.md) it verifies fewer questions than the first release did.
 
 Every run had a 32-core EPYC virtual machine to itself and a fresh seed, at Larkspur, with 20% loss and 20-30 ms on every link to an agent or a relay. Sharing, offload and churn were on.
-The host was noisy: it kept the cores waiting for 9 to 32 s in all during a run. No finished run of these commits is left out, and none had a wrong answer.
+The host was noisy: it kept the cores waiting for up to 179 s in all during a run. No finished run of these commits is left out, and none had a wrong answer.
 With under 300 questions we give the slowest wait, and do not call it a p99. [speed-of-round-1.md](speed-of-round-1.md) has the first release's figures.
 
-@@RUN3@@
+## Larkspur
+
+One run of each, at `d24a42c`. The targets ask for three.
+
+    tallyproof-lab bench FLAGS
+
+| Flags | Verified | p50 | p99 | Target | CPU-s a question | Uplink bytes a host | Memory (GB) | Honest relays named |
+|---|--:|--:|--:|---|--:|--:|--:|--:|
+| `--questions 300` | 300 of 300 | 0.70 s | 1.18 s | 0.7 s, **missed** | 8.5 | 134 | 5.6 to 6.2 | 8 |
+| `--questions 300 --direct 1` | 300 of 300 | 0.70 s | 1.06 s | 1.0 s, **missed** | 9.9 | 716 | 5.4 to 6.4 | 2 |
+| `--rate 600 --duration-s 120` | 1,200 of 1,200 | 1.17 s | 2.09 s | 2 s, **missed** | 2.1 | 44 | 5.5 to 6.2 | 3 |
+| `--rate 1200 --duration-s 30` | 592 of 600 | 2.30 s | a miss | The aim, **missed** | 1.1 | 34 | 5.4 to 6.0 | 1 |
+
+The eight others were refused. Counts up to 300 were exact in 145 of 146, 146 of 146 and 594 of 594 in the first three.
+
+**Under attack the fleet can still feed its own overload.** These are of the same commit, running, with 400,000 agents:
+
+| `tallyproof-lab attack` | Result |
+|---|---|
+| `small-counts` | 99 of 100 exact and right. |
+| `--tolerance 0.12 fifth`, whole stores hidden | 96 of 100 `suspect` and 4 refused, with a median of 3.9 s. **Missed:** none should be refused, or take over 2 s. |
+| The same, scattered hosts hidden | 94 `suspect` and 6 refused, with a median of 2.0 s. **Missed.** |
+| `--questions 40 stress`, a tenth of the relays dead | **23 of 40 exact, and 13 `suspect`.** The slowest took 4.1 s. |
+| The same with a tenth stalling, a tenth flooding, and in overload | 40 of 40 exact in each. The slowest took 3.4, 1.6 and 2.5 s. |
+
+No `exact` count lacked a match that it did not list. We have not traced these. [On separate machines](many-machines.md) the cause was asking missing hosts over every route, and it may be the same here.
 
 ## Alternately with the first release
 
@@ -30,6 +55,7 @@ With under 300 questions we give the slowest wait, and do not call it a p99. [sp
 
 Only the last column compares like for like. There the wait is 50 ms less, the uplinks carry 30% less, and **the CPU is about 4% more** in the two runs with a like floor.
 The queriers' traffic has trebled, and the leader has all of it. Honest relays were named because a host that had come back linked to them seconds apart, which `c23432d` changed.
+That was not the only cause: the later runs above still name a few.
 
 **The rig's part.** All of the CPU that LANs save may be the rig's ([store-lans.md](store-lans.md)). The lab now also pins each process of agents to a core,
 which took about 0.1 s off the median and 0.3 s off the slowest ([tuning.md](tuning.md)). The first release ran without that, so **the gain in wait may all be the rig's too.**
