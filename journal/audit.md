@@ -36,6 +36,10 @@ an honest relay convicted, two answers under a key, a false 404, and a revoked t
 | `a9afbbf` | the leader's links | 1,340 | 24 | 23, 41 | 0 | 0 | 73 |
 | `8904c0f` | the same | 1,270 | 24 | 25, 290 | 0 | 40 | 84 |
 | `8904c0f` | all | 2,496 | 60 | 30, 290 | 0 | 36 | 55 |
+| `8904c0f` | all, twice | 4,800 | 119 | 59, 429 | 0 | 28 | 115 |
+| `8904c0f` | ten bursts, each with the leader killed | 1,662 | 12 | 49, 55 | 0 | 0 | 0 |
+| `6ceabb7` | all | 2,509 | 61 | 33, 48 | 0 | 0 | 31 |
+| `c712339` | all, nearly twice | 4,505 | 108 | 57, 78 | 0 | 0 | 82 |
 
 An answer is due if its querier is under no fault, three are up, and every store has an honest, live path. The first row leaves out the requests to a querier that [we had killed by accident](#wrong-guesses).
 
@@ -47,9 +51,16 @@ An answer is due if its querier is under no fault, three are up, and every store
 2. **A leader that reaches one top relay of six goes on sweeping for all,** and lacks 9 to 17% of the fleet. Every answer is `suspect` and lists those hosts, though any other querier would have heard them.
    It is not fixed. The leader cannot tell this from an outage, and sweeping again for each `suspect` answer would multiply the fleet's work just when it is hurt.
 3. **Starvation costs time, and the 5 s limit with it.** Other work took the load average from 15 to 290 within seconds, during two runs at once, and both recorders stood still for 2.5 to 3 s.
-   All 76 late replies are from then. None was wrong.
+   Later it went to 429, in a third. All 104 late replies are from those times. None was wrong.
 4. **Restarted queriers refuse until they have caught up,** as [storage.md](../docs/storage.md#when-something-fails) says. That took about a second once enough of the others were in reach.
 5. **`census` and `group_by` in a request are ignored,** like any unknown field. The reply is an ordinary answer, which does not claim to be exact.
+6. **A batch gave up as soon as half of its witnesses were in, though the rest were still coming.** After one burst with the leader killed, 24 answers were `suspect` within 1.9 s, with up to half withheld.
+   Ten more bursts did not repeat it, but a test with slow agents did: 120 of 240. Since `6ceabb7` a batch waits while an eighth of what is awaited arrives in each timeout.
+7. **In the last run, a burst with the leader and two top relays killed left 19 answers `suspect` at their deadline,** most with thousands of hosts unheard. The load average was about twice the cores.
+   We did not find the cause. The four other queriers all sweep at such a moment, which may be too much for a busy machine.
+
+`tallyproof-lab check --agents 3000` also kept its six promises through 201 faults at `a9afbbf`, and 200 at `6ceabb7`.
+`ad57680`, which gives calls to a busy leader more time, came after the last run, and was not audited.
 
 ## Wrong guesses
 
