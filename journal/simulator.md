@@ -50,7 +50,10 @@ Three limits are left, and the first two have a test:
 
     tallyproof-lab simulate --seeds 10000
 
-At commit `f0ce80e`, 9,998 kept every promise. They held 80,802 faults and 100,111 answers, of which 19,990 were suspect. 33,490 had to be verified and were,
+At commit `c712339` all 10,000 seeds kept every promise, under 80,825 faults and with 100,133 answers checked. Just before, at `d24a42c`, seeds 729 and 4184 had failed:
+a burst hid one host of a spoiled asking, which made an honest fleet `suspect`. Such hosts now get the repeats too.
+
+Earlier, at `f0ce80e`, 9,998 kept every promise. They held 80,802 faults and 100,111 answers, of which 19,990 were suspect. 33,490 had to be verified and were,
 33,479 of them within 15%. 972 forgers had to be proven, and 463 dark stores listed. A host in reach went unheard 1,483 times in 6,309,689.
 
 Seeds 7099 and 7127 each missed a host on links that lose nothing, because the second trip ended too soon. In one the querier was new and its guess at the
