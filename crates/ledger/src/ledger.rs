@@ -111,6 +111,7 @@ impl Ledger {
 
     /// Runs the leader's handler at most once. It waits for no election, and fails as soon as the
     /// connection breaks or the leader is no longer heard, so that the caller can do the work itself.
+    /// A silent leader may only be busy, so it gets a little longer for each other call that is open.
     pub async fn call_leader(&self, request: Bytes, deadline: Instant) -> Result<Bytes, CallError> {
         calls::call(&self.node, request, deadline).await
     }
