@@ -12,7 +12,7 @@ use tallyproof::enrolment::{
 use tallyproof_protocol::Event;
 use tallyproof_question::{Host, Question};
 use tallyproof_registry::{AgentId, Atlas, Chart, ChartDelta, Charts, Edit, Registry, RelayId};
-use tallyproof_sketch::{Evidence, HostList, HostState, verify};
+use tallyproof_sketch::{Evidence, HostLists, HostState, verify};
 
 use crate::{
     Target,
@@ -80,8 +80,8 @@ pub const EVIDENCE: Target = Target {
             Some(_) => &**fleet::REGISTRY,
             None => &*ROUND_1_REGISTRY,
         };
-        for state in [HostState::Matched, HostState::Unheard, HostState::Withheld] {
-            let _ = HostList::from_evidence(input, registry, state);
+        for state in HostState::ALL {
+            let _ = HostLists::from_evidence(input).and_then(|lists| lists.get(registry, state));
         }
         // Signing is deterministic, so `signed` is the only form in which our fleet could have made it.
         let signed = signed_again(document.clone());

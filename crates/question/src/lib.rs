@@ -22,6 +22,7 @@ mod evaluate;
 mod fact;
 mod functions;
 mod host;
+mod json;
 mod kind;
 mod library;
 mod lint;
@@ -67,6 +68,13 @@ impl Question {
     /// Whether the host matches. The same question and host always give the same result.
     pub fn evaluate(&self, host: &Host) -> Result<bool, EvalError> {
         evaluate::verdict(&self.plan, host)
+    }
+
+    /// What the expression comes to on the host, whatever its type: the first `limit` bytes of that
+    /// in JSON. Versions, times and bytes are written as strings.
+    pub fn value_as_json(&self, host: &Host, limit: usize) -> Result<String, EvalError> {
+        let meter = meter::Meter::new();
+        Ok(json::start_of(evaluate::value(&self.plan, host.facts(), &meter)?, limit))
     }
 
     /// The facts and labels that the question reads, once each, in order of appearance.

@@ -44,6 +44,26 @@ fn ordinary_questions_are_answered() {
 }
 
 #[test]
+fn a_value_of_any_type_is_given_as_the_start_of_its_json() {
+    let facts =
+        json!({"long": "é".repeat(100_000), "ports": [22, 443], "map": {"b": 1, "a": null}});
+    let host = Host::new("pos-04", "s0017", "west", facts.as_object().unwrap().clone());
+    let value = |expression| Question::compile(expression).unwrap().value_as_json(&host, 24);
+    for (expression, json) in [
+        ("[store, 1.5, 2u, true]", r#"["s0017",1.5,2,true]"#),
+        ("map", r#"{"a":null,"b":1}"#),
+        ("{1: ports}", r#"{"1":[22,443]}"#),
+        ("version('7.10')", r#""7.10""#),
+        ("[duration('1m'), type(1)]", r#"["60s","int"]"#),
+        ("timestamp('2026-03-01T12:00:00Z')", r#""2026-03-01T12:00:00+00:"#),
+        ("long", "\"ééééééééééé"),
+    ] {
+        assert_eq!(value(expression).as_deref(), Ok(json), "{expression}");
+    }
+    assert!(value("missing").is_err());
+}
+
+#[test]
 fn a_label_hides_a_fact_of_the_same_name() {
     assert_true(&["host == 'pos-04'"]);
 }

@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::QueryId;
+use crate::{AskOptions, Group, OtherGroups, QueryId};
 
 /// What the analyst is told.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -10,6 +10,11 @@ pub struct Answer {
     pub id: QueryId,
     #[serde(rename = "where")]
     pub expression: String,
+    /// Whether `count` is that of the receipts, and every host's verdict is saved with the answer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub census: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group_by: Option<String>,
     /// RFC 3339.
     pub asked_at: String,
     /// RFC 3339.
@@ -24,7 +29,8 @@ pub struct Answer {
     pub status: Status,
     /// Why the status is not `verified`.
     pub reason: Option<String>,
-    /// How many hosts match, going by the signed witnesses, or `None` if no host was heard.
+    /// How many hosts match, going by the signed witnesses, or in a census by the receipts. `None`
+    /// if no host was heard.
     pub count: Option<u64>,
     /// How many hosts' receipts say that they match. It has no sampling error, but only a querier
     /// can check a receipt.
@@ -32,8 +38,19 @@ pub struct Answer {
     pub matching_receipts: Option<u64>,
     /// Holds the true count 95% of the time.
     pub interval: Option<[u64; 2]>,
-    /// Whether `hosts` lists every match among the hosts that are accounted for.
+    /// Whether every match among the hosts that are accounted for is counted and listed: in
+    /// `hosts`, or for a census at `/v1/queries/{id}/hosts`.
     pub exact: bool,
+    /// With `group_by`, the matches by its value, largest first. At most 100, except that a census
+    /// by `store` or `region` has them all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub groups: Option<Vec<Group>>,
+    /// What `groups` had no room for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub other_groups: Option<OtherGroups>,
+    /// Whether the groups were counted host by host, and not estimated from a sample.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub groups_exact: Option<bool>,
     /// How many hosts were heard and do not match.
     pub complement: Option<u64>,
     pub registered: u64,
@@ -48,7 +65,7 @@ pub struct Answer {
     /// The share of heard hosts on which the expression failed.
     pub error_share: f64,
     pub witnesses: usize,
-    /// Every match if `exact`, and otherwise a uniform sample of them.
+    /// The matches that signed: all of them up to 512, and otherwise a uniform sample.
     pub hosts: Vec<String>,
     /// Hosts in the sample whose receipt says that they match, and whose witness never arrived.
     #[serde(default)]
@@ -72,6 +89,12 @@ pub struct Answer {
     /// them in.
     #[serde(default)]
     pub warnings: Vec<String>,
+}
+
+impl Answer {
+    pub fn options(&self) -> AskOptions {
+        AskOptions { census: self.census, group_by: self.group_by.clone() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]

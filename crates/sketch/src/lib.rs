@@ -3,26 +3,33 @@
 
 mod agent_set;
 mod answer;
+mod asking;
 mod coverage;
 mod evidence;
+mod groups;
 mod query;
 mod rank;
 mod receipt;
 mod report;
+mod seal;
 mod sketch;
 mod tally;
 mod witness;
 
 pub use agent_set::AgentSet;
 pub use answer::{Answer, NamedRelay, Offence, Status};
+pub use asking::{AskOptions, Wording};
 pub use coverage::{Coverage, HostCounts, Tolerance, chance_of_at_least};
 pub use evidence::{
-    Evidence, HostList, HostState, MAX_LISTED_HOSTS, Rejection, Statement, Testimony, verify,
+    AgentList, Census, Evidence, HostList, HostLists, HostState, MAX_LISTED_HOSTS, Rejection,
+    Statement, Testimony, verify,
 };
+pub use groups::{Group, GroupValue, MAX_GROUPS, OtherGroups};
 pub use query::{Digest, Query, QueryId, Serial};
 pub use rank::{Cutoff, Rank, RankKey};
 pub use receipt::{Receipt, ReceiptKey, Token, Verdicts};
 pub use report::{Proof, Report};
+pub use seal::{Opening, Seal};
 pub use sketch::Sketch;
 pub use tally::{Alarm, Sample, Tally};
-pub use witness::{Checked, Opening, Verdict, Witness};
+pub use witness::{Checked, Verdict, Witness};

@@ -52,7 +52,7 @@ impl Report {
         let mut bytes = [domain, &query.0, &self.relay.0.to_be_bytes()].concat();
         for witness in &self.witnesses {
             bytes.extend(witness.agent.0.to_be_bytes());
-            bytes.extend(witness.seal.0);
+            bytes.extend(witness.seal.to_bytes());
             bytes.extend(witness.signature.0);
         }
         bytes

@@ -27,6 +27,8 @@ pub struct Sample {
     pub withheld: u32,
     /// Earlier matches that are now unheard or switched off.
     pub missing_matches: u32,
+    /// Whether the count is that of the receipts.
+    pub is_census: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -58,8 +60,11 @@ impl Sample {
         // The size of the sample is known, and need not be estimated from the cutoff. That takes
         // all the noise out of a question that nearly every host matches.
         let scale = fleet.total() as f64 / f64::from(self.covered.max(1));
-        let count = (f64::from(self.witnessed) * scale).round() as u64;
-        let most = u64::from(matched) + self.most_matches_not_heard();
+        let count = match self.is_census {
+            true => matched.into(),
+            false => (f64::from(self.witnessed) * scale).round() as u64,
+        };
+        let most = u64::from(matched) + self.most_not_heard(matched.into());
         Tally {
             count,
             interval: [count.min(matched.into()), count.max(most)],
@@ -69,13 +74,15 @@ impl Sample {
         }
     }
 
+    /// How many more hosts there may be like `matched` that were heard.
+    ///
     /// Hosts that were not heard are taken to match as often as the others. But matches come store
     /// by store, so in a store of which nothing is known, every host may.
-    fn most_matches_not_heard(&self) -> u64 {
-        let Coverage { scope, matched, in_unheard_stores, probably_hidden, .. } = self.coverage;
+    pub(crate) fn most_not_heard(&self, matched: u64) -> u64 {
+        let Coverage { scope, in_unheard_stores, probably_hidden, .. } = self.coverage;
         let absent = scope.total() - u64::from(scope.heard);
         let scattered = absent.saturating_sub(in_unheard_stores.into()) as f64;
-        let expected = scattered * f64::from(matched).max(0.5) / f64::from(scope.heard).max(0.5);
+        let expected = scattered * (matched as f64).max(0.5) / f64::from(scope.heard).max(0.5);
         let by_chance = (expected + STANDARD_ERRORS * expected.sqrt()).round() as u64;
         let known = probably_hidden.max(self.missing_matches);
         by_chance.max(known.into()).saturating_add(in_unheard_stores.into()).min(absent)
@@ -126,6 +133,7 @@ mod tests {
             witnessed: matched,
             withheld: 0,
             missing_matches: 0,
+            is_census: false,
         }
     }
 

@@ -7,8 +7,8 @@ use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256};
 use tallyproof_registry::{AgentId, Bytes, QuerierId, Registry, RelayId, SecretKey, Settings};
 use tallyproof_sketch::{
-    Answer, Coverage, Cutoff, HostCounts, HostList, HostState, Opening, Proof, Query, Rank,
-    Rejection, Report, Serial, Statement, Status, Testimony, Verdict, Witness, verify,
+    Answer, Coverage, Cutoff, HostCounts, HostList, HostLists, HostState, Opening, Proof, Query,
+    Rank, Rejection, Report, Serial, Statement, Status, Testimony, Verdict, Witness, verify,
 };
 
 const HOSTS: u32 = 200;
@@ -46,12 +46,13 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
         let opening = Opening::new(&REGISTRY.agent_secret(&fleet_key(), agent), &digest, verdict);
         let witness = Witness::sign(&key(agent.0), &digest, agent, opening.seal(EXPRESSION));
         let (host, salt) = (format!("h{}", agent.0), opening.salt);
-        Testimony { host, agent, verdict, salt, signature: witness.signature }
+        Testimony { host, agent, verdict, salt, value: None, signature: witness.signature }
     };
     let mut sample: Vec<_> =
         (0..60).map(AgentId).filter(|&it| cutoff.covers(Rank::of(&rank_key, it))).collect();
     let withheld = sample.split_off(sample.len() - 1);
-    let forged = Witness { agent: AgentId(0), seal: Bytes([4; 16]), signature: Bytes([5; 64]) };
+    let forged =
+        Witness { agent: AgentId(0), seal: Bytes([4; 16]).into(), signature: Bytes([5; 64]) };
     let report =
         Report::sign(&key(241), &digest, RelayId(1), vec![forged], |it| REGISTRY.agent_key(it))
             .unwrap();
@@ -60,6 +61,8 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
         version: Statement::VERSION,
         id: query.id,
         expression: EXPRESSION.into(),
+        group_by: None,
+        census: None,
         asked_at: "2027-01-01T00:00:00.000Z".into(),
         answered_at: "2027-01-01T00:00:00.400Z".into(),
         query: query.to_bytes(),
@@ -207,8 +210,8 @@ fn a_later_version_is_refused_with_advice_whatever_its_fields() {
 
 #[test]
 fn only_the_list_of_unheard_hosts_is_whole_when_the_matches_are_a_sample() {
-    let list =
-        |state| HostList::from_evidence(GENUINE.to_string().as_bytes(), &REGISTRY, state).unwrap();
+    let lists = HostLists::from_evidence(GENUINE.to_string().as_bytes()).unwrap();
+    let list = |state| lists.get(&REGISTRY, state).unwrap().unwrap().named(&REGISTRY);
     let answer = check(&GENUINE).unwrap();
     assert_eq!(list(HostState::Matched), HostList { hosts: answer.hosts, sampled: true });
     assert_eq!(list(HostState::Withheld), HostList { hosts: answer.withheld_hosts, sampled: true });

@@ -8,7 +8,7 @@ use std::{fs, path::Path};
 
 use serde_json::{Value, json};
 use tallyproof_registry::Registry;
-use tallyproof_sketch::{HostList, HostState, Rejection, verify};
+use tallyproof_sketch::{HostLists, HostState, Rejection, verify};
 
 fn read(name: &str) -> Vec<u8> {
     fs::read(Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/round-1/{name}.json")))
@@ -53,7 +53,8 @@ fn old_evidence_cannot_be_altered() {
 
 #[test]
 fn old_evidence_lists_its_hosts_and_says_that_its_silence_is_a_sample() {
-    let list = |state| HostList::from_evidence(&read("suspect"), &registry(), state).unwrap();
+    let (lists, registry) = (HostLists::from_evidence(&read("suspect")).unwrap(), registry());
+    let list = |state| lists.get(&registry, state).unwrap().unwrap().named(&registry);
     assert_eq!(
         json!(list(HostState::Matched)),
         json!({"hosts": ["h4", "h5", "h6"], "sampled": false})

@@ -16,7 +16,7 @@ use tallyproof_protocol::{
     },
 };
 use tallyproof_registry::{Bytes, Credentials, SecretKey, Signature};
-use tallyproof_sketch::{Opening, Receipt, ReceiptKey, Verdict, Witness};
+use tallyproof_sketch::{Opening, Receipt, ReceiptKey, Seal, Verdict, Witness};
 
 use super::echoes::Echoes;
 
@@ -277,22 +277,16 @@ impl HostileAgent {
         Some(changed)
     }
 
-    fn witness(
-        &mut self,
-        id: SweepId,
-        query: u8,
-        path: usize,
-        honest: Bytes<16>,
-    ) -> Option<FromAgent> {
+    fn witness(&mut self, id: SweepId, query: u8, path: usize, honest: Seal) -> Option<FromAgent> {
         let (random, sweep, it) = (Bytes(self.rng.random()), self.sweep(id)?, &self.credentials);
         let digest = sweep.query(query).map(|it| it.digest()).unwrap_or_default();
         let seal = match (self.mode, self.claim(path)) {
             (AgentMode::NeverSign, _) => return None,
-            (AgentMode::BadSeal, _) => random,
+            (AgentMode::BadSeal, _) => Seal { hash: random, ..honest },
             (_, Some(verdict)) => {
                 let expressions = sweep.sweep.decrypt(&it.question_secret)?;
                 let opening = Opening::new(&it.agent_secret, &digest, verdict);
-                opening.seal(expressions.get(usize::from(query))?)
+                opening.seal(expressions.get(usize::from(query))?.wording())
             }
             (_, None) => honest,
         };
@@ -311,7 +305,7 @@ impl HostileAgent {
             vec![FromAgent::Hello { keepalive_s: 0, segment: Some(self.rng.random()) }];
         if let Some(sweep) = self.sweeps.back().map(SignedSweep::id) {
             let (seal, tag) = (Bytes(self.rng.random()), self.rng.random());
-            messages.extend(self.witness(sweep, 0, 0, seal));
+            messages.extend(self.witness(sweep, 0, 0, seal.into()));
             messages.push(FromAgent::Receipt { sweep, receipt: Receipt { ciphertext: 0, tag } });
         }
         for path in 0..self.links.len() {

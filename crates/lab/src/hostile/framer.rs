@@ -67,7 +67,7 @@ impl Conduct for Framer {
         let stale = self.kept.replace((id, lie.clone()));
         match (id.0[1] % 4, &mut lie.content, stale) {
             (0, Content::Witnesses { report, .. }, _) => {
-                report.witnesses.iter_mut().for_each(|witness| witness.seal.0[0] ^= 1);
+                report.witnesses.iter_mut().for_each(|witness| witness.seal.hash.0[0] ^= 1);
             }
             (1, Content::Witnesses { query, .. }, _) => *query ^= 1,
             (2, _, Some((_, stale))) => lie = stale,

@@ -176,7 +176,7 @@ impl Insider {
         }
         // Well formed, so that it takes the whole of a check to reject.
         let signature = self.key.sign(&self.rng.random::<[u8; 16]>());
-        let witness = |agent| Witness { agent, seal: Bytes(self.rng.random()), signature };
+        let witness = |agent| Witness { agent, seal: Bytes(self.rng.random()).into(), signature };
         agents.into_iter().take(WITNESSES_PER_REPORT).map(witness).collect()
     }
 

@@ -5,6 +5,7 @@ mod accounting;
 mod analyst;
 mod api;
 mod bench;
+mod census;
 mod check;
 mod faults;
 mod forwarding;

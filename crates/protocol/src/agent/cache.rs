@@ -2,10 +2,10 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use tallyproof_question::{Host, Question};
 use tallyproof_registry::Credentials;
-use tallyproof_sketch::{Verdict, Verdicts};
+use tallyproof_sketch::{GroupValue, Verdict, Verdicts};
 
 use super::MAX_OPEN_SWEEPS;
-use crate::wire::{SignedSweep, SweepId};
+use crate::wire::{QuestionText, SignedSweep, SweepId};
 
 /// Checks, decrypts and compiles sweeps.
 ///
@@ -17,9 +17,11 @@ pub struct SweepCache(Rc<RefCell<VecDeque<Rc<OpenedSweep>>>>);
 /// A sweep that a querier signed, with its questions in the clear.
 pub(super) struct OpenedSweep {
     pub signed: SignedSweep,
-    pub expressions: Vec<String>,
+    pub texts: Vec<QuestionText>,
     /// `None` for a question that this release cannot compile.
     questions: Vec<Option<Question>>,
+    /// Each question's `group_by`, if it has one that compiles.
+    groupings: Vec<Option<Question>>,
 }
 
 impl SweepCache {
@@ -35,8 +37,10 @@ impl SweepCache {
         }
         let signed =
             SignedSweep::parse(id, bytes).filter(|signed| signed.is_by(&keys.fleet_key))?;
-        let expressions = signed.sweep.decrypt(&keys.question_secret)?;
-        let questions = expressions.iter().map(|text| Question::compile(text).ok()).collect();
+        let texts = signed.sweep.decrypt(&keys.question_secret)?;
+        let compile = |text| Question::compile(text).ok();
+        let questions = texts.iter().map(|it| compile(it.wording().expression)).collect();
+        let groupings = texts.iter().map(|it| compile(it.wording().group_by?)).collect();
         // An entry that no agent holds any more has expired.
         cache.retain(|known| Rc::strong_count(known) > 1);
         if cache.len() == MAX_OPEN_SWEEPS {
@@ -44,8 +48,9 @@ impl SweepCache {
         }
         Some(Rc::clone(cache.push_back_mut(Rc::new(OpenedSweep {
             signed,
-            expressions,
+            texts,
             questions,
+            groupings,
         }))))
     }
 }
@@ -59,5 +64,15 @@ impl OpenedSweep {
                 Some(Err(_)) | None => Verdict::Error,
             };
         self.questions.iter().map(verdict).collect()
+    }
+
+    pub fn has_groups(&self) -> bool {
+        self.groupings.iter().any(Option::is_some)
+    }
+
+    /// `None` if the question has no groups, or its `group_by` fails on this host.
+    pub fn group_value(&self, query: usize, host: &Host) -> Option<GroupValue> {
+        let json = self.groupings[query].as_ref()?.value_as_json(host, GroupValue::BYTES);
+        Some(GroupValue::new(&json.ok()?))
     }
 }

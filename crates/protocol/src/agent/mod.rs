@@ -11,7 +11,7 @@ use constant_time_eq::constant_time_eq;
 use rand::{SeedableRng, rngs::SmallRng};
 use tallyproof_question::Host;
 use tallyproof_registry::{Card, Credentials, MAX_PATHS, RelayId, SecretKey};
-use tallyproof_sketch::{Opening, Receipt, ReceiptKey, Verdicts, Witness};
+use tallyproof_sketch::{GroupValue, Opening, Receipt, ReceiptKey, Verdict, Verdicts, Witness};
 
 use self::{
     cache::OpenedSweep,
@@ -60,6 +60,8 @@ struct OpenSweep {
     opened: Rc<OpenedSweep>,
     opened_at: Time,
     verdicts: Verdicts,
+    /// The facts behind them, if a witness may need a group value. Few hosts are asked for one.
+    host: Option<Arc<Host>>,
     /// The latest poll that it has answered. None is answered twice, so a replay gets no reply.
     last_poll: u8,
 }
@@ -236,30 +238,35 @@ impl Agent {
             self.collections.retain(|collection| collection.sweep != expired);
         }
         let verdicts = opened.evaluate(&self.host);
-        self.open.push_back(OpenSweep { id, opened, opened_at: now, verdicts, last_poll: 0 });
+        let host = opened.has_groups().then(|| Arc::clone(&self.host));
+        self.open.push_back(OpenSweep { id, opened, opened_at: now, verdicts, host, last_poll: 0 });
         Some(self.open.len() - 1)
     }
 
     fn receipt(&self, at: usize) -> Receipt {
         let OpenSweep { opened, verdicts, .. } = &self.open[at];
-        let (digest, queries) = (&opened.signed.digest, opened.expressions.len());
+        let (digest, queries) = (&opened.signed.digest, opened.texts.len());
         self.receipt_key.seal(digest, self.credentials.agent, queries, *verdicts)
     }
 
     fn testify(&self, at: usize, relay: RelayId, request: WitnessRequest, out: &mut Outbox) {
-        let (OpenSweep { id, opened, verdicts, .. }, agent) =
+        let (OpenSweep { id, opened, verdicts, host, .. }, agent) =
             (&self.open[at], self.credentials.agent);
         let token = self.receipt_key.token(&opened.signed.digest, agent, request.queries);
         if !constant_time_eq(&token.0, &request.token.0) {
             return;
         }
-        for (query, expression) in (0..).zip(&opened.expressions) {
+        for (query, text) in (0..).zip(&opened.texts) {
             if (request.queries >> query) & 1 == 1
                 && let Some(digest) = opened.signed.query(query).map(|query| query.digest())
             {
                 let verdict = verdicts.get(query.into());
-                let seal =
-                    Opening::new(&self.credentials.agent_secret, &digest, verdict).seal(expression);
+                // A decoy works its value out too, so that it takes as long as a match to reply.
+                let value = host.as_ref().and_then(|host| opened.group_value(query.into(), host));
+                let value =
+                    value.filter(|_| verdict == Verdict::Match).unwrap_or(GroupValue::EMPTY);
+                let opening = Opening::new(&self.credentials.agent_secret, &digest, verdict);
+                let seal = Opening { value, ..opening }.seal(text.wording());
                 let signature = Witness::sign(&self.key, &digest, agent, seal).signature;
                 let witness = FromAgent::Witness { sweep: *id, query, seal, signature };
                 self.send(relay, &witness, TUNING.copies.from_agent, out);

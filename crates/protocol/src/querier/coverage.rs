@@ -8,13 +8,14 @@ use std::{
 use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, SecretKey, StoreId};
 use tallyproof_sketch::{
-    Answer, Checked, Coverage, Evidence, HostCounts, MAX_LISTED_HOSTS, Opening, Proof, Query,
-    Sketch, Statement, Testimony, Verdict, chance_of_at_least,
+    Answer, AskOptions, Checked, Coverage, Evidence, HostCounts, MAX_LISTED_HOSTS, Opening, Proof,
+    Query, Sketch, Statement, Testimony, Verdict, chance_of_at_least,
 };
 
 use super::{
     batch::{OpenQuery, Presence, Receipts},
     blame::{EarlierMatches, Missing},
+    census,
 };
 use crate::{Time, wire::Seats};
 
@@ -28,6 +29,7 @@ pub struct Collected {
     receipts: Arc<Receipts>,
     earlier: EarlierMatches,
     expression: String,
+    options: AskOptions,
     /// When it was asked and when it was answered, in Unix milliseconds.
     times: [u64; 2],
     query: Query,
@@ -58,6 +60,7 @@ impl Collected {
             receipts: Arc::clone(receipts),
             earlier,
             expression: query.request.expression.clone(),
+            options: query.request.options.clone(),
             times: [query.request.unix_ms, query.request.unix_ms_at(now)],
             query: query.query.clone(),
             index: query.index,
@@ -82,13 +85,14 @@ impl Collected {
         let [silent, off] =
             self.earlier.missing((&self.expression, self.index), receipts, is_in_scope);
         let unheard_stores = receipts.unheard_stores();
-        let testimony = |&(witness, Opening { salt, verdict }): &(Checked, Opening)| {
+        let testimony = |&(witness, Opening { salt, verdict, value }): &(Checked, Opening)| {
             let (agent, signature) = (witness.agent, witness.signature);
             Testimony {
                 host: registry.agents[agent.index()].host.clone(),
                 agent,
                 verdict,
                 salt,
+                value: self.options.group_by.is_some().then_some(value),
                 signature,
             }
         };
@@ -112,7 +116,9 @@ impl Collected {
             silent_matches: silent.listed.into_iter().collect(),
             switched_off_matches: off.listed.into_iter().collect(),
             unheard_stores: unheard_stores.iter().map(name).collect(),
+            census: self.options.census.then(|| census::take(receipts, self.index)),
             expression: self.expression,
+            group_by: self.options.group_by,
             withheld: self.withheld,
             proofs: self.proofs,
             suspected_relays: self.suspected_relays,

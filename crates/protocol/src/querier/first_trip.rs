@@ -98,7 +98,7 @@ impl FirstTrip {
         let topology = Arc::clone(&asking[0].receipts.topology);
         let headers = asking.iter().map(|batch| batch.header).collect();
         let queries = asking.iter().flat_map(|batch| &batch.queries);
-        let expressions: Vec<_> = queries.map(|query| &*query.request.expression).collect();
+        let expressions: Vec<_> = queries.map(|query| query.request.wording()).collect();
         let (serial, version) = (self.next_serial, topology.registry.version);
         let sweep = Sweep::new(serial, version, headers, &expressions, &key.question_secret());
         self.next_serial.number += 1;

@@ -3,6 +3,7 @@
 
 mod batch;
 mod blame;
+mod census;
 mod coverage;
 mod first_trip;
 mod fleet_state;
@@ -21,7 +22,7 @@ use std::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId, SecretKey, StoreId};
-use tallyproof_sketch::{NamedRelay, Proof, Serial, Statement, Verdict};
+use tallyproof_sketch::{AskOptions, NamedRelay, Proof, Serial, Statement, Verdict};
 
 use self::{
     batch::{Batch, Outcome},
@@ -131,7 +132,19 @@ impl Querier {
         expression: &str,
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
-        if self.room(now) == 0 || !Sweep::can_carry(&[expression], 1) {
+        self.ask_with(now, unix_ms, expression, AskOptions::default(), budget)
+    }
+
+    /// The same for a census, or a question with groups.
+    pub fn ask_with(
+        &mut self,
+        now: Time,
+        unix_ms: u64,
+        expression: &str,
+        options: AskOptions,
+        budget: Duration,
+    ) -> Result<Ticket, Overloaded> {
+        if self.room(now) == 0 || !Sweep::can_carry(&[options.wording(expression)], 1) {
             return Err(Overloaded);
         }
         let (ticket, deadline) = (self.next_ticket, now + budget.min(TUNING.sweep_lifetime));
@@ -140,6 +153,7 @@ impl Querier {
         self.queue.push(Request {
             ticket: Some(ticket),
             expression,
+            options,
             asked_at: now,
             unix_ms,
             deadline,
@@ -266,8 +280,7 @@ impl Querier {
 
     /// How many of the waiting questions could join them.
     fn joiners(&self) -> usize {
-        let asked =
-            self.asking().flat_map(|batch| &batch.queries).map(|it| &*it.request.expression);
+        let asked = self.asking().flat_map(|batch| &batch.queries).map(|it| it.request.wording());
         let is_current = self.asking().all(|it| Arc::ptr_eq(&it.receipts.topology, &self.topology));
         if is_current { self.queue.fitting(asked.collect(), self.asking().count() + 1) } else { 0 }
     }
@@ -295,6 +308,7 @@ impl Querier {
             let idle = Request {
                 ticket: None,
                 expression,
+                options: AskOptions::default(),
                 asked_at: *asked_at,
                 unix_ms: *unix_ms,
                 deadline,

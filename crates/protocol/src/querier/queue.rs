@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyproof_sketch::Verdicts;
+use tallyproof_sketch::{AskOptions, Verdicts, Wording};
 
 use crate::{Time, wire::Sweep};
 
@@ -14,12 +14,17 @@ pub struct Request {
     /// `None` for the sweep of an idle fleet.
     pub ticket: Option<Ticket>,
     pub expression: String,
+    pub options: AskOptions,
     pub asked_at: Time,
     pub unix_ms: u64,
     pub deadline: Time,
 }
 
 impl Request {
+    pub fn wording(&self) -> Wording<'_> {
+        self.options.wording(&self.expression)
+    }
+
     pub fn unix_ms_at(&self, now: Time) -> u64 {
         self.unix_ms + (now - self.asked_at).as_millis() as u64
     }
@@ -45,7 +50,7 @@ impl Queue {
     }
 
     /// How many fit a sweep that has `asked` in it already, and would then have this many batches.
-    pub fn fitting(&self, asked: Vec<&str>, batches: usize) -> usize {
+    pub fn fitting(&self, asked: Vec<Wording<'_>>, batches: usize) -> usize {
         fitting(&self.0, asked, batches)
     }
 
@@ -75,9 +80,9 @@ impl Queue {
     }
 }
 
-fn fitting<'a>(requests: &'a [Request], mut asked: Vec<&'a str>, batches: usize) -> usize {
+fn fitting<'a>(requests: &'a [Request], mut asked: Vec<Wording<'a>>, batches: usize) -> usize {
     let fits = |request: &&'a Request| {
-        asked.push(&request.expression);
+        asked.push(request.wording());
         Sweep::can_carry(&asked, batches)
     };
     requests.iter().take_while(fits).count()

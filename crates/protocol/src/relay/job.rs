@@ -13,8 +13,8 @@ use crate::{
     rtt::RttEstimator,
     tuning::TUNING,
     wire::{
-        Aggregate, Content, Kind, Request, Route, Seats, SignedSweep, Task, ToAgent,
-        WITNESSES_PER_REPORT, Work,
+        Aggregate, Content, Kind, Request, Route, Seats, SignedSweep, Task, ToAgent, Work,
+        witnesses_per_report,
     },
 };
 
@@ -207,7 +207,9 @@ impl Job {
         let mut new: Vec<_> = self.receipts.drain(..).map(content).collect();
         self.witnesses.sort_unstable();
         for of_one_query in self.witnesses.chunk_by(|a, b| a.0 == b.0) {
-            for some in of_one_query.chunks(WITNESSES_PER_REPORT) {
+            for some in
+                of_one_query.chunks(witnesses_per_report(of_one_query.iter().map(|it| &it.1)))
+            {
                 let (query, witnesses) = (some[0].0, some.iter().map(|&(_, it)| it).collect());
                 let agent_key = |agent| cx.chart.agent_key(agent);
                 let sign = |it: Query| {

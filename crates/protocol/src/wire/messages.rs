@@ -5,13 +5,18 @@ use std::borrow::Cow;
 use arrayvec::ArrayVec;
 use constant_time_eq::constant_time_eq;
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{Bytes, PublicKey, RelayId, SecretKey, Signature};
-use tallyproof_sketch::{Digest, Receipt, Report, Token};
+use tallyproof_registry::{PublicKey, RelayId, SecretKey, Signature};
+use tallyproof_sketch::{Digest, Receipt, Report, Seal, Token, Witness};
 
 use super::{Aggregate, LinkKey, Mac, PartId, Seats, SweepId};
 
 /// This many fill a datagram.
 pub const WITNESSES_PER_REPORT: usize = 12;
+
+/// How many of these fit one report. A witness with a group value is almost twice the size.
+pub fn witnesses_per_report<'a>(mut witnesses: impl Iterator<Item = &'a Witness>) -> usize {
+    WITNESSES_PER_REPORT / if witnesses.any(|it| it.seal.value.is_some()) { 2 } else { 1 }
+}
 
 /// The relays between a querier and a store, from the top. Replies come back the same way.
 pub type Route = ArrayVec<RelayId, 3>;
@@ -122,7 +127,7 @@ pub enum FromAgent {
     Witness {
         sweep: SweepId,
         query: u8,
-        seal: Bytes<16>,
+        seal: Seal,
         signature: Signature,
     },
 }

@@ -1,7 +1,7 @@
 use chacha20::{ChaCha20, KeyIvInit, cipher::StreamCipher};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{Bytes, PublicKey, Secret, SecretKey};
-use tallyproof_sketch::{Digest, Query, Serial, Verdicts};
+use tallyproof_sketch::{Digest, Query, Serial, Verdicts, Wording};
 
 /// The questions are padded to a multiple of this, and to at least twice this.
 const PADDING_BYTES: usize = 32;
@@ -47,22 +47,36 @@ pub struct SignedSweep {
     pub digest: Digest,
 }
 
+/// One question of a sweep, decrypted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct QuestionText {
+    expression: String,
+    group_by: Option<String>,
+}
+
+impl QuestionText {
+    pub fn wording(&self) -> Wording<'_> {
+        Wording { expression: &self.expression, group_by: self.group_by.as_deref() }
+    }
+}
+
 impl Sweep {
     /// Whether one sweep can carry all of these, in this many batches.
-    pub fn can_carry(expressions: &[&str], batches: usize) -> bool {
+    pub fn can_carry(questions: &[Wording<'_>], batches: usize) -> bool {
         let headers = BATCH_HEADER_BYTES * batches.saturating_sub(1);
-        expressions.len() <= Verdicts::MAX_QUERIES
-            && encode(expressions).len() + headers <= MAX_QUESTIONS_BYTES
+        questions.len() <= Verdicts::MAX_QUERIES
+            && encode(questions).len() + headers <= MAX_QUESTIONS_BYTES
     }
 
-    pub fn new(
+    pub fn new<'a>(
         serial: Serial,
         registry_version: u32,
         batches: Vec<BatchHeader>,
-        expressions: &[&str],
+        questions: &[impl Into<Wording<'a>> + Copy],
         question_secret: &Secret,
     ) -> Self {
-        let mut sweep = Self { serial, registry_version, batches, questions: encode(expressions) };
+        let questions = encode(&Vec::from_iter(questions.iter().map(|&it| it.into())));
+        let mut sweep = Self { serial, registry_version, batches, questions };
         sweep.questions = sweep.apply_keystream(question_secret);
         sweep
     }
@@ -71,9 +85,8 @@ impl Sweep {
         self.batches.iter().map(|batch| usize::from(batch.queries)).sum()
     }
 
-    pub fn decrypt(&self, question_secret: &Secret) -> Option<Vec<String>> {
-        let expressions = postcard::from_bytes(&self.apply_keystream(question_secret)).ok();
-        expressions.filter(|all: &Vec<_>| all.len() == self.queries())
+    pub fn decrypt(&self, question_secret: &Secret) -> Option<Vec<QuestionText>> {
+        decode(&self.apply_keystream(question_secret)).filter(|all| all.len() == self.queries())
     }
 
     /// Each sweep has a key of its own, so the cipher's nonce can be fixed.
@@ -129,10 +142,28 @@ impl BatchHeader {
     }
 }
 
-fn encode(expressions: &[&str]) -> Vec<u8> {
-    let mut bytes = postcard::to_stdvec(expressions).expect("text always encodes");
+/// The expressions, and then each `group_by` with its question's position, if there are any.
+fn encode(questions: &[Wording<'_>]) -> Vec<u8> {
+    let expressions: Vec<_> = questions.iter().map(|it| it.expression).collect();
+    let groupings: Vec<_> =
+        (0_usize..).zip(questions).filter_map(|(at, it)| Some((at, it.group_by?))).collect();
+    let mut bytes = postcard::to_stdvec(&expressions).expect("text always encodes");
+    if !groupings.is_empty() {
+        bytes = postcard::to_extend(&groupings, bytes).expect("text always encodes");
+    }
     bytes.resize(bytes.len().next_multiple_of(PADDING_BYTES).max(2 * PADDING_BYTES), 0);
     bytes
+}
+
+fn decode(bytes: &[u8]) -> Option<Vec<QuestionText>> {
+    let (expressions, rest) = postcard::take_from_bytes::<Vec<String>>(bytes).ok()?;
+    let text = |expression| QuestionText { expression, group_by: None };
+    let mut questions: Vec<_> = expressions.into_iter().map(text).collect();
+    // Padding reads as an empty list.
+    for (at, group_by) in postcard::from_bytes::<Vec<(usize, String)>>(rest).unwrap_or_default() {
+        questions.get_mut(at)?.group_by = Some(group_by);
+    }
+    Some(questions)
 }
 
 #[cfg(test)]
@@ -144,7 +175,7 @@ mod tests {
 
     const SECRET: Secret = Bytes([1; 32]);
 
-    fn sweep(expressions: &[&str]) -> Sweep {
+    fn sweep<'a>(expressions: &[impl Into<Wording<'a>> + Copy]) -> Sweep {
         let serial = Serial { querier: QuerierId(0), boot: Bytes([0; 4]), number: 0 };
         let batch =
             BatchHeader { nonce: Bytes([2; 16]), number: 0, queries: expressions.len() as u8 };
@@ -154,8 +185,13 @@ mod tests {
     #[test]
     fn the_longest_question_fits_and_comes_back_whole() {
         let longest = "x".repeat(MAX_EXPRESSION_BYTES);
-        assert!(Sweep::can_carry(&[&longest], 1) && !Sweep::can_carry(&[&longest], 2));
-        assert_eq!(sweep(&[&longest]).decrypt(&SECRET), Some(vec![longest]));
+        let (expression, group_by) = longest.split_at(300);
+        for wording in [Wording::from(&*longest), Wording { expression, group_by: Some(group_by) }]
+        {
+            assert!(Sweep::can_carry(&[wording], 1) && !Sweep::can_carry(&[wording], 3));
+            assert_eq!(sweep(&[wording]).decrypt(&SECRET).unwrap()[0].wording(), wording);
+        }
+        assert!(!Sweep::can_carry(&[Wording::from(&*longest)], 2));
     }
 
     #[test]

@@ -1,8 +1,10 @@
 mod attacks;
 mod batching;
+mod census;
 mod counting;
 mod crowding;
 mod evidence;
+mod groups;
 mod hiding;
 mod lans;
 mod meddling;

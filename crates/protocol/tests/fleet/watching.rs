@@ -21,7 +21,7 @@ fn a_forger_is_named_with_proof_until_its_quarantine_is_lifted() {
     let (forger, registry) = (world.store_relays(0)[0], world.registry.clone());
     world.corrupt(&[forger], move |sweep, mut reply| {
         if let Content::Witnesses { query, report } = &mut reply.content {
-            report.witnesses.iter_mut().for_each(|witness| witness.seal.0[0] ^= 1);
+            report.witnesses.iter_mut().for_each(|witness| witness.seal.hash.0[0] ^= 1);
             *report = meddling::report(&registry, (sweep, *query), forger, &report.witnesses);
         }
         Some(reply)

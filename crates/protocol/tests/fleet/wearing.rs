@@ -173,7 +173,8 @@ fn a_report_about_a_host_that_has_just_enrolled_does_not_discredit_the_relays_ab
     let charts = Charts::new(&newer);
     (0..).zip(&mut world.relays).for_each(|(id, relay)| relay.update(charts.of(RelayId(id))));
 
-    let forged = Witness { agent: AgentId(1200), seal: Bytes([0; 16]), signature: Bytes([0; 64]) };
+    let forged =
+        Witness { agent: AgentId(1200), seal: Bytes([0; 16]).into(), signature: Bytes([0; 64]) };
     world.corrupt(&[relay], move |sweep, reply| {
         let report = report(&newer, (sweep, 0), relay, &[forged]);
         Some(Reply { content: Content::Witnesses { query: 0, report }, ..reply })

@@ -12,7 +12,7 @@ use tallyproof_question::Host;
 use tallyproof_registry::{
     AgentId, Charts, Edit, QuerierEntry, QuerierId, Registry, RelayId, SecretKey, Settings,
 };
-use tallyproof_sketch::{Answer, Evidence, Proof, Status};
+use tallyproof_sketch::{Answer, AskOptions, Evidence, Proof, Status};
 
 use crate::meddling::{Meddler, Sent};
 
@@ -187,8 +187,19 @@ impl World {
         self.ask_while(expression, |_| {})
     }
 
-    pub fn ask_while(&mut self, expression: &str, mut each_tick: impl FnMut(&mut Self)) -> Answer {
-        let (ticket, deadline) = (self.submit(expression).unwrap(), self.now + BUDGET);
+    pub fn ask_while(&mut self, expression: &str, each_tick: impl FnMut(&mut Self)) -> Answer {
+        let ticket = self.submit(expression).unwrap();
+        self.answer(ticket, each_tick)
+    }
+
+    pub fn ask_with(&mut self, expression: &str, census: bool, group_by: Option<&str>) -> Answer {
+        let (options, now) = (AskOptions { census, group_by: group_by.map(Into::into) }, self.now);
+        let ticket = self.querier.ask_with(now, now.micros / 1000, expression, options, BUDGET);
+        self.answer(ticket.unwrap(), |_| {})
+    }
+
+    fn answer(&mut self, ticket: Ticket, mut each_tick: impl FnMut(&mut Self)) -> Answer {
+        let deadline = self.now + BUDGET;
         while !self.replies.contains_key(&ticket) {
             assert!(self.now < deadline, "no answer within the budget");
             self.tick();

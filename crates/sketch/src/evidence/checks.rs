@@ -7,8 +7,8 @@ use sha2::{Digest as _, Sha256};
 use tallyproof_registry::{AgentEntry, AgentId, Registry, Signature};
 
 use crate::{
-    Answer, Cutoff, Digest, Opening, Proof, Query, QueryId, Rank, RankKey, Status, Testimony,
-    Witness, query::digest_of,
+    Answer, Cutoff, Digest, GroupValue, Opening, Proof, Query, QueryId, Rank, RankKey, Status,
+    Testimony, Witness, Wording, query::digest_of,
 };
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -31,6 +31,8 @@ pub enum Rejection {
     InvalidProof(usize),
     #[error("the hosts that were heard, unheard and switched off do not add up to the fleet")]
     WrongCoverage,
+    #[error("the lists of the census do not agree with its witnesses")]
+    WrongCensus,
     #[error("the witnesses give a count of {0:?} and the status {1:?}, not what the evidence says")]
     WrongResult(Option<u64>, Status),
     #[error("the querier's signature is wrong: the evidence was altered, or is another fleet's")]
@@ -48,7 +50,7 @@ pub struct Checker<'a> {
     registry: &'a Registry,
     version: u32,
     digest: Digest,
-    expression: &'a str,
+    wording: Wording<'a>,
     seen: HashSet<AgentId>,
 }
 
@@ -58,7 +60,7 @@ impl<'a> Checker<'a> {
         id: QueryId,
         version: u32,
         query: &[u8],
-        expression: &'a str,
+        wording: Wording<'a>,
     ) -> Result<Self, Rejection> {
         if version > registry.version {
             return Err(Rejection::OldRegistry { needed: version, given: registry.version });
@@ -67,7 +69,7 @@ impl<'a> Checker<'a> {
         if !parsed.is_ok_and(|query| query.id == id && query.registry_version == version) {
             return Err(Rejection::WrongQuery);
         }
-        Ok(Self { registry, version, digest: digest_of(query), expression, seen: HashSet::new() })
+        Ok(Self { registry, version, digest: digest_of(query), wording, seen: HashSet::new() })
     }
 
     pub fn member(&self, agent: AgentId) -> Result<&'a AgentEntry, Rejection> {
@@ -103,11 +105,16 @@ impl<'a> Checker<'a> {
     }
 
     pub fn witness(&mut self, testimony: &Testimony) -> Result<(), Rejection> {
-        let &Testimony { ref host, agent, verdict, salt, signature } = testimony;
+        let &Testimony { ref host, agent, verdict, salt, value, signature } = testimony;
         let key = self.named_once(agent, host)?.key;
-        let seal = Opening { salt, verdict }.seal(self.expression);
+        let is_sealed = value.is_some() == self.wording.group_by.is_some();
+        let value = value.unwrap_or(GroupValue::EMPTY);
+        let seal = Opening { salt, verdict, value }.seal(self.wording);
         let checked = Witness { agent, seal, signature }.check(&self.digest, &key);
-        checked.map(drop).ok_or_else(|| Rejection::InvalidWitness(host.clone()))
+        checked
+            .filter(|_| is_sealed)
+            .map(drop)
+            .ok_or_else(|| Rejection::InvalidWitness(host.clone()))
     }
 
     pub fn proofs(&self, proofs: &[Proof]) -> Result<(), Rejection> {

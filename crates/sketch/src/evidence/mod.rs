@@ -1,5 +1,6 @@
 //! What is saved beside an answer, so that anyone with the public registry can work it out again.
 
+mod census;
 mod checks;
 mod hosts;
 mod v1;
@@ -9,12 +10,13 @@ use tallyproof_registry::{AgentId, Bytes, Registry, SecretKey, Signature};
 
 use self::checks::{Checker, parse_strictly, signed_bytes};
 pub use self::{
+    census::Census,
     checks::Rejection,
-    hosts::{HostList, HostState},
+    hosts::{AgentList, HostList, HostLists, HostState},
 };
 use crate::{
-    AgentSet, Answer, Coverage, Cutoff, NamedRelay, Offence, Proof, QueryId, Rank, RankKey, Sample,
-    Status, Tolerance, Verdict,
+    AgentSet, Answer, Coverage, Cutoff, GroupValue, NamedRelay, Offence, Proof, QueryId, Rank,
+    RankKey, Sample, Status, Tally, Tolerance, Verdict, Wording, groups::Breakdown,
 };
 
 /// The longest of the lists in an answer that are only examples.
@@ -38,6 +40,8 @@ pub struct Statement {
     pub id: QueryId,
     #[serde(rename = "where")]
     pub expression: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group_by: Option<String>,
     pub asked_at: String,
     pub answered_at: String,
     /// The query whose digest the agents signed.
@@ -54,6 +58,8 @@ pub struct Statement {
     /// The matches under the cutoff whose witness never arrived.
     pub withheld: Vec<AgentId>,
     pub coverage: Coverage,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub census: Option<Census>,
     pub unheard: AgentSet,
     /// A few of `unheard`, the likeliest matches first.
     pub unheard_examples: Vec<AgentId>,
@@ -74,6 +80,9 @@ pub struct Testimony {
     pub agent: AgentId,
     pub verdict: Verdict,
     pub salt: Bytes<16>,
+    /// Only if the question has groups.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub value: Option<GroupValue>,
     pub signature: Signature,
 }
 
@@ -132,7 +141,8 @@ impl Statement {
 
     fn answer(&self, registry: &Registry, members: &[AgentId]) -> Answer {
         let Coverage { fleet, matched, failed, .. } = self.coverage;
-        let tally = self.sample(members).tally();
+        let sample = self.sample(members);
+        let tally = sample.tally();
         let has_count = fleet.heard > 0 || members.is_empty();
         let effect = if has_count { "the count may be low" } else { "there is no count" };
         let (status, reason) = if let Some(alarm) = tally.alarm {
@@ -148,10 +158,15 @@ impl Statement {
         };
         let name = |agent: AgentId| registry.agents[agent.index()].host.clone();
         let some = |set: &AgentSet| sorted(set.iter().take(MAX_LISTED_HOSTS).map(name));
-        let is_whole = self.cutoff == Cutoff::ALL && self.withheld.is_empty();
+        let is_whole =
+            self.census.is_some() || (self.cutoff == Cutoff::ALL && self.withheld.is_empty());
+        let exact = has_count && is_whole && self.complete && !tally.mostly_failed;
+        let breakdown = self.breakdown(registry, &sample, &tally);
         Answer {
             id: self.id,
             expression: self.expression.clone(),
+            census: self.census.is_some(),
+            group_by: self.group_by.clone(),
             asked_at: self.asked_at.clone(),
             answered_at: self.answered_at.clone(),
             status,
@@ -159,7 +174,10 @@ impl Statement {
             count: has_count.then_some(tally.count),
             matching_receipts: has_count.then_some(matched.into()),
             interval: Some(tally.interval),
-            exact: has_count && is_whole && self.complete && !tally.mostly_failed,
+            exact,
+            groups_exact: breakdown.as_ref().map(|it| exact && it.exact),
+            other_groups: breakdown.as_ref().and_then(|it| it.others),
+            groups: breakdown.map(|it| it.groups),
             complement: has_count.then_some(fleet.heard.saturating_sub(matched).into()),
             registered: members.len() as u64,
             switched_off: fleet.switched_off.into(),
@@ -178,6 +196,13 @@ impl Statement {
         }
     }
 
+    fn breakdown(&self, registry: &Registry, sample: &Sample, tally: &Tally) -> Option<Breakdown> {
+        self.group_by.as_ref()?;
+        let by_label = self.census.as_ref().and_then(|it| it.by_label(self, registry, tally));
+        let values = self.matches().filter_map(|witness| witness.value);
+        Some(by_label.unwrap_or_else(|| Breakdown::of_witnesses(values, sample, tally.count)))
+    }
+
     fn sample(&self, members: &[AgentId]) -> Sample {
         Sample {
             coverage: self.coverage,
@@ -186,11 +211,13 @@ impl Statement {
             witnessed: self.matches().count() as u32,
             withheld: self.withheld.len() as u32,
             missing_matches: (self.silent_matches.len() + self.switched_off_matches.len()) as u32,
+            is_census: self.census.is_some(),
         }
     }
 
     fn checker<'a>(&'a self, registry: &'a Registry) -> Result<Checker<'a>, Rejection> {
-        Checker::new(registry, self.id, self.registry_version, &self.query, &self.expression)
+        let wording = Wording { expression: &self.expression, group_by: self.group_by.as_deref() };
+        Checker::new(registry, self.id, self.registry_version, &self.query, wording)
     }
 
     fn check(&self, registry: &Registry) -> Result<(), Rejection> {
@@ -208,6 +235,7 @@ impl Statement {
         for agent in earlier.chain(self.unheard_examples.clone()) {
             checker.member(agent)?;
         }
+        self.census.iter().try_for_each(|census| census.check(self, &checker, registry))?;
         checker.proofs(&self.proofs)
     }
 }

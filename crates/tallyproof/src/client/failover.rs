@@ -14,9 +14,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use serde_json::{Value, json};
+use tallyproof_sketch::AskOptions;
 use ureq::http::Method;
 
-use super::{Client, QUERIES, Reply};
+use super::{Client, QUERIES, Reply, question_json};
 
 /// The promise is 5 s, and starting and printing take a little.
 const GIVE_UP_AFTER: Duration = Duration::from_millis(4850);
@@ -37,10 +38,10 @@ const WORTH_QUEUEING: Duration = Duration::from_millis(2500);
 /// A querier that still cannot save after this long is not just waiting for an election.
 const ELECTION: Duration = Duration::from_millis(1750);
 
-pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
+pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Reply> {
     let deadline = Instant::now() + GIVE_UP_AFTER;
     let key = hex::encode(rand::random::<[u8; 16]>());
-    let question = Question { expression, key: Some(&key) };
+    let question = Question { expression, options, key: Some(&key) };
     let mut unkeyed = Unkeyed { from: Instant::now() + ELECTION, asked: Vec::new(), open: 0 };
     // The querier of the newest attempt, for as long as it passes its probes.
     let mut able = None;
@@ -86,7 +87,7 @@ pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
         if let Some(querier) = news.as_ref().ok().and_then(News::cannot_save)
             && able.is_none_or(|able| able == querier)
         {
-            unkeyed.ask(client, querier, expression, deadline, &sender);
+            unkeyed.ask(client, querier, &question, deadline, &sender);
         }
         match news {
             Ok(News::Ready(querier)) if newest.querier() == Some(querier) => {
@@ -146,7 +147,16 @@ pub fn ask(client: &Client, expression: &str) -> Result<Reply> {
 
 struct Question<'a> {
     expression: &'a str,
+    options: &'a AskOptions,
     key: Option<&'a str>,
+}
+
+impl Question<'_> {
+    fn body(&self, timeout: Duration) -> Value {
+        let mut body = question_json(self.expression, self.options);
+        body["timeout_ms"] = json!(timeout.as_millis());
+        body
+    }
 }
 
 /// The attempts without a key. Each querier gets one, since some may be cut off from the fleet too.
@@ -161,13 +171,13 @@ impl Unkeyed {
         &mut self,
         client: &Client,
         querier: usize,
-        expression: &str,
+        question: &Question,
         deadline: Instant,
         news: &Sender<News>,
     ) {
         let left = deadline.saturating_duration_since(Instant::now());
         if Instant::now() >= self.from && left >= LEAST_USEFUL && !self.asked.contains(&querier) {
-            attempt(client, querier, &Question { expression, key: None }, left, news);
+            attempt(client, querier, &Question { key: None, ..*question }, left, news);
             self.asked.push(querier);
             self.open += 1;
         }
@@ -249,7 +259,7 @@ fn attempt(
     left: Duration,
     news: &Sender<News>,
 ) {
-    let body = json!({ "where": question.expression, "timeout_ms": (left - TRAVEL).as_millis() });
+    let body = question.body(left - TRAVEL);
     let (reply, news) = (post(client, querier, question, body, left), news.clone());
     let ended = if question.key.is_some() { News::Ended } else { News::Unkeyed };
     thread::spawn(move || news.send(ended(querier, reply())).ok());
@@ -262,9 +272,8 @@ fn last_call(
     left: Duration,
     news: &Sender<News>,
 ) {
-    let timeout_ms = left.saturating_sub(TRAVEL).as_millis();
-    let body =
-        json!({ "where": question.expression, "only_if_saved": true, "timeout_ms": timeout_ms });
+    let mut body = question.body(left.saturating_sub(TRAVEL));
+    body["only_if_saved"] = true.into();
     let (reply, news) = (post(client, querier, question, body, left), news.clone());
     thread::spawn(move || news.send(News::LastCall(reply())).ok());
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tallyproof_sketch::{HostList, HostState};
+use tallyproof_sketch::{AskOptions, HostList, HostState};
 use ureq::http::{Method, Request};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
 
@@ -20,8 +20,9 @@ use crate::files;
 
 /// Twice what a querier promises, so that a late reply is seen as late and not as lost.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The registry of a large fleet is tens of megabytes, and a chart several. Nothing else may take
-/// this long, since a querier that loses power in mid-reply never closes the connection.
+/// The registry of a large fleet is tens of megabytes, as is an export, and a chart several. Nothing
+/// else may take this long, since a querier that loses power in mid-reply never closes the
+/// connection.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 const DOWNLOADS: [&str; 2] = ["/v1/fleet", "/v1/chart"];
 const QUERIES: &str = "/v1/queries";
@@ -85,12 +86,27 @@ impl Client {
     /// Asks at whichever querier can answer, under one idempotency key, and ends within 5 s.
     /// If none can save an answer, it settles for a count that is not saved.
     pub fn ask(&self, expression: &str) -> Result<Reply> {
-        failover::ask(self, expression)
+        self.ask_with(expression, &AskOptions::default())
+    }
+
+    /// The same for a census, or a question with groups.
+    pub fn ask_with(&self, expression: &str, options: &AskOptions) -> Result<Reply> {
+        failover::ask(self, expression, options)
     }
 
     /// Asks one querier once. `querier` is a position in the config's `url`.
     pub fn ask_at(&self, querier: usize, expression: &str, key: Option<&str>) -> Result<Reply> {
-        let body = json!({ "where": expression }).to_string();
+        self.ask_with_at(querier, expression, &AskOptions::default(), key)
+    }
+
+    pub fn ask_with_at(
+        &self,
+        querier: usize,
+        expression: &str,
+        options: &AskOptions,
+        key: Option<&str>,
+    ) -> Result<Reply> {
+        let body = question_json(expression, options).to_string();
         self.send(querier, Method::POST, QUERIES, body.as_bytes(), key, REPLY_TIMEOUT)
     }
 
@@ -118,11 +134,7 @@ impl Client {
     /// All the hosts in this state that the saved answer with this ID knows of.
     pub fn answer_hosts(&self, id: &str, state: HostState) -> Result<HostList> {
         let id = percent_encoding::utf8_percent_encode(id, percent_encoding::NON_ALPHANUMERIC);
-        let state = match state {
-            HostState::Matched => "matched",
-            HostState::Unheard => "unheard",
-            HostState::Withheld => "withheld",
-        };
+        let state = state.name();
         self.get(&format!("{QUERIES}/{id}/hosts?state={state}"))?.success()?.json()
     }
 
@@ -199,7 +211,8 @@ impl Client {
             request = request.header("idempotency-key", key);
         }
         let request = request.body(body).with_context(|| format!("cannot request {url}{path}"))?;
-        let is_download = DOWNLOADS.iter().any(|download| path.starts_with(download));
+        let is_download = DOWNLOADS.iter().any(|download| path.starts_with(download))
+            || path.contains("/export?");
         let exchange = |max_idle_age| {
             let request = self
                 .http
@@ -243,6 +256,10 @@ impl Reply {
             None => bail!("the querier replied with HTTP status {}", self.status),
         }
     }
+}
+
+fn question_json(expression: &str, AskOptions { census, group_by }: &AskOptions) -> Value {
+    json!({ "where": expression, "census": census, "group_by": group_by })
 }
 
 fn was_reset(error: &io::Error) -> bool {

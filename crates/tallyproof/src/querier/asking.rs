@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use tallyproof_ledger::{Keyed, Record, Saved, Summary};
-use tallyproof_question::{Question, lint};
-use tallyproof_sketch::Status;
+use tallyproof_question::{MAX_EXPRESSION_BYTES, Question, lint};
+use tallyproof_sketch::{Answer, AskOptions, Status};
 use tokio::time::timeout_at;
 
 use super::sweeper::{self, Counted};
@@ -30,6 +30,7 @@ const NOT_FOUND: &str = "no answer to this question is known to have been saved:
 
 pub struct Request {
     pub expression: String,
+    pub options: AskOptions,
     pub asker: String,
     pub idempotency_key: Option<String>,
     /// Do not put the question to the fleet.
@@ -90,11 +91,19 @@ async fn collect(service: &Service, request: &Request) -> Result<Counted, Refusa
     if request.only_if_saved {
         return Err(Refusal::unavailable(NOT_FOUND));
     }
-    let place = service.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
-    let facts_age_s = tallyproof_facts::max_age_s(Question::compile(&request.expression)?.facts());
     let allowed = request.deadline - request.received;
+    // A census that waited longer for its turn would have too little time left to be of use.
+    let last_start = request.received + allowed / 4;
+    let place = match request.options.census {
+        true => service.admission.admit_census(&request.asker, last_start).await,
+        false => service.admission.admit(&request.asker),
+    };
+    let place = place.ok_or_else(Refusal::overloaded)?;
+    let facts_age_s =
+        tallyproof_facts::max_age_s(request.compile()?.iter().flat_map(Question::facts));
     let until = request.deadline - KEPT_FOR_SAVING.min(allowed / 5);
-    let asked = sweeper::count(service, &request.expression, place.others_held, until);
+    let asked =
+        sweeper::count(service, &request.expression, &request.options, place.others_held, until);
     let mut counted = timeout_at(request.deadline.into(), asked)
         .await
         .map_err(|_| Refusal::unavailable("this querier is too busy to answer: ask another"))??;
@@ -109,7 +118,8 @@ async fn save(
 ) -> Result<Bytes, Refusal> {
     let collected = Instant::now();
     answer.asked_by = Some(request.asker.clone());
-    answer.warnings = lint(&request.expression).warnings;
+    let texts = [&request.expression].into_iter().chain(&request.options.group_by);
+    answer.warnings = texts.flat_map(|text| lint(text).warnings).collect();
     answer.saved = true;
     let status = status_name(answer.status);
     let asked_at = answer.asked_at.parse::<jiff::Timestamp>().unwrap_or_default();
@@ -129,7 +139,7 @@ async fn save(
     let as_saved = record.answer.clone();
     let reply = match service.ledger.save(record, request.deadline).await {
         Ok(Saved::New) => as_saved,
-        Ok(Saved::Earlier { answer, .. }) => return Ok(answer),
+        Ok(Saved::Earlier { answer, .. }) => return if_same_options(request, answer),
         Ok(Saved::Conflict) => return Err(key_taken()),
         Err(error) => {
             // Our disk may have been sent the key's answer since we first looked.
@@ -176,9 +186,15 @@ async fn is_cut_off(service: &Service, request: &Request) -> bool {
 }
 
 fn replay(request: &Request, earlier: Keyed) -> Result<Bytes, Refusal> {
-    (earlier.summary.expression == request.expression)
-        .then_some(earlier.answer)
-        .ok_or_else(key_taken)
+    (earlier.summary.expression == request.expression).then_some(()).ok_or_else(key_taken)?;
+    if_same_options(request, earlier.answer)
+}
+
+/// The ledger compares only expressions, but a count is no reply to a request for a census.
+fn if_same_options(request: &Request, saved: Bytes) -> Result<Bytes, Refusal> {
+    let answer = serde_json::from_slice::<Answer>(&saved);
+    let is_same = answer.is_ok_and(|answer| answer.options() == request.options);
+    is_same.then_some(saved).ok_or_else(key_taken)
 }
 
 fn key_taken() -> Refusal {
@@ -187,6 +203,20 @@ fn key_taken() -> Refusal {
 }
 
 impl Request {
+    /// The expression, and then any `group_by`.
+    fn compile(&self) -> Result<Vec<Question>, Refusal> {
+        let expression = Question::compile(&self.expression)?;
+        let Some(group_by) = &self.options.group_by else { return Ok(vec![expression]) };
+        if self.expression.len() + group_by.len() > MAX_EXPRESSION_BYTES {
+            return Err(Refusal::bad_request(format!(
+                "`where` and `group_by` may have {MAX_EXPRESSION_BYTES} bytes together: shorten one"
+            )));
+        }
+        // Without a line and column, which clients would look for in `where`.
+        let in_group_by = |error| Refusal::bad_request(format!("in `group_by`: {error}"));
+        Ok(vec![expression, Question::compile(group_by).map_err(in_group_by)?])
+    }
+
     /// When to stop waiting for word from the other queriers. Half of the usual time outlasts an
     /// election, and leaves the client enough to ask elsewhere, or without a key.
     fn halfway(&self) -> Instant {

@@ -8,7 +8,7 @@ use std::time::Instant;
 use tallyproof_net::{Driver, Link, UdpLink, Waker};
 use tallyproof_protocol::{Collected, Event, Outbox, Querier, Ticket, Time, Topology};
 use tallyproof_registry::{AgentId, QuerierId, SecretKey};
-use tallyproof_sketch::Proof;
+use tallyproof_sketch::{AskOptions, Proof};
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{mpsc, oneshot};
 
@@ -35,7 +35,7 @@ type Reply = oneshot::Sender<Result<Box<Collected>, Refusal>>;
 type Action = Box<dyn FnOnce(&mut Querier, Time, &mut Outbox) + Send>;
 
 enum Command {
-    Ask { expression: String, held: usize, until: Instant, reply: Reply },
+    Ask { expression: String, options: AskOptions, held: usize, until: Instant, reply: Reply },
     Run(Action),
 }
 
@@ -65,11 +65,12 @@ impl Overlay {
     pub async fn ask(
         &self,
         expression: String,
+        options: AskOptions,
         held: usize,
         until: Instant,
     ) -> Result<Box<Collected>, Refusal> {
         let (reply, collected) = oneshot::channel();
-        self.send(Command::Ask { expression, held, until, reply }).await;
+        self.send(Command::Ask { expression, options, held, until, reply }).await;
         collected.await.map_err(|_| stopped())?
     }
 
@@ -137,9 +138,9 @@ impl<L: Link> Thread<L> {
             Command::Ask { held, reply, .. } if !is_fair_share(held, self.querier.room(now)) => {
                 drop(reply.send(Err(Refusal::overloaded())));
             }
-            Command::Ask { expression, until, reply, .. } => {
+            Command::Ask { expression, options, until, reply, .. } => {
                 let budget = until.saturating_duration_since(Instant::now());
-                match self.querier.ask(now, unix_ms(), &expression, budget) {
+                match self.querier.ask_with(now, unix_ms(), &expression, options, budget) {
                     Ok(ticket) => drop(self.waiting.insert(ticket, reply)),
                     Err(_) => drop(reply.send(Err(Refusal::overloaded()))),
                 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_ledger::HistoryFilter;
 use tallyproof_protocol::{Health, LastHeard, Querier};
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{Answer, Evidence};
+use tallyproof_sketch::{Answer, AskOptions, Evidence};
 use tokio::sync::mpsc;
 
 use super::overlay::unix_ms;
@@ -46,6 +46,7 @@ enum Call {
     /// Its reply is `Some(None)` if the fleet has no room.
     Count {
         expression: String,
+        options: AskOptions,
         held: usize,
         within: Duration,
     },
@@ -57,17 +58,19 @@ enum Call {
 pub async fn count(
     service: &Service,
     expression: &str,
+    options: &AskOptions,
     held: usize,
     until: Instant,
 ) -> Result<Counted, Refusal> {
     let within = until.saturating_duration_since(Instant::now()).saturating_sub(REPLY_TRAVEL);
-    let call = Call::Count { expression: expression.into(), held, within };
+    let call =
+        Call::Count { expression: expression.into(), options: options.clone(), held, within };
     match forward::<Option<Counted>>(service, &call, until + REPLY_TRAVEL).await {
         Some(None) => Err(Refusal::overloaded()),
         // A leader that heard nobody may be the one that is cut off.
         Some(Some(counted)) if counted.answer.count.is_some() => Ok(counted),
         Some(Some(counted)) if Instant::now() + within / 2 > until => Ok(counted),
-        _ => count_here(service, expression.into(), held, until).await,
+        _ => count_here(service, expression.into(), options.clone(), held, until).await,
     }
 }
 
@@ -142,10 +145,11 @@ pub async fn follow_leases(
 async fn count_here(
     service: &Service,
     expression: String,
+    options: AskOptions,
     held: usize,
     until: Instant,
 ) -> Result<Counted, Refusal> {
-    let collected = service.overlay.ask(expression, held, until).await?;
+    let collected = service.overlay.ask(expression, options, held, until).await?;
     let conclude = || {
         let (answer, evidence) = collected.conclude();
         let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
@@ -166,11 +170,11 @@ async fn forward<T: DeserializeOwned>(
 
 async fn reply(service: &Service, call: Call) -> Bytes {
     match call {
-        Call::Count { expression, held, within } => {
+        Call::Count { expression, options, held, within } => {
             tokio::select! {
                 biased;
                 () = until_cut_off(service) => encode(None::<()>),
-                counted = count_here(service, expression, held, Instant::now() + within) => match counted {
+                counted = count_here(service, expression, options, held, Instant::now() + within) => match counted {
                     Ok(counted) => encode(Some(Some(counted))),
                     Err(refusal) => encode(refusal.is_overload().then_some(None::<()>)),
                 },

@@ -161,6 +161,6 @@ impl OpenQuery {
 
     fn open(&self, witness: &Witness, fleet: &SecretKey, receipts: &Receipts) -> Option<Opening> {
         let secret = receipts.topology.registry.agent_secret(fleet, witness.agent);
-        Opening::of(witness, &secret, &self.digest, &self.request.expression)
+        Opening::of(witness, &secret, &self.digest, self.request.wording())
     }
 }

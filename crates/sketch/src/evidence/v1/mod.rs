@@ -9,7 +9,7 @@ use tallyproof_registry::{AgentId, Registry, Signature};
 
 use self::tally::{Line, Sample};
 use super::{
-    HostList, HostState,
+    AgentList, HostState,
     checks::{self, Checker, Rejection},
     covered, sorted,
 };
@@ -57,8 +57,7 @@ struct Silent {
 
 impl Evidence {
     pub fn verify(&self, registry: &Registry) -> Result<Answer, Rejection> {
-        let mut checker =
-            Checker::new(registry, self.id, self.registry_version, &self.query, &self.expression)?;
+        let mut checker = self.checker(registry)?;
         for Entry { of: witness, .. } in &self.witnesses {
             checker.witness(witness)?;
             checker.in_sample(witness.agent, &self.id, self.cutoff)?;
@@ -73,14 +72,31 @@ impl Evidence {
     }
 
     /// Only the roll call's silence was known, and nothing was known to be withheld.
-    pub fn hosts(&self, state: HostState) -> HostList {
-        let matches = self.witnesses.iter().filter(|entry| entry.of.verdict == Verdict::Match);
-        let hosts = match state {
-            HostState::Matched => sorted(matches.map(|entry| entry.of.host.clone())),
-            HostState::Unheard => sorted(self.silent.iter().map(|entry| entry.of.host.clone())),
+    pub fn hosts(
+        &self,
+        registry: &Registry,
+        state: HostState,
+    ) -> Result<Option<AgentList>, Rejection> {
+        let agents: Vec<_> = match state {
+            HostState::Matched => self.matches().map(|witness| witness.agent).collect(),
+            HostState::Unheard => self.silent.iter().map(|entry| entry.of.agent).collect(),
             HostState::Withheld => Vec::new(),
+            HostState::Failed | HostState::SwitchedOff => return Ok(None),
         };
-        HostList { hosts, sampled: state == HostState::Unheard || self.cutoff != Cutoff::ALL }
+        let checker = self.checker(registry)?;
+        agents.iter().try_for_each(|&agent| checker.member(agent).map(drop))?;
+        let witnessed = self.witnesses.iter().map(|entry| entry.of.agent).collect();
+        let sampled = state == HostState::Unheard || self.cutoff != Cutoff::ALL;
+        Ok(Some(AgentList { state, agents, sampled, witnessed }))
+    }
+
+    fn matches(&self) -> impl Iterator<Item = &Testimony> {
+        self.witnesses.iter().map(|entry| &entry.of).filter(|it| it.verdict == Verdict::Match)
+    }
+
+    fn checker<'a>(&'a self, registry: &'a Registry) -> Result<Checker<'a>, Rejection> {
+        let wording = self.expression.as_str().into();
+        Checker::new(registry, self.id, self.registry_version, &self.query, wording)
     }
 
     fn answer(&self, registry: &Registry) -> Answer {
@@ -114,7 +130,7 @@ impl Evidence {
             silent_share: tally.roll_call.silent_share(),
             error_share: tally.error_share,
             witnesses: self.witnesses.len(),
-            hosts: self.hosts(HostState::Matched).hosts,
+            hosts: sorted(self.matches().map(|witness| witness.host.clone())),
             silent_hosts: sorted(recalled.map(|entry| entry.of.host.clone())),
             unheard_stores: self.unheard_stores.clone(),
             named_relays: NamedRelay::list(registry, &self.proofs, &self.suspected_relays),

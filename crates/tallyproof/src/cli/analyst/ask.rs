@@ -1,14 +1,15 @@
 use std::process::ExitCode;
 
 use anstream::eprintln;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyproof_question::QuestionError;
-use tallyproof_sketch::{Answer, Status};
+use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use super::display;
+use super::export::Export;
 use super::terminal::{RED, harmless, paint, print_json, with_progress};
 use crate::cli::Connection;
 use crate::client::{Client, Reply};
@@ -23,10 +24,21 @@ pub const REFUSED: u8 = 5;
 #[command(after_help = r#"Examples:
   tallyproof ask 'patch == "7.2" && "CVE-2026-31337" in signatures'
   tallyproof ask 'region == "west" && version(patch) < "7.10"' --all
+  tallyproof ask 'size(signatures) > 0' --by patch
+  tallyproof ask 'patch == "7.2"' --census --by region --export unpatched.csv
   tallyproof ask --named unpatched --json | jq -r '.hosts[]'"#)]
 pub struct Ask {
     #[command(flatten)]
     wording: Wording,
+    /// Count exactly at any size, and save the lists of matching, failed and unheard hosts
+    #[arg(long)]
+    census: bool,
+    /// Break the matches down by the value of this CEL expression
+    #[arg(long, value_name = "EXPR")]
+    by: Option<String>,
+    /// Write the hosts that the answer knows of to a .csv or .jsonl file
+    #[arg(long, value_name = "FILE", value_parser = Export::parse)]
+    export: Option<Export>,
     /// List every host, store and relay that the answer names
     #[arg(long)]
     all: bool,
@@ -52,7 +64,8 @@ impl Ask {
     pub fn run(self) -> Result<ExitCode> {
         let client = self.connection.client()?;
         let expression = self.wording.expression(&client)?;
-        let reply = ask(&client, &expression);
+        let options = AskOptions { census: self.census, group_by: self.by };
+        let reply = ask(&client, &expression, &options);
         if self.json {
             print_json(&reply.body)?;
         }
@@ -62,10 +75,15 @@ impl Ask {
         if self.json {
             display::warnings(&answer).iter().for_each(|line| eprintln!("{line}"));
             display::slips(&client, &answer).iter().for_each(|line| eprintln!("{line}"));
+            display::partial_hosts(&answer).iter().for_each(|line| eprintln!("{line}"));
             display::unsaved(&answer).iter().for_each(|line| eprintln!("{line}"));
         } else {
             display::answer(&answer, Some(&client), self.all)?;
             display::saved(&answer)?;
+        }
+        if let Some(export) = self.export {
+            ensure!(answer.saved, "nothing was exported, since the answer was not saved");
+            export.write(&client, &answer.id.to_string(), None)?;
         }
         Ok(ExitCode::from(exit_code(&answer)))
     }
@@ -85,11 +103,13 @@ impl Wording {
 }
 
 /// Silence from every querier becomes a refusal too, so that scripts have one shape to read.
-pub fn ask(client: &Client, expression: &str) -> Reply {
-    with_progress("Asking the fleet", || client.ask(expression)).unwrap_or_else(|error| {
-        let refusal = json!({ "status": "refused", "reason": format!("{error:#}") });
-        Reply { status: 503, body: refusal.to_string().into() }
-    })
+pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Reply {
+    with_progress("Asking the fleet", || client.ask_with(expression, options)).unwrap_or_else(
+        |error| {
+            let refusal = json!({ "status": "refused", "reason": format!("{error:#}") });
+            Reply { status: 503, body: refusal.to_string().into() }
+        },
+    )
 }
 
 /// Explains a refusal on stderr, with a caret under any mistake.

@@ -5,8 +5,9 @@ use std::io;
 use anstyle::Style;
 use serde::Deserialize;
 use serde_json::json;
-use tallyproof_sketch::{Answer, Status};
+use tallyproof_sketch::{Answer, HostState, Status};
 
+use super::groups;
 use super::reading::{self, Split};
 use super::terminal::{
     BLUE, BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, number, paint, percent, print, roughly,
@@ -30,10 +31,43 @@ pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Re
     print(warnings(answer))?;
     print(client.into_iter().flat_map(|client| slips(client, answer)))?;
     print(bar(answer))?;
-    print(hosts(answer, client, limit))?;
+    print(groups::chart(answer, in_full))?;
+    match client.filter(|_| answer.census && answer.saved) {
+        Some(client) if in_full => return census_in_full(answer, client),
+        Some(_) => print(hosts(answer, client, limit).into_iter().chain(census_lists(answer)))?,
+        None => print(hosts(answer, client, limit))?,
+    }
     print(missing(answer, limit))?;
     print(unheard(answer, client.is_some() && answer.saved, limit))?;
     print(relays(answer, limit))
+}
+
+/// One name to a line, since there may be hundreds of thousands.
+fn census_in_full(answer: &Answer, client: &Client) -> io::Result<()> {
+    for (title, state) in [
+        ("Hosts that match", HostState::Matched),
+        ("Hosts on which the question failed", HostState::Failed),
+        ("Unheard hosts", HostState::Unheard),
+    ] {
+        let list = client.answer_hosts(&answer.id.to_string(), state).map_err(io::Error::other)?;
+        let lines = list.hosts.iter().map(|host| format!("  {}", harmless(host))).collect();
+        print(section(title, lines, list.hosts.len(), usize::MAX))?;
+    }
+    print(missing(answer, usize::MAX))?;
+    print(relays(answer, usize::MAX))
+}
+
+fn census_lists(answer: &Answer) -> [String; 3] {
+    let show = format!("  tallyproof show {} --export hosts.csv", answer.id);
+    let lists = "For every matching, failed and unheard host, add --all, or run:";
+    [String::new(), paint(DIM, lists), paint(DIM, show)]
+}
+
+/// For a script that might take a census's `hosts` for all of them.
+pub fn partial_hosts(answer: &Answer) -> Option<String> {
+    let all = format!("For every match: tallyproof show {} --hosts matched", answer.id);
+    (answer.census && answer.saved && reading::lists_only_some(answer))
+        .then(|| format!("`hosts` has only the matches that signed. {all}"))
 }
 
 pub fn saved(answer: &Answer) -> io::Result<()> {
@@ -112,6 +146,9 @@ fn summary(answer: &Answer) -> Vec<String> {
     }
     text += reading::advice(answer);
     lines.extend(wrap("", text.split(' ')));
+    if answer.census {
+        lines.extend(wrap("", reading::census_basis(answer).split(' ')));
+    }
     lines.extend(answer.facts_age_s.filter(|&age_s| age_s > 0).map(facts_age));
     lines
 }
@@ -166,8 +203,8 @@ fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> 
     }
 
     let title = match answer.exact {
+        _ if reading::lists_only_some(answer) => "A random sample of the matches",
         true => "Hosts that match",
-        false if reading::is_sample(answer) => "A random sample of the matches",
         false => "Hosts that are proven to match",
     };
     // Names are sorted, so the first few would all be from one store.
@@ -266,5 +303,6 @@ fn section(title: &str, mut lines: Vec<String>, total: usize, limit: usize) -> V
     if total > limit {
         lines.push(paint(DIM, format!("  and {} more, which --all lists", total - limit)));
     }
-    [vec![String::new(), paint(BOLD, format!("{title} ({total})"))], lines].concat()
+    [vec![String::new(), paint(BOLD, format!("{title} ({})", number(total as u64)))], lines]
+        .concat()
 }

@@ -2,7 +2,9 @@
 
 mod ask;
 mod display;
+mod export;
 mod fleet;
+mod groups;
 mod reading;
 mod saved;
 mod terminal;

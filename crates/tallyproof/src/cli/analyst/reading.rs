@@ -34,9 +34,35 @@ pub fn has_receipts(answer: &Answer) -> bool {
     answer.matching_receipts.is_some() || answer.unheard_count + answer.switched_off > 0
 }
 
-/// Whether only a sample of the matches was asked to testify.
+/// Whether the count is scaled up from a sample of the matches.
 pub fn is_sample(answer: &Answer) -> bool {
-    !answer.exact && answer.count.is_some_and(|count| count > answer.hosts.len() as u64)
+    !answer.exact && !answer.census && lists_only_some(answer)
+}
+
+/// Whether `hosts` has fewer matches than were counted.
+pub fn lists_only_some(answer: &Answer) -> bool {
+    answer.count.is_some_and(|count| count > answer.hosts.len() as u64)
+}
+
+/// As it would be asked again.
+pub fn question(answer: &Answer) -> String {
+    let census = if answer.census { "  --census" } else { "" };
+    let by = answer.group_by.as_ref().map(|by| format!("  --by {by}")).unwrap_or_default();
+    format!("{}{census}{by}", answer.expression)
+}
+
+/// Which part of a census the evidence proves, and which rests on the querier's word.
+pub fn census_basis(answer: &Answer) -> String {
+    let proven = match (answer.count, answer.hosts.len() as u64) {
+        (None | Some(0), _) => "There is no match for the evidence to prove.".into(),
+        (Some(count), signed) if count == signed => "Every match signed the evidence.".into(),
+        (Some(count), signed) => {
+            format!("Of the {} matches, {} signed the evidence.", number(count), number(signed))
+        }
+    };
+    format!(
+        "{proven} The rest of this census comes from receipts, and rests on the querier's word."
+    )
 }
 
 pub fn switched_off_share(answer: &Answer) -> f64 {
@@ -114,7 +140,8 @@ fn gaps(answer: &Answer) -> Vec<String> {
     };
     // The first release's split does not always add up, so its remainder alone is not silence.
     let unheard = if answer.silent_share > 0.0 || answer.count.is_none() { unheard } else { 0 };
-    let withheld = answer.withheld_hosts.len() as u64;
+    // A census counts them.
+    let withheld = if answer.census { 0 } else { answer.withheld_hosts.len() as u64 };
     let withheld = (withheld > 0).then(|| match is_sample(answer) {
         true => format!("{} of the matches withheld", percent(withheld_share(answer))),
         false => format!("{} withheld", plural(withheld, "matching host")),

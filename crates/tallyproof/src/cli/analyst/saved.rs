@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tallyproof_sketch::{Answer, HostState};
 
+use super::export::Export;
 use super::terminal::{
     BOLD, DIM, PLAIN, harmless, heading, local_time, paint, percent, print, print_json, table,
     with_progress,
@@ -45,7 +46,8 @@ pub struct History {
 #[derive(Args)]
 #[command(after_help = "Examples:
   tallyproof show ID --all
-  tallyproof show ID --hosts unheard > to-chase.txt")]
+  tallyproof show ID --hosts unheard > to-chase.txt
+  tallyproof show ID --export hosts.csv")]
 pub struct Show {
     /// From `ask` or `history`
     id: String,
@@ -55,6 +57,9 @@ pub struct Show {
     /// Print only the names of these hosts, all of them, one to a line
     #[arg(long, value_name = "STATE", conflicts_with = "all")]
     hosts: Option<Hosts>,
+    /// Write those hosts, or all that the answer knows of, to a .csv or .jsonl file
+    #[arg(long, value_name = "FILE", value_parser = Export::parse, conflicts_with_all = ["all", "json"])]
+    export: Option<Export>,
     /// Print the answer as it was saved, or the list of hosts as JSON
     #[arg(long)]
     json: bool,
@@ -64,8 +69,12 @@ pub struct Show {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Hosts {
-    /// They signed that they match
+    /// They match
     Matched,
+    /// The question failed on them. Only a census lists these
+    Failed,
+    /// They had given notice that they were off. Only a census lists these
+    SwitchedOff,
     /// They were asked, were not heard, and gave no notice
     Unheard,
     /// Their receipt says that they match, and their witness never arrived
@@ -118,7 +127,7 @@ impl History {
                 (PLAIN, format!("{:>7}", percent(answer.silent_share))),
                 (PLAIN, format!("{:>6}", percent(reading::switched_off_share(&answer)))),
                 (PLAIN, format!("{:>6}", percent(answer.error_share))),
-                (PLAIN, answer.expression),
+                (PLAIN, reading::question(&answer)),
             ]);
         }
         Ok(print(table(&rows))?)
@@ -148,8 +157,12 @@ impl History {
 impl Show {
     pub fn run(self) -> Result<()> {
         let client = self.connection.client()?;
-        if let Some(hosts) = self.hosts {
-            return self.list(&client, hosts);
+        let state = self.hosts.map(HostState::from);
+        if let Some(export) = &self.export {
+            return export.write(&client, &self.id, state);
+        }
+        if let Some(state) = state {
+            return self.list(&client, state);
         }
         let reply = client.get(&format!("/v1/queries/{}", escaped(&self.id)))?.success()?;
         if self.json {
@@ -160,12 +173,7 @@ impl Show {
         Ok(display::answer(&answer, Some(&client), self.all)?)
     }
 
-    fn list(&self, client: &Client, hosts: Hosts) -> Result<()> {
-        let state = match hosts {
-            Hosts::Matched => HostState::Matched,
-            Hosts::Unheard => HostState::Unheard,
-            Hosts::Withheld => HostState::Withheld,
-        };
+    fn list(&self, client: &Client, state: HostState) -> Result<()> {
         let list = client.answer_hosts(&self.id, state)?;
         if self.json {
             return Ok(print_json(&serde_json::to_vec(&list)?)?);
@@ -174,6 +182,18 @@ impl Show {
             eprintln!("The answer knows only of a sample of these hosts. There may be more.");
         }
         Ok(print(list.hosts.iter().map(|host| harmless(host)))?)
+    }
+}
+
+impl From<Hosts> for HostState {
+    fn from(hosts: Hosts) -> Self {
+        match hosts {
+            Hosts::Matched => Self::Matched,
+            Hosts::Failed => Self::Failed,
+            Hosts::SwitchedOff => Self::SwitchedOff,
+            Hosts::Unheard => Self::Unheard,
+            Hosts::Withheld => Self::Withheld,
+        }
     }
 }
 
@@ -197,5 +217,5 @@ pub fn provenance(answer: &Answer) -> [String; 3] {
     let by = answer.asked_by.as_ref().map(|name| format!(" by {}", harmless(name)));
     let at = local_time(&answer.asked_at, "%F %T %Z");
     let asked = paint(DIM, format!("asked {at}{}", by.unwrap_or_default()));
-    [harmless(&answer.expression), asked, String::new()]
+    [harmless(&reading::question(answer)), asked, String::new()]
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anstream::eprintln;
 use anyhow::Result;
 use clap::Args;
-use tallyproof_sketch::{Answer, Status};
+use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use super::ask::{self, REFUSED, Wording};
 use super::terminal::{BOLD, DIM, RED, local_time, number, paint, percent, print, print_json};
@@ -48,7 +48,7 @@ impl Watch {
         for _ in 0..self.times.unwrap_or(u64::MAX) {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             due = Instant::now() + period;
-            let reply = ask::ask(&client, &expression);
+            let reply = ask::ask(&client, &expression, &AskOptions::default());
             let worth_repeating = matches!(reply.status, 429 | 500..);
             if self.json {
                 print_json(&reply.body)?;

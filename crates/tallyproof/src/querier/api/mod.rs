@@ -1,6 +1,7 @@
 //! The HTTPS API. Its OpenAPI document is generated from the handlers.
 
 mod access;
+mod answer_hosts;
 mod check_in;
 mod console;
 mod enrol;
@@ -70,7 +71,8 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(queries::ask, queries::history))
         .routes(routes!(queries::answer))
         .routes(routes!(queries::evidence))
-        .routes(routes!(queries::hosts))
+        .routes(routes!(answer_hosts::list))
+        .routes(routes!(answer_hosts::export))
         .routes(routes!(vocabulary::facts))
         .routes(routes!(vocabulary::check))
         .routes(routes!(places::places).layer(DefaultBodyLimit::max(places::MAX_BODY_BYTES)))

@@ -6,17 +6,16 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::Response;
 use axum::{Extension, Json};
-use serde::de::{IntoDeserializer, value};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyproof_ledger::HistoryFilter;
-use tallyproof_sketch::{Answer, HostList, HostState};
+use tallyproof_sketch::{Answer, AskOptions};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Analyst, Body, Path, Query, Reader};
 
 use super::{App, Received, json_bytes};
-use crate::querier::{REPLY_WITHIN, Refusal, asking, chore, ledger_deadline};
+use crate::querier::{REPLY_WITHIN, Refusal, asking, ledger_deadline};
 
 const MAX_KEY_BYTES: usize = 255;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
@@ -27,6 +26,13 @@ pub struct Ask {
     #[serde(rename = "where")]
     #[schema(example = r#"patch == "7.2""#)]
     expression: String,
+    /// Give the exact count at any size, and save the lists of hosts that matched, failed, were
+    /// switched off and were not heard.
+    #[serde(default)]
+    census: bool,
+    /// A CEL expression of any type, by whose value the matches are broken down.
+    #[schema(example = "patch")]
+    group_by: Option<String>,
     /// Reply within this long. It is held between 500 ms and the usual limit.
     timeout_ms: Option<u64>,
     /// Do not ask the fleet: give the answer saved under the Idempotency-Key, or else refuse.
@@ -48,13 +54,6 @@ pub struct Search {
     before: Option<u64>,
     /// 50 if not given, and at most 1,000.
     limit: Option<usize>,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct WhichHosts {
-    #[param(value_type = HostState, inline)]
-    state: String,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -82,6 +81,10 @@ pub async fn ask(
     let timeout = ask.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
     let request = asking::Request {
         expression: ask.expression,
+        options: AskOptions {
+            census: ask.census,
+            group_by: ask.group_by.map(|it| it.trim().into()),
+        },
         asker: token.name,
         idempotency_key: idempotency_key(&headers)?,
         only_if_saved: ask.only_if_saved,
@@ -108,36 +111,6 @@ pub async fn answer(State(service): App, _: Reader, Path(id): Path) -> Result<Re
     responses((status = 200, description = "The evidence, as docs/protocol.md describes it.", body = Object)))]
 pub async fn evidence(State(service): App, _: Reader, Path(id): Path) -> Result<Response, Refusal> {
     service.ledger.evidence(&id, ledger_deadline()).await?.map(json_bytes).ok_or_else(no_answer)
-}
-
-/// List a saved answer's hosts
-///
-/// All the hosts in this state that the answer's evidence knows of. That is every unheard host,
-/// and every match unless `sampled` is true.
-#[utoipa::path(get, path = "/v1/queries/{id}/hosts", tag = "queries", operation_id = "answer_hosts",
-    params(("id" = String, Path), WhichHosts),
-    responses((status = 200, description = "The hosts.", body = HostList)))]
-pub async fn hosts(
-    State(service): App,
-    _: Reader,
-    Path(id): Path,
-    Query(WhichHosts { state }): Query<WhichHosts>,
-) -> Result<Response, Refusal> {
-    let state = host_state(&state)?;
-    let evidence = service.ledger.evidence(&id, ledger_deadline()).await?.ok_or_else(no_answer)?;
-    let registry = service.fleet.registry();
-    // It may name the whole fleet.
-    let listed = chore(move || {
-        let list = HostList::from_evidence(&evidence, &registry, state);
-        list.map(|list| serde_json::to_vec(&list).expect("names always encode"))
-    });
-    // Our registry, or our release, may be older than that of the querier which answered.
-    let json = listed.await.map_err(|error| {
-        Refusal::unavailable(format!(
-            "this querier cannot read the evidence: ask another ({error})"
-        ))
-    })?;
-    Ok(json_bytes(json.into()))
 }
 
 /// Search saved answers
@@ -172,18 +145,6 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Refusal> {
     }
 }
 
-fn host_state(name: &str) -> Result<HostState, Refusal> {
-    HostState::deserialize(name.into_deserializer()).map_err(|_: value::Error| {
-        Refusal::bad_request(match name {
-            "failed" => {
-                "only a census lists the hosts on which a question failed, and this \
-                release has none: the answer's `error_share` says how many there were"
-            }
-            _ => "`state` must be matched, unheard or withheld",
-        })
-    })
-}
-
-fn no_answer() -> Refusal {
+pub(super) fn no_answer() -> Refusal {
     Refusal::not_found("no answer is saved under this ID")
 }

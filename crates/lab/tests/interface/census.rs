@@ -1,0 +1,120 @@
+//! A census and groups, through the API and the command line.
+
+use std::{fs, sync::Barrier, thread};
+
+use serde_json::{Value, json};
+use tallyproof_sketch::AskOptions;
+
+use crate::rig::{Rig, host, list, lock_ports, text};
+
+/// 1,000 hosts, so that the witnesses are a sample. The last 100 lack the fact `low`.
+fn rig() -> Rig {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("hosts.jsonl");
+    let facts = |n| if n < 900 { json!({"n": n, "low": n < 700}) } else { json!({"n": n}) };
+    fs::write(&path, (0..1000).map(|n| host(n, facts(n))).collect::<String>()).unwrap();
+    let _ports = lock_ports();
+    Rig::spawn(dir, &["--inventory", path.to_str().unwrap(), "--loss", "0"]).ready()
+}
+
+#[track_caller]
+fn run(rig: &Rig, words: &[&str]) -> String {
+    let output = rig.tallyproof(words);
+    assert!(output.status.success(), "{words:?}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn names(hosts: std::ops::Range<usize>) -> Vec<String> {
+    let mut names: Vec<_> = hosts.map(|n| format!("h{n}")).collect();
+    names.sort();
+    names
+}
+
+#[test]
+fn a_census_at_any_querier_is_exact_and_its_lists_are_saved_exported_and_verified() {
+    let rig = rig();
+    let unplugged = rig.dir.path().join("unplugged.jsonl");
+    fs::write(&unplugged, host(0, json!({}))).unwrap();
+    rig.fault(&["unplug", unplugged.to_str().unwrap()]);
+    let (client, census) = (rig.client(), AskOptions { census: true, group_by: None });
+    for querier in 0..5 {
+        client.prefer(querier);
+        let answer: Value = client.ask_with("low", &census).unwrap().json().unwrap();
+        assert_eq!((&answer["count"], &answer["exact"]), (&json!(699), &json!(true)), "{answer}");
+        for (state, hosts) in [("matched", 1..700), ("failed", 900..1000), ("unheard", 0..1)] {
+            let path = format!("/v1/queries/{}/hosts?state={state}", text(&answer["id"]));
+            let listed: Value = client.get_at((querier + 1) % 5, &path).unwrap().json().unwrap();
+            assert_eq!(listed, json!({"hosts": names(hosts), "sampled": false}));
+        }
+    }
+
+    let answer = run(&rig, &["ask", "low", "--census", "--json", "--export", "all.jsonl"]);
+    let answer: Value = serde_json::from_str(&answer).unwrap();
+    let (id, read) = (text(&answer["id"]), |name| fs::read_to_string(rig.dir.path().join(name)));
+    let rows: Vec<Value> = read("all.jsonl").unwrap().lines().flat_map(str::parse).collect();
+    let signed = rows.iter().filter(|row| row["state"] == "matched" && row["signed"] == true);
+    assert!(signed.map(|row| &row["host"]).eq(list(&answer["hosts"])));
+    assert_eq!(rows.len(), 800);
+    run(&rig, &["show", id, "--hosts", "unheard", "--export", "unheard.csv"]);
+    let heading = "host,store,region,state,signed,sampled,answer";
+    let csv = format!("{heading}\r\nh0,s0,west,unheard,false,false,{id}\r\n");
+    assert_eq!(read("unheard.csv").unwrap(), csv);
+
+    let shown = run(&rig, &["show", id, "--all"]);
+    assert!(names(0..700).iter().all(|host| shown.contains(&format!("  {host}\n"))), "{shown}");
+    run(&rig, &["evidence", id, "--output", "evidence.json", "--fleet", "fleet.json"]);
+    let verified = run(&rig, &["verify", "evidence.json", "--fleet", "fleet.json"]);
+    assert!(verified.contains("Of the 699 matches, 512 signed the evidence"), "{verified}");
+}
+
+#[test]
+fn groups_are_charted_and_a_key_or_a_bad_expression_never_gives_another_kind_of_answer() {
+    let rig = rig();
+    let chart = run(&rig, &["ask", "n >= 680", "--by", "low"]);
+    let rows: Vec<_> = chart.lines().skip_while(|line| *line != "By low").skip(1).take(3).collect();
+    let words = |row: &str| row.replace('█', "").split_whitespace().collect::<Vec<_>>().join(" ");
+    assert!(rows.into_iter().map(words).eq(["false 200", "(failed) 100", "true 20"]), "{chart}");
+    assert!(run(&rig, &["ask", "true", "--by", "low"]).contains("Estimated from a random 512"));
+
+    let client = rig.client();
+    for (group_by, reason) in [("n +".into(), "in `group_by`"), ("n".repeat(768), "together")] {
+        let reply = client.post("/v1/queries", &json!({"where": "true", "group_by": group_by}));
+        let reply = reply.unwrap();
+        assert_eq!(reply.status, 400);
+        assert!(text(&reply.json::<Value>().unwrap()["reason"]).contains(reason));
+    }
+
+    let plain = client.ask_at(0, "true", Some("key")).unwrap();
+    for (options, code) in [
+        (AskOptions::default(), 200),
+        (AskOptions { census: true, group_by: None }, 422),
+        (AskOptions { census: false, group_by: Some("n".into()) }, 422),
+    ] {
+        let reply = client.ask_with_at(1, "true", &options, Some("key")).unwrap();
+        assert_eq!((reply.status, reply.body == plain.body), (code, code == 200), "{options:?}");
+    }
+}
+
+#[test]
+fn a_flood_of_censuses_leaves_the_same_token_room_for_ordinary_questions() {
+    let rig = rig();
+    let (client, census) = (rig.client(), AskOptions { census: true, group_by: None });
+    let start = Barrier::new(101);
+    thread::scope(|scope| {
+        let flood = || {
+            start.wait();
+            client.ask_with_at(0, "low", &census, None).unwrap().status
+        };
+        let flood: Vec<_> = (0..100).map(|_| scope.spawn(flood)).collect();
+        start.wait();
+        for _ in 0..3 {
+            let answer: Value = client.ask_at(0, "n < 5", None).unwrap().json().unwrap();
+            assert_eq!(answer["count"], 5, "{answer}");
+        }
+        let codes: Vec<_> = flood.into_iter().map(|asker| asker.join().unwrap()).collect();
+        assert!(
+            codes.contains(&200) && codes.iter().all(|code| [200, 429].contains(code)),
+            "{codes:?}"
+        );
+    });
+}

@@ -1,0 +1,128 @@
+//! Group values travel inside the witnesses' seals.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+use tallyproof_protocol::wire::{Content, FromAgent, Kind};
+use tallyproof_sketch::{Answer, GroupValue, MAX_GROUPS, Offence, Rejection, Verdict};
+
+use crate::{
+    meddling::report,
+    world::{World, assert_exactly, key},
+};
+
+fn counts(answer: &Answer) -> Value {
+    answer.groups.iter().flatten().map(|group| json!([group.value, group.count])).collect()
+}
+
+#[test]
+fn a_few_matches_are_grouped_exactly_even_if_one_store_has_them_all() {
+    let mut world = World::new(3000, 12, 3, 1);
+    let group_by = "n < 1200 ? 'low' : (n < 1800 ? n / 600 : missing)";
+    let answer = world.ask_with("n % 12 == 0 && n < 1920", false, Some(group_by));
+    assert_exactly(&answer, 160);
+    assert_eq!(counts(&answer), json!([["low", 100], [2, 50], [null, 10]]));
+    let groups = answer.groups.unwrap();
+    assert!(groups[2].failed && groups.iter().all(|it| it.interval == [it.count; 2]));
+    assert_eq!((answer.groups_exact, answer.other_groups), (Some(true), None));
+}
+
+#[test]
+fn many_matches_are_grouped_by_estimate_and_a_census_by_store_exactly() {
+    let mut world = World::new(3000, 12, 3, 2);
+    let answer = world.ask_with("true", false, Some("n % 4 == 0"));
+    assert_eq!(answer.groups_exact, Some(false));
+    for (group, (value, truth)) in answer.groups.unwrap().iter().zip([(false, 2250), (true, 750)]) {
+        let [low, high] = group.interval;
+        assert!(group.value == value && (low..=high).contains(&truth), "{group:?}");
+        assert!(high - low < 300, "{group:?}");
+    }
+
+    world.unplug(|n| n == 1);
+    let answer = world.ask_with("n % 12 < 3 && n > 0", true, Some("store"));
+    assert_eq!(counts(&answer), json!([["s2", 250], ["s0", 249], ["s1", 249]]));
+    let intervals: Vec<_> = answer.groups.unwrap().iter().map(|it| it.interval).collect();
+    assert_eq!(intervals, [[250, 250], [249, 249], [249, 250]]);
+    assert_eq!(answer.groups_exact, Some(true));
+}
+
+#[test]
+fn the_answer_says_when_values_are_too_many_or_too_long() {
+    let mut world = World::new(1200, 12, 3, 3);
+    let answer = world.ask_with("n < 130", false, Some("host"));
+    let others = answer.other_groups.unwrap();
+    assert_eq!((answer.groups.unwrap().len(), others.values), (MAX_GROUPS, 30));
+    assert_eq!((others.count, others.interval), (30, [30, 30]));
+
+    let answer = world.ask_with("n < 130", false, Some(&format!("'{}' + host", "x".repeat(70))));
+    assert_eq!(counts(&answer), json!([["x".repeat(63), 130]]));
+    assert!(answer.groups.unwrap()[0].cut);
+}
+
+#[test]
+fn every_witness_of_a_question_is_one_size_and_only_groups_make_that_larger() {
+    let mut world = World::new(120, 12, 3, 4);
+    let sent = world.tap(|sent| {
+        let is_witness = matches!(sent.message(Kind::FromAgent), Some(FromAgent::Witness { .. }));
+        is_witness.then(|| sent.datagram.bytes.to_vec())
+    });
+    world.ask("n < 20");
+    world.wait(2);
+    assert_eq!(BTreeSet::from_iter(sent.try_iter().map(|it| it.len())), [106].into());
+
+    world.ask_with("n < 20", false, Some("n < 5 ? 'secret-' + host : (n < 10 ? 1 : missing)"));
+    let datagrams: Vec<_> = sent.try_iter().collect();
+    assert_eq!(BTreeSet::from_iter(datagrams.iter().map(Vec::len)), [178].into());
+    assert!(!datagrams.concat().windows(6).any(|text| text == b"secret"));
+    let witnesses = world.evidence.unwrap().statement.witnesses;
+    let decoys: Vec<_> = witnesses.iter().filter(|it| it.verdict != Verdict::Match).collect();
+    assert!(decoys.len() > 50 && decoys.iter().all(|it| it.value == Some(GroupValue::EMPTY)));
+}
+
+#[test]
+fn a_question_with_groups_shares_a_sweep_with_others() {
+    let mut world = World::new(1200, 12, 3, 5);
+    let plain = world.submit("n < 30").unwrap();
+    let answer = world.ask_with("n < 9", false, Some("n % 2"));
+    world.wait(2);
+    assert_eq!((counts(&answer), world.sweeps.len()), (json!([[0, 5], [1, 4]]), 1));
+    let plain = world.replies[&plain].as_ref().unwrap();
+    assert_exactly(plain, 30);
+    assert_eq!(plain.groups, None);
+}
+
+#[test]
+fn a_relay_that_changes_or_strips_a_value_is_convicted_and_the_groups_stand() {
+    for is_stripped in [false, true] {
+        let mut world = World::new(1200, 12, 3, 6);
+        let (forger, registry) = (world.store_relays(0)[0], world.registry.clone());
+        world.corrupt(&[forger], move |sweep, mut reply| {
+            if let Content::Witnesses { query, report: signed } = &mut reply.content {
+                let value = &mut signed.witnesses[0].seal.value;
+                value.as_mut().unwrap().0[0] ^= 1;
+                value.take_if(|_| is_stripped);
+                *signed = report(&registry, (sweep, *query), forger, &signed.witnesses);
+            }
+            Some(reply)
+        });
+        let answer = world.ask_with("n < 300", false, Some("n < 100"));
+        assert_eq!(counts(&answer), json!([[false, 200], [true, 100]]));
+        assert_eq!(answer.named_relays[0].offence, Offence::ForgedWitness);
+    }
+}
+
+#[test]
+fn a_querier_cannot_change_a_value_or_what_it_is_the_value_of() {
+    let mut world = World::new(120, 12, 3, 7);
+    world.ask_with("n < 20", false, Some("n % 2"));
+    let (genuine, registry) = (world.evidence.unwrap().statement, &world.registry);
+    let mut altered = [(); 4].map(|()| genuine.clone());
+    altered[0].witnesses[0].value = Some(GroupValue::new("1"));
+    altered[1].witnesses.last_mut().unwrap().value = None;
+    altered[2].group_by = Some("n % 3".into());
+    altered[3].group_by = None;
+    for statement in altered {
+        let (_, evidence) = statement.conclude(registry, &registry.members_in(1), &key(0));
+        assert!(matches!(evidence.verify(registry), Err(Rejection::InvalidWitness(_))));
+    }
+}

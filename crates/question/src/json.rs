@@ -1,0 +1,54 @@
+//! The start of a value's JSON, at a cost that does not depend on the value's size.
+
+use serde::ser::{Serialize, SerializeMap, Serializer};
+
+use crate::value::Value;
+
+/// At most `limit` bytes, ending between two characters.
+pub fn start_of(value: Value<'_>, limit: usize) -> String {
+    let mut bytes = vec![0; limit];
+    let mut room = &mut bytes[..];
+    // It fails when the room runs out.
+    serde_json::to_writer(&mut room, &Json { value, limit }).ok();
+    let written = limit - room.len();
+    whole_characters(&bytes[..written]).into()
+}
+
+struct Json<'a> {
+    value: Value<'a>,
+    limit: usize,
+}
+
+impl Serialize for Json<'_> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { value, limit } = *self;
+        let json = |value| Json { value, limit };
+        // Enough to fill the room even if a character is split, so that the string stays unclosed.
+        let enough = |length: usize| length.min(limit + char::MAX_LEN_UTF8);
+        match value {
+            Value::Null => to.serialize_unit(),
+            Value::Bool(truth) => to.serialize_bool(truth),
+            Value::Int(number) => to.serialize_i64(number),
+            Value::Uint(number) => to.serialize_u64(number),
+            Value::Double(number) => to.serialize_f64(number),
+            Value::Text(text) => to.serialize_str(whole_characters(&text[..enough(text.len())])),
+            Value::Bytes(bytes) => to.collect_str(&bytes[..enough(bytes.len())].escape_ascii()),
+            Value::Version(text) => json(Value::Text(text.as_bytes())).serialize(to),
+            Value::Timestamp(time) => to.collect_str(&format_args!("{time:?}")),
+            Value::Duration(span) => to.collect_str(&format_args!("{}s", span.as_seconds_f64())),
+            Value::Type(kind) => to.serialize_str(kind.name()),
+            Value::List(list) => to.collect_seq(list.items().map(json)),
+            Value::Map(map) => {
+                let mut entries = to.serialize_map(None)?;
+                for (index, key) in map.keys().items().enumerate() {
+                    entries.serialize_entry(&json(key), &json(map.value(index)))?;
+                }
+                entries.end()
+            }
+        }
+    }
+}
+
+fn whole_characters(text: &[u8]) -> &str {
+    text.utf8_chunks().next().map_or("", |chunk| chunk.valid())
+}

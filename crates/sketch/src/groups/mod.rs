@@ -1,0 +1,112 @@
+//! The matches, broken down by the value of an expression.
+
+mod interval;
+mod value;
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub use self::value::GroupValue;
+use self::{interval::Draw, value::Shown};
+use crate::Sample;
+
+/// The most values that an answer lists from its witnesses.
+pub const MAX_GROUPS: usize = 100;
+
+/// The matches on which `group_by` has one value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Group {
+    /// Any JSON value.
+    pub value: serde_json::Value,
+    /// An estimate, unless the answer has `groups_exact`.
+    pub count: u64,
+    /// Holds the true count at least 95% of the time.
+    pub interval: [u64; 2],
+    /// The value's JSON is longer than 64 bytes. `value` is how it starts, as a string, and the
+    /// group has every value that starts so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cut: bool,
+    /// `group_by` failed on these hosts, so `value` is null.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub failed: bool,
+}
+
+/// The matches whose values are too many to list.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct OtherGroups {
+    /// How many more values were seen. A sample misses rare ones, so there may be more still.
+    pub values: usize,
+    pub count: u64,
+    pub interval: [u64; 2],
+}
+
+/// Largest first.
+#[derive(Default)]
+pub(crate) struct Breakdown {
+    pub groups: Vec<Group>,
+    pub others: Option<OtherGroups>,
+    pub exact: bool,
+}
+
+impl Breakdown {
+    /// Shares `count` out among the values of the matches that testified.
+    pub fn of_witnesses(
+        values: impl Iterator<Item = GroupValue>,
+        sample: &Sample,
+        count: u64,
+    ) -> Self {
+        let mut seen = BTreeMap::new();
+        for shown in values.map(|value| value.shown()) {
+            let key = (shown.failed, shown.cut, shown.value.to_string());
+            seen.entry(key).or_insert((shown, 0)).1 += 1;
+        }
+        let mut seen: Vec<(Shown, u64)> = seen.into_values().collect();
+        seen.sort_by_key(|&(_, hosts)| Reverse(hosts));
+        let rest = seen.split_off(seen.len().min(MAX_GROUPS));
+
+        let (witnessed, withheld) = (u64::from(sample.witnessed), u64::from(sample.withheld));
+        let drawn = witnessed + withheld;
+        let draw = Draw { matches: drawn.max(sample.coverage.matched.into()), drawn, withheld };
+        let estimate = |seen: u64, [low, high]: [u64; 2]| {
+            let count = (seen * count + witnessed / 2) / witnessed;
+            (count, [low.min(count), count.max(high + sample.most_not_heard(high))])
+        };
+        let groups: Vec<_> = (seen.into_iter())
+            .map(|(Shown { value, cut, failed }, seen)| {
+                let (count, interval) = estimate(seen, draw.interval(seen));
+                Group { value, count, interval, cut, failed }
+            })
+            .collect();
+        let others = (!rest.is_empty()).then(|| {
+            // The listed groups were picked for looking large, so the rest look smaller than they are.
+            let seen = rest.iter().map(|(_, hosts)| hosts).sum();
+            let listed: u64 = groups.iter().map(|group| group.interval[0]).sum();
+            let range = [draw.interval(seen)[0], draw.matches.saturating_sub(listed)];
+            let (count, interval) = estimate(seen, range);
+            OtherGroups { values: rest.len(), count, interval }
+        });
+        Self { groups, others, exact: draw.matches == witnessed }
+    }
+
+    /// From the label of every match, and of every host that was not heard. No group can lack more
+    /// than `most_missing` hosts.
+    pub fn of_labels<'a>(
+        matches: impl Iterator<Item = &'a str>,
+        absent: impl Iterator<Item = &'a str>,
+        most_missing: u64,
+    ) -> Self {
+        let mut labels = BTreeMap::<_, (u64, u64)>::new();
+        matches.for_each(|label| labels.entry(label).or_default().0 += 1);
+        absent.for_each(|label| _ = labels.entry(label).and_modify(|(_, absent)| *absent += 1));
+        let mut groups: Vec<_> = (labels.into_iter())
+            .map(|(label, (count, absent))| {
+                let interval = [count, count + absent.min(most_missing)];
+                Group { value: label.into(), count, interval, cut: false, failed: false }
+            })
+            .collect();
+        groups.sort_by_key(|group| Reverse(group.count));
+        Self { groups, others: None, exact: true }
+    }
+}

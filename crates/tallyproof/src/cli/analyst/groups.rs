@@ -1,0 +1,86 @@
+//! An answer's groups, as a bar chart. The console's `groups.js` says the same.
+
+use serde_json::Value;
+use tallyproof_sketch::{Answer, Group, Status};
+
+use super::terminal::{BLUE, BOLD, DIM, PLAIN, harmless, number, paint, plural, table, wrap};
+
+const BAR_CELLS: u64 = 24;
+const GROUPS_SHOWN: usize = 20;
+
+pub fn chart(answer: &Answer, in_full: bool) -> Vec<String> {
+    let (Some(group_by), Some(groups @ [largest, ..])) =
+        (&answer.group_by, answer.groups.as_deref())
+    else {
+        return Vec::new();
+    };
+    let mark = if is_estimated(answer) { "~" } else { "" };
+    let row = |label: String, count: u64, [low, high]: [u64; 2]| {
+        let cells = (count * BAR_CELLS).div_ceil(largest.count.max(1)).min(BAR_CELLS);
+        // Suspicion puts the upper end in doubt, as it does for the whole count.
+        let range = match answer.status == Status::Verified && low < high {
+            true => format!("{} to {}", number(low), number(high)),
+            false => String::new(),
+        };
+        [
+            (PLAIN, format!("  {label}")),
+            (BLUE, "█".repeat(cells as usize)),
+            (BOLD, format!("{:>8}", format!("{mark}{}", number(count)))),
+            (DIM, range),
+        ]
+    };
+    let shown = &groups[..if in_full { groups.len() } else { groups.len().min(GROUPS_SHOWN) }];
+    let mut rows: Vec<_> = shown.iter().map(|it| row(label(it), it.count, it.interval)).collect();
+    let others = answer.other_groups.filter(|_| shown.len() == groups.len());
+    rows.extend(others.map(|it| row("(all others)".into(), it.count, it.interval)));
+
+    let mut lines = vec![String::new(), paint(BOLD, format!("By {}", harmless(group_by)))];
+    lines.extend(table(&rows));
+    if shown.len() < groups.len() {
+        let more = number((groups.len() - shown.len()) as u64);
+        lines.push(paint(DIM, format!("  and {more} more, which --all lists")));
+    }
+    let remarks = remarks(answer, groups).join(" ");
+    lines.extend(wrap("  ", remarks.split(' ')).into_iter().map(|line| paint(DIM, line)));
+    lines
+}
+
+fn is_estimated(answer: &Answer) -> bool {
+    answer.groups_exact != Some(true) && answer.count > Some(answer.hosts.len() as u64)
+}
+
+fn label(Group { value, cut, failed, .. }: &Group) -> String {
+    match value {
+        _ if *failed => "(failed)".into(),
+        Value::String(text) if *cut => format!("{text}…"),
+        // In quotes only if it could be taken for something else.
+        Value::String(text) if text.starts_with(|c: char| c.is_alphanumeric()) => text.clone(),
+        other => other.to_string(),
+    }
+}
+
+fn remarks(answer: &Answer, groups: &[Group]) -> Vec<String> {
+    let mut remarks = vec![match is_estimated(answer) {
+        true => format!(
+            "Estimated from a random {} of the matches, so a rare value may be missing.",
+            answer.hosts.len()
+        ),
+        false => "Counted host by host.".into(),
+    }];
+    if answer.status != Status::Verified {
+        remarks.push("Any of these may be low.".into());
+    } else if groups.iter().any(|it| it.interval[0] < it.interval[1]) {
+        remarks.push("Each range is 95% sure, and allows for hosts that were not heard.".into());
+    }
+    if let Some(others) = answer.other_groups {
+        let more = plural(others.values as u64, "more value");
+        remarks.push(format!("Only the largest {} are listed, and not {more}.", groups.len()));
+    }
+    if groups.iter().any(|it| it.cut) {
+        remarks.push("A value with … was cut off, and stands for all that start so.".into());
+    }
+    if groups.iter().any(|it| it.failed) {
+        remarks.push("Where it failed, a fact was missing or of the wrong type.".into());
+    }
+    remarks
+}
