@@ -15,7 +15,7 @@ const PROBE_WITHIN_MS = 500;
 const ELECTION_MS = 1750;
 
 /** Attempts share a key, so one answer is saved. If none can be, it gives an unsaved count. */
-export async function ask(where) {
+export async function ask(where, options = {}) {
   const began = performance.now();
   const left = () => GIVE_UP_AFTER_MS - (performance.now() - began);
   const settled = new AbortController();
@@ -28,7 +28,7 @@ export async function ask(where) {
   let able = null;
 
   async function post(origin, headers) {
-    const body = { where, timeout_ms: Math.round(left() - TRAVEL_MS) };
+    const body = { where, ...options, timeout_ms: Math.round(left() - TRAVEL_MS) };
     const reply = await exchange(origin, "POST", "/v1/queries", { body, headers, signal });
     if (worth(reply) > worth(best)) best = reply;
     if (worth(reply) === FINAL && !signal.aborted) {

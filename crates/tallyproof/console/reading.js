@@ -33,8 +33,19 @@ export function split(answer) {
 export const hasReceipts = (answer) =>
   answer.matching_receipts != null || answer.unheard_count > 0 || answer.switched_off > 0;
 
-/** Whether only a sample of the matches was asked to testify. */
-export const isSample = ({ exact, count, hosts }) => !exact && count > hosts.length;
+/** Whether the count is scaled up from a sample of the matches. */
+export const isSample = (answer) => !answer.exact && !answer.census && listsOnlySome(answer);
+
+/** Whether `hosts` has fewer matches than were counted. */
+export const listsOnlySome = ({ count, hosts }) => count > hosts?.length;
+
+/** Which part of a census the evidence proves, and which rests on the querier's word. */
+export function censusBasis({ count, hosts }) {
+  let proven = `Of the ${number(count ?? 0)} matches, ${number(hosts.length)} signed the evidence.`;
+  if (count === hosts.length) proven = "Every match signed the evidence.";
+  if (!count) proven = "There is no match for the evidence to prove.";
+  return `${proven} The rest of this census comes from receipts, and rests on the querier’s word.`;
+}
 
 export const switchedOffShare = ({ switched_off = 0, registered }) =>
   switched_off / Math.max(1, registered);
@@ -138,7 +149,9 @@ function gaps(answer) {
     const detail = details.filter(Boolean).join(", ");
     return (count || detail) && `${hosts(count)} ${what}${detail && ` (${detail})`}`;
   };
-  const [stores, withheld] = [answer.unheard_stores.length, answer.withheld_hosts?.length];
+  const stores = answer.unheard_stores.length;
+  // A census counts them.
+  const withheld = !answer.census && answer.withheld_hosts?.length;
   // The first release's split does not always add up, so its remainder alone is not silence.
   const silent = answer.silent_share > 0 || answer.count == null ? unheard : 0;
   return [

@@ -7,10 +7,23 @@ import { ask } from "../failover.js";
 import { answerView, refusalView } from "../parts/answer.js";
 import { editor } from "../parts/editor.js";
 
-export function askPage({ where, answer: id }, left) {
+export function askPage({ where, by, census, answer: id }, left) {
   const result = h("div.stack", { "aria-live": "polite" });
   const submit = h("button.primary", { disabled: !mayAsk() }, "Ask");
-  const box = editor({ where, controls: submit, onSubmit: askNow });
+  const byInput = h("input", {
+    name: "by",
+    value: by,
+    placeholder: "patch, region…",
+    spellcheck: "false",
+    autocapitalize: "off",
+  });
+  const censusInput = h("input", { type: "checkbox", checked: Boolean(census) });
+  const options = h(
+    "div.row.options",
+    h("label.inline", "Group by", byInput),
+    h("label.inline", censusInput, "Census: count and list every host"),
+  );
+  const box = editor({ where, controls: submit, options, onSubmit: askNow });
 
   async function show(doing, pending) {
     submit.ariaBusy = "true";
@@ -30,14 +43,20 @@ export function askPage({ where, answer: id }, left) {
 
   async function askNow(where) {
     if (submit.ariaBusy === "true") return;
-    const answer = await show("Asking the fleet…", ask(where));
-    const address = link("ask", answer?.saved ? { answer: answer.id } : { where });
+    const [by, census] = [byInput.value.trim(), censusInput.checked];
+    const answer = await show("Asking the fleet…", ask(where, { census, group_by: by || null }));
+    const address = link("ask", answer?.saved ? { answer: answer.id } : { where, by, census });
     if (!left.aborted) history.pushState(null, "", address);
+  }
+
+  function showQuestion({ where, group_by = "", census = false }) {
+    box.set(where);
+    [byInput.value, censusInput.checked] = [group_by, census];
   }
 
   if (id) {
     const saved = get(`/v1/queries/${encodeURIComponent(id)}`);
-    show("Reading the saved answer…", saved).then((answer) => answer && box.set(answer.where));
+    show("Reading the saved answer…", saved).then((answer) => answer && showQuestion(answer));
   }
   return [h("h1.unseen", "Ask"), box.element, result, box.help];
 }

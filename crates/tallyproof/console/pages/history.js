@@ -3,7 +3,7 @@
 import { get } from "../api.js";
 import { button, fill, form, h, link, table } from "../dom.js";
 import { moment, percent, sentence } from "../format.js";
-import { bar, statusBadge } from "../parts/answer.js";
+import { bar, optionBadges, statusBadge } from "../parts/answer.js";
 import { questionsView } from "../parts/questions.js";
 import { count, switchedOffShare } from "../reading.js";
 
@@ -78,7 +78,11 @@ function row(answer) {
     "tr",
     h("td.quiet", moment(answer.asked_at)),
     h("td", answer.asked_by),
-    h("td.wide", h("a", { href: link("ask", { answer: answer.id }) }, h("code", answer.where))),
+    h(
+      "td.wide",
+      h("a", { href: link("ask", { answer: answer.id }) }, h("code", answer.where)),
+      optionBadges(answer),
+    ),
     h("td", statusBadge(answer)),
     h("td.figure", h("strong", count(answer))),
     share(answer.silent_share),

@@ -4,7 +4,9 @@ import { file, get, mayAsk, post, session } from "../api.js";
 import { button, download, fill, h, link, withCode } from "../dom.js";
 import { csv, moment, number, percent, plural, roughly, sentence } from "../format.js";
 import * as reading from "../reading.js";
+import { censusView, exportHosts } from "./census.js";
 import { fixButton, slip } from "./editor.js";
+import { groupsView } from "./groups.js";
 import { hostsView, nameList, placesOf } from "./hosts.js";
 import { namingForm } from "./questions.js";
 
@@ -28,11 +30,22 @@ export function answerView(answer, reword) {
       warningsView(answer, reword),
       reading.failsNearlyEverywhere(answer) && slips(answer, reword),
       breakdown(answer),
-      h("p.asked", h("span.quiet", "Asked "), h("code", answer.where)),
+      h("p.asked", h("span.quiet", "Asked "), h("code", answer.where), optionBadges(answer)),
       actions(answer),
     ),
+    groupsView(answer),
+    hasLists(answer) && censusView(answer),
     trouble(answer),
-    answer.hosts.length > 0 && hostsView(answer),
+    !hasLists(answer) && answer.hosts.length > 0 && hostsView(answer),
+  ];
+}
+
+const hasLists = ({ census, saved }) => census && saved;
+
+export function optionBadges({ census, group_by }) {
+  return [
+    census && [" ", h("span.badge", "census")],
+    group_by && [" ", h("span.quiet", "by "), h("code", group_by)],
   ];
 }
 
@@ -175,7 +188,9 @@ function actions(answer) {
       h("a.button", { href: permanent }, "Permanent link"),
       button("", "Copy link", copyLink),
     ],
-    button("", "Download CSV", () => downloadCsv(answer)),
+    button("", "Download CSV", () =>
+      hasLists(answer) ? exportHosts(id, "csv") : downloadCsv(answer),
+    ),
     saved &&
       button("", "Download evidence", save(`evidence-${id}.json`, `/v1/queries/${id}/evidence`)),
     h("a.button.end", { href: link("watch", { where }) }, "Watch"),
@@ -191,7 +206,11 @@ function actions(answer) {
 /** Each row says how far to trust it, since a file is soon parted from this page. */
 async function downloadCsv(answer) {
   const about = [
-    answer.exact ? "every match heard" : reading.isSample(answer) ? "sample" : "proven matches",
+    reading.listsOnlySome(answer)
+      ? "sample"
+      : answer.exact
+        ? "every match heard"
+        : "proven matches",
     answer.status,
     answer.where,
     answer.asked_at,

@@ -4,15 +4,20 @@ import { svg } from "../dom.js";
 import { clock, number } from "../format.js";
 import { headline } from "../reading.js";
 
-const [WIDTH, HEIGHT] = [1100, 300];
-const [LEFT, RIGHT, TOP, BOTTOM] = [64, WIDTH - 36, 12, HEIGHT - 28];
-const TIME_TICKS = 5;
+const [MAX_WIDTH, HEIGHT] = [1100, 300];
+const [LEFT, TOP, BOTTOM] = [64, 12, HEIGHT - 28];
+/** What the margins of the page and of a card take from the window. */
+const MARGINS = 80;
+const WIDTH_PER_TICK = 220;
 
 export function chart(points) {
+  // Drawn at about the size at which it is shown, since scaling would shrink the text too.
+  const width = Math.min(MAX_WIDTH, innerWidth - MARGINS);
+  const [right, ticks] = [width - 20, Math.ceil(width / WIDTH_PER_TICK)];
   const time = (point) => new Date(point.asked_at).getTime();
   const start = time(points[0]);
-  const span = Math.max(time(points.at(-1)) - start, TIME_TICKS * 1000);
-  const x = (point) => LEFT + 12 + ((time(point) - start) / span) * (RIGHT - LEFT - 24);
+  const span = Math.max(time(points.at(-1)) - start, ticks * 1000);
+  const x = (point) => LEFT + 12 + ((time(point) - start) / span) * (right - LEFT - 24);
 
   // A suspect interval can reach the size of the fleet, so it is cut off and does not set the scale.
   const isVerified = (point) => point.status === "verified";
@@ -25,7 +30,7 @@ export function chart(points) {
   const y = (hosts) => Math.max(TOP, BOTTOM - (hosts / (step * steps)) * (BOTTOM - TOP));
 
   const level = (hosts) => [
-    svg("line.grid", { x1: LEFT, x2: RIGHT, y1: y(hosts), y2: y(hosts) }),
+    svg("line.grid", { x1: LEFT, x2: right, y1: y(hosts), y2: y(hosts) }),
     svg("text", { x: LEFT - 10, y: y(hosts) + 4, "text-anchor": "end" }, number(hosts)),
   ];
   const tick = (asked_at) =>
@@ -58,12 +63,12 @@ export function chart(points) {
   return svg(
     "svg.chart",
     {
-      viewBox: `0 0 ${WIDTH} ${HEIGHT}`,
+      viewBox: `0 0 ${width} ${HEIGHT}`,
       role: "img",
       "aria-label": "Matches over time. The table below has the figures.",
     },
     Array.from({ length: steps + 1 }, (_, n) => level(n * step)),
-    Array.from({ length: TIME_TICKS + 1 }, (_, n) => tick(start + (span * n) / TIME_TICKS)),
+    Array.from({ length: ticks + 1 }, (_, n) => tick(start + (span * n) / ticks)),
     runs.map(stretch),
     points.map(marker),
   );

@@ -25,7 +25,7 @@ const EXAMPLES = [
 ];
 
 /** Returns the form, the `help` that goes with it, and ways to change what it shows. */
-export function editor({ where = "", controls, onSubmit }) {
+export function editor({ where = "", controls, options, onSubmit }) {
   const input = h("textarea", {
     id: "where",
     rows: 1,
@@ -48,6 +48,7 @@ export function editor({ where = "", controls, onSubmit }) {
     h("label", { for: "where" }, "How many hosts match"),
     h("div.row", h("div.field", backdrop, input), controls),
     note,
+    options,
   );
   let timer;
 

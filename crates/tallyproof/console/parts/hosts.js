@@ -1,9 +1,9 @@
 // The hosts that an answer names, by region and store.
 
 import { post } from "../api.js";
-import { button, fill, h } from "../dom.js";
+import { button, fill, h, link } from "../dom.js";
 import { number, plural } from "../format.js";
-import { isSample } from "../reading.js";
+import { listsOnlySome } from "../reading.js";
 
 const STORES_SHOWN = 5;
 const HOSTS_SHOWN = 3;
@@ -17,7 +17,7 @@ export async function placesOf(hosts) {
 
 export function hostsView(answer) {
   const { hosts, count } = answer;
-  const sampled = isSample(answer) && hosts.length;
+  const sampled = listsOnlySome(answer) && hosts.length;
   const regions = h("div.regions");
   const places = placesOf(hosts);
   const show = async (text) => {
@@ -34,10 +34,10 @@ export function hostsView(answer) {
   show("");
 
   const sample = `${number(hosts.length)} of about ${number(count)}, drawn at random. A host that is not here may still match.`;
-  const [badge, remark] = answer.exact
-    ? ["all", "Every match among the hosts that answered."]
-    : sampled
-      ? ["sample", sample]
+  const [badge, remark] = sampled
+    ? ["sample", sample]
+    : answer.exact
+      ? ["all", "Every match among the hosts that answered."]
       : ["proven", "These signed that they match. There may be more."];
   return h(
     "section.card.hosts",
@@ -52,6 +52,12 @@ export function hostsView(answer) {
         oninput,
       }),
     ),
+    sampled &&
+      h(
+        "a",
+        { href: link("ask", { where: answer.where, census: true, by: "region" }) },
+        "For every host, and each region’s count, ask for a census",
+      ),
     regions,
   );
 }
@@ -95,7 +101,8 @@ function regionView([region, places], sampled) {
     "section",
     h("h3", region, h("span.quiet", size)),
     list,
-    more > 0 && button(".plain", plural(more, "more store"), showAll),
+    more > 0 &&
+      button(".plain", plural(more, sampled ? "more sampled store" : "more store"), showAll),
   );
 }
 

@@ -83,6 +83,67 @@ test("a common answer has an interval, and its hosts are labelled as a sample", 
   assert.equal(await page.locator(".regions dt .quiet").count(), 0);
 });
 
+test("groups are a bar chart, in which an estimate never looks like a count", async () => {
+  const shown = (part) => page.locator(`.groups ${part}`).allTextContents();
+  await page.getByLabel("Group by").fill("n < 5 ? host : (n < 50 ? missing : patch)");
+  await ask("n < 200");
+  assert.deepEqual((await shown("dt")).slice(0, 2), ["7.3", "failed"]);
+  assert.deepEqual((await shown(".figure")).slice(0, 2), ["149", "45"]);
+  assert.ok((await shown("dt")).includes("a\\u{202e}b"));
+  await see(".breakdown", "Counted host by host");
+
+  await page.getByLabel("Group by").fill("region");
+  await ask("true");
+  assert.match((await shown(".figure")).join(), /^≈ \d+,≈ \d+$/);
+  assert.match((await shown(".range")).join(), /^\d+ to \d+,\d+ to \d+$/);
+  await see(".breakdown", "Estimated from a random 512");
+
+  await page.getByLabel("Group by").fill("patch +");
+  assert.equal(await ask("true"), "No answer");
+  await see(".advice", "In group_by");
+});
+
+test("a census is exact, says what rests on the querier, and finds and exports any host", async () => {
+  await ask("n >= 100 || missing");
+  await page.getByRole("link", { name: "ask for a census" }).click();
+  await page.locator(".answer").waitFor({ state: "detached" });
+  assert.equal(await ask("n >= 100 || missing"), "1,100 hosts match");
+  assert.deepEqual(await page.locator(".groups .figure").allTextContents(), ["552", "548"]);
+  await see(".census", /Of the 1,100 matches, 512 signed.*querier’s word.*first 60 of 1,100/);
+  await page.getByLabel("Find a host").fill("till-1199");
+  await see(".census .names", /^till-1199$/);
+
+  const lines = async (label) =>
+    readFileSync(await download(label), "utf8")
+      .trimEnd()
+      .split("\n");
+  assert.equal((await lines("Download CSV")).length, 1 + 1200);
+  await page.getByLabel("Which hosts").selectOption("failed");
+  const failed = (await lines("JSON lines")).map((line) => JSON.parse(line).host);
+  assert.deepEqual(
+    failed.sort(),
+    HOSTS.slice(0, 100)
+      .map(({ host }) => host)
+      .sort(),
+  );
+});
+
+test("on a phone, history shows status and count, and charts keep their size", async () => {
+  const WIDTH = 360;
+  const fits = async (selector, leastHeight = 1) => {
+    const { x, width, height } = await page.locator(selector).first().boundingBox();
+    assert.ok(x >= 0 && x + width <= WIDTH && height >= leastHeight, `${selector} at ${x}`);
+  };
+  await page.setViewportSize({ width: WIDTH, height: 740 });
+  await page.getByLabel("Group by").fill("patch");
+  await ask("n > 0");
+  for (const part of ["dt", ".track", ".figure", ".range"]) await fits(`.groups ${part}`, 12);
+  await page.goto(`${lab.queriers[0].url}/#/history`);
+  for (const part of [".badge.good", "td.figure strong", "td code"]) await fits(`.saved ${part}`);
+  await page.goto(`${lab.queriers[0].url}/#/watch?where=n > 0`);
+  await fits(".chart text", 11);
+});
+
 test("no match, failure and silence each read differently", async () => {
   assert.equal(await ask("n < 0"), "No host matches");
   assert.equal(await ask('pacth == "7.2"'), "The question failed on nearly every host");

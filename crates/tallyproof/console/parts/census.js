@@ -1,0 +1,69 @@
+// The full lists of a saved census. One may have the whole fleet, so each is fetched when it is chosen.
+
+import { file, get } from "../api.js";
+import { button, download, fill, h } from "../dom.js";
+import { number, sentence } from "../format.js";
+import { censusBasis, split } from "../reading.js";
+
+const NAMES_SHOWN = 60;
+
+/** Downloads the hosts in one state, or in all. */
+export async function exportHosts(id, format, state) {
+  const query = new URLSearchParams({ format, ...(state && { state }) });
+  download(`${state ?? "hosts"}-${id}.${format}`, await file(`/v1/queries/${id}/export?${query}`));
+}
+
+export function censusView(answer) {
+  const { matched, failed, unheard, switchedOff } = split(answer);
+  const states = [
+    ["matched", "Matched", matched],
+    ["failed", "Failed", failed],
+    ["unheard", "Unheard", unheard],
+    ["switched_off", "Switched off", switchedOff],
+  ];
+  const option = ([value, title, hosts]) => h("option", { value }, `${title} (${number(hosts)})`);
+  const state = h("select", { "aria-label": "Which hosts", onchange: show }, states.map(option));
+  const filter = h("input", {
+    type: "search",
+    placeholder: "Find a host",
+    "aria-label": "Find a host",
+    oninput: show,
+  });
+  const [list, note] = [h("ul.names"), h("p.quiet.small", { role: "status" }, "Reading the list…")];
+  const lists = new Map();
+
+  async function show() {
+    const [chosen, text] = [state.value, filter.value];
+    if (!lists.has(chosen)) {
+      fill(list);
+      lists.set(chosen, get(`/v1/queries/${answer.id}/hosts?state=${chosen}`));
+    }
+    const { hosts = [], message } = await lists.get(chosen).catch((refusal) => refusal);
+    if (message) lists.delete(chosen);
+    if (chosen !== state.value || text !== filter.value) return;
+    const part = text.toLowerCase();
+    const found = hosts.filter((host) => host.toLowerCase().includes(part));
+    fill(
+      list,
+      found.slice(0, NAMES_SHOWN).map((host) => h("li", host)),
+    );
+    fill(note, message ? h("span.problem", sentence(message)) : howMany(found.length));
+  }
+  show();
+
+  const save = (title, format) =>
+    button("", title, () => exportHosts(answer.id, format, state.value));
+  return h(
+    "section.card.census",
+    h("h2", "Every host", h("span.badge", "census")),
+    h("p.quiet", censusBasis(answer)),
+    h("div.row", state, filter, save("CSV", "csv"), save("JSON lines", "jsonl")),
+    list,
+    note,
+  );
+}
+
+function howMany(found) {
+  if (found === 0) return "None.";
+  return found > NAMES_SHOWN && `The first ${NAMES_SHOWN} of ${number(found)}, in order of name.`;
+}

@@ -1,0 +1,97 @@
+// An answer's groups, as a bar chart. The command line's groups.rs says the same.
+
+import { button, download, fill, h } from "../dom.js";
+import { csv, number, plural } from "../format.js";
+import { listsOnlySome } from "../reading.js";
+
+const GROUPS_SHOWN = 12;
+
+export function groupsView(answer) {
+  const { groups = [], other_groups: others, group_by, status } = answer;
+  if (groups.length === 0) return false;
+  const estimated = !answer.groups_exact && listsOnlySome(answer);
+  // Suspicion puts the upper end in doubt, as it does for the whole count.
+  const hasRange = ({ interval: [low, high] }) => status === "verified" && low < high;
+  const reach = (group) => (hasRange(group) ? group.interval[1] : group.count);
+  const scale = Math.max(1, ...groups.map(reach));
+  const width = (hosts) => `${100 * Math.min(1, hosts / scale)}%`;
+
+  const bar = (group) => {
+    const [low, high] = group.interval;
+    const whisker = { left: width(low), right: `calc(100% - ${width(high)})` };
+    return [
+      h(`span.${group.failed ? "failed" : "matched"}`, { style: { width: width(group.count) } }),
+      hasRange(group) && h("span.whisker", { style: whisker }),
+    ];
+  };
+  const row = (group, name, drawn) =>
+    h(
+      "div",
+      h("dt", name),
+      h("dd.track", { "aria-hidden": "true" }, drawn),
+      h("dd.figure", `${estimated ? "≈ " : ""}${number(group.count)}`),
+      h("dd.range", hasRange(group) && group.interval.map(number).join(" to ")),
+    );
+  const chart = h("dl.groups");
+  const show = (shown) =>
+    fill(
+      chart,
+      shown.map((group) => row(group, label(group), bar(group))),
+      // They are not one group, and a bar for them could dwarf the rest.
+      others && shown.length === groups.length && row(others, h("em", "all others"), false),
+    );
+  const showAll = (element) => {
+    show(groups);
+    element.remove();
+  };
+  const more = groups.length - GROUPS_SHOWN;
+  show(groups.slice(0, GROUPS_SHOWN));
+
+  return h(
+    "section.card.breakdown",
+    h(
+      "div.row.actions",
+      h("h2", "By", h("code", group_by), h("span.badge", estimated ? "estimated" : "counted")),
+      button(".end", "Download groups", () => downloadGroups(answer, estimated)),
+    ),
+    chart,
+    more > 0 && button(".plain", plural(more, "more value"), showAll),
+    h("p.quiet.small", remarks(answer, estimated, groups.some(hasRange)).filter(Boolean).join(" ")),
+  );
+}
+
+function label({ value, cut, failed }) {
+  if (failed) return h("em", "failed");
+  return h("code", text({ value, cut }));
+}
+
+/** In quotes only if it could be taken for something else. */
+function text({ value, cut }) {
+  if (cut) return `${value}…`;
+  return typeof value === "string" && /^[\p{L}\p{N}]/u.test(value) ? value : JSON.stringify(value);
+}
+
+function remarks({ groups, other_groups: others, hosts, status }, estimated, hasRanges) {
+  return [
+    estimated
+      ? `Estimated from a random ${hosts.length} of the matches, so a rare value may be missing.`
+      : "Counted host by host.",
+    status !== "verified" && "Any of these may be low.",
+    hasRanges && "Each range is 95% sure, and allows for hosts that were not heard.",
+    others &&
+      `Only the largest ${groups.length} are listed, and not ${plural(others.values, "more value")}.`,
+    groups.some(({ cut }) => cut) &&
+      "A value with … was cut off, and stands for all that start so.",
+    groups.some(({ failed }) => failed) &&
+      "Where it failed, a fact was missing or of the wrong type.",
+  ];
+}
+
+function downloadGroups({ groups, other_groups: others, id, status }, estimated) {
+  const about = [estimated, status, id];
+  const row = (name, { count, interval }) => [name, count, ...interval, ...about];
+  const rows = groups.map((group) => row(group.failed ? "(failed)" : text(group), group));
+  if (others) rows.push(row("(all others)", others));
+  const titles = ["value", "count", "low", "high", "estimated", "status", "answer"];
+  download(`groups-${id}.csv`, new Blob([csv([titles, ...rows])], { type: "text/csv" }));
+}
