@@ -108,7 +108,7 @@ pub(super) fn broken_promises(samples: &[Sample]) -> Vec<String> {
 }
 
 /// A one-sided binomial test. The terms are kept as logarithms, or long runs would underflow.
-fn misses_allowed(counts: usize) -> usize {
+pub(super) fn misses_allowed(counts: usize) -> usize {
     let (n, p) = (counts as f64, PROMISED_MISS_RATE);
     let (mut ln_term, mut tail) = (n * (1.0 - p).ln(), 1.0);
     let is_enough = |&misses: &usize| {

@@ -2,7 +2,9 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    ops::Range,
     sync::OnceLock,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,7 +19,9 @@ use tallyproof_sketch::{Answer, Evidence, NamedRelay, Status};
 
 use super::{
     counts::{Claim, Flaw, Sample},
-    load::Asked,
+    extras::GroupTally,
+    groups,
+    load::{Asked, Due},
     truth::{History, Truth},
 };
 use crate::{Lab, larkspur::store_name};
@@ -27,6 +31,8 @@ pub(super) struct Outcome {
     pub at_s: f64,
     pub wait_s: f64,
     pub in_burst: bool,
+    pub census: bool,
+    pub group_by: Option<String>,
     #[serde(rename = "where")]
     pub expression: String,
     /// Hosts that matched and ran from the question until its reply.
@@ -43,6 +49,8 @@ pub(super) struct Outcome {
     pub exactly_right: bool,
     pub unheard_count: Option<u64>,
     pub witnesses: usize,
+    pub evidence_bytes: usize,
+    pub groups: GroupTally,
     pub named_relays: Vec<NamedRelay>,
     /// A promise that this answer broke. Sampling error is not one.
     pub wrong: Option<String>,
@@ -104,12 +112,15 @@ struct Judge<'a> {
 
 impl Judge<'_> {
     fn judge(&self, Asked { due, wait, reply }: Asked) -> Outcome {
-        let truth = self.history.truth(&due.probe.condition, due.at..due.at + wait);
+        let asking = due.at..due.at + wait;
+        let truth = self.history.truth(&due.probe.condition, asking.clone());
         let [least, most] = truth.bounds();
         let mut outcome = Outcome {
             at_s: due.at.as_secs_f64(),
             wait_s: wait.as_secs_f64(),
             in_burst: due.in_burst,
+            census: due.census,
+            group_by: due.options().group_by,
             expression: due.probe.condition.to_string(),
             truth: least,
             truth_at_most: most,
@@ -124,14 +135,20 @@ impl Judge<'_> {
         outcome.status = fields["status"].as_str().unwrap_or("no_reply").into();
         outcome.reason = fields["reason"].as_str().map(Into::into);
         if reply.status == 200 {
-            let checked = self.check(&reply, &truth, &mut outcome);
+            let checked = self.check((&due, &asking), &reply, &truth, &mut outcome);
             outcome.wrong = checked.err().map(|error| format!("{error:#}"));
         }
         outcome
     }
 
     /// Fills in `outcome` as far as it gets.
-    fn check(&self, reply: &Reply, truth: &Truth, outcome: &mut Outcome) -> Result<()> {
+    fn check(
+        &self,
+        (due, asking): (&Due, &Range<Duration>),
+        reply: &Reply,
+        truth: &Truth,
+        outcome: &mut Outcome,
+    ) -> Result<()> {
         let (answer, uncounted) = (reply.json::<Answer>()?, reply.json::<Uncounted>()?);
         if answer.status == Status::Verified && !answer.saved {
             outcome.status = "unsaved".into();
@@ -141,18 +158,28 @@ impl Judge<'_> {
         (outcome.witnesses, outcome.unheard_count) = (answer.witnesses, uncounted.unheard_count);
         outcome.named_relays.clone_from(&answer.named_relays);
 
-        ensure!(answer.expression == outcome.expression, "it answers another question");
+        let is_same = answer.expression == outcome.expression && answer.options() == due.options();
+        ensure!(is_same, "it answers another question");
+        // Its lists cannot be read, so there is nothing to check it by.
+        if answer.census && !answer.saved {
+            return Ok(());
+        }
         let claim = self.claim(&answer, uncounted)?;
         (outcome.exactly_right, outcome.sample) =
             (claim.is_exactly_right(truth), claim.sample(truth));
         self.check_count(&claim, truth)?;
+        if let Some(by) = due.group_by {
+            outcome.groups = groups::judge((&answer, &claim), (self.history, truth), by, asking)?;
+        }
         for NamedRelay { relay, proven, .. } in &answer.named_relays {
             ensure!(!proven || self.hostile.contains(relay), "it convicts honest {relay}");
         }
         if answer.saved {
             ensure!(self.read(&answer, "")?.body == reply.body, "it reads back changed");
-            let evidence = Evidence::from_json(&self.read(&answer, "/evidence")?.body)?;
-            let proven = evidence.verify(&self.registry)?;
+            let evidence = self.read(&answer, "/evidence")?.body;
+            outcome.evidence_bytes = evidence.len();
+            let proven = Evidence::from_json(&evidence)?.verify(&self.registry)?;
+            ensure!(proven.groups == answer.groups, "its evidence shows other groups");
             let agrees = (proven.count, proven.status) == (answer.count, answer.status);
             ensure!(agrees, "its evidence shows {:?}, {:?}", proven.count, proven.status);
         }
@@ -183,12 +210,17 @@ impl Judge<'_> {
         let id = |host: &String| {
             self.ids.get(host).copied().with_context(|| format!("it lists unknown host {host}"))
         };
-        let listed: HashSet<_> = answer.hosts.iter().map(id).collect::<Result<_>>()?;
-        ensure!(listed.len() == answer.hosts.len(), "it lists a host twice");
+        let saved = |state| -> Result<_> {
+            Ok(self.read(answer, &format!("/hosts?state={state}"))?.json::<HostList>()?.hosts)
+        };
+        let matches = if answer.census { &saved("matched")? } else { &answer.hosts };
+        let listed: HashSet<_> = matches.iter().map(id).collect::<Result<_>>()?;
+        ensure!(listed.len() == matches.len(), "it lists a host twice");
+        ensure!(!answer.census || saved("failed")?.is_empty(), "it lists a host as failed");
 
         let (mut unheard, unheard_count) = (uncounted.unheard_hosts, uncounted.unheard_count);
         if answer.saved && unheard_count > Some(unheard.len() as u64) {
-            unheard = self.read(answer, "/hosts?state=unheard")?.json::<HostList>()?.hosts;
+            unheard = saved("unheard")?;
             let saved = unheard.len() as u64;
             ensure!(unheard_count == Some(saved), "its saved list has {saved} unheard hosts");
         }

@@ -11,8 +11,12 @@ use std::{
 use anyhow::{Result, ensure};
 use rand::RngExt;
 use tallyproof::client::{Client, Reply};
+use tallyproof_sketch::AskOptions;
 
-use crate::{Lab, Seed, larkspur::Probe};
+use crate::{
+    Lab, Seed,
+    larkspur::{Grouping, Probe},
+};
 
 const USUAL_RATE: f64 = 50.0;
 const PROGRESS_EVERY: Duration = Duration::from_secs(15);
@@ -42,6 +46,14 @@ pub(super) struct Due {
     pub at: Duration,
     pub in_burst: bool,
     pub probe: Probe,
+    pub census: bool,
+    pub group_by: Option<Grouping>,
+}
+
+impl Due {
+    pub fn options(&self) -> AskOptions {
+        AskOptions { census: self.census, group_by: self.group_by.map(Grouping::expression) }
+    }
 }
 
 pub(super) struct Asked {
@@ -91,7 +103,8 @@ impl Load {
         let steady = iter::repeat_with(|| (span.mul_f64(rng.random()), false));
         let mut times: Vec<_> = bursts.chain(steady).take(probes.len()).collect();
         times.sort_unstable();
-        let due = |((at, in_burst), probe)| Due { at, in_burst, probe };
+        let due =
+            |((at, in_burst), probe)| Due { at, in_burst, probe, census: false, group_by: None };
         times.into_iter().zip(probes).map(due).collect()
     }
 
@@ -111,7 +124,8 @@ impl Askers {
 
     /// One question at each querier, which is not counted.
     pub fn warm_up(&self, probe: &Probe) -> Result<()> {
-        let mut replies = (0..self.clients.len()).map(|querier| self.ask(querier, probe));
+        let mut replies =
+            (0..self.clients.len()).map(|querier| self.ask(querier, probe, &AskOptions::default()));
         let first = replies.next().expect("a fleet has a querier");
         replies.fold(first, Result::or).map(drop)
     }
@@ -126,7 +140,7 @@ impl Askers {
                 let at = due.at;
                 thread::sleep(at.saturating_sub(start.elapsed()));
                 waiting.push(scope.spawn(move || {
-                    let reply = self.ask(number % self.clients.len(), &due.probe);
+                    let reply = self.ask(number % self.clients.len(), &due.probe, &due.options());
                     replies.fetch_add(1, Ordering::Relaxed);
                     Asked { due, wait: start.elapsed() - at, reply }
                 }));
@@ -143,12 +157,12 @@ impl Askers {
         })
     }
 
-    fn ask(&self, querier: usize, probe: &Probe) -> Result<Reply> {
+    fn ask(&self, querier: usize, probe: &Probe, options: &AskOptions) -> Result<Reply> {
         let (client, expression) = (&self.clients[querier], probe.condition.to_string());
         if self.failover {
-            client.ask(&expression)
+            client.ask_with(&expression, options)
         } else {
-            client.ask_at(querier, &expression, None)
+            client.ask_with_at(querier, &expression, options, None)
         }
     }
 }
@@ -157,7 +171,7 @@ fn join(asker: thread::ScopedJoinHandle<'_, Asked>) -> Asked {
     asker.join().expect("asking does not panic")
 }
 
-fn positive(text: &str) -> Result<f64, &'static str> {
+pub(super) fn positive(text: &str) -> Result<f64, &'static str> {
     let number = text.parse::<f64>().ok().filter(|number| (1e-3..1e9).contains(number));
     number.ok_or("give a number above 0")
 }

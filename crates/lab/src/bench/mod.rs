@@ -4,7 +4,9 @@
 mod changes;
 mod costs;
 mod counts;
+mod extras;
 mod floor;
+mod groups;
 mod judge;
 mod load;
 mod report;
@@ -21,7 +23,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 
-use self::{costs::Costs, load::Load, report::Report, sabotage::Sabotage, truth::History};
+use self::{
+    costs::Costs, extras::Extras, load::Load, report::Report, sabotage::Sabotage, truth::History,
+};
 use crate::{
     Lab, Options, Seed, absence,
     larkspur::{self, Catalogue, Mix},
@@ -38,6 +42,8 @@ pub struct Settings {
     /// `larkspur`, its `rare` or `common` half, or a number of hosts that should match
     #[arg(long, default_value = "larkspur")]
     mix: Mix,
+    #[command(flatten)]
+    extras: Extras,
     /// Ask as `tallyproof ask` does, turning to another querier when one fails
     #[arg(long)]
     failover: bool,
@@ -75,7 +81,8 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     let fleet = larkspur::Fleet::generate(plan.agents, plan.seed);
     let catalogue = Catalogue::new(&fleet, plan.seed);
     let seed = if settings.attach { Seed::fresh() } else { plan.seed };
-    let schedule = settings.load.schedule(catalogue.draw(settings.mix, count), span, seed);
+    let mut schedule = settings.load.schedule(catalogue.draw(settings.mix, count), span, seed);
+    settings.extras.add_to(&mut schedule, &catalogue, span);
     changes::undo(&lab)?;
     let changes = changes::plan(&fleet, plan.own_agents(), &schedule, seed);
     let blow = settings.sabotage.aim(&lab, span, seed)?;

@@ -11,6 +11,7 @@ use super::{
     Settings,
     costs::{Busiest, Costs},
     counts,
+    extras::{Censuses, GroupTally},
     judge::Outcome,
     sabotage::Blow,
 };
@@ -53,8 +54,12 @@ pub(super) struct Report {
     most_witnesses: usize,
     relays_proven: usize,
     relays_named_unproven: usize,
+    groups: GroupTally,
+    /// These are in no other figure but `wrong`, `groups` and the costs.
+    censuses: Vec<Censuses>,
     costs: Costs,
     outcomes: Vec<Outcome>,
+    census_outcomes: Vec<Outcome>,
 }
 
 #[derive(Serialize)]
@@ -82,6 +87,10 @@ impl Report {
         outcomes: Vec<Outcome>,
         costs: Costs,
     ) -> Self {
+        let wrong = outcomes.iter().filter(|outcome| outcome.wrong.is_some()).count();
+        let groups = GroupTally::of(outcomes.iter());
+        let (census_outcomes, outcomes): (Vec<_>, Vec<_>) =
+            outcomes.into_iter().partition(|o| o.census);
         let mut statuses = BTreeMap::new();
         outcomes.iter().for_each(|o| *statuses.entry(o.status.clone()).or_default() += 1);
         let [p50_s, p90_s, p99_s, worst_s] = percentiles_s(&outcomes, [50, 90, 99, 100]);
@@ -111,8 +120,11 @@ impl Report {
             questions: outcomes.len(),
             statuses,
             misses: outcomes.iter().filter(|outcome| !outcome.is_hit()).count(),
-            wrong: outcomes.iter().filter(|outcome| outcome.wrong.is_some()).count(),
-            broken_promises: counts::broken_promises(&samples),
+            wrong,
+            broken_promises: counts::broken_promises(&samples)
+                .into_iter()
+                .chain(groups.broken_promise())
+                .collect(),
             p50_s,
             p90_s,
             p99_s,
@@ -127,8 +139,11 @@ impl Report {
             most_witnesses: outcomes.iter().map(|outcome| outcome.witnesses).max().unwrap_or(0),
             relays_proven: named(true),
             relays_named_unproven: named(false),
+            groups,
+            censuses: Censuses::by_question(&census_outcomes),
             costs,
             outcomes,
+            census_outcomes,
         }
     }
 
@@ -224,8 +239,9 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let wrong = self.outcomes.iter().filter_map(|o| Some(("WRONG", o, o.wrong.as_deref()?)));
-        let missed = self.outcomes.iter().filter(|outcome| !outcome.is_hit());
+        let all = || self.census_outcomes.iter().chain(&self.outcomes);
+        let wrong = all().filter_map(|o| Some(("WRONG", o, o.wrong.as_deref()?)));
+        let missed = all().filter(|outcome| !outcome.is_hit());
         let missed = missed.map(|o| (o.status.as_str(), o, o.reason.as_deref().unwrap_or("")));
         for (what, outcome, why) in wrong.take(10).chain(missed.take(3)) {
             writeln!(f, "{what} at {:.1} s, {}: {why}", outcome.at_s, outcome.expression)?;
@@ -247,6 +263,8 @@ impl fmt::Display for Report {
         writeln!(f, "; exactly right up to {SMALL_COUNT}: {}", self.exactly_right)?;
         write!(f, "sampled  beyond 15%: {}", self.beyond_15_percent)?;
         writeln!(f, "; interval holds: {}", self.interval_holds_truth)?;
+        self.censuses.iter().try_for_each(|censuses| censuses.fmt(f))?;
+        self.groups.fmt(f)?;
         write!(f, "wait     p50 {:.3} s, p90 {:.3} s", self.p50_s, self.p90_s)?;
         write!(f, ", p99 {:.3} s, worst {:.3} s", self.p99_s, self.worst_s)?;
         if self.misses > 0 {

@@ -7,7 +7,7 @@ use std::{collections::HashSet, ops::Range, time::Duration};
 use super::changes::Step;
 use crate::{
     Absences,
-    larkspur::{Condition, Fleet},
+    larkspur::{Condition, Fleet, Profile},
 };
 
 /// For the clocks of different machines, by which hosts come and go.
@@ -47,23 +47,38 @@ pub(super) struct Truth(pub Vec<Match>);
 
 impl History<'_> {
     pub fn truth(&self, condition: &Condition, asking: Range<Duration>) -> Truth {
-        // The generated facts are in force until the first step is confirmed, and so on.
-        let first = self.steps.partition_point(|step| step.applied.end < asking.start);
-        let end = self.steps.partition_point(|step| step.applied.start <= asking.end);
-        let steps = &self.steps[first.saturating_sub(1)..end];
+        let (steps, _) = self.steps_during(&asking);
         let changed: HashSet<_> = steps.iter().flat_map(|step| step.changed.keys()).collect();
         let mut verdicts: Vec<_> = (self.fleet.hosts.iter())
             .map(|host| if condition.holds(host) { Held::Throughout } else { Held::Never })
             .collect();
         for &host in changed {
-            let generated = &self.fleet.hosts[host];
-            let versions = steps.iter().map(|step| step.changed.get(&host).unwrap_or(generated));
-            let versions = versions.chain((first == 0).then_some(generated));
+            let versions = self.versions(host, &asking);
             verdicts[host] = Held::of(versions.map(|version| condition.holds(version)));
         }
         let matches = verdicts.into_iter().enumerate().filter(|(_, held)| *held > Held::Never);
         let describe = |(host, matched)| Match { host, matched, ran: self.ran(host, &asking) };
         Truth(matches.map(describe).collect())
+    }
+
+    /// All the facts that a host may have had while a question was out.
+    pub fn versions(
+        &self,
+        host: usize,
+        asking: &Range<Duration>,
+    ) -> impl Iterator<Item = &Profile> {
+        let ((steps, is_before_any), generated) =
+            (self.steps_during(asking), &self.fleet.hosts[host]);
+        let versions = steps.iter().map(move |step| step.changed.get(&host).unwrap_or(generated));
+        versions.chain(is_before_any.then_some(generated))
+    }
+
+    /// Those that may have been in force, and whether the generated facts may have been. They are
+    /// until the first step is confirmed, and so on.
+    fn steps_during(&self, asking: &Range<Duration>) -> (&[Step], bool) {
+        let first = self.steps.partition_point(|step| step.applied.end < asking.start);
+        let end = self.steps.partition_point(|step| step.applied.start <= asking.end);
+        (&self.steps[first.saturating_sub(1)..end], first == 0)
     }
 
     fn ran(&self, host: usize, asking: &Range<Duration>) -> Held {

@@ -1,6 +1,7 @@
 //! Larkspur, the imaginary retailer whose fleet is our reference setting, at any size.
 
 mod condition;
+mod grouping;
 mod questions;
 
 use rand::{RngExt, seq::IndexedRandom};
@@ -9,6 +10,7 @@ use serde_json::json;
 
 pub use self::{
     condition::Condition,
+    grouping::Grouping,
     questions::{Catalogue, Mix, Probe},
 };
 use crate::{Seed, inventory::Entry};

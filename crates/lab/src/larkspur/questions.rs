@@ -89,6 +89,10 @@ impl Catalogue {
         drawn
     }
 
+    pub fn hosts(&self) -> usize {
+        self.uptimes_s.len()
+    }
+
     /// A question that `hosts` hosts match, give or take a tie.
     pub fn matching(&self, hosts: usize) -> Probe {
         let least_s = match hosts.min(self.uptimes_s.len()) {

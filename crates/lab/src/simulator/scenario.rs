@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use rand::seq::IteratorRandom;
 use tallyproof_registry::{AgentId, QuerierId};
-use tallyproof_sketch::Status;
+use tallyproof_sketch::{AskOptions, Status};
 
 use super::{BUDGET, Blueprint, Change, Cost, Lots, NodeId, Reply, World};
 use crate::{
@@ -38,6 +38,12 @@ pub struct Scenario {
     /// How many hosts match: a number, or with a point, a share of the fleet
     #[arg(long, value_name = "N,...", value_delimiter = ',', default_value = "40,0.1")]
     matches: Vec<f64>,
+    /// Ask each question as a census
+    #[arg(long)]
+    census: bool,
+    /// Break each down by this expression, such as `lot % 5`
+    #[arg(long, value_name = "EXPR")]
+    group_by: Option<String>,
     /// For each of --matches
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
     questions: u32,
@@ -117,7 +123,10 @@ impl Scenario {
             let truth = (count - absent.count()) as u64;
             world.take_costs();
             let asked_at = world.now();
-            world.ask(QuerierId(0), &question.to_string()).context("the querier has no room")?;
+            let options = AskOptions { census: self.census, group_by: self.group_by.clone() };
+            world
+                .ask_with(QuerierId(0), &question.to_string(), options)
+                .context("the querier has no room")?;
             while world.replies.is_empty() {
                 ensure!(world.now() - asked_at <= BUDGET + SETTLE, "a question has no answer");
                 world.wait(Duration::from_millis(20));

@@ -13,7 +13,7 @@ use std::{
 
 use tallyproof_protocol::{Event, Health, Outbox, Querier, Ticket, Time, Topology};
 use tallyproof_registry::{AgentId, Charts, QuerierId, Registry};
-use tallyproof_sketch::{Answer, Evidence};
+use tallyproof_sketch::{Answer, AskOptions, Evidence};
 
 use super::{
     blueprint::{Blueprint, NodeId},
@@ -102,9 +102,19 @@ impl<'a> World<'a> {
     /// Has this querier sweep for the question. The service picks `ledger.leader` when it can.
     /// `None` if the querier is not running, or has no room.
     pub fn ask(&mut self, querier: QuerierId, expression: &str) -> Option<Ticket> {
+        self.ask_with(querier, expression, AskOptions::default())
+    }
+
+    pub fn ask_with(
+        &mut self,
+        querier: QuerierId,
+        expression: &str,
+        options: AskOptions,
+    ) -> Option<Ticket> {
         let (now, unix_ms) = (self.now(), self.now_ms + self.clock_ahead_ms);
-        let ticket =
-            self.at_querier(querier, |it, _| it.ask(now, unix_ms, expression, BUDGET).ok())??;
+        let ticket = self.at_querier(querier, |it, _| {
+            it.ask_with(now, unix_ms, expression, options.clone(), BUDGET).ok()
+        })??;
         self.asked_at_ms.insert(ticket, unix_ms);
         Some(ticket)
     }

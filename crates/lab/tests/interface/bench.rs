@@ -45,6 +45,22 @@ fn bench(rig: &Rig, flags: &str) -> (i32, Value) {
 }
 
 #[test]
+fn a_census_or_groups_that_lack_hosts_fail_the_benchmark() {
+    let rig = start();
+    let flags = "--mix 1000 --questions 6 --rate 120 --census-every-s 1 --census-matches 0.5 \
+        --group-by region,encrypted";
+    let (code, report) = bench(&rig, flags);
+    assert_eq!((code, &report["censuses"][0]["right"]), (0, &json!(3)), "{report}");
+    assert!(report["groups"]["counted"] != 0 && report["groups"]["estimated"] != 0, "{report}");
+
+    hide(&rig, 1000, 300);
+    let (code, report) = bench(&rig, flags);
+    assert_eq!((code, &report["censuses"][0]["right"]), (1, &json!(0)), "{report}");
+    assert!(text(&report["census_outcomes"][0]["wrong"]).contains("lacks"), "{report}");
+    assert!(report["broken_promises"].to_string().contains("estimated groups"), "{report}");
+}
+
+#[test]
 fn an_exact_count_that_is_short_fails_the_benchmark() {
     let rig = start();
     // `bench` changes a few hosts and puts them back. If it draws the hidden one, nothing is wrong.
