@@ -2,16 +2,18 @@
 
     pip install -r requirements.txt
     export TALLYPROOF_URL=... TALLYPROOF_TOKEN=... TALLYPROOF_CA_CERT=...
-    python3 ask.py 'patch == "7.2"'
+    python3 ask.py 'patch == "7.2"' [GROUP_BY]
 """
 
 import json
 import os
 import ssl
 import sys
+from contextlib import suppress
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
+from census import group_counts
 from signatures import Rejected, require
 from verify import verify
 
@@ -26,9 +28,9 @@ def call(path, body=None):
         return json.load(reply)
 
 
-def ask(expression):
+def ask(expression, group_by=None, census=False):
     """Returns the answer, with the evidence and the registry that bear it out."""
-    answer = call("/v1/queries", {"where": expression})
+    answer = call("/v1/queries", {"where": expression, "group_by": group_by, "census": census})
     require(answer["saved"], "the answer was not saved, so it has no evidence")
     evidence = call(f"/v1/queries/{answer['id']}/evidence")
     registry = call("/v1/fleet")["registry"]
@@ -36,14 +38,31 @@ def ask(expression):
     shown = (evidence["id"], evidence["where"], count, status)
     claimed = (answer["id"], expression, answer["count"], answer["status"])
     require(shown == claimed, "the evidence is for another answer")
+    options = (evidence.get("group_by"), "census" in evidence)
+    require(options == (group_by and group_by.strip(), census), "the evidence is of another kind")
+    if group_by:
+        check_groups(answer["groups"], group_counts(evidence, registry))
     return answer, evidence, registry
 
 
+def check_groups(groups, counts):
+    """Values that were cut off, or failed, are checked by their counts alone."""
+    largest = sorted(counts.values(), reverse=True)[: max(len(groups), 100)]
+    require([group["count"] for group in groups] == largest, "the groups are wrong")
+    whole = []
+    for text, count in counts.items():
+        with suppress(ValueError):
+            whole.append((json.loads(text), count))
+    for group in groups:
+        is_whole = not (group.get("cut") or group.get("failed"))
+        require(not is_whole or (group["value"], group["count"]) in whole, "the groups are wrong")
+
+
 if __name__ == "__main__":
-    if len(sys.argv) != 2 or not {"TALLYPROOF_URL", "TALLYPROOF_TOKEN"} <= os.environ.keys():
+    if len(sys.argv) not in (2, 3) or not {"TALLYPROOF_URL", "TALLYPROOF_TOKEN"} <= os.environ.keys():
         sys.exit(__doc__)
     try:
-        answer, _, _ = ask(sys.argv[1])
+        answer, _, _ = ask(*sys.argv[1:])
     except HTTPError as refusal:
         sys.exit(f"refused: {json.load(refusal)['reason']}")
     except OSError as error:
@@ -52,5 +71,8 @@ if __name__ == "__main__":
         sys.exit(f"rejected: {reason}")
     about = "" if answer["exact"] else "about "
     print(f"{answer['status']}: {about}{answer['count']} of {answer['registered']} hosts match")
+    about = "" if answer.get("groups_exact") else "about "
+    for group in answer.get("groups", []):
+        print(f"  {json.dumps(group['value'])}: {about}{group['count']}")
     print(f"{answer['witnesses']} witnesses checked here")
     sys.exit({"verified": 0, "suspect": 3, "incomplete": 4}[answer["status"]])

@@ -1,7 +1,7 @@
 """What every version of evidence shares: the query, the members, and who signed what."""
 
 import json
-from hashlib import sha256
+from hashlib import sha256, sha512
 
 from nacl.encoding import RawEncoder
 from nacl.exceptions import BadSignatureError
@@ -9,6 +9,7 @@ from nacl.hash import siphash24
 from nacl.signing import VerifyKey
 
 VERDICTS = {"no_match": b"\0", "match": b"\1", "error": b"\2"}
+VALUE_BYTES, MARK = 64, b"\xff" * 8
 unhex = bytes.fromhex
 
 
@@ -38,9 +39,21 @@ def check_names(entries, members):
 def check_witnesses(evidence, registry):
     digest = sha256(b"tallyproof query v1" + unhex(evidence["query"])).digest()
     for witness in evidence["witnesses"]:
-        opening = unhex(witness["salt"]) + VERDICTS[witness["verdict"]] + evidence["where"].encode()
-        seal = sha256(b"tallyproof seal v1" + opening).digest()[:16]
+        seal = seal_of(witness, evidence["where"].encode(), evidence.get("group_by"))
         require(testified(registry, digest, witness, seal), f"{witness['host']!r} did not say that")
+
+
+def seal_of(witness, where, group_by):
+    salt, verdict = unhex(witness["salt"]), VERDICTS[witness["verdict"]]
+    require(("value" in witness) == (group_by is not None), "a value is missing or out of place")
+    if group_by is None:
+        return sha256(b"tallyproof seal v1" + salt + verdict + where).digest()[:16]
+    value = witness["value"].encode()
+    require(len(value) <= VALUE_BYTES and 0 not in value, "a value is malformed")
+    value, question = value.ljust(VALUE_BYTES, b"\0"), be32(len(where)) + where + group_by.encode()
+    hashed = sha256(b"tallyproof seal v2" + salt + verdict + value + question).digest()[:16]
+    keystream = sha512(b"tallyproof value v1" + salt + hashed).digest()
+    return MARK + hashed + bytes(a ^ b for a, b in zip(value, keystream))
 
 
 def check_querier(evidence, registry):
@@ -55,6 +68,7 @@ def convicts(registry, proof):
     text, keys, forged = digest + be32(report["relay"]), b"", False
     for witness in report["witnesses"]:
         seal = unhex(witness["seal"])
+        require(len(seal) == (88 if seal.startswith(MARK) else 16), "a seal has the wrong length")
         text += be32(witness["agent"]) + seal + unhex(witness["signature"])
         if witness["agent"] < len(registry["agents"]):
             keys += unhex(registry["agents"][witness["agent"]]["key"])
@@ -75,6 +89,14 @@ def signed(key, text, signature):
     except BadSignatureError:
         return False
     return True
+
+
+def agents(runs):
+    """The agents in a set, one at a time, since a forged set may name billions."""
+    end = 0
+    for skipped, included in zip(runs[::2], runs[1::2]):
+        end += skipped + included
+        yield from range(end - included, end)
 
 
 def rank(key, agent):

@@ -66,6 +66,34 @@ class ExampleTest(unittest.TestCase):
         failing = ask("no_such_fact ==\t'é \"\\n😀'")[0]
         self.assertEqual((failing["error_share"], failing["status"]), (1, "incomplete"))
 
+    def test_groups_check_out_until_a_value_is_altered(self):
+        for group_by in ["patch", "[host, 'é', 1.5]", "host + host + host + host + host", "missing"]:
+            _, evidence, registry = ask("role != 'camera'", group_by)
+        self.assertTrue(ask("true", "store", census=True)[0]["groups_exact"])
+        for reason, alter in [
+            ("did not say that", lambda it: it["witnesses"][0].update(value="1")),
+            ("did not say that", lambda it: it.update(group_by="patch")),
+            ("out of place", lambda it: it.pop("group_by")),
+        ]:
+            altered = copy.deepcopy(evidence)
+            alter(altered)
+            self.assertRaisesRegex(Rejected, reason, verify, altered, registry)
+
+    def test_a_census_checks_out_until_its_lists_are_altered(self):
+        answer, evidence, registry = ask("role == 'pos' || missing", census=True)
+        self.assertTrue(answer["exact"] and answer["count"] > len(answer["hosts"]))
+        matched, failed = (evidence["census"][state] for state in ("matched", "failed"))
+        totals = {"matched": evidence["coverage"]["failed"], "failed": answer["count"]}
+        for reason, lists, coverage in [
+            ("do not add up", {"failed": []}, {}),
+            ("listed twice", {"switched_off": matched}, {}),
+            ("does not agree", {"matched": failed, "failed": matched}, totals),
+        ]:
+            altered = copy.deepcopy(evidence)
+            altered["census"].update(lists)
+            altered["coverage"].update(coverage)
+            self.assertRaisesRegex(Rejected, reason, verify, altered, registry)
+
     def test_dark_stores_make_both_verifiers_say_suspect(self):
         self.fault("offline", *(store["name"] for store in self.lab["stores"][::2]))
         self.assertEqual(ask("role == 'kiosk'")[0]["status"], "suspect")

@@ -3,7 +3,8 @@
 from itertools import chain
 from math import exp, lgamma, log, log1p
 
-from signatures import check_names, rank, require
+from census import check_census
+from signatures import agents, check_names, rank, require
 
 
 def result(evidence, members):
@@ -27,6 +28,9 @@ def result(evidence, members):
     require(adds_up, "the hosts do not add up to the fleet")
 
     count = int(len(matches) * (len(members) / max(len(sample), 1)) + 0.5)
+    if "census" in evidence:
+        check_census(evidence, members, sample)
+        count = evidence["coverage"]["matched"]
     has_count = fleet["heard"] > 0 or not members
     return count if has_count else None, status(evidence, len(matches), count)
 
@@ -64,11 +68,3 @@ def chance_of_at_least(some, hosts, rate):
         return exp(ways + n * log(rate) + (hosts - n) * log1p(-rate))
 
     return sum(exactly(n) for n in range(some, hosts + 1)) if rate else 0
-
-
-def agents(runs):
-    """The agents in a set, one at a time, since a forged set may name billions."""
-    end = 0
-    for skipped, included in zip(runs[::2], runs[1::2]):
-        end += skipped + included
-        yield from range(end - included, end)
