@@ -8,6 +8,7 @@ use std::time::Duration;
 /// For a fact from a dropped file, this is the age of the agent's copy of that file.
 pub const DROPPED_S: u32 = 10;
 pub const SIGNATURES_S: u32 = 3600;
+pub const INDICATORS_S: u32 = 3600;
 pub const OSQUERY_S: u32 = 2 * 3600 + 60;
 
 /// Facts are dropped this much early. It covers the time from that check to the end of an
@@ -22,9 +23,11 @@ pub fn max_age_s<'a>(facts: impl IntoIterator<Item = &'a str>) -> u32 {
 pub fn bound_s(fact: &str) -> u32 {
     match fact {
         "processes" | "ports" | "listeners" => 5,
+        "connections" => 16,
         "packages" => 60,
         "os" | "kernel" | "arch" | "hostname" | "booted_at" => 120,
         "signatures" => SIGNATURES_S,
+        "indicators" | "indicator_scans" => INDICATORS_S,
         "osquery" => OSQUERY_S,
         _ => DROPPED_S,
     }

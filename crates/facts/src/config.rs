@@ -3,15 +3,17 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tallyproof_indicators::Limits;
 
-use crate::age::{OSQUERY_S, SIGNATURES_S};
+use crate::age::{INDICATORS_S, OSQUERY_S, SIGNATURES_S};
 
 /// Leaves a minute for reading the log.
 const MAX_OSQUERY_AGE_S: u32 = OSQUERY_S - 60;
 /// Leaves as long again for two scans.
 const MAX_PAUSE_S: u32 = SIGNATURES_S / 2;
+const MAX_SCAN_S: u32 = INDICATORS_S / 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
@@ -23,6 +25,9 @@ pub struct Config {
     /// Has no effect. Enrolment used to write it, and those configs must still load.
     #[serde(skip_serializing)]
     pub process_interval_s: Option<u32>,
+    /// Left out of a new config while it has the defaults, so that a release can improve them.
+    #[serde(skip_serializing_if = "is_default")]
+    pub indicators: Limits,
     pub osquery: Option<OsqueryConfig>,
     pub suricata: Option<SuricataConfig>,
     pub yara: Option<YaraConfig>,
@@ -59,7 +64,8 @@ pub struct YaraConfig {
     /// Larger files are not scanned.
     #[serde(default = "default_max_file_bytes")]
     pub max_file_bytes: u64,
-    /// The scanner. By default, the `tallyproof-yara` beside this program.
+    /// Has no effect. The scanner used to be a program of its own.
+    #[serde(default, skip_serializing)]
     pub program: Option<PathBuf>,
 }
 
@@ -67,10 +73,13 @@ impl Config {
     /// Refuses settings under which a fact would outlive the age that answers give for it.
     pub fn check(&self) -> Result<()> {
         let (osquery, suricata, yara) = (&self.osquery, &self.suricata, &self.yara);
+        self.indicators.check().context("fix `facts.indicators`")?;
         for (setting, seconds, most) in [
             ("osquery.max_age_s", osquery.as_ref().map(|it| it.max_age_s), MAX_OSQUERY_AGE_S),
             ("suricata.max_silence_s", suricata.as_ref().map(|it| it.max_silence_s), MAX_PAUSE_S),
             ("yara.interval_s", yara.as_ref().map(|it| it.interval_s.get()), MAX_PAUSE_S),
+            ("indicators.interval_s", Some(self.indicators.interval_s), MAX_PAUSE_S),
+            ("indicators.time_limit_s", Some(self.indicators.time_limit_s), MAX_SCAN_S),
         ] {
             ensure!(
                 seconds <= Some(most),
@@ -84,11 +93,15 @@ impl Config {
     pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let osquery = self.osquery.iter_mut().flat_map(|osquery| &mut osquery.logs);
         let suricata = self.suricata.iter_mut().map(|suricata| &mut suricata.log);
-        let yara = self
-            .yara
-            .iter_mut()
-            .flat_map(|yara| yara.rules.iter_mut().chain(&mut yara.paths).chain(&mut yara.program));
-        [&mut self.root, &mut self.directory].into_iter().chain(osquery).chain(suricata).chain(yara)
+        let yara =
+            self.yara.iter_mut().flat_map(|yara| yara.rules.iter_mut().chain(&mut yara.paths));
+        let scanned = self.indicators.paths.iter_mut().chain(&mut self.indicators.name_paths);
+        [&mut self.root, &mut self.directory]
+            .into_iter()
+            .chain(osquery)
+            .chain(suricata)
+            .chain(yara)
+            .chain(scanned)
     }
 }
 
@@ -98,6 +111,7 @@ impl Default for Config {
             root: "/".into(),
             directory: "/etc/tallyproof/facts.d".into(),
             process_interval_s: None,
+            indicators: Limits::default(),
             osquery: None,
             suricata: None,
             yara: None,
@@ -116,6 +130,10 @@ impl Default for SuricataConfig {
     fn default() -> Self {
         Self { log: "/var/log/suricata/eve.json".into(), window_s: 24 * 3600, max_silence_s: 600 }
     }
+}
+
+fn is_default(limits: &Limits) -> bool {
+    *limits == Limits::default()
 }
 
 fn default_scan_interval_s() -> NonZeroU32 {

@@ -7,6 +7,7 @@
 mod age;
 mod config;
 mod merge;
+mod scans;
 mod sources;
 mod stamp;
 mod tail;
@@ -18,13 +19,14 @@ use tallyproof_question::Fact;
 
 pub use age::max_age_s;
 pub use config::{Config, OsqueryConfig, SuricataConfig, YaraConfig};
+pub use scans::Scans;
 pub use watch::{Watcher, watch};
 
 /// Facts by name.
 pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
-pub const KNOWN: [(&str, &str); 11] = [
+pub const KNOWN: [(&str, &str); 14] = [
     ("os", "the distribution: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
     ("arch", "the processor's architecture"),
@@ -34,8 +36,11 @@ pub const KNOWN: [(&str, &str); 11] = [
     ("processes", "running processes, each with pid, parent, uid, name and command"),
     ("ports", "TCP ports that are listening"),
     ("listeners", "listening sockets, each with protocol, address and port"),
+    ("connections", "established TCP, each with local_ and remote_address and _port"),
     ("osquery", "scheduled osquery queries, from name to rows"),
     ("signatures", "YARA rules that match, and recent Suricata alerts"),
+    ("indicators", "published indicators: indicators[\"NAME\"] is whether the host has it"),
+    ("indicator_scans", "each published indicator's scan, with its state and a path"),
 ];
 
 /// Reads every source once, and waits for all of them. Those that fail are logged and left out.

@@ -13,7 +13,7 @@ use nix::time::ClockId;
 
 use crate::merge::{Part, merge};
 use crate::sources::{self, Source};
-use crate::{Config, Facts};
+use crate::{Config, Facts, Scans, scans};
 
 /// Long enough for every source but a scan, so an agent does not start out failing every question.
 const MAX_FIRST_WAIT: Duration = Duration::from_secs(2);
@@ -27,6 +27,7 @@ const UNPOISONED: &str = "nothing panics while holding the facts";
 #[must_use]
 pub struct Watcher {
     shared: Arc<Shared>,
+    scans: Option<Arc<Scans>>,
     _stop_on_drop: Vec<SyncSender<()>>,
 }
 
@@ -46,23 +47,30 @@ struct Latest {
 }
 
 /// Starts reading every source, and waits a moment for the first readings.
-pub fn watch(config: &Config) -> Result<Watcher> {
+pub fn watch(config: &Config, scans: Option<Arc<Scans>>) -> Result<Watcher> {
     config.check()?;
-    watch_sources(sources::configured(config), GRACE, since_boot)
+    Ok(Watcher { scans, ..watch_sources(sources::configured(config), GRACE, since_boot)? })
 }
 
 impl Watcher {
     /// All the facts that are fresh enough to use now, unless the last call gave the same.
     /// Call it just before each use.
     pub fn changed(&self) -> Option<Facts> {
-        let mut latest = self.shared.latest();
-        latest.drop_stale((self.shared.clock)());
-        std::mem::take(&mut latest.has_changed).then(|| merge(&latest.parts))
+        let (mut latest, now) = (self.shared.latest(), (self.shared.clock)());
+        latest.drop_stale(now);
+        latest.has_changed |= self.scans.as_ref().is_some_and(|scans| scans.take_change(now));
+        std::mem::take(&mut latest.has_changed).then(|| {
+            let mut facts = merge(&latest.parts);
+            // A dropped file must not be able to call the host clean.
+            facts.retain(|name, _| !scans::NAMES.contains(&name.as_str()));
+            facts.extend(self.scans.iter().flat_map(|scans| scans.facts()));
+            facts
+        })
     }
 }
 
 /// Unlike `Instant`, this goes on while the host is suspended.
-fn since_boot() -> Duration {
+pub fn since_boot() -> Duration {
     ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2.6.39").into()
 }
 
@@ -85,7 +93,7 @@ fn watch_sources(
     }
     let is_waiting = |latest: &mut Latest| latest.stale_at.contains(&None);
     drop(shared.has_read.wait_timeout_while(shared.latest(), MAX_FIRST_WAIT, is_waiting));
-    Ok(Watcher { shared, _stop_on_drop: stops })
+    Ok(Watcher { shared, scans: None, _stop_on_drop: stops })
 }
 
 impl Shared {

@@ -112,7 +112,7 @@ fn a_bad_dropped_file_costs_only_its_own_facts() {
 fn a_watcher_sees_a_dropped_file_come_and_expire() {
     let dir = tempfile::tempdir().unwrap();
     let config = Config { directory: dir.path().into(), ..Config::default() };
-    let watcher = watch(&config).unwrap();
+    let watcher = watch(&config, None).unwrap();
     assert!(!watcher.changed().expect("facts when `watch` returns").contains_key("patch"));
 
     let has_patch = || {

@@ -126,6 +126,23 @@ fn listening_sockets_are_listed_and_connections_are_not() {
 }
 
 #[test]
+fn a_connection_is_listed_from_both_ends_until_it_closes() {
+    let server = TcpListener::bind("[::]:0").or_else(|_| TcpListener::bind("0.0.0.0:0")).unwrap();
+    let client = TcpStream::connect(("127.0.0.1", server.local_addr().unwrap().port())).unwrap();
+    let ports = [client.local_addr(), client.peer_addr()].map(|at| at.unwrap().port());
+    let is_listed = |local, remote| {
+        let connection = json!({
+            "local_address": "127.0.0.1", "local_port": local,
+            "remote_address": "127.0.0.1", "remote_port": remote,
+        });
+        collect(&Config::default())["connections"].as_array().unwrap().contains(&connection)
+    };
+    assert!(is_listed(ports[0], ports[1]) && is_listed(ports[1], ports[0]));
+    client.shutdown(std::net::Shutdown::Both).unwrap();
+    assert!(!is_listed(ports[0], ports[1]));
+}
+
+#[test]
 fn the_system_agrees_with_uname_and_every_fact_is_described() {
     let facts = collect(&Config { directory: "/nonexistent".into(), ..Config::default() });
     assert_eq!(facts["kernel"], Value::from(output("uname", &["-r"]).unwrap().trim()));

@@ -23,6 +23,7 @@ mod fact;
 mod functions;
 mod host;
 mod json;
+mod keys;
 mod kind;
 mod library;
 mod lint;
@@ -85,6 +86,13 @@ impl Question {
     /// The names that it reads, without the labels.
     pub fn facts(&self) -> impl Iterator<Item = &str> {
         self.names.iter().map(String::as_str).filter(|name| !Host::LABELS.contains(name))
+    }
+
+    /// The keys that it reads from the map `fact`, once each. `None` if it uses that fact in any way
+    /// but `fact.KEY` or `fact["KEY"]`.
+    pub fn keys_of(&self, fact: &str) -> Option<Vec<&str>> {
+        let mut keys = Vec::new();
+        keys::read_from(&self.plan, fact, &mut keys).map(|()| keys)
     }
 
     /// Whether its verdict can depend on anything but a host's labels.

@@ -8,6 +8,7 @@ import { plural } from "./format.js";
 import { askPage } from "./pages/ask.js";
 import { fleetPage } from "./pages/fleet.js";
 import { historyPage } from "./pages/history.js";
+import { indicatorsPage } from "./pages/indicators.js";
 import { signInPage } from "./pages/sign-in.js";
 import { watchPage } from "./pages/watch.js";
 
@@ -15,6 +16,7 @@ const PAGES = new Map([
   ["ask", { title: "Ask", render: askPage }],
   ["watch", { title: "Watch", render: watchPage }],
   ["history", { title: "History", render: historyPage }],
+  ["indicators", { title: "Indicators", render: indicatorsPage }],
   ["fleet", { title: "Fleet", render: fleetPage }],
 ]);
 const THEMES = ["auto", "light", "dark"];

@@ -50,6 +50,10 @@ impl<T: Send + 'static> Errand<T> {
         }
     }
 
+    pub fn config(&self) -> &ClientConfig {
+        &self.config
+    }
+
     pub fn set_token(&mut self, token: String) {
         self.config.token = token;
     }

@@ -1,3 +1,4 @@
 fn main() -> std::process::ExitCode {
+    tallyproof_indicators::scanner::run_if_called();
     tallyproof::cli::main()
 }

@@ -2,7 +2,7 @@
 # Follows docs/operations.md with the shipped programs only: 3 queriers, 6 relays and 21 agents,
 # each in its own network namespace, where nftables drops a fifth of the datagrams that arrive.
 #
-#   cargo build --features yara && crates/tallyproof/tests/real-fleet.sh target/debug
+#   cargo build && crates/tallyproof/tests/real-fleet.sh target/debug
 #
 # Needs iproute2, nftables, curl and jq, and either root or unprivileged user namespaces.
 set -euo pipefail

@@ -1,11 +1,13 @@
 //! Where facts come from, and how often each place is read.
 
+mod connections;
 mod directory;
 mod listeners;
 mod osquery;
 mod packages;
 mod processes;
 mod sock_diag;
+mod sockets;
 mod suricata;
 mod system;
 mod yara;
@@ -43,6 +45,7 @@ pub fn configured(config: &Config) -> Vec<Source> {
         source("packages", &["packages"], 10, packages::Packages::new(root())),
         source("processes", &["processes"], 3, processes::Processes::new(root())),
         source("sockets", listeners::NAMES, 3, listeners::Listeners::new(root())),
+        source("connections", &["connections"], 10, connections::Connections::new(root())),
         source("dropped files", &[], 2, directory::Directory::new(config.directory.clone())),
     ];
     if let Some(config) = &config.osquery {

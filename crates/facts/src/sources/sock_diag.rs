@@ -1,7 +1,6 @@
 //! Asks the kernel for the sockets in one state, as `ss` does. See sock_diag(7).
 
 use std::io;
-use std::net::IpAddr;
 
 use anyhow::{Result, anyhow, bail};
 use netlink_packet_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
@@ -11,11 +10,13 @@ use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, Stat
 use netlink_sys::protocols::NETLINK_SOCK_DIAG;
 use netlink_sys::{Socket, SocketAddr};
 
+use super::sockets;
+
 /// The kernel puts no more than this in one reply.
 const REPLY_BYTES: usize = 32 << 10;
 
-/// The local address and port of each, over IPv4 and IPv6.
-pub fn sockets(protocol: u8, state: u8) -> Result<Vec<(IpAddr, u16)>> {
+/// Over IPv4 and IPv6.
+pub fn sockets(protocol: u8, state: u8) -> Result<Vec<sockets::Socket>> {
     let socket = Socket::new(NETLINK_SOCK_DIAG)?;
     // Once connected to the kernel, it takes no message from anyone else.
     socket.connect(&SocketAddr::new(0, 0))?;
@@ -38,7 +39,7 @@ fn send(socket: &Socket, request: InetRequest) -> io::Result<usize> {
     socket.send(&bytes, 0)
 }
 
-fn receive(socket: &Socket, found: &mut Vec<(IpAddr, u16)>) -> Result<()> {
+fn receive(socket: &Socket, found: &mut Vec<sockets::Socket>) -> Result<()> {
     let mut reply = Vec::with_capacity(REPLY_BYTES);
     loop {
         reply.clear();
@@ -51,7 +52,10 @@ fn receive(socket: &Socket, found: &mut Vec<(IpAddr, u16)>) -> Result<()> {
             match message.payload {
                 NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(response)) => {
                     let id = response.header.socket_id;
-                    found.push((id.source_address, id.source_port));
+                    found.push(sockets::Socket {
+                        local: (id.source_address, id.source_port),
+                        remote: (id.destination_address, id.destination_port),
+                    });
                 }
                 NetlinkPayload::Done(done) if done.code == 0 => return Ok(()),
                 // A kernel without the protocol's module says so only here.

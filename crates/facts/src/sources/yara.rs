@@ -1,31 +1,23 @@
-//! Signatures from YARA rules, by way of the `tallyproof-yara` program.
-//!
-//! A scan parses hostile files and needs far more memory than an agent, so it gets a process of its
-//! own, which holds no key in memory and gives all its memory back.
+//! Signatures from the host's own YARA rules.
 
-use std::env;
-use std::process::Command;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use serde_json::Value;
+use tallyproof_indicators::scanner::{self, Signatures};
 
-use super::{Reader, facts, output_of};
+use super::Reader;
+use crate::age::SIGNATURES_S;
 use crate::{Facts, YaraConfig};
 
 pub struct Yara(pub YaraConfig);
 
 impl Reader for Yara {
     fn read(&mut self) -> Result<Facts> {
-        let mut scanner = Command::new(match &self.0.program {
-            Some(program) => program.clone(),
-            None => env::current_exe()?.with_file_name("tallyproof-yara"),
-        });
-        scanner.arg(format!("--max-file-bytes={}", self.0.max_file_bytes));
-        for rules in &self.0.rules {
-            scanner.arg("--rules").arg(rules);
-        }
-        let output = output_of(scanner.arg("--").args(&self.0.paths))?;
-        let signatures: Vec<String> =
-            serde_json::from_str(&output).context("the scanner must print a JSON list of names")?;
-        Ok(facts([("signatures", signatures.into())]))
+        let YaraConfig { rules, paths, max_file_bytes, .. } = self.0.clone();
+        // A scan that takes any longer is too old to use by the time that it ends.
+        let within = Duration::from_secs(SIGNATURES_S.into());
+        let names = scanner::signatures(Signatures { rules, paths, max_file_bytes }, within)?;
+        Ok(Facts::from([("signatures".into(), names.into_iter().map(Value::from).collect())]))
     }
 }

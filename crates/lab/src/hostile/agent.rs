@@ -284,7 +284,7 @@ impl HostileAgent {
             (AgentMode::NeverSign, _) => return None,
             (AgentMode::BadSeal, _) => Seal { hash: random, ..honest },
             (_, Some(verdict)) => {
-                let expressions = sweep.sweep.decrypt(&it.question_secret)?;
+                let (expressions, _) = sweep.sweep.decrypt(&it.question_secret)?;
                 let opening = Opening::new(&it.agent_secret, &digest, verdict);
                 opening.seal(expressions.get(usize::from(query))?.wording())
             }

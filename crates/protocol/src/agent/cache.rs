@@ -5,7 +5,7 @@ use tallyproof_registry::Credentials;
 use tallyproof_sketch::{GroupValue, Verdict, Verdicts};
 
 use super::MAX_OPEN_SWEEPS;
-use crate::wire::{QuestionText, SignedSweep, SweepId};
+use crate::wire::{IndicatorNews, QuestionText, SignedSweep, SweepId};
 
 /// Checks, decrypts and compiles sweeps.
 ///
@@ -18,6 +18,7 @@ pub struct SweepCache(Rc<RefCell<VecDeque<Rc<OpenedSweep>>>>);
 pub(super) struct OpenedSweep {
     pub signed: SignedSweep,
     pub texts: Vec<QuestionText>,
+    pub news: IndicatorNews,
     /// `None` for a question that this release cannot compile.
     questions: Vec<Option<Question>>,
     /// Each question's `group_by`, if it has one that compiles.
@@ -37,7 +38,7 @@ impl SweepCache {
         }
         let signed =
             SignedSweep::parse(id, bytes).filter(|signed| signed.is_by(&keys.fleet_key))?;
-        let texts = signed.sweep.decrypt(&keys.question_secret)?;
+        let (texts, news) = signed.sweep.decrypt(&keys.question_secret)?;
         let compile = |text| Question::compile(text).ok();
         let questions = texts.iter().map(|it| compile(it.wording().expression)).collect();
         let groupings = texts.iter().map(|it| compile(it.wording().group_by?)).collect();
@@ -49,6 +50,7 @@ impl SweepCache {
         Some(Rc::clone(cache.push_back_mut(Rc::new(OpenedSweep {
             signed,
             texts,
+            news,
             questions,
             groupings,
         }))))

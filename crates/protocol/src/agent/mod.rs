@@ -25,8 +25,8 @@ use crate::{
     replay_window::{ReplayWindow, least_needed},
     tuning::TUNING,
     wire::{
-        Aggregate, Frame, FromAgent, Kind, LinkKey, Mac, PartId, Poll, Request, Seats, SweepId,
-        ToAgent, ToCollector, WitnessRequest,
+        Aggregate, Frame, FromAgent, IndicatorNews, Kind, LinkKey, Mac, PartId, Poll, Request,
+        Seats, SweepId, ToAgent, ToCollector, WitnessRequest,
     },
 };
 
@@ -120,6 +120,11 @@ impl Agent {
     /// Whether no sweep has reached it for longer than the queriers ever leave between two.
     pub fn is_idle(&self) -> bool {
         self.is_idle
+    }
+
+    /// What the latest sweep said.
+    pub fn indicator_news(&self) -> IndicatorNews {
+        self.open.back().map(|open| open.opened.news).unwrap_or_default()
     }
 
     /// Whether all its relays answer.

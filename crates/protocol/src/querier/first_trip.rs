@@ -100,7 +100,8 @@ impl FirstTrip {
         let queries = asking.iter().flat_map(|batch| &batch.queries);
         let expressions: Vec<_> = queries.map(|query| query.request.wording()).collect();
         let (serial, version) = (self.next_serial, topology.registry.version);
-        let sweep = Sweep::new(serial, version, headers, &expressions, &key.question_secret());
+        let contents = (&expressions[..], fleet.indicators);
+        let sweep = Sweep::new(serial, version, headers, contents, &key.question_secret());
         self.next_serial.number += 1;
 
         let (sweep, mut first) = (Arc::new(sweep.sign(key)), 0);

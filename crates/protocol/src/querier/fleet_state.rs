@@ -20,10 +20,11 @@ use super::{
     blame::Droppers,
     trip_loss::TripLoss,
 };
-use crate::wire::{PartId, Route};
+use crate::wire::{IndicatorNews, PartId, Route};
 
 #[derive(Default)]
 pub struct FleetState {
+    pub indicators: IndicatorNews,
     pub last_heard: LastHeard,
     /// The hosts that have given notice that they are off, in order.
     pub switched_off: Arc<Vec<AgentId>>,

@@ -37,7 +37,7 @@ use crate::{
     Node, Outbox, Time,
     rtt::RttEstimator,
     tuning::TUNING,
-    wire::{Announcement, Down, Frame, Kind, Sweep},
+    wire::{Announcement, Down, Frame, IndicatorNews, Kind, Sweep},
 };
 
 /// What the sweep of an idle fleet asks. To a relay it is one more question that nobody matches.
@@ -207,6 +207,13 @@ impl Querier {
     pub fn set_quarantine(&mut self, proofs: Vec<Proof>) {
         self.fleet.quarantined.keys().for_each(|&relay| self.fleet.droppers.forget(relay));
         self.fleet.quarantined = proofs.into_iter().map(|proof| (proof.relay(), proof)).collect();
+    }
+
+    /// Every sweep from now on tells agents of this list. An idle fleet is swept for it at once.
+    pub fn set_indicators(&mut self, now: Time, news: IndicatorNews) {
+        if std::mem::replace(&mut self.fleet.indicators, news).version < news.version {
+            self.idle_sweep.iter_mut().for_each(|(due, _)| *due = now);
+        }
     }
 
     pub fn set_switched_off(&mut self, agents: Arc<Vec<AgentId>>) {

@@ -13,4 +13,4 @@ pub use messages::{
     ToCollector, Up, WITNESSES_PER_REPORT, WitnessRequest, Work, witnesses_per_report,
 };
 pub use seats::{PartId, Seats};
-pub use sweep::{BatchHeader, QuestionText, SignedSweep, Sweep, SweepId};
+pub use sweep::{BatchHeader, IndicatorNews, QuestionText, SignedSweep, Sweep, SweepId};

@@ -39,6 +39,15 @@ pub struct BatchHeader {
     pub queries: u8,
 }
 
+/// Which list of indicators is in force. It follows a sweep's questions, in their padding, so relays
+/// cannot see it and older agents ignore it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndicatorNews {
+    pub version: u32,
+    /// An agent that is behind fetches the list at a random moment within this long.
+    pub spread_s: u16,
+}
+
 /// A sweep and the bytes that carry it, which end in a signature that may not have been checked.
 #[derive(Clone, Debug)]
 pub struct SignedSweep {
@@ -64,18 +73,19 @@ impl Sweep {
     /// Whether one sweep can carry all of these, in this many batches.
     pub fn can_carry(questions: &[Wording<'_>], batches: usize) -> bool {
         let headers = BATCH_HEADER_BYTES * batches.saturating_sub(1);
+        let longest = IndicatorNews { version: u32::MAX, spread_s: u16::MAX };
         questions.len() <= Verdicts::MAX_QUERIES
-            && encode(questions).len() + headers <= MAX_QUESTIONS_BYTES
+            && encode(questions, longest).len() + headers <= MAX_QUESTIONS_BYTES
     }
 
     pub fn new<'a>(
         serial: Serial,
         registry_version: u32,
         batches: Vec<BatchHeader>,
-        questions: &[impl Into<Wording<'a>> + Copy],
+        (questions, news): (&[impl Into<Wording<'a>> + Copy], IndicatorNews),
         question_secret: &Secret,
     ) -> Self {
-        let questions = encode(&Vec::from_iter(questions.iter().map(|&it| it.into())));
+        let questions = encode(&Vec::from_iter(questions.iter().map(|&it| it.into())), news);
         let mut sweep = Self { serial, registry_version, batches, questions };
         sweep.questions = sweep.apply_keystream(question_secret);
         sweep
@@ -85,8 +95,9 @@ impl Sweep {
         self.batches.iter().map(|batch| usize::from(batch.queries)).sum()
     }
 
-    pub fn decrypt(&self, question_secret: &Secret) -> Option<Vec<QuestionText>> {
-        decode(&self.apply_keystream(question_secret)).filter(|all| all.len() == self.queries())
+    pub fn decrypt(&self, question_secret: &Secret) -> Option<(Vec<QuestionText>, IndicatorNews)> {
+        decode(&self.apply_keystream(question_secret))
+            .filter(|(all, _)| all.len() == self.queries())
     }
 
     /// Each sweep has a key of its own, so the cipher's nonce can be fixed.
@@ -142,28 +153,28 @@ impl BatchHeader {
     }
 }
 
-/// The expressions, and then each `group_by` with its question's position, if there are any.
-fn encode(questions: &[Wording<'_>]) -> Vec<u8> {
+/// The expressions, then each `group_by` with its question's position, and then the news.
+fn encode(questions: &[Wording<'_>], news: IndicatorNews) -> Vec<u8> {
     let expressions: Vec<_> = questions.iter().map(|it| it.expression).collect();
     let groupings: Vec<_> =
         (0_usize..).zip(questions).filter_map(|(at, it)| Some((at, it.group_by?))).collect();
-    let mut bytes = postcard::to_stdvec(&expressions).expect("text always encodes");
-    if !groupings.is_empty() {
-        bytes = postcard::to_extend(&groupings, bytes).expect("text always encodes");
-    }
+    let mut bytes =
+        postcard::to_stdvec(&(expressions, groupings, news)).expect("text always encodes");
     bytes.resize(bytes.len().next_multiple_of(PADDING_BYTES).max(2 * PADDING_BYTES), 0);
     bytes
 }
 
-fn decode(bytes: &[u8]) -> Option<Vec<QuestionText>> {
+fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, IndicatorNews)> {
     let (expressions, rest) = postcard::take_from_bytes::<Vec<String>>(bytes).ok()?;
     let text = |expression| QuestionText { expression, group_by: None };
     let mut questions: Vec<_> = expressions.into_iter().map(text).collect();
-    // Padding reads as an empty list.
-    for (at, group_by) in postcard::from_bytes::<Vec<(usize, String)>>(rest).unwrap_or_default() {
+    // An older querier's padding reads as an empty list, and as no news.
+    let (groupings, rest): (Vec<(usize, String)>, _) =
+        postcard::take_from_bytes(rest).unwrap_or_default();
+    for (at, group_by) in groupings {
         questions.get_mut(at)?.group_by = Some(group_by);
     }
-    Some(questions)
+    Some((questions, postcard::from_bytes(rest).unwrap_or_default()))
 }
 
 #[cfg(test)]
@@ -174,12 +185,13 @@ mod tests {
     use super::*;
 
     const SECRET: Secret = Bytes([1; 32]);
+    const NEWS: IndicatorNews = IndicatorNews { version: u32::MAX, spread_s: u16::MAX };
 
     fn sweep<'a>(expressions: &[impl Into<Wording<'a>> + Copy]) -> Sweep {
         let serial = Serial { querier: QuerierId(0), boot: Bytes([0; 4]), number: 0 };
         let batch =
             BatchHeader { nonce: Bytes([2; 16]), number: 0, queries: expressions.len() as u8 };
-        Sweep::new(serial, 1, vec![batch], expressions, &SECRET)
+        Sweep::new(serial, 1, vec![batch], (expressions, NEWS), &SECRET)
     }
 
     #[test]
@@ -189,7 +201,8 @@ mod tests {
         for wording in [Wording::from(&*longest), Wording { expression, group_by: Some(group_by) }]
         {
             assert!(Sweep::can_carry(&[wording], 1) && !Sweep::can_carry(&[wording], 3));
-            assert_eq!(sweep(&[wording]).decrypt(&SECRET).unwrap()[0].wording(), wording);
+            let (texts, news) = sweep(&[wording]).decrypt(&SECRET).unwrap();
+            assert_eq!((texts[0].wording(), news), (wording, NEWS));
         }
         assert!(!Sweep::can_carry(&[Wording::from(&*longest)], 2));
     }

@@ -24,7 +24,8 @@ fn old_sweeps(count: u32) -> Vec<SignedSweep> {
     let sweep = |number| {
         let serial = Serial { querier: QuerierId(1), boot: Bytes([7; 4]), number };
         let batch = BatchHeader { nonce: Bytes([7; 16]), number, queries: 1 };
-        Sweep::new(serial, 1, vec![batch], &["false"], &key(0).question_secret()).sign(&key(0))
+        Sweep::new(serial, 1, vec![batch], (&["false"], <_>::default()), &key(0).question_secret())
+            .sign(&key(0))
     };
     (0..count).map(sweep).collect()
 }

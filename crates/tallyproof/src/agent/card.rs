@@ -47,6 +47,11 @@ impl CardKeeper {
         &self.identity.credentials
     }
 
+    /// How to reach the queriers as this agent.
+    pub fn client(&self) -> &ClientConfig {
+        self.errand.config()
+    }
+
     pub fn due(&self) -> Option<Instant> {
         self.errand.due()
     }

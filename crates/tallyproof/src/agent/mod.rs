@@ -3,6 +3,7 @@
 mod card;
 mod guard;
 mod identity;
+mod indicators;
 mod lan;
 mod notices;
 mod window;
@@ -18,6 +19,8 @@ use tallyproof_registry::SecretKey;
 use self::card::CardKeeper;
 use self::guard::Guarded;
 pub use self::identity::Identity;
+use self::indicators::IndicatorKeeper;
+pub use self::indicators::SignedDelta;
 use self::lan::LanLink;
 use self::notices::Notices;
 use self::window::WindowFile;
@@ -54,7 +57,10 @@ fn answer_as(
     let notices = Notices::new(config, key, &credentials);
     tracing::info!(host, store, "answering");
 
-    let watcher = tallyproof_facts::watch(&config.facts).context("cannot gather facts")?;
+    config.facts.check()?;
+    let mut indicators = IndicatorKeeper::new(config, &credentials, waker.clone());
+    let watcher = tallyproof_facts::watch(&config.facts, Some(indicators.scans()))
+        .context("cannot gather facts")?;
     let new_facts =
         || watcher.changed().map(|facts| Arc::new(Host::from_facts(&host, &store, &region, facts)));
     let refresh = |agent: &mut Agent| {
@@ -80,7 +86,9 @@ fn answer_as(
         let now = driver.now();
         driver.link().tend(&mut agent, keeper.credentials(), now);
         let mut node = Guarded { agent: &mut agent, refresh, window: &mut window };
-        driver.turn_until(&mut node, keeper.due()).context("the agent's socket failed")?;
+        let due = keeper.due().into_iter().chain(indicators.due()).min();
+        driver.turn_until(&mut node, due).context("the agent's socket failed")?;
+        indicators.tend(agent.indicator_news(), keeper.credentials(), keeper.client());
         if let Some(next) = keeper.tend(&mut agent) {
             return Ok(Some(next));
         }

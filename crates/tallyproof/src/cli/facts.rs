@@ -36,9 +36,9 @@ pub struct ShowFacts {
 /// The part of an agent's config that says what it knows.
 #[derive(Default, Deserialize, Serialize)]
 #[serde(default)]
-struct Settings {
+pub struct Settings {
     credentials_file: Option<PathBuf>,
-    facts: tallyproof_facts::Config,
+    pub facts: tallyproof_facts::Config,
 }
 
 #[derive(Default, Deserialize)]
@@ -55,9 +55,7 @@ impl ShowFacts {
         for warning in self.test.iter().flat_map(|expression| lint(expression).warnings) {
             eprintln!("warning: {warning}");
         }
-        let usual = Some(Path::new(AGENT_CONFIG)).filter(|path| path.exists());
-        let path = self.config.as_deref().or(usual);
-        let settings = path.map(Settings::load).transpose()?.unwrap_or_default();
+        let settings = Settings::discover(self.config.as_deref())?;
         let facts = tallyproof_facts::collect(&settings.facts);
         let text = match question {
             Some(question) => verdict(&question, &settings.host(facts))?.to_string(),
@@ -72,6 +70,11 @@ impl ShowFacts {
 }
 
 impl Settings {
+    pub fn discover(given: Option<&Path>) -> Result<Self> {
+        let usual = Some(Path::new(AGENT_CONFIG)).filter(|path| path.exists());
+        Ok(given.or(usual).map(Self::load).transpose()?.unwrap_or_default())
+    }
+
     fn load(path: &Path) -> Result<Self> {
         let mut settings: Self = config::load(path, "TALLYPROOF_AGENT_")?;
         config::resolve(path, settings.facts.paths_mut().chain(&mut settings.credentials_file));

@@ -24,7 +24,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// else may take this long, since a querier that loses power in mid-reply never closes the
 /// connection.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
-const DOWNLOADS: [&str; 2] = ["/v1/fleet", "/v1/chart"];
+const DOWNLOADS: [&str; 3] = ["/v1/fleet", "/v1/chart", "/v1/indicator-list"];
 const QUERIES: &str = "/v1/queries";
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_REPLY_BYTES: u64 = 1 << 30;

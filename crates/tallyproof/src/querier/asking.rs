@@ -15,7 +15,7 @@ use tallyproof_sketch::{Answer, AskOptions, Status};
 use tokio::time::timeout_at;
 
 use super::sweeper::{self, Counted};
-use super::{Refusal, Service};
+use super::{Refusal, Service, indicators};
 
 /// The end of the time allowed is kept for saving: this much, or a fifth if that is less.
 const KEPT_FOR_SAVING: Duration = Duration::from_millis(600);
@@ -99,8 +99,11 @@ async fn collect(service: &Service, request: &Request) -> Result<Counted, Refusa
         false => service.admission.admit(&request.asker),
     };
     let place = place.ok_or_else(Refusal::overloaded)?;
-    let facts_age_s =
-        tallyproof_facts::max_age_s(request.compile()?.iter().flat_map(Question::facts));
+    let questions = request.compile()?;
+    for question in &questions {
+        indicators::check(service, question).await?;
+    }
+    let facts_age_s = tallyproof_facts::max_age_s(questions.iter().flat_map(Question::facts));
     let until = request.deadline - KEPT_FOR_SAVING.min(allowed / 5);
     let asked =
         sweeper::count(service, &request.expression, &request.options, place.others_held, until);
@@ -120,6 +123,7 @@ async fn save(
     answer.asked_by = Some(request.asker.clone());
     let texts = [&request.expression].into_iter().chain(&request.options.group_by);
     answer.warnings = texts.flat_map(|text| lint(text).warnings).collect();
+    answer.warnings.extend(indicators::warning(&answer));
     answer.saved = true;
     let status = status_name(answer.status);
     let asked_at = answer.asked_at.parse::<jiff::Timestamp>().unwrap_or_default();

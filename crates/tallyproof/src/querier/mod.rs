@@ -10,6 +10,7 @@ mod edits;
 mod fleet;
 mod history;
 mod https;
+mod indicators;
 mod leases;
 mod metrics;
 mod overlay;
@@ -43,6 +44,8 @@ use self::edits::Backlog;
 use self::fleet::Fleet;
 pub use self::history::first_snapshot;
 use self::https::{Connections, Server};
+use self::indicators::Indicators;
+pub use self::indicators::Published as PublishedIndicator;
 use self::leases::Leases;
 use self::metrics::Metrics;
 use self::overlay::Overlay;
@@ -84,6 +87,7 @@ struct Service {
     overlay: Overlay,
     fleet: Fleet,
     check_ins: CheckIns,
+    indicators: Indicators,
     leases: Leases,
     downloads: Downloads,
     backlog: Backlog,
@@ -156,6 +160,7 @@ async fn serve<L: Link>(
         overlay,
         fleet: Fleet::new(key, registry),
         check_ins: CheckIns::default(),
+        indicators: Indicators::default(),
         leases,
         downloads: Downloads::default(),
         backlog: Backlog::default(),
@@ -169,6 +174,7 @@ async fn serve<L: Link>(
     tokio::spawn(edits::publish(service.clone()));
     tokio::spawn(history::compact(service.clone()));
     tokio::spawn(check_ins::save(service.clone()));
+    tokio::spawn(indicators::follow(service.clone()));
     tokio::spawn(leases::follow(service.clone()));
     tokio::spawn(leases::write(service.clone(), notices));
     tokio::spawn(leases::compact(service.clone()));

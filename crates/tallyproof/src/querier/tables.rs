@@ -26,6 +26,11 @@ pub const PENDING: &str = "pending-edits";
 pub const CHECK_INS: &str = "check-ins";
 /// Batches of notices of switching off and on, in the order of writing. These rows are postcard.
 pub const NOTICES: &str = "notices";
+/// These two are by the indicator's name.
+pub const INDICATORS: &str = "indicators";
+pub const INDICATOR_DEFINITIONS: &str = "indicator-definitions";
+/// One row, which every change to those two expects and replaces.
+pub const INDICATOR_VERSION: &str = "indicator-version";
 pub const AUDIT: &str = "audit";
 
 #[derive(Serialize, Deserialize, ToSchema)]

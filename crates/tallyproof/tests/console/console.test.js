@@ -280,6 +280,44 @@ test("a watch shows growth while its answers are suspect", async () => {
   await heal();
 });
 
+test("an indicator is published, followed and withdrawn, and the unscanned are never clean", async () => {
+  const progress = () => page.locator(".progress dd").allTextContents();
+  const scanned = (hosts) =>
+    lab.setFacts(
+      hosts.map((host) => ({
+        ...host,
+        facts: { ...host.facts, indicators: { skimmer: host.facts.n === 50 } },
+      })),
+    );
+  await page.getByRole("link", { name: "Indicators" }).click();
+  await page.getByText("Publish an indicator").click();
+  await page.getByLabel("Name").fill("skimmer");
+  await page.getByLabel("Description").fill(HOSTILE[0]);
+  await page.getByLabel("YARA rules").fill("rule Skimmer {\n  condition: $a\n}");
+  await press("Publish");
+  await see(".publishing .problem", "line 2, column 14");
+  await page.getByLabel("YARA rules").fill('rule Skimmer { strings: $a = "2=" condition: $a }');
+  await page.getByLabel("File hashes").fill(`# A feed\n${"ab".repeat(32)}  dropper`);
+  await press("Publish");
+  await see(".progress", "0% of the fleet scanned");
+  assert.deepEqual(await progress(), ["0", "0", "1,200", "0", "0"]);
+
+  await scanned(HOSTS.slice(0, 300));
+  await see(".progress", "25.0% of the fleet scanned");
+  assert.deepEqual(await progress(), ["1", "299", "900", "0", "0"]);
+  await see(".progress .names", "till-50");
+  await page.getByText("1 rule, 1 hash").click();
+  await see(".definition pre", /rule Skimmer.*abab/s);
+  await page.getByRole("link", { name: "Open the answer" }).click();
+  await page.getByText("900 hosts are not scanned yet").waitFor();
+
+  await page.getByRole("link", { name: "Indicators" }).click();
+  await see(".progress", /25.0% of the fleet scanned.*as of/);
+  await press("Withdraw");
+  await see(".withdrawn", /skimmer.*by admin/);
+  await lab.setFacts(HOSTS.slice(0, 300));
+});
+
 test("a wrong token is turned away, and signing out forgets the right one", async () => {
   await press("Sign out");
   await page.reload();

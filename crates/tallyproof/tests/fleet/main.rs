@@ -5,6 +5,7 @@ mod asking;
 mod failover;
 mod fresh_facts;
 mod history;
+mod indicators;
 mod membership;
 mod notices;
 mod replay;

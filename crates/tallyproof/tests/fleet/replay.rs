@@ -77,7 +77,14 @@ fn an_agent_that_is_killed_never_gives_a_second_verdict() {
         let serial = Serial { querier: QuerierId(0), boot: Bytes([7; 4]), number };
         let batches = vec![BatchHeader { nonce: Bytes(rand::random()), number, queries: 1 }];
         let version = relay.credentials.card.version;
-        Sweep::new(serial, version, batches, &[QUESTION], &fleet.question_secret()).sign(&fleet)
+        Sweep::new(
+            serial,
+            version,
+            batches,
+            (&[QUESTION], <_>::default()),
+            &fleet.question_secret(),
+        )
+        .sign(&fleet)
     });
     let agent = relay.greeted(None);
     assert_eq!(relay.first_answered(agent, &[&first]), 0);

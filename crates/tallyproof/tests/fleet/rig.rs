@@ -151,6 +151,8 @@ impl Rig {
         let path = self.path(name).join("agent.toml");
         let mut config = AgentConfig::load(&path).unwrap();
         config.facts.directory = facts;
+        config.facts.indicators.paths = vec![self.path(name).join("files")];
+        fs::create_dir_all(self.path(name).join("files")).unwrap();
         config.save(&path).unwrap();
     }
 }

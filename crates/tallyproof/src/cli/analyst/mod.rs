@@ -5,6 +5,7 @@ mod display;
 mod export;
 mod fleet;
 mod groups;
+mod indicators;
 mod reading;
 mod saved;
 mod terminal;
@@ -25,6 +26,7 @@ pub enum Command {
     Show(saved::Show),
     Evidence(saved::Evidence),
     Verify(verify::Verify),
+    Indicator(indicators::Indicator),
     Relays(fleet::Relays),
     Stores(fleet::Stores),
 }
@@ -39,6 +41,7 @@ impl Command {
             Self::Show(show) => show.run().map(succeeded),
             Self::Evidence(evidence) => evidence.run().map(succeeded),
             Self::Verify(verify) => verify.run(),
+            Self::Indicator(indicator) => indicator.run().map(succeeded),
             Self::Relays(relays) => relays.run().map(succeeded),
             Self::Stores(stores) => stores.run().map(succeeded),
         };

@@ -21,6 +21,7 @@ const FILES: &[(&str, &str)] = files![
     "css/base.css",
     "css/answer.css",
     "css/groups.css",
+    "css/indicators.css",
     "css/pages.css",
     "api.js",
     "dom.js",
@@ -31,6 +32,7 @@ const FILES: &[(&str, &str)] = files![
     "pages/ask.js",
     "pages/fleet.js",
     "pages/history.js",
+    "pages/indicators.js",
     "pages/sign-in.js",
     "pages/watch.js",
     "parts/answer.js",
@@ -42,6 +44,7 @@ const FILES: &[(&str, &str)] = files![
     "parts/groups.js",
     "parts/hosts.js",
     "parts/questions.js",
+    "parts/scan-progress.js",
 ];
 
 pub fn routes<S: Clone + Send + Sync + 'static>(peers: &[Peer]) -> Router<S> {

@@ -9,6 +9,7 @@ mod extract;
 mod fleet;
 mod health;
 pub mod hosts;
+mod indicators;
 mod members;
 mod places;
 mod queries;
@@ -78,6 +79,12 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(places::places).layer(DefaultBodyLimit::max(places::MAX_BODY_BYTES)))
         .routes(routes!(questions::list))
         .routes(routes!(questions::name, questions::forget))
+        .routes(routes!(indicators::list))
+        .routes(
+            routes!(indicators::show, indicators::publish, indicators::withdraw)
+                .layer(DefaultBodyLimit::max(indicators::MAX_BODY_BYTES)),
+        )
+        .routes(routes!(indicators::delta))
         .routes(routes!(fleet::registry))
         .routes(routes!(fleet::relays, enrol::relay))
         .routes(routes!(members::remove_relay))

@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 
 use super::App;
 use super::extract::{Body, Reader};
-use crate::querier::{Refusal, Service};
+use crate::querier::{Refusal, Service, indicators};
 
 const ANSWERS_LEARNED_FROM: usize = 100;
 
@@ -74,6 +74,7 @@ pub async fn check(
     Body(draft): Body<Draft>,
 ) -> Result<Json<Checked>, Refusal> {
     let question = Question::compile(&draft.expression)?;
+    indicators::check(&service, &question).await?;
     let known = known(&service).await;
     let unknown = question.names().iter().filter(|name| !known.contains_key(*name)).map(|name| {
         let nearest = nearest(name, known.keys().map(String::as_str)).map(Into::into);
@@ -89,6 +90,11 @@ async fn known(service: &Service) -> BTreeMap<String, String> {
         learned.map(|name| (name, "it worked in a recent question".into())).collect();
     if service.config.facts.is_empty() {
         known.extend(tallyproof_facts::KNOWN.map(|(name, what)| (name.into(), what.into())));
+    }
+    if !service.indicators.borrow().all.is_empty() {
+        let about_scans =
+            tallyproof_facts::KNOWN.into_iter().filter(|it| it.0.starts_with("indicator"));
+        known.extend(about_scans.map(|(name, what)| (name.into(), what.into())));
     }
     known.extend(service.config.facts.clone());
     known.extend(Host::LABELS.map(|name| (name.into(), "a label from the registry".into())));

@@ -1,11 +1,11 @@
-//! Signatures from real scans. Run with `--features yara`.
+//! Signatures from real scans with a host's own rule files.
 
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
+use std::process::Command;
 
 use serde_json::{Value, json};
-use tallyproof_facts::{Config, YaraConfig, collect};
 use tempfile::TempDir;
 
 const RULES: &str = r#"
@@ -23,14 +23,12 @@ fn host() -> TempDir {
 }
 
 fn signatures(host: &Path) -> Option<Value> {
-    let yara = Some(YaraConfig {
-        rules: vec![host.join("rules")],
-        paths: vec![host.join("files")],
-        interval_s: 1.try_into().unwrap(),
-        max_file_bytes: 1000,
-        program: Some(env!("CARGO_BIN_EXE_tallyproof-yara").into()),
-    });
-    collect(&Config { yara, ..Config::default() }).remove("signatures")
+    let config = "[facts.yara]\nrules = ['rules']\npaths = ['files']\nmax_file_bytes = 1000";
+    fs::write(host.join("agent.toml"), config).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tallyproof"));
+    let output =
+        command.args(["facts", "--json", "--config"]).arg(host.join("agent.toml")).output();
+    serde_json::from_slice::<Value>(&output.unwrap().stdout).unwrap().get("signatures").cloned()
 }
 
 #[test]

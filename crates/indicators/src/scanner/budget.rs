@@ -1,0 +1,42 @@
+//! Holds the scanner to its share of a core, and tells it when its time is up.
+
+use std::io::{self, Read};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
+/// A scanner whose parent has died has nobody to kill it, so it ends itself after this long.
+const EXIT_AFTER: Duration = Duration::from_secs(3);
+
+pub struct Budget {
+    started: Instant,
+    cpu_percent: u8,
+    /// Disconnects when the scanner's input closes.
+    stop: Receiver<()>,
+}
+
+impl Budget {
+    pub fn new(cpu_percent: u8) -> io::Result<Self> {
+        let (sender, stop) = mpsc::channel();
+        thread::Builder::new().spawn(move || {
+            io::stdin().read_to_end(&mut Vec::new()).ok();
+            drop(sender);
+            thread::sleep(EXIT_AFTER);
+            std::process::exit(1);
+        })?;
+        Ok(Self { started: Instant::now(), cpu_percent, stop })
+    }
+
+    /// Call it between files. It sleeps until the CPU time so far is within the share, and returns
+    /// whether the scan may go on.
+    pub fn rest(&self) -> bool {
+        let used = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        let earned_at = used * 100 / self.cpu_percent.into();
+        let pause = earned_at.saturating_sub(self.started.elapsed());
+        // Waking up costs CPU too, so short pauses are saved up.
+        let pause = if pause < Duration::from_millis(20) { Duration::ZERO } else { pause };
+        self.stop.recv_timeout(pause) == Err(RecvTimeoutError::Timeout)
+    }
+}

@@ -1,0 +1,94 @@
+//! The files that did not match one indicator. They are not read again until they change, so a
+//! repeated scan costs little, and one that ran out of time carries on where it stopped.
+
+use std::collections::HashSet;
+use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+/// A write through a memory map can leave a file's times as they were. So each scan also reads this
+/// share of the unchanged files.
+const READ_ANYWAY: f64 = 0.02;
+/// Times are coarse, so a file this new could change again and keep its stamp.
+const SETTLED_S: i64 = 2;
+/// 16 MB on disk. Files beyond this many are read in every scan.
+const MAX_FILES: usize = 1_000_000;
+
+/// Changes whenever the file is written or replaced. Its owner cannot set the ctime back.
+type Stamp = [u8; 16];
+
+pub struct Cleared {
+    earlier: HashSet<Stamp>,
+    seen: HashSet<Stamp>,
+    started_s: i64,
+}
+
+impl Cleared {
+    /// Losing the file costs only time.
+    pub fn load(path: &Path) -> Self {
+        let earlier = fs::read(path).unwrap_or_default().as_chunks().0.iter().copied().collect();
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        Self { earlier, seen: HashSet::new(), started_s: now.as_secs() as i64 }
+    }
+
+    pub fn may_skip(&mut self, file: &Metadata) -> bool {
+        let may_skip = self.earlier.remove(&stamp(file)) && !rand::random_bool(READ_ANYWAY);
+        if may_skip {
+            self.add(file);
+        }
+        may_skip
+    }
+
+    /// `file` must be from before the file was read.
+    pub fn add(&mut self, file: &Metadata) {
+        if file.ctime() < self.started_s - SETTLED_S && self.seen.len() < MAX_FILES {
+            self.seen.insert(stamp(file));
+        }
+    }
+
+    /// After a whole walk, the stamps that it did not come across are of files that are gone.
+    pub fn save(self, path: &Path, is_whole_walk: bool) {
+        let unseen = self.earlier.iter().filter(|_| !is_whole_walk);
+        let stamps: Vec<u8> =
+            self.seen.iter().chain(unseen).take(MAX_FILES).flatten().copied().collect();
+        fs::write(path, stamps).ok();
+    }
+}
+
+fn stamp(file: &Metadata) -> Stamp {
+    let fields =
+        [file.dev(), file.ino(), file.len(), file.ctime() as u64, file.ctime_nsec() as u64];
+    let digest = blake3::hash(fields.map(u64::to_le_bytes).as_flattened());
+    *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cleared_file_is_skipped_until_it_is_written_even_if_its_length_and_mtime_are_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, saved) = (dir.path().join("file"), dir.path().join("cleared"));
+        fs::write(&path, "harmless").unwrap();
+        let before = fs::metadata(&path).unwrap();
+        let is_ever_skipped =
+            |file: &Metadata| (0..20).any(|_| Cleared::load(&saved).may_skip(file));
+        let clear_after = |age_s| {
+            let mut cleared =
+                Cleared { started_s: before.ctime() + age_s, ..Cleared::load(&saved) };
+            cleared.add(&before);
+            cleared.save(&saved, true);
+        };
+        clear_after(0);
+        assert!(!is_ever_skipped(&before));
+        clear_after(60);
+        assert!(is_ever_skipped(&before));
+
+        std::thread::sleep(std::time::Duration::from_millis(1100));
+        fs::write(&path, "track2=4").unwrap();
+        fs::File::open(&path).unwrap().set_modified(before.modified().unwrap()).unwrap();
+        assert!(!is_ever_skipped(&fs::metadata(&path).unwrap()));
+    }
+}

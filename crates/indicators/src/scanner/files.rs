@@ -1,0 +1,75 @@
+//! Reaching files whose owner may be hostile.
+
+use std::fs::{File, Metadata};
+use std::io::{self, ErrorKind, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use glob::{MatchOptions, Pattern};
+use rustix::fs::{Mode, OFlags};
+use walkdir::DirEntry;
+
+use crate::Limits;
+
+const MAX_SHOWN_BYTES: usize = 256;
+
+/// The host's file system, less what its config excludes.
+pub struct Scope {
+    root: PathBuf,
+    exclusions: Vec<Pattern>,
+}
+
+impl Scope {
+    pub fn new(root: &Path, limits: &Limits) -> Result<Self> {
+        let root = root.canonicalize().with_context(|| format!("cannot read {root:?}"))?;
+        Ok(Self { root, exclusions: limits.exclusions()? })
+    }
+
+    /// Where we find the path that the host calls `path`.
+    pub fn locate(&self, path: &Path) -> PathBuf {
+        self.root.join(path.strip_prefix("/").unwrap_or(path))
+    }
+
+    pub fn excludes(&self, located: &Path) -> bool {
+        let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
+        let mut patterns = self.exclusions.iter();
+        patterns.any(|it| it.matches_with(&self.on_host(located).to_string_lossy(), options))
+    }
+
+    /// As the host would write it, and short enough for a fact.
+    pub fn shown(&self, located: &Path) -> String {
+        let mut path = self.on_host(located).to_string_lossy().into_owned();
+        path.truncate(path.floor_char_boundary(MAX_SHOWN_BYTES));
+        path
+    }
+
+    fn on_host(&self, located: &Path) -> PathBuf {
+        Path::new("/").join(located.strip_prefix(&self.root).unwrap_or(located))
+    }
+}
+
+/// A link counts only if the config itself names it.
+pub fn is_file(entry: &DirEntry) -> bool {
+    entry.file_type().is_file() || (entry.depth() == 0 && entry.path().is_file())
+}
+
+/// `None` if it is too large, or no longer a file.
+///
+/// Its owner may swap it for a pipe or a link, or cut it short. So it is opened without waiting or
+/// following, and copied instead of mapped.
+pub fn read(entry: &DirEntry, max_bytes: u64) -> io::Result<Option<(Metadata, Vec<u8>)>> {
+    let mut flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY;
+    flags.set(OFlags::NOFOLLOW, entry.depth() > 0);
+    let file = File::from(rustix::fs::open(entry.path(), flags, Mode::empty())?);
+    let metadata = file.metadata()?;
+    if !metadata.is_file() || metadata.len() > max_bytes {
+        return Ok(None);
+    }
+    let mut contents = Vec::with_capacity(metadata.len() as usize);
+    file.take(max_bytes).read_to_end(&mut contents)?;
+    Ok(Some((metadata, contents)))
+}
+
+pub fn is_gone(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}

@@ -1,0 +1,211 @@
+//! The scanner: this same program, run again as a child with one job.
+//!
+//! It parses hostile files and runs rules that nobody has tried, and needs far more memory than an
+//! idle agent. In a process of its own it has no key in memory and gives all its memory back, and a
+//! crash or a rule that never ends costs one job.
+//!
+//! The child reads its job as a line of JSON, and prints its result as another. It stops early when
+//! its input closes, which also happens when its parent dies.
+
+mod budget;
+mod cleared;
+mod contents;
+mod files;
+mod names;
+mod rules;
+mod signatures;
+
+use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{self, Child, Command, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::{Context, Result, anyhow, bail};
+use rustix::process::{Resource, Rlimit, setrlimit};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use self::budget::Budget;
+use crate::{Definition, Limits};
+
+/// The child is told from any other run of the program by this name.
+const NAME: &str = "tallyproof-scanner";
+const LOWEST_PRIORITY: i32 = 19;
+const COMPILE_MEMORY_BYTES: u64 = 256 << 20;
+/// A child that has not stopped this long after it should have is killed.
+const GRACE: Duration = Duration::from_secs(2);
+const CHECK_WANTED_EVERY: Duration = Duration::from_millis(250);
+
+/// A scan for one indicator.
+#[derive(Serialize, Deserialize)]
+pub struct Scan {
+    pub definition: Definition,
+    pub limits: Limits,
+    /// Where the host's file system is.
+    pub root: PathBuf,
+    /// A file that remembers which files did not match, so that they need not be read again.
+    pub cleared: PathBuf,
+}
+
+/// A scan with the host's own rule files.
+#[derive(Serialize, Deserialize)]
+pub struct Signatures {
+    pub rules: Vec<PathBuf>,
+    pub paths: Vec<PathBuf>,
+    pub max_file_bytes: u64,
+}
+
+/// Only `Clean` says that the host has no match.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The first path that matched.
+    Found(String),
+    Clean,
+    /// The first path that could not be read.
+    Unreadable(String),
+    /// The first path at which the indicator asks for more than the limits allow.
+    OutsideLimits(String),
+    OutOfTime,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Job {
+    Compile(String),
+    Scan(Scan),
+    Signatures(Signatures),
+}
+
+/// The scanner's own verdict on a job, as opposed to a failure to run it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Complaint(pub String);
+
+/// Call this first in `main`. In a scanner's process it does the job and never returns.
+pub fn run_if_called() {
+    if env::args_os().next().is_some_and(|name| name == NAME) {
+        let result = work().map_err(|error| Complaint(format!("{error:#}")));
+        let printed = writeln!(io::stdout(), "{}", serde_json::json!(result));
+        process::exit(printed.is_err().into());
+    }
+}
+
+/// The names of the rules in `source`, or what is wrong with it.
+pub fn compile(source: &str, within: Duration) -> Result<Result<Vec<String>, Complaint>> {
+    let late = || Complaint("the rules take too long to compile: publish them in parts".into());
+    let result = run(&Job::Compile(source.into()), within, &|| true)?;
+    Ok(result.unwrap_or_else(|| Err(late())))
+}
+
+/// Stops early, as if out of time, once `is_wanted` is false.
+pub fn scan(scan: Scan, is_wanted: &dyn Fn() -> bool) -> Result<Outcome> {
+    let within = Duration::from_secs(scan.limits.time_limit_s.into());
+    let result = run(&Job::Scan(scan), within, is_wanted)?.unwrap_or(Ok(Outcome::OutOfTime));
+    result.map_err(|Complaint(complaint)| anyhow!(complaint))
+}
+
+/// The names and CVEs of the rules that match. It fails if any file cannot be read.
+pub fn signatures(job: Signatures, within: Duration) -> Result<BTreeSet<String>> {
+    let result = run(&Job::Signatures(job), within, &|| true)?.context("the scan took too long")?;
+    result.map_err(|Complaint(complaint)| anyhow!(complaint))
+}
+
+/// `None` if the child had to be killed.
+fn run<T: DeserializeOwned>(
+    job: &Job,
+    within: Duration,
+    is_wanted: &dyn Fn() -> bool,
+) -> Result<Option<Result<T, Complaint>>> {
+    // This link still leads to the running program after an upgrade has replaced its file.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(NAME).env_clear().stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut child = command.stderr(Stdio::null()).spawn().context("cannot start the scanner")?;
+    let output = converse(&mut child, job, Instant::now() + within, is_wanted);
+    if !matches!(output, Ok(Some(_))) {
+        child.kill().ok();
+        // It may be stuck in the kernel on a dead file system, and other jobs must not wait for that.
+        thread::Builder::new().spawn(move || child.wait()).ok();
+        return output.map(|_| None);
+    }
+    let status = child.wait()?;
+    if !status.success() {
+        let complaint = format!("the scanner died ({status}), perhaps at its limit of memory");
+        return Ok(Some(Err(Complaint(complaint))));
+    }
+    Ok(output?.map(|json| serde_json::from_slice(&json)).transpose()?)
+}
+
+fn converse(
+    child: &mut Child,
+    job: &Job,
+    deadline: Instant,
+    is_wanted: &dyn Fn() -> bool,
+) -> Result<Option<Vec<u8>>> {
+    let (Some(mut input), Some(mut output)) = (child.stdin.take(), child.stdout.take()) else {
+        bail!("the scanner has no pipes");
+    };
+    input.write_all(format!("{}\n", serde_json::to_string(job)?).as_bytes())?;
+    let (sender, printed) = mpsc::channel();
+    thread::Builder::new().name("scanner".into()).spawn(move || {
+        let mut bytes = Vec::new();
+        sender.send(output.read_to_end(&mut bytes).map(|_| bytes)).ok();
+    })?;
+    while Instant::now() < deadline && is_wanted() {
+        match printed.recv_timeout(CHECK_WANTED_EVERY) {
+            Err(RecvTimeoutError::Timeout) => {}
+            result => return Ok(Some(result??)),
+        }
+    }
+    drop(input);
+    Ok(printed.recv_timeout(GRACE).ok().transpose()?)
+}
+
+fn work() -> Result<serde_json::Value> {
+    let mut line = String::new();
+    io::stdin().read_line(&mut line)?;
+    let job = serde_json::from_str(&line)?;
+    // The host has its own work to do. Failing to yield to it is no reason not to scan. A compile
+    // has a client waiting for it.
+    if !matches!(job, Job::Compile(_)) {
+        rustix::process::nice(LOWEST_PRIORITY).ok();
+    }
+    Ok(match job {
+        Job::Compile(source) => {
+            limit_memory(COMPILE_MEMORY_BYTES)?;
+            rules::Rules::published(&source)?.names().collect()
+        }
+        Job::Scan(scan) => {
+            limit_memory(scan.limits.max_memory_bytes)?;
+            serde_json::to_value(look_for(&scan, &Budget::new(scan.limits.cpu_percent)?)?)?
+        }
+        Job::Signatures(job) => signatures::scan(&job, &Budget::new(100)?)?.into_iter().collect(),
+    })
+}
+
+fn limit_memory(bytes: u64) -> Result<()> {
+    let limit = Rlimit { current: Some(bytes), maximum: Some(bytes) };
+    setrlimit(Resource::Data, limit).context("cannot limit the scanner's memory")
+}
+
+/// A match anywhere settles it. Otherwise the first gap in the search does.
+fn look_for(scan: &Scan, budget: &Budget) -> Result<Outcome> {
+    let scope = files::Scope::new(&scan.root, &scan.limits)?;
+    let by_name = names::search(scan, &scope, budget)?;
+    if matches!(by_name, Outcome::Found(_)) || !scan.definition.reads_contents() {
+        return Ok(by_name);
+    }
+    Ok(by_name.then(contents::search(scan, &scope, budget)?))
+}
+
+impl Outcome {
+    /// The outcome of one search and then another.
+    fn then(self, next: Self) -> Self {
+        match (&self, &next) {
+            (Self::Found(_), _) => self,
+            (Self::Clean, _) | (_, Self::Found(_)) => next,
+            _ => self,
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Looks for a path that an indicator names. It opens no file.
+//!
+//! The `glob` crate's own walk takes a directory that it may not search for an empty one, which
+//! would make the host look clean. So only its patterns are used.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::Result;
+use glob::Pattern;
+
+use super::budget::Budget;
+use super::files::{Scope, is_gone};
+use super::{Outcome, Scan};
+use crate::indicator::name_patterns;
+
+struct Search<'a> {
+    scope: &'a Scope,
+    budget: &'a Budget,
+    /// The config's `name_paths`, with their links resolved.
+    allowed: Vec<PathBuf>,
+}
+
+pub fn search(scan: &Scan, scope: &Scope, budget: &Budget) -> Result<Outcome> {
+    let resolve = |path: &PathBuf| {
+        let path = scope.locate(path);
+        path.canonicalize().unwrap_or(path)
+    };
+    let allowed = scan.limits.name_paths.iter().map(resolve).collect();
+    let (search, mut outcome) = (Search { scope, budget, allowed }, Outcome::Clean);
+    for path in &scan.definition.paths {
+        outcome = outcome.then(search.under(&scope.locate(Path::new("/")), &name_patterns(path)?));
+    }
+    Ok(outcome)
+}
+
+impl Search<'_> {
+    /// `directory` has no links in it, so where it seems to be is where it is.
+    fn under(&self, directory: &Path, patterns: &[Pattern]) -> Outcome {
+        let Some((pattern, rest)) = patterns.split_first() else { return Outcome::Clean };
+        let name = pattern.as_str();
+        if !name.contains(['*', '?', '[']) {
+            return self.at(&directory.join(name), rest);
+        }
+        if !self.allows(directory) {
+            return Outcome::OutsideLimits(self.scope.shown(directory));
+        }
+        let list = || {
+            let mut outcome = Outcome::Clean;
+            for entry in fs::read_dir(directory)? {
+                let entry = entry?;
+                if pattern.matches(&entry.file_name().to_string_lossy()) {
+                    outcome = outcome.then(self.at(&entry.path(), rest));
+                }
+                if matches!(outcome, Outcome::Found(_)) || !self.budget.rest() {
+                    return Ok(outcome.then(Outcome::OutOfTime));
+                }
+            }
+            Ok(outcome)
+        };
+        list().unwrap_or_else(|error| self.failed(directory, &error))
+    }
+
+    fn at(&self, path: &Path, rest: &[Pattern]) -> Outcome {
+        let outside = || Outcome::OutsideLimits(self.scope.shown(path));
+        if !rest.is_empty() {
+            // Whether a directory exists is also more than the limits may let us say.
+            let leads_inside = self.allowed.iter().any(|allowed| allowed.starts_with(path));
+            return match path.canonicalize() {
+                _ if !self.allows(path) && !leads_inside => outside(),
+                Ok(directory) => self.under(&directory, rest),
+                Err(error) => self.failed(path, &error),
+            };
+        }
+        match self.allows(path).then(|| path.symlink_metadata()) {
+            None => outside(),
+            Some(Ok(_)) => Outcome::Found(self.scope.shown(path)),
+            Some(Err(error)) => self.failed(path, &error),
+        }
+    }
+
+    fn allows(&self, path: &Path) -> bool {
+        self.allowed.iter().any(|allowed| path.starts_with(allowed))
+            && !path.ancestors().any(|it| self.scope.excludes(it))
+    }
+
+    fn failed(&self, path: &Path, error: &io::Error) -> Outcome {
+        if is_gone(error) { Outcome::Clean } else { Outcome::Unreadable(self.scope.shown(path)) }
+    }
+}

@@ -1,0 +1,37 @@
+//! Lists every rule in the host's own rule files that matches any file.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use walkdir::WalkDir;
+
+use super::Signatures;
+use super::budget::Budget;
+use super::files::{self, is_gone};
+use super::rules::Rules;
+
+const MAX_TIME_A_FILE: Duration = Duration::from_secs(60);
+
+pub fn scan(job: &Signatures, budget: &Budget) -> Result<BTreeSet<String>> {
+    let rules = Rules::in_files(&job.rules)?.within(MAX_TIME_A_FILE);
+    let mut signatures = BTreeSet::new();
+    for entry in job.paths.iter().flat_map(|path| WalkDir::new(path).same_file_system(true)) {
+        ensure!(budget.rest(), "the scan took too long");
+        let entry = match entry {
+            Err(error) if error.depth() > 0 && error.io_error().is_some_and(is_gone) => continue,
+            entry => entry.context("cannot list the files to scan")?,
+        };
+        let path = entry.path();
+        match files::is_file(&entry).then(|| files::read(&entry, job.max_file_bytes)) {
+            Some(Ok(Some((_, contents)))) => signatures.extend(
+                rules.matching(&contents).with_context(|| format!("cannot scan {path:?}"))?,
+            ),
+            Some(Err(error)) if !is_gone(&error) => {
+                return Err(error).with_context(|| format!("cannot read {path:?}"));
+            }
+            _ => {}
+        }
+    }
+    Ok(signatures)
+}

@@ -1,0 +1,203 @@
+//! Keeps an agent's list of indicators current.
+//!
+//! Every sweep says which version is in force, so an agent never polls. When it is behind, it
+//! fetches the change over HTTPS, at a random moment within the time that the sweep allows.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tallyproof_facts::Scans;
+use tallyproof_indicators::{Delta, List};
+use tallyproof_net::Waker;
+use tallyproof_protocol::wire::IndicatorNews;
+use tallyproof_registry::{Credentials, PublicKey, Signature};
+
+use crate::client::Client;
+use crate::config::{AgentConfig, ClientConfig};
+use crate::errand::Errand;
+use crate::files;
+
+/// Retries are at least this far apart in the end, and in a large fleet as far as the first tries.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+/// The reply to an agent that is behind. It travels as postcard.
+#[derive(Serialize, Deserialize)]
+pub struct SignedDelta {
+    pub delta: Delta,
+    /// By the fleet key, over the list that the delta leads to.
+    pub signature: Signature,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SignedList {
+    list: List,
+    signature: Signature,
+}
+
+pub struct IndicatorKeeper {
+    scans: Arc<Scans>,
+    /// Holds the list, which is read only to bring it up to date.
+    path: PathBuf,
+    version: u32,
+    news: IndicatorNews,
+    errand: Option<Errand<List>>,
+    is_enabled: bool,
+    waker: Waker,
+}
+
+impl IndicatorKeeper {
+    pub fn new(config: &AgentConfig, credentials: &Credentials, waker: Waker) -> Self {
+        let mut keeper = Self {
+            scans: Scans::new(&config.facts, config.data_dir.join("cleared-files")).into(),
+            path: config.data_dir.join("indicators"),
+            version: 0,
+            news: IndicatorNews::default(),
+            errand: None,
+            is_enabled: config.facts.indicators.enabled,
+            waker,
+        };
+        let saved = keeper.is_enabled.then(|| load(&keeper.path)).flatten();
+        if let Some(saved) = saved.filter(|it| it.is_by(&fleet_keys(credentials))) {
+            keeper.adopt(&saved.list).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        }
+        keeper
+    }
+
+    pub fn scans(&self) -> Arc<Scans> {
+        self.scans.clone()
+    }
+
+    pub fn due(&self) -> Option<Instant> {
+        self.errand.as_ref()?.due()
+    }
+
+    /// `news` is from the latest sweep.
+    pub fn tend(&mut self, news: IndicatorNews, credentials: &Credentials, client: &ClientConfig) {
+        let spread = Duration::from_secs(news.spread_s.into());
+        if !self.is_enabled || news.version <= self.version {
+            self.errand = None;
+            return;
+        }
+        let new_errand = || Errand::new(client.clone(), self.waker.clone(), spread);
+        let errand = self.errand.get_or_insert_with(new_errand);
+        if std::mem::replace(&mut self.news, news) != news {
+            errand.hasten(spread, spread);
+        }
+        let request = || {
+            let (path, keys) = (self.path.clone(), fleet_keys(credentials));
+            move |client: &Client| fetch(client, path, news.version, &keys)
+        };
+        let Some(fetched) = errand.poll(request) else { return };
+        match fetched.and_then(|list| self.adopt(&list)) {
+            Ok(()) if self.version >= news.version => self.errand = None,
+            outcome => {
+                outcome.unwrap_or_else(|error| tracing::warn!("no new indicators: {error:#}"));
+                self.errand.iter_mut().for_each(|it| it.back_off_up_to(spread.max(LONGEST_PAUSE)));
+            }
+        }
+    }
+
+    fn adopt(&mut self, list: &List) -> Result<()> {
+        self.scans.set(list).context("cannot start scanning for indicators")?;
+        self.version = list.version;
+        tracing::info!(version = list.version, count = list.indicators.len(), "has indicators");
+        Ok(())
+    }
+}
+
+impl SignedList {
+    fn is_by(&self, keys: &[PublicKey]) -> bool {
+        let signed = self.list.signed_bytes();
+        keys.iter().any(|key| key.verify(&signed, &self.signature))
+    }
+}
+
+/// The keys that it accepts sweeps under.
+fn fleet_keys(credentials: &Credentials) -> Vec<PublicKey> {
+    vec![credentials.fleet_key]
+}
+
+fn load(path: &std::path::Path) -> Option<SignedList> {
+    postcard::from_bytes(&files::read(path).ok()?).ok()
+}
+
+fn fetch(client: &Client, path: PathBuf, want: u32, keys: &[PublicKey]) -> Result<List> {
+    let held = load(&path).map(|saved| saved.list).unwrap_or_default();
+    let signed = update(&held, want, keys, |have| {
+        let reply = client.get(&format!("/v1/indicator-list?have={have}&want={want}"))?;
+        Ok(postcard::from_bytes(&reply.success()?.body)?)
+    })?;
+    // Without the file, the next change costs the whole list.
+    files::write_secret(&path, &postcard::to_stdvec(&signed)?)
+        .unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    Ok(signed.list)
+}
+
+/// Our copy may be damaged, or from before the queriers were restored. Then we start from nothing.
+fn update(
+    held: &List,
+    want: u32,
+    keys: &[PublicKey],
+    get: impl Fn(u32) -> Result<SignedDelta>,
+) -> Result<SignedList> {
+    let after = |base: &List| {
+        let SignedDelta { delta, signature } = get(base.version)?;
+        anyhow::Ok(SignedList { list: base.after(delta), signature })
+    };
+    let mut signed = after(held)?;
+    if !signed.is_by(keys) && held.version > 0 {
+        signed = after(&List::default())?;
+    }
+    ensure!(signed.is_by(keys), "the list is not signed by the fleet key");
+    ensure!(signed.list.version >= want, "the list is older than the one in force");
+    Ok(signed)
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_indicators::{Definition, Indicator};
+    use tallyproof_registry::SecretKey;
+
+    use super::*;
+
+    fn key(seed: u8) -> SecretKey {
+        SecretKey::from_seed([seed; 32])
+    }
+
+    fn list(version: u32, names: &[&str]) -> List {
+        let indicator =
+            |name: &&str| Indicator { name: name.to_string(), definition: Definition::default() };
+        List { version, indicators: names.iter().map(indicator).collect() }
+    }
+
+    /// Adds `sent`, and claims that this leads to `signed`.
+    fn reply(sent: List, signed: &List, key: &SecretKey) -> Result<SignedDelta> {
+        let delta = Delta { version: sent.version, added: sent.indicators, ..Delta::default() };
+        Ok(SignedDelta { delta, signature: key.sign(&signed.signed_bytes()) })
+    }
+
+    #[test]
+    fn a_list_that_is_forged_altered_or_old_is_refused() {
+        let (genuine, keys) = (list(5, &["a", "b"]), [key(1).public()]);
+        let take = |sent: &List, signer, want| {
+            update(&List::default(), want, &keys, |_| reply(sent.clone(), &genuine, &key(signer)))
+        };
+        assert_eq!(take(&genuine, 1, 5).unwrap().list, genuine);
+        assert!(take(&genuine, 2, 5).is_err());
+        assert!(take(&list(5, &["a"]), 1, 5).is_err());
+        assert!(take(&list(6, &["a", "b"]), 1, 6).is_err());
+        assert!(take(&genuine, 1, 6).is_err());
+    }
+
+    #[test]
+    fn a_copy_that_the_queriers_have_forgotten_is_replaced_whole() {
+        let genuine = list(5, &["a", "b"]);
+        let updated = update(&list(4, &["a", "forgotten"]), 5, &[key(1).public()], |have| {
+            reply(if have == 0 { genuine.clone() } else { list(5, &["b"]) }, &genuine, &key(1))
+        });
+        assert_eq!(updated.unwrap().list, genuine);
+    }
+}

@@ -1,0 +1,170 @@
+//! An indicator goes from an admin to real agents, which scan real files.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tallyproof::config::AgentConfig;
+use tallyproof::enrolment::{Badge, Member};
+use tallyproof_registry::{Bytes, RelayId, SecretKey};
+
+use crate::rig::{QUESTION, Rig, eventually};
+
+const RULE: &str = r#"rule Skimmer { strings: $a = "track2=" condition: $a }"#;
+const ENDLESS: &str = "rule Endless { condition: for all i in (0..9999999999) : \
+    (for all j in (0..9999999999) : (i + j + filesize >= 0)) }";
+
+fn publish(rig: &Rig, name: &str, body: Value) -> (u16, String) {
+    let reply = rig.client.put(&format!("/v1/indicators/{name}"), &body).unwrap();
+    (reply.status, reply.json::<Value>().unwrap()["reason"].as_str().unwrap_or_default().into())
+}
+
+/// Waits until just these hosts match, and this many others say no.
+fn await_verdicts(rig: &Rig, question: &str, hosts: &[&str], clean: u64) -> Value {
+    let mut answer = Value::Null;
+    eventually(question, || {
+        answer = rig.ask(question).1;
+        let heard = answer["complement"].as_f64().unwrap_or(0.0) + hosts.len() as f64;
+        let failed = (answer["error_share"].as_f64().unwrap_or(0.0) * heard).round();
+        answer["hosts"] == json!(hosts) && heard - failed == (hosts.len() as u64 + clean) as f64
+    });
+    answer
+}
+
+fn reconfigure(rig: &mut Rig, host: &str, change: impl FnOnce(&mut AgentConfig)) {
+    let path = rig.path(host).join("agent.toml");
+    let mut config = AgentConfig::load(&path).unwrap();
+    change(&mut config);
+    config.save(&path).unwrap();
+    rig.stop(host, Signal::TERM);
+    rig.launch(host);
+}
+
+#[test]
+fn a_published_rule_finds_the_host_with_the_file_until_it_is_withdrawn() {
+    let rig = Rig::start(3, 3, 3);
+    fs::write(rig.path("h1/files/update"), "POST track2=4111").unwrap();
+    fs::write(rig.path("skimmer.yar"), RULE).unwrap();
+    let printed =
+        rig.run(&["indicator", "publish", "skimmer", "--yara", "skimmer.yar", "--wait", "90s"]);
+    assert!(
+        printed.contains("1 found, 2 clean, 0 not scanned yet") && printed.contains("h1"),
+        "{printed}"
+    );
+    let answer = await_verdicts(&rig, "indicators.skimmer", &["h1"], 2);
+    assert_eq!((&answer["facts_age_s"], &answer["warnings"]), (&json!(3600), &json!([])));
+    await_verdicts(&rig, "indicator_scans.skimmer.path.endsWith('h1/files/update')", &["h1"], 2);
+    assert!(rig.run(&["indicator", "show", "skimmer"]).contains(RULE));
+
+    rig.run(&["indicator", "withdraw", "skimmer"]);
+    assert!(rig.refusal(&["ask", "indicators.skimmer"]).contains("admin withdrew `skimmer`"));
+    await_verdicts(&rig, "size(indicator_scans) > 0", &[], 3);
+    assert!(rig.run(&["indicator", "list"]).contains("withdrawn"));
+    let audit = rig.get("/v1/audit?limit=2");
+    let actions = [0, 1].map(|at| audit["entries"][at]["action"].as_str().unwrap());
+    assert_eq!(actions, ["indicator.withdraw", "indicator.publish"]);
+    assert_eq!(publish(&rig, "skimmer", json!({ "yara": RULE })).0, 409);
+}
+
+#[test]
+fn a_host_that_has_not_finished_is_never_clean_and_a_slow_rule_holds_up_no_other() {
+    let mut rig = Rig::start(3, 3, 3);
+    fs::write(rig.path("h1/files/receipt"), "milk").unwrap();
+    fs::write(rig.path("h2/facts/lie.json"), r#"{"indicators": {"endless": false}}"#).unwrap();
+    reconfigure(&mut rig, "h2", |config| config.facts.indicators.enabled = false);
+    assert_eq!(publish(&rig, "endless", json!({ "yara": ENDLESS })).0, 201);
+    // Only h0 has no file for the rule to get stuck on.
+    let mut answer = Value::Null;
+    eventually("every host is heard", || {
+        answer = await_verdicts(&rig, "indicators.endless", &[], 1);
+        answer["complement"] == 3
+    });
+    let warning = answer["warnings"][0].as_str().unwrap();
+    assert!(warning.starts_with("2 hosts are not scanned yet"), "{warning}");
+    assert!(!rig.run(&["ask", "indicators.endless"]).contains("No host matches"));
+    for question in
+        ["'endless' in indicators && indicators.endless", "indicators.exists(n, indicators[n])"]
+    {
+        assert!(rig.refusal(&["ask", question]).contains("would pass for a clean one"));
+    }
+    assert!(rig.refusal(&["ask", "indicators.endles"]).contains("did you mean `endless`?"));
+
+    assert_eq!(publish(&rig, "milk", json!({ "yara": RULE.replace("track2=", "milk") })).0, 201);
+    await_verdicts(&rig, "indicators.milk", &["h1"], 1);
+}
+
+#[test]
+fn a_file_that_changes_after_it_was_cleared_is_read_again() {
+    let mut rig = Rig::start(3, 3, 1);
+    let path = rig.path("h0/files/update");
+    fs::write(&path, "harmless").unwrap();
+    reconfigure(&mut rig, "h0", |config| config.facts.indicators.interval_s = 1);
+    publish(&rig, "skimmer", json!({ "yara": RULE }));
+    let data_dir = AgentConfig::load(&rig.path("h0/agent.toml")).unwrap().data_dir;
+    eventually("the file is remembered as cleared", || {
+        let files = fs::read_dir(data_dir.join("cleared-files")).into_iter().flatten().flatten();
+        files.flat_map(|file| file.metadata()).any(|file| file.len() > 0)
+    });
+    // The same length and the same time of modification, as an intruder would leave them.
+    let modified = fs::metadata(&path).unwrap().modified().unwrap();
+    fs::write(&path, "track2=4").unwrap();
+    fs::File::open(&path).unwrap().set_modified(modified).unwrap();
+    await_verdicts(&rig, "indicators.skimmer", &["h0"], 0);
+}
+
+#[test]
+fn bad_indicators_and_callers_are_refused_with_the_reason_and_change_nothing() {
+    let rig = Rig::start(3, 3, 2);
+    let deep = format!("rule A {{ condition: {}true{} }}", "(".repeat(50_000), ")".repeat(50_000));
+    for (body, reason) in [
+        (json!({ "yara": "rule A {\n  condition: $a\n}" }), "line 2, column 14"),
+        (json!({ "yara": "include \"/etc/passwd\"" }), "includes are not allowed"),
+        (json!({ "yara": "private rule A { condition: true }" }), "not `private`"),
+        (json!({ "yara": deep }), "fix the YARA rules"),
+        (json!({ "hashes": ["abc"] }), "not a hash"),
+        (json!({ "path": ["/tmp/x"] }), "unknown field `path`"),
+        (json!({}), "give YARA rules"),
+    ] {
+        let (status, said) = publish(&rig, "bad", body);
+        assert!(status == 400 && said.contains(reason), "{status} {said}");
+    }
+    let analyst = rig.client_with(&rig.run(&["token", "create", "ann", "--role", "analyst"]));
+    assert_eq!(analyst.put("/v1/indicators/a", &json!({ "yara": RULE })).unwrap().status, 403);
+    assert_eq!(rig.get("/v1/indicators")["indicators"], json!([]));
+    assert_eq!(rig.ask(QUESTION).1["count"], 2);
+
+    let statuses = [RULE, RULE, ENDLESS].map(|yara| publish(&rig, "a", json!({ "yara": yara })).0);
+    assert_eq!(statuses, [201, 200, 409]);
+    assert_eq!(analyst.delete("/v1/indicators/a").unwrap().status, 403);
+
+    let registry = &rig.get("/v1/fleet")["registry"];
+    let relay = registry["relays"].as_array().unwrap().iter().position(|it| it["name"] == "r0");
+    let seed: Bytes<32> =
+        fs::read_to_string(rig.path("r0/relay.key")).unwrap().trim().parse().unwrap();
+    let fleet_key = serde_json::from_value(registry["fleet_key"].clone()).unwrap();
+    let badge = Badge::new(
+        Member::Relay(RelayId(relay.unwrap() as u32)),
+        &SecretKey::from_seed(seed.0),
+        fleet_key,
+    );
+    let fetched = rig.client_with(&badge.token()).get("/v1/indicator-list?have=0&want=0");
+    assert_eq!(fetched.unwrap().status, 403);
+}
+
+#[test]
+fn indicators_reach_a_host_that_was_off_or_is_new_while_a_querier_is_dead() {
+    let mut rig = Rig::start(5, 3, 2);
+    publish(&rig, "first", json!({ "paths": [rig.path("h0/files/none")] }));
+    await_verdicts(&rig, "indicators.first", &[], 2);
+    rig.stop("h1", Signal::KILL);
+    fs::write(rig.path("h1/files/update"), "track2=").unwrap();
+    assert_eq!(publish(&rig, "skimmer", json!({ "yara": RULE })).0, 201);
+    rig.run(&["indicator", "withdraw", "first"]);
+    let leader = rig.get("/v1/status")["leader"].as_str().unwrap().to_owned();
+    rig.stop(&leader, Signal::KILL);
+
+    rig.launch("h1");
+    rig.add(&["h2".into()]);
+    await_verdicts(&rig, "indicators.skimmer", &["h1"], 2);
+    await_verdicts(&rig, "'first' in indicator_scans", &[], 3);
+}

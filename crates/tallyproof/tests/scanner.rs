@@ -1,0 +1,143 @@
+//! Real scans for indicators, through `tallyproof indicator try`, on a host that is a directory.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+
+const RULE: &str = r#"rule Skimmer { strings: $a = "track2=" condition: $a }"#;
+const ENDLESS: &str = "rule Endless { condition: for all i in (0..9999999999) : \
+    (for all j in (0..9999999999) : (i + j + filesize >= 0)) }";
+
+struct Host {
+    dir: TempDir,
+    limits: String,
+}
+
+impl Host {
+    fn new(limits: &str) -> Self {
+        let host = Self { dir: tempfile::tempdir().unwrap(), limits: limits.into() };
+        host.plant("opt/till/receipt", "milk");
+        host
+    }
+
+    fn path(&self, path: &str) -> PathBuf {
+        self.dir.path().join(path)
+    }
+
+    fn plant(&self, path: &str, contents: impl AsRef<[u8]>) {
+        fs::create_dir_all(self.path(path).parent().unwrap()).unwrap();
+        fs::write(self.path(path), contents).unwrap();
+    }
+
+    fn scan(&self, arguments: &[&str]) -> String {
+        self.plant(
+            "agent.toml",
+            format!("[facts]\nroot = '.'\n[facts.indicators]\n{}", self.limits),
+        );
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tallyproof"));
+        command.args(["indicator", "try", "--agent-config"]).arg(self.path("agent.toml"));
+        let output = command.args(arguments).output().unwrap();
+        let said = if output.status.success() { output.stdout } else { output.stderr };
+        String::from_utf8(said).unwrap().trim().into()
+    }
+
+    fn scan_with(&self, rule: &str) -> String {
+        self.plant("rule.yar", rule);
+        self.scan(&["--yara", self.path("rule.yar").to_str().unwrap()])
+    }
+}
+
+#[test]
+fn a_rule_each_kind_of_hash_and_a_path_all_find_the_file_and_only_while_it_is_there() {
+    let host = Host::new("");
+    let scans = || {
+        [
+            host.scan_with(r#"rule Abc { strings: $a = "abc" condition: $a }"#),
+            // The test vectors of RFC 1321 and FIPS 180.
+            host.scan(&["--hash", "900150983CD24FB0D6963F7D28E17F72"]),
+            host.scan(&["--hash", "a9993e364706816aba3e25717850c26c9cd0d89d"]),
+            host.scan(&[
+                "--hash",
+                "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad",
+            ]),
+            host.scan(&["--path", "/tmp/.x/kworker"]),
+            host.scan(&["--path", "/opt/none", "--path", "/t?p/*/k[uvw]*"]),
+        ]
+    };
+    assert_eq!(scans(), ["clean"; 6]);
+    host.plant("tmp/.x/kworker", "abc");
+    assert_eq!(scans(), ["found /tmp/.x/kworker"; 6]);
+}
+
+#[test]
+fn nothing_is_read_outside_the_hosts_paths_or_above_its_size() {
+    let host = Host::new("exclude = ['/opt/*/keys']\nmax_file_bytes = 100");
+    host.plant("etc/shadow", "track2=");
+    host.plant("opt/till/keys/a", "track2=");
+    host.plant("opt/large", "track2=".repeat(100));
+    symlink(host.path("etc/shadow"), host.path("opt/link")).unwrap();
+    symlink(host.path("etc"), host.path("opt/directory")).unwrap();
+    assert_eq!(host.scan_with(RULE), "clean");
+    assert!(Host::new("paths = []").scan_with(RULE).contains("not scanned"));
+}
+
+#[test]
+fn a_path_outside_the_limits_is_not_scanned_whether_or_not_it_exists() {
+    let host = Host::new("name_paths = ['/opt']\nexclude = ['/opt/keys']");
+    host.plant("etc/shadow", "");
+    host.plant("opt/keys/a", "");
+    symlink(host.path("etc"), host.path("opt/link")).unwrap();
+    for path in ["/etc/shadow", "/etc/none", "/none/a", "/*", "/opt/link/shadow", "/opt/*/a"] {
+        assert!(host.scan(&["--path", path]).contains("does not allow"), "{path}");
+    }
+    assert_eq!(host.scan(&["--path", "/opt/till/none"]), "clean");
+}
+
+#[test]
+fn a_host_with_a_place_that_cannot_be_read_is_never_clean_but_can_still_match() {
+    let host = Host::new("");
+    // Permissions would not stop root. A path that is longer than the kernel takes stops anyone.
+    let name = "d".repeat(200);
+    host.plant(&format!("tmp/{name}/hidden"), "track2=");
+    for _ in 0..25 {
+        fs::rename(host.path("tmp"), host.path(&name)).unwrap();
+        fs::create_dir(host.path("tmp")).unwrap();
+        fs::rename(host.path(&name), host.path("tmp").join(&name)).unwrap();
+    }
+    assert!(host.scan_with(RULE).contains("cannot read /tmp/ddd"));
+    let hidden = format!("/tmp{}/hidden", format!("/{name}").repeat(26));
+    assert!(host.scan(&["--path", &hidden]).contains("cannot read /tmp/ddd"));
+    host.plant("opt/skimmer", "track2=");
+    assert_eq!(host.scan_with(RULE), "found /opt/skimmer");
+}
+
+#[test]
+fn a_rule_that_never_ends_or_takes_too_much_memory_is_stopped_and_gives_no_verdict() {
+    assert!(Host::new("time_limit_s = 1").scan_with(ENDLESS).contains("ran out of time"));
+    let host = Host::new("max_file_bytes = 2000000\nmax_memory_bytes = 24000000");
+    assert_eq!(host.scan_with(RULE), "clean");
+    host.plant("opt/zeros", vec![0; 1_500_000]);
+    let greedy = "rule Greedy { strings: $a = { 00 00 } condition: #a == 1 }";
+    assert!(host.scan_with(greedy).contains("limit of memory"));
+}
+
+#[test]
+fn a_scan_takes_no_more_than_its_share_of_a_core() {
+    // The shell's `times` prints its own CPU time, and then that of all its descendants.
+    let host = Host::new("");
+    (0..20).for_each(|n| host.plant(&format!("opt/{n}"), "x"));
+    let busy = "rule Busy { condition: not for all i in (0..100000) : (i + filesize >= 0) }";
+    host.plant("rule.yar", busy);
+    host.plant("agent.toml", "[facts]\nroot = '.'\n[facts.indicators]\ncpu_percent = 5");
+    let script = r#""$0" indicator try --agent-config agent.toml --yara rule.yar && times"#;
+    let (mut shell, started) = (Command::new("sh"), Instant::now());
+    shell.current_dir(&host.dir).args(["-c", script, env!("CARGO_BIN_EXE_tallyproof")]);
+    let printed = String::from_utf8(shell.output().unwrap().stdout).unwrap();
+    let user_s = printed.lines().last().unwrap().split(['m', 's']).nth(1).unwrap();
+    let used = Duration::from_secs_f64(user_s.parse().unwrap());
+    assert!(printed.starts_with("clean") && used * 10 < started.elapsed(), "{printed}");
+}
