@@ -19,15 +19,16 @@ use crate::{
     fleet::{self, AGENTS, Fleet, RELAYS, address, key},
 };
 
-static GENUINE: LazyLock<Evidence> = LazyLock::new(|| {
-    let mut fleet = Fleet::asking();
+static GENUINE: LazyLock<Evidence> = LazyLock::new(|| next_evidence(&mut Fleet::asking()));
+
+fn next_evidence(fleet: &mut Fleet) -> Evidence {
     loop {
         fleet.step();
         if let Some(Event::Collected(_, collected)) = fleet.events.pop() {
             return collected.conclude().1;
         }
     }
-});
+}
 
 pub const EXPRESSION: Target = Target {
     name: "expression",
@@ -39,7 +40,12 @@ pub const EXPRESSION: Target = Target {
         });
         let Ok(expression) = str::from_utf8(input) else { return };
         match Question::compile(expression) {
-            Ok(question) => assert_eq!(question.evaluate(&HOST), question.evaluate(&HOST)),
+            Ok(question) => {
+                assert_eq!(question.evaluate(&HOST), question.evaluate(&HOST));
+                // What is not cut off must be JSON, or it would be shown as if it were.
+                let json = question.value_as_json(&HOST, 64).ok().filter(|json| json.len() < 60);
+                assert!(json.is_none_or(|json| serde_json::from_str::<Value>(&json).is_ok()));
+            }
             Err(error) => drop(error.caret(expression)),
         }
     },
@@ -95,8 +101,12 @@ pub const EVIDENCE: Target = Target {
         let _ = signed.map(|signed| verify(signed.to_string().as_bytes(), &ours));
     },
     seeds: || {
-        let present = serde_json::to_vec(&*GENUINE).expect("evidence encodes");
-        ROUND_1.map(Vec::from).into_iter().chain([present]).collect()
+        let mut fleet = Fleet::asking();
+        let plain = next_evidence(&mut fleet);
+        fleet.ask(0, 7);
+        let present = [plain, next_evidence(&mut fleet)]
+            .map(|it| serde_json::to_vec(&it).expect("evidence encodes"));
+        ROUND_1.map(Vec::from).into_iter().chain(present).collect()
     },
 };
 

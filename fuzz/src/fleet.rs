@@ -17,6 +17,7 @@ use tallyproof_question::Host;
 use tallyproof_registry::{
     AgentId, Charts, QuerierEntry, QuerierId, Registry, RelayId, SecretKey, Settings,
 };
+use tallyproof_sketch::AskOptions;
 
 /// A node is known by its port. So many relays make two layers.
 pub const QUERIERS: Range<usize> = 0..2;
@@ -123,8 +124,11 @@ impl Fleet {
         fleet
     }
 
+    /// From a limit of 7 up, it is a census with groups.
     pub fn ask(&mut self, port: usize, limit: u8) {
-        let asked = self.queriers[port].ask(self.now, 0, &question(limit), BUDGET);
+        let census = limit >= 7;
+        let options = AskOptions { census, group_by: census.then(|| "[6 / n, host]".into()) };
+        let asked = self.queriers[port].ask_with(self.now, 0, &question(limit), options, BUDGET);
         self.asked += usize::from(asked.is_ok());
     }
 
