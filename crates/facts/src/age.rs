@@ -23,8 +23,7 @@ pub fn max_age_s<'a>(facts: impl IntoIterator<Item = &'a str>) -> u32 {
 pub fn bound_s(fact: &str) -> u32 {
     match fact {
         "processes" | "ports" | "listeners" => 5,
-        "connections" => 16,
-        "packages" => 60,
+        "packages" | "connections" => 60,
         "os" | "kernel" | "arch" | "hostname" | "booted_at" => 120,
         "signatures" => SIGNATURES_S,
         "indicators" | "indicator_scans" => INDICATORS_S,

@@ -45,7 +45,8 @@ pub fn configured(config: &Config) -> Vec<Source> {
         source("packages", &["packages"], 10, packages::Packages::new(root())),
         source("processes", &["processes"], 3, processes::Processes::new(root())),
         source("sockets", listeners::NAMES, 3, listeners::Listeners::new(root())),
-        source("connections", &["connections"], 10, connections::Connections::new(root())),
+        // The kernel walks its whole table of connections, which takes 2 ms on a large host.
+        source("connections", &["connections"], 30, connections::Connections::new(root())),
         source("dropped files", &[], 2, directory::Directory::new(config.directory.clone())),
     ];
     if let Some(config) = &config.osquery {
