@@ -66,7 +66,8 @@ impl Scans {
 
     /// Scans for these from now on. It keeps what it knows of those that it had already.
     pub fn set(&self, list: &List) -> Result<()> {
-        fs::create_dir_all(&self.0.directory)?;
+        // Without the directory, every scan reads every file.
+        fs::create_dir_all(&self.0.directory).ok();
         let mut state = self.0.state();
         state.set(list);
         if !state.has_thread && !state.entries.is_empty() {
@@ -80,7 +81,7 @@ impl Scans {
         drop(state);
 
         let wanted: Vec<_> = list.indicators.iter().map(|it| it.definition.digest()).collect();
-        for file in fs::read_dir(&self.0.directory)?.flatten() {
+        for file in fs::read_dir(&self.0.directory).into_iter().flatten().flatten() {
             if wanted.iter().all(|digest| file.file_name() != **digest) {
                 fs::remove_file(file.path()).ok();
             }

@@ -1,7 +1,7 @@
 // What every host scans for, and how far the fleet has got.
 
 import { get, mayAsk, put, remove, session } from "../api.js";
-import { button, fill, form, h, table, withCode } from "../dom.js";
+import { button, fill, form, h, withCode } from "../dom.js";
 import { moment, number, plural, sentence } from "../format.js";
 import { scanProgress } from "../parts/scan-progress.js";
 
@@ -117,7 +117,7 @@ function definition(indicator, remark) {
     fill(text, [yara.replaceAll("\r", "").trim(), ...hashes, ...paths].join("\n").trim());
   const ontoggle = () =>
     get(path(indicator.name)).then(show, (error) => fill(text, sentence(error.message)));
-  const summary = [contents(indicator), remark].filter(Boolean).join(" · ");
+  const summary = `${contents(indicator)} · ${remark}`;
   return h("details.definition", { ontoggle }, h("summary.quiet.small", summary), text);
 }
 
@@ -131,14 +131,10 @@ function contents({ rules, hash_count: hashes, path_count: paths }) {
 }
 
 function withdrawnView(indicators) {
-  const row = (it) =>
-    h(
-      "tr",
-      h("th", { scope: "row" }, it.name),
-      h("td.wide", definition(it, it.description)),
-      h("td.quiet", `${moment(it.withdrawn.at)} by ${it.withdrawn.by}`),
-    );
-  const columns = ["Name", "Looked for", "Withdrawn"].map((title) => ["th", title]);
-  const rows = h("tbody", indicators.map(row));
-  return h("section.card.withdrawn", h("h2", "Withdrawn"), table(columns, rows));
+  const entry = (it) => [
+    h("div.row", h("strong", it.name), h("span.quiet", it.description)),
+    definition(it, `withdrawn ${moment(it.withdrawn.at)} by ${it.withdrawn.by}`),
+  ];
+  const entries = indicators.map((it) => h("div", entry(it)));
+  return h("section.card.withdrawn", h("h2", "Withdrawn"), entries);
 }

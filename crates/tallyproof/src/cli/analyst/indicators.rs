@@ -53,9 +53,8 @@ enum Action {
     /// Ask which hosts have it, which are clean, and how many are not scanned yet
     Progress {
         name: String,
-        /// Keep asking until every host that is heard has been scanned, or for this long
-        #[arg(long, value_parser = seconds, value_name = "TIME")]
-        wait: Option<u32>,
+        #[command(flatten)]
+        following: Following,
     },
     /// List every indicator that there has been, newest first
     List {
@@ -80,9 +79,21 @@ struct Publish {
     wanted: Wanted,
     #[arg(long, value_name = "TEXT", default_value = "")]
     description: String,
-    /// Then follow the scans, for at most this long
+    #[command(flatten)]
+    following: Following,
+}
+
+#[derive(Args)]
+struct Following {
+    /// Keep asking until every host that is heard has been scanned. Exit with 1 after this long
     #[arg(long, value_parser = seconds, value_name = "TIME")]
     wait: Option<u32>,
+    /// List every host in the last answer
+    #[arg(long)]
+    all: bool,
+    /// Print one JSON object a line
+    #[arg(long)]
+    json: bool,
 }
 
 #[derive(Args)]
@@ -119,10 +130,10 @@ impl Indicator {
         match self.action {
             Action::Try { wanted, agent_config } => try_here(wanted, agent_config.as_deref())?,
             Action::Publish(publish) => publish.run(&client()?)?,
-            Action::Progress { name, wait } => {
+            Action::Progress { name, following } => {
                 let client = client()?;
                 let published = client.get(&route(&name))?.success()?.json()?;
-                follow(&client, &published, wait.unwrap_or(0))?;
+                following.run(&client, &published)?;
             }
             Action::List { json } => match client()?.get("/v1/indicators")?.success()? {
                 reply if json => print_json(&reply.body)?,
@@ -160,10 +171,15 @@ impl Publish {
     fn run(self, client: &Client) -> Result<()> {
         let mut body = json!(self.wanted.read()?);
         body["description"] = self.description.into();
-        let published: Published = client.put(&route(&self.name), &body)?.success()?.json()?;
+        let reply = client.put(&route(&self.name), &body)?.success()?;
+        let published: Published = reply.json()?;
         let Published { name, expression, .. } = &published;
-        print([format!("published {name} ({}): ask '{expression}'", contents(&published))])?;
-        self.wait.map_or(Ok(()), |wait_s| follow(client, &published, wait_s))
+        if self.following.json {
+            print_json(&reply.body)?;
+        } else {
+            print([format!("published {name} ({}): ask '{expression}'", contents(&published))])?;
+        }
+        self.following.wait.map_or(Ok(()), |_| self.following.run(client, &published))
     }
 }
 
@@ -188,30 +204,43 @@ fn route(name: &str) -> String {
     format!("/v1/indicators/{}", escaped(name))
 }
 
-fn follow(client: &Client, published: &Published, wait_s: u32) -> Result<()> {
-    let started = Instant::now();
-    loop {
-        let is_last = started.elapsed().as_secs() >= wait_s.into();
-        let reply = client.ask(&published.expression)?;
-        if is_last || !matches!(reply.status, 429 | 503) {
-            let answer: Answer = reply.success()?.json()?;
-            let Split { matched, not_matched, failed, unheard, switched_off } =
-                reading::split(&answer);
-            let [matched, clean, waiting, absent] =
-                [matched, not_matched, failed, unheard + switched_off].map(number);
-            print([format!(
-                "{:>4} s  {matched} found, {clean} clean, {waiting} not scanned yet, {absent} unheard or off",
-                started.elapsed().as_secs()
-            )])?;
-            if is_last || (failed == 0 && answer.count.is_some()) {
-                print([String::new()])?;
-                display::answer(&answer, Some(client), false)?;
-                ensure!(wait_s == 0 || failed == 0, "not every host was scanned in time");
-                return Ok(());
+impl Following {
+    fn run(&self, client: &Client, published: &Published) -> Result<()> {
+        let started = Instant::now();
+        loop {
+            let is_last = started.elapsed().as_secs() >= self.wait.unwrap_or(0).into();
+            let reply = client.ask(&published.expression)?;
+            if is_last || !matches!(reply.status, 429 | 503) {
+                let reply = reply.success()?;
+                let answer: Answer = reply.json()?;
+                let is_done = answer.count.is_some() && reading::split(&answer).failed == 0;
+                if self.json {
+                    print_json(&reply.body)?;
+                } else {
+                    print([progress(&answer, started.elapsed())])?;
+                }
+                if is_last || is_done {
+                    if !self.json {
+                        print([String::new()])?;
+                        display::answer(&answer, Some(client), self.all)?;
+                    }
+                    ensure!(is_done || self.wait.is_none(), "not every host was scanned in time");
+                    return Ok(());
+                }
             }
+            thread::sleep(ASK_EVERY);
         }
-        thread::sleep(ASK_EVERY);
     }
+}
+
+fn progress(answer: &Answer, elapsed: Duration) -> String {
+    let Split { matched, not_matched, failed, unheard, switched_off } = reading::split(answer);
+    let [found, clean, waiting, absent] =
+        [matched, not_matched, failed, unheard + switched_off].map(number);
+    format!(
+        "{:>4} s  {found} found, {clean} clean, {waiting} not scanned yet, {absent} unheard or off",
+        elapsed.as_secs()
+    )
 }
 
 fn listing(indicators: &[Published]) -> Vec<String> {
