@@ -1,4 +1,5 @@
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tallyproof_sketch::Serial;
 
 /// Which sweeps have been seen, without trusting any clock: a sliding window, as in IPsec, for
@@ -6,7 +7,7 @@ use tallyproof_sketch::Serial;
 #[derive(Default, Serialize, Deserialize)]
 pub struct ReplayWindow<const BOOTS: usize> {
     /// Least recently begun first.
-    windows: Vec<Window>,
+    windows: SmallVec<[Window; 1]>,
 }
 
 #[derive(Serialize, Deserialize)]

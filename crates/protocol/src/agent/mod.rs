@@ -5,10 +5,11 @@ mod cache;
 mod segment;
 mod uplink;
 
-use std::{collections::VecDeque, net::SocketAddr, rc::Rc, sync::Arc};
+use std::{net::SocketAddr, rc::Rc, sync::Arc};
 
 use constant_time_eq::constant_time_eq;
 use rand::{SeedableRng, rngs::SmallRng};
+use smallvec::SmallVec;
 use tallyproof_question::Host;
 use tallyproof_registry::{Card, Credentials, MAX_PATHS, RelayId, SecretKey};
 use tallyproof_sketch::{GroupValue, Opening, Receipt, ReceiptKey, Verdict, Verdicts, Witness};
@@ -33,11 +34,14 @@ use crate::{
 /// More than five queriers can have open at once.
 const MAX_OPEN_SWEEPS: usize = 64;
 
+/// This many are kept in the agent itself, which spares each sweep a cache miss.
+const USUAL_OPEN_SWEEPS: usize = 8;
+
 pub struct Agent {
     /// The last few datagrams that it acted on, since most that arrive are copies of those.
     recent: [Mac; 4],
     /// Oldest first.
-    open: VecDeque<OpenSweep>,
+    open: SmallVec<[OpenSweep; USUAL_OPEN_SWEEPS]>,
     evaluated: ReplayWindow<32>,
     segment: Option<Segment>,
     collections: Vec<Collection>,
@@ -77,7 +81,7 @@ impl Agent {
     ) -> Self {
         let mut agent = Self {
             recent: Default::default(),
-            open: VecDeque::new(),
+            open: SmallVec::new(),
             evaluated: ReplayWindow::default(),
             segment: None,
             collections: Vec::new(),
@@ -234,17 +238,17 @@ impl Agent {
         (self.idle_at, self.is_idle) = (next_idle(now), false);
 
         let is_old = |open: &OpenSweep| now - open.opened_at > TUNING.sweep_lifetime;
-        while self.open.len() == MAX_OPEN_SWEEPS || self.open.front().is_some_and(is_old) {
-            let at = match self.open.front().is_some_and(is_old) {
+        while self.open.len() == MAX_OPEN_SWEEPS || self.open.first().is_some_and(is_old) {
+            let at = match self.open.first().is_some_and(is_old) {
                 true => 0,
                 false => least_needed(self.open.iter().map(|it| it.opened.signed.sweep.serial))?,
             };
-            let expired = self.open.remove(at)?.id;
+            let expired = self.open.remove(at).id;
             self.collections.retain(|collection| collection.sweep != expired);
         }
         let verdicts = opened.evaluate(&self.host);
         let host = opened.has_groups().then(|| Arc::clone(&self.host));
-        self.open.push_back(OpenSweep { id, opened, opened_at: now, verdicts, host, last_poll: 0 });
+        self.open.push(OpenSweep { id, opened, opened_at: now, verdicts, host, last_poll: 0 });
         Some(self.open.len() - 1)
     }
 

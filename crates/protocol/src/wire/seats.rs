@@ -1,7 +1,7 @@
 use std::ops::{BitAnd, BitOr, BitOrAssign, Sub, SubAssign};
 
 use arrayvec::ArrayVec;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use tallyproof_registry::StoreId;
 
 const BITMAP_BYTES: usize = 32;
@@ -24,8 +24,8 @@ impl PartId {
 /// A set of the seats in one part.
 ///
 /// On the wire it is the seats at which membership changes, or a bitmap if that is no longer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "ArrayVec<u8, BITMAP_BYTES>", into = "ArrayVec<u8, BITMAP_BYTES>")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(into = "ArrayVec<u8, BITMAP_BYTES>")]
 pub struct Seats([u64; 4]);
 
 impl Seats {
@@ -131,13 +131,31 @@ impl From<Seats> for ArrayVec<u8, BITMAP_BYTES> {
     }
 }
 
-impl From<ArrayVec<u8, BITMAP_BYTES>> for Seats {
-    fn from(bytes: ArrayVec<u8, BITMAP_BYTES>) -> Self {
-        if let Ok(words) = <[[u8; 8]; 4]>::try_from(bytes.as_chunks().0) {
-            return Self(words.map(u64::from_le_bytes));
+impl<'de> Deserialize<'de> for Seats {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(from)?.try_into().map_err(de::Error::custom)
+    }
+}
+
+impl TryFrom<&[u8]> for Seats {
+    type Error = &'static str;
+
+    /// Every host of a segment does this for every poll, so it must be quick.
+    fn try_from(bytes: &[u8]) -> Result<Self, Self::Error> {
+        if bytes.len() >= BITMAP_BYTES {
+            let bitmap = <&[u8; BITMAP_BYTES]>::try_from(bytes).or(Err("too many seats"))?;
+            return Ok(Self(std::array::from_fn(|at| {
+                u64::from_le_bytes(bitmap.as_chunks().0[at])
+            })));
         }
-        let flip = |seats: Self, change| seats.combine(Self::starting_at(change), |a, b| a ^ b);
-        bytes.into_iter().fold(Self::default(), flip)
+        let (mut words, mut carry) = ([0_u64; 4], 0);
+        bytes.iter().for_each(|change| words[usize::from(change / 64)] ^= 1 << (change % 64));
+        // A seat is a member if the changes up to it are odd in number.
+        for word in &mut words {
+            *word = [1, 2, 4, 8, 16, 32].iter().fold(*word, |odd, by| odd ^ (odd << by)) ^ carry;
+            carry = (*word >> 63).wrapping_neg();
+        }
+        Ok(Self(words))
     }
 }
 
