@@ -47,6 +47,8 @@ pub struct UdpLink {
 pub struct Arrival<'a> {
     pub from: SocketAddr,
     pub bytes: &'a [u8],
+    /// How many of it came in one packet. It is at least 1.
+    pub copies: u8,
     /// When it reached the socket, if [`UdpLink::record_arrival_times`] was called.
     pub at: Option<SystemTime>,
 }
@@ -168,8 +170,10 @@ impl UdpLink {
             };
             for (slot, detail) in slots.iter().zip(&details).take(filled) {
                 let at = detail.timestamp.map(|since| SystemTime::UNIX_EPOCH + since);
-                for bytes in slot[..detail.len].chunks(detail.stride.max(1)) {
-                    each(Arrival { from: detail.addr, bytes, at });
+                let mut datagrams = slot[..detail.len].chunks(detail.stride.max(1)).peekable();
+                while let Some(bytes) = datagrams.next() {
+                    let more = (1..u8::MAX).map_while(|_| datagrams.next_if_eq(&bytes)).count();
+                    each(Arrival { from: detail.addr, bytes, copies: 1 + more as u8, at });
                 }
             }
             if filled < SLOTS.min(quinn_udp::BATCH_SIZE) {
@@ -228,7 +232,7 @@ impl Link for UdpLink {
         each: &mut dyn FnMut(SocketAddr, &[u8]),
     ) -> io::Result<()> {
         if self.wait([self.as_fd()], until)?.any(|readable| readable) {
-            self.drain(|arrival| each(arrival.from, arrival.bytes))?;
+            self.drain(|it| (0..it.copies).for_each(|_| each(it.from, it.bytes)))?;
         }
         Ok(())
     }

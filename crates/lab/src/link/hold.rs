@@ -25,6 +25,7 @@ struct Held {
     page: u32,
     start: u16,
     len: u16,
+    copies: u8,
 }
 
 struct Page {
@@ -34,7 +35,14 @@ struct Page {
 
 impl Hold {
     /// `now_tick` must not go back from one call to the next. Returns false if there is no room.
-    pub fn insert(&mut self, now_tick: u64, due_tick: u64, from: SocketAddr, bytes: &[u8]) -> bool {
+    pub fn insert(
+        &mut self,
+        now_tick: u64,
+        due_tick: u64,
+        from: SocketAddr,
+        bytes: &[u8],
+        copies: u8,
+    ) -> bool {
         if self.held == 0 {
             self.first_tick = now_tick;
         }
@@ -48,13 +56,9 @@ impl Hold {
         }
         let page = self.first_page.wrapping_add(self.pages.len() as u32 - 1);
         let (start, len) = (self.latest.start as u16, bytes.len() as u16);
-        self.slots[slot].push(Held { from, page, start, len });
+        self.slots[slot].push(Held { from, page, start, len, copies });
         self.held += 1;
         true
-    }
-
-    pub fn len(&self) -> usize {
-        self.held
     }
 
     pub fn next_due_tick(&self) -> Option<u64> {
@@ -64,13 +68,13 @@ impl Hold {
     }
 
     /// Hands over everything that is due by `now_tick`.
-    pub fn release(&mut self, now_tick: u64, mut each: impl FnMut(SocketAddr, &[u8])) {
+    pub fn release(&mut self, now_tick: u64, mut each: impl FnMut(SocketAddr, &[u8], u8)) {
         while self.held > 0 && self.first_tick <= now_tick {
             let slot = self.slots.pop_front().unwrap_or_default();
             self.held -= slot.len();
-            for Held { from, page, start, len } in slot {
+            for Held { from, page, start, len, copies } in slot {
                 let page = &self.pages[page.wrapping_sub(self.first_page) as usize];
-                each(from, &page.bytes[usize::from(start)..][..usize::from(len)]);
+                each(from, &page.bytes[usize::from(start)..][..usize::from(len)], copies);
             }
             self.first_tick += 1;
         }
@@ -113,7 +117,7 @@ mod tests {
             for port in 0..if round < 1900 { rng.random_range(0..4) } else { 0 } {
                 let from = SocketAddr::from(([127, 0, 0, 1], port));
                 let due_tick = now_tick + rng.random_range(1..30);
-                assert!(hold.insert(now_tick, due_tick, from, &bytes));
+                assert!(hold.insert(now_tick, due_tick, from, &bytes, 1));
                 waiting.push((due_tick, from, bytes.clone()));
             }
             waiting.sort_by_key(|&(due_tick, ..)| due_tick);
@@ -121,7 +125,7 @@ mod tests {
 
             now_tick += if rng.random_bool(0.02) { 500 } else { rng.random_range(0..3) };
             let mut due = waiting.drain(..waiting.partition_point(|held| held.0 <= now_tick));
-            hold.release(now_tick, |from, bytes| {
+            hold.release(now_tick, |from, bytes, _| {
                 assert!(due.next().is_some_and(|due| due.1 == from && due.2 == bytes));
             });
             assert_eq!(due.len(), 0);

@@ -4,6 +4,7 @@
 //! from the kernel's timestamp, so that a sender needs no timer and copies can travel together.
 
 mod hold;
+mod loopback;
 mod weather;
 
 use std::{
@@ -14,11 +15,14 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tallyproof_net::UdpLink;
+use tallyproof_net::{Arrival, UdpLink};
 use tallyproof_protocol::{Datagram, addressee};
 
-pub use self::weather::Weather;
 use self::{hold::Hold, weather::Dice};
+pub use self::{
+    loopback::{Arrivals, Loopback},
+    weather::Weather,
+};
 use crate::meter::{Flow, Traffic};
 
 /// A socket with less might overflow if it were left unread for the length of the delay.
@@ -104,11 +108,11 @@ impl LossyLink {
         datagrams: impl IntoIterator<Item = Datagram<'a>>,
     ) {
         let Self { dice, cuts, traffic, .. } = self;
-        let now_ms = self.start.elapsed().as_millis() as u64;
+        let now_ms = || self.start.elapsed().as_millis() as u64;
         let survivors =
             datagrams.into_iter().filter(|datagram| cuts.reaches(datagram.to)).map(|datagram| {
-                let link = || (sender, datagram.to, addressee(datagram.bytes));
-                let (kept, added) = dice.survivors(datagram.copies, now_ms, link);
+                let link = || ((sender, datagram.to, addressee(datagram.bytes)), now_ms());
+                let (kept, added) = dice.survivors(datagram.copies, link);
                 traffic.sent += Flow::of(datagram.bytes, datagram.copies);
                 traffic.lost += u64::from(datagram.copies - kept);
                 traffic.duplicated += u64::from(added);
@@ -117,26 +121,7 @@ impl LossyLink {
         self.sockets[socket].send_all(survivors);
     }
 
-    /// For a broadcast, whose loss is drawn for each receiver in [`Self::deliver_with_loss`].
-    pub fn send_without_loss(&mut self, datagram: Datagram<'_>) {
-        self.traffic.sent += Flow::of(datagram.bytes, datagram.copies);
-        self.sockets[0].send_all([datagram]);
-    }
-
-    /// Takes in what has arrived, without waiting.
-    pub fn read_now(&mut self) -> io::Result<()> {
-        self.readable = vec![true; 1 + self.sockets.len()];
-        self.drain()
-    }
-
-    /// For a link that sends only to itself: how many datagrams have yet to be read.
-    pub fn in_transit(&self) -> u64 {
-        let Traffic { sent, lost, duplicated, received, overflowed, .. } = self.traffic;
-        let arrived = received.datagrams + overflowed + self.hold.len() as u64;
-        (sent.datagrams + duplicated).saturating_sub(lost + arrived)
-    }
-
-    pub fn next_due(&self) -> Option<Instant> {
+    fn next_due(&self) -> Option<Instant> {
         self.hold.next_due_tick().map(|tick| self.instant(tick))
     }
 
@@ -160,34 +145,22 @@ impl LossyLink {
 
     /// Hands over the datagrams that are due.
     pub fn deliver(&mut self, mut each: impl FnMut(SocketAddr, &[u8])) {
-        self.release(u64::MAX, |from, bytes, _| each(from, bytes));
+        self.release(u64::MAX, |from, bytes, copies| (0..copies).for_each(|_| each(from, bytes)));
     }
 
-    /// The same, but only those of the earliest tick, so that a backlog is taken in small steps.
-    pub fn deliver_some(&mut self, mut each: impl FnMut(SocketAddr, &[u8])) {
-        self.release(self.hold.next_due_tick().unwrap_or(0), |from, bytes, _| each(from, bytes));
+    /// Hands over those of the earliest tick, each with its number of copies, so that a backlog is
+    /// taken in small steps.
+    pub fn deliver_some(&mut self, each: impl FnMut(SocketAddr, &[u8], u8)) {
+        self.release(self.hold.next_due_tick().unwrap_or(0), each);
     }
 
-    /// The same, with a way to draw whether each receiver of a broadcast gets it.
-    pub fn deliver_with_loss(
-        &mut self,
-        each: impl FnMut(SocketAddr, &[u8], &mut dyn FnMut(usize) -> bool),
-    ) {
-        self.release(u64::MAX, each);
-    }
-
-    fn release(
-        &mut self,
-        last_tick: u64,
-        mut each: impl FnMut(SocketAddr, &[u8], &mut dyn FnMut(usize) -> bool),
-    ) {
-        let Self { hold, cuts, traffic, dice, .. } = self;
+    fn release(&mut self, last_tick: u64, mut each: impl FnMut(SocketAddr, &[u8], u8)) {
+        let Self { hold, cuts, traffic, .. } = self;
         let now_us = self.start.elapsed().as_micros() as u64;
-        let mut survives = |receiver: usize| dice.survivors(1, now_us / 1000, || receiver).0 > 0;
-        hold.release(last_tick.min(now_us / self.tick_us), |from, bytes| {
+        hold.release(last_tick.min(now_us / self.tick_us), |from, bytes, copies| {
             if cuts.hears(from) {
-                traffic.received += Flow::of(bytes, 1);
-                each(from, bytes, &mut survives);
+                traffic.received += Flow::of(bytes, copies);
+                each(from, bytes, copies);
             }
         });
     }
@@ -205,21 +178,27 @@ impl LossyLink {
     }
 
     fn drain(&mut self) -> io::Result<()> {
-        let Self { sockets, dice, hold, start, traffic, .. } = self;
+        let Self { sockets, weather, dice, hold, start, traffic, .. } = self;
         // Read in this order, the two clocks can make a datagram seem newer but never older.
         let (wall, now) = (SystemTime::now(), Instant::now());
         let now_us = (now - *start).as_micros() as u64;
-        let (now_tick, undelayed) = (now_us / self.tick_us, self.weather.longest_delay().is_zero());
+        let (now_tick, undelayed) = (now_us / self.tick_us, weather.longest_delay().is_zero());
         let mut emptied = true;
         for (socket, _) in sockets.iter_mut().zip(&self.readable[1..]).filter(|(_, is)| **is) {
-            emptied &= socket.drain(|arrival| {
-                let sent_us = match arrival.at.and_then(|at| wall.duration_since(at).ok()) {
+            emptied &= socket.drain(|Arrival { from, bytes, at, copies }| {
+                let sent_us = match at.and_then(|at| wall.duration_since(at).ok()) {
                     Some(age) => now_us.saturating_sub(age.as_micros() as u64),
                     None => start.elapsed().as_micros() as u64,
                 };
-                let due_tick = if undelayed { 0 } else { dice.due_tick(sent_us + 1) };
-                if !hold.insert(now_tick, due_tick, arrival.from, arrival.bytes) {
-                    traffic.overflowed += 1;
+                // Each copy draws its delay. The others follow the first at once, as on a real
+                // link, and do not wake the node again. A link that duplicates must also reorder.
+                let together = if weather.duplicate > 0.0 { 1 } else { copies };
+                for _ in 0..copies / together {
+                    let draws = (0..together).map(|_| dice.due_tick(sent_us + 1));
+                    let due_tick = draws.min().filter(|_| !undelayed).unwrap_or(0);
+                    if !hold.insert(now_tick, due_tick, from, bytes, together) {
+                        traffic.overflowed += u64::from(together);
+                    }
                 }
             })?;
         }

@@ -64,17 +64,12 @@ impl Dice {
     }
 
     /// How many of `copies` get through, and how many duplicates the link adds to those.
-    /// `link` is looked at only if loss comes in bursts.
-    pub fn survivors<L: Hash>(
-        &mut self,
-        copies: u8,
-        now_ms: u64,
-        link: impl FnOnce() -> L,
-    ) -> (u8, u8) {
+    /// `link` names the link and the time in milliseconds, and is called only if loss comes in bursts.
+    pub fn survivors<L: Hash>(&mut self, copies: u8, link: impl FnOnce() -> (L, u64)) -> (u8, u8) {
         let Weather { loss, duplicate, burst_ms, .. } = self.weather;
         let kept = match burst_ms {
             0 => copies - self.successes(copies, loss),
-            _ if self.is_out(link(), now_ms) => 0,
+            _ if self.is_out(link()) => 0,
             _ => copies,
         };
         (kept, self.successes(kept, duplicate).min(u8::MAX - kept))
@@ -97,7 +92,7 @@ impl Dice {
     }
 
     /// Hashing the link and the time needs no memory for each of a million links.
-    fn is_out(&self, link: impl Hash, now_ms: u64) -> bool {
+    fn is_out(&self, (link, now_ms): (impl Hash, u64)) -> bool {
         let link = self.outages.hash_one(link);
         let spell = (now_ms + (link >> 32)) / u64::from(self.weather.burst_ms);
         (self.outages.hash_one((link, spell)) as f64) < self.weather.loss * u64::MAX as f64
@@ -112,7 +107,7 @@ mod tests {
     fn each_copy_is_lost_on_its_own() {
         let mut dice = Dice::new(Weather::LARKSPUR);
         let mut outcomes = [0_u32; 3];
-        (0..100_000).for_each(|_| outcomes[usize::from(dice.survivors(2, 0, || ()).0)] += 1);
+        (0..100_000).for_each(|_| outcomes[usize::from(dice.survivors(2, || ((), 0)).0)] += 1);
         for (seen, expected) in outcomes.into_iter().zip([4_000, 32_000, 64_000]) {
             assert!(seen.abs_diff(expected) < 1000, "{outcomes:?}");
         }
@@ -121,7 +116,8 @@ mod tests {
     #[test]
     fn bursts_lose_the_same_share_but_in_runs() {
         let mut dice = Dice::new(Weather { burst_ms: 10, ..Weather::LARKSPUR });
-        let lost: Vec<_> = (0..500_000).map(|ms| dice.survivors(1, ms, || "link").0 == 0).collect();
+        let lost: Vec<_> =
+            (0..500_000).map(|ms| dice.survivors(1, || ("link", ms)).0 == 0).collect();
         assert!(lost.iter().filter(|&&lost| lost).count().abs_diff(100_000) < 6000);
         assert!(lost.windows(2).filter(|pair| pair[0] && pair[1]).count() > 80_000);
     }

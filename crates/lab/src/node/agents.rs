@@ -11,13 +11,14 @@ use std::{
 use anyhow::{Context, Result};
 use tallyproof_net::{Clock, UdpLink};
 use tallyproof_protocol::{Agent, Node, Outbox, SweepCache, Time, addressee};
+use tallyproof_question::Host;
 use tallyproof_registry::{AgentId, Credentials, Secret, SecretKey, StoreId};
 
 use super::{Enrolment, Order, Receipt, Wiring, lan::Lan};
 use crate::{
     absence::{Absences, Tracker, unix_ms},
     hostile::{CorruptibleAgent, Stolen},
-    link::LossyLink,
+    link::{Arrivals, LossyLink},
     meter::Flow,
 };
 
@@ -25,7 +26,8 @@ use crate::{
 /// So nothing is lost even if we get no CPU during a whole sweep of the fleet.
 const BUFFER_BYTES_PER_AGENT: usize = 16 << 10;
 const MAX_SOCKETS: usize = 200;
-const SPARE_OUTBOXES: usize = 256;
+const SPARE_OUTBOXES: usize = 1024;
+const CACHE_LINE_BYTES: usize = 64;
 const NEVER: Time = Time { micros: u64::MAX };
 
 pub(super) fn run(
@@ -39,7 +41,7 @@ pub(super) fn run(
     let shared_cache = SweepCache::default();
     let mut crowd = Crowd { seats: Vec::with_capacity(agents), ..Crowd::default() };
     let mut lan = Lan::new(bind(listen)?, weather)?;
-    crowd.lan_address = Some(lan.address);
+    crowd.lan_address = Some(lan.link.address);
     for _ in 0..agents {
         let Enrolment { key_seed, credentials, entry, segment } = supervisor.read()?;
         let (id, store) = (credentials.agent, credentials.card.store);
@@ -48,24 +50,26 @@ pub(super) fn run(
         let secrets =
             Secrets { key_seed, agent_secret: credentials.agent_secret, seat: credentials.seat };
         crowd.credentials.entry(store).or_insert_with(|| credentials.clone());
-        let mut agent = Agent::new(key, credentials, host, cache, rand::random(), Time::default());
+        let mut agent =
+            Agent::new(key, credentials, Arc::clone(&host), cache, rand::random(), Time::default());
         agent.set_subnet(Time::default(), lan.join(id, store, segment));
-        crowd.seat(id, store, agent, secrets);
+        crowd.seat(id, store, agent, host, secrets);
     }
 
     let sockets = bind_enough(listen, agents)?;
     let agents_per_socket = agents.div_ceil(sockets.len());
-    let mut link = LossyLink::new(sockets, weather);
+    let mut links = Links { uplink: LossyLink::new(sockets, weather), agents_per_socket, lan };
     // Started only now, or the first timers of every agent made above would be overdue together.
     let clock = Clock::start();
     let mut churn = Tracker::new(absences, crowd.first_id..crowd.first_id + agents);
     loop {
+        let alarm = crowd.wake_at().filter(|&at| at <= links.timers_until());
         // Rounded up to a millisecond, so that agents whose timers are close wake together.
-        let due = crowd.wake_at().into_iter().chain(lan.wake_at().map(|at| clock.time(at))).min();
-        let until = due.map(|at| clock.instant(Time { micros: at.micros.next_multiple_of(1000) }));
-        if let Some(order) = supervisor.wait(&mut link, until)? {
+        let alarm = alarm.map(|at| Time { micros: at.micros.next_multiple_of(1000) });
+        let until = alarm.map(|at| clock.instant(at)).into_iter().chain(links.lan.link.wake_at());
+        if let Some(order) = supervisor.wait(&mut links.uplink, until.min())? {
             crowd.obey(order)?;
-            supervisor.confirm(&crowd.receipt(&link))?;
+            supervisor.confirm(&crowd.receipt(&links.uplink))?;
         }
         churn.advance(unix_ms(), |agent, away| {
             // Some host has always just come back, and readiness must not wait for it to link.
@@ -75,18 +79,29 @@ pub(super) fn run(
         let now = clock.now();
         // Real hosts work side by side. If these took a whole backlog in one step, collectors
         // would give up on their neighbours meanwhile.
-        link.deliver_some(|from, datagram| crowd.receive(now, from, datagram));
-        lan.deliver(|seat, from, datagram| crowd.receive_from_lan(now, seat, from, datagram));
-        crowd.wake(now);
-        crowd.flush(|seat, outbox| {
-            for datagram in outbox.iter() {
-                match datagram.to == lan.address {
-                    true => lan.send(seat, datagram),
-                    false => link.send(seat / agents_per_socket, seat, [datagram]),
-                }
-            }
-        });
-        lan.read()?;
+        links.uplink.deliver_some(|from, bytes, copies| crowd.receive(now, from, bytes, copies));
+        crowd.flush(now, &mut links);
+        while let Some(arrivals) = links.lan.link.take_due(clock.instant(now)) {
+            crowd.receive_from_lan(now, &arrivals, &mut links);
+        }
+        links.lan.link.read()?;
+        crowd.wake(now, now.min(links.timers_until()));
+        crowd.flush(now, &mut links);
+        links.lan.link.read()?;
+    }
+}
+
+struct Links {
+    uplink: LossyLink,
+    agents_per_socket: usize,
+    lan: Lan,
+}
+
+impl Links {
+    /// Later timers wait. A collector would otherwise poll again for receipts that are late only
+    /// because its neighbours share its processor, and so make them later.
+    fn timers_until(&self) -> Time {
+        self.lan.link.ideally_next_at().unwrap_or(NEVER)
     }
 }
 
@@ -104,6 +119,8 @@ struct Crowd {
     /// The first `filled` have datagrams from the seat named with them. The rest are spare.
     outboxes: Vec<(usize, Outbox)>,
     filled: usize,
+    /// Spare room for [`Lan::switch`].
+    receivers: Vec<(usize, u8)>,
 }
 
 /// Kept for when an agent is turned hostile, since the shipped agent gives nothing away.
@@ -116,6 +133,8 @@ struct Secrets {
 
 struct Seat {
     agent: CorruptibleAgent,
+    /// The agent's own.
+    host: Arc<Host>,
     secrets: Box<Secrets>,
     store: StoreId,
     /// No fault has silenced it.
@@ -133,13 +152,28 @@ impl Seat {
     fn is_running(&self) -> bool {
         self.online && !self.away
     }
+
+    /// The others have pushed this agent out of the cache since its last sweep. Fetching all of it
+    /// at once is quicker than missing each line in turn.
+    fn prefetch(&self) {
+        prefetch(self);
+        prefetch(&*self.host);
+    }
 }
 
 impl Crowd {
-    fn seat(&mut self, id: AgentId, store: StoreId, agent: Agent, secrets: Secrets) {
+    fn seat(
+        &mut self,
+        id: AgentId,
+        store: StoreId,
+        agent: Agent,
+        host: Arc<Host>,
+        secrets: Secrets,
+    ) {
         self.first_id = id.index() - self.seats.len();
         let seat = Seat {
             agent: agent.into(),
+            host,
             secrets: secrets.into(),
             store,
             online: true,
@@ -154,28 +188,48 @@ impl Crowd {
         self.act(self.seats.len() - 1, |_, _| ());
     }
 
-    fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+    fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], copies: u8) {
         let Some(index) = addressee(datagram).and_then(|id| self.index(id)) else { return };
+        self.seats[index].prefetch();
         if self.seats[index].is_running() {
-            self.seats[index].bytes += Flow::of(datagram, 1).bytes;
-            self.act(index, |agent, outbox| agent.receive(now, from, datagram, outbox));
+            self.seats[index].bytes += Flow::of(datagram, copies).bytes;
+            self.hand(now, index, from, datagram, copies);
         }
     }
 
-    fn receive_from_lan(&mut self, now: Time, index: usize, from: SocketAddr, datagram: &[u8]) {
-        if self.seats[index].is_running() && !self.seats[index].is_lan_broken {
-            self.act(index, |agent, outbox| agent.receive(now, from, datagram, outbox));
+    fn receive_from_lan(&mut self, now: Time, arrivals: &Arrivals, links: &mut Links) {
+        let (from, mut receivers) = (links.lan.link.address, std::mem::take(&mut self.receivers));
+        for (bytes, copies) in arrivals.iter() {
+            receivers.clear();
+            links.lan.switch(bytes, copies, &mut receivers);
+            for (at, &(index, copies)) in receivers.iter().enumerate() {
+                // The next agent's facts, and where those of the one after that are.
+                receivers.get(at + 1).inspect(|next| prefetch(&*self.seats[next.0].host));
+                receivers.get(at + 2).inspect(|later| prefetch(&self.seats[later.0]));
+                if self.seats[index].is_running() && !self.seats[index].is_lan_broken {
+                    self.hand(now, index, from, bytes, copies);
+                }
+            }
+            self.flush(arrivals.ideally_at, links);
         }
+        self.receivers = receivers;
+    }
+
+    fn hand(&mut self, now: Time, index: usize, from: SocketAddr, bytes: &[u8], copies: u8) {
+        self.act(index, |agent, out| {
+            (0..copies).for_each(|_| agent.receive(now, from, bytes, out))
+        });
     }
 
     fn wake_at(&self) -> Option<Time> {
         self.alarms.peek().map(|Reverse((at, _))| *at)
     }
 
-    fn wake(&mut self, now: Time) {
+    /// Wakes the agents whose alarms are no later than `until`.
+    fn wake(&mut self, now: Time, until: Time) {
         // The bound stops an agent that is always due from starving the others' datagrams.
         for _ in 0..self.seats.len() {
-            let Some(&Reverse((at, index))) = self.alarms.peek().filter(|next| next.0.0 <= now)
+            let Some(&Reverse((at, index))) = self.alarms.peek().filter(|next| next.0.0 <= until)
             else {
                 return;
             };
@@ -209,9 +263,15 @@ impl Crowd {
         }
     }
 
-    fn flush(&mut self, mut send: impl FnMut(usize, &Outbox)) {
+    /// `ideally_at` is when the agents would have acted, had each a processor of its own.
+    fn flush(&mut self, ideally_at: Time, Links { uplink, agents_per_socket, lan }: &mut Links) {
         for (seat, outbox) in &mut self.outboxes[..std::mem::take(&mut self.filled)] {
-            send(*seat, outbox);
+            for datagram in outbox.iter() {
+                match datagram.to == lan.link.address {
+                    true => lan.send(ideally_at, *seat, datagram),
+                    false => uplink.send(*seat / *agents_per_socket, *seat, [datagram]),
+                }
+            }
             outbox.clear();
         }
         self.outboxes.truncate(SPARE_OUTBOXES);
@@ -237,6 +297,7 @@ impl Crowd {
                 for (id, entry) in entries {
                     let index = self.index(id).context("facts for another process's agent")?;
                     let host = Arc::new(entry.to_host()?);
+                    self.seats[index].host = Arc::clone(&host);
                     self.act(index, |agent, _| agent.shipped.set_host(host));
                 }
             }
@@ -274,6 +335,13 @@ impl Crowd {
 
     fn index(&self, id: AgentId) -> Option<usize> {
         id.index().checked_sub(self.first_id).filter(|&index| index < self.seats.len())
+    }
+}
+
+fn prefetch<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    for offset in (0..size_of::<T>() + CACHE_LINE_BYTES).step_by(CACHE_LINE_BYTES) {
+        branches::prefetch_read_data::<_, 0>(start.wrapping_add(offset));
     }
 }
 

@@ -3,31 +3,21 @@
 //! Every datagram goes through a real socket, and is lost as often as on any link. A broadcast is
 //! sent once and then handed to each host of the segment with its own draw of loss, as by a switch.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    net::SocketAddr,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, io};
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tallyproof_net::UdpLink;
 use tallyproof_protocol::{
-    Datagram, Subnet,
+    Datagram, Subnet, Time,
     wire::{Frame, Kind},
 };
 use tallyproof_registry::{AgentId, StoreId};
 
 use crate::{
     Seed,
-    link::{LossyLink, Weather},
+    link::{Loopback, Weather},
 };
-
-const DELAY: Duration = Duration::from_millis(1);
-
-/// A busy kernel may deliver on loopback this long after the send has returned.
-const DELIVERED_WITHIN: Duration = Duration::from_millis(20);
 
 /// How a fleet's hosts are spread over segments.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,24 +43,21 @@ impl Segments {
 }
 
 pub(super) struct Lan {
-    link: LossyLink,
-    pub address: SocketAddr,
+    pub link: Loopback,
     /// Keeps segments apart where a store is split between two processes.
     first_id: u32,
     /// Positions in `members`, by store and segment, and by the agent's position in the process.
     numbers: BTreeMap<(StoreId, u32), usize>,
     segment_of: Vec<Option<usize>>,
     members: Vec<Vec<usize>>,
-    last_sent: Option<Instant>,
 }
 
 impl Lan {
     pub fn new(socket: UdpLink, weather: Weather) -> io::Result<Self> {
-        let (loss, delay_ms) = (weather.lan_loss.unwrap_or(weather.loss), DELAY.as_millis() as u32);
-        let weather = Weather { loss, delay_ms, jitter_ms: 0, ..weather };
-        let (first_id, numbers, segment_of, members, last_sent) = Default::default();
-        let (address, link) = (socket.local_address()?, LossyLink::new(vec![socket], weather));
-        Ok(Self { link, address, first_id, numbers, segment_of, members, last_sent })
+        let loss = weather.lan_loss.unwrap_or(weather.loss);
+        let link = Loopback::new(socket, Weather { loss, ..weather })?;
+        let (first_id, numbers, segment_of, members) = Default::default();
+        Ok(Self { link, first_id, numbers, segment_of, members })
     }
 
     /// Plugs in the process's next agent.
@@ -82,46 +69,28 @@ impl Lan {
         self.members.resize(self.numbers.len(), Vec::new());
         self.members[number?].push(agent);
         let network = "0.0.0.0/0".parse().expect("it is a network");
-        Some(Subnet { id: self.first_id + number? as u32, network, broadcast: self.address })
+        Some(Subnet { id: self.first_id + number? as u32, network, broadcast: self.link.address })
     }
 
-    pub fn send(&mut self, sender: usize, datagram: Datagram<'_>) {
-        self.last_sent = Some(Instant::now());
-        match Frame::parse(datagram.bytes).map(|frame| frame.kind) {
-            Some(Kind::Poll) => self.link.send_without_loss(datagram),
-            _ => self.link.send(0, sender, [datagram]),
+    /// The loss of a broadcast is drawn later, for each receiver.
+    pub fn send(&mut self, ideally_at: Time, sender: usize, datagram: Datagram<'_>) {
+        let copies = match Frame::parse(datagram.bytes).map(|frame| frame.kind) {
+            Some(Kind::Poll) => datagram.copies,
+            _ => self.link.survivors(sender, datagram.bytes, datagram.copies),
+        };
+        self.link.send(ideally_at, Datagram { copies, ..datagram });
+    }
+
+    /// Adds the position of each agent that a datagram reaches, and how many of its copies do.
+    pub fn switch(&mut self, bytes: &[u8], copies: u8, receivers: &mut Vec<(usize, u8)>) {
+        let Some(frame) = Frame::parse(bytes) else { return };
+        let collector = frame.id.wrapping_sub(self.first_id) as usize;
+        let Some(&Some(segment)) = self.segment_of.get(collector) else { return };
+        if frame.kind != Kind::Poll {
+            return receivers.push((collector, copies));
         }
-    }
-
-    /// Takes in what has been sent. Only this process sends to the socket, so it knows when to look
-    /// without watching it.
-    pub fn read(&mut self) -> io::Result<()> {
-        if let Some(sent) = self.last_sent {
-            self.link.read_now()?;
-            let is_pending = self.link.in_transit() > 0 && sent.elapsed() < DELIVERED_WITHIN;
-            self.last_sent = is_pending.then_some(sent);
-        }
-        Ok(())
-    }
-
-    pub fn wake_at(&self) -> Option<Instant> {
-        let look_again = self.last_sent.map(|_| Instant::now() + DELAY);
-        self.link.next_due().into_iter().chain(look_again).min()
-    }
-
-    /// Hands over what is due, with the position of the agent that it is for.
-    pub fn deliver(&mut self, mut each: impl FnMut(usize, SocketAddr, &[u8])) {
-        let Self { link, first_id, segment_of, members, .. } = self;
-        link.deliver_with_loss(|from, bytes, survives| {
-            let Some(frame) = Frame::parse(bytes) else { return };
-            let collector = frame.id.wrapping_sub(*first_id) as usize;
-            let Some(&Some(segment)) = segment_of.get(collector) else { return };
-            if frame.kind != Kind::Poll {
-                return each(collector, from, bytes);
-            }
-            for &member in members[segment].iter().filter(|&&it| it != collector && survives(it)) {
-                each(member, from, bytes);
-            }
-        });
+        let others = self.members[segment].iter().filter(|&&member| member != collector);
+        let drawn = others.map(|&member| (member, self.link.survivors(member, bytes, copies)));
+        receivers.extend(drawn.filter(|&(_, copies)| copies > 0));
     }
 }

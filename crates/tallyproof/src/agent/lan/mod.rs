@@ -127,7 +127,7 @@ impl Link for LanLink {
         if readable.next() == Some(true) {
             self.uplink.drain(|arrival| {
                 if !is_for_lan(arrival.bytes) {
-                    each(arrival.from, arrival.bytes);
+                    (0..arrival.copies).for_each(|_| each(arrival.from, arrival.bytes));
                 }
             })?;
         }
