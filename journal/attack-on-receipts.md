@@ -59,8 +59,10 @@ With all twelve fixes, 1,000 simulator seeds kept every promise.
 
 ## The pooled test, attacked
 
+That test has since been [replaced](missed-matches.md), and this section is its record.
+
 A second person, who had not written it, attacked `hidden_together`. It holds relays that do not know the matches to about a tenth of a large outbreak at the default tolerance, and to a quarter at 12%.
-These ran on 6,000 agents with 20% loss, once each, before a querier that remembered no match. The ignored tests of [`pooling.rs`](../crates/protocol/tests/fleet/pooling.rs) print them.
+These ran on 6,000 agents with 20% loss, once each, before a querier that remembered no match. The ignored tests of [`pooling.rs`](../crates/protocol/tests/fleet/pooling.rs) printed them.
 
 *Blind* relays hold back some hosts of every store, and keep them back where the others testify. *Cover* is nearly the tolerated share of the fleet, kept unheard as well.
 Each cell is the lowest `verified` count that we got with the truth outside the interval, and then the interval's end. We tried a few amounts for each, so these are not proven bounds.

@@ -61,6 +61,12 @@ The first bound, under 8, was wrong, since three relays may need 9. Two runs too
 | `idle_sweeps_come_at_random_...` (`963d257`) | Slightly looser, and tightened. Whole seconds are coarser at 14 s: it allowed gaps within 36% of the period and not 32%, and demanded 8 different ones and not 14. It now counts in 25ths of the period, with the old bounds. |
 | `a_fifth_of_an_outbreak_hidden_in_small_stores_...` (`619c367`) | Stricter, since it demands `suspect` where it recorded a limit. But any alarm and any wide interval would do, so it now demands the 40 hidden matches as the reason, and 160 to 200. The limit that remains has a test again, in `pooling.rs`. |
 
+## Changed since, and not yet checked separately
+
+| Test | Change |
+|---|---|
+| `limit_hiding_that_chance_explains_...` | It demanded that two attacks [still work](missed-matches.md). `six_hidden_of_an_outbreak_...` and `a_high_tolerance_hides_...` run the same two with the same seed, and demand `suspect` and a true interval. |
+
 ## Their subject is gone
 
 - **Gossip and convoys:** the two tests of notes, and the fuzz input `endless-convoy`, a script for the old wire format. The fuzz targets still fail on a late answer or a timer that spins.

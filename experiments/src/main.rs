@@ -21,7 +21,7 @@ use tallyproof_sketch::{Cutoff, Rank, Verdict};
 
 use crate::trial::Bench;
 
-/// Prints the tables of three journal entries, and draws their plots.
+/// Prints the tables of four journal entries, and draws their plots.
 #[derive(Parser)]
 struct Arguments {
     /// Just this entry, instead of all.
@@ -44,6 +44,7 @@ enum Entry {
     Sketches,
     Paths,
     CopiesOrAcks,
+    Outbreaks,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -63,6 +64,9 @@ fn main() -> anyhow::Result<()> {
     }
     if wanted(Entry::CopiesOrAcks) {
         studies::delivery::run(&bench);
+    }
+    if wanted(Entry::Outbreaks) {
+        studies::outbreaks::run(agents, trials, seed);
     }
     Ok(())
 }

@@ -25,8 +25,15 @@ pub struct Coverage {
     /// Unheard hosts in the scope whose store is unheard, or short of hosts.
     pub in_unheard_stores: u32,
     /// How many of the unheard hosts probably match: earlier matches that fell silent together,
-    /// and a fair share of the hosts missing from a store that has both matches and too much silence.
+    /// or [`Missed::hidden`](crate::Missed::hidden).
     pub probably_hidden: u32,
+    /// See [`Missed::at_most`](crate::Missed::at_most). Evidence from before it was added lacks it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub possibly_missed: u32,
+}
+
+fn is_zero(hosts: &u32) -> bool {
+    *hosts == 0
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ mod asking;
 mod coverage;
 mod evidence;
 mod groups;
+mod missed;
 mod query;
 mod rank;
 mod receipt;
@@ -25,6 +26,7 @@ pub use evidence::{
     Statement, Testimony, verify,
 };
 pub use groups::{Group, GroupValue, MAX_GROUPS, OtherGroups};
+pub use missed::{Missed, StoreMatches};
 pub use query::{Digest, Query, QueryId, Serial};
 pub use rank::{Cutoff, Rank, RankKey};
 pub use receipt::{Receipt, ReceiptKey, Token, Verdicts};

@@ -3,7 +3,7 @@
 use crate::{Coverage, Tolerance};
 
 /// A little over the 1.96 of a 95% interval, since the counts that it is used on are small.
-const STANDARD_ERRORS: f64 = 2.1;
+pub(crate) const STANDARD_ERRORS: f64 = 2.1;
 
 /// The share of the matches that may be withheld or probably hidden.
 const TOLERATED_LOSS: f64 = 0.1;
@@ -76,16 +76,22 @@ impl Sample {
 
     /// How many more hosts there may be like `matched` that were heard.
     ///
-    /// Hosts that were not heard are taken to match as often as the others. But matches come store
-    /// by store, so in a store of which nothing is known, every host may.
+    /// Hosts that were not heard are taken to match as often as the fleet, or as their own stores.
+    /// In a store of which nothing is known, every host may.
     pub(crate) fn most_not_heard(&self, matched: u64) -> u64 {
         let Coverage { scope, in_unheard_stores, probably_hidden, .. } = self.coverage;
         let absent = scope.total() - u64::from(scope.heard);
         let scattered = absent.saturating_sub(in_unheard_stores.into()) as f64;
         let expected = scattered * (matched as f64).max(0.5) / f64::from(scope.heard).max(0.5);
         let by_chance = (expected + STANDARD_ERRORS * expected.sqrt()).round() as u64;
+        let share = matched as f64 / f64::from(self.coverage.matched.max(1));
+        let by_store = (f64::from(self.coverage.possibly_missed) * share).round() as u64;
         let known = probably_hidden.max(self.missing_matches);
-        by_chance.max(known.into()).saturating_add(in_unheard_stores.into()).min(absent)
+        by_chance
+            .max(by_store)
+            .max(known.into())
+            .saturating_add(in_unheard_stores.into())
+            .min(absent)
     }
 
     fn silence_alarm(&self) -> Option<Alarm> {

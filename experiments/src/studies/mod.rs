@@ -4,6 +4,7 @@ pub mod accuracy;
 pub mod delivery;
 pub mod detection;
 pub mod learning;
+pub mod outbreaks;
 pub mod paths;
 pub mod promises;
 

@@ -1,15 +1,12 @@
 //! From what a sweep collected for one query, to its answer and evidence.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, SecretKey, StoreId};
 use tallyproof_sketch::{
-    Answer, AskOptions, Checked, Coverage, Evidence, HostCounts, MAX_LISTED_HOSTS, Opening, Proof,
-    Query, Sketch, Statement, Testimony, Verdict, chance_of_at_least,
+    Answer, AskOptions, Checked, Coverage, Evidence, HostCounts, MAX_LISTED_HOSTS, Missed, Opening,
+    Proof, Query, Sketch, Statement, StoreMatches, Testimony,
 };
 
 use super::{
@@ -18,9 +15,6 @@ use super::{
     census,
 };
 use crate::{Time, wire::Seats};
-
-/// A store's silence is taken for hiding if chance would explain it less often than this.
-const FALSE_ALARMS_PER_STORE: f64 = 1e-4;
 
 /// All that is needed to answer one query. Working the answer out takes some milliseconds, and
 /// can be done on any thread.
@@ -155,34 +149,22 @@ impl Collected {
         let (fleet, Self { matched, failed, .. }) = (receipts.counts(), self);
         let mut coverage =
             Coverage { fleet, matched: *matched, failed: *failed, ..Coverage::default() };
-        let usual = fleet.unheard_share().max(topology.registry.settings.tolerance());
-        let (mut hidden, mut outbreak, mut sampled) = (0.0, Vec::new(), BTreeMap::new());
-        let weight = f64::from(*matched) / self.sketch.iter().count() as f64;
-        for agent in self.sketch.iter() {
-            *sampled.entry(topology.registry.agents[agent.index()].store).or_insert(0.0) += weight;
-        }
-        for (id, parts) in topology.stores() {
-            let mut store = HostCounts::default();
-            parts.clone().for_each(|part| store += receipts.counts_of(part, scope[part]));
-            coverage.scope += store;
-            outbreak.extend(sampled.get(&id).map(|&matches| (matches, store)));
+        let mut stores = Vec::new();
+        for (_, parts) in topology.stores() {
+            let mut hosts = HostCounts::default();
+            parts.clone().for_each(|part| hosts += receipts.counts_of(part, scope[part]));
+            coverage.scope += hosts;
             let whole = receipts.counts_in(parts.clone());
             if whole.heard == 0 || whole.is_short_for(fleet) {
-                coverage.in_unheard_stores += store.unheard;
+                coverage.in_unheard_stores += hosts.unheard;
             }
-            if store.unheard_share() > usual
-                && chance_of_at_least(store.unheard.into(), store.running(), usual)
-                    < FALSE_ALARMS_PER_STORE
-            {
-                // Relays could let a few of a store's hosts through, and keep back the rest if
-                // those turn out to match.
-                let agents = parts.flat_map(|part| topology.agents(part, scope[part]));
-                let matches = agents.filter(|&agent| self.is_match(agent)).count();
-                hidden += f64::from(store.unheard) * matches as f64 / f64::from(store.heard.max(1));
-            }
+            // A stolen agent can claim a match that its labels rule out.
+            let matched = parts.map(|part| receipts.matches(part, self.index)).sum::<u32>();
+            stores.push(StoreMatches { hosts, matched: matched.min(hosts.heard) });
         }
-        let hidden =
-            hidden.max(hidden_together(outbreak, usual)).max(silent.unexplained.values().sum());
+        let missed = Missed::estimate(&stores, fleet.unheard_share());
+        let hidden = f64::from(missed.hidden).max(silent.unexplained.values().sum());
+        coverage.possibly_missed = missed.at_most;
         coverage.probably_hidden = (hidden.round() as u32).min(coverage.scope.unheard);
         coverage
     }
@@ -213,32 +195,6 @@ impl Collected {
         let others = others.filter(|agent| !silent.listed.contains(agent));
         silent.listed.iter().copied().chain(others).take(MAX_LISTED_HOSTS).collect()
     }
-
-    fn is_match(&self, agent: AgentId) -> bool {
-        self.receipts.verdicts(agent).is_some_and(|it| it.get(self.index) == Verdict::Match)
-    }
-}
-
-/// How many matches are probably hidden in stores that are each too small for their silence to
-/// stand out. It pools them, from the greatest share of matches down, and takes the pool whose
-/// silence is least likely.
-fn hidden_together(mut stores: Vec<(f64, HostCounts)>, usual: f64) -> f64 {
-    // Not as a share of those heard, which would put the most silent stores first.
-    let density = |&(matches, store): &(f64, HostCounts)| matches / store.running() as f64;
-    stores.sort_by(|a, b| density(b).total_cmp(&density(a)));
-    let (mut pool, mut matches) = (HostCounts::default(), 0.0);
-    let (mut least_chance, mut hidden) = (FALSE_ALARMS_PER_STORE, 0.0);
-    for (seen, store) in stores {
-        pool += store;
-        matches += f64::from(store.unheard) * (seen / f64::from(store.heard.max(1))).min(1.0);
-        if pool.unheard_share() > usual {
-            let chance = chance_of_at_least(pool.unheard.into(), pool.running(), usual);
-            if chance < least_chance {
-                (least_chance, hidden) = (chance, matches);
-            }
-        }
-    }
-    hidden
 }
 
 fn rfc_3339(unix_ms: u64) -> String {

@@ -1,6 +1,6 @@
-//! How much escapes the pooled test of silence in stores with matches, and what it accuses falsely.
+//! Relays that hide part of an outbreak, and honest silence that must not be taken for that.
 //!
-//! The ignored tests print the tables of `journal/attack-on-receipts.md`.
+//! The ignored tests print the tables of `journal/missed-matches.md`.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -55,18 +55,70 @@ fn outcome(answer: &Answer) -> (Status, u64, u64) {
     (answer.status, answer.count.unwrap(), answer.interval.unwrap()[1])
 }
 
+/// Every host of `infected` stores matches. Relays hide `held` of each, and `cover` other hosts.
+fn hide(stores: usize, tolerance: f64, infected: usize, held: usize, cover: usize) -> Answer {
+    let mut world = fleet(HOSTS, stores, tolerance);
+    infect(&mut world, (0..HOSTS).filter(|n| n % stores < infected));
+    hide_where_others_testify(&mut world, held);
+    world.unplug(move |n| n < cover);
+    world.ask("n == 1")
+}
+
 #[test]
-fn limit_hiding_that_chance_explains_is_verified_and_outside_the_interval() {
-    for (tolerance, infected, held, count) in [(0.02, 2, 3, 34), (0.12, 10, 4, 160)] {
-        let mut world = fleet(HOSTS, 300, tolerance);
-        infect(&mut world, (0..HOSTS).filter(|n| n % 300 < infected));
-        hide_where_others_testify(&mut world, held);
-        let answer = world.ask("n == 1");
-        let (status, found, most) = outcome(&answer);
-        assert_eq!((status, found), (Status::Verified, count));
-        assert!(most < 20 * infected as u64, "{most}");
-        assert_eq!(answer.unheard_hosts.len(), infected * held);
-    }
+fn six_hidden_of_an_outbreak_of_forty_are_suspect_and_listed() {
+    let answer = hide(300, 0.02, 2, 3, 0);
+    assert_eq!(outcome(&answer), (Status::Suspect, 34, 40));
+    assert_eq!(answer.unheard_hosts.len(), 6);
+}
+
+#[test]
+fn a_high_tolerance_hides_no_more_of_an_outbreak_while_the_rest_of_the_fleet_is_heard() {
+    let answer = hide(300, 0.12, 10, 4, 0);
+    assert_eq!(outcome(&answer), (Status::Suspect, 160, 200));
+    assert_eq!(answer.unheard_hosts.len(), 40);
+}
+
+#[test]
+fn silencing_the_tolerated_share_of_the_fleet_does_not_cover_for_hiding_more_of_an_outbreak() {
+    assert_eq!(outcome(&hide(60, 0.12, 1, 25, 700)), (Status::Suspect, 75, 100));
+    assert_eq!(outcome(&hide(60, 0.12, 4, 18, 700)), (Status::Suspect, 328, 400));
+}
+
+#[test]
+fn the_interval_holds_an_outbreak_of_which_too_little_is_hidden_to_be_suspect() {
+    assert_eq!(outcome(&hide(300, 0.02, 10, 1, 0)), (Status::Verified, 190, 200));
+    assert_eq!(outcome(&hide(60, 0.02, 4, 5, 110)), (Status::Verified, 380, 400));
+}
+
+/// So many are dead by chance in one store of 20.
+#[test]
+fn limit_hiding_that_the_fleets_silence_explains_is_verified_but_in_the_interval() {
+    assert_eq!(outcome(&hide(60, 0.12, 1, 18, 700)), (Status::Verified, 82, 100));
+}
+
+#[test]
+fn limit_relays_that_know_the_very_hosts_leave_a_verified_count_but_widen_its_interval() {
+    let mut world = fleet(HOSTS, 60, 0.02);
+    infect(&mut world, (0..600).filter(|n| n % 60 < 4));
+    world.unplug(|n| n % 60 < 4 && n < 300);
+    let answer = world.ask("n == 1");
+    assert_eq!(outcome(&answer), (Status::Verified, 20, 40));
+    assert_eq!(answer.unheard_hosts.len(), 20);
+}
+
+#[test]
+fn the_interval_holds_the_part_of_an_outbreak_that_has_switched_off() {
+    let mut world = fleet(1200, 60, 0.02);
+    world.switch_off((0..480).step_by(60));
+    world.unplug(|n| n % 60 == 0 && n < 480);
+    assert_eq!(outcome(&world.ask("n % 60 == 0")), (Status::Verified, 12, 20));
+}
+
+#[test]
+fn a_match_whose_only_neighbour_has_crashed_is_verified() {
+    let mut world = fleet(1200, 600, 0.02);
+    world.unplug(|n| n == 600);
+    assert_eq!(outcome(&world.ask("n == 0")), (Status::Verified, 1, 2));
 }
 
 fn measure_hiding(stores: usize, tolerance: f64, cases: &[(usize, &[usize])]) {
@@ -132,8 +184,7 @@ fn measure_blind_hiding_under_cover() {
     }
 }
 
-/// Relays know the outbreak's 25 stores. They make the first few the least likely pool by
-/// themselves, so that what they hide in the others is not added.
+/// Relays know the outbreak's 25 stores, and hide unevenly.
 #[test]
 #[ignore = "a measurement"]
 fn measure_hiding_behind_a_worse_store() {

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use tallyproof_registry::{AgentId, StoreId};
-use tallyproof_sketch::{HostCounts, Verdicts};
+use tallyproof_sketch::{HostCounts, Verdict, Verdicts};
 
 use super::Carrier;
 use crate::{
@@ -106,6 +106,13 @@ impl Receipts {
         let place = self.topology.place(agent)?;
         (self.heard[place.part as usize].contains(place.seat))
             .then(|| self.verdicts[self.topology.host_index(place)])
+    }
+
+    /// How many of a part's hosts have said that they match.
+    pub fn matches(&self, part: usize, query: usize) -> u32 {
+        let part = &self.topology.parts[part];
+        let verdicts = &self.verdicts[part.first..][..part.seats.len()];
+        verdicts.iter().filter(|it| it.get(query) == Verdict::Match).count() as u32
     }
 
     pub fn counts(&self) -> HostCounts {
