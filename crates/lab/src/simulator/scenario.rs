@@ -20,9 +20,10 @@ use crate::{
 const SETTLE: Duration = Duration::from_millis(500);
 
 const HEADING: &str = "\
-| Agents | Relays | Layers | Matches | Verified | Within 15% | Exactly right | Wait: p50, most (ms) \
+| Agents | Relays | Layers | Matches | Verified | Within 15% | Exactly right | Relays named \
+| Wait: p50, most (ms) \
 | Querier: kB in, out, checks, CPU ms | Busiest top relay: the same | Busiest other relay: the same |\n\
-|---|---|---|---|---|---|---|---|---|---|---|";
+|---|---|---|---|---|---|---|---|---|---|---|---|";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "One chosen fleet, instead of seeds")]
@@ -114,7 +115,7 @@ impl Scenario {
     /// An answer is judged against the matches that are running.
     fn measure(&self, world: &mut World<'_>, count: usize, off: &BTreeSet<AgentId>) -> Result<()> {
         let (registry, mut rng) = (&world.plan.registry, world.plan.seed.rng("questions", count));
-        let (mut waits, mut costs) = (Vec::new(), Vec::new());
+        let (mut waits, mut costs, mut named) = (Vec::new(), Vec::new(), BTreeSet::new());
         let (mut verified, mut close, mut right) = (0, 0, 0);
         for _ in 0..self.questions {
             let question = Lots::draw(count, registry.agents.len(), &mut rng);
@@ -137,6 +138,7 @@ impl Scenario {
             verified += u32::from(answer.status == Status::Verified);
             right += u32::from(answer.count == Some(truth));
             close += u32::from(answer.count.is_some_and(|n| n.abs_diff(truth) * 100 <= 15 * truth));
+            named.extend(answer.named_relays.into_iter().map(|it| it.relay));
             waits.push((at - asked_at).as_millis() as u64);
             costs.push_mut(world.take_costs())[0].busy += busy;
         }
@@ -148,10 +150,11 @@ impl Scenario {
             busiest(&costs, &positions)
         });
         println!(
-            "| {} | {} | {} | {count} | {verified}/{asked} | {close}/{asked} | {right}/{asked} | {}, {} | {} | {top} | {other} |",
+            "| {} | {} | {} | {count} | {verified}/{asked} | {close}/{asked} | {right}/{asked} | {} | {}, {} | {} | {top} | {other} |",
             registry.agents.len(),
             registry.relays.len(),
             registry.serving().map(|(_, it)| it.layer + 1).max().unwrap_or(0),
+            named.len(),
             median(waits.clone()),
             waits.iter().max().unwrap_or(&0),
             busiest(&costs, &[0]),

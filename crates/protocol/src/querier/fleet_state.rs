@@ -30,6 +30,8 @@ pub struct FleetState {
     pub switched_off: Arc<Vec<AgentId>>,
     /// The stores that the latest sweep did not hear, and how many hosts each should have running.
     pub unheard_stores: Vec<(StoreId, u32)>,
+    /// How many hosts it did not hear in all.
+    pub unheard_hosts: u32,
     /// The stores whose LAN it used, and how many hosts it heard over each.
     pub lan_stores: Vec<(StoreId, u32)>,
     pub quarantined: BTreeMap<RelayId, Proof>,
@@ -70,6 +72,7 @@ impl FleetState {
     pub fn update(&mut self, batch: &Batch, rng: &mut impl Rng) {
         let (receipts, registry) = (&batch.receipts, &batch.receipts.topology.registry);
         self.unheard_stores = receipts.unheard_stores();
+        self.unheard_hosts = receipts.counts().unheard;
         self.lan_stores = batch.lan_stores();
         for (part, failed, rescuer) in batch.failed_routes() {
             let routes = self.routes(&receipts.topology, part);

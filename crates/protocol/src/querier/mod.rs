@@ -25,8 +25,8 @@ use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId, SecretKey, StoreId
 use tallyproof_sketch::{AskOptions, NamedRelay, Proof, Serial, Statement, Verdict};
 
 use self::{
-    batch::{Batch, Outcome},
-    blame::{Asking, EarlierMatches, accusations},
+    batch::{Batch, LINGER, Outcome},
+    blame::{Asking, EarlierMatches, accusations, withheld_stores},
     first_trip::FirstTrip,
     fleet_state::FleetState,
     pacer::Pacer,
@@ -80,6 +80,8 @@ pub struct Health {
     pub named_relays: Vec<NamedRelay>,
     /// By store, how many hosts the latest sweep heard over a LAN, if any. It is the relays' word.
     pub lan_hosts: BTreeMap<String, u32>,
+    /// How many hosts the latest sweep did not hear, and had no notice from.
+    pub unheard_hosts: u32,
 }
 
 /// The state of the round-trip estimator and the pacer.
@@ -250,13 +252,14 @@ impl Querier {
 
     pub fn health(&self) -> Health {
         let (registry, (proofs, suspected)) =
-            (&self.topology.registry, accusations(&self.topology, &self.fleet, &[]));
+            (&self.topology.registry, accusations(&self.topology, &self.fleet, &[], &[]));
         let stores =
             self.fleet.unheard_stores.iter().filter_map(|(it, _)| registry.stores.get(it.index()));
         let named = |&(store, hosts): &(StoreId, u32)| {
             Some((registry.stores.get(store.index())?.name.clone(), hosts))
         };
         Health {
+            unheard_hosts: self.fleet.unheard_hosts,
             lan_hosts: self.fleet.lan_stores.iter().filter_map(named).collect(),
             unheard_stores: stores.map(|store| store.name.clone()).collect(),
             named_relays: NamedRelay::list(registry, &proofs, &suspected),
@@ -350,8 +353,10 @@ impl Querier {
             }
             Some(Outcome::Closed) => {
                 let answered = batch.answered_requests();
-                let routes: Vec<_> = answered.iter().map(|request| &request.route).collect();
-                self.fleet.droppers.update(now, &routes, &batch.reports.delivered);
+                let requests: Vec<_> = answered.iter().map(|it| (it.agent, &it.route)).collect();
+                // By Markov's inequality, no greater share of the replies is later than the linger.
+                let late = self.pacer.queueing.div_duration_f64(LINGER);
+                self.fleet.droppers.update(now, &requests, &batch.reports.delivered, late);
                 let (lost, relays) = batch.reports.trip_loss(&answered);
                 self.fleet.trip_loss.update(lost, relays);
                 self.fleet.note_late_receipts(batch);
@@ -380,8 +385,9 @@ impl Querier {
             }
             let mut collected =
                 Collected::new(now, query, receipts, self.earlier.clone(), self.key.clone());
+            let withheld = withheld_stores(&receipts.topology, query);
             (collected.proofs, collected.suspected_relays) =
-                accusations(&receipts.topology, &self.fleet, &reports.proofs);
+                accusations(&receipts.topology, &self.fleet, &reports.proofs, &withheld);
             collected.complete = *is_complete;
             self.earlier.remember_open(query, collected.withheld.clone(), receipts);
             self.events.push_back(Event::Collected(ticket, Box::new(collected)));

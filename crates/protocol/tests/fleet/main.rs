@@ -1,5 +1,6 @@
 mod attacks;
 mod batching;
+mod blaming;
 mod census;
 mod counting;
 mod crowding;

@@ -114,6 +114,8 @@ pub async fn render(service: &Service) -> String {
         );
     }
     if let Ok(health) = sweeper::health(service).await {
+        let help = "Hosts that the last sweep did not hear, and that gave no notice.";
+        gauge("unheard_hosts", help, health.unheard_hosts.into());
         gauge("unheard_stores", "Stores with no host heard.", health.unheard_stores.len() as u64);
         gauge(
             "named_relays",

@@ -33,7 +33,7 @@ use crate::{
 };
 
 /// Replies that come after the answer still show which hosts and relays are up.
-const LINGER: Duration = Duration::from_millis(1000);
+pub const LINGER: Duration = Duration::from_millis(1000);
 
 /// Bounds what a top relay that floods can make the querier keep.
 const MAX_SEEN: usize = 1 << 18;

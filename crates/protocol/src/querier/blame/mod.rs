@@ -4,4 +4,4 @@ mod earlier_matches;
 mod relays;
 
 pub use earlier_matches::{Asking, EarlierMatches, Missing};
-pub use relays::{Droppers, accusations};
+pub use relays::{Droppers, accusations, withheld_stores};

@@ -8,12 +8,12 @@ use std::{
     time::Duration,
 };
 
-use tallyproof_registry::{Registry, RelayId, StoreId};
-use tallyproof_sketch::Proof;
+use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
+use tallyproof_sketch::{Proof, chance_of_at_least};
 
 use crate::{
     Time,
-    querier::{Topology, fleet_state::FleetState},
+    querier::{Topology, batch::OpenQuery, fleet_state::FleetState},
     wire::Route,
 };
 
@@ -24,10 +24,10 @@ const FALSE_NAMINGS: f64 = 1e-7;
 const LEAST_LOSS: f64 = 0.03;
 
 /// Routes share links, so no more than this many that fail in one batch count as independent.
-const LOSSES_PER_SWEEP: i32 = 4;
+const LOSSES_PER_SWEEP: usize = 4;
 
-/// The relays above an unheard store are named if it has this many hosts. Fewer may just be down.
-const HOSTS_TO_NAME_RELAYS: u32 = 3;
+/// No relay is named for fewer hosts than this. They may be down, or stolen, or lack a link to it.
+const HOSTS_TO_NAME_RELAYS: usize = 3;
 
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
 
@@ -39,35 +39,44 @@ struct Suspicion {
     chance: f64,
     /// The relays just above it on those routes. One of them alone could be the real dropper.
     parents: BTreeSet<RelayId>,
+    /// The first few hosts whose witnesses those were.
+    hosts: BTreeSet<AgentId>,
     updated_at: Time,
 }
 
 impl Droppers {
-    /// `requests` has the route of each request for a witness that arrived by some route, and
-    /// `delivered` has the routes that brought any.
-    pub fn update(&mut self, now: Time, requests: &[&Route], delivered: &BTreeSet<Route>) {
+    /// `requests` has the host and route of each request for a witness that arrived by some route, and
+    /// `delivered` has the routes that brought any. At most the share `late` came too late to be seen.
+    pub fn update(
+        &mut self,
+        now: Time,
+        requests: &[(AgentId, &Route)],
+        delivered: &BTreeSet<Route>,
+        late: f64,
+    ) {
         // A top relay can write any route on a reply, so only those that were requested count.
-        let used = requests.iter().copied().filter(|&route| delivered.contains(route));
-        let working: BTreeSet<_> = used.flatten().collect();
+        let (used, lost): (Vec<_>, Vec<_>) =
+            requests.iter().partition(|(_, route)| delivered.contains(*route));
+        let working: BTreeSet<_> = used.into_iter().flat_map(|&(_, route)| route).collect();
         self.0
             .retain(|relay, it| !working.contains(relay) && now - it.updated_at < FORGOTTEN_AFTER);
 
         // On bad links, or in overload, a loss says less.
-        let lost: Vec<_> = requests.iter().filter(|&&route| !delivered.contains(route)).collect();
-        let loss = (lost.len() as f64 / requests.len().max(1) as f64).max(LEAST_LOSS);
-        let mut losses = BTreeMap::<_, (i32, BTreeSet<RelayId>)>::new();
-        for route in lost.into_iter().collect::<BTreeSet<_>>() {
-            if let Some(at) = route.iter().position(|relay| !working.contains(relay)) {
-                let (count, parents) = losses.entry(route[at]).or_default();
-                *count += 1;
-                parents.extend(route[..at].last());
+        let loss = lost.len() as f64 / requests.len().max(1) as f64;
+        let loss = loss.max(late).clamp(LEAST_LOSS, 1.0);
+        let mut routes = BTreeMap::<_, BTreeSet<_>>::new();
+        for &(host, route) in lost {
+            let Some(at) = route.iter().position(|it| !working.contains(it)) else { continue };
+            let suspicion = self.0.entry(route[at]).or_insert_with(|| {
+                let (parents, hosts) = Default::default();
+                Suspicion { chance: 1.0, parents, hosts, updated_at: now }
+            });
+            let routes = routes.entry(route[at]).or_default();
+            if routes.len() < LOSSES_PER_SWEEP && routes.insert(route) {
+                suspicion.chance *= loss;
             }
-        }
-        for (relay, (count, parents)) in losses {
-            let none_yet = || Suspicion { chance: 1.0, parents: BTreeSet::new(), updated_at: now };
-            let suspicion = self.0.entry(relay).or_insert_with(none_yet);
-            suspicion.chance *= loss.powi(count.min(LOSSES_PER_SWEEP));
-            suspicion.parents.extend(parents);
+            suspicion.parents.extend(route[..at].last());
+            suspicion.hosts.extend((suspicion.hosts.len() < HOSTS_TO_NAME_RELAYS).then_some(host));
             suspicion.updated_at = now;
         }
     }
@@ -75,7 +84,9 @@ impl Droppers {
     fn named(&self, registry: &Registry) -> impl Iterator<Item = RelayId> {
         let is_named = |&(relay, suspicion): &(&RelayId, &Suspicion)| {
             let parents = registry.relays.get(relay.index()).map_or(0, |it| it.parents.len());
-            suspicion.chance < FALSE_NAMINGS && suspicion.parents.len() >= parents.min(2)
+            suspicion.chance < FALSE_NAMINGS
+                && suspicion.parents.len() >= parents.min(2)
+                && suspicion.hosts.len() >= HOSTS_TO_NAME_RELAYS
         };
         self.0.iter().filter(is_named).map(|(&relay, _)| relay)
     }
@@ -90,20 +101,38 @@ impl Droppers {
     }
 }
 
+/// The stores whose receipts came, and from which no route brought the witnesses, and how many of
+/// those each lacks. Decoys come from the whole fleet, so they show how often that is chance.
+pub fn withheld_stores(topology: &Topology, query: &OpenQuery) -> Vec<(StoreId, u32)> {
+    let lacking = query.decoys.iter().filter(|&&it| !query.has_answered(it)).count();
+    let loss = (lacking + 1) as f64 / (query.decoys.len() + 2) as f64;
+    let mut stores = BTreeMap::<_, (u32, u32)>::new();
+    let needed = query.sketch.iter().chain(query.decoys.iter().copied());
+    for host in needed.filter(|&it| query.was_requested(it)) {
+        let store = stores.entry(topology.registry.agents[host.index()].store).or_default();
+        *store = (store.0 + u32::from(!query.has_answered(host)), store.1 + 1);
+    }
+    stores.retain(|_, &mut (lost, all)| {
+        chance_of_at_least(lost.into(), all.into(), loss) < FALSE_NAMINGS
+    });
+    stores.into_iter().map(|(store, (lost, _))| (store, lost)).collect()
+}
+
 /// One proof for each relay that is in quarantine or in `fresh`, and the names of the others that
-/// are suspected: those that drop witnesses, and those above an unheard store.
+/// are suspected: those that drop witnesses, and those above a store that is unheard or `withheld`.
 pub fn accusations(
     topology: &Topology,
     fleet: &FleetState,
     fresh: &[Proof],
+    withheld: &[(StoreId, u32)],
 ) -> (Vec<Proof>, Vec<String>) {
     let registry = &topology.registry;
     let serving = |relay: &RelayId| registry.relays.get(relay.index()).filter(|it| !it.removed);
     let proofs = fleet.quarantined.values().chain(fresh).map(|proof| (proof.relay(), proof));
     let proofs: BTreeMap<_, _> = proofs.filter(|(relay, _)| serving(relay).is_some()).collect();
 
-    let above_unheard = above_unheard_stores(topology, &fleet.unheard_stores);
-    let suspected: BTreeSet<_> = fleet.droppers.named(registry).chain(above_unheard).collect();
+    let above = [&fleet.unheard_stores, withheld].map(|it| above_unheard_stores(topology, it));
+    let suspected: BTreeSet<_> = fleet.droppers.named(registry).chain(above.concat()).collect();
     let unproven = suspected.iter().filter(|relay| !proofs.contains_key(relay));
     let names = unproven.filter_map(serving).map(|relay| relay.name.clone()).collect();
     (proofs.into_values().cloned().collect(), names)
@@ -120,7 +149,8 @@ fn above_unheard_stores(topology: &Topology, unheard: &[(StoreId, u32)]) -> Vec<
     for (store, parts) in topology.stores() {
         let routes = topology.routes(parts.start);
         match unheard.binary_search_by_key(&store, |&(id, _)| id) {
-            Ok(at) => dark.extend(routes.iter().filter(|_| unheard[at].1 >= HOSTS_TO_NAME_RELAYS)),
+            Ok(at) => dark
+                .extend(routes.iter().filter(|_| unheard[at].1 as usize >= HOSTS_TO_NAME_RELAYS)),
             Err(_) => routes.iter().flatten().for_each(|it| has_heard_store[it.index()] = true),
         }
     }
