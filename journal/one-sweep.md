@@ -16,8 +16,7 @@ would hold about 200. But nearly all of that is waking a host and passing its da
 | Queriers take turns | The same gossip, and a dead one's turn is lost. Not built. |
 | **The ledger's leader sweeps** | The election and the channel exist already. One pacer sees all the load, so the gossip between queriers could be deleted. |
 
-It has costs. A frozen leader adds 0.6 s before the others sweep for themselves. A leader that is cut off from some stores gives everybody its `suspect` answer,
-where another querier might have heard them. And the fleet's rate is bounded by one querier's CPU.
+It has costs. A frozen leader adds 0.6 s, and one that is cut off from some stores must [give way](failover.md). And the fleet's rate is bounded by one querier's CPU.
 
 ## When a question starts
 

@@ -43,6 +43,7 @@ pub const FRAME: Target = Target {
             Kind::ToAgent => _ = decoded::<ToAgent>(frame),
             Kind::FromParent | Kind::FromQuerier => _ = decoded::<Down<'_>>(frame),
             Kind::FromChild => _ = decoded::<Up<'_>>(frame),
+            Kind::Pong => _ = decoded::<u64>(frame),
             Kind::Poll => _ = decoded::<Poll>(frame),
             Kind::ToCollector => _ = decoded::<ToCollector>(frame),
             Kind::FromAgent => {

@@ -97,6 +97,7 @@ impl Forger<'_> {
         let find = |id: SweepId| new.or_else(|| fleet.sweeps.iter().find(|it| it.id() == id));
         match kind {
             Kind::FromQuerier | Kind::FromParent => match decode(body)? {
+                ping @ Down::Ping(_) => encode(ping),
                 Down::Announcement(news) => {
                     encode(Down::Announcement(Announcement::new(key(0), news.registry_version)))
                 }
@@ -120,6 +121,7 @@ impl Forger<'_> {
                 }
                 encode(ToAgent::Ask { relay, sweep: sweep.id(), attempt, request })
             }
+            Kind::Pong => None,
             Kind::Poll => {
                 let poll: Poll = decode(body)?;
                 encode(Poll { sweep: find(poll.sweep)?.id(), ..poll })

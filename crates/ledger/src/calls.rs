@@ -1,10 +1,12 @@
 //! Calls from a querier to the leader, for work that is not the ledger's own.
 //!
-//! A caller can always do the work itself. So a call is sent at most once, and fails as soon as
-//! there is reason to think that no reply will come.
+//! A caller can always ask the next leader, or do the work itself. So a call is sent at most once,
+//! and fails as soon as there is reason to think that no reply will come. No call's safety rests on
+//! who leads, so an election alone neither ends one nor has it refused.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -19,7 +21,9 @@ use crate::peers::{Connection, Lane, Reply, Request, patience};
 use crate::{NodeId, Unavailable};
 
 /// How often the leader tells a caller that its call is still running.
-const KEEPALIVE: Duration = Duration::from_millis(300);
+const KEEPALIVE: Duration = Duration::from_millis(100);
+/// Ends a call whose connection has gone silent, once the leader's heartbeats have stopped too.
+const SILENCE_OF_THE_DEPOSED: Duration = KEEPALIVE.saturating_mul(2);
 /// Ends a call whose own connection has gone silent, though the leader's heartbeats still arrive.
 const SILENCE: Duration = LEASE.saturating_mul(2);
 /// Calls queue behind each other at a busy leader. Giving them up would only add to the load.
@@ -49,62 +53,60 @@ pub struct Handler {
 }
 
 pub async fn call(node: &Node, request: Bytes, deadline: Instant) -> Result<Bytes, CallError> {
-    let mut leaders = node.leader.subscribe();
-    let leader = leaders.borrow().ok_or(CallError::NoLeader)?;
+    let leader = node.leader.borrow().ok_or(CallError::NoLeader)?;
     if leader == node.config.id {
         return Err(CallError::IsLeader);
     }
-    let open = OpenCall(Arc::clone(&node.open_calls));
-    let leader_is_lost = async {
-        _ = leaders.wait_for(|now| *now != Some(leader)).await;
-        open.allow_for_others().await;
-    };
-    let lost = tokio::select! {
+    let open = OpenCall::new(node, leader);
+    tokio::select! {
         biased;
-        () = sleep_until(deadline.into()) => return Err(CallError::TimedOut),
-        reply = exchange(node, &open, leader, request) => match reply {
-            Ok(Reply::Called(reply)) => return Ok(reply),
-            Ok(other) => return Err(CallError::Refused(other.unwanted().to_string())),
-            Err(error) => format!("the connection to querier {leader} broke: {error}"),
+        () = sleep_until(deadline.into()) => Err(CallError::TimedOut),
+        reply = open.exchange(request) => match reply {
+            Ok(Reply::Called(reply)) => Ok(reply),
+            Ok(other) => Err(CallError::Refused(other.unwanted().to_string())),
+            Err(error) => {
+                node.peers.close_idle(leader, Lane::Calls);
+                Err(CallError::Lost(format!("querier {leader}: {error}")))
+            }
         },
-        () = leader_is_lost => {
-            format!("querier {leader} is no longer heard as the leader")
-        }
-    };
-    node.peers.close_idle(leader, Lane::Calls);
-    Err(CallError::Lost(lost))
+    }
 }
 
-async fn exchange(
-    node: &Node,
-    open: &OpenCall,
+/// Counts among the node's open calls for as long as it lives.
+struct OpenCall<'a> {
+    node: &'a Node,
     leader: NodeId,
-    request: Bytes,
-) -> io::Result<Reply> {
-    let mut connection = match node.peers.take_idle(leader, Lane::Calls) {
-        Some(connection) => connection,
-        None => open.within(SILENCE, node.peers.connect(leader)).await?,
-    };
-    open.within(patience(SILENCE, request.len()), connection.send(&Request::Call(request))).await?;
-    loop {
-        open.within(SILENCE, connection.readable()).await?;
-        let reply = connection.receive().await?;
-        if !matches!(reply, Reply::Running) {
-            node.peers.keep_idle(leader, Lane::Calls, connection);
-            return Ok(reply);
-        }
-    }
 }
 
-struct OpenCall(Arc<()>);
-
-impl OpenCall {
-    async fn allow_for_others(&self) {
-        // One reference is the node's, and one is this call's.
-        sleep(SILENCE_PER_OTHER_CALL * (Arc::strong_count(&self.0) as u32 - 2)).await;
+impl<'a> OpenCall<'a> {
+    fn new(node: &'a Node, leader: NodeId) -> Self {
+        node.open_calls.fetch_add(1, Relaxed);
+        Self { node, leader }
     }
 
-    /// Gives `work` until `limit`, and then some more time for each other call that is open.
+    async fn exchange(&self, request: Bytes) -> io::Result<Reply> {
+        let (peers, leader) = (&self.node.peers, self.leader);
+        let mut connection = match peers.take_idle(leader, Lane::Calls) {
+            Some(connection) => connection,
+            None => self.within(SILENCE, peers.connect(leader)).await?,
+        };
+        let limit = patience(SILENCE, request.len());
+        self.within(limit, connection.send(&Request::Call(request))).await?;
+        loop {
+            self.within(SILENCE, connection.readable()).await?;
+            // A long reply takes as long as it takes, while the leader is heard.
+            let reply = tokio::select! {
+                biased;
+                reply = connection.receive() => reply?,
+                error = self.leader_falls_silent() => return Err(error),
+            };
+            if !matches!(reply, Reply::Running) {
+                peers.keep_idle(leader, Lane::Calls, connection);
+                return Ok(reply);
+            }
+        }
+    }
+
     async fn within<T>(
         &self,
         limit: Duration,
@@ -117,8 +119,27 @@ impl OpenCall {
         tokio::select! {
             biased;
             result = work => result,
+            error = self.leader_falls_silent() => Err(error),
             () = waiting => Err(io::ErrorKind::TimedOut.into()),
         }
+    }
+
+    /// To be started afresh whenever the call hears from the leader.
+    async fn leader_falls_silent(&self) -> io::Error {
+        sleep(SILENCE_OF_THE_DEPOSED).await;
+        _ = self.node.leader.subscribe().wait_for(|now| *now != Some(self.leader)).await;
+        self.allow_for_others().await;
+        io::Error::other("it is no longer heard")
+    }
+
+    async fn allow_for_others(&self) {
+        sleep(SILENCE_PER_OTHER_CALL * (self.node.open_calls.load(Relaxed) - 1)).await;
+    }
+}
+
+impl Drop for OpenCall<'_> {
+    fn drop(&mut self) {
+        self.node.open_calls.fetch_sub(1, Relaxed);
     }
 }
 
@@ -140,9 +161,6 @@ pub async fn serve(
 }
 
 fn handler(node: &Node) -> Result<Handler, Unavailable> {
-    if *node.leader.borrow() != Some(node.config.id) {
-        return Err(Unavailable::new("this querier is not the leader"));
-    }
     node.handler.borrow().clone().ok_or_else(|| Unavailable::new("this querier takes no calls yet"))
 }
 

@@ -95,7 +95,14 @@ impl Ledger {
         self.node.leader.subscribe()
     }
 
-    /// Sets what replies to [`Ledger::call_leader`] whenever this querier leads.
+    /// If this querier leads, it stops, and has that one stand for election. Another may win.
+    pub async fn hand_over(&self, to: NodeId) {
+        if let Ok(raft) = self.node.raft() {
+            _ = raft.trigger().transfer_leader(to).await;
+        }
+    }
+
+    /// Sets what replies to [`Ledger::call_leader`] whenever a caller takes this querier for the leader.
     ///
     /// Each call is a task on the runtime from which this is called. The handler's future is dropped
     /// if its caller gives up.
@@ -110,7 +117,7 @@ impl Ledger {
     }
 
     /// Runs the leader's handler at most once. It waits for no election, and fails as soon as the
-    /// connection breaks or the leader is no longer heard, so that the caller can do the work itself.
+    /// connection breaks or the leader falls silent. One that is deposed may still finish the call.
     /// A silent leader may only be busy, so it gets a little longer for each other call that is open.
     pub async fn call_leader(&self, request: Bytes, deadline: Instant) -> Result<Bytes, CallError> {
         calls::call(&self.node, request, deadline).await

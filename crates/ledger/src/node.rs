@@ -1,6 +1,7 @@
 //! What the parts of one querier's ledger share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
@@ -31,8 +32,8 @@ pub struct Node {
     /// The vote of a leader whose process has ended, although its lease has not.
     pub dead_leader: watch::Sender<Option<Vote>>,
     pub handler: watch::Sender<Option<Handler>>,
-    /// Each call to the leader holds a clone, so its count of references tells how many are open.
-    pub open_calls: Arc<()>,
+    /// How many calls to the leader are open.
+    pub open_calls: AtomicU32,
 }
 
 /// How far this querier has come since it opened its store. A disk fault starts it all again.
@@ -69,7 +70,7 @@ impl Node {
             leader: watch::Sender::new(None),
             dead_leader: watch::Sender::new(None),
             handler: watch::Sender::new(None),
-            open_calls: Arc::default(),
+            open_calls: AtomicU32::new(0),
         }
     }
 

@@ -87,3 +87,57 @@ fn the_others_answer_when_the_leader_still_leads_but_cannot_reach_the_relays() {
         each_answers(&rig, &others);
     }
 }
+
+fn relays(rig: &Rig) -> Vec<String> {
+    list(&rig.manifest()["relays"]).iter().map(|relay| text(&relay["name"]).into()).collect()
+}
+
+/// Returns once the querier that is not among the `others` has begun a sweep since `ask`.
+fn ask_until_it_sweeps(rig: &Rig, others: &[usize], ask: impl FnOnce()) {
+    let leader = (0..5).find(|it| !others.contains(it)).unwrap();
+    let before = metric(rig, leader, "sweeps_started");
+    ask();
+    eventually("the leader sweeps", || metric(rig, leader, "sweeps_started") > before);
+}
+
+fn cut(rig: &Rig, from: &str, to: &[String]) {
+    rig.fault(&["cut", from].into_iter().chain(to.iter().map(|it| &**it)).collect::<Vec<_>>());
+}
+
+#[test]
+fn every_querier_answers_when_the_leader_reaches_only_one_top_relay() {
+    // So few make one layer, in which each serves only some of the stores.
+    let rig = Rig::with_inventory(&["--relays", "8"]);
+    cut(&rig, &leader(&rig).0, &relays(&rig)[1..]);
+    for _ in 0..3 {
+        each_answers(&rig, &[0, 1, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn every_querier_answers_when_the_leader_loses_the_relays_while_it_collects() {
+    let rig = Rig::with_inventory(&[]);
+    let (relays, (leader, others)) = (relays(&rig), leader(&rig));
+    // Each asks again at once, so some questions are half collected whenever the cut comes.
+    let keep_asking = |querier| (0..4).for_each(|_| each_answers(&rig, &[querier]));
+    thread::scope(|scope| {
+        let ask = || (0..5).for_each(|querier| _ = scope.spawn(move || keep_asking(querier)));
+        ask_until_it_sweeps(&rig, &others, ask);
+        cut(&rig, &leader, &relays);
+    });
+}
+
+#[test]
+fn only_its_successor_sweeps_for_the_questions_that_a_leader_dies_with() {
+    let rig = Rig::with_inventory(&["--delay-ms", "75"]);
+    let (leader, others) = leader(&rig);
+    let sweeps = || others.iter().map(|&it| metric(&rig, it, "sweeps_started"));
+    let (term, before) = (metric(&rig, others[0], "ledger_term"), Vec::from_iter(sweeps()));
+    thread::scope(|scope| {
+        ask_until_it_sweeps(&rig, &others, || _ = scope.spawn(|| each_answers(&rig, &others)));
+        rig.fault(&["kill", &leader]);
+    });
+    let sweepers = sweeps().zip(before).filter(|(after, before)| after > before).count() as u64;
+    let elections = metric(&rig, others[0], "ledger_term") - term;
+    assert!(sweepers <= elections, "{sweepers} swept, after {elections} elections");
+}

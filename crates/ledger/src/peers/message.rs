@@ -4,7 +4,8 @@ use std::io;
 
 use bytes::Bytes;
 use openraft::raft::{
-    AppendEntriesRequest, SnapshotResponse, StreamAppendResult, VoteRequest, VoteResponse,
+    AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,8 @@ pub enum Request {
     Fetch(Serial),
     /// For the leader's handler. Any number of `Running` come before the reply.
     Call(Bytes),
+    /// The leader steps down, and names the querier that is to stand.
+    Transfer(TransferLeaderRequest<Types>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +68,7 @@ pub enum Reply {
     Refused(Unavailable),
     Running,
     Called(Bytes),
+    Transfer(TransferLeaderResponse<Types>),
 }
 
 impl Reply {

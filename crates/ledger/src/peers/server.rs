@@ -82,6 +82,13 @@ async fn respond(
             Reply::Append(result.map_err(Into::into))
         }
         Request::Vote { request, trial } => Reply::Vote(vote(node, request, trial).await?),
+        Request::Transfer(request) => {
+            let (raft, log_floor) = node.raft_and_floor()?;
+            if log_floor.is_some() {
+                return Err(Unavailable::new("this querier may not stand until it has caught up"));
+            }
+            Reply::Transfer(raft.handle_transfer_leader(request).await.map_err(Unavailable::new)?)
+        }
         Request::Copy { vote, head } => {
             let reply = transfer::receive_copy(node, connection, vote, head).await;
             node.set_answers_to_copy(0);

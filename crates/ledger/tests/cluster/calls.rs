@@ -106,6 +106,46 @@ async fn a_call_fails_when_the_leader_dies_and_the_next_reaches_its_successor() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_call_outlasts_a_handover_if_the_old_leader_still_works_at_it() {
+    let cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    let (old, successor) = (cluster.at(leader).clone(), cluster.all_but(&[leader, follower])[2]);
+    let seen = cluster.at(follower).watch_leader();
+    cluster.at(leader).serve_calls(move |request| {
+        let (old, mut seen) = (old.clone(), seen.clone());
+        async move {
+            old.hand_over(successor).await;
+            seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            request
+        }
+    });
+    assert_eq!(cluster.at(follower).call_leader("?".into(), patiently()).await.unwrap(), "?");
+    cluster.save(leader, 0..3).await;
+    cluster.assert_all_hold(0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_has_not_heard_its_quorum_lately_refuses_no_call() {
+    let cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    serve_own_id(&cluster);
+    cluster.cuts.cut(&cluster.all_but(&[leader, follower]), &[leader]);
+    cluster.at(leader).watch_leader().wait_for(|now| *now != Some(leader)).await.unwrap();
+    let reply = cluster.at(follower).call_leader(Bytes::new(), patiently()).await;
+    assert!(!matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handover_to_a_querier_that_is_down_ends_in_an_election() {
+    let mut cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    cluster.stop(&[follower]).await;
+    cluster.at(leader).hand_over(follower).await;
+    cluster.save(leader, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_call_fails_when_the_leader_falls_silent_with_its_connections_open() {
     let cluster = Cluster::new(5).await;
     let (leader, follower) = roles(&cluster).await;

@@ -18,6 +18,7 @@ use super::{
     Topology,
     batch::{Batch, Presence},
     blame::Droppers,
+    pings::Pings,
     trip_loss::TripLoss,
 };
 use crate::wire::{IndicatorNews, PartId, Route};
@@ -39,6 +40,7 @@ pub struct FleetState {
     pub preferred_routes: HashMap<PartId, Route>,
     pub trip_loss: TripLoss,
     pub droppers: Droppers,
+    pub pings: Pings,
 }
 
 /// When hosts' receipts last arrived, in Unix milliseconds.
@@ -96,8 +98,11 @@ impl FleetState {
 
     /// The routes to a part that avoid every relay in quarantine.
     pub fn routes<'a>(&self, topology: &'a Topology, part: usize) -> Vec<&'a Route> {
-        let is_open = |route: &&Route| route.iter().all(|it| !self.quarantined.contains_key(it));
-        topology.routes(part).iter().filter(is_open).collect()
+        topology.routes(part).iter().filter(|route| self.is_open(route)).collect()
+    }
+
+    pub fn is_open(&self, route: &Route) -> bool {
+        route.iter().all(|it| !self.quarantined.contains_key(it))
     }
 
     /// The one route that the first trip takes to a part. It is kept for as long as it works, so
@@ -107,7 +112,9 @@ impl FleetState {
         let preferred = self.preferred_routes.get(&id);
         // With three paths, a step of four moves on to another last relay and another parent.
         let spread_out = (id.store.index() + 4 * id.number as usize) % routes.len().max(1);
-        routes.iter().find(|&&route| Some(route) == preferred).or(routes.get(spread_out)).copied()
+        let usual = routes.iter().position(|&route| Some(route) == preferred).unwrap_or(spread_out);
+        let mut in_turn = routes[usual..].iter().chain(&routes[..usual]);
+        in_turn.find(|route| self.pings.is_in_reach(route[0])).or(routes.get(usual)).copied()
     }
 }
 

@@ -8,6 +8,7 @@ mod coverage;
 mod first_trip;
 mod fleet_state;
 mod pacer;
+mod pings;
 mod queue;
 mod topology;
 mod trip_loss;
@@ -30,6 +31,7 @@ use self::{
     first_trip::FirstTrip,
     fleet_state::FleetState,
     pacer::Pacer,
+    pings::Pings,
     queue::{Queue, Request},
 };
 pub use self::{coverage::Collected, fleet_state::LastHeard, queue::Ticket, topology::Topology};
@@ -105,6 +107,7 @@ impl Querier {
     /// `seed` must be secret and never used before: nonces and the keys of ranks are drawn from it.
     pub fn new(key: SecretKey, id: QuerierId, topology: Arc<Topology>, seed: [u8; 32]) -> Self {
         let mut rng = StdRng::from_seed(seed);
+        let pings = Pings::new(&seed);
         Self {
             key,
             first_trip: FirstTrip::new(Serial {
@@ -116,7 +119,7 @@ impl Querier {
             topology,
             queue: Queue::default(),
             batches: Vec::new(),
-            fleet: FleetState::default(),
+            fleet: FleetState { pings, ..FleetState::default() },
             earlier: EarlierMatches::default(),
             rtt: RttEstimator::default(),
             pacer: Pacer::new(),
@@ -169,6 +172,14 @@ impl Querier {
         let by_window = 3 * self.rtt.timeout() / TUNING.max_open_batches as u32;
         let gap = self.pacer.sustained_gap(self.topology.hosts.len()).max(by_window);
         self.queue.room(1 + left.div_duration_f64(gap) as usize)
+    }
+
+    /// Answers the open questions with what has come so far, and refuses those that are waiting.
+    pub fn cut_short(&mut self, now: Time) {
+        self.events.extend(self.queue.take_all().map(Event::Refused));
+        for query in self.batches.iter_mut().flat_map(|batch| &mut batch.queries) {
+            query.request.deadline = query.request.deadline.min(now);
+        }
     }
 
     pub fn poll(&mut self) -> Option<Event> {
@@ -225,6 +236,14 @@ impl Querier {
     /// Learns from a saved answer that this querier did not collect, or collected before it
     /// restarted. So it is ready to take over, and relays gain nothing by waiting for that.
     pub fn learn_from(&mut self, unix_ms: u64, saved: &Statement) {
+        self.learn_matches(unix_ms, saved);
+        if self.fleet.last_heard.swept_at < Some(unix_ms) {
+            self.fleet.last_heard.update(unix_ms, saved.registry_version, saved.unheard.iter());
+        }
+    }
+
+    /// Learns only who testified, as from an asking that was cut short.
+    pub fn learn_matches(&mut self, unix_ms: u64, saved: &Statement) {
         let (matches, decoys): (Vec<_>, Vec<_>) =
             saved.witnesses.iter().partition(|it| it.verdict == Verdict::Match);
         let matches =
@@ -233,9 +252,6 @@ impl Querier {
         let (withheld, matched) = (saved.withheld.clone(), saved.coverage.matched);
         let asking = Asking { matches, withheld, decoys, matched };
         self.earlier.remember(&saved.expression, unix_ms, asking, |_| true);
-        if self.fleet.last_heard.swept_at < Some(unix_ms) {
-            self.fleet.last_heard.update(unix_ms, saved.registry_version, saved.unheard.iter());
-        }
     }
 
     /// Whether a batch has had time to hear the fleet and has heard nobody, and nor have the others
@@ -403,14 +419,18 @@ impl Querier {
             .then_some(())?;
         let up = self.topology.relay_key(top)?.open(frame)?;
         batches.for_each(|batch| batch.take(now, top, frame.mac, &up));
+        self.fleet.pings.heard(top);
         Some(())
     }
 }
 
 impl Node for Querier {
     fn receive(&mut self, now: Time, _from: SocketAddr, datagram: &[u8], _out: &mut Outbox) {
-        let frame = Frame::parse(datagram).filter(|frame| frame.kind == Kind::FromChild);
-        frame.and_then(|frame| self.take_up(now, frame));
+        Frame::parse(datagram).and_then(|frame| match frame.kind {
+            Kind::FromChild => self.take_up(now, frame),
+            Kind::Pong => self.fleet.pings.take_pong(&self.topology, frame),
+            _ => None,
+        });
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {

@@ -70,6 +70,10 @@ impl Queue {
         (sweeps * Verdicts::MAX_QUERIES).saturating_sub(rest.len())
     }
 
+    pub fn take_all(&mut self) -> impl Iterator<Item = Ticket> {
+        self.0.drain(..).filter_map(|it| it.ticket)
+    }
+
     /// When a question will next have too little time left.
     pub fn next_late(&self, needed: Duration) -> Option<Time> {
         self.0.iter().map(|request| request.last_start(needed)).min()

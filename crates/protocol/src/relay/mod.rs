@@ -118,6 +118,14 @@ impl Relay {
                 (is_news && link.limiter.allows(now)).then_some(())?;
                 self.pass_on(announcement, out)?;
             }
+            // One for one, and every copy, so that a replay gains nothing and nothing need be kept.
+            Down::Ping(number) => {
+                (frame.kind == Kind::FromQuerier).then_some(())?;
+                out.write(link.address, 1, |buffer| {
+                    link.key.write(buffer, Kind::Pong, self.chart.relay.0, &number, &[]);
+                });
+                return Some(());
+            }
         }
         self.neighbours.sender(frame)?.last_mac = frame.mac;
         Some(())

@@ -38,6 +38,8 @@ pub enum Kind {
     Poll,
     /// [`ToCollector`](super::ToCollector), from a host on a segment to the collector with this ID.
     ToCollector,
+    /// The number of a [`Ping`](super::Down::Ping), from the top relay with this ID.
+    Pong,
 }
 
 /// A datagram that has been split into its parts. Nothing in it has been checked.

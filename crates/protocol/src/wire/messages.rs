@@ -24,8 +24,13 @@ pub type Route = ArrayVec<RelayId, 3>;
 /// From a querier or a relay to a relay below it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Down<'a> {
-    Orders { sweep: SweepId, orders: Cow<'a, [Order]> },
+    Orders {
+        sweep: SweepId,
+        orders: Cow<'a, [Order]>,
+    },
     Announcement(Announcement),
+    /// The relay sends this number back.
+    Ping(u64),
 }
 
 /// What a querier wants the last relay of a route to do.

@@ -1,6 +1,7 @@
 mod attacks;
 mod batching;
 mod blaming;
+mod bursts;
 mod census;
 mod counting;
 mod crowding;
@@ -10,6 +11,7 @@ mod hiding;
 mod lans;
 mod meddling;
 mod misleading;
+mod pings;
 mod pooling;
 mod probing;
 mod receipts;

@@ -296,7 +296,7 @@ impl World {
         }
     }
 
-    fn send(&mut self, from: usize, out: &mut Outbox) {
+    pub fn send(&mut self, from: usize, out: &mut Outbox) {
         for frame in out.iter().filter(|_| from == 0).filter_map(|it| Frame::parse(it.bytes)) {
             if let Some(Down::Orders { sweep, .. }) = frame.peek()
                 && self.sweeps.iter().rev().all(|known| known.id() != sweep)

@@ -8,6 +8,7 @@ mod check_ins;
 mod downloads;
 mod edits;
 mod fleet;
+mod handover;
 mod history;
 mod https;
 mod indicators;
@@ -42,6 +43,7 @@ use self::check_ins::CheckIns;
 use self::downloads::Downloads;
 use self::edits::Backlog;
 use self::fleet::Fleet;
+use self::handover::Handover;
 pub use self::history::first_snapshot;
 use self::https::{Connections, Server};
 use self::indicators::Indicators;
@@ -85,6 +87,7 @@ struct Service {
     config: QuerierConfig,
     ledger: Ledger,
     overlay: Overlay,
+    handover: Handover,
     fleet: Fleet,
     check_ins: CheckIns,
     indicators: Indicators,
@@ -158,6 +161,7 @@ async fn serve<L: Link>(
     let service = Arc::new(Service {
         ledger,
         overlay,
+        handover: Handover::default(),
         fleet: Fleet::new(key, registry),
         check_ins: CheckIns::default(),
         indicators: Indicators::default(),
@@ -181,6 +185,8 @@ async fn serve<L: Link>(
     tokio::spawn(quarantine::record(service.clone(), findings.proofs));
     tokio::spawn(sweeper::follow_leases(service.clone(), findings.back_on));
     tokio::spawn(sweeper::follow(service.clone()));
+    tokio::spawn(handover::ping(service.clone()));
+    tokio::spawn(handover::report(service.clone()));
     sweeper::serve(&service);
     tokio::spawn(quarantine::enforce(service.clone()));
 

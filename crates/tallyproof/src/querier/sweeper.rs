@@ -1,8 +1,9 @@
 //! Which querier sweeps the fleet.
 //!
 //! A sweep costs about as much for sixteen questions as for one. So the ledger's leader sweeps for
-//! all the queriers, and the others forward their questions to it. Whenever that fails, a querier
-//! sweeps for itself, which is always correct and only costs more.
+//! all the queriers, and the others forward their questions to it. When the leader is lost or gives
+//! way, its questions go to the next. Only if there is none does a querier sweep for itself, which is
+//! always correct and only costs more.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -11,19 +12,21 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tallyproof_ledger::HistoryFilter;
+use tallyproof_ledger::{HistoryFilter, NodeId};
 use tallyproof_protocol::{Health, LastHeard, Querier};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, AskOptions, Evidence};
 use tokio::sync::mpsc;
 
 use super::overlay::unix_ms;
-use super::{Refusal, Service, aside, chore, ledger_deadline};
+use super::{Refusal, Service, aside, chore, handover, ledger_deadline};
 
 /// Kept back from a forwarded question's time, for the reply to travel.
 const REPLY_TRAVEL: Duration = Duration::from_millis(100);
 
-const CHECK_REACH_EVERY: Duration = Duration::from_millis(100);
+/// A question that was cut short is asked again only if it has this long left.
+const TIME_TO_ASK_AGAIN: Duration = Duration::from_millis(1000);
+const MAX_LEADERS_TRIED: usize = 3;
 
 /// How often a querier that does not sweep reads the answers that were saved meanwhile, how many
 /// it reads when it starts, and how many after that.
@@ -43,15 +46,29 @@ pub struct Counted {
 /// The reply to each is an `Option`, which is `None` if the leader cannot help.
 #[derive(Serialize, Deserialize)]
 enum Call {
-    /// Its reply is `Some(None)` if the fleet has no room.
-    Count {
-        expression: String,
-        options: AskOptions,
-        held: usize,
-        within: Duration,
-    },
+    Count(Asking),
     Health,
     LastHeard,
+    Reach { from: NodeId, stores: usize },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Asking {
+    expression: String,
+    options: AskOptions,
+    held: usize,
+    within: Duration,
+    /// The evidence of an asking that was cut short. Relays may have seen who testified in it, and it
+    /// will not be saved, so this is how the next sweeper learns whom they might hide.
+    cut_short: Option<Bytes>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Outcome {
+    Counted(Counted),
+    Overloaded,
+    /// The leader gave way to another. This is what it had by then.
+    CutShort(Option<Counted>),
 }
 
 /// Counts no later than `until`. Whoever asks has `held` other questions in flight.
@@ -62,16 +79,41 @@ pub async fn count(
     held: usize,
     until: Instant,
 ) -> Result<Counted, Refusal> {
-    let within = until.saturating_duration_since(Instant::now()).saturating_sub(REPLY_TRAVEL);
-    let call =
-        Call::Count { expression: expression.into(), options: options.clone(), held, within };
-    match forward::<Option<Counted>>(service, &call, until + REPLY_TRAVEL).await {
-        Some(None) => Err(Refusal::overloaded()),
-        // A leader that heard nobody may be the one that is cut off.
-        Some(Some(counted)) if counted.answer.count.is_some() => Ok(counted),
-        Some(Some(counted)) if Instant::now() + within / 2 > until => Ok(counted),
-        _ => count_here(service, expression.into(), options.clone(), held, until).await,
+    let asking = |until: Instant, partial: &Option<Counted>| Asking {
+        expression: expression.into(),
+        options: options.clone(),
+        held,
+        within: until.saturating_duration_since(Instant::now()),
+        cut_short: partial.as_ref().map(|it| it.evidence.clone()),
+    };
+    let (mut partial, mut failed) = (None, None);
+    for _ in 0..MAX_LEADERS_TRIED {
+        let Some(leader) = leader_other_than(service, failed, until).await else { break };
+        let outcome = if leader == service.ledger.id() {
+            count_as_leader(service, asking(until, &partial)).await
+        } else {
+            let call = Call::Count(asking(until - REPLY_TRAVEL, &partial));
+            forward(service, &call, until + REPLY_TRAVEL).await
+        };
+        match outcome {
+            Some(Outcome::Counted(counted)) => return Ok(counted),
+            Some(Outcome::Overloaded) => return partial.ok_or_else(Refusal::overloaded),
+            Some(Outcome::CutShort(counted)) => partial = counted.or(partial),
+            None => {}
+        }
+        if let Some(counted) = partial.take_if(|_| until < Instant::now() + TIME_TO_ASK_AGAIN) {
+            return Ok(counted);
+        }
+        failed = Some(leader);
     }
+    let counted = count_here(service, asking(until, &partial)).await;
+    counted.or_else(|refusal| partial.ok_or(refusal))
+}
+
+/// Returns whether the leader has given way to this querier.
+pub async fn report_reach(service: &Service, stores: usize) -> bool {
+    let call = Call::Reach { from: service.ledger.id(), stores };
+    forward(service, &call, ledger_deadline()).await.unwrap_or(false)
 }
 
 pub async fn health(service: &Service) -> Result<Health, Refusal> {
@@ -142,13 +184,46 @@ pub async fn follow_leases(
     }
 }
 
+/// Waits for an election that is under way, but for at most a quarter of the time that is left.
+async fn leader_other_than(
+    service: &Service,
+    failed: Option<NodeId>,
+    until: Instant,
+) -> Option<NodeId> {
+    let (now, mut leaders) = (Instant::now(), service.ledger.watch_leader());
+    let due = service.handover.successor_due().unwrap_or(now);
+    let limit = due.min(now + until.saturating_duration_since(now) / 4);
+    let elected = leaders.wait_for(|leader| leader.is_some() && *leader != failed);
+    *tokio::time::timeout_at(limit.into(), elected).await.ok()?.ok()?
+}
+
+async fn count_as_leader(service: &Service, asking: Asking) -> Option<Outcome> {
+    let began = Instant::now();
+    if service.handover.has_given_way_since(began) {
+        return Some(Outcome::CutShort(None));
+    }
+    match count_here(service, asking).await {
+        counted if service.handover.has_given_way_since(began) => {
+            Some(Outcome::CutShort(counted.ok()))
+        }
+        Ok(counted) => Some(Outcome::Counted(counted)),
+        Err(refusal) => refusal.is_overload().then_some(Outcome::Overloaded),
+    }
+}
+
 async fn count_here(
     service: &Service,
-    expression: String,
-    options: AskOptions,
-    held: usize,
-    until: Instant,
+    Asking { expression, options, held, within, cut_short }: Asking,
 ) -> Result<Counted, Refusal> {
+    let until = Instant::now() + within;
+    if let Some(json) = cut_short
+        && let Ok(Evidence { statement, .. }) = aside(move || serde_json::from_slice(&json)).await
+    {
+        service
+            .overlay
+            .tell(move |querier, _, _| querier.learn_matches(unix_ms(), &statement))
+            .await;
+    }
     let collected = service.overlay.ask(expression, options, held, until).await?;
     let conclude = || {
         let (answer, evidence) = collected.conclude();
@@ -158,7 +233,7 @@ async fn count_here(
     Ok(aside(conclude).await)
 }
 
-/// `None` if this querier must do the work itself.
+/// `None` if the leader did not help.
 async fn forward<T: DeserializeOwned>(
     service: &Service,
     call: &Call,
@@ -170,26 +245,12 @@ async fn forward<T: DeserializeOwned>(
 
 async fn reply(service: &Service, call: Call) -> Bytes {
     match call {
-        Call::Count { expression, options, held, within } => {
-            tokio::select! {
-                biased;
-                () = until_cut_off(service) => encode(None::<()>),
-                counted = count_here(service, expression, options, held, Instant::now() + within) => match counted {
-                    Ok(counted) => encode(Some(Some(counted))),
-                    Err(refusal) => encode(refusal.is_overload().then_some(None::<()>)),
-                },
-            }
+        Call::Count(asking) => encode(count_as_leader(service, asking).await),
+        Call::Reach { from, stores } => {
+            encode(Some(handover::take_report(service, from, stores).await))
         }
         Call::Health => encode(service.overlay.read(Querier::health).await.ok()),
         Call::LastHeard => encode(service.overlay.read(|it| it.last_heard().clone()).await.ok()),
-    }
-}
-
-/// A sweep that hears nobody goes on trying for all of its time. The leader may be the only one that
-/// is cut off, so it hands a question back while its caller still has time to sweep.
-async fn until_cut_off(service: &Service) {
-    while !service.overlay.read(Querier::hears_nobody).await.unwrap_or(true) {
-        tokio::time::sleep(CHECK_REACH_EVERY).await;
     }
 }
 

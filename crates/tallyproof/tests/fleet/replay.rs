@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::net::{SocketAddr, UdpSocket};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use tallyproof::agent::Identity;
@@ -13,6 +13,8 @@ use tallyproof_registry::{Bytes, Credentials, QuerierId, SecretKey};
 use tallyproof_sketch::Serial;
 
 use crate::rig::{QUESTION, Rig};
+
+const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Stands in for one of the relays of `h0`, at its address and with the key of that link.
 struct HostileRelay {
@@ -28,15 +30,21 @@ impl HostileRelay {
         let relay = credentials.card.relays[0];
         (0..3).for_each(|n| _ = rig.stop(&format!("r{n}"), Signal::KILL));
         let socket = UdpSocket::bind(relay.address).unwrap();
-        socket.set_read_timeout(Some(Duration::from_secs(90))).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
         let key = LinkKey::between(&read_key(rig, "h0/agent.key"), &relay.key).unwrap();
         Self { socket, key, credentials }
     }
 
     fn receive(&self) -> (SocketAddr, FromAgent) {
-        let mut buffer = [0; 1200];
-        let (length, from) = self.socket.recv_from(&mut buffer).unwrap();
-        (from, self.key.open(Frame::parse(&buffer[..length]).unwrap()).unwrap())
+        let (mut buffer, deadline) = ([0; 1200], Instant::now() + PATIENCE);
+        loop {
+            let (length, from) = self.socket.recv_from(&mut buffer).unwrap();
+            let frame = Frame::parse(&buffer[..length]).unwrap();
+            if frame.kind != Kind::FromQuerier {
+                return (from, self.key.open(frame).unwrap());
+            }
+            assert!(Instant::now() < deadline, "only the queriers' pings arrive");
+        }
     }
 
     /// The address of the next agent to say hello, unless that is `old`.

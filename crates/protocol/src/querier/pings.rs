@@ -1,0 +1,96 @@
+//! Which top relays this querier can reach, whether or not it is sweeping.
+//!
+//! Only what is authentic and new counts as a reply. So a relay can make its own link look better or
+//! worse than it is, and no other's.
+
+use std::collections::HashMap;
+
+use tallyproof_registry::{Bytes, RelayId};
+
+use super::{Querier, Topology};
+use crate::{
+    Outbox,
+    wire::{Down, Frame, Kind},
+};
+
+/// A relay is out of reach once it has been silent through this many pings. Counting pings, and not
+/// time, keeps a querier that was paused from blaming its links.
+const MISSES: u64 = 4;
+/// Pings are small, and may pass where a sweep does not. So nothing is in reach once sweeps have
+/// heard nobody through this many, which is longer than a slow link or a full queue explains.
+const DEAF_PINGS: u32 = 10;
+const COPIES: u8 = 2;
+
+#[derive(Default)]
+pub struct Pings {
+    /// The number of the latest. They start at random, so that no querier's pong fits another's.
+    sent: u64,
+    links: HashMap<RelayId, Link>,
+    /// How many in a row were sent while sweeps heard nobody.
+    while_deaf: u32,
+}
+
+struct Link {
+    /// The latest ping that it has answered.
+    answered: u64,
+    /// The latest that had been sent when it was last heard.
+    heard_after: u64,
+}
+
+impl Pings {
+    pub fn new(seed: &[u8; 32]) -> Self {
+        let random = Bytes::truncated(&blake3::derive_key("tallyproof first ping v1", seed));
+        Self { sent: u64::from_be_bytes(random.0) / 2, ..Self::default() }
+    }
+
+    pub fn is_in_reach(&self, top: RelayId) -> bool {
+        self.links.get(&top).is_none_or(|link| self.sent - link.heard_after <= MISSES)
+    }
+
+    /// A reply to a sweep is as good as a pong, which a busy link may drop.
+    pub fn heard(&mut self, top: RelayId) {
+        self.links.entry(top).and_modify(|link| link.heard_after = self.sent);
+    }
+
+    pub fn take_pong(&mut self, topology: &Topology, frame: Frame<'_>) -> Option<()> {
+        let (top, number) = (RelayId(frame.id), frame.peek()?);
+        let link = self.links.get_mut(&top)?;
+        let is_new = link.answered < number && number <= self.sent;
+        (is_new && topology.relay_key(top)?.verifies(frame)).then_some(())?;
+        *link = Link { answered: number, heard_after: self.sent };
+        Some(())
+    }
+}
+
+impl Querier {
+    /// Pings every top relay. Call it at a steady rate, which decides how soon a loss is noticed.
+    pub fn ping(&mut self, out: &mut Outbox) {
+        let hears_nobody = self.hears_nobody();
+        let (pings, own) = (&mut self.fleet.pings, self.first_trip.next_serial.querier);
+        let before = pings.sent;
+        pings.sent += 1;
+        pings.while_deaf = if hears_nobody { pings.while_deaf + 1 } else { 0 };
+        for (id, relay) in self.topology.registry.serving().filter(|(_, it)| it.parents.is_empty())
+        {
+            let Some(key) = self.topology.relay_key(id) else { continue };
+            pings.links.entry(id).or_insert(Link { answered: before, heard_after: before });
+            out.write(relay.address, COPIES, |buffer| {
+                key.write(buffer, Kind::FromQuerier, own.0.into(), &Down::Ping(pings.sent), &[]);
+            });
+        }
+    }
+
+    /// How many stores have a route from this querier. Each has several, so a relay that plays with
+    /// its pongs changes this only if it could have cut a store off anyway.
+    pub fn stores_in_reach(&self) -> usize {
+        if self.fleet.pings.while_deaf > DEAF_PINGS {
+            return 0;
+        }
+        let (topology, fleet) = (&self.topology, &self.fleet);
+        let has_route = |part| {
+            let mut routes = topology.routes(part).iter();
+            routes.any(|route| fleet.pings.is_in_reach(route[0]) && fleet.is_open(route))
+        };
+        topology.stores().filter(|(_, parts)| has_route(parts.start)).count()
+    }
+}

@@ -1,0 +1,32 @@
+//! What a querier adds to a fleet that a burst of questions has already filled.
+
+use std::collections::BTreeMap;
+
+use tallyproof_protocol::wire::Work;
+
+use crate::world::{World, ms};
+
+/// The most times that one part's witnesses are requested over one route, while the relays hold
+/// everything in their queues for half a second.
+fn requests_during_a_stall(world: &mut World) -> usize {
+    let trips = world.tap(|sent| sent.orders());
+    world.submit("n < 100");
+    world.pass(ms(230));
+    let relays = world.relay_ports();
+    world.hold_back(move |port| relays.contains(&port), 500);
+    world.pass(ms(1500));
+    let mut counts = BTreeMap::<_, usize>::new();
+    for order in trips.try_iter().filter(|it| matches!(it.task.work, Work::Witnesses(_))) {
+        *counts.entry((order.task.part, order.route)).or_default() += 1;
+    }
+    counts.into_values().max().unwrap()
+}
+
+#[test]
+#[ignore = "an open fault: repeats do not back off; see journal/failover.md"]
+fn witnesses_that_are_only_queued_are_not_requested_again_and_again() {
+    let (mut new, mut warm) = (World::new(1200, 40, 3, 1), World::new(1200, 40, 3, 1));
+    warm.warm_up();
+    let requests = [&mut new, &mut warm].map(requests_during_a_stall);
+    assert!(requests.iter().all(|&it| it <= 6), "{requests:?} requests");
+}

@@ -1,0 +1,115 @@
+//! What a querier knows of its own links, and what it hands on when it gives way.
+
+use tallyproof_protocol::{Outbox, wire::Kind};
+use tallyproof_registry::RelayId;
+use tallyproof_sketch::Status;
+
+use crate::world::{STORES, World, assert_exactly, ms, port};
+
+fn tops(world: &World) -> Vec<RelayId> {
+    world.registry.serving().filter(|(_, it)| it.parents.is_empty()).map(|(id, _)| id).collect()
+}
+
+/// Pings for a second, and returns how many stores are then in reach.
+fn ping(world: &mut World) -> usize {
+    for _ in 0..10 {
+        let mut out = Outbox::default();
+        world.querier.ping(&mut out);
+        world.send(0, &mut out);
+        world.pass(ms(100));
+    }
+    world.querier.stores_in_reach()
+}
+
+#[test]
+fn a_querier_reaches_the_stores_that_it_would_hear() {
+    let mut world = World::new(240, 8, 3, 1);
+    let tops = tops(&world);
+    for dead in [0, 2, 5, 7, 8, 0] {
+        world.heal();
+        world.kill(&tops[..dead]);
+        let reached = ping(&mut world);
+        assert_eq!(reached, STORES - world.ask("true").unheard_stores.len(), "{dead} are dead");
+    }
+}
+
+#[test]
+fn a_querier_whose_pings_pass_and_whose_sweeps_do_not_reaches_nothing_but_a_slow_one_does() {
+    let mut world = World::new(240, 8, 3, 6);
+    world.hold_back(|port| port == 0, 1000);
+    ping(&mut world);
+    ping(&mut world);
+    world.submit("true");
+    assert_eq!(ping(&mut world), STORES);
+
+    let mut world = World::new(240, 8, 3, 6);
+    world.drop_if(|sent| !sent.orders().is_empty());
+    world.submit("true");
+    ping(&mut world);
+    assert_eq!(ping(&mut world), 0);
+}
+
+#[test]
+fn relays_that_withhold_pongs_change_nothing_while_each_store_has_another() {
+    let mut world = World::new(240, 150, 3, 2);
+    let liars: Vec<_> = tops(&world).into_iter().take(2).map(port).collect();
+    world.drop_if(move |sent| sent.frame().kind == Kind::Pong && liars.contains(&sent.from));
+    assert_eq!(ping(&mut world), STORES);
+}
+
+#[test]
+fn pongs_that_are_replayed_forged_or_meant_for_another_querier_count_for_nothing() {
+    let mut world = World::new(240, 8, 3, 3);
+    let pongs = world.tap(|sent| {
+        (sent.frame().kind == Kind::Pong).then(|| (sent.from, sent.datagram.bytes.to_vec()))
+    });
+    assert_eq!(ping(&mut world), STORES);
+    let old: Vec<_> = pongs.try_iter().collect();
+    for is_another in [false, true] {
+        if is_another {
+            world.restart_querier(9);
+        }
+        world.heal();
+        let old = old.clone();
+        world.meddle(move |sent, out| {
+            if sent.frame().kind != Kind::Pong {
+                return sent.pass(out);
+            }
+            let mut forged = sent.datagram.bytes.to_vec();
+            *forged.last_mut().unwrap() ^= 1;
+            let replays = old.iter().filter(|(from, _)| *from == sent.from).map(|(_, it)| it);
+            replays.chain([&forged]).for_each(|bytes| out.push(sent.datagram.to, bytes, 1));
+        });
+        ping(&mut world);
+        assert_eq!(ping(&mut world), 0);
+    }
+}
+
+#[test]
+fn a_querier_that_has_never_swept_sends_its_first_trip_round_dead_top_relays() {
+    let mut world = World::new(1200, 150, 3, 4);
+    let dead = tops(&world)[..2].to_vec();
+    world.kill(&dead);
+    ping(&mut world);
+    let orders = world.tap(|sent| sent.orders());
+    assert_exactly(&world.ask("n < 30"), 30);
+    assert!(orders.try_iter().all(|it| it.task.trip > 0 || !dead.contains(&it.route[0])));
+}
+
+#[test]
+fn hosts_that_testified_in_an_asking_that_was_cut_short_cannot_be_hidden_from_the_next_querier() {
+    let mut world = World::new(6000, 12, 3, 5);
+    world.drop_if(|sent| sent.orders().iter().any(|order| order.task.trip > 0));
+    let ticket = world.submit("n < 8").unwrap();
+    world.pass(ms(800));
+    assert!(world.replies.is_empty());
+    world.querier.cut_short(world.now);
+    world.tick();
+    assert_ne!(world.replies.remove(&ticket).flatten().unwrap().status, Status::Verified);
+
+    world.heal();
+    world.restart_querier(9);
+    world.querier.learn_matches(world.now.micros / 1000, &world.evidence.take().unwrap().statement);
+    world.unplug(|n| n < 8);
+    assert_eq!(world.ask("n < 8").status, Status::Suspect);
+}
