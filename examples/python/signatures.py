@@ -60,7 +60,19 @@ def check_querier(evidence, registry):
     rest = {key: value for key, value in evidence.items() if key != "signature"}
     canonical = json.dumps(rest, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
     text = b"tallyproof evidence v1" + sha256(canonical.encode()).digest()
-    require(signed(registry["fleet_key"], text, evidence["signature"]), "no querier signed this")
+    key = fleet_key(registry, evidence["registry_version"])
+    require(signed(key, text, evidence["signature"]), "no querier signed this")
+
+
+def fleet_key(registry, version):
+    """The key that was in force in this version. Each is endorsed by the one before it."""
+    key = registry["fleet_key"]
+    for rotation in registry.get("rotations", []):
+        if rotation["since"] is not None and rotation["since"] <= version:
+            text = b"tallyproof fleet key v1" + unhex(rotation["key"])
+            require(signed(key, text, rotation["endorsement"]), "a fleet key is not endorsed")
+            key = rotation["key"]
+    return key
 
 
 def convicts(registry, proof):

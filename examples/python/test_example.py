@@ -105,6 +105,16 @@ class ExampleTest(unittest.TestCase):
         evidence["proofs"][0]["report"]["relay"] = 0
         self.assertRaisesRegex(Rejected, "no offence", verify, evidence, registry)
 
+    def test_evidence_from_either_side_of_a_rotation_checks_out_under_its_own_key(self):
+        _, before, _ = ask("role == 'server'")
+        subprocess.run([Path(LAB).with_name("tallyproof"), "keys", "rotate"], check=True)
+        _, after, registry = ask("role == 'server'")
+        self.assertEqual(verify(before, registry), (before["count"], before["status"]))
+        unrotated = {**registry, "rotations": []}
+        self.assertRaisesRegex(Rejected, "no querier signed", verify, after, unrotated)
+        registry["rotations"][0]["key"] = registry["agents"][0]["key"]
+        self.assertRaisesRegex(Rejected, "not endorsed", verify, after, registry)
+
     def test_each_alteration_is_rejected_for_its_own_reason(self):
         _, evidence, registry = ask("role != 'camera'")
         for reason, alter in [

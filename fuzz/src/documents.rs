@@ -175,7 +175,7 @@ pub const ENROLMENT: Target = Target {
         let _ = serde_json::from_slice(input).map(|it: AgentApplication| it.is_genuine());
         let _ = serde_json::from_slice(input).map(|it: RelayApplication| it.is_genuine());
         if let Ok(CheckIn { identity, .. }) = serde_json::from_slice(input) {
-            run_after(|fleet| fleet.agents[0].update(identity.credentials.card));
+            run_after(|fleet| fleet.agents[0].update(identity.credentials));
         }
     },
     seeds: || {
@@ -184,7 +184,7 @@ pub const ENROLMENT: Target = Target {
             json!(AgentApplication::new(own, "h0".into(), "s0".into(), "west".into())),
             json!(RelayApplication::new(own, "r0".into(), address(1))),
             json!(CheckIn {
-                identity: Identity::of(AgentId(0), &fleet::REGISTRY, key(0)),
+                identity: Identity::of(AgentId(0), &fleet::REGISTRY, std::slice::from_ref(key(0))),
                 again_in_s: 600
             }),
         ];

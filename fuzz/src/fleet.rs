@@ -95,7 +95,7 @@ impl Fleet {
         let subnet = Subnet { id: 1, network, broadcast: address(BROADCAST) };
         let querier = |port| {
             let (id, seed) = (QuerierId(port as _), [port as u8; 32]);
-            Querier::new(key(0).clone(), id, TOPOLOGY.clone(), seed)
+            Querier::new(id, TOPOLOGY.clone(), seed)
         };
         let relay = |(n, port)| Relay::new(key(port).clone(), charts.of(RelayId(n)), now);
         let agent = |(n, port): (u32, usize)| {

@@ -7,6 +7,8 @@ pub struct Tuning {
 
     /// How long agents and relays remember a sweep. No querier waits longer.
     pub sweep_lifetime: Duration,
+    /// How long the old keys are accepted after a switch. It outlasts the sweeps that use them.
+    pub key_overlap: Duration,
     /// A querier that watches an idle fleet sweeps it about this often.
     pub idle_sweep_every: Duration,
     /// The round trip that is assumed until one has been measured.
@@ -87,6 +89,7 @@ pub const TUNING: Tuning = Tuning {
     },
 
     sweep_lifetime: Duration::from_secs(6),
+    key_overlap: Duration::from_secs(10),
     idle_sweep_every: Duration::from_secs(14),
     initial_rtt: Duration::from_millis(160),
     jitter: Duration::from_millis(15),

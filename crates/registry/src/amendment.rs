@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AgentEntry, AgentId, PublicKey, QuerierEntry, QuerierId, Registry, RelayEntry, RelayId,
-    Settings, StoreEntry, StoreId,
+    Rotation, RotationStep, Settings, StoreEntry, StoreId,
 };
 
 /// Something that an operator or a new node asks for. Whoever takes it checks names and keys.
@@ -33,6 +33,7 @@ pub enum Edit {
     UseLan(StoreId, bool),
     /// Check them with [`Settings::check`] first.
     Configure(Settings),
+    Rotate(RotationStep),
     /// Makes a new version and changes nothing else.
     Renew,
 }
@@ -54,6 +55,8 @@ pub struct Amendment {
     without_lan: Option<BTreeSet<StoreId>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     shunned: Option<BTreeSet<(StoreId, RelayId)>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rotations: Option<Vec<Rotation>>,
 }
 
 impl Amendment {
@@ -91,6 +94,7 @@ impl Registry {
             settings: Some(next.settings).filter(|new| *new != self.settings),
             without_lan: Some(next.without_lan).filter(|new| *new != self.without_lan),
             shunned: Some(next.shunned).filter(|new| *new != self.shunned),
+            rotations: Some(next.rotations).filter(|new| *new != self.rotations),
         }
     }
 
@@ -105,6 +109,7 @@ impl Registry {
         self.settings = amendment.settings.unwrap_or(self.settings);
         amendment.without_lan.into_iter().for_each(|stores| self.without_lan = stores);
         amendment.shunned.into_iter().for_each(|paths| self.shunned = paths);
+        amendment.rotations.into_iter().for_each(|rotations| self.rotations = rotations);
     }
 
     fn edit(&mut self, edit: &Edit) {
@@ -129,6 +134,7 @@ impl Registry {
             Edit::UseLan(store, true) => _ = self.without_lan.remove(&store),
             Edit::UseLan(store, false) => _ = self.without_lan.insert(store),
             Edit::Configure(settings) => self.settings = settings,
+            Edit::Rotate(step) => self.rotate(step),
             Edit::Renew => {}
         }
     }

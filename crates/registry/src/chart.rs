@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AgentId, PublicKey, Registry, RelayId, StoreId};
+use crate::{AgentId, FleetKeys, PublicKey, Registry, RelayId, Rotation, StoreId};
 
 /// Starts a chart's file. Those of round 1 have no header.
 const HEADER: &[u8] = b"tallyproof chart 2\n";
@@ -12,6 +12,7 @@ const HEADER: &[u8] = b"tallyproof chart 2\n";
 pub struct Chart {
     pub version: u32,
     pub relay: RelayId,
+    /// The fleet's first key. See [`Self::keys`].
     pub fleet_key: PublicKey,
     /// How many paths there are from a store or a relay to the layer above.
     pub paths: u8,
@@ -25,6 +26,7 @@ pub struct Chart {
     pub relays_below: Vec<(RelayId, PublicKey)>,
     /// Every agent with a path through this one, in order of ID.
     pub agents_below: Vec<(AgentId, PublicKey)>,
+    pub rotations: Vec<Rotation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +49,10 @@ pub struct ServedStore {
 }
 
 impl Chart {
+    pub fn keys(&self) -> FleetKeys<'_> {
+        FleetKeys { first: self.fleet_key, rotations: &self.rotations }
+    }
+
     pub fn agent_key(&self, agent: AgentId) -> Option<PublicKey> {
         look_up(&self.agents_below, agent)
     }
@@ -105,6 +111,7 @@ impl Chart {
             stores,
             relays_below,
             agents_below,
+            rotations: Vec::new(),
         })
     }
 }
@@ -188,6 +195,7 @@ impl Atlas {
             stores: self.stores[relay.index()].iter().map(served).collect(),
             relays_below: below.iter().map(|&id| (id, registry.relays[id.index()].key)).collect(),
             agents_below: agents.iter().map(|&id| (id, registry.agents[id.index()].key)).collect(),
+            rotations: registry.rotations.clone(),
         }
     }
 

@@ -7,12 +7,38 @@ use crate::{AgentId, Bytes, Neighbour, PublicKey, Registry, Secret, SecretKey, S
 pub struct Credentials {
     pub agent: AgentId,
     pub seat: u32,
+    /// The oldest keys that it accepts.
+    #[serde(flatten)]
+    pub keys: AgentKeys,
+    /// Those that a rotation under way is bringing in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newer_keys: Option<AgentKeys>,
+    /// The fleet's first key, once `keys` no longer has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_key: Option<PublicKey>,
+    pub card: Card,
+}
+
+/// A fleet key, and an agent's secrets under it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AgentKeys {
     pub fleet_key: PublicKey,
     /// Shared with the queriers alone. It seals verdicts and keys receipts.
     pub agent_secret: Secret,
     /// Shared by all agents and queriers. It encrypts questions.
     pub question_secret: Secret,
-    pub card: Card,
+}
+
+impl Credentials {
+    /// The key that names the fleet, whatever has been rotated since.
+    pub fn fleet(&self) -> PublicKey {
+        self.first_key.unwrap_or(self.keys.fleet_key)
+    }
+
+    /// Oldest first.
+    pub fn all_keys(&self) -> impl DoubleEndedIterator<Item = &AgentKeys> {
+        [&self.keys].into_iter().chain(&self.newer_keys)
+    }
 }
 
 /// The public facts about a store that its agents need, and that change as the fleet does.
@@ -33,15 +59,24 @@ fn lan_by_default() -> bool {
 }
 
 impl Registry {
+    /// Under the one key `fleet`. While a rotation is under way, add [`Credentials::newer_keys`].
     pub fn credentials(&self, fleet: &SecretKey, agent: AgentId) -> Credentials {
-        let entry = &self.agents[agent.index()];
+        let (entry, keys) = (&self.agents[agent.index()], self.agent_keys(fleet, agent));
         Credentials {
             agent,
             seat: entry.seat,
-            fleet_key: self.fleet_key,
+            keys,
+            newer_keys: None,
+            first_key: Some(self.fleet_key).filter(|first| *first != keys.fleet_key),
+            card: self.card(entry.store),
+        }
+    }
+
+    pub fn agent_keys(&self, fleet: &SecretKey, agent: AgentId) -> AgentKeys {
+        AgentKeys {
+            fleet_key: fleet.public(),
             agent_secret: self.agent_secret(fleet, agent),
             question_secret: fleet.question_secret(),
-            card: self.card(entry.store),
         }
     }
 

@@ -48,11 +48,15 @@ impl Chart {
     pub fn updated(&self, signed_delta: &[u8]) -> Result<Self, DeltaError> {
         let (signature, body) = signed_delta.split_first_chunk().ok_or(DeltaError::Malformed)?;
         let signature: Signature = crate::Bytes(*signature);
-        if !self.fleet_key.verify(&signed_bytes(body), &signature) {
-            return Err(DeltaError::BadSignature);
-        }
         let ChartDelta { from, mut chart, gone } =
             postcard::from_bytes(body).map_err(|_| DeltaError::Malformed)?;
+        // The relay may have missed any number of rotations, so it follows them from the first key.
+        let keys = chart.keys();
+        let is_this_fleet = keys.first == self.fleet_key
+            && (keys.rotations == self.rotations || keys.are_endorsed());
+        if !is_this_fleet || !keys.in_force().key.verify(&signed_bytes(body), &signature) {
+            return Err(DeltaError::BadSignature);
+        }
         let fits = from.is_none_or(|from| from == self.version);
         if !fits || chart.relay != self.relay || chart.version <= self.version {
             return Err(DeltaError::DoesNotApply);

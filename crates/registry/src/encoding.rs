@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Registry, RelayId, Settings, StoreId};
+use crate::{Registry, RelayId, Rotation, Settings, StoreId};
 
 /// Postcard numbers the variants by position, so add new ones at the end.
 #[derive(Serialize, Deserialize)]
@@ -14,6 +14,7 @@ enum Extension {
     NoLans,
     NoLanIn(StoreId),
     Shunned((StoreId, RelayId)),
+    Rotation(Rotation),
 }
 
 pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
@@ -28,6 +29,7 @@ pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
         agents,
         without_lan,
         shunned,
+        rotations,
     } = registry;
     let Settings { paths, max_children, tolerated_offline, keepalive_s, tolerated_absent, lan } =
         *settings;
@@ -41,6 +43,7 @@ pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
     }
     extensions.extend(without_lan.iter().copied().map(Extension::NoLanIn));
     extensions.extend(shunned.iter().copied().map(Extension::Shunned));
+    extensions.extend(rotations.iter().copied().map(Extension::Rotation));
 
     let settings = (paths, max_children, tolerated_offline, keepalive_s);
     let bytes =
@@ -65,6 +68,7 @@ pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Registry> {
             Extension::NoLans => registry.settings.lan = false,
             Extension::NoLanIn(store) => _ = registry.without_lan.insert(store),
             Extension::Shunned(path) => _ = registry.shunned.insert(path),
+            Extension::Rotation(rotation) => registry.rotations.push(rotation),
         }
     }
     Ok(registry)

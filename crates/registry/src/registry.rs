@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{AgentId, PublicKey, RelayId, SecretKey, Settings, Signature, StoreId, encoding};
+use crate::{
+    AgentId, PublicKey, RelayId, Rotation, SecretKey, Settings, Signature, StoreId, encoding,
+};
 
 /// The most relays that a store, or a relay, reports to.
 pub const MAX_PATHS: usize = 6;
@@ -15,7 +17,8 @@ pub const MAX_PATHS: usize = 6;
 pub struct Registry {
     /// Grows with every change, and not always by one.
     pub version: u32,
-    /// Signs queries, evidence and this registry. Every querier holds its secret half.
+    /// The first key, which names the fleet for good. [`Self::keys`] says which key signs queries,
+    /// evidence and this registry.
     pub fleet_key: PublicKey,
     pub settings: Settings,
     pub queriers: Vec<QuerierEntry>,
@@ -28,6 +31,9 @@ pub struct Registry {
     /// The relays that an operator has moved each store away from. No new layout puts it back.
     #[serde(default)]
     pub shunned: BTreeSet<(StoreId, RelayId)>,
+    /// Every later key, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rotations: Vec<Rotation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +103,7 @@ impl Registry {
             agents,
             without_lan,
             shunned,
+            rotations: Vec::new(),
         }
     }
 
@@ -200,7 +207,7 @@ impl Registry {
         encoding::decode(bytes).map_err(malformed)?.checked()
     }
 
-    /// The document that `/v1/fleet` serves.
+    /// The document that `/v1/fleet` serves. `fleet` is the key in force.
     pub fn to_signed_json(&self, fleet: &SecretKey) -> Vec<u8> {
         let signed = Signed { signature: fleet.sign(&self.signed_bytes()), registry: self };
         serde_json::to_vec(&signed).expect("a registry always encodes")
@@ -211,7 +218,9 @@ impl Registry {
     pub fn from_signed_json(json: &[u8]) -> Result<Self, RegistryError> {
         let Signed::<Self> { signature, registry } = serde_json::from_slice(json)
             .map_err(|error| RegistryError::Malformed(error.to_string()))?;
-        if !registry.fleet_key.verify(&registry.signed_bytes(), &signature) {
+        let keys = registry.keys();
+        if !keys.are_endorsed() || !keys.in_force().key.verify(&registry.signed_bytes(), &signature)
+        {
             return Err(RegistryError::BadSignature);
         }
         registry.checked()

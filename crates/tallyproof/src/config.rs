@@ -28,7 +28,12 @@ pub struct QuerierConfig {
     #[serde(default = "default_udp_offload")]
     pub udp_offload: bool,
     pub listen_ledger: SocketAddr,
+    /// The fleet's first key.
     pub key_file: PathBuf,
+    /// The key by which queriers know each other, and from which later fleet keys are derived. Any
+    /// on further lines are accepted too. Without this file, it is the key in `key_file`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub querier_key_file: Option<PathBuf>,
     /// The fleet's first registry. Every later version is in the ledger.
     pub registry_file: PathBuf,
     pub tls_cert: PathBuf,
@@ -115,6 +120,7 @@ impl QuerierConfig {
         let mut config: Self = load(path, "TALLYPROOF_QUERIER_")?;
         let Self { data_dir, key_file, registry_file, tls_cert, tls_key, .. } = &mut config;
         resolve(path, [data_dir, key_file, registry_file, tls_cert, tls_key]);
+        resolve(path, &mut config.querier_key_file);
         ensure!(
             config.peers.iter().any(|peer| peer.name == config.name),
             "{}: `peers` must list every querier, and {} is missing",

@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::str::FromStr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Chart, PublicKey, RelayId, SecretKey, Signature};
@@ -73,6 +74,12 @@ pub struct CheckIn {
     /// When to come again. It grows with the fleet, so that the queriers' load does not, and is
     /// short for an agent that says it is unlinked.
     pub again_in_s: u32,
+}
+
+/// The time over which agents fetch staged keys, if they usually check in this often. That makes
+/// 2,000 a second in a large fleet.
+pub fn key_spread(check_in_period_s: u32) -> Duration {
+    Duration::from_secs(check_in_period_s.into()) / 40
 }
 
 /// The reply to a relay that asks whether its chart has changed. It travels as postcard.

@@ -142,7 +142,7 @@ impl HostileAgent {
         let links = relays.filter_map(|it| Some((it.address, LinkKey::between(&key, &it.key)?)));
         Self {
             links: links.collect(),
-            lan_key: LinkKey::of_store(&credentials.question_secret, credentials.card.store),
+            lan_key: LinkKey::of_store(&credentials.keys.question_secret, credentials.card.store),
             mode,
             key,
             credentials,
@@ -243,7 +243,7 @@ impl HostileAgent {
         match (self.mode, self.claim(path)) {
             (_, Some(verdict)) => {
                 let verdicts = std::iter::repeat(verdict).collect();
-                Some(ReceiptKey::new(&it.agent_secret).seal(
+                Some(ReceiptKey::new(&it.keys.agent_secret).seal(
                     digest,
                     it.agent,
                     sweep.queries(),
@@ -263,7 +263,7 @@ impl HostileAgent {
         let (digest, (_, own)) = (self.sweep(sweep)?.digest, PartId::of(it.card.store, it.seat));
         for (seat, ciphertext) in honest.iter() {
             let receipt = if seat == own {
-                let tag = ReceiptKey::new(&it.agent_secret).tag(&digest, it.agent, ciphertext);
+                let tag = ReceiptKey::new(&it.keys.agent_secret).tag(&digest, it.agent, ciphertext);
                 let claimed = self.receipt(sweep, path, Receipt { ciphertext, tag })?;
                 Receipt { tag: claimed.tag ^ tag, ..claimed }
             } else {
@@ -284,8 +284,8 @@ impl HostileAgent {
             (AgentMode::NeverSign, _) => return None,
             (AgentMode::BadSeal, _) => Seal { hash: random, ..honest },
             (_, Some(verdict)) => {
-                let (expressions, _) = sweep.sweep.decrypt(&it.question_secret)?;
-                let opening = Opening::new(&it.agent_secret, &digest, verdict);
+                let (expressions, _) = sweep.sweep.decrypt(&it.keys.question_secret)?;
+                let opening = Opening::new(&it.keys.agent_secret, &digest, verdict);
                 opening.seal(expressions.get(usize::from(query))?.wording())
             }
             (_, None) => honest,

@@ -45,7 +45,7 @@ pub struct Link {
 
 impl Insider {
     pub fn new(key: SecretKey, chart: Chart, seed: u64) -> Self {
-        let order_key = LinkKey::between(&key, &chart.fleet_key);
+        let order_key = LinkKey::between(&key, &chart.keys().in_force().key);
         let relay = |it: &Neighbour| {
             Some(Link {
                 id: it.relay.0,
@@ -81,7 +81,7 @@ impl Insider {
         if self.sweep(id).is_none() {
             // Other hostile relays send forgeries too.
             let new = SignedSweep::parse(id, frame.sweep)?;
-            new.is_by(&self.chart.fleet_key).then_some(())?;
+            new.is_by(&self.chart.keys().in_force().key).then_some(())?;
             self.sweeps.drain(..self.sweeps.len().saturating_sub(MAX_SWEEPS - 1));
             self.sweeps.push_back(new.into());
         }

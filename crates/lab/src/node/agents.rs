@@ -3,18 +3,18 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap},
+    collections::BinaryHeap,
     net::{IpAddr, SocketAddr},
     sync::Arc,
 };
 
 use anyhow::{Context, Result};
 use tallyproof_net::{Clock, UdpLink};
-use tallyproof_protocol::{Agent, Node, Outbox, SweepCache, Time, addressee};
+use tallyproof_protocol::{Agent, Lack, Node, Outbox, SweepCache, Time, addressee};
 use tallyproof_question::Host;
-use tallyproof_registry::{AgentId, Credentials, Secret, SecretKey, StoreId};
+use tallyproof_registry::{AgentId, Secret, SecretKey, StoreId};
 
-use super::{Enrolment, Order, Receipt, Wiring, lan::Lan};
+use super::{Enrolment, Order, Queriers, Receipt, Wiring, check_ins::CheckIns, lan::Lan};
 use crate::{
     absence::{Absences, Tracker, unix_ms},
     hostile::{CorruptibleAgent, Stolen},
@@ -35,6 +35,7 @@ pub(super) fn run(
     listen: IpAddr,
     sharing: bool,
     absences: Absences,
+    queriers: &Queriers,
     wiring: Wiring,
 ) -> Result<()> {
     let Wiring { mut supervisor, weather, .. } = wiring;
@@ -47,13 +48,10 @@ pub(super) fn run(
         let (id, store) = (credentials.agent, credentials.card.store);
         let (key, host) = (SecretKey::from_seed(key_seed.0), Arc::new(entry.to_host()?));
         let cache = if sharing { shared_cache.clone() } else { SweepCache::default() };
-        let secrets =
-            Secrets { key_seed, agent_secret: credentials.agent_secret, seat: credentials.seat };
-        crowd.credentials.entry(store).or_insert_with(|| credentials.clone());
         let mut agent =
             Agent::new(key, credentials, Arc::clone(&host), cache, rand::random(), Time::default());
         agent.set_subnet(Time::default(), lan.join(id, store, segment));
-        crowd.seat(id, store, agent, host, secrets);
+        crowd.seat(id, store, agent, host, key_seed);
     }
 
     let sockets = bind_enough(listen, agents)?;
@@ -62,9 +60,11 @@ pub(super) fn run(
     // Started only now, or the first timers of every agent made above would be overdue together.
     let clock = Clock::start();
     let mut churn = Tracker::new(absences, crowd.first_id..crowd.first_id + agents);
+    let mut check_ins = CheckIns::new(queriers, agents)?;
     loop {
         let alarm = crowd.wake_at().filter(|&at| at <= links.timers_until());
         // Rounded up to a millisecond, so that agents whose timers are close wake together.
+        let alarm = alarm.into_iter().chain(check_ins.wake_at(clock.now())).min();
         let alarm = alarm.map(|at| Time { micros: at.micros.next_multiple_of(1000) });
         let until = alarm.map(|at| clock.instant(at)).into_iter().chain(links.lan.link.wake_at());
         if let Some(order) = supervisor.wait(&mut links.uplink, until.min())? {
@@ -79,13 +79,16 @@ pub(super) fn run(
         let now = clock.now();
         // Real hosts work side by side. If these took a whole backlog in one step, collectors
         // would give up on their neighbours meanwhile.
-        links.uplink.deliver_some(|from, bytes, copies| crowd.receive(now, from, bytes, copies));
+        links.uplink.deliver_some(|from, bytes, copies| {
+ if let Some(index) = crowd.receive(now, from, bytes, copies) { check_ins.notice_lack(now, index, &crowd.seats[index].agent.shipped); }
+});
         crowd.flush(now, &mut links);
         while let Some(arrivals) = links.lan.link.take_due(clock.instant(now)) {
             crowd.receive_from_lan(now, &arrivals, &mut links);
         }
         links.lan.link.read()?;
-        crowd.wake(now, now.min(links.timers_until()));
+        crowd.wake(now, now.min(links.timers_until()), &mut check_ins);
+        crowd.check_in(now, &mut check_ins);
         crowd.flush(now, &mut links);
         links.lan.link.read()?;
     }
@@ -110,8 +113,6 @@ struct Crowd {
     /// In order of ID from `first_id`, so a store's agents are together in memory.
     seats: Vec<Seat>,
     first_id: usize,
-    /// Those of one agent in each store. With a seat's secrets, they make any other's.
-    credentials: BTreeMap<StoreId, Credentials>,
     /// What is sent here stays off the stores' uplinks.
     lan_address: Option<SocketAddr>,
     /// An entry whose time is not its seat's `alarm` is stale, and is skipped.
@@ -123,19 +124,11 @@ struct Crowd {
     receivers: Vec<(usize, u8)>,
 }
 
-/// Kept for when an agent is turned hostile, since the shipped agent gives nothing away.
-#[derive(Clone, Copy)]
-struct Secrets {
-    key_seed: Secret,
-    agent_secret: Secret,
-    seat: u32,
-}
-
 struct Seat {
     agent: CorruptibleAgent,
     /// The agent's own.
     host: Arc<Host>,
-    secrets: Box<Secrets>,
+    key_seed: Box<Secret>,
     store: StoreId,
     /// No fault has silenced it.
     online: bool,
@@ -168,13 +161,13 @@ impl Crowd {
         store: StoreId,
         agent: Agent,
         host: Arc<Host>,
-        secrets: Secrets,
+        key_seed: Secret,
     ) {
         self.first_id = id.index() - self.seats.len();
         let seat = Seat {
             agent: agent.into(),
             host,
-            secrets: secrets.into(),
+            key_seed: key_seed.into(),
             store,
             online: true,
             is_lan_broken: false,
@@ -188,13 +181,29 @@ impl Crowd {
         self.act(self.seats.len() - 1, |_, _| ());
     }
 
-    fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], copies: u8) {
-        let Some(index) = addressee(datagram).and_then(|id| self.index(id)) else { return };
+    /// Returns the seat that took the datagram.
+    fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], copies: u8) -> Option<usize> {
+        let index = self.index(addressee(datagram)?)?;
         self.seats[index].prefetch();
-        if self.seats[index].is_running() {
+        self.seats[index].is_running().then_some(())?;
             self.seats[index].bytes += Flow::of(datagram, copies).bytes;
             self.hand(now, index, from, datagram, copies);
+        Some(index)
+    }
+
+    fn check_in(&mut self, now: Time, check_ins: &mut CheckIns) {
+        while let Some((index, credentials)) = check_ins.receive(now) {
+            // An older card is from a querier that lags.
+            if credentials.card.version
+                >= self.seats[index].agent.shipped.credentials().card.version
+            {
+                self.act(index, |agent, _| agent.shipped.update(credentials));
+            }
         }
+        check_ins.send_due(now, |index| {
+            let seat = &self.seats[index];
+            seat.is_running().then_some((&seat.agent.shipped, *seat.key_seed))
+        });
     }
 
     fn receive_from_lan(&mut self, now: Time, arrivals: &Arrivals, links: &mut Links) {
@@ -226,7 +235,7 @@ impl Crowd {
     }
 
     /// Wakes the agents whose alarms are no later than `until`.
-    fn wake(&mut self, now: Time, until: Time) {
+    fn wake(&mut self, now: Time, until: Time, check_ins: &mut CheckIns) {
         // The bound stops an agent that is always due from starving the others' datagrams.
         for _ in 0..self.seats.len() {
             let Some(&Reverse((at, index))) = self.alarms.peek().filter(|next| next.0.0 <= until)
@@ -237,6 +246,10 @@ impl Crowd {
             if self.seats[index as usize].alarm == at {
                 self.seats[index as usize].alarm = NEVER;
                 self.act(index as usize, |agent, outbox| agent.wake(now, outbox));
+                let seat = &self.seats[index as usize];
+                if seat.is_running() {
+                    check_ins.notice_unlinked(now, index as usize, &seat.agent.shipped);
+                }
             }
         }
     }
@@ -289,7 +302,7 @@ impl Crowd {
                     seat.online &=
                         !faults.switched_off.contains(&id) && !faults.unplugged.contains(&id);
                     let mode = faults.hostile_agents.get(&id).copied();
-                    let stolen = mode.map(|_| self.steal(id, index));
+                    let stolen = mode.map(|_| self.steal(index));
                     self.act(index, |agent, _| agent.turn(mode, || stolen.expect("it has a mode")));
                 }
             }
@@ -313,10 +326,11 @@ impl Crowd {
         Ok(())
     }
 
-    fn steal(&self, agent: AgentId, index: usize) -> Stolen {
-        let Secrets { key_seed, agent_secret, seat } = *self.seats[index].secrets;
-        let shared = self.credentials[&self.seats[index].store].clone();
-        let credentials = Credentials { agent, agent_secret, seat, ..shared };
+    /// The thief takes the newest keys that the host has, and follows no later rotation.
+    fn steal(&self, index: usize) -> Stolen {
+        let Seat { agent, key_seed, .. } = &self.seats[index];
+        let mut credentials = agent.shipped.credentials().clone();
+        credentials.keys = credentials.newer_keys.take().unwrap_or(credentials.keys);
         Stolen { key: SecretKey::from_seed(key_seed.0), credentials, seed: rand::random() }
     }
 
@@ -324,7 +338,10 @@ impl Crowd {
         let stores = self.seats.chunk_by(|a, b| a.store == b.store);
         let bytes = |seats: &[Seat]| (seats[0].store, seats.iter().map(|seat| seat.bytes).sum());
         let since_mark = self.seats.iter().map(|seat| seat.bytes - seat.bytes_at_mark);
-        let is_linked = |seat: &&Seat| seat.excused || seat.agent.shipped.is_linked();
+        let is_linked = |Seat { excused, agent, .. }: &&Seat| {
+            *excused
+                || (agent.shipped.is_linked() && agent.shipped.lacks_keys() != Some(Lack::InForce))
+        };
         Receipt {
             linked_agents: self.seats.iter().filter(is_linked).count(),
             store_bytes: stores.map(bytes).collect(),

@@ -2,6 +2,7 @@
 //! from its supervisor on standard input.
 
 mod agents;
+mod check_ins;
 mod lan;
 mod manners;
 mod orders;
@@ -14,6 +15,7 @@ use anyhow::Result;
 use tallyproof_net::{Link, UdpLink};
 use tallyproof_protocol::Outbox;
 
+pub use self::check_ins::Queriers;
 pub use self::lan::Segments;
 use self::orders::Supervisor;
 pub use self::orders::{Enrolment, Faults, Job, Order, Receipt, Start};
@@ -34,9 +36,9 @@ pub fn run() -> Result<()> {
             querier::run(&config, addresses, ledger_delay_ms, wiring)
         }
         Job::Relay { config, is_crowded } => relay::run(&config, is_crowded, wiring),
-        Job::Agents { agents, listen, sharing, absences, core } => {
+        Job::Agents { agents, listen, sharing, absences, queriers, core } => {
             core.into_iter().for_each(manners::stay_on);
-            agents::run(agents, listen, sharing, absences, wiring)
+            agents::run(agents, listen, sharing, absences, &queriers, wiring)
         }
     }
 }

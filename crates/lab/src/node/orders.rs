@@ -12,6 +12,7 @@ use std::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyproof_registry::{AgentId, Credentials, Secret, StoreId};
 
+use super::Queriers;
 use crate::{
     Absences,
     hostile::{AgentMode, Mode},
@@ -47,6 +48,7 @@ pub enum Job {
         listen: IpAddr,
         sharing: bool,
         absences: Absences,
+        queriers: Queriers,
         /// Which of the machine's cores to stay on.
         core: Option<usize>,
     },

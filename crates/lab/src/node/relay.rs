@@ -3,7 +3,7 @@ use std::{cell::Cell, net::SocketAddr, path::Path};
 use anyhow::Result;
 use tallyproof::{config::RelayConfig, relay::RelayNode};
 use tallyproof_protocol::{Node, Outbox, Relay, Time};
-use tallyproof_registry::SecretKey;
+use tallyproof_registry::{PublicKey, SecretKey};
 
 use super::{Wiring, manners};
 use crate::hostile::{DEFAULT_FLOOD_MBIT_S, Hostile, Mode};
@@ -24,7 +24,7 @@ pub(super) fn run(config: &Path, is_crowded: bool, wiring: Wiring) -> Result<()>
                     relay.chart().stores.iter().map(|store| store.agents.len()).sum(),
                 );
             }
-            Corruptible { relay, key: key.clone(), ordered, hostile: None }
+            Corruptible { relay, key: key.clone(), ordered, hostile: None, fleet_key: None }
         },
     )
 }
@@ -38,15 +38,19 @@ struct Corruptible<'a> {
     key: SecretKey,
     ordered: &'a Cell<Option<Corruption>>,
     hostile: Option<(Corruption, Hostile)>,
+    /// The one in force when it turned. It starts afresh after a rotation.
+    fleet_key: Option<PublicKey>,
 }
 
 impl Corruptible<'_> {
     fn has_new_order(&self) -> bool {
         self.ordered.get() != self.hostile.as_ref().map(|&(order, _)| order)
+            || self.fleet_key.is_some_and(|key| key != self.relay.chart().keys().in_force().key)
     }
 
     fn obey(&mut self) {
         if self.has_new_order() {
+            self.fleet_key = self.ordered.get().map(|_| self.relay.chart().keys().in_force().key);
             self.hostile = self.ordered.get().map(|order @ (mode, flood_mbit_s)| {
                 let (key, chart) = (self.key.clone(), self.relay.chart().clone());
                 let rate = flood_mbit_s.map_or(DEFAULT_FLOOD_MBIT_S, f64::from);

@@ -131,7 +131,7 @@ impl Shard {
         let seed = plan.seed.bytes("start", plan.position(node) + ((now_ms as usize) << 24));
         match node {
             NodeId::Querier(id) => {
-                Body::Querier(Querier::new(key, id, self.topology.clone(), seed).into())
+                Body::Querier(Querier::new(id, self.topology.clone(), seed).into())
             }
             NodeId::Relay(_) => {
                 Body::Relay(Relay::new(key, chart.expect("a relay has a chart"), now).into(), None)

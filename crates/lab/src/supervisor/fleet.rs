@@ -11,7 +11,7 @@ use std::{
 use anyhow::Result;
 use rayon::prelude::*;
 use rustix::process::Signal;
-use tallyproof::client::Client;
+use tallyproof::{client::Client, config::ClientConfig};
 use tallyproof_registry::{AgentId, Bytes, Registry, RelayId};
 
 use super::{
@@ -25,7 +25,7 @@ use crate::{
     Manifest, Plan, lines,
     manifest::{self, State},
     meter::{self, Reading, Role, Usage},
-    node::{Enrolment, Job, Order},
+    node::{Enrolment, Job, Order, Queriers},
 };
 
 /// With fewer, another process would cost more than it saves.
@@ -75,6 +75,10 @@ impl Fleet {
                 listen: plan.own_ip(),
                 sharing: plan.sharing,
                 absences: plan.absences(),
+                queriers: Queriers {
+                    client: ClientConfig { token: String::new(), ..manifest.client_config() },
+                    registered: plan.agents as u32,
+                },
                 core: is_crowded(&plan).then_some(number),
             };
             let name = format!("agents{number}");

@@ -8,6 +8,7 @@ mod bench;
 mod census;
 mod check;
 mod faults;
+mod following;
 mod forwarding;
 mod ledger;
 mod lifecycle;

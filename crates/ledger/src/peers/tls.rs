@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::sync::Arc;
 
-use rustls::pki_types::PrivatePkcs8KeyDer;
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -23,18 +23,33 @@ pub struct PeerTls {
 impl PeerTls {
     /// From a secret that all queriers hold, and nobody else.
     pub fn from_secret(secret: &[u8; 32]) -> PeerTls {
-        derive(secret).expect("any 32 bytes are an Ed25519 seed")
+        Self::from_secrets(secret, &[])
+    }
+
+    /// Also trusts the holders of `others`, so that queriers can change their secret one by one.
+    pub fn from_secrets(own: &[u8; 32], others: &[[u8; 32]]) -> PeerTls {
+        derive(own, others).expect("any 32 bytes are an Ed25519 seed")
     }
 }
 
-fn derive(secret: &[u8; 32]) -> Result<PeerTls, Box<dyn Error>> {
+type Credential = (CertificateDer<'static>, PrivatePkcs8KeyDer<'static>);
+
+fn credential(secret: &[u8; 32]) -> Result<Credential, Box<dyn Error>> {
     let seed = blake3::derive_key("tallyproof ledger TLS key, version 1", secret);
     let key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &seed].concat());
     let pair = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
     let certificate =
         rcgen::CertificateParams::new([NAME.to_string()])?.self_signed(&pair)?.der().clone();
+    Ok((certificate, key))
+}
+
+fn derive(own: &[u8; 32], others: &[[u8; 32]]) -> Result<PeerTls, Box<dyn Error>> {
+    let (certificate, key) = credential(own)?;
     let mut roots = RootCertStore::empty();
     roots.add(certificate.clone())?;
+    for other in others {
+        roots.add(credential(other)?.0)?;
+    }
     let roots = Arc::new(roots);
 
     #[expect(

@@ -1,11 +1,20 @@
 use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use tallyproof_question::{Host, Question};
-use tallyproof_registry::Credentials;
+use tallyproof_registry::PublicKey;
 use tallyproof_sketch::{GroupValue, Verdict, Verdicts};
 
-use super::MAX_OPEN_SWEEPS;
+use super::{MAX_OPEN_SWEEPS, keyring::Keyring};
 use crate::wire::{IndicatorNews, QuestionText, SignedSweep, SweepId};
+
+/// Followed by a fleet key. It is not CEL, so only the queriers themselves can ask it.
+const KEY_CHECK: &str = "check key ";
+
+/// The question that fails on a host unless it holds the secrets under this fleet key. Nobody matches
+/// it, so it costs no witnesses, and nobody who then falls silent is taken for a hidden match.
+pub fn key_check(fleet_key: &PublicKey) -> String {
+    format!("{KEY_CHECK}{}", fleet_key.0)
+}
 
 /// Checks, decrypts and compiles sweeps.
 ///
@@ -17,6 +26,7 @@ pub struct SweepCache(Rc<RefCell<VecDeque<Rc<OpenedSweep>>>>);
 /// A sweep that a querier signed, with its questions in the clear.
 pub(super) struct OpenedSweep {
     pub signed: SignedSweep,
+    pub signed_by: PublicKey,
     pub texts: Vec<QuestionText>,
     pub news: IndicatorNews,
     /// `None` for a question that this release cannot compile.
@@ -30,14 +40,15 @@ impl SweepCache {
         &self,
         id: SweepId,
         bytes: &[u8],
-        keys: &Credentials,
+        keyring: &Keyring,
     ) -> Option<Rc<OpenedSweep>> {
         let mut cache = self.0.borrow_mut();
         if let Some(known) = cache.iter().rfind(|known| known.signed.bytes == bytes) {
-            return (known.signed.id() == id).then(|| Rc::clone(known));
+            let is_readable = keyring.find(&known.signed_by).is_some();
+            return (known.signed.id() == id && is_readable).then(|| Rc::clone(known));
         }
-        let signed =
-            SignedSweep::parse(id, bytes).filter(|signed| signed.is_by(&keys.fleet_key))?;
+        let signed = SignedSweep::parse(id, bytes)?;
+        let keys = keyring.iter().find(|held| signed.is_by(&held.keys.fleet_key))?.keys;
         let (texts, news) = signed.sweep.decrypt(&keys.question_secret)?;
         let compile = |text| Question::compile(text).ok();
         let questions = texts.iter().map(|it| compile(it.wording().expression)).collect();
@@ -49,6 +60,7 @@ impl SweepCache {
         }
         Some(Rc::clone(cache.push_back_mut(Rc::new(OpenedSweep {
             signed,
+            signed_by: keys.fleet_key,
             texts,
             news,
             questions,
@@ -58,14 +70,19 @@ impl SweepCache {
 }
 
 impl OpenedSweep {
-    pub fn evaluate(&self, host: &Host) -> Verdicts {
-        let verdict =
-            |question: &Option<Question>| match question.as_ref().map(|it| it.evaluate(host)) {
-                Some(Ok(true)) => Verdict::Match,
-                Some(Ok(false)) => Verdict::NoMatch,
-                Some(Err(_)) | None => Verdict::Error,
+    pub fn evaluate(&self, host: &Host, keyring: &Keyring) -> Verdicts {
+        let check_key = |text: &str| {
+            let fleet_key = PublicKey(text.strip_prefix(KEY_CHECK)?.parse().ok()?);
+            keyring.find(&fleet_key).map(|_| false)
+        };
+        let verdict = |(question, text): (&Option<Question>, &QuestionText)| {
+            let holds = match question {
+                Some(question) => question.evaluate(host).ok(),
+                None => check_key(text.wording().expression),
             };
-        self.questions.iter().map(verdict).collect()
+            holds.map_or(Verdict::Error, |it| if it { Verdict::Match } else { Verdict::NoMatch })
+        };
+        self.questions.iter().zip(&self.texts).map(verdict).collect()
     }
 
     pub fn has_groups(&self) -> bool {

@@ -2,6 +2,7 @@
 //! asked, and signs it as a witness when a querier requests that.
 
 mod cache;
+mod keyring;
 mod segment;
 mod uplink;
 
@@ -11,23 +12,28 @@ use constant_time_eq::constant_time_eq;
 use rand::{SeedableRng, rngs::SmallRng};
 use smallvec::SmallVec;
 use tallyproof_question::Host;
-use tallyproof_registry::{Card, Credentials, MAX_PATHS, RelayId, SecretKey};
-use tallyproof_sketch::{GroupValue, Opening, Receipt, ReceiptKey, Verdict, Verdicts, Witness};
+use tallyproof_registry::{Credentials, MAX_PATHS, RelayId, SecretKey};
+use tallyproof_sketch::{GroupValue, Opening, Receipt, Verdict, Verdicts, Witness};
 
 use self::{
     cache::OpenedSweep,
+    keyring::{Held, Keyring},
     segment::{Collection, Segment, Step},
     uplink::Uplink,
 };
-pub use self::{cache::SweepCache, segment::Subnet};
+pub use self::{
+    cache::{SweepCache, key_check},
+    keyring::Lack,
+    segment::Subnet,
+};
 use crate::{
     Node, Outbox, Time,
     rate_limiter::RateLimiter,
     replay_window::{ReplayWindow, least_needed},
     tuning::TUNING,
     wire::{
-        Aggregate, Frame, FromAgent, IndicatorNews, Kind, LinkKey, Mac, PartId, Poll, Request,
-        Seats, SweepId, ToAgent, ToCollector, WitnessRequest,
+        Aggregate, Frame, FromAgent, IndicatorNews, Kind, Mac, PartId, Poll, Request, Seats,
+        SweepId, ToAgent, ToCollector, WitnessRequest,
     },
 };
 
@@ -52,7 +58,7 @@ pub struct Agent {
     wake_at: Time,
     cache: SweepCache,
     host: Arc<Host>,
-    receipt_key: ReceiptKey,
+    keyring: Keyring,
     credentials: Credentials,
     key: SecretKey,
     rng: SmallRng,
@@ -91,7 +97,7 @@ impl Agent {
             wake_at: now,
             cache,
             host,
-            receipt_key: ReceiptKey::new(&credentials.agent_secret),
+            keyring: Keyring::new(&credentials),
             credentials,
             key,
             rng: SmallRng::seed_from_u64(seed),
@@ -105,18 +111,28 @@ impl Agent {
         self.host = host;
     }
 
-    pub fn update(&mut self, card: Card) {
-        self.credentials.card = card;
+    /// Takes a new card and new keys. The agent's number and seat must be the same.
+    pub fn update(&mut self, credentials: Credentials) {
+        if credentials.all_keys().ne(self.credentials.all_keys()) {
+            self.keyring = Keyring::new(&credentials);
+        }
+        (self.keyring.lack, self.credentials) = (None, credentials);
         self.link(Time::default());
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
+    /// Whether a relay has told it of keys that it lacks, since it was last updated.
+    pub fn lacks_keys(&self) -> Option<Lack> {
+        self.keyring.lack
     }
 
     /// Joins a segment, or with `None` leaves it, and tells the relays.
     pub fn set_subnet(&mut self, now: Time, subnet: Option<Subnet>) {
         if subnet != self.segment.as_ref().map(|segment| segment.subnet) {
-            let key =
-                LinkKey::of_store(&self.credentials.question_secret, self.credentials.card.store);
-            self.segment =
-                subnet.map(|subnet| Segment { subnet, key, limiter: RateLimiter::default() });
+            self.segment = subnet.map(|subnet| Segment { subnet, limiter: RateLimiter::default() });
             self.hello_soon(now);
         }
     }
@@ -166,7 +182,8 @@ impl Agent {
         (uplink.key.verifies(frame) && uplink.limiter.allows(now)).then_some(())?;
         let (sweep, request) = match message {
             ToAgent::Ask { sweep, request, .. } => (sweep, request),
-            ToAgent::Welcome { next_hello_ms, .. } => {
+            ToAgent::Welcome { next_hello_ms, keys, .. } => {
+                self.keyring.compare(self.credentials.card.version, keys);
                 uplink.take_welcome(now, next_hello_ms, self.credentials.card.keepalive_s);
                 if was_cut_off {
                     // Otherwise the other relays would lack its address for seconds, and be blamed.
@@ -183,7 +200,7 @@ impl Agent {
                 self.collect(now, at, relay, (expected, absent), out);
             }
             Request::Receipt | Request::Collect { .. } => {
-                let receipt = FromAgent::Receipt { sweep, receipt: self.receipt(at) };
+                let receipt = FromAgent::Receipt { sweep, receipt: self.receipt(at)? };
                 self.send(relay, &receipt, TUNING.copies.from_agent, out);
             }
             Request::Witness(request) => self.testify(at, relay, request, out),
@@ -202,14 +219,14 @@ impl Agent {
         let poll =
             frame.peek::<Poll>().filter(|poll| poll.part == part && poll.wanted.contains(seat))?;
         let segment = self.segment.as_mut().filter(|segment| segment.contains(from))?;
-        (segment.key.verifies(frame) && segment.limiter.allows(now)).then_some(())?;
-        let key = segment.key;
+        let key = self.keyring.iter().find(|held| held.lan.verifies(frame))?.lan;
+        segment.limiter.allows(now).then_some(())?;
         let at = self.evaluate(now, poll.sweep, frame.sweep)?;
         (self.open[at].last_poll + 1..=TUNING.poll_attempts)
             .contains(&poll.attempt)
             .then_some(())?;
         self.open[at].last_poll = poll.attempt;
-        let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(at) };
+        let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(at)? };
         // Another poll takes only milliseconds, so the first reply goes without copies.
         let copies = if poll.attempt == 1 { 1 } else { TUNING.copies.to_collector };
         out.write(from, copies, |buffer| {
@@ -219,7 +236,9 @@ impl Agent {
     }
 
     fn take_for_collection(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
-        let ToCollector { sweep, seat, receipt } = self.segment.as_ref()?.key.open(frame)?;
+        self.segment.as_ref()?;
+        let ToCollector { sweep, seat, receipt } =
+            self.keyring.iter().find_map(|held| held.lan.open(frame))?;
         for collection in self.collections.iter_mut().filter(|it| it.sweep == sweep) {
             collection.take(now, seat, receipt);
         }
@@ -232,7 +251,9 @@ impl Agent {
         if let Some(at) = self.open.iter().rposition(|open| open.id == id) {
             return Some(at);
         }
-        let opened = self.cache.open(id, bytes, &self.credentials)?;
+        self.keyring.retire_if_due(now);
+        let opened = self.cache.open(id, bytes, &self.keyring)?;
+        self.keyring.note_use(now, &opened.signed_by);
         self.evaluated.is_new(opened.signed.sweep.serial).then_some(())?;
         self.evaluated.mark(opened.signed.sweep.serial);
         (self.idle_at, self.is_idle) = (next_idle(now), false);
@@ -246,22 +267,29 @@ impl Agent {
             let expired = self.open.remove(at).id;
             self.collections.retain(|collection| collection.sweep != expired);
         }
-        let verdicts = opened.evaluate(&self.host);
+        let verdicts = opened.evaluate(&self.host, &self.keyring);
         let host = opened.has_groups().then(|| Arc::clone(&self.host));
         self.open.push(OpenSweep { id, opened, opened_at: now, verdicts, host, last_poll: 0 });
         Some(self.open.len() - 1)
     }
 
-    fn receipt(&self, at: usize) -> Receipt {
+    /// The keys of an open sweep, unless they have been retired since.
+    fn keys(&self, open: &OpenSweep) -> Option<&Held> {
+        self.keyring.find(&open.opened.signed_by)
+    }
+
+    fn receipt(&self, at: usize) -> Option<Receipt> {
         let OpenSweep { opened, verdicts, .. } = &self.open[at];
         let (digest, queries) = (&opened.signed.digest, opened.texts.len());
-        self.receipt_key.seal(digest, self.credentials.agent, queries, *verdicts)
+        let key = self.keys(&self.open[at])?.receipt;
+        Some(key.seal(digest, self.credentials.agent, queries, *verdicts))
     }
 
     fn testify(&self, at: usize, relay: RelayId, request: WitnessRequest, out: &mut Outbox) {
         let (OpenSweep { id, opened, verdicts, host, .. }, agent) =
             (&self.open[at], self.credentials.agent);
-        let token = self.receipt_key.token(&opened.signed.digest, agent, request.queries);
+        let Some(held) = self.keys(&self.open[at]) else { return };
+        let token = held.receipt.token(&opened.signed.digest, agent, request.queries);
         if !constant_time_eq(&token.0, &request.token.0) {
             return;
         }
@@ -274,7 +302,7 @@ impl Agent {
                 let value = host.as_ref().and_then(|host| opened.group_value(query.into(), host));
                 let value =
                     value.filter(|_| verdict == Verdict::Match).unwrap_or(GroupValue::EMPTY);
-                let opening = Opening::new(&self.credentials.agent_secret, &digest, verdict);
+                let opening = Opening::new(&held.keys.agent_secret, &digest, verdict);
                 let seal = Opening { value, ..opening }.seal(text.wording());
                 let signature = Witness::sign(&self.key, &digest, agent, seal).signature;
                 let witness = FromAgent::Witness { sweep: *id, query, seal, signature };
@@ -292,13 +320,13 @@ impl Agent {
         seats: (Seats, Seats),
         out: &mut Outbox,
     ) {
-        let sweep = self.open[at].id;
+        let (sweep, Some(receipt)) = (self.open[at].id, self.receipt(at)) else { return };
         match self.collections.iter().position(|it| (it.sweep, it.relay) == (sweep, relay)) {
             Some(known) if self.collections[known].due.is_none() => self.report(known, out),
             Some(_) => {}
             // The segment has a collector. Otherwise a relay could have every host poll all the others.
             None if self.open[at].last_poll > 0 => {
-                let receipts = Aggregate::single(self.place().1, self.receipt(at));
+                let receipts = Aggregate::single(self.place().1, receipt);
                 self.send(
                     relay,
                     &FromAgent::Collected { sweep, receipts },
@@ -307,7 +335,7 @@ impl Agent {
                 );
             }
             None => {
-                let own = Aggregate::single(self.place().1, self.receipt(at));
+                let own = Aggregate::single(self.place().1, receipt);
                 self.collections.push(Collection::new(now, sweep, relay, own, seats));
                 self.set_timer();
             }
@@ -319,8 +347,9 @@ impl Agent {
             (self.segment.as_ref()?, self.open.iter().rfind(|it| it.id == sweep)?);
         let (agent, poll) =
             (self.credentials.agent, Poll { sweep, part: self.place().0, attempt, wanted });
+        let key = self.keys(open)?.lan;
         out.write(segment.subnet.broadcast, TUNING.copies.poll, |buffer| {
-            segment.key.write(buffer, Kind::Poll, agent.0, &poll, &open.opened.signed.bytes);
+            key.write(buffer, Kind::Poll, agent.0, &poll, &open.opened.signed.bytes);
         });
         Some(())
     }

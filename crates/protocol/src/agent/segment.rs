@@ -13,7 +13,7 @@ use crate::{
     Time,
     rate_limiter::RateLimiter,
     tuning::TUNING,
-    wire::{Aggregate, LinkKey, Seats, SweepId},
+    wire::{Aggregate, Seats, SweepId},
 };
 
 /// Where an agent finds the other hosts of its segment.
@@ -28,7 +28,6 @@ pub struct Subnet {
 
 pub struct Segment {
     pub subnet: Subnet,
-    pub key: LinkKey,
     pub limiter: RateLimiter,
 }
 

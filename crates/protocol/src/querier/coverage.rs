@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyproof_question::Question;
-use tallyproof_registry::{AgentId, SecretKey, StoreId};
+use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{
     Answer, AskOptions, Checked, Coverage, Evidence, HostCounts, MAX_LISTED_HOSTS, Missed, Opening,
     Proof, Query, Sketch, Statement, StoreMatches, Testimony,
@@ -19,7 +19,6 @@ use crate::{Time, wire::Seats};
 /// All that is needed to answer one query. Working the answer out takes some milliseconds, and
 /// can be done on any thread.
 pub struct Collected {
-    key: SecretKey,
     receipts: Arc<Receipts>,
     earlier: EarlierMatches,
     expression: String,
@@ -44,13 +43,11 @@ impl Collected {
         query: &OpenQuery,
         receipts: &Arc<Receipts>,
         earlier: EarlierMatches,
-        key: SecretKey,
     ) -> Self {
         let witness = |agent| query.witness(agent, receipts);
         // In order of ID, so that a position in the evidence says nothing.
         let asked: BTreeSet<_> = query.sketch.iter().chain(query.decoys.iter().copied()).collect();
         Self {
-            key,
             receipts: Arc::clone(receipts),
             earlier,
             expression: query.request.expression.clone(),
@@ -67,6 +64,13 @@ impl Collected {
             proofs: Vec::new(),
             suspected_relays: Vec::new(),
         }
+    }
+
+    /// Who was heard, and those of them on which the question failed.
+    pub fn failures(&self) -> (HostCounts, Vec<AgentId>) {
+        let verdict = |agent| Some(self.receipts.verdicts(agent)?.get(self.index));
+        let heard = self.receipts.agents(Presence::Heard);
+        (self.receipts.counts(), heard.filter(|&it| verdict(it) == Some(Verdict::Error)).collect())
     }
 
     pub fn conclude(self) -> (Answer, Evidence) {
@@ -117,7 +121,7 @@ impl Collected {
             proofs: self.proofs,
             suspected_relays: self.suspected_relays,
         };
-        statement.conclude(registry, &topology.members, &self.key)
+        statement.conclude(registry, &topology.members, &topology.key)
     }
 
     /// The seats that could match, going by their labels, by part.

@@ -7,7 +7,6 @@
 use std::{sync::Arc, time::Duration};
 
 use rand::{Rng, seq::SliceRandom};
-use tallyproof_registry::SecretKey;
 use tallyproof_sketch::Serial;
 
 use super::{
@@ -71,7 +70,7 @@ impl FirstTrip {
         &mut self,
         now: Time,
         batches: &mut [Batch],
-        (key, fleet): (&SecretKey, &FleetState),
+        fleet: &FleetState,
         rng: &mut impl Rng,
         out: &mut Outbox,
     ) {
@@ -82,7 +81,7 @@ impl FirstTrip {
             let headers = asking.iter().map(|batch| &batch.header);
             let current = match self.current.take() {
                 Some(current) if headers.eq(&current.sweep.sweep.batches) => current,
-                _ => self.sign(&mut asking, key, fleet),
+                _ => self.sign(&mut asking, fleet),
             };
             let part = self.turn[self.position];
             self.position = (self.position + 1) % self.turn.len();
@@ -94,12 +93,12 @@ impl FirstTrip {
         self.orders.send_all(&topology, out);
     }
 
-    fn sign(&mut self, asking: &mut [&mut Batch], key: &SecretKey, fleet: &FleetState) -> Current {
+    fn sign(&mut self, asking: &mut [&mut Batch], fleet: &FleetState) -> Current {
         let topology = Arc::clone(&asking[0].receipts.topology);
         let headers = asking.iter().map(|batch| batch.header).collect();
         let queries = asking.iter().flat_map(|batch| &batch.queries);
         let expressions: Vec<_> = queries.map(|query| query.request.wording()).collect();
-        let (serial, version) = (self.next_serial, topology.registry.version);
+        let (serial, version, key) = (self.next_serial, topology.registry.version, &topology.key);
         let contents = (&expressions[..], fleet.indicators);
         let sweep = Sweep::new(serial, version, headers, contents, &key.question_secret());
         self.next_serial.number += 1;

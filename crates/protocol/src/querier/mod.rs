@@ -22,7 +22,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId, SecretKey, StoreId};
+use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId, StoreId};
 use tallyproof_sketch::{AskOptions, NamedRelay, Proof, Serial, Statement, Verdict};
 
 use self::{
@@ -49,7 +49,6 @@ const IDLE_QUESTION: &str = "false";
 const MAX_QUEUE_WAIT: Duration = Duration::from_millis(2000);
 
 pub struct Querier {
-    key: SecretKey,
     next_ticket: Ticket,
     topology: Arc<Topology>,
     queue: Queue,
@@ -105,11 +104,10 @@ pub struct Overloaded;
 
 impl Querier {
     /// `seed` must be secret and never used before: nonces and the keys of ranks are drawn from it.
-    pub fn new(key: SecretKey, id: QuerierId, topology: Arc<Topology>, seed: [u8; 32]) -> Self {
+    pub fn new(id: QuerierId, topology: Arc<Topology>, seed: [u8; 32]) -> Self {
         let mut rng = StdRng::from_seed(seed);
         let pings = Pings::new(&seed);
         Self {
-            key,
             first_trip: FirstTrip::new(Serial {
                 querier: id,
                 boot: Bytes(rng.random()),
@@ -195,7 +193,7 @@ impl Querier {
 
     /// Tells relays to fetch this version of the registry, ahead of [`Self::set_topology`].
     pub fn announce(&self, registry_version: u32, out: &mut Outbox) {
-        let message = Down::Announcement(Announcement::new(&self.key, registry_version));
+        let message = Down::Announcement(Announcement::new(&self.topology.key, registry_version));
         for (id, relay) in self.topology.registry.serving().filter(|(_, it)| it.parents.is_empty())
         {
             let Some(key) = self.topology.relay_key(id) else { continue };
@@ -356,7 +354,9 @@ impl Querier {
     /// Returns false once the batch is of no more use.
     fn advance(&mut self, now: Time, batch: &mut Batch, out: &mut Outbox) -> bool {
         let known = batch.reports.proofs.len();
-        let outcome = batch.wake(now, (&self.key, &self.fleet), &mut self.rtt, &mut self.rng, out);
+        let topology = Arc::clone(&batch.receipts.topology);
+        let outcome =
+            batch.wake(now, (&topology.key, &self.fleet), &mut self.rtt, &mut self.rng, out);
         self.events.extend(batch.reports.proofs[known..].iter().cloned().map(Event::Proven));
         match outcome {
             None => {}
@@ -399,8 +399,7 @@ impl Querier {
                     self.earlier.remember_open(open, Vec::new(), receipts);
                 }
             }
-            let mut collected =
-                Collected::new(now, query, receipts, self.earlier.clone(), self.key.clone());
+            let mut collected = Collected::new(now, query, receipts, self.earlier.clone());
             let withheld = withheld_stores(&receipts.topology, query);
             (collected.proofs, collected.suspected_relays) =
                 accusations(&receipts.topology, &self.fleet, &reports.proofs, &withheld);
@@ -417,7 +416,8 @@ impl Querier {
         let is_top = self.topology.registry.relays.get(top.index())?.parents.is_empty();
         (is_top && batches.peek().is_some() && !self.fleet.quarantined.contains_key(&top))
             .then_some(())?;
-        let up = self.topology.relay_key(top)?.open(frame)?;
+        // A batch keeps the keys that it began with.
+        let up = batches.peek()?.receipts.topology.relay_key(top)?.open(frame)?;
         batches.for_each(|batch| batch.take(now, top, frame.mac, &up));
         self.fleet.pings.heard(top);
         Some(())
@@ -440,13 +440,7 @@ impl Node for Querier {
             if self.next_start().is_some_and(|start| start <= now) {
                 self.start_batch(now);
             }
-            self.first_trip.send(
-                now,
-                &mut self.batches,
-                (&self.key, &self.fleet),
-                &mut self.rng,
-                out,
-            );
+            self.first_trip.send(now, &mut self.batches, &self.fleet, &mut self.rng, out);
             for _ in 0..self.batches.len() {
                 let mut batch = self.batches.remove(0);
                 let is_kept = batch.wake_at() > now || self.advance(now, &mut batch, out);

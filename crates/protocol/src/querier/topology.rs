@@ -8,6 +8,8 @@ use crate::wire::{LinkKey, PartId, Route, Seats};
 /// One version of the registry, with what a querier works out from it once instead of per sweep.
 pub struct Topology {
     pub registry: Arc<Registry>,
+    /// The fleet key that is in force in it.
+    pub(super) key: SecretKey,
     /// In order of ID.
     pub(super) members: Vec<AgentId>,
     /// In order of ID, so a store's parts are together.
@@ -41,6 +43,7 @@ pub struct Place {
 impl Topology {
     /// It takes a fraction of a second for a large fleet. An `earlier` one saves most of that.
     pub fn new(fleet: &SecretKey, registry: Arc<Registry>, earlier: Option<&Self>) -> Self {
+        let earlier = earlier.filter(|earlier| earlier.key.public() == fleet.public());
         let place = |(agent, entry): (_, &tallyproof_registry::AgentEntry)| {
             (PartId::of(entry.store, entry.seat), agent)
         };
@@ -78,7 +81,7 @@ impl Topology {
             known.unwrap_or_else(|| LinkKey::between(fleet, &relay.key))
         };
         let relay_keys = registry.relays.iter().enumerate().map(relay_key).collect();
-        Self { members, parts, hosts, places, routes, relay_keys, registry }
+        Self { members, parts, hosts, places, routes, relay_keys, registry, key: fleet.clone() }
     }
 
     /// About how many hosts may be unheard before an answer is suspect.

@@ -47,6 +47,9 @@ pub struct Relay {
     /// The newest versions of the registry that a querier has announced, and has used in a sweep.
     announced_version: u32,
     used_version: u32,
+    /// Its agents have yet to be told that the fleet's keys have changed.
+    has_new_keys: bool,
+    saw_unknown_key: bool,
     rng: SmallRng,
 }
 
@@ -65,6 +68,8 @@ impl Relay {
             rtt: RttEstimator::default(),
             announced_version: 0,
             used_version: 0,
+            has_new_keys: false,
+            saw_unknown_key: false,
         }
     }
 
@@ -75,7 +80,14 @@ impl Relay {
     pub fn update(&mut self, chart: Chart) {
         self.neighbours = Neighbours::new(&self.key, &chart);
         self.stores.update(&chart);
+        self.has_new_keys |= chart.keys().newest() != self.chart.keys().newest();
         self.chart = chart;
+    }
+
+    /// Whether anything from above was under a key that it lacks, since this was last called. It may
+    /// have missed a rotation, and then no announcement can reach it. Or that was a forgery.
+    pub fn take_saw_unknown_key(&mut self) -> bool {
+        std::mem::take(&mut self.saw_unknown_key)
     }
 
     /// The registry version that queriers have moved on to, if the chart is behind it.
@@ -98,8 +110,11 @@ impl Relay {
     }
 
     fn take_down(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
+        self.neighbours.sender(frame)?;
+        let message = self.neighbours.open_down(frame);
+        self.saw_unknown_key |= message.is_none() && frame.kind == Kind::FromQuerier;
         let link = self.neighbours.sender(frame)?;
-        match link.key.open(frame)? {
+        match message? {
             Down::Orders { sweep, orders } => {
                 let at = match find(&self.sweeps, sweep) {
                     Some(at) => at,
@@ -134,16 +149,18 @@ impl Relay {
     /// Admits a new sweep. An order for this relay vouches for it, at far less cost than the
     /// signature does.
     fn open(&mut self, now: Time, signed: SignedSweep, order: &Order) -> Option<usize> {
-        let is_vouched_for =
-            self.neighbours.order_key.is_some_and(|key| order.is_authentic(&key, &signed.digest));
-        (is_vouched_for || signed.is_by(&self.chart.fleet_key)).then_some(())?;
+        let keys = || self.neighbours.order_keys.iter().copied();
+        let vouching = keys().find(|(_, key)| order.is_authentic(key, &signed.digest));
+        let found = vouching.or_else(|| keys().find(|(fleet_key, _)| signed.is_by(fleet_key)));
+        self.saw_unknown_key |= found.is_none();
+        let (_, order_key) = found?;
         self.seen.mark(signed.sweep.serial);
         self.used_version = self.used_version.max(signed.sweep.registry_version);
         self.sweeps.retain(|sweep| now - sweep.arrived_at < TUNING.sweep_lifetime);
         if self.sweeps.len() == MAX_SWEEPS {
             self.sweeps.remove(least_needed(self.sweeps.iter().map(|it| it.signed.sweep.serial))?);
         }
-        self.sweeps.push_back(RelayedSweep::new(now, signed));
+        self.sweeps.push_back(RelayedSweep::new(now, signed, order_key));
         Some(self.sweeps.len() - 1)
     }
 
@@ -155,14 +172,14 @@ impl Relay {
         mut orders: Vec<Order>,
         out: &mut Outbox,
     ) {
-        let (own, sweep, key) = (self.chart.relay, &mut self.sweeps[at], self.neighbours.order_key);
+        let (own, sweep) = (self.chart.relay, &mut self.sweeps[at]);
         let ends_here = |order: &Order| order.route.last() == Some(&own);
         orders.retain(|order| sweep.above(own, &order.route) == Some(sender));
         let seen = sweep.orders.entry(sender).or_default();
         orders.retain(|order| {
             !seen.contains(&order.mac)
                 && match ends_here(order) {
-                    true => key.is_some_and(|key| order.is_authentic(&key, &sweep.signed.digest)),
+                    true => order.is_authentic(&sweep.order_key, &sweep.signed.digest),
                     false => seen.len() < MAX_ORDERS && fits(order, sweep.signed.bytes.len()),
                 }
                 && seen.insert(order.mac)
@@ -194,7 +211,7 @@ impl Relay {
     }
 
     fn pass_on(&mut self, announcement: Announcement, out: &mut Outbox) -> Option<()> {
-        announcement.is_by(&self.chart.fleet_key).then_some(())?;
+        self.neighbours.order_keys.iter().find(|(fleet_key, _)| announcement.is_by(fleet_key))?;
         self.announced_version = announcement.registry_version;
         let message = Down::Announcement(announcement);
         for child in self.neighbours.children() {
@@ -227,7 +244,7 @@ impl Relay {
         frame: Frame<'_>,
         out: &mut Outbox,
     ) -> Option<()> {
-        let (relay, agent) = (self.chart.relay, AgentId(frame.id));
+        let agent = AgentId(frame.id);
         let ((part, seat), link) = self.stores.link(agent)?;
         (link.last_mac.get() != frame.mac).then_some(())?;
         let key = link.derive_key(&self.key, &self.chart)?;
@@ -235,11 +252,7 @@ impl Relay {
         let id = match message {
             FromAgent::Hello { keepalive_s, segment } => {
                 link.contact = Some(Contact { address: from, segment });
-                let welcome = link.welcome(now, relay, keepalive_s)?;
-                out.write(from, TUNING.copies.hello, |buffer| {
-                    key.write(buffer, Kind::ToAgent, agent.0, &welcome, &[]);
-                });
-                return Some(());
+                return link.welcome(now, &self.chart, keepalive_s, out);
             }
             FromAgent::Receipt { sweep, .. }
             | FromAgent::Collected { sweep, .. }
@@ -296,6 +309,9 @@ impl Node for Relay {
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
+        if std::mem::take(&mut self.has_new_keys) {
+            self.stores.welcome_all(now, &self.chart, out);
+        }
         let relay = self.chart.relay;
         let is_due = |due: Option<Time>| due.is_some_and(|due| due <= now);
         for sweep in self.sweeps.iter_mut().filter(|it| is_due(it.jobs_at) || is_due(it.send_at)) {
@@ -320,6 +336,7 @@ impl Node for Relay {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        self.sweeps.iter().flat_map(|sweep| [sweep.jobs_at, sweep.send_at]).flatten().min()
+        let sweeps = self.sweeps.iter().flat_map(|sweep| [sweep.jobs_at, sweep.send_at]);
+        sweeps.flatten().chain(self.has_new_keys.then_some(Time::default())).min()
     }
 }

@@ -4,7 +4,7 @@ use tallyproof_registry::{Chart, Neighbour, PublicKey, RelayId, SecretKey};
 
 use crate::{
     rate_limiter::RateLimiter,
-    wire::{Frame, Kind, LinkKey, Mac},
+    wire::{Down, Frame, Kind, LinkKey, Mac},
 };
 
 /// A relay's links to the nodes above and below it.
@@ -13,8 +13,10 @@ pub struct Neighbours {
     above: Vec<Link>,
     /// In order of ID.
     children: Vec<Link>,
-    /// The key that it shares with the queriers, however far below them it is.
-    pub order_key: Option<LinkKey>,
+    /// Each fleet key that it accepts, with the key that it then shares with the queriers, however
+    /// far below them it is. The one in force is first.
+    pub order_keys: Vec<(PublicKey, LinkKey)>,
+    is_top: bool,
 }
 
 pub struct Link {
@@ -33,14 +35,32 @@ impl Neighbours {
             Some(Link { id, address, key, limiter, last_mac: Mac::default() })
         };
         let relay = |relay: &Neighbour| link(relay.relay.0, relay.address, &relay.key);
-        let querier = |(id, &address)| link(id, address, &chart.fleet_key);
+        let in_force = chart.keys().in_force().key;
+        let querier = |(id, &address)| link(id, address, &in_force);
         let above = match chart.parents.is_empty() {
             true => (0..).zip(&chart.queriers).filter_map(querier).collect(),
             false => chart.parents.iter().filter_map(relay).collect(),
         };
         let mut children: Vec<_> = chart.children.iter().filter_map(relay).collect();
         children.sort_unstable_by_key(|link| link.id);
-        Self { above, children, order_key: LinkKey::between(key, &chart.fleet_key) }
+        let accepted = chart.keys().accepted();
+        let mut order_keys: Vec<_> =
+            accepted.filter_map(|it| Some((it.key, LinkKey::between(key, &it.key)?))).collect();
+        order_keys.sort_by_key(|&(fleet_key, _)| fleet_key != in_force);
+        Self { above, children, order_keys, is_top: chart.parents.is_empty() }
+    }
+
+    /// A message from above. During a rotation, a querier may use either key.
+    pub fn open_down(&self, frame: Frame<'_>) -> Option<Down<'static>> {
+        match self.is_top {
+            true => self.order_keys.iter().find_map(|(_, key)| key.open(frame)),
+            false => self.above(frame.id)?.key.open(frame),
+        }
+    }
+
+    /// The key for replies to a sweep that has this `order_key`.
+    pub fn reply_key(&self, above: &Link, order_key: LinkKey) -> LinkKey {
+        if self.is_top { order_key } else { above.key }
     }
 
     /// The link that `frame` claims to have come over, unless it is a copy of the last.

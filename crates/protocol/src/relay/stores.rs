@@ -3,11 +3,12 @@
 use std::{cell::Cell, collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Chart, RelayId, SecretKey};
+use tallyproof_registry::{AgentId, Chart, SecretKey};
 
 use crate::{
-    Time,
-    wire::{LinkKey, Mac, PartId, Seats, ToAgent},
+    Outbox, Time,
+    tuning::TUNING,
+    wire::{KeyVersions, Kind, LinkKey, Mac, PartId, Seats, ToAgent},
 };
 
 /// Copies of a hello, and floods of them, get one welcome in this time.
@@ -49,6 +50,8 @@ pub struct AgentLink {
     /// That of its last reply since it was last asked. Most datagrams that follow are copies.
     pub last_mac: Cell<Mac>,
     next_welcome_at: Time,
+    /// As in its last hello.
+    keepalive_s: u16,
 }
 
 impl Stores {
@@ -77,6 +80,14 @@ impl Stores {
     pub fn link(&mut self, agent: AgentId) -> Option<((PartId, u8), &mut AgentLink)> {
         let (part, seat) = self.places[self.agents.binary_search(&agent).ok()?];
         Some(((part, seat), self.part(part)?.link_mut(seat)?))
+    }
+
+    /// Greets every agent unasked, so that it hears of new keys now and not at its next hello.
+    pub fn welcome_all(&mut self, now: Time, chart: &Chart, out: &mut Outbox) {
+        for link in self.parts.values_mut().flat_map(|part| &mut part.links) {
+            link.next_welcome_at = now;
+            link.welcome(now, chart, link.keepalive_s, out);
+        }
     }
 
     pub fn contacts(&self) -> Vec<(AgentId, Contact)> {
@@ -118,7 +129,7 @@ impl Part {
 impl AgentLink {
     fn new(agent: AgentId) -> Self {
         let (key, contact, lan_misses, last_mac, next_welcome_at) = Default::default();
-        Self { agent, key, contact, lan_misses, last_mac, next_welcome_at }
+        Self { agent, key, contact, lan_misses, last_mac, next_welcome_at, keepalive_s: u16::MAX }
     }
 
     pub fn derive_key(&mut self, own: &SecretKey, chart: &Chart) -> Option<LinkKey> {
@@ -128,15 +139,27 @@ impl AgentLink {
         self.key
     }
 
-    /// The reply to a hello. It asks for the next one on this relay's own beat, which `relay`
+    /// The reply to a hello. It asks for the next one on this relay's own beat, which its ID
     /// staggers against the other relays'.
-    pub fn welcome(&mut self, now: Time, relay: RelayId, keepalive_s: u16) -> Option<ToAgent> {
+    pub fn welcome(
+        &mut self,
+        now: Time,
+        chart: &Chart,
+        keepalive_s: u16,
+        out: &mut Outbox,
+    ) -> Option<()> {
+        let (relay, key, address) = (chart.relay, self.key?, self.contact?.address);
         (self.next_welcome_at <= now).then_some(())?;
-        self.next_welcome_at = now + WELCOME_GAP;
+        (self.next_welcome_at, self.keepalive_s) = (now + WELCOME_GAP, keepalive_s);
         let period_ms = u64::from(keepalive_s.max(1)) * 1000;
         let now_ms = (now + Duration::from_millis(u64::from(relay.0) * 7919)).micros / 1000;
         let soonest_ms = period_ms / 10;
         let next_hello_ms = (soonest_ms + period_ms - (now_ms + soonest_ms) % period_ms) as u32;
-        Some(ToAgent::Welcome { relay, next_hello_ms })
+        let welcome =
+            ToAgent::Welcome { relay, next_hello_ms, keys: KeyVersions::of(chart.keys()) };
+        out.write(address, TUNING.copies.hello, |buffer| {
+            key.write(buffer, Kind::ToAgent, self.agent.0, &welcome, &[]);
+        });
+        Some(())
     }
 }

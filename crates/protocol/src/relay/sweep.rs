@@ -8,11 +8,15 @@ use super::{job::Job, neighbours::Neighbours};
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{Content, Down, Kind, Mac, Order, Reply, Route, SignedSweep, Up, Work, split_to_fit},
+    wire::{
+        Content, Down, Kind, LinkKey, Mac, Order, Reply, Route, SignedSweep, Up, Work, split_to_fit,
+    },
 };
 
 pub struct RelayedSweep {
     pub signed: SignedSweep,
+    /// The key that the relay shares with the fleet key that signed it.
+    pub order_key: LinkKey,
     pub arrived_at: Time,
     pub jobs: Vec<Job>,
     /// The orders that it has taken from each parent, and the children's datagrams. Each is taken once.
@@ -37,10 +41,11 @@ struct Quota {
 }
 
 impl RelayedSweep {
-    pub fn new(now: Time, signed: SignedSweep) -> Self {
+    pub fn new(now: Time, signed: SignedSweep, order_key: LinkKey) -> Self {
         let (jobs, orders, seen, quotas, replies) = Default::default();
         Self {
             signed,
+            order_key,
             arrived_at: now,
             jobs,
             orders,
@@ -136,10 +141,11 @@ impl RelayedSweep {
         self.send_at = None;
         for (above, replies) in std::mem::take(&mut self.replies) {
             let Some(link) = links.above(above) else { continue };
+            let key = links.reply_key(link, self.order_key);
             for replies in split_to_fit(&replies, 0) {
                 let message = Up { sweep: self.signed.id(), replies: replies.into() };
                 out.write(link.address, copies(replies.iter().map(|it| it.trip)), |buffer| {
-                    link.key.write(buffer, Kind::FromChild, own.0, &message, &[]);
+                    key.write(buffer, Kind::FromChild, own.0, &message, &[]);
                 });
             }
         }

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use arrayvec::ArrayVec;
 use constant_time_eq::constant_time_eq;
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{PublicKey, RelayId, SecretKey, Signature};
+use tallyproof_registry::{FleetKeys, PublicKey, RelayId, SecretKey, Signature};
 use tallyproof_sketch::{Digest, Receipt, Report, Seal, Token, Witness};
 
 use super::{Aggregate, LinkKey, Mac, PartId, Seats, SweepId};
@@ -81,9 +81,16 @@ pub struct Announcement {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToAgent {
     /// A relay gives all its agents the same moment, so that it wakes once for them all.
-    Welcome { relay: RelayId, next_hello_ms: u32 },
+    Welcome { relay: RelayId, next_hello_ms: u32, keys: KeyVersions },
     /// `attempt` differs from one asking to the next, so that a retry is not taken for a copy.
     Ask { relay: RelayId, sweep: SweepId, attempt: u8, request: Request },
+}
+
+/// The versions of the registry that staged the fleet's keys. An agent whose card is older checks in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyVersions {
+    pub in_force: u32,
+    pub newest: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,6 +169,12 @@ pub enum Content {
     },
     /// The route's last relay has verified these witnesses, and signed that it did.
     Witnesses { query: u8, report: Report },
+}
+
+impl KeyVersions {
+    pub fn of(keys: FleetKeys<'_>) -> Self {
+        Self { in_force: keys.in_force().staged, newest: keys.newest().staged }
+    }
 }
 
 impl Order {

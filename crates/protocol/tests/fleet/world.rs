@@ -10,7 +10,8 @@ use tallyproof_protocol::{
 };
 use tallyproof_question::Host;
 use tallyproof_registry::{
-    AgentId, Charts, Edit, QuerierEntry, QuerierId, Registry, RelayId, SecretKey, Settings,
+    AgentId, Charts, Credentials, Edit, QuerierEntry, QuerierId, Registry, RelayId, SecretKey,
+    Settings,
 };
 use tallyproof_sketch::{Answer, AskOptions, Evidence, Proof, Status};
 
@@ -98,7 +99,7 @@ impl World {
         let relay = |(id, _)| Relay::new(key(port(id)), charts.of(id), now);
         let topology = Topology::new(&key(0), registry.clone(), None);
         let mut world = Self {
-            querier: Querier::new(key(0), QuerierId(0), topology.into(), [1; 32]),
+            querier: Querier::new(QuerierId(0), topology.into(), [1; 32]),
             relays: registry.serving().map(relay).collect(),
             agents: Vec::new(),
             registry: registry.clone(),
@@ -141,14 +142,15 @@ impl World {
         let charts = Charts::new(&self.registry);
         (0..).zip(&mut self.relays).for_each(|(id, relay)| relay.update(charts.of(RelayId(id))));
         for (agent, entry) in self.agents.iter_mut().zip(&self.registry.agents) {
-            agent.update(self.registry.card(entry.store));
+            let card = self.registry.card(entry.store);
+            agent.update(Credentials { card, ..agent.credentials().clone() });
         }
         self.start_new_agents();
     }
 
     pub fn restart_querier(&mut self, seed: u8) {
         let topology = Topology::new(&key(0), self.registry.clone(), None);
-        self.querier = Querier::new(key(0), QuerierId(0), topology.into(), [seed; 32]);
+        self.querier = Querier::new(QuerierId(0), topology.into(), [seed; 32]);
     }
 
     /// Agent `n` as it is when it starts with an empty disk.

@@ -140,12 +140,15 @@ pub fn signed_bytes(evidence: &impl Serialize) -> Vec<u8> {
     [b"tallyproof evidence v1".as_slice(), &Sha256::digest(value.to_string())].concat()
 }
 
+/// Only the key of the evidence's own `version` will do, so a retired one signs for nothing later.
 pub fn querier_signed(
     registry: &Registry,
+    version: u32,
     evidence: &impl Serialize,
     signature: &Signature,
 ) -> Result<(), Rejection> {
-    let is_valid = registry.fleet_key.verify(&signed_bytes(evidence), signature);
+    let is_valid =
+        registry.keys().in_version(version).key.verify(&signed_bytes(evidence), signature);
     is_valid.then_some(()).ok_or(Rejection::BadSignature)
 }
 

@@ -254,7 +254,7 @@ impl Evidence {
     pub fn verify(&self, registry: &Registry) -> Result<Answer, Rejection> {
         let Self { statement, count, status, signature } = self;
         statement.check(registry)?;
-        checks::querier_signed(registry, self, signature)?;
+        checks::querier_signed(registry, self.statement.registry_version, self, signature)?;
         let members = registry.members_in(statement.registry_version);
         let fleet = statement.coverage.fleet;
         if fleet.total() != members.len() as u64

@@ -4,13 +4,13 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tallyproof_net::Waker;
-use tallyproof_protocol::Agent;
+use tallyproof_protocol::{Agent, Lack};
 use tallyproof_registry::{Credentials, SecretKey};
 
 use super::Identity;
 use crate::client::Client;
 use crate::config::{AgentConfig, ClientConfig};
-use crate::enrolment::{Badge, CheckIn, Member};
+use crate::enrolment::{Badge, CheckIn, Member, key_spread};
 use crate::errand::{Errand, Fetched, get_or_ask_back_in};
 use crate::files;
 
@@ -19,20 +19,29 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const FIRST_CHECK_IN_WITHIN: Duration = Duration::from_secs(60);
 /// An unlinked agent follows the pause that it was last given, and this one if that was longer.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+/// For an agent that can answer nothing until it has the keys. Its hellos have spread it out already.
+const AT_ONCE: Duration = Duration::from_millis(100);
+/// Relays may lie about new keys, so an agent that has looked in vain waits at least this long.
+const DISBELIEVE_FOR: Duration = Duration::from_secs(10);
 
 pub struct CardKeeper {
-    /// Also says whether the request was that of an unlinked agent.
-    errand: Errand<(CheckIn, bool)>,
+    /// Also says whether the request was that of an unlinked agent, and of one that lacked keys.
+    errand: Errand<(CheckIn, bool, bool)>,
     key: SecretKey,
     path: PathBuf,
     identity: Identity,
     /// Since when its relays have been failing it.
     unlinked_since: Option<Instant>,
+    /// What relays have said that it lacks, until a request that began afterwards has succeeded.
+    lack: Option<Lack>,
+    believe_after: Instant,
+    /// The time over which the fleet's agents fetch staged keys.
+    key_spread: Duration,
 }
 
 impl CardKeeper {
     pub fn new(config: &AgentConfig, key: &SecretKey, identity: Identity, waker: Waker) -> Self {
-        let Credentials { agent, fleet_key, .. } = identity.credentials;
+        let (agent, fleet_key) = (identity.credentials.agent, identity.credentials.fleet());
         let client = ClientConfig {
             url: config.queriers.clone(),
             token: Badge::new(Member::Agent(agent), key, fleet_key).token(),
@@ -40,7 +49,16 @@ impl CardKeeper {
         };
         let errand = Errand::new(client, waker, FIRST_CHECK_IN_WITHIN);
         let path = Identity::saved_in(config);
-        Self { errand, key: key.clone(), path, identity, unlinked_since: None }
+        Self {
+            errand,
+            key: key.clone(),
+            path,
+            identity,
+            unlinked_since: None,
+            lack: None,
+            believe_after: Instant::now(),
+            key_spread: AT_ONCE,
+        }
     }
 
     pub fn credentials(&self) -> &Credentials {
@@ -67,6 +85,13 @@ impl CardKeeper {
         if unlinked {
             self.errand.hasten(PATIENCE, LONGEST_PAUSE);
         }
+        self.lack =
+            self.lack.max(agent.lacks_keys().filter(|_| Instant::now() >= self.believe_after));
+        if let Some(lack) = self.lack {
+            let within = if lack == Lack::InForce { AT_ONCE } else { self.key_spread };
+            self.errand.hasten(within, self.key_spread.max(DISBELIEVE_FOR));
+        }
+        let lacked_keys = self.lack.is_some();
         let request = || {
             let path = format!("/v1/card?have={}&unlinked={unlinked}", self.identity.version());
             let readmission = self.identity.readmission(&self.key);
@@ -74,32 +99,52 @@ impl CardKeeper {
                 let readmission = readmission.map(|it| ("/v1/readmissions/hosts", it));
                 let (Fetched::Got(reply) | Fetched::Readmitted(reply)) =
                     get_or_ask_back_in(client, &path, readmission)?;
-                Ok((reply.json()?, unlinked))
+                Ok((reply.json()?, unlinked, lacked_keys))
             }
         };
-        let (CheckIn { identity, again_in_s }, was_unlinked) = match self.errand.poll(request)? {
-            Ok(reply) => reply,
-            Err(error) => {
-                tracing::warn!("cannot check in: {error:#}");
-                self.errand.back_off();
-                return None;
-            }
-        };
+        let (CheckIn { identity, again_in_s }, was_unlinked, lacked_keys) =
+            match self.errand.poll(request)? {
+                Ok(reply) => reply,
+                Err(error) => {
+                    tracing::warn!("cannot check in: {error:#}");
+                    self.errand.back_off();
+                    return None;
+                }
+            };
         let again = Duration::from_secs(again_in_s.into());
         if was_unlinked {
             self.errand.back_off_up_to(again);
         } else {
+            self.key_spread = key_spread(again_in_s);
             self.errand.rest(again);
+        }
+        if lacked_keys {
+            self.lack = None;
+            if identity.credentials.all_keys().eq(self.identity.credentials.all_keys()) {
+                self.believe_after = Instant::now() + self.key_spread.max(DISBELIEVE_FOR);
+            }
         }
         // An older one is from a querier that lags, or has been restored and is about to renew.
         (identity.version() >= self.identity.version()).then(|| self.adopt(identity, agent))?
     }
 
-    fn adopt(&mut self, new: Identity, agent: &mut Agent) -> Option<Identity> {
+    fn adopt(&mut self, mut new: Identity, agent: &mut Agent) -> Option<Identity> {
+        let is_rekeyed = new.credentials.all_keys().ne(self.identity.credentials.all_keys());
+        // A backup from before it enrolled knows no later key, so it keeps its first certificate.
+        if let (Some(old), Some(fresh)) = (self.identity.certificate, &mut new.certificate)
+            && old.version == fresh.version
+        {
+            *fresh = old;
+        }
         let old = std::mem::replace(&mut self.identity, new.clone());
         let (was, card) = (&old.credentials.card, &new.credentials.card);
         let (is_same, moved) = (new.is_same_agent(&old), card.relays != was.relays);
-        if !is_same || moved || card.lan != was.lan || new.certificate != old.certificate {
+        if !is_same
+            || is_rekeyed
+            || moved
+            || card.lan != was.lan
+            || new.certificate != old.certificate
+        {
             let json = serde_json::to_vec(&new).expect("an identity always encodes");
             files::write_secret(&self.path, &json).unwrap_or_else(|e| tracing::warn!("{e:#}"));
         }
@@ -110,9 +155,11 @@ impl CardKeeper {
             tracing::info!(version = card.version, "this store has new relays");
             self.unlinked_since = None;
         }
-        if card != was {
-            agent.update(new.credentials.card);
+        if is_rekeyed {
+            let accepted: Vec<_> = new.credentials.all_keys().map(|it| it.fleet_key.0).collect();
+            tracing::info!(?accepted, "the fleet's keys have changed");
         }
+        agent.update(new.credentials);
         None
     }
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Credentials, Registry, SecretKey};
+use tallyproof_registry::{AgentId, Credentials, PublicKey, Registry, SecretKey};
 
 use crate::config::AgentConfig;
 use crate::enrolment::{AgentApplication, Certificate, Readmission};
@@ -19,16 +19,21 @@ pub struct Identity {
     pub credentials: Credentials,
     /// An agent that enrolled in round 1 has none until it checks in.
     pub certificate: Option<Certificate>,
+    /// The agent's own key. Earlier releases left it out.
+    pub key: Option<PublicKey>,
 }
 
 impl Identity {
-    pub fn of(agent: AgentId, registry: &Registry, fleet: &SecretKey) -> Self {
-        let entry = &registry.agents[agent.index()];
+    /// `accepted` are the fleet keys that the registry accepts, oldest first.
+    pub fn of(agent: AgentId, registry: &Registry, accepted: &[SecretKey]) -> Self {
+        let (entry, fleet) = (&registry.agents[agent.index()], &accepted[0]);
         let (host, region) = (entry.host.clone(), entry.region.clone());
         let store = registry.stores[entry.store.index()].name.clone();
         let terms = AgentApplication::terms_for(&entry.key, &host, &store, &region);
         let certificate = Some(Certificate::new(fleet, entry.since, &terms));
-        Self { host, store, region, credentials: registry.credentials(fleet, agent), certificate }
+        let newer_keys = accepted.get(1).map(|newer| registry.agent_keys(newer, agent));
+        let credentials = Credentials { newer_keys, ..registry.credentials(fleet, agent) };
+        Self { host, store, region, credentials, certificate, key: Some(entry.key) }
     }
 
     /// The one from enrolment, unless `data_dir` has a newer one for the same key and fleet.
@@ -40,10 +45,15 @@ impl Identity {
         let saved = files::read(&Self::saved_in(config)).ok();
         let newer =
             saved.and_then(|json| serde_json::from_slice(&json).ok()).filter(|it: &Self| {
-                let is_ours =
-                    it.readmission(key).is_some_and(|Readmission { application, certificate }| {
-                        certificate.covers(&application.terms(), &enrolled.credentials.fleet_key)
-                    });
+                let fleet = enrolled.credentials.fleet();
+                let is_certified =
+                    |Readmission::<AgentApplication> { application, certificate }| {
+                        certificate.covers(&application.terms(), &fleet)
+                    };
+                let is_ours = match it.key {
+                    Some(own) => own == key.public() && it.credentials.fleet() == fleet,
+                    None => it.readmission(key).is_some_and(is_certified),
+                };
                 is_ours && it.version() >= enrolled.version()
             });
         Ok(newer.unwrap_or(enrolled))
@@ -57,16 +67,10 @@ impl Identity {
         self.credentials.card.version
     }
 
-    /// Whether they differ in no more than what a running agent can take from a new card.
+    /// Whether they differ in no more than what a running agent can take from a new card and new keys.
     pub(super) fn is_same_agent(&self, other: &Self) -> bool {
         let essence = |Self { host, store, region, credentials: it, .. }: &Self| {
-            (
-                [host, store, region].map(String::clone),
-                it.agent,
-                it.card.store,
-                it.seat,
-                it.agent_secret,
-            )
+            ([host, store, region].map(String::clone), it.agent, it.card.store, it.seat)
         };
         essence(self) == essence(other)
     }

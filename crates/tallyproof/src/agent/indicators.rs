@@ -115,9 +115,9 @@ impl SignedList {
     }
 }
 
-/// The keys that it accepts sweeps under.
+/// The keys that it accepts sweeps under. A saved list that a retired one signed is fetched again.
 fn fleet_keys(credentials: &Credentials) -> Vec<PublicKey> {
-    vec![credentials.fleet_key]
+    credentials.all_keys().map(|keys| keys.fleet_key).collect()
 }
 
 fn load(path: &std::path::Path) -> Option<SignedList> {

@@ -4,6 +4,7 @@ mod access;
 mod analyst;
 mod facts;
 mod host_list;
+mod keys;
 mod ledger;
 mod manual;
 mod members;
@@ -40,6 +41,7 @@ enum Command {
     Host(members::Host),
     Store(settings::Store),
     Settings(settings::Settings),
+    Keys(keys::Keys),
     RemoveRelay(members::RemoveRelay),
     MoveQuerier(members::MoveQuerier),
     Lift(members::Lift),
@@ -93,6 +95,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Host(host) => host.run()?,
         Command::Store(store) => store.run()?,
         Command::Settings(settings) => settings.run()?,
+        Command::Keys(keys) => keys.run()?,
         Command::RemoveRelay(remove) => remove.run()?,
         Command::MoveQuerier(querier) => querier.run()?,
         Command::Lift(lift) => lift.run()?,

@@ -16,7 +16,7 @@ use tallyproof_registry::{AgentId, Edit, PublicKey, Registry};
 use super::applicant::{Applicant, Standing};
 use super::fleet::Edition;
 use super::tables::{self, AMENDMENTS, PENDING};
-use super::{Refusal, Service, aside, check_ins, chore, history, ledger_deadline, restore};
+use super::{Refusal, Service, aside, check_ins, chore, history, keys, ledger_deadline, restore};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The time between versions, for each relay that must fetch them.
@@ -83,10 +83,14 @@ impl Subject {
             let reason = "many hosts are waiting to enrol: try again in a few seconds";
             return Err(Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason));
         }
-        let change = Change::new().expect(PENDING, &self.key, None);
-        let change = change.put(PENDING, &self.key, tables::encode(&pending));
-        service.ledger.change(change, ledger_deadline()).await?;
+        service.ledger.change(self.change(&pending), ledger_deadline()).await?;
         Ok(())
+    }
+
+    /// Saves the edit if no other is waiting, and is a conflict otherwise.
+    pub fn change(&self, pending: &Pending) -> Change {
+        let change = Change::new().expect(PENDING, &self.key, None);
+        change.put(PENDING, &self.key, tables::encode(pending))
     }
 }
 
@@ -167,6 +171,7 @@ fn plan(service: &Service, edition: &Edition, rows: &[Row]) -> Result<Change, Re
         change = match edit {
             Edit::AddAgent { .. } => new_agents.next().into_iter().fold(change, check_ins::note),
             Edit::RemoveAgent(agent) => check_ins::forget(change, *agent),
+            Edit::Rotate(step) => keys::discard_unused(change, registry, *step),
             _ => change,
         };
     }
@@ -221,6 +226,7 @@ fn still_applies(registry: &Registry, edit: &Edit) -> bool {
             registry.stores[store.index()].relays != *relays
                 && relays.iter().all(|relay| lowest.contains(relay))
         }
+        Edit::Rotate(step) => registry.keys().allow(*step),
         Edit::UseLan(store, lan) => registry.without_lan.contains(store) == *lan,
         Edit::Configure(settings) => registry.settings != *settings,
         Edit::RemoveAgent(id) => registry.agents.get(id.index()).is_some_and(|a| a.until.is_none()),

@@ -6,16 +6,19 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tallyproof_ledger::Revision;
-use tallyproof_registry::{AgentId, Atlas, PublicKey, Registry, SecretKey, StoreId};
+use tallyproof_registry::{AgentId, Atlas, PublicKey, Registry, StoreId};
 use tokio::sync::watch;
 
-use super::aside;
+use super::keys::{KeyFiles, Secrets};
+use super::{Refusal, aside};
+use crate::agent::Identity;
 
 /// A relay that is more versions behind than this is sent its whole chart.
 const ATLASES_KEPT: usize = 16;
 
 pub struct Fleet {
-    pub key: SecretKey,
+    /// To sign anything, use [`Edition::secrets`], which follow rotations.
+    pub files: KeyFiles,
     newest: watch::Sender<Edition>,
     /// The version that queries name, which lags while relays fetch the newest. It is `None`
     /// until this querier has caught up.
@@ -29,6 +32,7 @@ pub struct Fleet {
 #[derive(Clone)]
 pub struct Edition {
     pub registry: Arc<Registry>,
+    pub secrets: Secrets,
     pub registered: u32,
     /// Newest first.
     pub atlases: VecDeque<Arc<Atlas>>,
@@ -47,10 +51,11 @@ struct HostIndex {
 }
 
 impl Fleet {
-    pub fn new(key: SecretKey, registry: Arc<Registry>) -> Self {
-        let newest = watch::Sender::new(Edition::new(registry, VecDeque::new()));
+    pub fn new(files: KeyFiles, registry: Arc<Registry>) -> Self {
+        let secrets = Secrets::of(&files.first_fleet_key);
+        let newest = watch::Sender::new(Edition::new(registry, secrets, VecDeque::new()));
         let (in_force, hosts, document) = Default::default();
-        Self { key, newest, in_force, hosts, document }
+        Self { files, newest, in_force, hosts, document }
     }
 
     pub fn registry(&self) -> Arc<Registry> {
@@ -112,7 +117,7 @@ impl Fleet {
 
     pub async fn document(&self) -> Bytes {
         let mut document = self.document.lock().await;
-        let (registry, key) = (self.registry(), self.key.clone());
+        let Edition { registry, secrets: Secrets { in_force: key, .. }, .. } = self.newest();
         if let Some((_, json)) = document.as_ref().filter(|(made, _)| *made == registry.version) {
             return json.clone();
         }
@@ -132,10 +137,23 @@ impl Edition {
         Some(&self.registry.agents[first.index()].region)
     }
 
-    pub fn new(registry: Arc<Registry>, mut atlases: VecDeque<Arc<Atlas>>) -> Self {
+    /// Membership is checked against the very version whose secrets it gives out. Otherwise a host
+    /// could get the keys that were staged together with its revocation.
+    pub fn identity(&self, agent: AgentId) -> Result<Identity, Refusal> {
+        if self.registry.agents[agent.index()].until.is_some() {
+            return Err(Refusal::unauthorized("this host has just been taken out of the fleet"));
+        }
+        Ok(Identity::of(agent, &self.registry, &self.secrets.accepted))
+    }
+
+    pub fn new(
+        registry: Arc<Registry>,
+        secrets: Secrets,
+        mut atlases: VecDeque<Arc<Atlas>>,
+    ) -> Self {
         atlases.push_front(Arc::new(Atlas::new(&registry)));
         atlases.truncate(ATLASES_KEPT);
         let registered = registry.registered_in(registry.version);
-        Self { registry, registered, atlases, arrived: Instant::now(), revision: 0 }
+        Self { registry, secrets, registered, atlases, arrived: Instant::now(), revision: 0 }
     }
 }

@@ -12,6 +12,7 @@ mod handover;
 mod history;
 mod https;
 mod indicators;
+mod keys;
 mod leases;
 mod metrics;
 mod overlay;
@@ -38,8 +39,10 @@ use tokio::sync::Semaphore;
 
 use self::admission::Admission;
 pub use self::api::hosts::{HostPage, ListedHost};
+pub use self::api::keys::{KeyState, KeyStatus, RotationBegun};
 pub use self::api::openapi;
 use self::check_ins::CheckIns;
+pub use self::check_ins::period_s as check_in_period_s;
 use self::downloads::Downloads;
 use self::edits::Backlog;
 use self::fleet::Fleet;
@@ -48,6 +51,7 @@ pub use self::history::first_snapshot;
 use self::https::{Connections, Server};
 use self::indicators::Indicators;
 pub use self::indicators::Published as PublishedIndicator;
+use self::keys::KeyFiles;
 use self::leases::Leases;
 use self::metrics::Metrics;
 use self::overlay::Overlay;
@@ -146,8 +150,8 @@ async fn serve<L: Link>(
 ) -> Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let key = files::read_key(&config.key_file)?;
-    let (id, registry) = first_registry(&config, &key)?;
+    let keys = KeyFiles::read(&config)?;
+    let (id, registry) = first_registry(&config, &keys.first_fleet_key)?;
     let mut link = UdpLink::bind(config.listen_udp)
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
@@ -155,14 +159,14 @@ async fn serve<L: Link>(
 
     let settings = adjust_ledger(ledger_config(&config)?);
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
-    let topology = Arc::new(Topology::new(&key, registry.clone(), None));
-    let (overlay, findings) = Overlay::start(key.clone(), id, topology.clone(), link, wrap_link)?;
+    let topology = Arc::new(Topology::new(&keys.first_fleet_key, registry.clone(), None));
+    let (overlay, findings) = Overlay::start(id, topology.clone(), link, wrap_link)?;
     let (leases, notices) = Leases::new();
     let service = Arc::new(Service {
         ledger,
         overlay,
         handover: Handover::default(),
-        fleet: Fleet::new(key, registry),
+        fleet: Fleet::new(keys, registry),
         check_ins: CheckIns::default(),
         indicators: Indicators::default(),
         leases,
@@ -176,6 +180,7 @@ async fn serve<L: Link>(
     });
     tokio::spawn(rollout::follow(service.clone(), topology));
     tokio::spawn(edits::publish(service.clone()));
+    tokio::spawn(keys::advance(service.clone()));
     tokio::spawn(history::compact(service.clone()));
     tokio::spawn(check_ins::save(service.clone()));
     tokio::spawn(indicators::follow(service.clone()));
@@ -224,7 +229,7 @@ fn first_registry(config: &QuerierConfig, key: &SecretKey) -> Result<(QuerierId,
 
 /// The queriers' numbers in the ledger are their places in `peers`, from 1.
 pub fn ledger_config(config: &QuerierConfig) -> Result<tallyproof_ledger::Config> {
-    let key = files::read_key(&config.key_file)?;
+    let secrets = KeyFiles::read(config)?.peer_secrets();
     let numbered = || (1..).zip(&config.peers);
     let (id, _) = (numbered().find(|(_, peer)| peer.name == config.name))
         .context("`peers` must list this querier too")?;
@@ -233,6 +238,6 @@ pub fn ledger_config(config: &QuerierConfig) -> Result<tallyproof_ledger::Config
         config.data_dir.clone(),
         config.listen_ledger,
         numbered().map(|(id, peer)| (id, peer.ledger.clone())).collect(),
-        PeerTls::from_secret(&key.derive("tallyproof ledger peers v1").0),
+        PeerTls::from_secrets(&secrets[0], &secrets[1..]),
     ))
 }

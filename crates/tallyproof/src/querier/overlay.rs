@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use tallyproof_net::{Driver, Link, UdpLink, Waker};
 use tallyproof_protocol::{Collected, Event, Outbox, Querier, Ticket, Time, Topology};
-use tallyproof_registry::{AgentId, QuerierId, SecretKey};
+use tallyproof_registry::{AgentId, QuerierId};
 use tallyproof_sketch::{AskOptions, Proof};
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{mpsc, oneshot};
@@ -41,7 +41,6 @@ enum Command {
 
 impl Overlay {
     pub fn start<L: Link>(
-        key: SecretKey,
         id: QuerierId,
         topology: Arc<Topology>,
         link: UdpLink,
@@ -53,7 +52,7 @@ impl Overlay {
         let waker = link.waker();
         std::thread::Builder::new().name("protocol".into()).spawn(move || {
             let driver = Driver::new(wrap_link(link));
-            let querier = Querier::new(key, id, topology, rand::random());
+            let querier = Querier::new(id, topology, rand::random());
             let thread = Thread { driver, querier, waiting: HashMap::new(), proven, heard };
             thread.run(inbox).unwrap_or_else(|error| tracing::error!(%error, "cannot receive"));
         })?;

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyproof_protocol::Topology;
-use tallyproof_registry::Registry;
 use tokio::time::{sleep, sleep_until};
 
 use super::fleet::Edition;
@@ -30,25 +29,25 @@ pub async fn follow(service: Arc<Service>, first: Arc<Topology>) {
     let mut revisions = service.ledger.watch(AMENDMENTS);
     advance(&service).await;
     leases::catch_up(&service).await;
-    let mut in_force = put_in_force(&service, service.fleet.registry(), &first).await;
+    let mut in_force = put_in_force(&service, service.fleet.newest(), &first).await;
     drop(first);
 
     // The pace of versions keeps this short.
-    let mut announced: VecDeque<(Instant, Arc<Registry>)> = VecDeque::new();
+    let mut announced: VecDeque<(Instant, Edition)> = VecDeque::new();
     loop {
         let due = announced.front().map_or_else(Instant::now, |(due, _)| *due);
         tokio::select! {
                     () = sleep_until(due.into()), if !announced.is_empty() => {
-                        let (_, registry) = announced.pop_front().expect("it is not empty");
-                        let next = put_in_force(&service, registry, &in_force).await;
+                        let (_, edition) = announced.pop_front().expect("it is not empty");
+                        let next = put_in_force(&service, edition, &in_force).await;
                         tokio::spawn(retire(std::mem::replace(&mut in_force, next)));
                     }
                     Ok(()) = revisions.changed() => {
                         let before = service.fleet.registry().version;
                         advance(&service).await;
-                        let newest = service.fleet.registry();
-                        if newest.version > before {
-                            let version = newest.version;
+                        let newest = service.fleet.newest();
+                        let version = newest.registry.version;
+                        if version > before {
         service.overlay.tell(move |querier, _, out| querier.announce(version, out)).await;
                             announced.push_back((Instant::now() + GRACE, newest));
                         }
@@ -60,10 +59,10 @@ pub async fn follow(service: Arc<Service>, first: Arc<Topology>) {
 
 async fn put_in_force(
     service: &Service,
-    registry: Arc<Registry>,
+    Edition { registry, secrets, .. }: Edition,
     earlier: &Arc<Topology>,
 ) -> Arc<Topology> {
-    let (version, key, earlier) = (registry.version, service.fleet.key.clone(), earlier.clone());
+    let (version, key, earlier) = (registry.version, secrets.in_force, earlier.clone());
     let topology = Arc::new(aside(move || Topology::new(&key, registry, Some(&earlier))).await);
     let shared = topology.clone();
     service.overlay.tell(|querier, _, _| querier.set_topology(shared)).await;
@@ -94,6 +93,9 @@ fn amended(service: &Service) -> Result<Edition, Refusal> {
     let revision = *service.ledger.watch(AMENDMENTS).borrow();
     let old = service.fleet.newest();
     let registry = history::replay(&service.ledger, old.registry.clone())?;
-    let unchanged = registry.version == old.registry.version;
-    Ok(Edition { revision, ..if unchanged { old } else { Edition::new(registry, old.atlases) } })
+    if registry.version == old.registry.version {
+        return Ok(Edition { revision, ..old });
+    }
+    let secrets = service.fleet.files.secrets(&service.ledger, &registry)?;
+    Ok(Edition { revision, ..Edition::new(registry, secrets, old.atlases) })
 }

@@ -22,6 +22,8 @@ pub const AMENDMENTS: &str = "amendments";
 pub const SNAPSHOTS: &str = "registry-snapshots";
 /// Edits that are waiting for the next version, by what they are about.
 pub const PENDING: &str = "pending-edits";
+/// The salt of each fleet key that is accepted, by its public half. See [`super::keys`].
+pub const KEYS: &str = "keys";
 /// When each agent last checked in, by its ID.
 pub const CHECK_INS: &str = "check-ins";
 /// Batches of notices of switching off and on, in the order of writing. These rows are postcard.

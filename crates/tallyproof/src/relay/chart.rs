@@ -18,6 +18,8 @@ use crate::files;
 const SPREAD: Duration = Duration::from_secs(1);
 /// Questions may be going unheard while the chart is stale, so the pause stays short.
 const RETRY_AT_MOST: Duration = Duration::from_secs(10);
+/// Anyone can send a datagram under an unknown key, so those prompt a look no more often than this.
+const DOUBT_AT_MOST_EVERY: Duration = Duration::from_secs(15);
 /// A large chart is megabytes, and an old copy only means a longer delta after a restart.
 const SAVE_AT_MOST_EVERY: Duration = Duration::from_secs(60);
 
@@ -32,6 +34,7 @@ pub struct ChartKeeper {
     path: PathBuf,
     saved_version: u32,
     save_after: Instant,
+    doubt_after: Instant,
 }
 
 /// The newest chart on this relay's disk.
@@ -59,6 +62,7 @@ impl ChartKeeper {
             path: path(config),
             saved_version: chart.version,
             save_after: Instant::now(),
+            doubt_after: Instant::now(),
         }
     }
 
@@ -67,7 +71,11 @@ impl ChartKeeper {
     }
 
     pub fn tend(&mut self, relay: &mut Relay, now: Time) {
-        if relay.wanted_version().is_some() {
+        let may_lack_key = relay.take_saw_unknown_key() && Instant::now() >= self.doubt_after;
+        if may_lack_key {
+            self.doubt_after = Instant::now() + DOUBT_AT_MOST_EVERY;
+        }
+        if may_lack_key || relay.wanted_version().is_some() {
             self.errand.hasten(SPREAD, RETRY_AT_MOST);
         }
         let request = || {
@@ -127,6 +135,9 @@ impl ChartKeeper {
             relay.restore(contacts);
             self.save_after = Instant::now();
         } else {
+            if chart.rotations != relay.chart().rotations {
+                self.save_after = Instant::now();
+            }
             relay.update(chart);
         }
         Ok((true, again))

@@ -73,6 +73,7 @@ pub fn create_fleet(
             udp_offload: tallyproof_net::DEFAULT_OFFLOAD,
             listen_ledger: site.listen_ledger,
             key_file: "fleet.key".into(),
+            querier_key_file: None,
             registry_file: "registry.bin".into(),
             tls_cert: "tls.pem".into(),
             tls_key: "tls.key".into(),

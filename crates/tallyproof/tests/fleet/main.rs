@@ -6,6 +6,7 @@ mod failover;
 mod fresh_facts;
 mod history;
 mod indicators;
+mod keys;
 mod membership;
 mod notices;
 mod replay;

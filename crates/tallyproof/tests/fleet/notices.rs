@@ -6,7 +6,7 @@ use tallyproof::agent::Identity;
 use tallyproof::config::QuerierConfig;
 use tallyproof::enrolment::{Badge, Member};
 use tallyproof::notice::{NextSerial, Notice, Power};
-use tallyproof_registry::{Bytes, Credentials, SecretKey};
+use tallyproof_registry::{AgentKeys, Bytes, Credentials, SecretKey};
 
 use crate::rig::{Rig, eventually};
 
@@ -80,7 +80,7 @@ fn replayed_and_forged_notices_are_refused_by_every_querier() {
     let mut rig = Rig::start(3, 1, 2);
     eventually("every host is on", || in_state(&rig, "on").len() == 2);
     rig.stop("h0", Signal::KILL);
-    let ((key, Credentials { agent, fleet_key, .. }), (other_key, other)) =
+    let ((key, Credentials { agent, keys: AgentKeys { fleet_key, .. }, .. }), (other_key, other)) =
         (secrets(&rig, "h0"), secrets(&rig, "h1"));
     let client = rig.client_with(&Badge::new(Member::Agent(agent), &key, fleet_key).token());
     let sign = |power, serial| Notice::new(power, serial, agent, &key, fleet_key);

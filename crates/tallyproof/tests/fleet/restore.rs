@@ -10,12 +10,12 @@ use crate::rig::{Rig, eventually};
 
 const QUERIERS: [&str; 3] = ["q1", "q2", "q3"];
 
-fn ledger(rig: &Rig, action: &str) {
+pub fn ledger(rig: &Rig, action: &str) {
     rig.run(&["ledger", action, "backup", "--config", "fleet/q1/querier.toml"]);
 }
 
 /// Every querier loses its disk, and the first is given the backup.
-fn restore(rig: &mut Rig) {
+pub fn restore(rig: &mut Rig) {
     for querier in QUERIERS {
         rig.stop(querier, Signal::KILL);
     }

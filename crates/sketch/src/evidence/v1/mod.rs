@@ -67,7 +67,7 @@ impl Evidence {
             checker.in_sample(silent.agent, &self.id, self.cutoff)?;
         }
         checker.proofs(&self.proofs)?;
-        checks::querier_signed(registry, self, &self.signature)?;
+        checks::querier_signed(registry, self.registry_version, self, &self.signature)?;
         checks::same_result(self.answer(registry), self.count, self.status)
     }
 

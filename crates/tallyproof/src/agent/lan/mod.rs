@@ -13,7 +13,7 @@ use nix::libc::{RTMGRP_IPV4_IFADDR, RTMGRP_IPV4_ROUTE, RTMGRP_LINK};
 use tallyproof_net::{Link, UdpLink};
 use tallyproof_protocol::wire::{Frame, Kind};
 use tallyproof_protocol::{Agent, Datagram, MAX_DATAGRAM_BYTES, Outbox, Subnet, Time};
-use tallyproof_registry::Credentials;
+use tallyproof_registry::{Bytes, Credentials};
 
 use self::discover::{Attachment, NoLan, discover};
 use self::sockets::Sockets;
@@ -84,22 +84,30 @@ impl LanLink {
                 (Err(reason), _) => tracing::info!("using no LAN: {reason}"),
                 (Ok(_), None) => {}
             }
+        } else if let (Ok(at), Some(port)) = (&found, port) {
+            agent.set_subnet(now, Some(subnet(at, port, credentials)));
         }
         self.found = Some((card.version, found));
     }
 
     fn join(&mut self, at: &Attachment, port: u16, credentials: &Credentials) -> Option<Subnet> {
-        let (network, broadcast) = (at.address.trunc(), (at.address.broadcast(), port).into());
+        let subnet @ Subnet { id, network, broadcast } = subnet(at, port, credentials);
         let failed =
             |error: &_| tracing::warn!("using no LAN: cannot listen on {broadcast}: {error}");
         self.sockets = Some(Sockets::open(at, port).inspect_err(failed).ok()?);
-        // Keyed, so that relays learn nothing of the store's network from it.
-        let key = blake3::derive_key("tallyproof segment ID v1", &credentials.question_secret.0);
-        let hash = blake3::keyed_hash(&key, format!("{network} {port} {}", at.gateway).as_bytes());
-        let id = u32::from_be_bytes(*hash.as_bytes().first_chunk()?);
         tracing::info!(interface = at.interface, %network, segment = id, "using the LAN");
-        Some(Subnet { id, network, broadcast })
+        Some(subnet)
     }
+}
+
+/// Its ID is keyed, so that relays learn nothing of the store's network from it. The newest secret is
+/// the one that all hosts share, whenever each last checked in.
+fn subnet(at: &Attachment, port: u16, credentials: &Credentials) -> Subnet {
+    let (network, broadcast) = (at.address.trunc(), (at.address.broadcast(), port).into());
+    let secret = credentials.newer_keys.unwrap_or(credentials.keys).question_secret;
+    let key = blake3::derive_key("tallyproof segment ID v1", &secret.0);
+    let hash = blake3::keyed_hash(&key, format!("{network} {port} {}", at.gateway).as_bytes());
+    Subnet { id: u32::from_be_bytes(Bytes::truncated(hash.as_bytes()).0), network, broadcast }
 }
 
 /// Polls and their replies use the LAN's sockets and no other, in either direction.

@@ -10,7 +10,6 @@ use utoipa::IntoParams;
 
 use super::App;
 use super::extract::{Enrolled, Query};
-use crate::agent::Identity;
 use crate::enrolment::{ChartNews, CheckIn, Member};
 use crate::querier::{Refusal, check_ins, chore, edits, restore};
 
@@ -53,13 +52,14 @@ pub async fn chart(
     let download = service.downloads.begin(relay)?;
     restore::renew_if_lost(&service, have).await?;
     let version = edits::current(&service).await.version;
-    let (newest, key) = (service.fleet.newest(), service.fleet.key.clone());
+    let newest = service.fleet.newest();
     let usual_s =
         (newest.registry.relays.len() as u32 / CHART_LOOKS_PER_S).max(LOOK_AT_MOST_EVERY_S);
     let again_in_s = if have > version { WHEN_AHEAD_S } else { usual_s };
     let draw = move || {
         let old = newest.atlases.iter().find(|atlas| atlas.version == have).map(AsRef::as_ref);
-        ChartDelta::new(&newest.registry, &newest.atlases[0], old, relay).to_signed_bytes(&key)
+        let delta = ChartDelta::new(&newest.registry, &newest.atlases[0], old, relay);
+        delta.to_signed_bytes(&newest.secrets.in_force)
     };
     let signed_delta = if have < version { Some(chore(draw).await) } else { None };
     let news = postcard::to_stdvec(&ChartNews { signed_delta, again_in_s });
@@ -87,7 +87,7 @@ pub async fn card(
         true => service.check_ins.record_unlinked(agent).min(usual_s),
         false => usual_s,
     };
-    let identity = Identity::of(agent, &newest.registry, &service.fleet.key);
+    let identity = newest.identity(agent)?;
     Ok(Json(CheckIn { identity, again_in_s }))
 }
 

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use tallyproof_registry::{AgentId, Edit, RelayId};
+use tallyproof_registry::{AgentId, Edit, PublicKey, RelayId};
 
 use super::extract::{Body, Claimed, NewAgent, NewRelay, check_name};
 use super::{App, json_bytes, pending};
-use crate::agent::Identity;
 use crate::enrolment::{AgentApplication, Certificate, CheckIn, RelayApplication, RelayIdentity};
 use crate::querier::applicant::{Applicant, Standing};
 use crate::querier::edits::{Pending, Subject};
@@ -33,7 +32,7 @@ pub async fn agent(
     let Some(id) = admit(&service, &known, applicant, token.name, "host.enrol").await? else {
         return Ok(pending());
     };
-    Ok(Json(Identity::of(id, &service.fleet.registry(), &service.fleet.key)).into_response())
+    Ok(Json(service.fleet.newest().identity(id)?).into_response())
 }
 
 /// Take back a host that a restore has forgotten
@@ -49,7 +48,7 @@ pub async fn readmit_agent(
     Claimed(certificate): Claimed,
     Body(application): Body<AgentApplication>,
 ) -> Result<Response, Refusal> {
-    check_certificate(&service, &certificate, &application.terms()).await?;
+    let signer = signer(&service, &certificate, &application.terms()).await?;
     let mut applicant = applicant(application)?;
     let known = Subject::look_up(&service, "host", &applicant.host).await?;
     let newest = service.fleet.newest();
@@ -62,13 +61,14 @@ pub async fn readmit_agent(
     let id = match id {
         Some(id) => Some(id),
         None => {
+            check_accepted(&service, signer)?;
             let store = newest.registry.store_named(&applicant.store);
             applicant.region.take_if(|_| store.and_then(|id| newest.region_of(id, None)).is_some());
             admit(&service, &known, applicant, service.config.name.clone(), "host.readmit").await?
         }
     };
     let Some(id) = id else { return Ok(pending()) };
-    let identity = Identity::of(id, &service.fleet.registry(), &service.fleet.key);
+    let identity = service.fleet.newest().identity(id)?;
     let again_in_s = check_ins::period_s(newest.registered);
     Ok(Json(CheckIn { identity, again_in_s }).into_response())
 }
@@ -100,7 +100,7 @@ pub async fn readmit_relay(
     Claimed(certificate): Claimed,
     Body(application): Body<RelayApplication>,
 ) -> Result<Response, Refusal> {
-    check_certificate(&service, &certificate, &application.terms()).await?;
+    check_accepted(&service, signer(&service, &certificate, &application.terms()).await?)?;
     admit_relay(&service, application, service.config.name.clone(), "relay.readmit").await
 }
 
@@ -162,7 +162,8 @@ async fn admit_relay(
     };
     if let Some(id) = known.registry.relay_named(&name).filter(same) {
         let (download, newest) = (service.downloads.begin(id)?, service.fleet.newest());
-        let certificate = Certificate::new(&service.fleet.key, newest.registry.version, &terms);
+        let certificate =
+            Certificate::new(&newest.secrets.in_force, newest.registry.version, &terms);
         let draw = move || {
             let chart = newest.atlases[0].chart(&newest.registry, id);
             serde_json::to_vec(&RelayIdentity { chart, certificate })
@@ -180,15 +181,27 @@ async fn admit_relay(
     Ok(pending())
 }
 
-async fn check_certificate(
+/// Which of the keys that the fleet has ever had signed the certificate.
+async fn signer(
     service: &Service,
     certificate: &Certificate,
     terms: &[u8],
-) -> Result<(), Refusal> {
-    if !certificate.covers(terms, &service.fleet.key.public()) {
-        return Err(Refusal::unauthorized("this fleet did not sign that: use `tallyproof enrol`"));
-    }
-    service.caught_up().await
+) -> Result<PublicKey, Refusal> {
+    service.caught_up().await?;
+    let (registry, certificate, terms) = (service.fleet.registry(), *certificate, terms.to_vec());
+    let find = move || {
+        let later = registry.rotations.iter().rev().map(|rotation| rotation.key);
+        later.chain([registry.fleet_key]).find(|key| certificate.covers(&terms, key))
+    };
+    let reason = "this fleet did not sign that: use `tallyproof enrol`";
+    chore(find).await.ok_or_else(|| Refusal::unauthorized(reason))
+}
+
+/// Or else whoever had stolen a retired key could enrol a host, and be given the new secrets.
+fn check_accepted(service: &Service, signer: PublicKey) -> Result<(), Refusal> {
+    let is_accepted = service.fleet.registry().keys().accepted().any(|it| it.key == signer);
+    let reason = "the key that signed this has been retired: use `tallyproof enrol`";
+    is_accepted.then_some(()).ok_or_else(|| Refusal::unauthorized(reason))
 }
 
 fn not_genuine() -> Refusal {

@@ -155,5 +155,5 @@ pub async fn delta(
         _ => return Err(Refusal::not_ready(None)),
     };
     let format = [(header::CONTENT_TYPE, "application/octet-stream")];
-    Ok((format, catalogue.reply(have, &service.fleet.key)).into_response())
+    Ok((format, catalogue.reply(have, &service.fleet.newest().secrets.in_force)).into_response())
 }

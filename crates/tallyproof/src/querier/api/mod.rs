@@ -10,6 +10,7 @@ mod fleet;
 mod health;
 pub mod hosts;
 mod indicators;
+pub mod keys;
 mod members;
 mod places;
 mod queries;
@@ -102,6 +103,8 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(stores::move_store))
         .routes(routes!(stores::use_lan))
         .routes(routes!(settings::show, settings::change))
+        .routes(routes!(keys::show))
+        .routes(routes!(keys::rotate))
         .routes(routes!(fleet::quarantined, fleet::lift_all))
         .routes(routes!(fleet::proof, fleet::lift))
         .routes(routes!(access::whoami))

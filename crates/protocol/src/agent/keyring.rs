@@ -1,0 +1,75 @@
+//! The keys that an agent holds: one set, or two while they are being rotated.
+
+use tallyproof_registry::{AgentKeys, Credentials, PublicKey};
+use tallyproof_sketch::ReceiptKey;
+
+use crate::{
+    Time,
+    tuning::TUNING,
+    wire::{KeyVersions, LinkKey},
+};
+
+pub struct Keyring {
+    oldest: Held,
+    newer: Option<Box<Held>>,
+    /// When the first sweep under `newer` arrived.
+    switched_at: Option<Time>,
+    pub lack: Option<Lack>,
+}
+
+/// One fleet key's secrets, and what is derived from them.
+#[derive(Clone, Copy)]
+pub struct Held {
+    pub keys: AgentKeys,
+    pub receipt: ReceiptKey,
+    pub lan: LinkKey,
+}
+
+/// Which keys a relay says that the agent lacks. Only the queriers can hand them out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lack {
+    /// Nothing uses them yet.
+    Staged,
+    /// It can answer nothing until it has them.
+    InForce,
+}
+
+impl Keyring {
+    pub fn new(credentials: &Credentials) -> Self {
+        let hold = |keys: AgentKeys| Held {
+            keys,
+            receipt: ReceiptKey::new(&keys.agent_secret),
+            lan: LinkKey::of_store(&keys.question_secret, credentials.card.store),
+        };
+        let (oldest, newer) = (hold(credentials.keys), credentials.newer_keys.map(hold));
+        Self { oldest, newer: newer.map(Box::new), switched_at: None, lack: None }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Held> {
+        [&self.oldest].into_iter().chain(self.newer.as_deref())
+    }
+
+    pub fn find(&self, fleet_key: &PublicKey) -> Option<&Held> {
+        self.iter().find(|held| held.keys.fleet_key == *fleet_key)
+    }
+
+    /// Notes a genuine sweep under this key.
+    pub fn note_use(&mut self, now: Time, fleet_key: &PublicKey) {
+        if *fleet_key != self.oldest.keys.fleet_key {
+            self.switched_at.get_or_insert(now);
+        }
+    }
+
+    /// The next check-in may be hours away, so an agent retires the old keys by itself.
+    pub fn retire_if_due(&mut self, now: Time) {
+        if self.switched_at.take_if(|at| now - *at > TUNING.key_overlap).is_some() {
+            self.oldest = self.newer.take().map_or(self.oldest, |newer| *newer);
+        }
+    }
+
+    /// A card of any version has the keys that were staged by then.
+    pub fn compare(&mut self, card_version: u32, KeyVersions { in_force, newest }: KeyVersions) {
+        let lack = if card_version < in_force { Lack::InForce } else { Lack::Staged };
+        self.lack = self.lack.max((card_version < newest).then_some(lack));
+    }
+}

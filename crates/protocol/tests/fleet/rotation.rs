@@ -1,0 +1,108 @@
+//! Changing the fleet's keys under questions. Here the test does what check-ins and charts do.
+
+use std::sync::Arc;
+
+use tallyproof_protocol::{Lack, Topology, key_check};
+use tallyproof_registry::{AgentId, Charts, Credentials, Edit, RelayId, RotationStep, SecretKey};
+use tallyproof_sketch::{Rejection, Status};
+
+use crate::world::{World, assert_exactly, key, ms};
+
+const AGENTS: usize = 120;
+
+fn new_key() -> SecretKey {
+    SecretKey::from_seed([9; 32])
+}
+
+/// Gives the next version to the relays and the querier, and to no agent.
+fn take(world: &mut World, step: RotationStep) {
+    let amendment = world.registry.amendment(&[Edit::Rotate(step)]);
+    Arc::make_mut(&mut world.registry).amend(amendment);
+    let charts = Charts::new(&world.registry);
+    (0..).zip(&mut world.relays).for_each(|(id, relay)| relay.update(charts.of(RelayId(id))));
+    let is_new = world.registry.keys().in_force().key == new_key().public();
+    let in_force = if is_new { new_key() } else { key(0) };
+    world.querier.set_topology(Topology::new(&in_force, world.registry.clone(), None).into());
+}
+
+/// A fleet on LANs, in which all but the last `lacking` agents have fetched the staged keys.
+fn staged(lacking: usize) -> World {
+    let mut world = World::new(AGENTS, 12, 3, 1);
+    (0..AGENTS).for_each(|n| world.plug(n, world.registry.agents[n].store.0));
+    world.warm_up();
+    take(&mut world, RotationStep::stage(&key(0), new_key().public()));
+    world.pass(ms(100));
+    for (id, agent) in (0..).map(AgentId).zip(&mut world.agents).take(AGENTS - lacking) {
+        assert_eq!(agent.lacks_keys(), Some(Lack::Staged));
+        let newer_keys = Some(world.registry.agent_keys(&new_key(), id));
+        agent.update(Credentials { newer_keys, ..world.registry.credentials(&key(0), id) });
+    }
+    world
+}
+
+#[test]
+fn a_question_that_is_open_at_the_switch_finishes_under_the_old_keys_and_the_next_uses_the_new() {
+    let mut world = staged(0);
+    let open = world.submit("n < 30").unwrap();
+    world.pass(ms(40));
+    take(&mut world, RotationStep::Switch(new_key().public()));
+    assert_exactly(&world.ask("n < 50"), 50);
+    world.wait(2);
+    assert_exactly(world.replies[&open].as_ref().unwrap(), 30);
+    assert!(!world.querier.health().lan_hosts.is_empty());
+
+    let last = world.sweeps.last().unwrap();
+    assert!(last.is_by(&new_key().public()));
+    assert!(last.sweep.decrypt(&new_key().question_secret()).is_some());
+    assert!(last.sweep.decrypt(&key(0).question_secret()).is_none());
+}
+
+#[test]
+fn the_key_check_fails_on_exactly_the_hosts_that_a_switch_would_silence() {
+    let mut world = staged(6);
+    assert_eq!(world.ask(&key_check(&new_key().public())).error_share, 6.0 / AGENTS as f64);
+    take(&mut world, RotationStep::Switch(new_key().public()));
+    assert_eq!(world.ask("true").unheard_count, 6);
+    world.wait(30);
+    assert!(world.agents[AGENTS - 6..].iter().all(|it| it.lacks_keys() == Some(Lack::InForce)));
+}
+
+#[test]
+fn agents_stop_obeying_the_old_key_by_themselves_even_if_their_relays_still_do() {
+    let mut world = staged(0);
+    let old = Arc::new(Topology::new(&key(0), world.registry.clone(), None));
+    take(&mut world, RotationStep::Switch(new_key().public()));
+    assert_exactly(&world.ask("n < 5"), 5);
+    world.querier.set_topology(old);
+    assert_exactly(&world.ask("n < 6"), 6);
+    world.wait(11);
+    let answer = world.ask("n < 7");
+    assert_eq!((answer.status, answer.count), (Status::Suspect, None));
+}
+
+#[test]
+fn relays_pass_on_nothing_under_a_retired_key() {
+    let mut world = staged(AGENTS);
+    let old = Arc::new(Topology::new(&key(0), world.registry.clone(), None));
+    take(&mut world, RotationStep::Switch(new_key().public()));
+    take(&mut world, RotationStep::Retire(new_key().public()));
+    world.querier.set_topology(old);
+    assert_eq!(world.ask("true").count, None);
+    assert!(world.relays.iter_mut().any(|relay| relay.take_saw_unknown_key()));
+}
+
+#[test]
+fn evidence_verifies_under_the_key_of_its_own_version_and_no_other() {
+    let mut world = staged(0);
+    world.ask("n < 3");
+    let before = world.evidence.take().unwrap();
+    take(&mut world, RotationStep::Switch(new_key().public()));
+    world.ask("n < 3");
+    let (after, registry) = (world.evidence.take().unwrap(), &world.registry);
+    for (evidence, other_key) in [(before, new_key()), (after, key(0))] {
+        assert!(evidence.verify(registry).is_ok());
+        let members = registry.members_in(registry.version);
+        let (_, forged) = evidence.statement.conclude(registry, &members, &other_key);
+        assert_eq!(forged.verify(registry), Err(Rejection::BadSignature));
+    }
+}

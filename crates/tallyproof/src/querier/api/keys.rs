@@ -1,0 +1,123 @@
+//! The fleet's keys, and rotating them.
+
+use std::collections::HashSet;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::{Edit, PublicKey, Registry, RotationStep};
+use utoipa::ToSchema;
+
+use super::App;
+use super::extract::{Admin, Body, Reader};
+use crate::querier::edits::{self, pending_key};
+use crate::querier::keys::{self, Progress, SUBJECT};
+use crate::querier::tables::{self, PENDING};
+use crate::querier::{Refusal, chore};
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct KeyStatus {
+    pub state: KeyState,
+    /// The key in force. The question secret, and every agent's, change with it.
+    #[schema(value_type = String)]
+    pub fleet_key: PublicKey,
+    /// When it came into force. Null for the fleet's first key.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub since: Option<Timestamp>,
+    /// How many keys came before it.
+    pub rotations: usize,
+    /// The key that a rotation is handing out.
+    #[schema(value_type = Option<String>)]
+    pub staged_key: Option<PublicKey>,
+    pub progress: Option<Progress>,
+    /// Hosts that were revoked or expired, and may hold the question secret that is in force.
+    pub revoked_with_secret: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyState {
+    Settled,
+    /// Hosts are fetching the staged keys, and questions still use the old ones.
+    Distributing,
+    /// Questions are moving to the new keys, and the old ones are about to be refused.
+    Switching,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RotationRequest {
+    /// Switch once hosts have had their time, however many still lack the keys.
+    #[serde(default)]
+    force: bool,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct RotationBegun {
+    /// The rotation is over once `/v1/keys` is `settled` on this key.
+    #[schema(value_type = String)]
+    pub staged_key: PublicKey,
+}
+
+/// Describe the fleet's keys, and any rotation that is under way
+#[utoipa::path(get, path = "/v1/keys", tag = "fleet", operation_id = "keys",
+    responses((status = 200, description = "It holds no secret.", body = KeyStatus)))]
+pub async fn show(State(service): App, _: Reader) -> Result<Json<KeyStatus>, Refusal> {
+    super::freshen(&service).await;
+    // In this order, a step that is being taken at this moment is seen in one or both.
+    let pending: Option<edits::Pending> =
+        tables::get(&service.ledger, PENDING, &pending_key(SUBJECT.0, SUBJECT.1))?;
+    let registry = edits::current(&service).await;
+    let (keys, shared) = (registry.keys(), registry.clone());
+    let staged_key = match pending.map(|it| it.edit) {
+        Some(Edit::Rotate(RotationStep::Stage(key, _))) => Some(key),
+        _ => keys.under_way().filter(|it| it.since.is_none()).map(|it| it.key),
+    };
+    let last = registry.rotations.last();
+    let is_settled =
+        last.is_none_or(|it| it.finished.is_some() && service.fleet.in_force() >= it.finished);
+    let switches: Vec<_> = registry.rotations.iter().filter_map(|it| it.since).collect();
+    Ok(Json(KeyStatus {
+        state: match staged_key {
+            Some(_) => KeyState::Distributing,
+            None if is_settled => KeyState::Settled,
+            None => KeyState::Switching,
+        },
+        fleet_key: keys.in_force().key,
+        since: switches.last().and_then(|&version| Timestamp::from_second(version.into()).ok()),
+        rotations: switches.len(),
+        staged_key,
+        progress: keys::progress(&service, &registry)?
+            .filter(|it| Some(it.fleet_key) == staged_key),
+        revoked_with_secret: chore(move || revoked_with_secret(&shared)).await,
+    }))
+}
+
+/// Rotate the fleet key and the question secret
+///
+/// Needs the admin role. The queriers finish it by themselves. Keys that are still being handed out
+/// are given up, so no host that was revoked before this call gets the new ones.
+#[utoipa::path(post, path = "/v1/keys/rotations", tag = "fleet", operation_id = "rotate_keys",
+    request_body = RotationRequest,
+    responses((status = 202, description = "Begun.", body = RotationBegun)))]
+pub async fn rotate(
+    State(service): App,
+    Admin(admin): Admin,
+    Body(RotationRequest { force }): Body<RotationRequest>,
+) -> Result<(StatusCode, Json<RotationBegun>), Refusal> {
+    let staged_key = keys::stage(&service, admin.name, force).await?;
+    Ok((StatusCode::ACCEPTED, Json(RotationBegun { staged_key })))
+}
+
+/// A host that was moved or renamed has an entry that ended too, but its key still counts.
+fn revoked_with_secret(registry: &Registry) -> usize {
+    let staged = registry.keys().in_force().staged;
+    let left = registry.agents.iter().filter(|agent| agent.until > Some(staged));
+    let mut keys: HashSet<_> = left.map(|agent| agent.key).collect();
+    if !keys.is_empty() {
+        registry.members().for_each(|(_, agent)| _ = keys.remove(&agent.key));
+    }
+    keys.len()
+}
