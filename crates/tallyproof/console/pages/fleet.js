@@ -5,6 +5,7 @@ import { fill, form, h, link, sleep } from "../dom.js";
 import { clock, number, plural, sentence } from "../format.js";
 import { detailView, troubleView } from "../parts/fleet-detail.js";
 import { fleetMap } from "../parts/fleet-map.js";
+import { keysView } from "../parts/keys.js";
 
 const REFRESH_MS = 10_000;
 
@@ -82,7 +83,7 @@ export function fleetPage(chosen, left) {
     h(
       "div.fleet",
       h("section.card", form(".row", find, name, notFound, freshness), map.element),
-      h("aside.stack", detail, trouble),
+      h("aside.stack", detail, trouble, keysView(left)),
     ),
   ];
 }

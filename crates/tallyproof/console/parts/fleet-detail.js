@@ -49,7 +49,7 @@ export function detailView(node, choose, changed) {
     node.kind === "store"
       ? { Region: node.region, Hosts: number(node.agents), LAN: lanUse(node), Relays: parents }
       : {
-          Address: node.address,
+          Address: node.dns_name ? `${node.dns_name} (${node.address})` : node.address,
           Carries: `${plural(hosts, "host")} in ${plural(stores.length, "store")}`,
           "Reports to": parents,
         };

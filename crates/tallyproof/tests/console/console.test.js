@@ -349,6 +349,19 @@ test("the fleet page shows which stores use their LAN", async () => {
   await heal();
 });
 
+test("an admin sees that a revoked host can read questions, and rotates the keys", async () => {
+  await lab.tallyproof("enrol", "agent", "--host", "stolen", "--store", "s0", "--dir", "stolen");
+  await lab.tallyproof("host", "revoke", "stolen");
+  await page.getByRole("link", { name: "Fleet" }).click();
+  await see(".keys", /Never.*1 revoked host can still read questions/);
+  await page.getByRole("button", { name: "Rotate keys" }).click();
+  await see(".keys .badge", "Handing out");
+  await see(".keys .badge", "In force");
+  await see(".keys", /Rotated\D*\d.*No revoked host can read questions/);
+  await page.getByRole("link", { name: "Ask", exact: true }).click();
+  assert.equal(await ask('patch == "7.2"'), "12 hosts match");
+});
+
 test("a forger is named, its proof is a click away, and an admin can lift its quarantine", async () => {
   const [forger] = lab.stores[0].relays;
   await lab.fault("corrupt", "forge", forger);

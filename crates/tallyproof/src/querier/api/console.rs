@@ -43,6 +43,7 @@ const FILES: &[(&str, &str)] = files![
     "parts/fleet-map.js",
     "parts/groups.js",
     "parts/hosts.js",
+    "parts/keys.js",
     "parts/questions.js",
     "parts/scan-progress.js",
 ];
