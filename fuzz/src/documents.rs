@@ -182,7 +182,7 @@ pub const ENROLMENT: Target = Target {
         let own = key(AGENTS.start);
         let documents = [
             json!(AgentApplication::new(own, "h0".into(), "s0".into(), "west".into())),
-            json!(RelayApplication::new(own, "r0".into(), address(1))),
+            json!(RelayApplication::new(own, "r0".into(), address(1).to_string())),
             json!(CheckIn {
                 identity: Identity::of(AgentId(0), &fleet::REGISTRY, std::slice::from_ref(key(0))),
                 again_in_s: 600

@@ -27,6 +27,7 @@ pub enum Edit {
         address: SocketAddr,
     },
     RemoveRelay(RelayId),
+    MoveRelay(RelayId, SocketAddr),
     MoveQuerier(QuerierId, SocketAddr),
     /// Gives a store these relays, which must be among [`Registry::lowest_relays`].
     MoveStore(StoreId, Vec<RelayId>),
@@ -125,6 +126,7 @@ impl Registry {
                 self.add_relay(name, key, address);
             }
             Edit::RemoveRelay(relay) => self.relays[relay.index()].removed = true,
+            Edit::MoveRelay(relay, address) => self.relays[relay.index()].address = address,
             Edit::MoveQuerier(querier, address) => self.queriers[querier.index()].address = address,
             Edit::MoveStore(store, relays) => {
                 let old = std::mem::replace(&mut self.stores[store.index()].relays, relays.clone());

@@ -30,9 +30,9 @@ pub struct AgentApplication {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RelayApplication {
     pub name: String,
-    /// Where agents, relays and queriers can send it datagrams.
-    #[schema(value_type = String, example = "192.0.2.7:7442")]
-    pub address: SocketAddr,
+    /// Where agents, relays and queriers can send it datagrams. The queriers follow a DNS name.
+    #[schema(example = "r0042.example.net:7442")]
+    pub address: String,
     /// Ed25519, in hex.
     #[schema(value_type = String, pattern = "^[0-9a-f]{64}$")]
     pub key: PublicKey,
@@ -63,6 +63,8 @@ pub struct RelayIdentity {
     #[serde(flatten)]
     pub chart: Chart,
     pub certificate: Certificate,
+    /// Where the fleet will send to it.
+    pub address: SocketAddr,
 }
 
 /// The reply to an agent's check-in.
@@ -130,22 +132,22 @@ impl AgentApplication {
 }
 
 impl RelayApplication {
-    pub fn new(key: &SecretKey, name: String, address: SocketAddr) -> Self {
-        let signature = key.sign(&Self::signed_bytes(&name, address));
+    pub fn new(key: &SecretKey, name: String, address: String) -> Self {
+        let signature = key.sign(&Self::signed_bytes(&name, &address));
         Self { name, address, key: key.public(), signature }
     }
 
     pub fn is_genuine(&self) -> bool {
-        let signed = Self::signed_bytes(&self.name, self.address);
+        let signed = Self::signed_bytes(&self.name, &self.address);
         self.key.is_sound() && self.key.verify(&signed, &self.signature)
     }
 
     /// What a [`Certificate`] for this application covers.
     pub fn terms(&self) -> Vec<u8> {
-        [&self.key.0.0[..], &Self::signed_bytes(&self.name, self.address)].concat()
+        [&self.key.0.0[..], &Self::signed_bytes(&self.name, &self.address)].concat()
     }
 
-    fn signed_bytes(name: &str, address: SocketAddr) -> Vec<u8> {
+    fn signed_bytes(name: &str, address: &str) -> Vec<u8> {
         format!("tallyproof enrol relay v1\n{name}\n{address}\n").into()
     }
 }

@@ -98,8 +98,10 @@ enum Newcomer {
     /// Enrol a relay. Needs a token with the relay role
     Relay {
         name: String,
-        /// The IP address and UDP port at which everyone can reach it
-        address: SocketAddr,
+        /// The IP address or DNS name, and the UDP port, at which everyone can reach it. Enrol again
+        /// with another to move it
+        #[arg(value_name = "HOST:PORT")]
+        address: String,
     },
 }
 

@@ -234,6 +234,7 @@ fn still_applies(registry: &Registry, edit: &Edit) -> bool {
         Edit::RemoveRelay(id) => {
             registry.relays.get(id.index()).is_some_and(|relay| !relay.removed)
         }
+        Edit::MoveRelay(id, address) => registry.relays[id.index()].address != *address,
         Edit::MoveQuerier(id, address) => registry.queriers[id.index()].address != *address,
     }
 }

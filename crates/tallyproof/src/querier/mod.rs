@@ -19,6 +19,7 @@ mod overlay;
 mod presence;
 mod quarantine;
 mod refusal;
+mod relay_addresses;
 mod restore;
 mod rollout;
 mod sweeper;
@@ -181,6 +182,7 @@ async fn serve<L: Link>(
     tokio::spawn(rollout::follow(service.clone(), topology));
     tokio::spawn(edits::publish(service.clone()));
     tokio::spawn(keys::advance(service.clone()));
+    tokio::spawn(relay_addresses::follow(service.clone()));
     tokio::spawn(history::compact(service.clone()));
     tokio::spawn(check_ins::save(service.clone()));
     tokio::spawn(indicators::follow(service.clone()));

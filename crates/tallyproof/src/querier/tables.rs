@@ -24,6 +24,8 @@ pub const SNAPSHOTS: &str = "registry-snapshots";
 pub const PENDING: &str = "pending-edits";
 /// The salt of each fleet key that is accepted, by its public half. See [`super::keys`].
 pub const KEYS: &str = "keys";
+/// The `HOST:PORT` of each relay that is given by name. See [`super::relay_addresses`].
+pub const DNS_NAMES: &str = "relay-dns-names";
 /// When each agent last checked in, by its ID.
 pub const CHECK_INS: &str = "check-ins";
 /// Batches of notices of switching off and on, in the order of writing. These rows are postcard.

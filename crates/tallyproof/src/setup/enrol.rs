@@ -49,18 +49,18 @@ pub fn enrol_agent(
     Ok((path, identity))
 }
 
-/// Like [`enrol_agent`], for a relay that others can reach at `address`.
+/// Like [`enrol_agent`], for a relay that others can reach at `address`, which is `HOST:PORT`.
 pub fn enrol_relay(
     dir: &Path,
     data_dir: &Path,
     fleet: &ClientConfig,
     name: String,
-    address: SocketAddr,
+    address: String,
 ) -> Result<PathBuf> {
     let key = own_key(&dir.join("relay.key"))?;
     let application = RelayApplication::new(&key, name, address);
     let reply = join(dir, fleet)?.until_done(|client| client.post("/v1/relays", &application))?;
-    let RelayIdentity { chart, certificate } = reply.json()?;
+    let RelayIdentity { chart, certificate, address } = reply.json()?;
     files::write_secret(&dir.join("chart.bin"), &chart.to_bytes())?;
     let readmission = serde_json::to_vec(&Readmission { application, certificate })?;
     files::write_secret(&dir.join(CERTIFICATE_FILE), &readmission)?;

@@ -9,6 +9,7 @@ mod indicators;
 mod keys;
 mod membership;
 mod notices;
+mod relay_addresses;
 mod replay;
 mod restore;
 mod rig;

@@ -52,6 +52,11 @@ impl Rig {
     }
 
     pub fn launch(&mut self, name: &str) {
+        self.launch_under(name, &[]);
+    }
+
+    /// `wrapper` is a command that ends by running its remaining arguments.
+    pub fn launch_under(&mut self, name: &str, wrapper: &[&str]) {
         let (role, dir) = match &name[..1] {
             "q" => ("querier", format!("fleet/{name}")),
             "r" => ("relay", name.into()),
@@ -59,6 +64,11 @@ impl Rig {
         };
         let log = File::options().create(true).append(true).open(self.path(&format!("{name}.log")));
         let mut command = self.command(&[role, "--config", &format!("{dir}/{role}.toml")]);
+        if let [program, options @ ..] = wrapper {
+            let wrapped = std::mem::replace(&mut command, Command::new(program));
+            command.current_dir(&self.dir).args(options);
+            command.arg(wrapped.get_program()).args(wrapped.get_args());
+        }
         let child = command.stdout(Stdio::null()).stderr(log.unwrap()).spawn().unwrap();
         self.processes.insert(name.into(), child);
     }

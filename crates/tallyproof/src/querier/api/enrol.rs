@@ -12,7 +12,9 @@ use super::{App, json_bytes, pending};
 use crate::enrolment::{AgentApplication, Certificate, CheckIn, RelayApplication, RelayIdentity};
 use crate::querier::applicant::{Applicant, Standing};
 use crate::querier::edits::{Pending, Subject};
-use crate::querier::{Refusal, Service, check_ins, chore};
+use crate::querier::{Refusal, Service, check_ins, chore, relay_addresses};
+
+const READMIT_RELAY: &str = "relay.readmit";
 
 /// Enrol, move or rename a host
 ///
@@ -73,9 +75,10 @@ pub async fn readmit_agent(
     Ok(Json(CheckIn { identity, again_in_s }).into_response())
 }
 
-/// Enrol a relay
+/// Enrol or move a relay
 ///
-/// Needs the relay role. Repeat the request until the reply is no longer 202.
+/// Needs the relay role. A name and key that are already enrolled take the new address.
+/// Repeat the request until the reply is no longer 202.
 #[utoipa::path(post, path = "/v1/relays", tag = "enrolment", operation_id = "enrol_relay",
     request_body = RelayApplication,
     responses((status = 200, description = "The relay's chart, which holds no secret, and its certificate.", body = Object),
@@ -101,7 +104,7 @@ pub async fn readmit_relay(
     Body(application): Body<RelayApplication>,
 ) -> Result<Response, Refusal> {
     check_accepted(&service, signer(&service, &certificate, &application.terms()).await?)?;
-    admit_relay(&service, application, service.config.name.clone(), "relay.readmit").await
+    admit_relay(&service, application, service.config.name.clone(), READMIT_RELAY).await
 }
 
 fn applicant(application: AgentApplication) -> Result<Applicant, Refusal> {
@@ -150,33 +153,44 @@ async fn admit_relay(
     check_name("a relay's name", &application.name)?;
     application.is_genuine().then_some(()).ok_or_else(not_genuine)?;
     let terms = application.terms();
-    let RelayApplication { name, address, key, .. } = application;
-    if address.ip().is_unspecified() || address.ip().is_multicast() || address.port() == 0 {
-        return Err(Refusal::bad_request("give the address at which others can reach the relay"));
-    }
-
+    let RelayApplication { name, address: given, key, .. } = application;
     let known = Subject::look_up(service, "relay", &name).await?;
-    let same = |id: &RelayId| {
-        let entry = &known.registry.relays[id.index()];
-        (entry.key, entry.address) == (key, address)
+    let entry = |id: RelayId| &known.registry.relays[id.index()];
+    let own = known.registry.relay_named(&name).filter(|&id| entry(id).key == key);
+    // Saved answers and the quarantine blame relays by name.
+    if own.is_none() && known.registry.relays.iter().any(|relay| relay.name == name) {
+        let reason = format!("there has already been a relay named {name}: choose another name");
+        return Err(Refusal::conflict(reason));
+    }
+    let address = match own.map(|id| entry(id).address) {
+        // A certificate may be from before a move, and undoes none.
+        Some(current) if action == READMIT_RELAY => current,
+        current => {
+            let address = relay_addresses::resolve(&given, current).await?;
+            relay_addresses::record(service, (&name, &key), &given, &by).await?;
+            address
+        }
     };
-    if let Some(id) = known.registry.relay_named(&name).filter(same) {
+    if let Some(id) = own.filter(|&id| entry(id).address == address) {
         let (download, newest) = (service.downloads.begin(id)?, service.fleet.newest());
         let certificate =
             Certificate::new(&newest.secrets.in_force, newest.registry.version, &terms);
         let draw = move || {
             let chart = newest.atlases[0].chart(&newest.registry, id);
-            serde_json::to_vec(&RelayIdentity { chart, certificate })
+            serde_json::to_vec(&RelayIdentity { chart, certificate, address })
         };
         return Ok(json_bytes(download.of(chore(draw).await.expect("a chart always encodes"))));
     }
-    // Saved answers and the quarantine blame relays by name.
-    if known.registry.relays.iter().any(|relay| relay.name == name) {
-        let reason = format!("there has already been a relay named {name}: choose another name");
-        return Err(Refusal::conflict(reason));
-    }
-    let subject = format!("{name} at {address}");
-    let edit = Edit::AddRelay { name, key, address };
+    let (edit, action, subject) = match own {
+        Some(id) => {
+            let subject = format!("{name} from {} to {address}", entry(id).address);
+            (Edit::MoveRelay(id, address), "relay.move", subject)
+        }
+        None => {
+            let subject = format!("{name} at {address}");
+            (Edit::AddRelay { name, key, address }, action, subject)
+        }
+    };
     known.submit(service, Pending { edit, by, action: action.into(), subject }).await?;
     Ok(pending())
 }

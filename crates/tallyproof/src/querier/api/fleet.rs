@@ -14,6 +14,7 @@ use utoipa::ToSchema;
 use super::extract::{Admin, Path, Reader};
 use super::{App, freshen, json_bytes};
 use crate::querier::quarantine::{self, Quarantined};
+use crate::querier::relay_addresses::DnsNames;
 use crate::querier::tables::{self, QUARANTINE};
 use crate::querier::{Refusal, ledger_deadline};
 
@@ -26,6 +27,8 @@ pub struct Relays {
 pub struct Relay {
     name: String,
     address: String,
+    /// The `HOST:PORT` that `address` follows, if it was given by name.
+    dns_name: Option<String>,
     /// 0 reports to the queriers, and the highest serves stores.
     layer: u8,
     parents: Vec<String>,
@@ -99,6 +102,7 @@ pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refu
     let accused: HashMap<_, _> = named.iter().map(|named| (&named.relay, named.offence)).collect();
     let quarantined: HashSet<_> = quarantine::names(&service)?.into_iter().collect();
     let registry = service.fleet.registry();
+    let dns_names = DnsNames::read(&service)?;
     let relays = registry.serving().map(|(_, entry)| {
         let (state, offence) = match accused.get(&entry.name) {
             _ if quarantined.contains(&entry.name) => {
@@ -109,7 +113,15 @@ pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refu
         };
         let (name, address) = (entry.name.clone(), entry.address.to_string());
         let parents = names(&registry, &entry.parents);
-        Relay { name, address, layer: entry.layer, parents, state, offence }
+        Relay {
+            name,
+            address,
+            dns_name: dns_names.of(entry),
+            layer: entry.layer,
+            parents,
+            state,
+            offence,
+        }
     });
     Ok(Json(Relays { relays: relays.collect() }))
 }
