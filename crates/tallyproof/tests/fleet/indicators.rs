@@ -67,6 +67,23 @@ fn a_published_rule_finds_the_host_with_the_file_until_it_is_withdrawn() {
 }
 
 #[test]
+fn indicators_from_before_and_after_a_rotation_are_scanned_for_even_after_a_restart() {
+    let mut rig = Rig::start(3, 1, 2);
+    fs::write(rig.path("h1/files/update"), "POST track2=4111").unwrap();
+    assert_eq!(publish(&rig, "before", json!({ "yara": RULE })).0, 201);
+    await_verdicts(&rig, "indicators.before", &["h1"], 1);
+    rig.run(&["keys", "rotate"]);
+    eventually("h1 has dropped the old key", || {
+        let saved = fs::read_to_string(rig.path("h1/data/identity.json")).unwrap();
+        !saved.contains("newer_keys")
+    });
+    reconfigure(&mut rig, "h1", |_| {});
+    await_verdicts(&rig, "indicators.before", &["h1"], 1);
+    assert_eq!(publish(&rig, "after", json!({ "yara": RULE })).0, 201);
+    await_verdicts(&rig, "indicators.after", &["h1"], 1);
+}
+
+#[test]
 fn a_host_that_has_not_finished_is_never_clean_and_a_slow_rule_holds_up_no_other() {
     let mut rig = Rig::start(3, 3, 3);
     fs::write(rig.path("h1/files/receipt"), "milk").unwrap();
