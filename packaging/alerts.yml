@@ -88,3 +88,26 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Questions are being refused because too many are in flight.
+
+      - alert: TallyproofMonitorFiring
+        expr: max by (monitor) (tallyproof_monitor_firing and on (instance) tallyproof_ready == 1) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "More hosts match than {{ $labels.monitor }} allows. Run `tallyproof monitor show {{ $labels.monitor }}`."
+
+      - alert: TallyproofMonitorBlind
+        expr: |
+          max by (monitor) (tallyproof_monitor_healthy) == 0
+            or time() - max by (monitor) (tallyproof_monitor_last_check_timestamp_seconds)
+              > 2 * max by (monitor) (tallyproof_monitor_period_seconds) + 60
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.monitor }} gets no verified answers, so it could miss an outbreak."
+
+      - alert: TallyproofWebhookFailing
+        expr: min by (monitor) (tallyproof_monitor_pending_calls) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The webhook of {{ $labels.monitor }} is not accepting calls. `tallyproof monitor show` says why."

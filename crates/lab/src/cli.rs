@@ -48,7 +48,7 @@ enum Command {
         fault: Fault,
     },
     /// Ask questions at a steady rate, check every answer, and report waits and costs
-    Bench(bench::Settings),
+    Bench(Box<bench::Settings>),
     /// Strike faults under load, record what clients see, and hold that against each promise
     Check(check::Settings),
     /// Save a great many answers, and report restart, read and refill times, and memory

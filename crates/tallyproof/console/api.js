@@ -58,6 +58,8 @@ export const get = (path) => json("GET", path);
 export const post = (path, body) => json("POST", path, { body });
 export const put = (path, body) => json("PUT", path, { body });
 export const remove = (path) => send("DELETE", path);
+/** A POST that has no body, and whose reply has none. */
+export const trigger = (path) => send("POST", path);
 export const file = async (path) => new Blob([await send("GET", path)]);
 
 /** Whether a querier is "ready", "not ready" or "unreachable". */

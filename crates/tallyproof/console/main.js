@@ -9,12 +9,14 @@ import { askPage } from "./pages/ask.js";
 import { fleetPage } from "./pages/fleet.js";
 import { historyPage } from "./pages/history.js";
 import { indicatorsPage } from "./pages/indicators.js";
+import { monitorsPage } from "./pages/monitors.js";
 import { signInPage } from "./pages/sign-in.js";
 import { watchPage } from "./pages/watch.js";
 
 const PAGES = new Map([
   ["ask", { title: "Ask", render: askPage }],
   ["watch", { title: "Watch", render: watchPage }],
+  ["monitors", { title: "Monitors", render: monitorsPage }],
   ["history", { title: "History", render: historyPage }],
   ["indicators", { title: "Indicators", render: indicatorsPage }],
   ["fleet", { title: "Fleet", render: fleetPage }],

@@ -46,6 +46,10 @@ pub struct QuerierConfig {
     /// How long a host counts as switched off once it has given notice here.
     #[serde(default = "default_off_lease_s")]
     pub off_lease_s: u32,
+    /// Where people open the console, if that is not at a querier's own `url`.
+    pub console_url: Option<String>,
+    /// The authorities to trust when calling out of the fleet. Without it, the public ones.
+    pub outbound_ca_cert: Option<PathBuf>,
     /// Every querier, this one included.
     pub peers: Vec<Peer>,
     /// The facts that this fleet's hosts have, from name to description, to offer to analysts.
@@ -121,6 +125,7 @@ impl QuerierConfig {
         let Self { data_dir, key_file, registry_file, tls_cert, tls_key, .. } = &mut config;
         resolve(path, [data_dir, key_file, registry_file, tls_cert, tls_key]);
         resolve(path, &mut config.querier_key_file);
+        resolve(path, &mut config.outbound_ca_cert);
         ensure!(
             config.peers.iter().any(|peer| peer.name == config.name),
             "{}: `peers` must list every querier, and {} is missing",
@@ -129,6 +134,12 @@ impl QuerierConfig {
         );
         ensure!(config.off_lease_s > 0, "{}: `off_lease_s` must be at least 1", path.display());
         Ok(config)
+    }
+
+    /// With no slash at the end.
+    pub fn console_url(&self) -> &str {
+        let own = self.peers.iter().find(|peer| peer.name == self.name).map(|peer| &*peer.url);
+        self.console_url.as_deref().or(own).unwrap_or_default().trim_end_matches('/')
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

@@ -10,6 +10,7 @@ pub mod enrolment;
 mod errand;
 mod files;
 pub mod logging;
+pub mod monitor;
 pub mod notice;
 pub mod querier;
 pub mod relay;

@@ -9,6 +9,7 @@ mod floor;
 mod groups;
 mod judge;
 mod load;
+mod monitors;
 mod report;
 mod sabotage;
 mod truth;
@@ -62,6 +63,8 @@ pub struct Settings {
     #[command(flatten)]
     sabotage: Sabotage,
     #[command(flatten)]
+    monitors: monitors::Monitors,
+    #[command(flatten)]
     fleet: Options,
 }
 
@@ -90,6 +93,8 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
 
     let floor = floor::measure(&plan)?;
     askers.warm_up(&catalogue.matching(plan.agents / 2))?;
+    let monitors =
+        settings.monitors.start(&lab, &catalogue.draw(settings.mix, settings.monitors.count))?;
     thread::sleep(SETTLE);
     blow.strike_if_at_start(&lab)?;
     lab.call(Request::ForgetBusiest)?;
@@ -115,6 +120,7 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     })?;
     changes::undo(&lab)?;
     let (asked, history) = ran?;
+    let checked = monitors.finish(history.start_unix_ms)?;
 
     let idle = costs::during(&lab, || thread::sleep(Duration::from_secs(settings.idle_s)))?.0;
 
@@ -122,7 +128,8 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     let outcomes = judge::judge_all(&lab, &history, &blow.hostile, asked)?;
     let fact_changes = history.steps.iter().map(|step| step.changed.len()).sum();
     let costs = Costs::new(&plan, &lab.manifest()?, count, &busy, &idle, floor);
-    let report = Report::new(settings, plan, ready_s, &blow, fact_changes, outcomes, costs);
+    let mut report = Report::new(settings, plan, ready_s, &blow, fact_changes, outcomes, costs);
+    report.monitors = checked;
     drop(lab);
     settings.print(&report)?;
     Ok(if report.is_right() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

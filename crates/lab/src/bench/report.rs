@@ -13,6 +13,7 @@ use super::{
     counts,
     extras::{Censuses, GroupTally},
     judge::Outcome,
+    monitors::Checked,
     sabotage::Blow,
 };
 use crate::Plan;
@@ -57,6 +58,7 @@ pub(super) struct Report {
     groups: GroupTally,
     /// These are in no other figure but `wrong`, `groups` and the costs.
     censuses: Vec<Censuses>,
+    pub monitors: Option<Checked>,
     costs: Costs,
     outcomes: Vec<Outcome>,
     census_outcomes: Vec<Outcome>,
@@ -141,6 +143,7 @@ impl Report {
             relays_named_unproven: named(false),
             groups,
             censuses: Censuses::by_question(&census_outcomes),
+            monitors: None,
             costs,
             outcomes,
             census_outcomes,
@@ -249,6 +252,7 @@ impl fmt::Display for Report {
         self.broken_promises.iter().try_for_each(|promise| writeln!(f, "WRONG: {promise}"))?;
         self.setting(f)?;
         self.cost(f)?;
+        self.monitors.iter().try_for_each(|checked| checked.fmt(f))?;
 
         let statuses: Vec<_> =
             self.statuses.iter().map(|(name, n)| format!("{n} {name}")).collect();

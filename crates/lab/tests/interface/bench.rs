@@ -112,3 +112,14 @@ fn right_answers_pass_while_facts_change_and_the_facts_are_put_back() {
         list(&manifest["relays"]).iter().any(|it| it["name"] == *top && it["parents"] == json!([]))
     );
 }
+
+#[test]
+fn monitors_that_never_rest_leave_room_for_every_question_and_are_deleted_afterwards() {
+    let rig = start();
+    let (code, report) =
+        bench(&rig, "--monitors 40 --monitor-every-s 1 --rate 120 --duration-s 10");
+    assert_eq!((code, &report["statuses"]), (0, &json!({"verified": 20})));
+    assert!(report["monitors"]["verified"].as_u64() > Some(0), "{}", report["monitors"]);
+    let left: Value = rig.client().get("/v1/monitors").unwrap().json().unwrap();
+    assert_eq!(left["monitors"], json!([]));
+}

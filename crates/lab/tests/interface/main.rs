@@ -13,6 +13,7 @@ mod forwarding;
 mod ledger;
 mod lifecycle;
 mod links;
+mod monitors;
 mod real_agent;
 mod rig;
 mod switch_off;

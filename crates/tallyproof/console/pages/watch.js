@@ -119,6 +119,12 @@ function watchView(where, points) {
         key("doubtful", "suspect or incomplete: may be low"),
         key("gap", "no answer"),
       ),
+      mayAsk() &&
+        h(
+          "div.row",
+          h("a.button", { href: link("monitors", { where }) }, "Make this a monitor"),
+          h("span.quiet.small", "A watch ends with this tab. A monitor goes on, and can alert."),
+        ),
     ),
     h(
       "section.card",

@@ -10,7 +10,8 @@ const [LEFT, TOP, BOTTOM] = [64, 12, HEIGHT - 28];
 const MARGINS = 80;
 const WIDTH_PER_TICK = 220;
 
-export function chart(points) {
+/** `describe` puts a point into words. A `threshold` is drawn as a line. */
+export function chart(points, { describe = headline, threshold } = {}) {
   // Drawn at about the size at which it is shown, since scaling would shrink the text too.
   const width = Math.min(MAX_WIDTH, innerWidth - MARGINS);
   const [right, ticks] = [width - 20, Math.ceil(width / WIDTH_PER_TICK)];
@@ -22,7 +23,7 @@ export function chart(points) {
   // A suspect interval can reach the size of the fleet, so it is cut off and does not set the scale.
   const isVerified = (point) => point.status === "verified";
   const highest = Math.max(
-    1,
+    threshold || 1,
     ...points.map((p) => (isVerified(p) ? p.interval[1] : (p.count ?? 0))),
   );
   const step = roundStep(highest / 5);
@@ -44,7 +45,7 @@ export function chart(points) {
     ];
   };
   const marker = (point) => {
-    const title = svg("title", `${clock(point.asked_at)}, ${point.status}: ${headline(point)}`);
+    const title = svg("title", `${clock(point.asked_at)}, ${point.status}: ${describe(point)}`);
     // When no host was heard there is no count, but there is an interval, and it is the whole fleet.
     const hosts = point.count ?? point.interval?.[0];
     const [across, up] = [x(point), y(hosts)];
@@ -70,6 +71,7 @@ export function chart(points) {
     Array.from({ length: steps + 1 }, (_, n) => level(n * step)),
     Array.from({ length: ticks + 1 }, (_, n) => tick(start + (span * n) / ticks)),
     runs.map(stretch),
+    threshold != null && svg("g.threshold", level(threshold)[0]),
     points.map(marker),
   );
 }

@@ -3,6 +3,7 @@
 mod failover;
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -54,7 +55,7 @@ impl Client {
         }
         let tls = TlsConfig::builder()
             .unversioned_rustls_crypto_provider(crate::tls::provider())
-            .root_certs(root_certs(config)?)
+            .root_certs(root_certs(config.ca_cert.as_deref())?)
             .build();
         let http = ureq::Agent::config_builder()
             .tls_config(tls)
@@ -266,14 +267,19 @@ fn was_reset(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe)
 }
 
-fn root_certs(config: &ClientConfig) -> Result<RootCerts> {
-    let Some(path) = &config.ca_cert else { return Ok(RootCerts::WebPki) };
+/// Without a file, the public certificate authorities.
+pub(crate) fn root_certs(ca_cert: Option<&Path>) -> Result<RootCerts> {
+    let Some(path) = ca_cert else { return Ok(RootCerts::WebPki) };
     let certs: Vec<_> = ureq::tls::parse_pem(&files::read(path)?)
         .filter_map(|item| match item {
             Ok(PemItem::Certificate(cert)) => Some(cert),
             _ => None,
         })
         .collect();
-    ensure!(!certs.is_empty(), "{} holds no certificate: use the fleet's ca.pem", path.display());
+    ensure!(
+        !certs.is_empty(),
+        "{} holds no certificate, as the fleet's ca.pem does",
+        path.display()
+    );
     Ok(RootCerts::new_with_certs(&certs))
 }

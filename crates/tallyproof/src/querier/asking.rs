@@ -87,7 +87,7 @@ enum Key {
     Unchecked,
 }
 
-async fn collect(service: &Service, request: &Request) -> Result<Counted, Refusal> {
+pub async fn collect(service: &Service, request: &Request) -> Result<Counted, Refusal> {
     if request.only_if_saved {
         return Err(Refusal::unavailable(NOT_FOUND));
     }
@@ -114,7 +114,7 @@ async fn collect(service: &Service, request: &Request) -> Result<Counted, Refusa
     Ok(counted)
 }
 
-async fn save(
+pub async fn save(
     service: &Service,
     request: &Request,
     Counted { mut answer, evidence }: Counted,

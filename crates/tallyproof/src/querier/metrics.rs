@@ -10,7 +10,9 @@ use prometheus::{
 
 use tallyproof_protocol::Querier;
 
-use super::{Service, quarantine, sweeper};
+use super::{Service, monitors, quarantine, sweeper};
+use crate::monitor::{Health, Monitor};
+use crate::token::Role;
 
 const BUCKETS_S: [f64; 16] =
     [0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 4.0, 5.0];
@@ -19,6 +21,7 @@ pub struct Metrics {
     registry: Registry,
     answers: IntCounterVec,
     responses: IntCounterVec,
+    webhook_calls: IntCounterVec,
     answer_seconds: Histogram,
     save_seconds: Histogram,
 }
@@ -39,8 +42,13 @@ impl Metrics {
             answers.with_label_values(&[status, "true"]).reset();
             answers.with_label_values(&[status, "false"]).reset();
         }
+        let webhook_calls = counter("webhook_calls_total", "Calls made here.", &["accepted"]);
+        for accepted in ["true", "false"] {
+            webhook_calls.with_label_values(&[accepted]).reset();
+        }
         Self {
             answers,
+            webhook_calls,
             responses: counter("http_responses_total", "Replies sent.", &["route", "code"]),
             answer_seconds: histogram("answer_seconds", "From a question to its answer."),
             save_seconds: histogram("save_seconds", "The part of that wait spent saving."),
@@ -52,6 +60,10 @@ impl Metrics {
         self.answers.with_label_values(&[status, &saved.to_string()]).inc();
         self.answer_seconds.observe(waited.as_secs_f64());
         self.save_seconds.observe(saving.as_secs_f64());
+    }
+
+    pub fn called_webhook(&self, accepted: bool) {
+        self.webhook_calls.with_label_values(&[&accepted.to_string()]).inc();
     }
 
     pub fn responded(&self, route: &str, code: StatusCode) {
@@ -123,8 +135,34 @@ pub async fn render(service: &Service) -> String {
             health.named_relays.len() as u64,
         );
     }
+    monitor_gauges(&gauges, &monitors::list(service, Role::Reader).unwrap_or_default());
     let families = [service.metrics.registry.gather(), gauges.gather()].concat();
     TextEncoder::new().encode_to_string(&families).expect("every family has a name and a sample")
+}
+
+/// They are read from the ledger, so every querier has them.
+fn monitor_gauges(gauges: &Registry, monitors: &[Monitor]) {
+    let gauge = |name: &str, help: &str, read: fn(&Monitor) -> Option<i64>| {
+        let options = Opts::new(format!("monitor_{name}"), help);
+        let gauge = register(gauges, IntGaugeVec::new(options, &["monitor"]));
+        let values = monitors.iter().filter_map(|it| Some((&it.name, read(it)?)));
+        values.for_each(|(name, value)| gauge.with_label_values(&[name]).set(value));
+    };
+    gauge("matches", "Hosts that matched at the last check, if it gave a count.", |it| {
+        Some(it.last_check.as_ref()?.count? as i64)
+    });
+    gauge("threshold", "It fires above this many matches.", |it| Some(it.above.into()));
+    gauge("firing", "1 while it is firing.", |it| Some(it.firing_since.is_some().into()));
+    gauge("healthy", "0 while its answers are suspect or have stopped.", |it| {
+        Some((it.health == Health::Verified).into())
+    });
+    gauge("period_seconds", "How often it is due.", |it| Some(it.every_s.into()));
+    gauge("last_check_timestamp_seconds", "When it was last checked.", |it| {
+        Some(it.last_check.as_ref()?.at.as_second())
+    });
+    gauge("pending_calls", "Events that its webhook has yet to accept.", |it| {
+        Some(it.pending_calls as i64)
+    });
 }
 
 fn new_registry() -> Registry {

@@ -15,6 +15,8 @@ mod indicators;
 mod keys;
 mod leases;
 mod metrics;
+mod monitors;
+mod outbound;
 mod overlay;
 mod presence;
 mod quarantine;
@@ -55,6 +57,7 @@ pub use self::indicators::Published as PublishedIndicator;
 use self::keys::KeyFiles;
 use self::leases::Leases;
 use self::metrics::Metrics;
+use self::outbound::Outbound;
 use self::overlay::Overlay;
 pub use self::presence::HostState;
 use self::refusal::Refusal;
@@ -103,6 +106,7 @@ struct Service {
     admission: Admission,
     connections: Connections,
     metrics: Metrics,
+    outbound: Outbound,
 }
 
 impl Service {
@@ -157,6 +161,7 @@ async fn serve<L: Link>(
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
     let server = Server::bind(&config)?;
+    let outbound = Outbound::new(&config)?;
 
     let settings = adjust_ledger(ledger_config(&config)?);
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
@@ -177,6 +182,7 @@ async fn serve<L: Link>(
         admission: Admission::new(config.max_in_flight),
         connections: Connections::default(),
         metrics: Metrics::new(),
+        outbound,
         config,
     });
     tokio::spawn(rollout::follow(service.clone(), topology));
@@ -196,6 +202,7 @@ async fn serve<L: Link>(
     tokio::spawn(handover::report(service.clone()));
     sweeper::serve(&service);
     tokio::spawn(quarantine::enforce(service.clone()));
+    monitors::start(&service);
 
     tracing::info!(name = service.config.name, listen = %service.config.listen_https, "serving");
     let stop = async {

@@ -80,6 +80,8 @@ pub fn create_fleet(
             first_token_hash: token::hash(&token),
             max_in_flight: config::default_max_in_flight(),
             off_lease_s: config::default_off_lease_s(),
+            console_url: None,
+            outbound_ca_cert: None,
             peers: peers.clone(),
             facts: Default::default(),
         };

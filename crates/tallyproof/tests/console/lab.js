@@ -64,3 +64,33 @@ export function startBrowser() {
   if (!executablePath) throw new Error("install Chromium, or set CHROMIUM to its path");
   return chromium.launch({ executablePath, args: ["--no-proxy-server"] });
 }
+
+/** A page for the length of a test, which a script error or a breach of the policy fails. */
+export async function openPage(t, browser) {
+  const context = await browser.newContext({ ignoreHTTPSErrors: true });
+  context.setDefaultTimeout(120_000);
+  const [page, mishaps] = [await context.newPage(), []];
+  page.on("pageerror", (error) => mishaps.push(error.message));
+  await page.exposeFunction("breached", (directive) => mishaps.push(directive));
+  await page.addInitScript(() => {
+    addEventListener("securitypolicyviolation", (event) => breached(event.violatedDirective));
+  });
+  t.after(async () => {
+    await context.close();
+    if (mishaps.length > 0) throw new Error(mishaps.join("\n"));
+  });
+  return page;
+}
+
+/** Checks that the page fits a phone and a desk, and saves both if SCREENSHOTS is a directory. */
+export async function photograph(page, name) {
+  for (const width of [390, 1280]) {
+    await page.setViewportSize({ width, height: 720 });
+    // A chart is drawn for the window's width, at the next refresh.
+    if (process.env.SCREENSHOTS) await sleep(2500);
+    const path = process.env.SCREENSHOTS && join(process.env.SCREENSHOTS, `${name}-${width}.png`);
+    if (path) await page.screenshot({ path, fullPage: true });
+    const needed = await page.evaluate(() => document.documentElement.scrollWidth);
+    if (needed > width) throw new Error(`${name} needs ${needed} pixels, and has ${width}`);
+  }
+}

@@ -6,6 +6,7 @@ mod export;
 mod fleet;
 mod groups;
 mod indicators;
+mod monitor;
 mod reading;
 mod saved;
 mod terminal;
@@ -22,6 +23,7 @@ use clap::Subcommand;
 pub enum Command {
     Ask(ask::Ask),
     Watch(watch::Watch),
+    Monitor(monitor::Monitor),
     History(saved::History),
     Show(saved::Show),
     Evidence(saved::Evidence),
@@ -37,6 +39,7 @@ impl Command {
         let outcome = match self {
             Self::Ask(ask) => ask.run(),
             Self::Watch(watch) => watch.run(),
+            Self::Monitor(monitor) => monitor.run().map(succeeded),
             Self::History(history) => history.run().map(succeeded),
             Self::Show(show) => show.run().map(succeeded),
             Self::Evidence(evidence) => evidence.run().map(succeeded),

@@ -112,8 +112,8 @@ pub async fn revoke_token(
 
 /// Read the audit log
 ///
-/// Every change to tokens, the registry, the quarantine, indicators and named questions. Who asked
-/// what is in `/v1/queries`. Needs the admin role.
+/// Every change to tokens, the registry, the quarantine, indicators, monitors and named questions.
+/// Who asked what is in `/v1/queries`. Needs the admin role.
 #[utoipa::path(get, path = "/v1/audit", tag = "access", params(Page),
     responses((status = 200, description = "One page.", body = Audit)))]
 pub async fn audit(

@@ -23,6 +23,7 @@ const FILES: &[(&str, &str)] = files![
     "css/groups.css",
     "css/indicators.css",
     "css/pages.css",
+    "css/monitors.css",
     "api.js",
     "dom.js",
     "failover.js",
@@ -33,6 +34,7 @@ const FILES: &[(&str, &str)] = files![
     "pages/fleet.js",
     "pages/history.js",
     "pages/indicators.js",
+    "pages/monitors.js",
     "pages/sign-in.js",
     "pages/watch.js",
     "parts/answer.js",
@@ -44,6 +46,7 @@ const FILES: &[(&str, &str)] = files![
     "parts/groups.js",
     "parts/hosts.js",
     "parts/keys.js",
+    "parts/monitor-form.js",
     "parts/questions.js",
     "parts/scan-progress.js",
 ];

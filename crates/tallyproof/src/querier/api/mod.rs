@@ -12,6 +12,7 @@ pub mod hosts;
 mod indicators;
 pub mod keys;
 mod members;
+mod monitors;
 mod places;
 mod queries;
 mod questions;
@@ -86,6 +87,10 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
                 .layer(DefaultBodyLimit::max(indicators::MAX_BODY_BYTES)),
         )
         .routes(routes!(indicators::delta))
+        .routes(routes!(monitors::list))
+        .routes(routes!(monitors::show, monitors::set, monitors::delete))
+        .routes(routes!(monitors::history))
+        .routes(routes!(monitors::test))
         .routes(routes!(fleet::registry))
         .routes(routes!(fleet::relays, enrol::relay))
         .routes(routes!(members::remove_relay))

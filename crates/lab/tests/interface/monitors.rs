@@ -1,0 +1,268 @@
+//! Monitors on a lossy fleet, calling a receiver that checks each call with the Standard Webhooks
+//! project's own library.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Read, Write},
+    net::{TcpListener, TcpStream},
+    sync::{Arc, Mutex},
+    thread,
+};
+
+use http::{HeaderMap, HeaderName};
+use serde_json::{Value, json};
+use standardwebhooks::Webhook;
+
+use crate::rig::{Rig, eventually, host, list, text};
+
+const SECRET: &str = "whsec_dGhpcyBpcyBvbmx5IGEgdGVzdCwgYW5kIG5vIHNlY3JldA==";
+
+/// It keeps every call, and replies with the status that it has been told, or never.
+struct Receiver {
+    url: String,
+    state: Arc<Mutex<Received>>,
+}
+
+#[derive(Default)]
+struct Received {
+    status: Option<u16>,
+    calls: Vec<(HeaderMap, Vec<u8>)>,
+    kept_waiting: Vec<TcpStream>,
+}
+
+impl Receiver {
+    fn start(status: Option<u16>) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}/hooks/s3cret", listener.local_addr().unwrap());
+        let state = Arc::new(Mutex::new(Received { status, ..Received::default() }));
+        let shared = state.clone();
+        thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let Some(call) = read_request(&stream) else { continue };
+                let mut state = shared.lock().unwrap();
+                state.calls.push(call);
+                match state.status {
+                    Some(status) => {
+                        _ = write!(stream, "HTTP/1.1 {status} X\r\ncontent-length: 0\r\n\r\n")
+                    }
+                    None => state.kept_waiting.push(stream),
+                }
+            }
+        });
+        Self { url, state }
+    }
+
+    fn reply_with(&self, status: u16) {
+        self.state.lock().unwrap().status = Some(status);
+    }
+
+    /// Each call's ID and body. Every one must be signed with `secret`.
+    fn calls(&self, secret: &str) -> Vec<(String, Value)> {
+        let verified = |(headers, body): &(HeaderMap, Vec<u8>)| {
+            Webhook::new(secret).unwrap().verify(body, headers).unwrap();
+            (headers["webhook-id"].to_str().unwrap().into(), serde_json::from_slice(body).unwrap())
+        };
+        self.state.lock().unwrap().calls.iter().map(verified).collect()
+    }
+
+    /// The types of the calls, without repeats of an ID.
+    fn events(&self, secret: &str) -> Vec<String> {
+        let mut calls = self.calls(secret);
+        calls.dedup();
+        calls.iter().map(|(_, body)| text(&body["type"]).replace("monitor.", "")).collect()
+    }
+}
+
+fn read_request(stream: &TcpStream) -> Option<(HeaderMap, Vec<u8>)> {
+    let (mut reader, mut headers) = (BufReader::new(stream), HeaderMap::new());
+    for line in reader.by_ref().lines().map_while(Result::ok).skip(1) {
+        let Some((name, value)) = line.split_once(": ") else { break };
+        headers.insert(name.parse::<HeaderName>().ok()?, value.parse().ok()?);
+    }
+    let mut body = vec![0; headers.get("content-length")?.to_str().ok()?.parse().ok()?];
+    reader.read_exact(&mut body).ok()?;
+    Some((headers, body))
+}
+
+fn infect(rig: &Rig, hosts: usize) {
+    let path = rig.dir.path().join("outbreak.jsonl");
+    let line = |n| host(n, json!({ "n": n, "infected": n < hosts }));
+    fs::write(&path, (0..200).map(line).collect::<String>()).unwrap();
+    rig.fault(&["facts", path.to_str().unwrap()]);
+}
+
+fn get(rig: &Rig, path: &str) -> Value {
+    rig.client().get(path).unwrap().success().unwrap().json().unwrap()
+}
+
+fn put(rig: &Rig, name: &str, body: Value) -> Value {
+    let reply = rig.client().put(&format!("/v1/monitors/{name}"), &body).unwrap();
+    reply.success().unwrap().json().unwrap()
+}
+
+fn await_checks(rig: &Rig, name: &str, more: usize) {
+    let path = format!("/v1/monitors/{name}/history?limit=1440");
+    let checks = || list(&get(rig, &path)["checks"]).len();
+    let enough = checks() + more;
+    eventually("the monitor is checked", || checks() >= enough);
+}
+
+fn leader(rig: &Rig) -> String {
+    let mut leader = Value::Null;
+    eventually("there is a leader", || {
+        leader = get(rig, "/v1/status")["leader"].take();
+        leader.is_string()
+    });
+    text(&leader).into()
+}
+
+#[test]
+fn an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call() {
+    let (rig, receiver) = (Rig::with_inventory(&[]), Receiver::start(None));
+    infect(&rig, 10);
+    let body = json!({ "where": "infected", "every_s": 1, "above": 10, "webhook": receiver.url });
+    let secret = text(&put(&rig, "outbreak", body)["secret"]).to_owned();
+    await_checks(&rig, "outbreak", 3);
+    assert_eq!(receiver.calls(&secret), []);
+
+    // The receiver has the call and has not replied, so the leader dies without knowing its fate.
+    infect(&rig, 40);
+    eventually("the webhook is called", || !receiver.calls(&secret).is_empty());
+    rig.fault(&["kill", &leader(&rig)]);
+    receiver.reply_with(204);
+    eventually("the next leader repeats the call", || receiver.calls(&secret).len() > 1);
+    eventually("it is accepted", || get(&rig, "/v1/monitors/outbreak")["pending_calls"] == 0);
+    let calls = receiver.calls(&secret);
+    assert!(calls.iter().all(|call| *call == calls[0]), "{calls:?}");
+
+    rig.fault(&["kill", &leader(&rig)]);
+    await_checks(&rig, "outbreak", 4);
+    assert_eq!(receiver.calls(&secret), calls);
+    let metrics = String::from_utf8(rig.client().get("/metrics").unwrap().body).unwrap();
+    assert!(metrics.contains("tallyproof_monitor_firing{monitor=\"outbreak\"} 1"), "{metrics}");
+
+    let fired = &calls[0].1["data"];
+    let answer = get(&rig, &format!("/v1/queries/{}", text(&fired["answer_id"])));
+    assert!(fired["count"].as_u64().is_some_and(|count| (11..=40).contains(&count)), "{fired}");
+    assert_eq!(answer["matching_receipts"], fired["count"]);
+    assert_eq!(answer["asked_by"], "monitor:outbreak");
+
+    infect(&rig, 0);
+    eventually("it recovers", || receiver.events(&secret).len() > 1);
+    await_checks(&rig, "outbreak", 3);
+    assert_eq!(receiver.events(&secret), ["firing", "recovered"]);
+    assert_eq!(list(&get(&rig, "/v1/queries")["answers"]).len(), 2, "only events are saved");
+}
+
+#[test]
+fn a_webhook_hears_when_answers_turn_suspect_and_when_too_few_queriers_are_left() {
+    let (rig, receiver) = (Rig::with_inventory(&[]), Receiver::start(Some(200)));
+    let body = json!({ "where": "n < 0", "every_s": 1, "webhook": receiver.url, "secret": SECRET });
+    put(&rig, "quiet", body);
+    let await_events = |expected: &[&str]| {
+        eventually("the webhook is called", || receiver.events(SECRET).len() >= expected.len());
+        assert_eq!(receiver.events(SECRET), expected);
+    };
+    rig.fault(&["offline", "s1", "s2", "s3"]);
+    await_events(&["suspect"]);
+    rig.fault(&["heal"]);
+    await_events(&["suspect", "resumed"]);
+
+    rig.fault(&["kill", "q1", "q2", "q3"]);
+    eventually("both that are left call", || receiver.calls(SECRET).len() >= 4);
+    rig.fault(&["start", "q1", "q2", "q3"]);
+    eventually("both call again", || receiver.calls(SECRET).len() >= 6);
+    let mut calls: Vec<_> =
+        receiver.calls(SECRET).into_iter().map(|(id, body)| (id, body["type"].clone())).collect();
+    calls.dedup();
+    let types: Vec<_> = calls[2..].iter().map(|(_, kind)| kind).collect();
+    assert_eq!(types, ["monitor.stopped", "monitor.resumed"]);
+}
+
+#[test]
+fn dead_slow_and_failing_webhooks_say_so_and_hold_up_nothing_else() {
+    let rig = Rig::with_inventory(&[]);
+    let [slow, failing, good] = [None, Some(500), Some(200)].map(Receiver::start);
+    let set = |name: &str, url: &str, format: &str| {
+        let (question, secret) = ("n < 5 && n > -1", SECRET);
+        put(
+            &rig,
+            name,
+            json!({ "where": question, "webhook": url, "format": format, "secret": secret }),
+        )
+    };
+    (0..8).for_each(|n| drop(set(&format!("a-slow-{n}"), &slow.url, "json")));
+    set("dead", "http://127.0.0.1:1/", "json");
+    set("failing", &failing.url, "json");
+    eventually("the slow calls are open", || slow.calls(SECRET).len() >= 8);
+    set("good", &good.url, "slack");
+    eventually("the good webhook is called", || !good.calls(SECRET).is_empty());
+    let message = &good.calls(SECRET)[0].1;
+    assert!(text(&message["text"]).starts_with("good is firing: "), "{message}");
+    assert!(text(&message["text"]).contains("`n &lt; 5 &amp;&amp; n &gt; -1`"), "{message}");
+    rig.verified("n < 5");
+
+    let errors = [
+        ("a-slow-0", "the webhook did not reply within"),
+        ("dead", "the webhook refused the connection"),
+        ("failing", "the webhook replied with HTTP status 500"),
+    ];
+    for (name, error) in errors {
+        let tested = rig.tallyproof(&["monitor", "test", name]);
+        assert!(String::from_utf8_lossy(&tested.stderr).contains(error), "{tested:?}");
+        let shown = || rig.tallyproof(&["monitor", "show", name]).stdout;
+        eventually("the error is shown", || String::from_utf8_lossy(&shown()).contains(error));
+    }
+
+    failing.reply_with(200);
+    let mended = Receiver::start(Some(200));
+    set("dead", &mended.url, "json");
+    for name in ["failing", "dead"] {
+        let history = || get(&rig, &format!("/v1/monitors/{name}/history"));
+        eventually("it is delivered", || {
+            history()["events"][0]["delivery"]["state"] == "delivered"
+        });
+    }
+    assert_eq!(mended.events(SECRET), ["firing"]);
+}
+
+#[test]
+fn only_an_admin_sets_sees_or_changes_a_webhook() {
+    let rig = Rig::with_inventory(&[]);
+    let token = rig.tallyproof(&["token", "create", "ann", "--role", "analyst"]).stdout;
+    let (admin, ann) = (rig.client(), rig.client_with(&String::from_utf8(token).unwrap()));
+    let plain = json!({ "where": "n < 0" });
+    let hooked = json!({ "where": "n < 0", "webhook": "https://ann:pw@127.0.0.1:1/s3cret" });
+    let status = |reply: anyhow::Result<tallyproof::client::Reply>| reply.unwrap().status;
+
+    assert_eq!(status(ann.put("/v1/monitors/m", &hooked)), 403);
+    assert_eq!(status(ann.put("/v1/monitors/m", &plain)), 200);
+    let secret = put(&rig, "m", hooked.clone())["secret"].take();
+    assert_eq!(put(&rig, "m", hooked)["secret"], secret);
+    assert_eq!(status(ann.put("/v1/monitors/m", &plain)), 403);
+    assert_eq!(status(ann.delete("/v1/monitors/m")), 403);
+    assert_eq!(status(ann.post("/v1/monitors/m/test", &json!({}))), 403);
+    for reply in [ann.get("/v1/monitors"), ann.get("/v1/monitors/m"), admin.get("/v1/audit")] {
+        let body = String::from_utf8(reply.unwrap().body).unwrap();
+        assert!(body.contains("https://127.0.0.1:1"), "{body}");
+        assert!(!["s3cret", "pw@", "whsec_"].iter().any(|it| body.contains(it)), "{body}");
+    }
+
+    for (field, value) in [
+        ("where", json!("n <")),
+        ("every_s", json!(0)),
+        ("above", json!(-1)),
+        ("webhook", json!("file:///etc/passwd")),
+        ("secret", json!("whsec_c2hvcnQ=")),
+        ("webhok", json!("https://127.0.0.1:1")),
+    ] {
+        let mut body = plain.clone();
+        body[field] = value;
+        assert_eq!(status(admin.put("/v1/monitors/bad", &body)), 400, "{body}");
+    }
+    assert!(rig.tallyproof(&["monitor", "delete", "m"]).status.success());
+    assert_eq!(status(admin.get("/v1/monitors/m/history")), 404);
+    let audit = get(&rig, "/v1/audit");
+    let actions: Vec<_> = list(&audit["entries"]).iter().map(|it| &it["action"]).collect();
+    assert_eq!(actions[..4], ["monitor.delete", "monitor.set", "monitor.set", "monitor.set"]);
+}

@@ -1,0 +1,224 @@
+// Questions that the queriers keep asking, whether or not anybody is looking.
+
+import { get, mayAsk, remove, session, trigger } from "../api.js";
+import { button, fill, h, link, sleep, table } from "../dom.js";
+import { clock, moment, number, plural, sentence } from "../format.js";
+import { statusBadge } from "../parts/answer.js";
+import { chart } from "../parts/chart.js";
+import { monitorForm, monitorPath, period } from "../parts/monitor-form.js";
+
+const REFRESH_MS = 2000;
+const CHECKS_DRAWN = 240;
+const HEALTH = { suspect: "Suspect answers", stopped: "No answers" };
+const EVENTS = {
+  "monitor.firing": ["bad", "Fired"],
+  "monitor.recovered": ["good", "Recovered"],
+  "monitor.suspect": ["warn", "Suspect"],
+  "monitor.stopped": ["warn", "Stopped"],
+  "monitor.resumed": ["good", "Resumed"],
+};
+
+/** `name` shows one monitor, and `edit` its form. `where` or `create` starts a new one. */
+export function monitorsPage({ name, edit, create, where, every_s }, left) {
+  const body = h("div.stack");
+  const failure = h("p.problem", { role: "alert" });
+  const complain = (error) => fill(failure, sentence(error.message));
+
+  /** Draws again only when something has changed, so that focus and tooltips stay. */
+  async function follow(load, view) {
+    let drawn;
+    while (!left.aborted) {
+      try {
+        const data = await load();
+        if (JSON.stringify(data) !== drawn) fill(body, view(data));
+        drawn = JSON.stringify(data);
+        fill(failure);
+      } catch (error) {
+        complain(error);
+      }
+      await sleep(REFRESH_MS, left);
+    }
+  }
+
+  if (where || create) fill(body, monitorForm({ where, every_s }));
+  else if (edit) get(monitorPath(name)).then((it) => fill(body, monitorForm(it)), complain);
+  else if (name) {
+    const paths = [monitorPath(name), `${monitorPath(name)}/history?limit=${CHECKS_DRAWN}`];
+    const actions = actionsFor(name);
+    follow(
+      () => Promise.all(paths.map(get)),
+      ([monitor, history]) => detailView(monitor, history, actions),
+    );
+  } else follow(() => get("/v1/monitors"), listView);
+  return [h("h1.unseen", "Monitors"), failure, body];
+}
+
+function listView({ monitors }) {
+  const columns = [
+    ["th", "Name"],
+    ["th", "State"],
+    ["th.figure", "Matched"],
+    ["th.figure", "Fires above"],
+    ["th", "Question"],
+    ["th", "Every"],
+    ["th", "Checked"],
+    ["th", "Webhook"],
+  ];
+  const row = (monitor) =>
+    h(
+      "tr",
+      h("th.monitor-name", { scope: "row" }, h("a", { href: pageOf(monitor) }, monitor.name)),
+      h("td", h("div.row", stateBadges(monitor))),
+      h("td.figure", h("strong", count(monitor.last_check))),
+      h("td.figure.quiet", number(monitor.above)),
+      h("td.wide", h("code", monitor.where)),
+      h("td.quiet", period(monitor.every_s)),
+      h("td.quiet", monitor.last_check && clock(monitor.last_check.at)),
+      h("td.quiet", monitor.webhook_error ? h("span.badge.bad", "Failing") : host(monitor.webhook)),
+    );
+  const none = "None yet. A monitor asks on a schedule, and can call a webhook when a count rises.";
+  return h(
+    "section.card.monitors",
+    h(
+      "div.row",
+      h("h2", "Monitors"),
+      mayAsk() && h("a.button.end", { href: link("monitors", { create: 1 }) }, "New monitor"),
+    ),
+    monitors.length ? table(columns, h("tbody", monitors.map(row))) : h("p.quiet", none),
+  );
+}
+
+/** They are made once, so that what a test of the webhook says outlasts the next check. */
+function actionsFor(name) {
+  const outcome = h("span", { role: "status" });
+  const test = async () => {
+    fill(outcome);
+    await trigger(`${monitorPath(name)}/test`);
+    fill(outcome, h("span.badge.good", "The webhook accepted the call"));
+  };
+  const erase = async () => {
+    if (!confirm(`Delete ${name} and its history, for everyone?`)) return;
+    await remove(monitorPath(name));
+    location.hash = link("monitors");
+  };
+  return {
+    test: h("span.row", button("", "Test the webhook", test), outcome),
+    edit: h("a.button", { href: link("monitors", { name, edit: 1 }) }, "Edit"),
+    erase: h("span.row.end", button(".danger", "Delete", erase)),
+  };
+}
+
+function detailView(monitor, { checks, events }, actions) {
+  const { name, where, above, webhook, webhook_error, last_check, firing_since } = monitor;
+  const isAdmin = session.user.role === "admin";
+  const mayChange = webhook ? isAdmin : mayAsk();
+  const key = (kind, label) => h("li", h(`span.swatch.${kind}`), label);
+  const points = checks.toReversed().map((check) => ({
+    ...check,
+    asked_at: check.at,
+    interval: check.count == null ? null : [check.count, check.at_most],
+  }));
+  const waiting = `${plural(monitor.pending_calls, "call")} will be tried again.`;
+  return [
+    h(
+      `article.card.answer.${tone(monitor)}`,
+      h(
+        "div.row",
+        stateBadges(monitor),
+        h("strong", name),
+        h("code", where),
+        last_check && h("span.quiet.end", `Checked ${moment(last_check.at)}`),
+      ),
+      h("h2.headline", last_check ? headline(last_check) : "Waiting for the first check"),
+      h(
+        "p.advice",
+        firing_since && h("strong", `Firing since ${moment(firing_since)}. `),
+        `It is asked every ${period(monitor.every_s)}, and fires above ${number(above)}. `,
+        webhook ? `It calls ${host(webhook)}. ` : "It has no webhook. ",
+        firing_since && last_check?.count <= above && stillFiring(last_check, above),
+      ),
+      last_check?.reason && h("p.notable", sentence(last_check.reason)),
+      webhook_error && h("p.problem", `${sentence(webhook_error)} ${waiting}`),
+      points.length > 0 && [
+        chart(points, { threshold: above, describe: headline }),
+        h(
+          "ul.key",
+          key("matched", "verified"),
+          key("band", "what missing hosts could add"),
+          key("threshold", "fires above"),
+          key("doubtful", "suspect or incomplete: may be low"),
+          key("gap", "no answer"),
+        ),
+      ],
+      h(
+        "div.row",
+        h("a.button", { href: link("ask", { where }) }, "Ask it now"),
+        mayChange && [actions.edit, webhook && actions.test, actions.erase],
+      ),
+    ),
+    h("section.card.events", h("h2", "Events"), eventsView(events)),
+  ];
+}
+
+function stillFiring({ status, at_most }, above) {
+  if (status !== "verified") return "Only verified answers can show that it has recovered.";
+  return at_most > above
+    ? `With the hosts that are missing, up to ${number(at_most)} could match.`
+    : "One more check like this, and it has recovered.";
+}
+
+function eventsView(events) {
+  if (events.length === 0) return h("p.quiet", "It has never fired, and answers have been fine.");
+  const columns = [
+    ["th", "When"],
+    ["th", "Event"],
+    ["th", "What happened"],
+    ["th", "Webhook"],
+    ["td"],
+  ];
+  const row = ({ type, timestamp, data, delivery }) =>
+    h(
+      "tr",
+      h("td.quiet", moment(timestamp)),
+      h("td", h(`span.badge.${EVENTS[type][0]}`, EVENTS[type][1])),
+      h("td.wide", `${data.text}.`),
+      h("td", { title: delivery?.error }, deliveryView(delivery)),
+      h(
+        "td",
+        data.answer_id && h("a", { href: link("ask", { answer: data.answer_id }) }, "Answer"),
+      ),
+    );
+  return table(columns, h("tbody", events.map(row)));
+}
+
+function deliveryView(delivery) {
+  if (!delivery) return h("span.quiet", "None");
+  if (delivery.state === "delivered") return h("span.quiet", "Delivered");
+  if (delivery.state === "failed") return h("span.problem", "Given up");
+  return delivery.error ? h("span.problem", `${plural(delivery.attempts, "failure")}`) : "Waiting";
+}
+
+function stateBadges({ firing_since, health, last_check }) {
+  const badges = [
+    firing_since && h("span.badge.bad", "Firing"),
+    HEALTH[health] && h("span.badge.warn", HEALTH[health]),
+  ].filter(Boolean);
+  if (badges.length > 0) return badges;
+  if (!last_check) return h("span.badge", "Not checked yet");
+  return last_check.status === "verified" ? h("span.badge.good", "OK") : statusBadge(last_check);
+}
+
+function tone({ firing_since, health, last_check }) {
+  if (firing_since) return "bad";
+  return health === "verified" && last_check?.status === "verified" ? "good" : "warn";
+}
+
+function headline({ count, status }) {
+  if (count == null) return "No answer from the fleet";
+  const matching = `${plural(count, "host")} ${count === 1 ? "matches" : "match"}`;
+  return status === "verified" ? matching : `At least ${matching}`;
+}
+
+const count = (check) => (check ? (check.count == null ? "?" : number(check.count)) : "");
+const host = (webhook) => (webhook ? new URL(webhook).host : "None");
+const pageOf = ({ name }) => link("monitors", { name });

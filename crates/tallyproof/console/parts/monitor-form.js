@@ -1,0 +1,126 @@
+// Makes a monitor, or changes one.
+
+import { get, mayAsk, put, session } from "../api.js";
+import { fill, form, h, link, withCode } from "../dom.js";
+import { plural, sentence } from "../format.js";
+
+const PERIODS_S = [10, 60, 300, 900, 3600, 86_400];
+const UNITS = [
+  [86_400, "day"],
+  [3600, "hour"],
+  [60, "minute"],
+  [1, "second"],
+];
+const FORMATS = { json: "JSON", slack: "A Slack message" };
+
+export const monitorPath = (name) => `/v1/monitors/${encodeURIComponent(name)}`;
+
+/** What follows "every". */
+export function period(seconds) {
+  const [size, unit] = UNITS.find(([size]) => seconds % size === 0);
+  return seconds === size ? unit : plural(seconds / size, unit);
+}
+
+/** Takes a monitor, or whatever is known of a new one. */
+export function monitorForm({ name, where = "", every_s, above = 0, webhook, format }) {
+  const [isNew, isAdmin] = [!name, session.user.role === "admin"];
+  const failure = h("p.problem", { role: "alert" });
+
+  async function save({ name, where, every_s, above, webhook: url, format }) {
+    try {
+      const { monitors } = await get("/v1/monitors");
+      const taken = isNew && monitors.find((other) => other.name === name);
+      if (taken && !confirm(`Replace the monitor that ${taken.set_by} named ${name}?`)) return;
+      const hook = url ? { webhook: url, format } : {};
+      const body = { where, every_s: Number(every_s), above: Number(above), ...hook };
+      const { secret } = await put(monitorPath(name), body);
+      if (secret && !webhook) element.replaceWith(secretView(name, secret));
+      else location.hash = link("monitors", { name });
+    } catch (error) {
+      fill(failure, withCode(sentence(error.message)));
+    }
+  }
+
+  const usual = Math.round(every_s) > 0 ? Math.round(every_s) : 60;
+  const periods = [...new Set([...PERIODS_S, usual])].sort((a, b) => a - b);
+  const option = (value, label, chosen) =>
+    h("option", { value, selected: value === chosen }, label);
+  const input = (selector, label, attributes) => h(selector, label, h("input", attributes));
+  const element = form(
+    ".card.monitor-form",
+    save,
+    h("h2", isNew ? "New monitor" : `Edit ${name}`),
+    h("p.quiet", "The queriers ask this on a schedule, also after you have closed the console."),
+    input("label", "Name", {
+      name: "name",
+      value: name,
+      required: true,
+      readonly: !isNew,
+      autofocus: true,
+      placeholder: "till-skimmer",
+    }),
+    input("label.code", "How many hosts match", {
+      name: "where",
+      value: where.replaceAll("\n", " "),
+      required: true,
+      spellcheck: "false",
+      autocapitalize: "off",
+    }),
+    h(
+      "div.row",
+      h(
+        "label",
+        "Ask every",
+        h(
+          "select",
+          { name: "every_s" },
+          periods.map((it) => option(it, period(it), usual)),
+        ),
+      ),
+      input("label", "Fire above", {
+        name: "above",
+        type: "number",
+        min: 0,
+        value: above,
+        required: true,
+      }),
+    ),
+    isAdmin
+      ? h(
+          "div.row",
+          input("label.wide", "Webhook URL, if any", {
+            name: "webhook",
+            type: "url",
+            value: webhook,
+            placeholder: "https://",
+          }),
+          h(
+            "label",
+            "Send it",
+            h(
+              "select",
+              { name: "format" },
+              Object.entries(FORMATS).map((it) => option(...it, format)),
+            ),
+          ),
+        )
+      : h("p.quiet.small", "An admin can give it a webhook."),
+    failure,
+    h(
+      "div.row",
+      h("button.primary", { disabled: !mayAsk() }, "Save"),
+      h("a.button", { href: link("monitors", { name }) }, "Cancel"),
+    ),
+  );
+  return element;
+}
+
+function secretView(name, secret) {
+  return h(
+    "section.card.monitor-form",
+    h("h2", `${name} is running`),
+    h("p", "Give the receiver this secret, so that it can check that a call is from Tallyproof."),
+    h("pre.secret", secret),
+    h("div.row", h("a.button", { href: link("monitors", { name }) }, "Show the monitor")),
+  );
+}

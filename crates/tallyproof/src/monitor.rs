@@ -1,0 +1,197 @@
+//! Monitors as the API shows them: questions that the queriers ask on a schedule.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tallyproof_sketch::Status;
+use utoipa::ToSchema;
+
+/// What is left out takes its default, except for `secret`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewMonitor {
+    #[serde(rename = "where")]
+    #[schema(example = r#""till-skimmer" in signatures"#)]
+    pub expression: String,
+    /// How often to ask. 60 if not given.
+    #[serde(default = "default_every_s")]
+    #[schema(minimum = 1, maximum = 604800)]
+    pub every_s: u32,
+    /// It fires when more hosts than this match. 0 if not given.
+    #[serde(default)]
+    #[schema(maximum = 4294967295u32)]
+    pub above: u32,
+    /// Where to POST its events. Only an admin may set it.
+    #[schema(example = "https://hooks.example.com/tallyproof")]
+    pub webhook: Option<String>,
+    #[serde(default)]
+    pub format: Format,
+    /// What signs the calls: `whsec_`, and 24 to 64 bytes in base64. Without it, the monitor keeps
+    /// the one that it has, or is given a new one.
+    pub secret: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Format {
+    /// The event's type, timestamp and data
+    #[default]
+    Json,
+    /// One sentence, for an incoming webhook of Slack or Mattermost
+    Slack,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Monitor {
+    pub name: String,
+    #[serde(rename = "where")]
+    pub expression: String,
+    pub every_s: u32,
+    pub above: u32,
+    /// A URL's path is often its password, so only admins see more than the scheme and host.
+    pub webhook: Option<String>,
+    pub format: Format,
+    /// Only in the reply to a PUT with a webhook.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub secret: Option<String>,
+    pub set_by: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub set_at: Timestamp,
+    /// Null unless it is firing.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub firing_since: Option<Timestamp>,
+    pub health: Health,
+    pub last_check: Option<Check>,
+    /// How many events the webhook has yet to accept.
+    pub pending_calls: usize,
+    /// Why the oldest of those has not been accepted.
+    pub webhook_error: Option<String>,
+}
+
+/// Whether a monitor's answers can be relied on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    #[default]
+    Verified,
+    Suspect,
+    /// Its question is refused, or the answers are incomplete.
+    Stopped,
+}
+
+/// What is kept of one asking.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Check {
+    #[schema(value_type = String, format = DateTime)]
+    pub at: Timestamp,
+    pub status: Status,
+    /// Why the status is not `verified`.
+    pub reason: Option<String>,
+    /// How many hosts' receipts say that they match. This has no sampling error.
+    pub count: Option<u64>,
+    /// `count`, and as many of the hosts that were not heard as could plausibly match.
+    pub at_most: Option<u64>,
+    /// The saved answer. Only a check that causes an event is saved with its evidence.
+    pub answer_id: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub enum EventType {
+    #[serde(rename = "monitor.firing")]
+    Firing,
+    #[serde(rename = "monitor.recovered")]
+    Recovered,
+    #[serde(rename = "monitor.suspect")]
+    Suspect,
+    #[serde(rename = "monitor.stopped")]
+    Stopped,
+    /// Answers are verified again.
+    #[serde(rename = "monitor.resumed")]
+    Resumed,
+    /// An admin asked for it.
+    #[serde(rename = "monitor.test")]
+    Test,
+}
+
+/// The body of a call in the `json` format.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Payload {
+    #[serde(rename = "type")]
+    pub kind: EventType,
+    #[schema(value_type = String, format = DateTime)]
+    pub timestamp: Timestamp,
+    pub data: EventData,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EventData {
+    pub monitor: String,
+    #[serde(rename = "where")]
+    pub expression: String,
+    pub above: u32,
+    /// As in a check.
+    pub count: Option<u64>,
+    pub status: Option<Status>,
+    pub answer_id: Option<String>,
+    /// Up to 10 of the matches. The saved answer has more.
+    pub hosts: Vec<String>,
+    /// The event in a sentence.
+    pub text: String,
+    /// The monitor's page in the console.
+    pub url: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    /// The `webhook-id` header of every call about it.
+    pub id: String,
+    #[serde(flatten)]
+    pub payload: Payload,
+    /// Null if there was no webhook to call.
+    pub delivery: Option<Delivery>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Delivery {
+    pub state: DeliveryState,
+    pub attempts: u32,
+    /// Why the last attempt failed.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DeliveryState {
+    #[default]
+    Pending,
+    Delivered,
+    /// It will not be tried again.
+    Failed,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Monitors {
+    /// In order of name.
+    pub monitors: Vec<Monitor>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct MonitorHistory {
+    /// Newest first.
+    pub checks: Vec<Check>,
+    /// Newest first.
+    pub events: Vec<Event>,
+}
+
+impl Check {
+    pub fn health(&self) -> Health {
+        match self.status {
+            Status::Verified => Health::Verified,
+            Status::Suspect => Health::Suspect,
+            Status::Incomplete | Status::Refused => Health::Stopped,
+        }
+    }
+}
+
+fn default_every_s() -> u32 {
+    60
+}

@@ -1,0 +1,134 @@
+//! The leader checks the monitors that are due, as many together as one sweep has room for.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use jiff::Timestamp;
+use tallyproof_ledger::{Change, Changed};
+use tallyproof_sketch::{Answer, Verdicts};
+use tokio::task::JoinSet;
+
+use super::{
+    CHECKS, DEFINITIONS, EVENTS, KEPT_CHECKS, KEPT_EVENTS, OUTBOX, STATES, Stored, numbered,
+    read_all, state, webhook,
+};
+use crate::monitor::{Delivery, Event};
+use crate::querier::sweeper::Counted;
+use crate::querier::{REPLY_WITHIN, Refusal, Service, asking, ledger_deadline, tables};
+
+/// Three quarters of what a sweep carries, so that analysts' questions can still join it.
+const MAX_TOGETHER: usize = Verdicts::MAX_QUERIES * 3 / 4;
+const MAX_BYTES_TOGETHER: usize = 600;
+
+/// Under this one name, all monitors together get one analyst's share of the fleet.
+const ASKER: &str = "monitor:";
+
+pub async fn run(service: Arc<Service>) {
+    service.fleet.settled().await;
+    let mut definitions = service.ledger.watch(DEFINITIONS);
+    loop {
+        definitions.mark_unchanged();
+        let (began, now) = (Instant::now(), Timestamp::now());
+        let due = match service.ledger.is_leader() {
+            true => read_all(&service.ledger).map(|all| most_overdue(all, now)).unwrap_or_default(),
+            false => Vec::new(),
+        };
+        if due.is_empty() {
+            let next_second = Duration::from_millis(1001 - now.subsec_millisecond() as u64);
+            tokio::time::timeout(next_second, definitions.changed()).await.ok();
+            continue;
+        }
+        let checks = due.into_iter().map(|monitor| check(service.clone(), monitor, now));
+        for refusal in JoinSet::from_iter(checks).join_all().await.into_iter().flat_map(Result::err)
+        {
+            tracing::warn!(refusal.reason, "a monitor's check was not recorded");
+        }
+        // However many monitors there are, the fleet is free of them for half of the time.
+        tokio::time::sleep(began.elapsed().max(Duration::from_millis(50))).await;
+    }
+}
+
+fn most_overdue(mut monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
+    monitors.retain(|Stored { definition, state, revision, .. }| {
+        state.checked_revision != *revision
+            || state.is_due(definition.every_s, definition.above, now)
+    });
+    // By revision, which is the order of their last checks by any clock.
+    monitors.sort_by_key(|monitor| monitor.state_revision.unwrap_or(monitor.revision));
+    let sizes = monitors.iter().scan(0, |bytes, monitor| {
+        *bytes += monitor.definition.expression.len();
+        Some(*bytes)
+    });
+    let fitting = sizes.take_while(|&bytes| bytes <= MAX_BYTES_TOGETHER).count();
+    monitors.truncate(fitting.clamp(1, MAX_TOGETHER));
+    monitors
+}
+
+async fn check(service: Arc<Service>, monitor: Stored, at: Timestamp) -> Result<(), Refusal> {
+    let (definition, name) = (&monitor.definition, &monitor.definition.name);
+    let counted = asking::collect(&service, &request(ASKER.into(), &definition.expression)).await;
+    let mut check = match &counted {
+        Ok(counted) => state::answered(at, &counted.answer),
+        Err(refusal) => state::refused(at, refusal.reason.clone()),
+    };
+    let mut state = monitor.state.clone();
+    let events = state.update(check.clone(), definition.above);
+
+    let mut hosts = Vec::new();
+    if let Some(counted) = counted.ok().filter(|_| !events.is_empty()) {
+        hosts = counted.answer.hosts.clone();
+        check.answer_id = save(&service, &monitor, counted).await;
+    }
+
+    let mut change = monitor.expected_by(Change::new());
+    change = change.put(CHECKS, &numbered(name, state.checks), tables::encode(&check));
+    if let Some(oldest) = state.checks.checked_sub(KEPT_CHECKS) {
+        change = change.delete(CHECKS, &numbered(name, oldest));
+    }
+    for &kind in &events {
+        // Not the event's number, which a restored backup would give to another event.
+        let id = webhook::new_id();
+        let payload = webhook::payload(&service, definition, kind, Some(&check), &hosts);
+        let delivery = definition.webhook.as_ref().map(|_| Delivery::default());
+        let key = numbered(name, state.events);
+        if delivery.is_some() {
+            change = change.put(OUTBOX, &key, Vec::new());
+        }
+        change = change.put(EVENTS, &key, tables::encode(&Event { id, payload, delivery }));
+        if let Some(oldest) = state.events.checked_sub(KEPT_EVENTS).map(|it| numbered(name, it)) {
+            change = change.delete(EVENTS, &oldest).delete(OUTBOX, &oldest);
+        }
+        state.events += 1;
+    }
+    (state.last_check, state.checked_revision) = (Some(check), monitor.revision);
+    state.checks += 1;
+    change = change.put(STATES, name, tables::encode(&state));
+
+    // After a conflict the monitor is due again, unless another leader has just checked it.
+    if service.ledger.change(change, ledger_deadline()).await? != Changed::Conflict {
+        events.iter().for_each(|event| tracing::info!(monitor = name, ?event, "a monitor changed"));
+    }
+    Ok(())
+}
+
+/// Returns the answer's ID if it was saved. An alarm goes out even if it was not.
+async fn save(service: &Service, monitor: &Stored, counted: Counted) -> Option<String> {
+    let asker = format!("{ASKER}{}", monitor.definition.name);
+    let request = request(asker, &monitor.definition.expression);
+    let json = asking::save(service, &request, counted).await.ok()?;
+    let answer: Answer = serde_json::from_slice(&json).ok()?;
+    answer.saved.then(|| answer.id.to_string())
+}
+
+fn request(asker: String, expression: &str) -> asking::Request {
+    let received = Instant::now();
+    asking::Request {
+        expression: expression.into(),
+        options: Default::default(),
+        asker,
+        idempotency_key: None,
+        only_if_saved: false,
+        received,
+        deadline: received + REPLY_WITHIN,
+    }
+}

@@ -1,0 +1,117 @@
+// Monitors in a real browser, with a receiver that checks calls with the Standard Webhooks
+// project's JavaScript library. Set SCREENSHOTS to a directory to keep pictures of the pages.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { text } from "node:stream/consumers";
+import { after, before, test } from "node:test";
+import { Webhook } from "standardwebhooks";
+import { openPage, photograph, startBrowser, startLab } from "./lab.js";
+
+const QUESTION = '"till-skimmer" in signatures';
+const hosts = (infected) =>
+  Array.from({ length: 600 }, (_, n) => ({
+    host: `till-${n}`,
+    store: `s${n % 6}`,
+    region: "west",
+    facts: { signatures: n < infected ? ["till-skimmer"] : [] },
+  }));
+
+const calls = [];
+let [status, lab, browser] = [204];
+const receiver = createServer(async (request, response) => {
+  calls.push({ body: await text(request), headers: request.headers });
+  response.writeHead(status).end();
+});
+
+before(async () => {
+  [lab, browser] = await Promise.all([startLab(hosts(3)), startBrowser()]);
+  await once(receiver.listen(0, "127.0.0.1"), "listening");
+});
+
+after(() => Promise.all([browser?.close(), lab?.stop(), receiver.close()]));
+
+test("a watch becomes a monitor, which fires and recovers with signed calls", async (t) => {
+  const page = await signedIn(t, lab.token, `watch?${new URLSearchParams({ where: QUESTION })}`);
+  const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+  const press = (name) => page.getByRole("button", { name, exact: true }).click();
+  await press("Start");
+  await page.getByRole("link", { name: "Make this a monitor" }).click();
+  await page.getByLabel("Name").fill("till skimmer");
+  await page.getByLabel("Fire above").fill("10");
+  await page.getByLabel("Webhook URL").fill(`http://127.0.0.1:${receiver.address().port}/hook`);
+  await press("Save");
+  await see(".problem", "name must start with a letter or digit");
+  await page.getByLabel("Name").fill("skimmer");
+  await photograph(page, "monitor-form");
+  await press("Save");
+  const webhook = new Webhook(await page.locator(".secret").textContent());
+  const events = () => calls.map(({ body, headers }) => webhook.verify(body, headers));
+  await page.getByRole("link", { name: "Show the monitor" }).click();
+  await see(".headline", "3 hosts match");
+  await see(".badge", "OK");
+
+  const { stdout } = await lab.tallyproof("monitor", "show", "skimmer", "--json");
+  const url = JSON.parse(stdout).webhook;
+  const faster = ["--every", "1s", "--above", "10", "--webhook", url];
+  await lab.tallyproof("monitor", "set", "skimmer", QUESTION, ...faster);
+  for (const infected of [4, 7, 12, 21, 34]) {
+    await lab.setFacts(hosts(infected));
+    await see(".headline", `${infected} hosts match`);
+  }
+  await see(".events tr", /Fired.*12 hosts match, which is above 10.*Delivered/);
+  await photograph(page, "monitor");
+
+  status = 500;
+  await press("Test the webhook");
+  await see(".problem", "the webhook replied with HTTP status 500");
+  await lab.setFacts(hosts(0));
+  await see(".problem", "1 call will be tried again");
+  await photograph(page, "monitor-failing");
+  status = 204;
+  await see(".events tr", /Recovered.*Delivered/);
+  const types = events().map(({ type }) => type);
+  assert.deepEqual(types.slice(0, 2), ["monitor.firing", "monitor.test"]);
+  assert.deepEqual(new Set(types.slice(2)), new Set(["monitor.recovered"]));
+  assert.equal(new Set(calls.map(({ headers }) => headers["webhook-id"])).size, 3);
+
+  await page.getByRole("link", { name: "Answer" }).last().click();
+  await see(".answer", "monitor:skimmer");
+  await see(".headline", "12 hosts match");
+});
+
+test("an analyst makes and deletes monitors, but cannot touch one with a webhook", async (t) => {
+  await lab.tallyproof("monitor", "set", "misspelt", "size(signaturs) > 0", "--every", "1s");
+  const { stdout } = await lab.tallyproof("token", "create", "ann", "--role", "analyst");
+  const page = await signedIn(t, stdout.trim(), "monitors");
+  const follow = (name) => page.getByRole("link", { name, exact: true }).click();
+  await follow("New monitor");
+  assert.equal(await page.getByLabel("Webhook URL").count(), 0);
+  await page.getByLabel("Name").fill("west");
+  await page.getByLabel("How many hosts match").fill('region == "west"');
+  await page.keyboard.press("Enter");
+  await page.locator(".headline", { hasText: "600 hosts match" }).waitFor();
+  await follow("Monitors");
+  await page.locator("tr", { hasText: /misspelt.*No answers\?/ }).waitFor();
+  await page.locator("tr", { hasText: /west.*Firing/ }).waitFor();
+  await photograph(page, "monitors");
+
+  await follow("skimmer");
+  await page.getByRole("link", { name: "Ask it now" }).waitFor();
+  assert.equal(await page.locator("main").getByRole("button").count(), 0);
+  await follow("Monitors");
+  await follow("west");
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Delete" }).click();
+  await page.getByRole("link", { name: "misspelt" }).waitFor();
+  assert.deepEqual(await page.locator("tbody th").allTextContents(), ["misspelt", "skimmer"]);
+});
+
+async function signedIn(t, token, path) {
+  const page = await openPage(t, browser);
+  await page.goto(`${lab.queriers[0].url}/#/${path}`);
+  await page.getByLabel("Token").fill(token);
+  await page.keyboard.press("Enter");
+  return page;
+}
