@@ -10,6 +10,7 @@ use tallyproof_registry::{
     AgentId, QuerierEntry, QuerierId, Registry, RelayId, SecretKey, Settings, StoreId,
 };
 
+use super::machines::Machines;
 use crate::{Seed, Weather, larkspur, node::Segments};
 
 const REGIONS: [&str; 3] = ["west", "central", "east"];
@@ -20,6 +21,7 @@ pub struct Blueprint {
     pub seed: Seed,
     pub weather: Weather,
     pub segments: Segments,
+    pub machines: Machines,
     /// How many times a day each host vanishes for ten minutes.
     pub churn: f64,
     pub registry: Arc<Registry>,
@@ -87,6 +89,7 @@ impl Blueprint {
             seed,
             weather,
             segments: Segments::default(),
+            machines: Machines::NONE,
             churn: 0.0,
             fleet_key: key_of(seed, NodeId::Querier(QuerierId(0))),
             registry: Arc::new(registry),
@@ -125,6 +128,12 @@ impl Blueprint {
             NodeId::Relay(id) => self.registry.queriers.len() + id.index(),
             NodeId::Agent(id) => self.servers() + id.index(),
         }
+    }
+
+    /// Nodes are dealt out to shards and to machines by this. A store's agents stay together.
+    pub(super) fn group(&self, position: usize) -> usize {
+        let agent = position.checked_sub(self.servers());
+        agent.map_or(position, |agent| self.registry.agents[agent].store.index())
     }
 
     /// In order of position.

@@ -5,6 +5,8 @@ mod body;
 mod change;
 mod lan;
 mod ledger;
+mod load;
+mod machines;
 mod post;
 mod question;
 mod scenario;

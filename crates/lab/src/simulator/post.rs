@@ -10,6 +10,7 @@ use rand::{RngExt, rngs::Xoshiro256PlusPlus};
 use siphasher::sip::SipHasher13;
 use tallyproof_protocol::Datagram;
 
+use super::{Blueprint, machines::Interfaces};
 use crate::Weather;
 
 const LAN_DELAY_MS: u64 = 1;
@@ -17,11 +18,14 @@ const LAN_DELAY_MS: u64 = 1;
 /// One shard's end of every link.
 pub struct Post {
     weather: Weather,
+    interfaces: Interfaces,
     rng: Xoshiro256PlusPlus,
     /// By the shard that they are for.
     outgoing: Vec<Parcel>,
     /// By the millisecond at which they arrive.
     incoming: BTreeMap<u64, Vec<Arrival>>,
+    /// The same for those that are already inside their addressee's machine.
+    admitted: BTreeMap<u64, Vec<Arrival>>,
 }
 
 /// All that one shard has sent another during a step.
@@ -55,20 +59,33 @@ impl Letter {
 }
 
 impl Post {
-    pub fn new(weather: Weather, shards: usize, rng: Xoshiro256PlusPlus) -> Self {
-        let outgoing = (0..shards).map(|_| Parcel::default()).collect();
-        Self { weather, rng, outgoing, incoming: BTreeMap::new() }
+    pub fn new(plan: &Blueprint, shard: usize, shards: usize) -> Self {
+        Self {
+            weather: plan.weather,
+            interfaces: Interfaces::new(plan.machines),
+            rng: plan.seed.rng("links", shard),
+            outgoing: (0..shards).map(|_| Parcel::default()).collect(),
+            incoming: BTreeMap::new(),
+            admitted: BTreeMap::new(),
+        }
     }
 
     /// Over a wide-area link, to a node in `shard`.
-    pub fn send(&mut self, now_ms: u64, from: usize, to: usize, shard: usize, sent: Datagram<'_>) {
+    pub fn send(
+        &mut self,
+        now_ms: u64,
+        (from, machine): (usize, Option<usize>),
+        (to, shard): (usize, usize),
+        sent: Datagram<'_>,
+    ) {
         let Weather { delay_ms, jitter_ms, .. } = self.weather;
-        let arrivals = self.arrivals(now_ms, from, to, sent.copies);
+        let (copies, wait_ms) = self.interfaces.pass(now_ms, machine, sent.copies);
+        let arrivals = self.arrivals(now_ms, from, to, copies);
         let parcel = &mut self.outgoing[shard];
         let letter = Letter::new(from, to, parcel.bytes.len(), sent.bytes);
         for _ in 0..arrivals {
             let delay_ms = delay_ms + self.rng.random_range(0..=jitter_ms);
-            parcel.letters.push((now_ms + u64::from(delay_ms), letter));
+            parcel.letters.push((now_ms + wait_ms + u64::from(delay_ms), letter));
         }
         if arrivals > 0 {
             parcel.bytes.extend_from_slice(sent.bytes);
@@ -81,7 +98,7 @@ impl Post {
         for &to in to {
             let arrivals = self.arrivals(now_ms, from, to, sent.copies);
             let arrival = (Rc::clone(&bytes), Letter::new(from, to, 0, sent.bytes));
-            let due = self.incoming.entry(now_ms + LAN_DELAY_MS).or_default();
+            let due = self.admitted.entry(now_ms + LAN_DELAY_MS).or_default();
             due.extend(std::iter::repeat_n(arrival, arrivals));
         }
     }
@@ -108,8 +125,19 @@ impl Post {
     }
 
     /// In order of addressee, which keeps each node in the cache while it reads its post.
-    pub fn arriving(&mut self, now_ms: u64) -> Vec<Arrival> {
-        let mut letters = self.incoming.remove(&now_ms).unwrap_or_default();
+    pub fn arriving(
+        &mut self,
+        now_ms: u64,
+        machine: impl Fn(u32) -> Option<usize>,
+    ) -> Vec<Arrival> {
+        let mut letters = self.admitted.remove(&now_ms).unwrap_or_default();
+        for arrival in self.incoming.remove(&now_ms).unwrap_or_default() {
+            match self.interfaces.pass(now_ms, machine(arrival.1.to), 1) {
+                (0, _) => {}
+                (_, 0) => letters.push(arrival),
+                (_, wait_ms) => self.admitted.entry(now_ms + wait_ms).or_default().push(arrival),
+            }
+        }
         letters.sort_by_key(|(_, letter)| letter.to);
         letters
     }

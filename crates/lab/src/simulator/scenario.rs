@@ -8,7 +8,11 @@ use rand::seq::IteratorRandom;
 use tallyproof_registry::{AgentId, QuerierId};
 use tallyproof_sketch::{AskOptions, Status};
 
-use super::{BUDGET, Blueprint, Change, Cost, Lots, NodeId, Reply, World};
+use super::{
+    BUDGET, Blueprint, Change, Cost, Lots, NodeId, Reply, World,
+    load::{self, Load},
+    machines::Machines,
+};
 use crate::{
     Seed, Weather,
     hostile::{DEFAULT_FLOOD_MBIT_S, Mode},
@@ -45,9 +49,14 @@ pub struct Scenario {
     /// Break each down by this expression, such as `lot % 5`
     #[arg(long, value_name = "EXPR")]
     group_by: Option<String>,
-    /// For each of --matches
+    /// For each of --matches, or with --rate in all
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
     questions: u32,
+    /// Ask at each of these rates a minute, without waiting for answers. Faults begin a third of the way in
+    #[arg(long, value_name = "N,...", value_delimiter = ',')]
+    rate: Vec<f64>,
+    #[command(flatten)]
+    machines: Machines,
     #[arg(long, value_name = "SHARE", default_value_t = 0.2, value_parser = share)]
     loss: f64,
     /// Lose that share in outages of this length, instead of one by one
@@ -77,18 +86,27 @@ pub struct Scenario {
 impl Scenario {
     /// Computing takes no virtual time, so a wait is that of the links and the protocol alone.
     pub fn run(&self, seed: Seed, threads: usize) -> Result<()> {
-        println!("{HEADING}");
+        let machines = self.machines;
+        ensure!(machines.count.is_multiple_of(threads), "--machines is no multiple of --threads");
+        println!("{}", if self.rate.is_empty() { HEADING } else { load::HEADING });
         let weather = Weather { loss: self.loss, burst_ms: self.burst_ms, ..Weather::LARKSPUR };
         for agents in self.agents.iter().map(|&agents| agents as usize) {
             let relays = self.relays.map(usize::from);
             let plan = Blueprint::larkspur(agents, relays, self.paths, weather, seed);
             let segments = Segments { direct: self.direct, ..plan.segments };
-            World::run(&Blueprint { segments, churn: self.churn, ..plan }, threads, |world| {
+            let plan = Blueprint { segments, machines, churn: self.churn, ..plan };
+            let count = |&it: &f64| (if it < 1.0 { it * agents as f64 } else { it }) as usize;
+            let counts: Vec<_> = self.matches.iter().map(|it| count(it).min(agents)).collect();
+            World::run(&plan, threads, |world| {
+                for &per_minute in &self.rate {
+                    let load = Load { per_minute, questions: self.questions, counts: &counts };
+                    println!("{}", load.run(world, |world| _ = self.sabotage(world)));
+                }
+                if !self.rate.is_empty() {
+                    return Ok(());
+                }
                 let off = self.sabotage(world);
-                self.matches.iter().try_for_each(|&matches| {
-                    let count = if matches < 1.0 { matches * agents as f64 } else { matches };
-                    self.measure(world, (count as usize).min(agents), &off)
-                })
+                counts.iter().try_for_each(|&count| self.measure(world, count, &off))
             })?;
         }
         Ok(())

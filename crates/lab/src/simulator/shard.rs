@@ -53,6 +53,8 @@ pub struct Slot {
     pub is_away: bool,
     pub was_away: bool,
     position: usize,
+    /// Queriers have none.
+    machine: Option<usize>,
     alarm_ms: u64,
 }
 
@@ -93,10 +95,7 @@ impl Placement {
     pub fn new(plan: &Blueprint, shards: usize) -> Self {
         let mut filled = vec![0; shards];
         let place = |node| {
-            let shard = match node {
-                NodeId::Agent(id) => plan.registry.agents[id.index()].store.index() % shards,
-                _ => plan.position(node) % shards,
-            };
+            let shard = plan.group(plan.position(node)) % shards;
             filled[shard] += 1;
             (shard as u32, filled[shard] - 1)
         };
@@ -124,7 +123,7 @@ impl Shard {
             slots: Vec::new(),
             costs: Vec::new(),
             sides: vec![0; plan.servers()],
-            post: Post::new(plan.weather, placement.shards, plan.seed.rng("links", index)),
+            post: Post::new(plan, index, placement.shards),
             placement,
             lans: Lans::default(),
             cache: SweepCache::default(),
@@ -150,12 +149,14 @@ impl Shard {
             NodeId::Querier(_) => {}
         }
         let (body, state) = (self.start(plan, 0, node, lot, chart), State::Running);
+        let is_querier = matches!(node, NodeId::Querier(_));
         self.slots.push(Slot {
             body,
             state,
             is_away: false,
             was_away: false,
             position,
+            machine: plan.group(position).checked_rem(plan.machines.count).filter(|_| !is_querier),
             alarm_ms: NEVER_MS,
         });
         self.act(0, self.slots.len() - 1, |_, _| ());
@@ -167,7 +168,8 @@ impl Shard {
     }
 
     pub fn tick(&mut self, now_ms: u64) {
-        for (parcel, letter) in self.post.arriving(now_ms) {
+        let machine = |to: u32| self.slots[self.placement.slot(to as usize)].machine;
+        for (parcel, letter) in self.post.arriving(now_ms, machine) {
             self.deliver(
                 now_ms,
                 letter.from,
@@ -279,7 +281,12 @@ impl Shard {
                     datagram,
                 );
             } else if to < self.placement.places.len() && side(from) == side(to) {
-                self.post.send(now_ms, from, to, self.placement.shard(to), datagram);
+                self.post.send(
+                    now_ms,
+                    (from, slot.machine),
+                    (to, self.placement.shard(to)),
+                    datagram,
+                );
             }
         }
         self.out.clear();
