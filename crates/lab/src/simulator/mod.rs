@@ -46,6 +46,7 @@ pub struct Settings {
 }
 
 pub fn run(settings: &Settings) -> Result<ExitCode> {
+    tallyproof::logging::init(false);
     let threads = settings.threads.map_or_else(thread::available_parallelism, Ok)?.get();
     if !settings.scenario.agents.is_empty() {
         settings.scenario.run(Seed(settings.seed), threads)?;
