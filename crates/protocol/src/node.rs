@@ -30,6 +30,10 @@ pub struct Time {
     pub micros: u64,
 }
 
+impl Time {
+    pub const NEVER: Self = Self { micros: u64::MAX };
+}
+
 impl From<Duration> for Time {
     fn from(since_start: Duration) -> Self {
         Self::default() + since_start

@@ -37,14 +37,26 @@ pub struct Tuning {
     pub tries: u32,
     /// Where links lose whole trips, what is missing is asked for again this often.
     pub repeat_every: Duration,
-    /// But only if no more hosts and witnesses than this are missing.
-    pub max_repeated: usize,
+    /// Up to this many missing hosts are asked again by every relay at once.
+    pub few_hosts: usize,
+    /// More are asked up to this many times more slowly than in the first trip, since they are
+    /// probably all behind one queue.
+    pub retry_slowdown: f64,
+    /// A trip's orders take at most this share of the time that its queries have left.
+    pub max_trip_share: f64,
+    /// Up to this many silent hosts are all asked by every relay, whatever the tolerance.
+    pub max_probes: usize,
 
-    /// The fastest that a querier asks hosts.
+    /// How fast a querier asks hosts at first, and at most.
+    pub initial_hosts_per_s: f64,
     pub max_hosts_per_s: f64,
     /// The slowest that it asks hosts, and that it sweeps the fleet.
     pub min_hosts_per_s: f64,
     pub max_spread: Duration,
+    /// A first trip that loses more than this share of the hosts has overrun a queue.
+    pub congestion_loss: f64,
+    /// After each that does not, the rate limit grows by this share more than it last did.
+    pub rate_growth: f64,
     /// A sweep is spread over this many times the queueing delay of the last few.
     pub spread_per_queueing: f64,
     /// A part changes its route if its receipts took over this many times the median.
@@ -61,7 +73,9 @@ pub struct Tuning {
 /// How many times each kind of datagram is sent. Copies leave in one system call and add no round
 /// trip, so they cost less than acknowledgements. At 20% loss, four copies fail one time in 625.
 pub struct Copies {
-    /// Between a relay and an agent, about that agent alone.
+    /// Between a relay and an agent, the first time that it asks for the agent's own receipt.
+    pub first_direct: u8,
+    /// The same when it asks again, or for a witness.
     pub to_agent: u8,
     pub from_agent: u8,
     /// Between a relay and a collector, about a whole segment.
@@ -78,12 +92,13 @@ pub struct Copies {
 
 pub const TUNING: Tuning = Tuning {
     copies: Copies {
+        first_direct: 2,
         to_agent: 3,
         from_agent: 4,
         collector: 6,
         poll: 2,
         to_collector: 3,
-        single_route: 7,
+        single_route: 8,
         several_routes: 4,
         hello: 3,
     },
@@ -105,11 +120,17 @@ pub const TUNING: Tuning = Tuning {
     max_trip_wait: Duration::from_millis(1000),
     tries: 3,
     repeat_every: Duration::from_millis(60),
-    max_repeated: 5000,
+    few_hosts: 256,
+    retry_slowdown: 16.0,
+    max_trip_share: 0.4,
+    max_probes: 5000,
 
+    initial_hosts_per_s: 1.5e6,
     max_hosts_per_s: 6e6,
     min_hosts_per_s: 2e4,
     max_spread: Duration::from_millis(1500),
+    congestion_loss: 0.003,
+    rate_growth: 0.007,
     spread_per_queueing: 3.0,
     outlier_delay: 1.5,
     witnesses_per_spread: 50_000.0,

@@ -96,8 +96,11 @@ impl Bait {
         let (own, order) = (me.chart.relay, self.orders.choose(&mut me.rng)?);
         let next = order.route.iter().skip_while(|&&relay| relay != own).nth(1)?;
         let child = me.children.iter().find(|link| link.id == next.0)?;
-        let work =
-            Work::Receipts { expected: everyone(), absent: Seats::default(), use_lan: false };
+        let work = Work::Receipts {
+            expected: everyone(),
+            absent: Seats::default(),
+            method: tallyproof_protocol::wire::Method::Folded,
+        };
         let task = Task { trip: 0, part: order.task.part, work };
         let invent =
             |_| Order { route: order.route.clone(), task: task.clone(), mac: me.rng.random() };

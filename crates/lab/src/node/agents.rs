@@ -80,8 +80,10 @@ pub(super) fn run(
         // Real hosts work side by side. If these took a whole backlog in one step, collectors
         // would give up on their neighbours meanwhile.
         links.uplink.deliver_some(|from, bytes, copies| {
- if let Some(index) = crowd.receive(now, from, bytes, copies) { check_ins.notice_lack(now, index, &crowd.seats[index].agent.shipped); }
-});
+            if let Some(index) = crowd.receive(now, from, bytes, copies) {
+                check_ins.notice_lack(now, index, &crowd.seats[index].agent.shipped);
+            }
+        });
         crowd.flush(now, &mut links);
         while let Some(arrivals) = links.lan.link.take_due(clock.instant(now)) {
             crowd.receive_from_lan(now, &arrivals, &mut links);
@@ -182,12 +184,18 @@ impl Crowd {
     }
 
     /// Returns the seat that took the datagram.
-    fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], copies: u8) -> Option<usize> {
+    fn receive(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        datagram: &[u8],
+        copies: u8,
+    ) -> Option<usize> {
         let index = self.index(addressee(datagram)?)?;
         self.seats[index].prefetch();
         self.seats[index].is_running().then_some(())?;
-            self.seats[index].bytes += Flow::of(datagram, copies).bytes;
-            self.hand(now, index, from, datagram, copies);
+        self.seats[index].bytes += Flow::of(datagram, copies).bytes;
+        self.hand(now, index, from, datagram, copies);
         Some(index)
     }
 

@@ -12,6 +12,9 @@ pub const HEADING: &str = "\
 | Agents | A minute | Verified | Suspect or incomplete | Refused | Most unheard that were running \
 | Wait: p50, p90, p99, most (ms) |\n|---|---|---|---|---|---|---|";
 
+/// For the fleet's first sweep, and for the last questions of an earlier load.
+const SETTLE: Duration = Duration::from_secs(7);
+
 pub struct Load<'a> {
     pub per_minute: f64,
     pub questions: u32,
@@ -24,6 +27,7 @@ impl Load<'_> {
     pub fn run(&self, world: &mut World<'_>, sabotage: impl Fn(&mut World<'_>)) -> String {
         let (agents, mut rng) = (world.lots.len(), world.plan.seed.rng("load", 0));
         let mut asked = BTreeMap::new();
+        world.wait(SETTLE);
         for at in 0..self.questions {
             if at == self.questions / 3 {
                 sabotage(world);

@@ -10,15 +10,15 @@ pub struct Machines {
     /// Deal the relays and stores out to this many machines. It must be a multiple of --threads
     #[arg(long = "machines", value_name = "N", default_value_t = 0)]
     pub count: usize,
-    /// How many datagrams a machine sends and receives in a second, together
-    #[arg(long, value_name = "N", default_value_t = 200_000.0)]
+    /// How many datagrams a machine can send in a second, and as many receive
+    #[arg(long, value_name = "N", default_value_t = 120_000.0)]
     pub datagrams_per_s: f64,
     /// The first machine has only this share of that speed
     #[arg(long, value_name = "SHARE", default_value_t = 0.5, value_parser = crate::options::share)]
     pub slowest: f64,
 }
 
-/// The interfaces of one shard's machines.
+/// One direction of the interfaces of a shard's machines.
 pub struct Interfaces {
     machines: Machines,
     /// By machine, the time in milliseconds at which its queue will be empty.

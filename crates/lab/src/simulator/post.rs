@@ -18,7 +18,8 @@ const LAN_DELAY_MS: u64 = 1;
 /// One shard's end of every link.
 pub struct Post {
     weather: Weather,
-    interfaces: Interfaces,
+    sending: Interfaces,
+    receiving: Interfaces,
     rng: Xoshiro256PlusPlus,
     /// By the shard that they are for.
     outgoing: Vec<Parcel>,
@@ -62,7 +63,8 @@ impl Post {
     pub fn new(plan: &Blueprint, shard: usize, shards: usize) -> Self {
         Self {
             weather: plan.weather,
-            interfaces: Interfaces::new(plan.machines),
+            sending: Interfaces::new(plan.machines),
+            receiving: Interfaces::new(plan.machines),
             rng: plan.seed.rng("links", shard),
             outgoing: (0..shards).map(|_| Parcel::default()).collect(),
             incoming: BTreeMap::new(),
@@ -79,7 +81,7 @@ impl Post {
         sent: Datagram<'_>,
     ) {
         let Weather { delay_ms, jitter_ms, .. } = self.weather;
-        let (copies, wait_ms) = self.interfaces.pass(now_ms, machine, sent.copies);
+        let (copies, wait_ms) = self.sending.pass(now_ms, machine, sent.copies);
         let arrivals = self.arrivals(now_ms, from, to, copies);
         let parcel = &mut self.outgoing[shard];
         let letter = Letter::new(from, to, parcel.bytes.len(), sent.bytes);
@@ -132,7 +134,7 @@ impl Post {
     ) -> Vec<Arrival> {
         let mut letters = self.admitted.remove(&now_ms).unwrap_or_default();
         for arrival in self.incoming.remove(&now_ms).unwrap_or_default() {
-            match self.interfaces.pass(now_ms, machine(arrival.1.to), 1) {
+            match self.receiving.pass(now_ms, machine(arrival.1.to), 1) {
                 (0, _) => {}
                 (_, 0) => letters.push(arrival),
                 (_, wait_ms) => self.admitted.entry(now_ms + wait_ms).or_default().push(arrival),

@@ -30,7 +30,7 @@ use crate::{
     Node, Outbox, Time,
     rate_limiter::RateLimiter,
     replay_window::{ReplayWindow, least_needed},
-    tuning::TUNING,
+    tuning::{Copies, TUNING},
     wire::{
         Aggregate, Frame, FromAgent, IndicatorNews, Kind, Mac, PartId, Poll, Request, Seats,
         SweepId, ToAgent, ToCollector, WitnessRequest,
@@ -42,6 +42,9 @@ const MAX_OPEN_SWEEPS: usize = 64;
 
 /// This many are kept in the agent itself, which spares each sweep a cache miss.
 const USUAL_OPEN_SWEEPS: usize = 8;
+
+/// A host answers the polls of this many collectors in one sweep, since each trip may have its own.
+const MAX_POLLS: u8 = 4 * TUNING.poll_attempts;
 
 pub struct Agent {
     /// The last few datagrams that it acted on, since most that arrive are copies of those.
@@ -180,8 +183,8 @@ impl Agent {
         let (ToAgent::Welcome { relay, .. } | ToAgent::Ask { relay, .. }) = message;
         let uplink = self.uplinks.iter_mut().find(|uplink| uplink.relay.relay == relay)?;
         (uplink.key.verifies(frame) && uplink.limiter.allows(now)).then_some(())?;
-        let (sweep, request) = match message {
-            ToAgent::Ask { sweep, request, .. } => (sweep, request),
+        let (sweep, attempt, request) = match message {
+            ToAgent::Ask { sweep, attempt, request, .. } => (sweep, attempt, request),
             ToAgent::Welcome { next_hello_ms, keys, .. } => {
                 self.keyring.compare(self.credentials.card.version, keys);
                 uplink.take_welcome(now, next_hello_ms, self.credentials.card.keepalive_s);
@@ -201,7 +204,13 @@ impl Agent {
             }
             Request::Receipt | Request::Collect { .. } => {
                 let receipt = FromAgent::Receipt { sweep, receipt: self.receipt(at)? };
-                self.send(relay, &receipt, TUNING.copies.from_agent, out);
+                let Copies { first_direct, from_agent, .. } = TUNING.copies;
+                self.send(
+                    relay,
+                    &receipt,
+                    if attempt == 1 { first_direct } else { from_agent },
+                    out,
+                );
             }
             Request::Witness(request) => self.testify(at, relay, request, out),
         }
@@ -222,13 +231,12 @@ impl Agent {
         let key = self.keyring.iter().find(|held| held.lan.verifies(frame))?.lan;
         segment.limiter.allows(now).then_some(())?;
         let at = self.evaluate(now, poll.sweep, frame.sweep)?;
-        (self.open[at].last_poll + 1..=TUNING.poll_attempts)
-            .contains(&poll.attempt)
-            .then_some(())?;
+        (self.open[at].last_poll + 1..=MAX_POLLS).contains(&poll.attempt).then_some(())?;
         self.open[at].last_poll = poll.attempt;
         let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(at)? };
         // Another poll takes only milliseconds, so the first reply goes without copies.
-        let copies = if poll.attempt == 1 { 1 } else { TUNING.copies.to_collector };
+        let copies =
+            if poll.attempt % TUNING.poll_attempts == 1 { 1 } else { TUNING.copies.to_collector };
         out.write(from, copies, |buffer| {
             key.write(buffer, Kind::ToCollector, frame.id, &reply, &[]);
         });
@@ -321,11 +329,12 @@ impl Agent {
         out: &mut Outbox,
     ) {
         let (sweep, Some(receipt)) = (self.open[at].id, self.receipt(at)) else { return };
+        let earlier_polls = self.open[at].last_poll.next_multiple_of(TUNING.poll_attempts);
         match self.collections.iter().position(|it| (it.sweep, it.relay) == (sweep, relay)) {
             Some(known) if self.collections[known].due.is_none() => self.report(known, out),
             Some(_) => {}
-            // The segment has a collector. Otherwise a relay could have every host poll all the others.
-            None if self.open[at].last_poll > 0 => {
+            // Otherwise a relay could have every host in turn poll all the others.
+            None if earlier_polls == MAX_POLLS => {
                 let receipts = Aggregate::single(self.place().1, receipt);
                 self.send(
                     relay,
@@ -336,7 +345,15 @@ impl Agent {
             }
             None => {
                 let own = Aggregate::single(self.place().1, receipt);
-                self.collections.push(Collection::new(now, sweep, relay, own, seats));
+                self.collections.push(Collection::new(
+                    now,
+                    sweep,
+                    relay,
+                    own,
+                    seats,
+                    earlier_polls,
+                ));
+                self.open[at].last_poll = earlier_polls + TUNING.poll_attempts;
                 self.set_timer();
             }
         }

@@ -46,6 +46,8 @@ pub struct Collection {
     expected: Seats,
     absent: Seats,
     polls: u8,
+    /// Its polls are numbered on from those of the sweep's earlier collectors.
+    earlier_polls: u8,
     /// When to poll again or to report. It is `None` once it has reported.
     pub due: Option<Time>,
 }
@@ -63,8 +65,9 @@ impl Collection {
         relay: RelayId,
         receipts: Aggregate,
         (expected, absent): (Seats, Seats),
+        earlier_polls: u8,
     ) -> Self {
-        Self { sweep, relay, receipts, expected, absent, polls: 0, due: Some(now) }
+        Self { sweep, relay, receipts, expected, absent, polls: 0, earlier_polls, due: Some(now) }
     }
 
     pub fn take(&mut self, now: Time, seat: u8, receipt: Receipt) {
@@ -83,7 +86,7 @@ impl Collection {
         }
         self.polls += 1;
         self.due = Some(now + self.timeout());
-        Step::Poll { attempt: self.polls, wanted: self.wanted() }
+        Step::Poll { attempt: self.earlier_polls + self.polls, wanted: self.wanted() }
     }
 
     fn wanted(&self) -> Seats {

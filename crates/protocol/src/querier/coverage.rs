@@ -6,7 +6,7 @@ use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{
     Answer, AskOptions, Checked, Coverage, Evidence, HostCounts, MAX_LISTED_HOSTS, Missed, Opening,
-    Proof, Query, Sketch, Statement, StoreMatches, Testimony,
+    Proof, Query, Sketch, Statement, StoreMatches, Testimony, Verdict,
 };
 
 use super::{

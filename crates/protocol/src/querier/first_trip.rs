@@ -4,20 +4,28 @@
 //! It goes round the fleet's parts in a fixed order. A batch joins it wherever it is, and leaves it
 //! after one full turn. So batches that overlap share their datagrams, and none waits for another.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use rand::{Rng, seq::SliceRandom};
+use rand::{
+    Rng,
+    seq::{IteratorRandom, SliceRandom},
+};
 use tallyproof_sketch::Serial;
 
 use super::{
     Topology,
     batch::{Batch, Orders, PartState},
-    fleet_state::{FleetState, one_to_each_relay},
+    fleet_state::FleetState,
+    pacer::Pacer,
 };
 use crate::{
     Outbox, Time,
-    wire::{Seats, SignedSweep, Sweep, Task, Work},
+    tuning::TUNING,
+    wire::{Method, Seats, SignedSweep, Sweep, Task, Work},
 };
+
+/// In a large outage, this many of a part's silent hosts are asked by every relay.
+const PROBES: usize = 2;
 
 pub struct FirstTrip {
     pub next_serial: Serial,
@@ -49,16 +57,11 @@ impl FirstTrip {
     }
 
     /// Call it when a batch starts that has none to join.
-    pub fn restart(
-        &mut self,
-        now: Time,
-        spread: Duration,
-        topology: &Topology,
-        rng: &mut impl Rng,
-    ) {
+    pub fn restart(&mut self, now: Time, topology: &Topology, rng: &mut impl Rng) {
         self.turn = (0..topology.parts.len()).collect();
         self.turn.shuffle(rng);
-        (self.position, self.orders) = (0, Orders::new(now, spread, topology));
+        (self.position, self.orders) = (0, Orders::default());
+        self.orders.begin_trip(now);
     }
 
     pub fn due(&self) -> Time {
@@ -70,13 +73,14 @@ impl FirstTrip {
         &mut self,
         now: Time,
         batches: &mut [Batch],
-        fleet: &FleetState,
+        (fleet, pacer): (&FleetState, &Pacer),
         rng: &mut impl Rng,
         out: &mut Outbox,
     ) {
         let mut asking: Vec<_> = batches.iter_mut().filter(|batch| batch.unasked > 0).collect();
         let Some(first) = asking.first().filter(|_| self.due() <= now) else { return };
         let topology = Arc::clone(&first.receipts.topology);
+        self.orders.set_pace(pacer.spread(topology.hosts.len()), &topology);
         while !asking.is_empty() && self.orders.has_room(now) {
             let headers = asking.iter().map(|batch| &batch.header);
             let current = match self.current.take() {
@@ -111,14 +115,13 @@ impl FirstTrip {
         let switched_off = topology.seats_of(fleet.switched_off.iter().copied());
         let mut silent = topology.seats_of(fleet.last_heard.silent.keys().copied());
         silent.iter_mut().zip(&switched_off).for_each(|(silent, &off)| *silent -= off);
-        let are_few_silent =
-            silent.iter().map(|it| it.len()).sum::<usize>() <= topology.tolerated();
+        let are_few_silent = silent.iter().map(|it| it.len()).sum::<usize>()
+            <= topology.tolerated().max(TUNING.max_probes);
         Current { sweep, switched_off, silent, are_few_silent }
     }
 
     /// Hosts that were silent last time probably still are, so the store's other relays ask them
-    /// at once. If they are many, or the whole part, a network may be coming back. Then the second
-    /// trip asks over every route for those that are still missing.
+    /// at once, and nobody waits for them. In a large outage those relays ask only a sample.
     fn ask(
         &mut self,
         at: usize,
@@ -128,24 +131,32 @@ impl FirstTrip {
         rng: &mut impl Rng,
     ) -> PartState {
         let (part, route) = (&topology.parts[at], fleet.first_route(topology, at));
-        let (mut silent, absent) =
-            (current.silent[at], current.silent[at] | current.switched_off[at]);
-        let (expected, use_lan) = (part.seats - absent, topology.registry.uses_lan(part.id.store));
-        let task =
-            Task { trip: 0, part: part.id, work: Work::Receipts { expected, absent, use_lan } };
+        let (silent, absent) = (current.silent[at], current.silent[at] | current.switched_off[at]);
+        let expected = part.seats - absent;
+        let work = Work::Receipts { expected, absent, method: topology.method(at) };
+        let task = Task { trip: 0, part: part.id, work };
         self.orders.push(&current.sweep, route.as_slice(), &task, part.seats.len() as f64);
 
-        if current.are_few_silent && !silent.is_empty() && !expected.is_empty() {
-            let mut others = one_to_each_relay(&fleet.routes(topology, at), rng);
-            others.retain(|other| route.is_none_or(|route| route.last() != other.last()));
-            let (expected, absent) = (Seats::default(), std::mem::take(&mut silent));
-            let task = Task {
-                trip: 1,
-                part: part.id,
-                work: Work::Receipts { expected, absent, use_lan: false },
+        let probes = match current.are_few_silent {
+            true => silent,
+            false => silent.iter().sample(rng, PROBES).into_iter().collect(),
+        };
+        if !probes.is_empty() {
+            // If nobody was heard, nothing is known of any route.
+            let mut others = fleet.routes(topology, at);
+            if !expected.is_empty() {
+                others = fleet.routes_to_each_relay(topology, at, rng);
+                others.retain(|other| route.is_none_or(|route| route.last() != other.last()));
+            }
+            let work = Work::Receipts {
+                expected: Seats::default(),
+                absent: probes,
+                method: Method::Singly,
             };
-            self.orders.push(&current.sweep, &others, &task, absent.len() as f64);
+            let task = Task { trip: 1, part: part.id, work };
+            self.orders.push(&current.sweep, &others, &task, probes.len() as f64);
         }
-        PartState { expected, unexpected: silent, route: route.cloned(), ..PartState::default() }
+        let (first_route, folding) = (route.cloned(), route.into_iter().cloned().collect());
+        PartState { expected, silent, probes, first_route, folding, ..PartState::default() }
     }
 }

@@ -116,10 +116,19 @@ impl FleetState {
         let mut in_turn = routes[usual..].iter().chain(&routes[..usual]);
         in_turn.find(|route| self.pings.is_in_reach(route[0])).or(routes.get(usual)).copied()
     }
-}
 
-/// One of `routes` for each relay that they end at.
-pub fn one_to_each_relay<'a>(routes: &[&'a Route], rng: &mut impl Rng) -> Vec<&'a Route> {
-    let by_relay = routes.chunk_by(|a, b| a.last() == b.last());
-    by_relay.filter_map(|routes| routes.choose(rng).copied()).collect()
+    /// One route to each of a part's relays, or all of them while any is under suspicion.
+    pub fn routes_to_each_relay<'a>(
+        &self,
+        topology: &'a Topology,
+        part: usize,
+        rng: &mut impl Rng,
+    ) -> Vec<&'a Route> {
+        let routes = self.routes(topology, part);
+        if !routes.iter().all(|route| self.droppers.trusts(route)) {
+            return routes;
+        }
+        let by_relay = routes.chunk_by(|a, b| a.last() == b.last());
+        by_relay.filter_map(|routes| routes.choose(rng).copied()).collect()
+    }
 }

@@ -92,6 +92,8 @@ pub struct Controllers {
     pub min_rtt: Duration,
     pub queueing: Duration,
     pub trip_loss: f64,
+    /// The most hosts that are asked in a second.
+    pub rate_limit: f64,
     pub spread: Duration,
     pub sweeps_started: u32,
     pub open_batches: usize,
@@ -286,6 +288,7 @@ impl Querier {
             min_rtt: self.rtt.min(),
             queueing: self.pacer.queueing,
             trip_loss: self.fleet.trip_loss.0,
+            rate_limit: self.pacer.rate_limit,
             spread: self.pacer.spread(self.topology.hosts.len()),
             sweeps_started: self.first_trip.next_serial.number,
             open_batches: self.open_batches(),
@@ -342,27 +345,26 @@ impl Querier {
         let (topology, hosts) = (Arc::clone(&self.topology), self.topology.hosts.len());
         let shared = self.asking().map(|batch| batch.unasked).max().unwrap_or(0);
         self.pacer.start(now, hosts, 1.0 - shared as f64 / topology.parts.len().max(1) as f64);
-        let (queries, spread) = ((self.first_trip.next_serial, requests), self.pacer.spread(hosts));
+        let queries = (self.first_trip.next_serial, requests);
         if shared == 0 {
-            self.first_trip.restart(now, spread, &topology, &mut self.rng);
+            self.first_trip.restart(now, &topology, &mut self.rng);
         }
-        let mut batch = Batch::new(now, queries, topology, &self.fleet, spread, &mut self.rng);
-        batch.watched = self.earlier.spoiled().take(TUNING.max_repeated).collect();
+        let mut batch = Batch::new(now, queries, topology, &self.fleet, &mut self.rng);
+        batch.watched = self.earlier.spoiled().take(TUNING.few_hosts).collect();
         self.batches.push(batch);
     }
 
     /// Returns false once the batch is of no more use.
     fn advance(&mut self, now: Time, batch: &mut Batch, out: &mut Outbox) -> bool {
         let known = batch.reports.proofs.len();
-        let topology = Arc::clone(&batch.receipts.topology);
         let outcome =
-            batch.wake(now, (&topology.key, &self.fleet), &mut self.rtt, &mut self.rng, out);
+            batch.wake(now, &self.fleet, (&mut self.rtt, &mut self.pacer), &mut self.rng, out);
         self.events.extend(batch.reports.proofs[known..].iter().cloned().map(Event::Proven));
         match outcome {
             None => {}
             Some(Outcome::Finished { lateness }) => {
                 self.fleet.update(batch, &mut self.rng);
-                self.answer(now, batch, Time { micros: u64::MAX });
+                self.answer(now, batch, Time::NEVER);
                 lateness
                     .into_iter()
                     .for_each(|lateness| self.pacer.update(now, batch.started_at, lateness));
@@ -440,7 +442,13 @@ impl Node for Querier {
             if self.next_start().is_some_and(|start| start <= now) {
                 self.start_batch(now);
             }
-            self.first_trip.send(now, &mut self.batches, &self.fleet, &mut self.rng, out);
+            self.first_trip.send(
+                now,
+                &mut self.batches,
+                (&self.fleet, &self.pacer),
+                &mut self.rng,
+                out,
+            );
             for _ in 0..self.batches.len() {
                 let mut batch = self.batches.remove(0);
                 let is_kept = batch.wake_at() > now || self.advance(now, &mut batch, out);

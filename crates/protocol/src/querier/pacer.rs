@@ -1,9 +1,8 @@
 //! The congestion controller: how fast hosts are asked, and when the next batch may start.
 //!
-//! Its one signal is how late the first trip's receipts are. A full queue, a starved CPU and a
-//! link that drops what it cannot carry all make them late, the last by way of the relays' retries.
-//! The response is proportional and not cumulative, so lateness that slowing down does not cure,
-//! such as that of a bursty link, costs a bounded amount.
+//! It has two signals, both from first trips. Long queues and starved processors make receipts
+//! late, and a sweep is spread in proportion to that. Short queues drop them instead, and each such
+//! loss cuts a limit on the rate, which then grows back slowly, as TCP's window does.
 
 use std::time::Duration;
 
@@ -15,6 +14,11 @@ const LEAST_COST: f64 = 0.3;
 pub struct Pacer {
     /// How much later receipts have been than the round trip and the pacing explain.
     pub queueing: Duration,
+    /// The most hosts that are asked in a second.
+    pub rate_limit: f64,
+    /// The share by which that last grew.
+    growth: f64,
+    limited_at: Time,
     slowed_at: Time,
     next_start: Time,
     /// When the batches so far will have been paid for at the sustained rate.
@@ -26,6 +30,9 @@ impl Pacer {
     pub fn new() -> Self {
         Self {
             queueing: 2 * TUNING.jitter,
+            rate_limit: TUNING.initial_hosts_per_s,
+            growth: 0.0,
+            limited_at: Time::default(),
             slowed_at: Time::default(),
             next_start: Time::default(),
             repaid_at: Time::default(),
@@ -34,9 +41,30 @@ impl Pacer {
 
     /// The time over which the first trip asks this many hosts.
     pub fn spread(&self, hosts: usize) -> Duration {
-        let [fastest, slowest] = [TUNING.max_hosts_per_s, TUNING.min_hosts_per_s]
-            .map(|rate| Duration::from_secs_f64(hosts as f64 / rate).min(TUNING.max_spread));
-        self.queueing.mul_f64(TUNING.spread_per_queueing).clamp(fastest, slowest)
+        let limit = Duration::from_secs_f64(hosts as f64 / self.rate_limit);
+        self.queueing.mul_f64(TUNING.spread_per_queueing).max(limit).min(slowest(hosts))
+    }
+
+    /// Retries go before new batches, which would meet the same full queues.
+    pub fn hold_until(&mut self, time: Time) {
+        self.next_start = self.next_start.max(time);
+    }
+
+    /// Takes the share of hosts that a first trip lost on routes that work.
+    pub fn take_loss(&mut self, now: Time, started_at: Time, hosts: usize, loss: f64) {
+        // Batches that were in flight together met the same queue, which counts once.
+        if started_at < self.limited_at {
+            return;
+        }
+        if loss > TUNING.congestion_loss {
+            let rate = hosts as f64 / self.spread(hosts).as_secs_f64();
+            self.rate_limit = rate / (TUNING.slack + 2.0 * loss);
+            (self.limited_at, self.growth) = (now, 0.0);
+        } else {
+            // The longer that all goes well, the faster the limit grows.
+            self.growth += TUNING.rate_growth;
+            self.rate_limit = (self.rate_limit * (1.0 + self.growth)).min(TUNING.max_hosts_per_s);
+        }
     }
 
     /// The time from one batch to the next while questions keep coming. It is what a first trip
@@ -77,6 +105,10 @@ impl Pacer {
     }
 }
 
+fn slowest(hosts: usize) -> Duration {
+    Duration::from_secs_f64(hosts.max(1) as f64 / TUNING.min_hosts_per_s).min(TUNING.max_spread)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -86,6 +118,7 @@ mod tests {
     /// The spread after many sweeps, each as late as `lateness` says for its spread.
     fn settled(pacer: &mut Pacer, lateness: impl Fn(Duration) -> Duration) -> u128 {
         (0..40).for_each(|_| {
+            pacer.take_loss(Time::default(), Time::default(), HOSTS, 0.0);
             pacer.update(Time::default(), Time::default(), lateness(pacer.spread(HOSTS)))
         });
         pacer.spread(HOSTS).as_millis()
@@ -104,6 +137,20 @@ mod tests {
     }
 
     #[test]
+    fn loss_keeps_the_rate_just_under_what_a_short_queue_passes() {
+        let (mut pacer, needed) = (Pacer::new(), Duration::from_millis(600));
+        let mut sweep = |_| {
+            let spread = pacer.spread(HOSTS);
+            let loss = (1.0 - spread.div_duration_f64(needed)).max(0.0);
+            pacer.take_loss(Time::default(), Time::default(), HOSTS, loss);
+            spread
+        };
+        let later: Vec<_> = (0..200).map(&mut sweep).skip(20).collect();
+        assert!(later.iter().filter(|&&spread| spread < needed).count() < 30, "{later:?}");
+        assert!(later.iter().all(|&spread| spread < needed * 3 / 2), "{later:?}");
+    }
+
+    #[test]
     fn a_few_batches_may_follow_closely_and_the_rest_leave_some_slack() {
         let mut pacer = Pacer::new();
         let mut gap = |_| {
@@ -112,6 +159,8 @@ mod tests {
             pacer.next_start() - now
         };
         let gaps: Vec<_> = (0..20).map(&mut gap).collect();
-        assert_eq!((gaps[1], gaps[19]), (TUNING.jitter, pacer.sustained_gap(HOSTS)));
+        assert_eq!(gaps[1], TUNING.jitter);
+        // Time is kept in whole microseconds.
+        assert_eq!(gaps[19].as_micros(), pacer.sustained_gap(HOSTS).as_micros());
     }
 }

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use tallyproof_registry::{AgentId, Registry, RelayId, SecretKey, StoreId};
 use tallyproof_sketch::ReceiptKey;
 
-use crate::wire::{LinkKey, PartId, Route, Seats};
+use crate::wire::{LinkKey, Method, PartId, Route, Seats};
 
 /// One version of the registry, with what a querier works out from it once instead of per sweep.
 pub struct Topology {
@@ -124,6 +124,15 @@ impl Topology {
             let start = std::mem::replace(next, *next + parts.len());
             Some((parts[0].id.store, start..*next))
         })
+    }
+
+    /// The cheapest way to gather a part's receipts.
+    pub(super) fn method(&self, part: usize) -> Method {
+        if self.registry.uses_lan(self.parts[part].id.store) {
+            Method::OverLan
+        } else {
+            Method::Folded
+        }
     }
 
     pub(super) fn routes(&self, part: usize) -> &[Route] {

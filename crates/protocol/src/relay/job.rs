@@ -13,7 +13,7 @@ use crate::{
     rtt::RttEstimator,
     tuning::TUNING,
     wire::{
-        Aggregate, Content, Kind, Request, Route, Seats, SignedSweep, Task, ToAgent, Work,
+        Aggregate, Content, Kind, Method, Request, Route, Seats, SignedSweep, Task, ToAgent, Work,
         witnesses_per_report,
     },
 };
@@ -67,9 +67,9 @@ impl Job {
             Work::Witnesses(ref requests) => {
                 waiting.extend(requests.iter().map(|&(seat, it)| (seat, Request::Witness(it))));
             }
-            Work::Receipts { expected, absent, use_lan } => {
+            Work::Receipts { expected, absent, method } => {
                 unheard = expected | absent;
-                let direct = match use_lan {
+                let direct = match method == Method::OverLan {
                     true => {
                         unheard - choose_collectors(cx.part, expected, absent, rng, &mut waiting)
                     }
@@ -106,8 +106,9 @@ impl Job {
             return;
         }
         self.unheard -= Seats::only(seat);
+        let folds = self.folds();
         match self.receipts.first_mut() {
-            Some(folded) if self.task.trip == 0 => drop(folded.insert(seat, receipt)),
+            Some(folded) if folds => drop(folded.insert(seat, receipt)),
             _ => self.receipts.push(Aggregate::single(seat, receipt)),
         }
         // A later trip may get a collector's own receipt before its aggregate. That is still
@@ -224,6 +225,10 @@ impl Job {
         new
     }
 
+    fn folds(&self) -> bool {
+        matches!(self.task.work, Work::Receipts { method, .. } if method != Method::Singly)
+    }
+
     fn requested(&self, seat: u8) -> u16 {
         let Work::Witnesses(requests) = &self.task.work else { return 0 };
         requests.iter().find(|&&(of, _)| of == seat).map_or(0, |(_, request)| request.queries)
@@ -240,7 +245,7 @@ impl Job {
         }
         if self.waiting.is_empty() {
             (self.retry_at, self.report_at) = (None, Some(now));
-        } else if self.task.trip > 0 || self.attempts > 1 {
+        } else if !self.folds() || self.attempts > 1 {
             self.report_at.get_or_insert(now + TUNING.coalesce);
         }
     }
@@ -274,6 +279,7 @@ impl Job {
             ToAgent::Ask { relay: cx.chart.relay, sweep: cx.sweep.id(), attempt, request };
         let copies = match request {
             Request::Collect { .. } => TUNING.copies.collector,
+            Request::Receipt if attempt == 1 => TUNING.copies.first_direct,
             Request::Receipt | Request::Witness(_) => TUNING.copies.to_agent,
         };
         out.write(contact.address, copies, |buffer| {

@@ -52,15 +52,25 @@ pub struct Task {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Work {
-    /// Get these seats' receipts. In the first trip they are folded together, and in later ones
-    /// each is returned by itself, so that one bad tag cannot spoil the others twice.
+    /// Get these seats' receipts.
     Receipts {
         expected: Seats,
         /// Switched off or lately silent. They are asked once, and nobody waits for them.
         absent: Seats,
-        use_lan: bool,
+        method: Method,
     },
     Witnesses(Vec<(u8, WitnessRequest)>),
+}
+
+/// How a relay gathers receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Method {
+    /// It asks each host, and folds their receipts together.
+    Folded,
+    /// The same, but it leaves each segment to a collector.
+    OverLan,
+    /// It asks each host and returns each receipt by itself, so one bad tag cannot spoil the others.
+    Singly,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

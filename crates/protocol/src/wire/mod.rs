@@ -9,8 +9,9 @@ mod sweep;
 pub use aggregate::Aggregate;
 pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, split_to_fit};
 pub use messages::{
-    Announcement, Content, Down, FromAgent, KeyVersions, Order, Poll, Reply, Request, Route, Task,
-    ToAgent, ToCollector, Up, WITNESSES_PER_REPORT, WitnessRequest, Work, witnesses_per_report,
+    Announcement, Content, Down, FromAgent, KeyVersions, Method, Order, Poll, Reply, Request,
+    Route, Task, ToAgent, ToCollector, Up, WITNESSES_PER_REPORT, WitnessRequest, Work,
+    witnesses_per_report,
 };
 pub use seats::{PartId, Seats};
 pub use sweep::{BatchHeader, IndicatorNews, QuestionText, SignedSweep, Sweep, SweepId};

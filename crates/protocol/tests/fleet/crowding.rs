@@ -83,9 +83,9 @@ fn sweeps_slow_down_until_the_network_carries_them() {
     assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
 }
 
-/// The pacer answers lateness in proportion, so it stays this slow only while something is late.
 #[test]
-fn limit_a_network_three_times_as_slow_keeps_dropping_asks_though_the_counts_are_exact() {
+fn sweeps_slow_down_for_a_network_three_times_as_slow_too() {
     let later = once_settled(400);
+    assert!(later.iter().all(|&(dropped, _)| dropped < SWEEP / 4), "{later:?}");
     assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyproof_protocol::{
     Node, Outbox,
     wire::{
-        Aggregate, BatchHeader, Content, Down, FromAgent, Kind, Order, PartId, Reply, Request,
-        Route, Seats, SignedSweep, Sweep, Task, ToAgent, Up, WitnessRequest, Work,
+        Aggregate, BatchHeader, Content, Down, FromAgent, Kind, Method, Order, PartId, Reply,
+        Request, Route, Seats, SignedSweep, Sweep, Task, ToAgent, Up, WitnessRequest, Work,
     },
 };
 use tallyproof_registry::{AgentId, Bytes, Charts, Edit, QuerierId, RelayId, StoreId};
@@ -62,7 +62,11 @@ fn invent(world: &mut World, route: &[RelayId], sweep: &SignedSweep, work: &Work
 }
 
 fn whole_part() -> Work {
-    Work::Receipts { expected: (0..=255).collect(), absent: Seats::default(), use_lan: false }
+    Work::Receipts {
+        expected: (0..=255).collect(),
+        absent: Seats::default(),
+        method: Method::Folded,
+    }
 }
 
 fn parents(world: &World, relay: RelayId) -> Vec<RelayId> {

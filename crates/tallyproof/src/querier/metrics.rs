@@ -117,6 +117,8 @@ pub async fn render(service: &Service) -> String {
         seconds("spread_seconds", "The time over which a sweep asks the fleet.", state.spread);
         let help = "How often a whole trip fails a host that is up.";
         register(&gauges, Gauge::new("trip_loss", help)).set(state.trip_loss);
+        let help = "The most hosts that a sweep asks in a second. Loss cuts it.";
+        register(&gauges, Gauge::new("rate_limit_hosts_per_second", help)).set(state.rate_limit);
         gauge("sweeps_started", "Sweeps since this querier started.", state.sweeps_started.into());
         gauge("open_batches", "Batches in progress here.", state.open_batches as u64);
         gauge(

@@ -2,33 +2,40 @@
 
 mod delays;
 mod orders;
+mod part;
 mod plan;
 mod query;
 mod receipts;
 mod reports;
 mod trip;
 
-use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use rand::{CryptoRng, RngExt};
-use tallyproof_registry::{AgentId, Bytes, RelayId, SecretKey, StoreId};
+use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
 use tallyproof_sketch::Serial;
 
 use self::{
     delays::Delays,
     reports::{Reports, Requested},
-    trip::{Outstanding, Step, Trip},
+    trip::{Outstanding, Progress, Step, Trip},
 };
 pub use self::{
     orders::Orders,
-    plan::PartState,
+    part::PartState,
     query::OpenQuery,
     receipts::{Presence, Receipts},
 };
-use super::{Topology, fleet_state::FleetState, queue::Request};
+use super::{Topology, fleet_state::FleetState, pacer::Pacer, queue::Request};
 use crate::{
     Outbox, Time,
     rtt::RttEstimator,
+    tuning::TUNING,
     wire::{Aggregate, BatchHeader, Content, Mac, PartId, Reply, Route, SignedSweep, SweepId, Up},
 };
 
@@ -65,11 +72,10 @@ pub struct Batch {
     /// When it last heard a new host.
     pub heard_at: Option<Time>,
     delays: Delays,
-    /// When the second trip began, and when a witness was last requested for the first time.
-    second_trip_at: Time,
+    /// When a relay last had its turn to ask the missing hosts, and a new witness was last requested.
+    asked_at: Time,
     requested_at: Time,
-    /// How many witnesses were awaited when that last shrank by much, over all trips, and that time.
-    awaited: (usize, Time),
+    progress: Progress,
     /// When a receipt last said something other than no.
     matched_at: Time,
     /// The extra time that bursts of loss call for.
@@ -106,7 +112,6 @@ impl Batch {
         (serial, requests): (Serial, Vec<Request>),
         topology: Arc<Topology>,
         fleet: &FleetState,
-        spread: Duration,
         rng: &mut impl CryptoRng,
     ) -> Self {
         let (nonce, queries) = (Bytes(rng.random()), requests.len() as u8);
@@ -114,7 +119,6 @@ impl Batch {
         let unix_ms = requests.first().map_or(0, |first| first.unix_ms_at(now));
         let query = |at: usize| header.query(at as u8, serial, topology.registry.version);
         let open = |(at, request)| OpenQuery::new(request, at, query(at), rng);
-        let at_start = Outstanding { receipts: topology.hosts.len(), witnesses: 0 };
         Self {
             header,
             carriers: Vec::new(),
@@ -124,8 +128,8 @@ impl Batch {
             reports: Reports::default(),
             is_complete: false,
             seen: HashSet::new(),
-            state: State::Collecting(Trip::new(now, 0, at_start)),
-            orders: Orders::new(now, spread, &topology),
+            state: State::Collecting(Trip::first(now)),
+            orders: Orders::default(),
             parts: vec![PartState::default(); topology.parts.len()],
             unasked: topology.parts.len(),
             receipts: Arc::new(Receipts::new(topology, &fleet.switched_off)),
@@ -134,9 +138,9 @@ impl Batch {
             heard: 0,
             heard_at: None,
             delays: Delays::default(),
-            second_trip_at: now,
+            asked_at: now,
             requested_at: now,
-            awaited: (0, now),
+            progress: Progress::default(),
             matched_at: now,
             patience: fleet.trip_loss.patience(),
             watched: Vec::new(),
@@ -225,12 +229,11 @@ impl Batch {
         let part = self.receipts.topology.part_index(id)?;
         let (state, new) =
             (&mut self.parts[part], aggregate.seats() - self.receipts.seats(part, Presence::Heard));
-        let is_first_route = state.route.as_ref() == Some(route);
-        let is_allowed = aggregate.seats().len() == 1 || (is_first_route && !state.is_spoiled);
+        let is_allowed = aggregate.seats().len() == 1 || state.folding.contains(route);
         (is_allowed && state.carrier == Some(carrier) && !new.is_empty()).then_some(())?;
         let carrier = &self.carriers[carrier];
         if !self.receipts.is_authentic(&carrier.sweep, part, aggregate) {
-            state.is_spoiled |= is_first_route;
+            state.spoil(route);
             return None;
         }
         Arc::make_mut(&mut self.receipts).insert(carrier, part, aggregate, |agent, verdicts| {
@@ -244,9 +247,13 @@ impl Batch {
 
         state.over_lan += new.len().min(over_lan.into()) as u32;
         let expected = (new & state.expected).len();
-        (self.heard, self.missing) = (self.heard + new.len(), self.missing - expected);
+        let coming_back =
+            state.expect_those_coming_back(self.receipts.seats(part, Presence::Heard));
+        self.heard += new.len();
+        self.expected += coming_back;
+        self.missing = self.missing + coming_back - expected;
         self.heard_at = Some(now);
-        if is_first_route {
+        if state.first_route.as_ref() == Some(route) {
             self.delays.push(now - state.asked_at, part, new.len());
         } else if expected > 0 && !matches!(self.state, State::Collecting(Trip { number: 0, .. })) {
             // One that comes before it was asked for is no sign that the first route has failed.
@@ -263,12 +270,12 @@ impl Batch {
     pub fn wake(
         &mut self,
         now: Time,
-        (key, fleet): (&SecretKey, &FleetState),
-        rtt: &mut RttEstimator,
+        fleet: &FleetState,
+        (rtt, pacer): (&mut RttEstimator, &mut Pacer),
         rng: &mut impl CryptoRng,
         out: &mut Outbox,
     ) -> Option<Outcome> {
-        self.reports.check(&mut self.queries, key, &self.receipts, rng);
+        self.reports.check(&mut self.queries, &self.receipts.topology.key, &self.receipts, rng);
         loop {
             let mut trip = match self.state {
                 State::Collecting(trip) => trip,
@@ -284,14 +291,13 @@ impl Batch {
             };
             self.orders.send(now, &self.receipts.topology, out);
             let left = self.outstanding();
-            trip.observe(now, left, self.expected, rtt);
-            self.note_awaited(now, left.witnesses);
+            trip.time(now, left, rtt);
+            self.progress.update(now, left);
             self.state = State::Collecting(trip);
             let step = match self.orders.due() {
                 Some(due) => Step::WaitUntil(due),
                 None if self.unasked > 0 => Step::WaitUntil(deadline),
-                None if trip.number == 0 => self.step_first_trip(now, &trip, rtt),
-                None => self.step_later_trip(now, &trip, left, rtt),
+                None => self.step(now, &trip, left, rtt),
             };
             if let Step::WaitUntil(until) = step {
                 self.wake_at = until.min(deadline);
@@ -305,25 +311,82 @@ impl Batch {
                 sent_ms = (self.orders.sent_at - self.started_at).as_millis() as u64,
                 ended_ms = (now - self.started_at).as_millis() as u64,
                 missing_receipts = self.missing,
-                requested_witnesses = trip.at_start.witnesses,
+                requested_witnesses = trip.witnesses,
                 missing_witnesses = left.witnesses,
                 "a trip has ended"
             );
-            self.is_complete = trip.number > 0;
+            self.is_complete |= trip.number > 0;
             if let Step::Finish = step {
                 return Some(self.finish(now, rtt));
             }
-            if trip.number == 1 {
-                // Even if all that is missing was lost by chance, the links may be better than feared.
-                let (mut loss, all) = (fleet.trip_loss, Vec::from_iter(&self.reports.requests));
-                let (lost, relays) = self.reports.trip_loss(&all);
-                loss.update(lost, relays);
-                self.patience = self.patience.min(loss.patience());
-            }
-            self.orders.begin_trip(now);
-            self.plan_later_trip(now, trip.number + 1, fleet, rng);
-            self.state = State::Collecting(Trip::new(now, trip.number + 1, self.outstanding()));
+            self.begin_next_trip(now, (trip, left, deadline), fleet, pacer, rng);
         }
+    }
+
+    fn begin_next_trip(
+        &mut self,
+        now: Time,
+        (ended, left, deadline): (Trip, Outstanding, Time),
+        fleet: &FleetState,
+        pacer: &mut Pacer,
+        rng: &mut impl CryptoRng,
+    ) {
+        let (topology, is_first) = (Arc::clone(&self.receipts.topology), ended.number == 0);
+        let (hosts, asks_anew) = (topology.hosts.len(), is_first || self.owes_turns());
+        if ended.number == 1 {
+            // Even if all that is missing was lost by chance, the links may be better than feared.
+            let (mut loss, all) = (fleet.trip_loss, Vec::from_iter(&self.reports.requests));
+            let (lost, relays) = self.reports.trip_loss(&all);
+            loss.update(lost, relays);
+            self.patience = self.patience.min(loss.patience());
+        }
+        // If a quarter of the fleet is missing after a retry, that was too fast as well.
+        if let Some(loss) =
+            (is_first || self.missing * 4 > self.expected).then(|| self.loss()).flatten()
+        {
+            pacer.take_loss(now, ended.started_at, hosts, loss);
+        }
+
+        self.orders.begin_trip(now);
+        let longest = (deadline - now).mul_f64(TUNING.max_trip_share);
+        self.orders.set_pace(pacer.spread(hosts).min(longest), &topology);
+        self.plan_later_trip(ended.number + 1, fleet, rng);
+        let sent_by = self.orders.next_at();
+        if self.missing > TUNING.few_hosts {
+            pacer.hold_until(sent_by);
+        }
+        if asks_anew {
+            self.asked_at = sent_by;
+        }
+        if is_first || left.needs_more_witnesses {
+            self.requested_at = sent_by;
+        }
+        self.state = State::Collecting(ended.next(now, self.outstanding()));
+    }
+
+    /// The share of the expected hosts that are missing, in parts of which some have been heard. So
+    /// a relay that is dead does not count. Nor does one that lies, since the worst top relay is
+    /// left out.
+    fn loss(&self) -> Option<f64> {
+        if self.missing <= TUNING.few_hosts {
+            return Some(0.0);
+        }
+        // A querier's first sweep expects every host, so the dead ones would pass for loss.
+        let topology = &self.receipts.topology;
+        (self.expected < topology.hosts.len() || self.missing > topology.tolerated())
+            .then_some(())?;
+        let mut by_top = BTreeMap::<_, (usize, usize)>::new();
+        for (at, part) in self.parts.iter().enumerate() {
+            let (missing, expected) = (self.missing_in(at).len(), part.expected.len());
+            if let Some(route) = part.first_route.as_ref().filter(|_| missing < expected) {
+                let sums = by_top.entry(route[0]).or_default();
+                *sums = (sums.0 + missing, sums.1 + expected);
+            }
+        }
+        let mut shares: Vec<_> =
+            by_top.values().map(|&(missing, of)| missing as f64 / of as f64).collect();
+        shares.sort_unstable_by(f64::total_cmp);
+        shares.get(shares.len().saturating_sub(2)).copied()
     }
 
     fn unanswered(&self) -> impl Iterator<Item = &OpenQuery> {
@@ -333,12 +396,8 @@ impl Batch {
     /// Each part that its first route has failed or held up, with that route, and with one that did
     /// better if there was any.
     pub fn failed_routes(&self) -> impl Iterator<Item = (usize, &Route, Option<&Route>)> {
-        let failed = self
-            .parts
-            .iter()
-            .enumerate()
-            .filter(|(_, it)| it.has_route_failed() || it.is_many(it.slow));
-        failed.filter_map(|(part, it)| Some((part, it.route.as_ref()?, it.rescuer.as_ref())))
+        let failed = self.parts.iter().enumerate().filter(|(_, it)| it.has_route_failed());
+        failed.filter_map(|(part, it)| Some((part, it.first_route.as_ref()?, it.rescuer.as_ref())))
     }
 
     /// The stores in which some hosts were heard over a LAN, and how many.

@@ -38,10 +38,9 @@ struct Queued {
 }
 
 impl Orders {
-    /// They are paced so that asking every host would take the time of `spread`.
-    pub fn new(now: Time, spread: Duration, topology: &Topology) -> Self {
-        let seconds_per_host = spread.as_secs_f64() / topology.hosts.len().max(1) as f64;
-        Self { seconds_per_host, next_at: now, sent_at: now, ..Self::default() }
+    /// Paces those that follow so that asking every host would take the time of `spread`.
+    pub fn set_pace(&mut self, spread: Duration, topology: &Topology) {
+        self.seconds_per_host = spread.as_secs_f64() / topology.hosts.len().max(1) as f64;
     }
 
     /// The task gives each relay that `routes` end at `cost` hosts' worth of work.

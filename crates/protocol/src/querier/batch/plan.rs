@@ -2,78 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use rand::{Rng, seq::IteratorRandom};
+use rand::Rng;
 use tallyproof_registry::AgentId;
 
-use super::{Batch, Carrier, Presence, Requested};
+use super::{Batch, Carrier, Presence, Requested, part::Turns};
 use crate::{
-    Time,
-    querier::{
-        fleet_state::{FleetState, one_to_each_relay},
-        topology::Place,
-    },
+    querier::{fleet_state::FleetState, topology::Place},
     tuning::TUNING,
-    wire::{Route, Seats, Task, WitnessRequest, Work},
+    wire::{Method, Route, Seats, Task, WitnessRequest, Work},
 };
 
 /// This many leave a datagram room for the longest sweep.
 const WITNESS_REQUESTS_PER_ORDER: usize = 16;
 
-/// A route has failed a part if others rescued this many of its hosts, or half of them.
-const RESCUES_TO_SWITCH: usize = 4;
-
-/// In a large outage, this many of a part's silent hosts are asked over every route.
-const PROBES: usize = 4;
-
-/// What a batch knows of one part, besides its receipts.
-#[derive(Clone, Default)]
-pub struct PartState {
-    /// The hosts that the last sweep heard, and that have not switched off since.
-    pub expected: Seats,
-    /// Hosts that were silent last time, and are left for the second trip to ask over every route.
-    pub unexpected: Seats,
-    /// Those that were asked in place of them all. If one answers, so may the rest.
-    pub probes: Seats,
-    /// Which of the batch's sweeps went to the part. Every later trip there uses the same.
-    pub carrier: Option<usize>,
-    /// The route of the first trip, which alone may bring folded receipts.
-    pub route: Option<Route>,
-    /// Whether that route has brought an aggregate that is not authentic.
-    pub is_spoiled: bool,
-    /// How many expected hosts were first heard in a later trip, and the first route to bring one.
-    pub rescued: usize,
-    pub rescuer: Option<Route>,
-    /// How many came over the first route, but far later than other parts' did.
-    pub slow: usize,
-    pub asked_at: Time,
-    /// How many of its hosts were heard over a LAN, going by the relay.
-    pub over_lan: u32,
-}
-
-impl PartState {
-    pub fn has_route_failed(&self) -> bool {
-        self.is_many(self.rescued)
-    }
-
-    pub fn is_many(&self, hosts: usize) -> bool {
-        hosts >= RESCUES_TO_SWITCH.min(self.expected.len().div_ceil(2)).max(1)
-    }
-}
-
 impl Batch {
     /// Requests the witnesses that are lacking, and asks again for the receipts that are.
-    pub(super) fn plan_later_trip(
-        &mut self,
-        now: Time,
-        trip: u8,
-        fleet: &FleetState,
-        rng: &mut impl Rng,
-    ) {
-        self.expect_those_coming_back();
+    pub(super) fn plan_later_trip(&mut self, trip: u8, fleet: &FleetState, rng: &mut impl Rng) {
         let topology = self.receipts.topology.clone();
-        if trip == 1 {
-            self.second_trip_at = now;
-        }
         let missing: Vec<_> = (0..self.parts.len()).map(|part| self.missing_in(part)).collect();
 
         // A missing host that turns out to match would cost another trip. So if they are few, they
@@ -89,35 +34,30 @@ impl Batch {
             query.draw_decoys(&self.receipts, rng);
             let likely = speculative.iter().copied().filter(|&it| !query.has_answered(it));
             for agent in query.lacking().chain(likely).collect::<Vec<_>>() {
-                if query.request(agent) {
-                    self.requested_at = now;
-                }
+                query.request(agent);
                 let place = topology.place(agent).expect("only members are heard or expected");
                 requests.entry(place).or_insert((agent, 0)).1 |= 1 << query.index;
             }
         }
         let requests: Vec<_> = requests.into_iter().collect();
         for of_part in requests.chunk_by(|a, b| a.0.part == b.0.part) {
-            let mut routes = fleet.routes(&topology, of_part[0].0.part as usize);
-            if trip == 1 && routes.iter().all(|route| fleet.droppers.trusts(route)) {
-                routes = one_to_each_relay(&routes, rng);
-            }
+            let part = of_part[0].0.part as usize;
+            let routes = match trip {
+                1 => fleet.routes_to_each_relay(&topology, part, rng),
+                _ => fleet.routes(&topology, part),
+            };
             for some in of_part.chunks(WITNESS_REQUESTS_PER_ORDER) {
                 self.request_witnesses(trip, some, &routes);
             }
         }
-        let unheard = self.receipts.counts().unheard as usize;
-        let is_outage = unheard > topology.tolerated().max(TUNING.max_repeated);
+        // Chance alone can silence a host for a whole sweep, where links lose in bursts.
+        let asks_silent = trip > 1 && self.receipts.counts().unheard as usize <= TUNING.few_hosts;
         for (part, missing) in missing.into_iter().enumerate() {
-            let is_due = trip > 1 || !self.parts[part].unexpected.is_empty();
             let silent = self.receipts.seats(part, Presence::Unheard) - missing;
-            let mut absent = if is_due { silent } else { Seats::default() };
-            // Asking them all, in every sweep, would keep an overloaded fleet from recovering.
-            if is_outage && absent.len() > PROBES {
-                absent = absent.iter().sample(rng, PROBES).into_iter().collect();
-                self.parts[part].probes |= absent;
+            let absent = if asks_silent { silent } else { Seats::default() };
+            if !(missing | absent).is_empty() {
+                self.ask_again(trip, part, (missing, absent), fleet);
             }
-            self.ask_over_every_route(trip, part, (missing, absent), fleet);
         }
     }
 
@@ -128,27 +68,6 @@ impl Batch {
 
     pub(super) fn missing_in(&self, part: usize) -> Seats {
         self.parts[part].expected - self.receipts.seats(part, Presence::Heard)
-    }
-
-    /// Whether a probe has been answered, and the hosts that it stood for have yet to be asked.
-    pub(super) fn has_answered_probe(&self) -> bool {
-        let mut parts = self.parts.iter().enumerate();
-        parts.any(|(at, it)| !(it.probes & self.receipts.seats(at, Presence::Heard)).is_empty())
-    }
-
-    /// Where most of a part's silent hosts have been heard again, an outage has ended. The rest are
-    /// then waited for like any others, or the answer could leave just before their receipts arrive.
-    fn expect_those_coming_back(&mut self) {
-        for (at, part) in self.parts.iter_mut().enumerate() {
-            let heard = self.receipts.seats(at, Presence::Heard);
-            let rest = part.unexpected - heard;
-            if rest.len() * 2 < part.unexpected.len() || !(part.probes & heard).is_empty() {
-                part.probes = Seats::default();
-                let more = (rest - part.expected).len();
-                (self.expected, self.missing) = (self.expected + more, self.missing + more);
-                (part.expected, part.unexpected) = (part.expected | rest, Seats::default());
-            }
-        }
     }
 
     fn request_witnesses(
@@ -185,25 +104,37 @@ impl Batch {
         }
     }
 
-    /// Asks for the receipts of `expected`, and of the part's other unheard hosts unless they have
-    /// just been asked.
-    fn ask_over_every_route(
+    /// A few hosts are asked by every relay at once, which is quickest. Many are more likely behind
+    /// a full queue, so the relays take turns, and a retry costs no more than the first trip did.
+    fn ask_again(
         &mut self,
         trip: u8,
-        part: usize,
+        at: usize,
         (expected, absent): (Seats, Seats),
         fleet: &FleetState,
     ) {
-        let (topology, hosts) = (&self.receipts.topology, (expected | absent).len());
-        if let Some(carrier) = self.parts[part].carrier.filter(|_| hosts > 0) {
-            let work = Work::Receipts { expected, absent, use_lan: false };
-            let task = Task { trip, part: topology.parts[part].id, work };
-            self.orders.push(
-                &self.carriers[carrier].sweep,
-                &fleet.routes(topology, part),
-                &task,
-                hosts as f64,
-            );
+        let (topology, state) = (&self.receipts.topology, &mut self.parts[at]);
+        let (part, all) = (topology.parts[at].id, fleet.routes(topology, at));
+        let relays: Vec<_> = all.chunk_by(|a, b| a.last() == b.last()).collect();
+        let (mut routes, mut method, mut cost) = (all.clone(), Method::Singly, 1.0);
+        if self.missing <= TUNING.few_hosts || relays.is_empty() {
+            state.turns = Turns::ALL;
+        } else {
+            let first = state.first_route.as_ref().and_then(|route| route.last());
+            let first = relays.iter().position(|to| to[0].last() == first).unwrap_or(0);
+            let turn = state.turns.take(relays.len(), trip);
+            let slowdown = topology.hosts.len() as f64 / self.missing as f64;
+            cost = slowdown.min(TUNING.retry_slowdown) / turn.len() as f64;
+            routes = turn.flat_map(|at| relays[(first + at) % relays.len()]).copied().collect();
+            if !state.is_spoiled {
+                method = topology.method(at);
+                state.folding.extend(routes.iter().copied().cloned());
+            }
+        }
+        if let Some(carrier) = state.carrier {
+            let task = Task { trip, part, work: Work::Receipts { expected, absent, method } };
+            let cost = cost * (expected | absent).len() as f64;
+            self.orders.push(&self.carriers[carrier].sweep, &routes, &task, cost);
         }
     }
 }

@@ -89,12 +89,9 @@ impl OpenQuery {
         needed.filter(|agent| matches!(self.witnesses.get(agent), None | Some(Slot::Requested)))
     }
 
-    /// Returns whether this is the first request.
-    pub fn request(&mut self, agent: AgentId) -> bool {
-        let is_first = !self.was_requested(agent);
+    pub fn request(&mut self, agent: AgentId) {
+        self.has_shown_more |= !self.was_requested(agent);
         self.witnesses.entry(agent).or_insert(Slot::Requested);
-        self.has_shown_more |= is_first;
-        is_first
     }
 
     pub fn was_requested(&self, agent: AgentId) -> bool {
