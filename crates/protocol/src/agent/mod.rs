@@ -147,7 +147,7 @@ impl Agent {
 
     /// What the latest sweep said.
     pub fn indicator_news(&self) -> IndicatorNews {
-        self.open.back().map(|open| open.opened.news).unwrap_or_default()
+        self.open.last().map(|open| open.opened.news).unwrap_or_default()
     }
 
     /// Whether all its relays answer.
