@@ -8,6 +8,7 @@ const REPLY_WITHIN_MS = 10_000;
 const PROBE_EVERY_MS = 1000;
 /** Generous, since leaving a querier that is only busy makes the fleet answer twice. */
 const PROBE_WITHIN_MS = 3000;
+const SESSION_PREFIX = "tps_";
 
 /** The API said no, or no querier said anything, in which case `code` is 0. */
 export class Refusal extends Error {
@@ -20,6 +21,8 @@ export class Refusal extends Error {
 /** Emits "change" when the user, or the querier in use, is no longer the same. */
 export const session = Object.assign(new EventTarget(), {
   user: null,
+  /** Why the last user was signed out, if it was not simply by choice. */
+  problem: null,
   registered: 0,
   /** Origins, of which the first is tried first. */
   queriers: [location.origin],
@@ -33,6 +36,7 @@ export async function signIn(secret, remember) {
   if (!/^[!-~]+$/.test(secret)) throw new Refusal(401, { reason: "that is not a token" });
   token = secret;
   await resume();
+  sessionStorage.removeItem("token");
   (remember ? localStorage : sessionStorage).token = secret;
 }
 
@@ -45,11 +49,24 @@ export async function resume() {
   change({ user, registered: status.registered, queriers, configured });
 }
 
-export function signOut() {
+/** A session is ended at every querier. A token is only forgotten. */
+export async function signOut() {
+  try {
+    if (token?.startsWith(SESSION_PREFIX)) await trigger("/v1/sign-out");
+    forget();
+  } catch (error) {
+    const reason = `this browser is signed out, but the session lasts until it expires: ${error.message}`;
+    forget(new Error(reason));
+  }
+}
+
+function forget(problem = null) {
+  // Another tab may have signed in anew.
+  for (const store of [sessionStorage, localStorage]) {
+    if (store.token === token) store.removeItem("token");
+  }
   token = null;
-  sessionStorage.removeItem("token");
-  localStorage.removeItem("token");
-  if (session.user) change({ user: null });
+  if (session.user) change({ user: null, problem });
 }
 
 export const mayAsk = () => ["analyst", "admin"].includes(session.user.role);
@@ -92,8 +109,9 @@ export async function exchange(origin, method, path, { body, headers, signal }) 
 /** Throws the refusal in a reply, or says that there was none. */
 export function refuse(reply) {
   if (!reply) throw new Refusal(0, { reason: "no querier can be reached from this browser" });
-  if (reply.code === 401) signOut();
-  throw refusalIn(reply);
+  const refusal = refusalIn(reply);
+  if (reply.code === 401) forget(refusal);
+  throw refusal;
 }
 
 async function json(method, path, options) {

@@ -12,6 +12,7 @@ import { indicatorsPage } from "./pages/indicators.js";
 import { monitorsPage } from "./pages/monitors.js";
 import { signInPage } from "./pages/sign-in.js";
 import { watchPage } from "./pages/watch.js";
+import { finishSignOn } from "./sign-on.js";
 
 const PAGES = new Map([
   ["ask", { title: "Ask", render: askPage }],
@@ -69,10 +70,10 @@ function focusOnSlash(event) {
 }
 
 document.documentElement.dataset.theme = localStorage.theme ?? THEMES[0];
-const problem = await resume().catch((error) => error);
+const problem = await (finishSignOn() ?? resume()).catch((error) => error);
 session.addEventListener("change", () => {
   showSession();
-  if (session.user !== shownTo) showPage();
+  if (session.user !== shownTo) showPage(session.problem);
 });
 addEventListener("hashchange", () => showPage());
 addEventListener("keydown", focusOnSlash);

@@ -50,12 +50,40 @@ pub struct QuerierConfig {
     pub console_url: Option<String>,
     /// The authorities to trust when calling out of the fleet. Without it, the public ones.
     pub outbound_ca_cert: Option<PathBuf>,
+    /// Without it, there are only tokens.
+    pub sign_on: Option<SignOnConfig>,
     /// Every querier, this one included.
     pub peers: Vec<Peer>,
     /// The facts that this fleet's hosts have, from name to description, to offer to analysts.
     /// Without it, they are offered those that agents gather by themselves.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub facts: BTreeMap<String, String>,
+}
+
+/// The OpenID Connect provider with which people sign on to the console.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignOnConfig {
+    /// Exactly as the provider writes it.
+    pub issuer: String,
+    pub client_id: String,
+    /// Without it, the queriers are a public client.
+    pub client_secret_file: Option<PathBuf>,
+    /// Asked for along with `openid`.
+    #[serde(default = "default_scopes")]
+    pub scopes: Vec<String>,
+    #[serde(default = "default_name_claim")]
+    pub name_claim: String,
+    #[serde(default = "default_groups_claim")]
+    pub groups_claim: String,
+    #[serde(default)]
+    pub admin_groups: Vec<String>,
+    #[serde(default)]
+    pub analyst_groups: Vec<String>,
+    #[serde(default)]
+    pub reader_groups: Vec<String>,
+    #[serde(default = "default_session_s")]
+    pub session_s: u32,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -126,6 +154,10 @@ impl QuerierConfig {
         resolve(path, [data_dir, key_file, registry_file, tls_cert, tls_key]);
         resolve(path, &mut config.querier_key_file);
         resolve(path, &mut config.outbound_ca_cert);
+        if let Some(sign_on) = &mut config.sign_on {
+            resolve(path, &mut sign_on.client_secret_file);
+            ensure!(sign_on.session_s > 0, "{}: `session_s` must be at least 1", path.display());
+        }
         ensure!(
             config.peers.iter().any(|peer| peer.name == config.name),
             "{}: `peers` must list every querier, and {} is missing",
@@ -212,6 +244,23 @@ impl ClientConfig {
     pub fn save(&self, path: &Path) -> Result<()> {
         files::write_secret(path, toml::to_string(self)?.as_bytes())
     }
+}
+
+fn default_scopes() -> Vec<String> {
+    vec![default_name_claim(), default_groups_claim()]
+}
+
+fn default_name_claim() -> String {
+    "email".into()
+}
+
+fn default_groups_claim() -> String {
+    "groups".into()
+}
+
+/// A working day.
+fn default_session_s() -> u32 {
+    8 * 3600
 }
 
 fn default_lan() -> bool {

@@ -6,6 +6,7 @@ use utoipa::ToSchema;
 
 /// Lets secret scanners recognise a token that has leaked.
 const PREFIX: &str = "tp_";
+const SESSION_PREFIX: &str = "tps_";
 
 /// The name of the token that a new fleet starts with.
 pub const FIRST_NAME: &str = "admin";
@@ -25,12 +26,12 @@ pub enum Role {
     Relay,
 }
 
-/// All that is kept of a token, apart from its hash.
+/// All that is kept of a token or a session, apart from its hash.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Token {
     pub name: String,
     pub role: Role,
-    /// Null for the token that the fleet started with.
+    /// Null for the token that the fleet started with, and for a session.
     pub created_by: Option<String>,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub created_at: Option<Timestamp>,
@@ -38,6 +39,20 @@ pub struct Token {
     pub expires_at: Option<Timestamp>,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub revoked_at: Option<Timestamp>,
+    /// When it was last given a new secret.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub rotated_at: Option<Timestamp>,
+}
+
+impl Token {
+    pub(crate) fn new(name: String, role: Role) -> Self {
+        let (created_by, created_at, expires_at, revoked_at, rotated_at) = Default::default();
+        Self { name, role, created_by, created_at, expires_at, revoked_at, rotated_at }
+    }
+
+    pub fn has_expired(&self) -> bool {
+        self.expires_at.is_some_and(|at| at <= Timestamp::now())
+    }
 }
 
 impl Role {
@@ -60,9 +75,16 @@ pub(crate) fn generate() -> String {
     format!("{PREFIX}{}", hex::encode(rand::random::<[u8; 32]>()))
 }
 
+pub(crate) fn generate_session() -> String {
+    generate().replacen(PREFIX, SESSION_PREFIX, 1)
+}
+
+pub(crate) fn is_session(secret: &str) -> bool {
+    secret.starts_with(SESSION_PREFIX)
+}
+
 pub(crate) fn is_well_formed(secret: &str) -> bool {
-    secret
-        .strip_prefix(PREFIX)
+    (secret.strip_prefix(PREFIX).or(secret.strip_prefix(SESSION_PREFIX)))
         .is_some_and(|digits| hex::decode_to_slice(digits, &mut [0; 32]).is_ok())
 }
 

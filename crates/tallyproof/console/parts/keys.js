@@ -13,7 +13,8 @@ export function keysView(left) {
   let shown, pause;
 
   async function rotate() {
-    if (!confirm("Replace the fleet key and the question secret? Questions go on meanwhile.")) return;
+    if (!confirm("Replace the fleet key and the question secret? Questions go on meanwhile."))
+      return;
     await post("/v1/keys/rotations", {});
     pause.abort();
   }

@@ -1,17 +1,19 @@
-//! An admin's commands for tokens and the audit log.
+//! An admin's commands for tokens, sessions and the audit log.
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
 use super::{Connection, escaped, seconds};
+use crate::client::Client;
 use crate::token::{self, Role};
 
-/// Create, list and revoke tokens
+/// Create, list, rotate and revoke tokens
 #[derive(Args)]
 #[command(after_help = "Examples:
   tallyproof token create ann --role analyst
-  tallyproof token create rollout --role agent --expires-in 7d")]
+  tallyproof token create rollout --role agent --expires-in 7d
+  tallyproof token rotate ann --overlap 1h")]
 pub struct Token {
     #[command(subcommand)]
     action: TokenAction,
@@ -36,8 +38,41 @@ enum TokenAction {
         #[arg(long)]
         json: bool,
     },
+    /// Print a new secret for a token. Its name and role stay
+    Rotate {
+        name: String,
+        /// How long the old secret still works [default: not at all, or 5m if it is your own]
+        #[arg(long, value_parser = seconds, value_name = "TIME")]
+        overlap: Option<u32>,
+        /// Such as 12h or 90d [default: when it would have]
+        #[arg(long, value_parser = seconds, value_name = "TIME")]
+        expires_in: Option<u32>,
+    },
     /// Stop a token from working
     Revoke { name: String },
+}
+
+/// List and end the sessions of people who have signed on to the console
+#[derive(Args)]
+#[command(after_help = "Examples:
+  tallyproof session list
+  tallyproof session end ann@example.com")]
+pub struct Session {
+    #[command(subcommand)]
+    action: SessionAction,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum SessionAction {
+    /// List those that have not ended, newest first
+    List {
+        #[arg(long)]
+        json: bool,
+    },
+    /// Sign a person out everywhere
+    End { name: String },
 }
 
 /// Print the audit log, newest first
@@ -61,18 +96,31 @@ impl Token {
                 let created: Value = client.post("/v1/tokens", &new)?.success()?.json()?;
                 println!("{}", text(&created["token"]));
             }
-            TokenAction::List { json } => {
-                let mut listed: Value = client.get("/v1/tokens")?.success()?.json()?;
-                if json {
-                    println!("{listed}");
-                } else {
-                    let tokens: Vec<_> = serde_json::from_value(listed["tokens"].take())?;
-                    tokens.iter().for_each(print_token);
-                }
+            TokenAction::List { json } => list(&client, "tokens", json)?,
+            TokenAction::Rotate { name, overlap, expires_in } => {
+                let path = format!("/v1/tokens/{}/rotate", escaped(&name));
+                let body = json!({ "overlap_s": overlap.unwrap_or(0), "expires_in_s": expires_in });
+                let rotated: Value = client.post(&path, &body)?.success()?.json()?;
+                println!("{}", text(&rotated["token"]));
+                eprintln!("the old secret works until {}", text(&rotated["old_expires_at"]));
             }
             TokenAction::Revoke { name } => {
                 client.delete(&format!("/v1/tokens/{}", escaped(&name)))?.success()?;
                 println!("revoked {name}");
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Session {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.client()?;
+        match self.action {
+            SessionAction::List { json } => list(&client, "sessions", json)?,
+            SessionAction::End { name } => {
+                client.delete(&format!("/v1/sessions/{}", escaped(&name)))?.success()?;
+                println!("signed out {name}");
             }
         }
         Ok(())
@@ -103,14 +151,27 @@ impl Audit {
     }
 }
 
+/// `kind` is "tokens" or "sessions".
+fn list(client: &Client, kind: &str, json: bool) -> Result<()> {
+    let mut listed: Value = client.get(&format!("/v1/{kind}"))?.success()?.json()?;
+    if json {
+        println!("{listed}");
+    } else {
+        let tokens: Vec<_> = serde_json::from_value(listed[kind].take())?;
+        tokens.iter().for_each(print_token);
+    }
+    Ok(())
+}
+
 fn print_token(token: &token::Token) {
     let state = match (token.revoked_at, token.expires_at) {
         (Some(at), _) => format!("revoked {at}"),
-        (None, Some(at)) if at <= jiff::Timestamp::now() => format!("expired {at}"),
+        (None, Some(at)) if token.has_expired() => format!("expired {at}"),
         (None, Some(at)) => format!("expires {at}"),
         (None, None) => "active".into(),
     };
-    println!("{:<24} {:<8} {state}", token.name, token.role.name());
+    let rotated = token.rotated_at.map(|at| format!(", rotated {at}")).unwrap_or_default();
+    println!("{:<24} {:<8} {state}{rotated}", token.name, token.role.name());
 }
 
 fn text(value: &Value) -> String {

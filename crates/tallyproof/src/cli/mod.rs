@@ -46,6 +46,7 @@ enum Command {
     MoveQuerier(members::MoveQuerier),
     Lift(members::Lift),
     Token(access::Token),
+    Session(access::Session),
     Audit(access::Audit),
     /// Run a querier
     Querier(Service),
@@ -100,6 +101,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::MoveQuerier(querier) => querier.run()?,
         Command::Lift(lift) => lift.run()?,
         Command::Token(token) => token.run()?,
+        Command::Session(session) => session.run()?,
         Command::Audit(audit) => audit.run()?,
         Command::Querier(service) => {
             let config = QuerierConfig::load(&service.start("querier"))?;

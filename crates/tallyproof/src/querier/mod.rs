@@ -24,6 +24,7 @@ mod refusal;
 mod relay_addresses;
 mod restore;
 mod rollout;
+mod sign_on;
 mod sweeper;
 mod tables;
 mod tokens;
@@ -62,6 +63,7 @@ use self::overlay::Overlay;
 pub use self::presence::HostState;
 use self::refusal::Refusal;
 use self::restore::Renewal;
+use self::sign_on::SignOn;
 use crate::config::QuerierConfig;
 use crate::files;
 
@@ -107,6 +109,7 @@ struct Service {
     connections: Connections,
     metrics: Metrics,
     outbound: Outbound,
+    sign_on: Option<SignOn>,
 }
 
 impl Service {
@@ -162,6 +165,7 @@ async fn serve<L: Link>(
     link.set_offload(config.udp_offload);
     let server = Server::bind(&config)?;
     let outbound = Outbound::new(&config)?;
+    let sign_on = SignOn::new(&config, &outbound)?;
 
     let settings = adjust_ledger(ledger_config(&config)?);
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
@@ -183,6 +187,7 @@ async fn serve<L: Link>(
         connections: Connections::default(),
         metrics: Metrics::new(),
         outbound,
+        sign_on,
         config,
     });
     tokio::spawn(rollout::follow(service.clone(), topology));

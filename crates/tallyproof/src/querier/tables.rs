@@ -10,8 +10,10 @@ use super::{Refusal, ledger_deadline};
 
 /// By the hash of the token.
 pub const TOKENS: &str = "tokens";
-/// From a token's name to its hash. A name is never used twice, so `asked_by` means one token.
+/// From a token's name to its newest hash. A name is never used twice, so `asked_by` means one token.
 pub const TOKEN_NAMES: &str = "token-names";
+/// By the hash of the session's secret.
+pub const SESSIONS: &str = "sessions";
 /// By the relay's name.
 pub const QUARANTINE: &str = "quarantine";
 /// By the question's name.
@@ -41,7 +43,7 @@ pub const AUDIT: &str = "audit";
 pub struct AuditEntry {
     #[schema(value_type = String, format = DateTime)]
     pub at: Timestamp,
-    /// A token's name, or a querier's when it acted by itself.
+    /// A token's or a person's name, or a querier's when it acted by itself.
     pub by: String,
     #[schema(example = "token.revoke")]
     pub action: String,

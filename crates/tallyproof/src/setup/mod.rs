@@ -82,6 +82,7 @@ pub fn create_fleet(
             off_lease_s: config::default_off_lease_s(),
             console_url: None,
             outbound_ca_cert: None,
+            sign_on: None,
             peers: peers.clone(),
             facts: Default::default(),
         };

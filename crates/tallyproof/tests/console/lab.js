@@ -42,6 +42,7 @@ export async function startLab(hosts) {
   const fault = (...words) => run(program, ["fault", "--dir", dir, ...words]);
   return {
     ...manifest,
+    dir,
     fault,
     /** `how` is "switch-off" or "unplug". */
     stopHosts: (how, entries) => fault(how, inventory(`${how}.jsonl`, entries)),

@@ -3,7 +3,7 @@ use serde_json::{Value, json};
 use crate::rig::{Rig, eventually};
 
 #[test]
-fn every_route_but_the_health_checks_needs_a_token() {
+fn every_route_but_the_health_checks_and_sign_on_needs_a_token() {
     let rig = Rig::start(3, 0, 0);
     let document: Value = rig.client.get("/openapi.json").unwrap().json().unwrap();
     let mut open = Vec::new();
@@ -23,7 +23,8 @@ fn every_route_but_the_health_checks_needs_a_token() {
             }
         }
     }
-    assert_eq!(open, ["/healthz", "/readyz", "/healthz", "/readyz"]);
+    let expected = ["/healthz", "/readyz", "/v1/sign-on", "/v1/sign-on", "/v1/sign-on/finish"];
+    assert_eq!(open, expected.repeat(2));
 }
 
 #[test]
@@ -64,4 +65,50 @@ fn the_first_token_and_a_certificate_can_be_replaced() {
     let second = rig.client_with(&rig.run(&["token", "create", "ann", "--role", "admin"]));
     second.delete("/v1/tokens/admin").unwrap().success().unwrap();
     eventually("the first token fails", || rig.client.get("/v1/whoami").unwrap().status == 401);
+}
+
+#[test]
+fn a_rotated_token_keeps_its_name_and_its_old_secrets_stop_working() {
+    let rig = Rig::start(3, 0, 0);
+    let status_everywhere = |secret: &str, status| {
+        let client = rig.client_with(secret);
+        eventually("every querier agrees", || {
+            (0..3).all(|querier| client.get_at(querier, "/v1/whoami").unwrap().status == status)
+        });
+    };
+    let first = rig.run(&["token", "create", "ann", "--role", "analyst", "--expires-in", "9d"]);
+    let before = rig.get("/v1/tokens")["tokens"][1].take();
+    let second = rig.run(&["token", "rotate", "ann", "--overlap", "1h"]);
+    [&first, &second].into_iter().for_each(|secret| status_everywhere(secret, 200));
+
+    let third = rig.run(&["token", "rotate", "ann"]);
+    [&first, &second].into_iter().for_each(|secret| status_everywhere(secret, 401));
+    let refusal: Value = rig.client_with(&first).get("/v1/whoami").unwrap().json().unwrap();
+    assert!(refusal["reason"].as_str().unwrap().contains("rotated"));
+    let ann = rig.client_with(&third);
+    assert_eq!(ann.ask("true").unwrap().json::<Value>().unwrap()["asked_by"], "ann");
+    assert_eq!(ann.post("/v1/tokens/ann/rotate", &json!({})).unwrap().status, 403);
+    let listed = rig.get("/v1/tokens")["tokens"].take();
+    assert_eq!(listed.as_array().unwrap().len(), 2);
+    assert!(listed[1]["expires_at"] == before["expires_at"] && listed[1]["rotated_at"].is_string());
+
+    let fourth = rig.run(&["token", "rotate", "ann", "--overlap", "1h"]);
+    rig.run(&["token", "revoke", "ann"]);
+    [&third, &fourth].into_iter().for_each(|secret| status_everywhere(secret, 401));
+    assert!(rig.refusal(&["token", "rotate", "ann"]).contains("revoked"));
+    assert!(rig.refusal(&["token", "rotate", "bob"]).contains("no token named bob"));
+    assert_eq!(rig.run(&["audit"]).matches("token.rotate").count(), 3);
+}
+
+#[test]
+fn an_admin_who_misses_the_reply_to_their_own_rotation_is_not_locked_out() {
+    let rig = Rig::start(3, 0, 0);
+    rig.run(&["token", "rotate", "admin"]);
+    let admin = rig.client_with(&rig.run(&["token", "rotate", "admin"]));
+    let ann = admin.post("/v1/tokens", &json!({ "name": "ann", "role": "admin" })).unwrap();
+    let ann = rig.client_with(ann.json::<Value>().unwrap()["token"].as_str().unwrap());
+    ann.post("/v1/tokens/admin/rotate", &json!({})).unwrap().success().unwrap();
+    for old in [&rig.client, &admin] {
+        eventually("the old secret fails", || old.get("/v1/whoami").unwrap().status == 401);
+    }
 }

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use jiff::SignedDuration;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::Scan;
 use utoipa::{IntoParams, ToSchema};
@@ -27,9 +27,29 @@ pub struct NewToken {
 #[derive(Serialize, ToSchema)]
 pub struct CreatedToken {
     /// The secret. It is not kept, so it cannot be shown again.
-    token: String,
+    pub token: String,
     #[serde(flatten)]
-    details: Token,
+    pub details: Token,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub struct TokenRotation {
+    /// How long the old secret still works. A token that rotates itself gets 300 s at least.
+    #[serde(default)]
+    #[schema(maximum = 4294967295u32)]
+    overlap_s: u32,
+    /// Without it, the token expires when it would have.
+    #[schema(maximum = 4294967295u32)]
+    expires_in_s: Option<u32>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct RotatedToken {
+    #[serde(flatten)]
+    new: CreatedToken,
+    /// When the old secret stops working.
+    #[schema(value_type = String, format = DateTime)]
+    old_expires_at: Timestamp,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -54,7 +74,7 @@ pub struct Audit {
     next: Option<String>,
 }
 
-/// Describe the caller's token
+/// Describe the caller's token or session
 #[utoipa::path(get, path = "/v1/whoami", tag = "access",
     responses((status = 200, description = "The token that was sent.", body = Token)))]
 pub async fn whoami(Reader(token): Reader) -> Json<Token> {
@@ -82,17 +102,33 @@ pub async fn create_token(
     Body(new): Body<NewToken>,
 ) -> Result<(StatusCode, Json<CreatedToken>), Refusal> {
     check_name("a token's name", &new.name)?;
-    let now = tables::now();
     let details = Token {
-        name: new.name,
-        role: new.role,
         created_by: Some(admin.name.clone()),
-        created_at: Some(now),
-        expires_at: new.expires_in_s.map(|s| now + SignedDuration::from_secs(s.into())),
-        revoked_at: None,
+        created_at: Some(tables::now()),
+        expires_at: new.expires_in_s.map(from_now),
+        ..Token::new(new.name, new.role)
     };
     let token = tokens::create(&service, &admin.name, &details).await?;
     Ok((StatusCode::CREATED, Json(CreatedToken { token, details })))
+}
+
+/// Give a token a new secret
+///
+/// Its name and role stay. Needs the admin role.
+#[utoipa::path(post, path = "/v1/tokens/{name}/rotate", tag = "access",
+    params(("name" = String, Path)), request_body = TokenRotation,
+    responses((status = 200, description = "The token and its new secret.", body = RotatedToken)))]
+pub async fn rotate_token(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(name): Path,
+    Body(rotation): Body<TokenRotation>,
+) -> Result<Json<RotatedToken>, Refusal> {
+    check_name("a token's name", &name)?;
+    let expires_at = rotation.expires_in_s.map(from_now);
+    let tokens::Rotated { secret, token, old_expires_at } =
+        tokens::rotate(&service, &admin.name, &name, rotation.overlap_s, expires_at).await?;
+    Ok(Json(RotatedToken { new: CreatedToken { token: secret, details: token }, old_expires_at }))
 }
 
 /// Revoke a token
@@ -112,7 +148,7 @@ pub async fn revoke_token(
 
 /// Read the audit log
 ///
-/// Every change to tokens, the registry, the quarantine, indicators, monitors and named questions.
+/// Every change to tokens, sessions, the registry, the quarantine, indicators, monitors and named questions.
 /// Who asked what is in `/v1/queries`. Needs the admin role.
 #[utoipa::path(get, path = "/v1/audit", tag = "access", params(Page),
     responses((status = 200, description = "One page.", body = Audit)))]
@@ -130,4 +166,8 @@ pub async fn audit(
     let rows = service.ledger.scan(AUDIT, scan)?;
     let entries = rows.iter().map(tables::decode).collect::<Result<_, _>>()?;
     Ok(Json(Audit { entries, next: rows.get(limit - 1).map(|row| row.key.clone()) }))
+}
+
+fn from_now(seconds: u32) -> Timestamp {
+    tables::now() + SignedDuration::from_secs(seconds.into())
 }

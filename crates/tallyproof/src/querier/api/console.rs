@@ -30,6 +30,7 @@ const FILES: &[(&str, &str)] = files![
     "format.js",
     "main.js",
     "reading.js",
+    "sign-on.js",
     "pages/ask.js",
     "pages/fleet.js",
     "pages/history.js",

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
@@ -55,8 +55,8 @@ pub struct Query<T>(pub T);
 /// The one parameter in a route's path.
 pub struct Path(pub String);
 
-fn bearer(parts: &Parts) -> Result<&str, Refusal> {
-    let value = parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+pub fn bearer(headers: &HeaderMap) -> Result<&str, Refusal> {
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match value.and_then(|value| value.split_once(' ')) {
         Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => Ok(secret.trim()),
         _ => Err(Refusal::unauthorized("send a token, as `Authorization: Bearer TOKEN`")),
@@ -84,7 +84,7 @@ pub fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
 }
 
 async fn authorize(parts: &Parts, service: &Service, needed: Role) -> Result<Token, Refusal> {
-    let secret = bearer(parts)?;
+    let secret = bearer(&parts.headers)?;
     service.caught_up().await?;
     let token = tokens::authenticate(service, secret).await?;
     vouch(parts, Owner::Token(token.name.clone()));
@@ -105,7 +105,7 @@ impl FromRequestParts<Arc<Service>> for Enrolled {
         service: &Arc<Service>,
     ) -> Result<Self, Refusal> {
         let stranger = || Refusal::unauthorized("this route is for enrolled agents and relays");
-        let badge: Badge = bearer(parts)?.parse().map_err(|()| stranger())?;
+        let badge: Badge = bearer(&parts.headers)?.parse().map_err(|()| stranger())?;
         service.caught_up().await?;
         let registry = service.fleet.registry();
         let entry = match badge.member {
@@ -133,7 +133,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Claimed {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
         let stranger =
             |()| Refusal::unauthorized("this route is for nodes that were once enrolled");
-        bearer(parts)?.parse().map(Self).map_err(stranger)
+        bearer(&parts.headers)?.parse().map(Self).map_err(stranger)
     }
 }
 

@@ -18,6 +18,7 @@ mod queries;
 mod questions;
 mod schemas;
 mod settings;
+mod sign_on;
 mod stores;
 mod vocabulary;
 
@@ -115,6 +116,12 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(access::whoami))
         .routes(routes!(access::tokens, access::create_token))
         .routes(routes!(access::revoke_token))
+        .routes(routes!(access::rotate_token))
+        .routes(routes!(sign_on::offer, sign_on::begin))
+        .routes(routes!(sign_on::finish))
+        .routes(routes!(sign_on::sign_out))
+        .routes(routes!(sign_on::list_sessions))
+        .routes(routes!(sign_on::end_sessions))
         .routes(routes!(access::audit))
         .routes(routes!(health::status))
         .routes(routes!(health::healthz))
