@@ -51,7 +51,7 @@ function showSession() {
   fill(
     document.querySelector("#session"),
     detour && h("span.badge.warn", { role: "status" }, `Switched to ${new URL(queriers[0]).host}`),
-    user && h("span.quiet", `${plural(registered, "host")} · ${user.name}`),
+    user && h("span.quiet", `${plural(registered, "host")} · ${user.name.replace(/^person:/, "")}`),
     button(".plain", `Theme: ${document.documentElement.dataset.theme}`, nextTheme),
     user && button(".plain", "Sign out", signOut),
   );

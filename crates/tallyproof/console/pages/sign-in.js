@@ -40,6 +40,6 @@ export function signInPage(problem) {
       "Stay signed in on this browser",
     ),
     withToken,
-    h("p.quiet.small", "Admins make them: ", h("code", "tallyproof token create"), "."),
+    h("p.quiet.small", "Admins make tokens: ", h("code", "tallyproof token create"), "."),
   );
 }

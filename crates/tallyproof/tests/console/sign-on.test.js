@@ -60,7 +60,7 @@ test("a person signs on, asks under their own name, and signs out everywhere", a
   await page.getByRole("button", { name: "Sign on with" }).waitFor();
   await photograph(page, "sign-on");
   await signOn(page, "ann");
-  await see(page, "#session", "person:ann@example.com");
+  await see(page, "#session", "· ann@example.com");
   assert.equal(page.url(), `${urls[0]}/#/history`);
   const secret = await secretIn(page);
   await everywhere(secret, 200);
