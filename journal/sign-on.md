@@ -38,7 +38,8 @@ so an only admin who rotated their own token could have been locked out. Such a 
 Each is refused for its own reason, and a changed token with the right key is accepted. It also freezes and stops the provider, plants a code in another tab, kills the querier that made a session, and
 starts it again after the session has ended. No other provider has been tried.
 
-The agent is the same program, which grew from 29.7 to 30.3 MB. Its idle memory did not: 22.1 to 22.4 MB before and 21.8 to 22.1 MB after, in three runs each on a busy machine. Both are over the script's limit of 20 MB.
+The agent is the same program, which grew from 29.7 to 30.3 MB. Its idle memory did not: 18.4 and 19.1 MB before, and 18.3 to 18.6 MB in three runs after, on a very busy machine.
+Copies of the two programs, made with `cp`, each showed about 22 MB, so the figure depends on how the file came into the page cache.
 
     cargo build --release && scripts/idle-agent target/release 300 60
 
