@@ -5,7 +5,11 @@ use std::{collections::BTreeMap, time::Duration};
 use crate::tuning::TUNING;
 
 #[derive(Default)]
-pub struct Delays(Vec<Arrival>);
+pub struct Delays {
+    arrivals: Vec<Arrival>,
+    /// That of the first to arrive, until it is taken.
+    pub first: Option<Duration>,
+}
 
 struct Arrival {
     /// Since the part's order left.
@@ -16,11 +20,14 @@ struct Arrival {
 
 impl Delays {
     pub fn push(&mut self, delay: Duration, part: usize, hosts: usize) {
-        self.0.push(Arrival { delay, part, hosts });
+        if self.arrivals.is_empty() {
+            self.first = Some(delay);
+        }
+        self.arrivals.push(Arrival { delay, part, hosts });
     }
 
     pub fn shortest(&self) -> Option<Duration> {
-        self.0.iter().map(|arrival| arrival.delay).min()
+        self.arrivals.iter().map(|arrival| arrival.delay).min()
     }
 
     /// The delay within which nine in ten came, and how many hosts of each part were outliers.
@@ -28,13 +35,14 @@ impl Delays {
     /// A receipt that takes far longer than the median may have met a full queue or a relay that
     /// stalls. One batch cannot tell which, so the pacer slows down and the part changes its route.
     pub fn summary(&mut self) -> Option<(Duration, BTreeMap<usize, usize>)> {
-        self.0.sort_unstable_by_key(|arrival| arrival.delay);
-        let limit = quantile(&self.0, 0.5)?.mul_f64(TUNING.outlier_delay) + 4 * TUNING.jitter;
+        self.arrivals.sort_unstable_by_key(|arrival| arrival.delay);
+        let limit =
+            quantile(&self.arrivals, 0.5)?.mul_f64(TUNING.outlier_delay) + 4 * TUNING.jitter;
         let mut outliers = BTreeMap::new();
-        for arrival in self.0.iter().filter(|it| it.delay > limit) {
+        for arrival in self.arrivals.iter().filter(|it| it.delay > limit) {
             *outliers.entry(arrival.part).or_default() += arrival.hosts;
         }
-        Some((quantile(&self.0, 0.9)?, outliers))
+        Some((quantile(&self.arrivals, 0.9)?, outliers))
     }
 }
 

@@ -276,6 +276,10 @@ impl Batch {
         out: &mut Outbox,
     ) -> Option<Outcome> {
         self.reports.check(&mut self.queries, &self.receipts.topology.key, &self.receipts, rng);
+        // If even the first receipt is overdue, the round trip has grown, and no witness may show it.
+        if let Some(delay) = self.delays.first.take().filter(|&it| it > rtt.timeout()) {
+            rtt.update(delay);
+        }
         loop {
             let mut trip = match self.state {
                 State::Collecting(trip) => trip,
