@@ -70,11 +70,19 @@ function listView({ monitors }) {
       h("th.monitor-name", { scope: "row" }, h("a", { href: pageOf(monitor) }, monitor.name)),
       h("td", h("div.row", stateBadges(monitor))),
       h("td.figure", h("strong", count(monitor.last_check))),
-      h("td.figure.quiet", number(monitor.above)),
+      h("td.figure.quiet", { "data-label": "Fires above" }, number(monitor.above)),
       h("td.wide", h("code", monitor.where)),
-      h("td.quiet", period(monitor.every_s)),
-      h("td.quiet", monitor.last_check && clock(monitor.last_check.at)),
-      h("td.quiet", monitor.webhook_error ? h("span.badge.bad", "Failing") : host(monitor.webhook)),
+      h("td.quiet", { "data-label": "Every" }, period(monitor.every_s)),
+      h(
+        "td.quiet",
+        { "data-label": "Checked" },
+        monitor.last_check && clock(monitor.last_check.at),
+      ),
+      h(
+        "td.quiet",
+        { "data-label": "Webhook:" },
+        monitor.webhook_error ? h("span.badge.bad", "Failing") : host(monitor.webhook),
+      ),
     );
   const none = "None yet. A monitor asks on a schedule, and can call a webhook when a count rises.";
   return h(
@@ -163,7 +171,7 @@ function detailView(monitor, { checks, events }, actions) {
 function stillFiring({ status, at_most }, above) {
   if (status !== "verified") return "Only verified answers can show that it has recovered.";
   return at_most > above
-    ? `With the hosts that are missing, up to ${number(at_most)} could match.`
+    ? `With the hosts that are missing or now fail, up to ${number(at_most)} could match.`
     : "One more check like this, and it has recovered.";
 }
 

@@ -1,6 +1,6 @@
 // A count over time. The line and band join verified answers only.
 
-import { svg } from "../dom.js";
+import { fill, h, svg } from "../dom.js";
 import { clock, number } from "../format.js";
 import { headline } from "../reading.js";
 
@@ -9,12 +9,26 @@ const [LEFT, TOP, BOTTOM] = [64, 12, HEIGHT - 28];
 /** What the margins of the page and of a card take from the window. */
 const MARGINS = 80;
 const WIDTH_PER_TICK = 220;
+const WIDTH_PER_MARKER = 10;
 
 /** `describe` puts a point into words. A `threshold` is drawn as a line. */
-export function chart(points, { describe = headline, threshold } = {}) {
+export function chart(points, options = {}) {
+  const frame = h("div");
+  let drawnAt;
   // Drawn at about the size at which it is shown, since scaling would shrink the text too.
-  const width = Math.min(MAX_WIDTH, innerWidth - MARGINS);
+  const fit = () => {
+    const width = Math.min(MAX_WIDTH, innerWidth - MARGINS);
+    if (width !== drawnAt) fill(frame, draw(points, width, options));
+    drawnAt = width;
+  };
+  fit();
+  new ResizeObserver(() => requestAnimationFrame(fit)).observe(frame);
+  return frame;
+}
+
+function draw(points, width, { describe = headline, threshold }) {
   const [right, ticks] = [width - 20, Math.ceil(width / WIDTH_PER_TICK)];
+  const isDense = points.length * WIDTH_PER_MARKER > right - LEFT;
   const time = (point) => new Date(point.asked_at).getTime();
   const start = time(points[0]);
   const span = Math.max(time(points.at(-1)) - start, ticks * 1000);
@@ -50,8 +64,7 @@ export function chart(points, { describe = headline, threshold } = {}) {
     const hosts = point.count ?? point.interval?.[0];
     const [across, up] = [x(point), y(hosts)];
     if (hosts == null) return svg("path.gap", { d: `M${across},${TOP}V${BOTTOM}` }, title);
-    if (isVerified(point))
-      return svg("circle", { cx: across, cy: up, r: points.length > 100 ? 2 : 4 }, title);
+    if (isVerified(point)) return svg("circle", { cx: across, cy: up, r: isDense ? 2 : 4 }, title);
     const whisker = `M${across},${y(point.interval[0])}V${y(point.interval[1])}`;
     return svg("path.doubtful", { d: `${whisker}M${across},${up - 7}l7,12h-14z` }, title);
   };
@@ -62,7 +75,7 @@ export function chart(points, { describe = headline, threshold } = {}) {
     else runs.push([]);
   }
   return svg(
-    "svg.chart",
+    isDense ? "svg.chart.dense" : "svg.chart",
     {
       viewBox: `0 0 ${width} ${HEIGHT}`,
       role: "img",

@@ -6,7 +6,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, beforeEach, test } from "node:test";
-import { startBrowser, startLab } from "./lab.js";
+import { photograph, startBrowser, startLab } from "./lab.js";
 
 /** Twice the longest wait, which is the minute that it can take to notice a silent store. */
 const PATIENCE_MS = 120_000;
@@ -91,6 +91,7 @@ test("groups are a bar chart, in which an estimate never looks like a count", as
   assert.deepEqual((await shown(".figure")).slice(0, 2), ["149", "45"]);
   assert.ok((await shown("dt")).includes("a\\u{202e}b"));
   await see(".breakdown", "Counted host by host");
+  await photograph(page, "groups");
 
   await page.getByLabel("Group by").fill("region");
   await ask("true");
@@ -110,6 +111,7 @@ test("a census is exact, says what rests on the querier, and finds and exports a
   assert.equal(await ask("n >= 100 || missing"), "1,100 hosts match");
   assert.deepEqual(await page.locator(".groups .figure").allTextContents(), ["552", "548"]);
   await see(".census", /Of the 1,100 matches, 512 signed.*querier’s word.*first 60 of 1,100/);
+  await photograph(page, "census");
   await page.getByLabel("Find a host").fill("till-1199");
   await see(".census .names", /^till-1199$/);
 
@@ -142,6 +144,9 @@ test("on a phone, history shows status and count, and charts keep their size", a
   for (const part of [".badge.good", "td.figure strong", "td code"]) await fits(`.saved ${part}`);
   await page.goto(`${lab.queriers[0].url}/#/watch?where=n > 0`);
   await fits(".chart text", 11);
+  await fits("nav a:last-child");
+  await page.setViewportSize({ width: 1280, height: 740 });
+  await page.locator('.chart[viewBox^="0 0 1100"]').waitFor();
 });
 
 test("no match, failure and silence each read differently", async () => {
@@ -296,6 +301,7 @@ test("an indicator is published, followed and withdrawn, and the unscanned are n
   await page.getByLabel("YARA rules").fill("rule Skimmer {\n  condition: $a\n}");
   await press("Publish");
   await see(".publishing .problem", "line 2, column 14");
+  await photograph(page, "indicator-form");
   await page.getByLabel("YARA rules").fill('rule Skimmer { strings: $a = "2=" condition: $a }');
   await page.getByLabel("File hashes").fill(`# A feed\n${"ab".repeat(32)}  dropper`);
   await press("Publish");
@@ -308,6 +314,7 @@ test("an indicator is published, followed and withdrawn, and the unscanned are n
   await see(".progress .names", "till-50");
   await page.getByText("1 rule, 1 hash").click();
   await see(".definition pre", /rule Skimmer.*abab/s);
+  await photograph(page, "indicators");
   await page.getByRole("link", { name: "Open the answer" }).click();
   await page.getByText("900 hosts are not scanned yet").waitFor();
 
@@ -354,6 +361,7 @@ test("an admin sees that a revoked host can read questions, and rotates the keys
   await lab.tallyproof("host", "revoke", "stolen");
   await page.getByRole("link", { name: "Fleet" }).click();
   await see(".keys", /Never.*1 revoked host can still read questions/);
+  await photograph(page, "keys");
   await page.getByRole("button", { name: "Rotate keys" }).click();
   await see(".keys .badge", "Handing out");
   await see(".keys .badge", "In force");

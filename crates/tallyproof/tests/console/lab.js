@@ -87,8 +87,8 @@ export async function openPage(t, browser) {
 export async function photograph(page, name) {
   for (const width of [390, 1280]) {
     await page.setViewportSize({ width, height: 720 });
-    // A chart is drawn for the window's width, at the next refresh.
-    if (process.env.SCREENSHOTS) await sleep(2500);
+    // A chart is drawn again for the new width.
+    if (process.env.SCREENSHOTS) await sleep(500);
     const path = process.env.SCREENSHOTS && join(process.env.SCREENSHOTS, `${name}-${width}.png`);
     if (path) await page.screenshot({ path, fullPage: true });
     const needed = await page.evaluate(() => document.documentElement.scrollWidth);
