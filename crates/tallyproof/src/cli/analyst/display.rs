@@ -104,8 +104,15 @@ pub fn warnings(answer: &Answer) -> Vec<String> {
     answer.warnings.iter().map(line).collect()
 }
 
-/// Names the likely culprits, when the question failed nearly everywhere.
+/// Names the likely culprits, when the question or its `group_by` failed nearly everywhere.
 pub fn slips(client: &Client, answer: &Answer) -> Vec<String> {
+    let has_no_value = matches!(answer.groups.as_deref(), Some([only]) if only.failed);
+    let question = reading::fails_nearly_everywhere(answer).then_some(&answer.expression);
+    let failed = question.into_iter().chain(answer.group_by.iter().filter(|_| has_no_value));
+    failed.flat_map(|expression| unknown_facts(client, expression)).collect()
+}
+
+pub fn unknown_facts(client: &Client, expression: &str) -> Vec<String> {
     #[derive(Deserialize)]
     struct Checked {
         unknown: Vec<Unknown>,
@@ -116,10 +123,7 @@ pub fn slips(client: &Client, answer: &Answer) -> Vec<String> {
         nearest: Option<String>,
     }
 
-    if !reading::fails_nearly_everywhere(answer) {
-        return Vec::new();
-    }
-    let reply = client.post("/v1/check", &json!({ "where": answer.expression }));
+    let reply = client.post("/v1/check", &json!({ "where": expression }));
     let checked = reply.and_then(|reply| reply.json::<Checked>());
     let line = |Unknown { name, nearest }| {
         let guess = nearest.map(|name| format!(" Did you mean `{name}`?")).unwrap_or_default();

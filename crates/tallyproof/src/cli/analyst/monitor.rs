@@ -6,6 +6,7 @@ use clap::{Args, Subcommand};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
+use super::display;
 use super::terminal::{
     BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, heading, local_time, number, paint, print,
     print_json, table,
@@ -36,6 +37,7 @@ pub struct Monitor {
 enum Action {
     /// Create a monitor, or replace all of its settings
     Set {
+        /// What to call it in alerts and gauges
         name: String,
         /// A CEL expression, as for `ask`
         expression: String,
@@ -77,6 +79,9 @@ impl Monitor {
             Action::Set { name, expression, every, above, webhook, format, secret } => {
                 let new = NewMonitor { expression, every_s: every, above, webhook, format, secret };
                 let reply = client.put(&path(&name), &new)?.success()?;
+                // Nobody is watching when its first answer fails.
+                let slips = display::unknown_facts(&client, &new.expression);
+                slips.iter().for_each(|line| anstream::eprintln!("{line}"));
                 if self.json {
                     return Ok(print_json(&reply.body)?);
                 }
