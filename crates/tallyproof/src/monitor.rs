@@ -88,7 +88,7 @@ pub struct Check {
     pub reason: Option<String>,
     /// How many hosts' receipts say that they match. This has no sampling error.
     pub count: Option<u64>,
-    /// `count`, and as many of the hosts that were not heard as could plausibly match.
+    /// `count`, and as many of the hosts that said neither yes nor no as could plausibly match.
     pub at_most: Option<u64>,
     /// The saved answer. Only a check that causes an event is saved with its evidence.
     pub answer_id: Option<String>,

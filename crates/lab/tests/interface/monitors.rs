@@ -155,6 +155,34 @@ fn an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call() {
 }
 
 #[test]
+fn matches_that_fail_the_question_or_switch_off_in_numbers_are_no_recovery() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    let path = rig.dir.path().join("matches.jsonl");
+    let strike = |fault: &str, facts: Value| {
+        fs::write(&path, (0..150).map(|n| host(n, facts.clone())).collect::<String>()).unwrap();
+        rig.fault(&[fault, path.to_str().unwrap()]);
+    };
+    let events = || -> Vec<_> {
+        let history = get(&rig, "/v1/monitors/outbreak/history");
+        list(&history["events"]).iter().map(|it| it["type"].clone()).collect()
+    };
+    infect(&rig, 150);
+    put(&rig, "outbreak", json!({ "where": "infected", "every_s": 1, "above": 120 }));
+    await_checks(&rig, "outbreak", 2);
+    // An answer lists only 100 of the earlier matches that are off, which is under the threshold.
+    for fault in ["facts", "switch-off"] {
+        strike(fault, json!({}));
+        await_checks(&rig, "outbreak", 4);
+        let check = get(&rig, "/v1/monitors/outbreak")["last_check"].take();
+        assert_eq!(json!([check["count"], check["at_most"]]), json!([0, 150]), "{fault}: {check}");
+        assert!(!events().contains(&json!("monitor.recovered")), "{fault}");
+    }
+    rig.fault(&["heal"]);
+    infect(&rig, 0);
+    eventually("it recovers", || events().contains(&json!("monitor.recovered")));
+}
+
+#[test]
 fn a_webhook_hears_when_answers_turn_suspect_and_when_too_few_queriers_are_left() {
     let (rig, receiver) = (Rig::with_inventory(&[]), Receiver::start(Some(200)));
     let body = json!({ "where": "n < 0", "every_s": 1, "webhook": receiver.url, "secret": SECRET });

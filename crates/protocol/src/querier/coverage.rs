@@ -73,6 +73,11 @@ impl Collected {
         (self.receipts.counts(), heard.filter(|&it| verdict(it) == Some(Verdict::Error)).collect())
     }
 
+    /// How many hosts matched this question before, and now fail it, are unheard or are switched off.
+    pub fn matches_in_doubt(&self) -> u64 {
+        self.earlier.in_doubt((&self.expression, self.index), &self.receipts) as u64
+    }
+
     pub fn conclude(self) -> (Answer, Evidence) {
         let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
         let registry = &*topology.registry;

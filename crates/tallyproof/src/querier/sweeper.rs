@@ -41,6 +41,8 @@ pub struct Counted {
     pub answer: Answer,
     /// In JSON.
     pub evidence: Bytes,
+    /// How many hosts matched this question before, and have now said neither yes nor no.
+    pub matches_in_doubt: u64,
 }
 
 /// The reply to each is an `Option`, which is `None` if the leader cannot help.
@@ -226,9 +228,10 @@ async fn count_here(
     }
     let collected = service.overlay.ask(expression, options, held, until).await?;
     let conclude = || {
+        let matches_in_doubt = collected.matches_in_doubt();
         let (answer, evidence) = collected.conclude();
         let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
-        Counted { answer, evidence }
+        Counted { answer, evidence, matches_in_doubt }
     };
     Ok(aside(conclude).await)
 }

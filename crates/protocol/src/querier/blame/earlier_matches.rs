@@ -108,14 +108,25 @@ impl EarlierMatches {
         let (matches, decoys) =
             (query.sketch.iter().collect(), query.decoys.iter().copied().collect());
         let asking = Asking { matches, withheld, decoys, matched: query.matched };
-        let may_match =
-            |agent| receipts.verdicts(agent).is_none_or(|it| it.get(query.index) == Verdict::Match);
+        let may_match = |agent| {
+            receipts.verdicts(agent).is_none_or(|it| it.get(query.index) != Verdict::NoMatch)
+        };
         self.remember(&query.request.expression, query.request.unix_ms, asking, may_match);
     }
 
     /// The hosts whose silence, even alone, can make an answer suspect. The latest come first.
     pub fn spoiled(&self) -> impl Iterator<Item = AgentId> {
         self.0.iter().rev().flat_map(|asked| asked.spoiled.iter().copied())
+    }
+
+    /// How many of a question's own earlier matches are still in the fleet, and said neither yes nor no.
+    pub fn in_doubt(&self, (expression, query): (&str, usize), receipts: &Receipts) -> usize {
+        let is_in_doubt = |&&agent: &&AgentId| match receipts.verdicts(agent) {
+            Some(verdicts) => verdicts.get(query) == Verdict::Error,
+            None => receipts.presence(agent).is_some(),
+        };
+        let asked = self.0.iter().rfind(|asked| asked.expression == expression);
+        asked.map_or(0, |asked| asked.matches.iter().filter(is_in_doubt).count())
     }
 
     /// The earlier matches that are unheard, and those that are switched off. Only hosts that

@@ -68,7 +68,7 @@ async fn check(service: Arc<Service>, monitor: Stored, at: Timestamp) -> Result<
     let (definition, name) = (&monitor.definition, &monitor.definition.name);
     let counted = asking::collect(&service, &request(ASKER.into(), &definition.expression)).await;
     let mut check = match &counted {
-        Ok(counted) => state::answered(at, &counted.answer),
+        Ok(counted) => state::answered(at, &counted.answer, counted.matches_in_doubt),
         Err(refusal) => state::refused(at, refusal.reason.clone()),
     };
     let mut state = monitor.state.clone();

@@ -76,7 +76,8 @@ impl State {
     }
 }
 
-pub fn answered(at: Timestamp, answer: &Answer) -> Check {
+/// A match that is `in_doubt` has not been shown to be gone. One whose scanner was stopped fails the question.
+pub fn answered(at: Timestamp, answer: &Answer, in_doubt: u64) -> Check {
     // The 0 of a question that failed everywhere, or ran out of time, would read as good news.
     let is_known = |&count: &u64| count > 0 || answer.status != Status::Incomplete;
     let count = answer.count.and(answer.matching_receipts).filter(is_known);
@@ -85,7 +86,7 @@ pub fn answered(at: Timestamp, answer: &Answer) -> Check {
         status: answer.status,
         reason: answer.reason.clone(),
         count,
-        at_most: count.map(|count| count + most_matches_missing(count, answer)),
+        at_most: count.map(|count| count + most_matches_missing(count, answer).max(in_doubt)),
         answer_id: None,
     }
 }
@@ -134,7 +135,7 @@ mod tests {
     fn events(above: u32, answers: impl IntoIterator<Item = Answer>) -> Vec<(usize, EventType)> {
         let mut state = State::default();
         let caused = |(at, answer)| {
-            let events = state.update(answered(Timestamp::UNIX_EPOCH, &answer), above);
+            let events = state.update(answered(Timestamp::UNIX_EPOCH, &answer, 0), above);
             events.into_iter().map(move |event| (at, event))
         };
         answers.into_iter().enumerate().flat_map(caused).collect()
@@ -196,7 +197,7 @@ mod tests {
     fn it_is_due_once_a_period_and_sooner_when_a_change_needs_confirming() {
         let at = |second| Timestamp::from_second(second).unwrap();
         let mut state = State::default();
-        state.update(answered(at(7300), &verified(0)), 0);
+        state.update(answered(at(7300), &verified(0), 0), 0);
         let due = |state: &State, seconds: [i64; 3]| seconds.map(|s| state.is_due(3600, 0, at(s)));
         assert_eq!(due(&state, [10_799, 10_800, 100]), [false, true, true]);
         state.update(refused(at(10_800), "overloaded".into()), 0);
