@@ -61,11 +61,19 @@ The first bound, under 8, was wrong, since three relays may need 9. Two runs too
 | `idle_sweeps_come_at_random_...` (`963d257`) | Slightly looser, and tightened. Whole seconds are coarser at 14 s: it allowed gaps within 36% of the period and not 32%, and demanded 8 different ones and not 14. It now counts in 25ths of the period, with the old bounds. |
 | `a_fifth_of_an_outbreak_hidden_in_small_stores_...` (`619c367`) | Stricter, since it demands `suspect` where it recorded a limit. But any alarm and any wide interval would do, so it now demands the 40 hidden matches as the reason, and 160 to 200. The limit that remains has a test again, in `pooling.rs`. |
 
-## Changed since, and not yet checked separately
+## From `a1c42e5` to `28008cf`
 
-| Test | Change |
+Somebody who had written none of them read every changed line under `tests/`, and the changes to `bench`'s judge, the hostile modes, the fuzz targets' checks and `.ci/release`. Two had become looser, and are tightened.
+
+| Test | Verdict |
 |---|---|
-| `limit_hiding_that_chance_explains_...` | It demanded that two attacks [still work](missed-matches.md). `six_hidden_of_an_outbreak_...` and `a_high_tolerance_hides_...` run the same two with the same seed, and demand `suspect` and a true interval. |
+| `an_answer_lists_its_hosts_by_state_...` | Looser, and tightened. A refusal had to name all three states, and then only three of the five. It must name all five. |
+| `bench`'s judge | Looser, and tightened. A census that was not saved skipped every check, also that no honest relay is convicted. It now skips only those that need its saved lists. |
+| `limit_hiding_that_chance_explains_...` | Stricter. It demanded that two attacks [still work](missed-matches.md). `six_hidden_of_an_outbreak_...` and `a_high_tolerance_hides_...` run the same two with the same seed, and demand `suspect`, a true interval and the same lists. |
+| `limit_a_network_three_times_as_slow_...` | Stricter. As `sweeps_slow_down_for_a_network_...` it demands the same counts, and also that few asks are dropped. |
+| `an_agent_that_is_killed_never_gives_a_second_verdict` | As strict. Its relay skips the queriers' pings and nothing else, for no longer than the old 90 s. Read and not run. |
+| `yara.rs` | As strict. The same assertions, through the shipped program, and now on every change. Read and not run. |
+| The rest | Only names and arguments changed, or tests were added. |
 
 ## Their subject is gone
 

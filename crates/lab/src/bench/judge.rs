@@ -160,7 +160,10 @@ impl Judge<'_> {
 
         let is_same = answer.expression == outcome.expression && answer.options() == due.options();
         ensure!(is_same, "it answers another question");
-        // Its lists cannot be read, so there is nothing to check it by.
+        for NamedRelay { relay, proven, .. } in &answer.named_relays {
+            ensure!(!proven || self.hostile.contains(relay), "it convicts honest {relay}");
+        }
+        // Its lists cannot be read, so there is nothing to check its count by.
         if answer.census && !answer.saved {
             return Ok(());
         }
@@ -170,9 +173,6 @@ impl Judge<'_> {
         self.check_count(&claim, truth)?;
         if let Some(by) = due.group_by {
             outcome.groups = groups::judge((&answer, &claim), (self.history, truth), by, asking)?;
-        }
-        for NamedRelay { relay, proven, .. } in &answer.named_relays {
-            ensure!(!proven || self.hostile.contains(relay), "it convicts honest {relay}");
         }
         if answer.saved {
             ensure!(self.read(&answer, "")?.body == reply.body, "it reads back changed");

@@ -136,7 +136,7 @@ fn an_answer_lists_its_hosts_by_state_and_refuses_states_that_it_does_not_keep()
     let unknown = json!({"id": "0".repeat(32)});
     for (answer, state, code, reason) in [
         (&answer, "failed", 400, "only a census"),
-        (&answer, "asleep", 400, "`matched`, `failed`, `unheard`"),
+        (&answer, "asleep", 400, "`matched`, `failed`, `unheard`, `switched_off`, `withheld`"),
         (&unknown, "matched", 404, "no answer"),
     ] {
         let reply = rig.client().get(&hosts_path(answer, state)).unwrap();

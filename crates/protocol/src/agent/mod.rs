@@ -52,6 +52,7 @@ pub struct Agent {
     /// Oldest first.
     open: SmallVec<[OpenSweep; USUAL_OPEN_SWEEPS]>,
     evaluated: ReplayWindow<32>,
+    news: IndicatorNews,
     segment: Option<Segment>,
     collections: Vec<Collection>,
     uplinks: Vec<Uplink>,
@@ -92,6 +93,7 @@ impl Agent {
             recent: Default::default(),
             open: SmallVec::new(),
             evaluated: ReplayWindow::default(),
+            news: IndicatorNews::default(),
             segment: None,
             collections: Vec::new(),
             uplinks: Vec::new(),
@@ -145,9 +147,9 @@ impl Agent {
         self.is_idle
     }
 
-    /// What the latest sweep said.
+    /// The newest list that any sweep has told of. A relay can bring an old sweep after a new one.
     pub fn indicator_news(&self) -> IndicatorNews {
-        self.open.last().map(|open| open.opened.news).unwrap_or_default()
+        self.news
     }
 
     /// Whether all its relays answer.
@@ -265,6 +267,7 @@ impl Agent {
         self.evaluated.is_new(opened.signed.sweep.serial).then_some(())?;
         self.evaluated.mark(opened.signed.sweep.serial);
         (self.idle_at, self.is_idle) = (next_idle(now), false);
+        self.news = std::cmp::max_by_key(self.news, opened.news, |news| news.version);
 
         let is_old = |open: &OpenSweep| now - open.opened_at > TUNING.sweep_lifetime;
         while self.open.len() == MAX_OPEN_SWEEPS || self.open.first().is_some_and(is_old) {

@@ -36,8 +36,9 @@ pub struct FleetState {
     /// The stores whose LAN it used, and how many hosts it heard over each.
     pub lan_stores: Vec<(StoreId, u32)>,
     pub quarantined: BTreeMap<RelayId, Proof>,
-    /// The route that each part moved to when its own last failed it.
-    pub preferred_routes: HashMap<PartId, Route>,
+    /// The route that each part moved to when its own last failed it, and whether that one had
+    /// rescued it. A relay can pose as the rescuer, so every other move is drawn by lot.
+    pub preferred_routes: HashMap<PartId, (Route, bool)>,
     pub trip_loss: TripLoss,
     pub droppers: Droppers,
     pub pings: Pings,
@@ -81,9 +82,12 @@ impl FleetState {
             let is_other = |route: &&&Route| {
                 route.iter().zip(failed).all(|(a, b)| a != b) && self.droppers.trusts(route)
             };
-            let next = || routes.iter().filter(is_other).choose(rng).copied();
-            let (id, better) = (receipts.topology.parts[part].id, rescuer.or_else(next).cloned());
-            self.preferred_routes.extend(better.map(|route| (id, route)));
+            let id = receipts.topology.parts[part].id;
+            let was_rescued = self.preferred_routes.get(&id).is_some_and(|&(_, it)| it);
+            let drawn = routes.iter().filter(is_other).choose(rng).copied();
+            let better = if was_rescued { drawn.or(rescuer) } else { rescuer.or(drawn) };
+            let better = better.map(|route| (id, (route.clone(), better != drawn)));
+            self.preferred_routes.extend(better);
         }
         let silent = [Presence::Unheard, Presence::SwitchedOff].map(|it| receipts.agents(it));
         self.last_heard.update(batch.unix_ms, registry.version, silent.into_iter().flatten());
@@ -109,7 +113,7 @@ impl FleetState {
     /// a relay that fails, or flaps, delays one sweep and not every one.
     pub fn first_route<'a>(&self, topology: &'a Topology, part: usize) -> Option<&'a Route> {
         let (id, routes) = (topology.parts[part].id, self.routes(topology, part));
-        let preferred = self.preferred_routes.get(&id);
+        let preferred = self.preferred_routes.get(&id).map(|(route, _)| route);
         // With three paths, a step of four moves on to another last relay and another parent.
         let spread_out = (id.store.index() + 4 * id.number as usize) % routes.len().max(1);
         let usual = routes.iter().position(|&route| Some(route) == preferred).unwrap_or(spread_out);

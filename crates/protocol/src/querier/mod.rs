@@ -242,12 +242,14 @@ impl Querier {
         }
     }
 
-    /// Learns only who testified, as from an asking that was cut short.
+    /// Learns only who testified, and who was taken for hidden, as from an asking that was cut short.
     pub fn learn_matches(&mut self, unix_ms: u64, saved: &Statement) {
         let (matches, decoys): (Vec<_>, Vec<_>) =
             saved.witnesses.iter().partition(|it| it.verdict == Verdict::Match);
-        let matches =
-            matches.iter().map(|it| it.agent).chain(saved.withheld.iter().copied()).collect();
+        // The asking that showed those to the relays may never have been saved.
+        let hidden = saved.silent_matches.iter().take(saved.coverage.probably_hidden as usize);
+        let matches = matches.iter().map(|it| it.agent).chain(saved.withheld.iter().copied());
+        let matches = matches.chain(hidden).collect();
         let decoys = decoys.iter().map(|it| it.agent).collect();
         let (withheld, matched) = (saved.withheld.clone(), saved.coverage.matched);
         let asking = Asking { matches, withheld, decoys, matched };

@@ -16,6 +16,7 @@ mod pooling;
 mod probing;
 mod receipts;
 mod releases;
+mod retrying;
 mod rotation;
 mod routes;
 mod watching;

@@ -113,3 +113,17 @@ fn hosts_that_testified_in_an_asking_that_was_cut_short_cannot_be_hidden_from_th
     world.unplug(|n| n < 8);
     assert_eq!(world.ask("n < 8").status, Status::Suspect);
 }
+
+/// The asking that showed them was cut short, and so was never saved. Then the lead moves again.
+#[test]
+fn hosts_that_an_answer_took_for_hidden_cannot_be_hidden_from_a_querier_that_has_read_it() {
+    let mut world = World::new(6000, 12, 3, 7);
+    assert_exactly(&world.ask("n < 8"), 8);
+    world.unplug(|n| n < 8);
+    assert_eq!(world.ask("n < 8").status, Status::Suspect);
+
+    world.restart_querier(9);
+    world.querier.learn_from(world.now.micros / 1000, &world.evidence.take().unwrap().statement);
+    let answer = world.ask("n < 8");
+    assert_eq!((answer.status, answer.silent_hosts.len()), (Status::Suspect, 8));
+}

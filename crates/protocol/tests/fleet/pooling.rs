@@ -106,6 +106,29 @@ fn limit_relays_that_know_the_very_hosts_leave_a_verified_count_but_widen_its_in
     assert_eq!(answer.unheard_hosts.len(), 20);
 }
 
+/// One of a store's five segments is infected. Relays that know no match let one host of each
+/// segment through, and keep the others back in the segment from which that one testifies.
+#[test]
+fn limit_relays_that_probe_each_segment_leave_a_verified_count_but_widen_its_interval() {
+    let mut world = fleet(HOSTS, 60, 0.02);
+    infect(&mut world, (0..20 * 60).step_by(60));
+    let (first, mut testifying) = (world.agent_port(0), None::<BTreeSet<_>>);
+    world.drop_if(move |sent| {
+        for task in sent.orders().into_iter().map(|order| order.task) {
+            if let (Work::Witnesses(requests), 0) = (task.work, task.part.store.0) {
+                let probes = requests.iter().map(|it| usize::from(it.0)).filter(|it| it % 20 == 0);
+                testifying.get_or_insert_default().extend(probes.map(|seat| seat / 20));
+            }
+        }
+        let seat = sent.from.checked_sub(first).filter(|n| n % 60 == 0).map(|n| n / 60);
+        let is_held = |seat| testifying.as_ref().is_none_or(|it| it.contains(&(seat / 20)));
+        seat.is_some_and(|seat| seat % 20 > 0 && is_held(seat))
+    });
+    let answer = world.ask("n == 1");
+    assert_eq!(outcome(&answer), (Status::Verified, 1, 20));
+    assert_eq!(answer.unheard_hosts.len(), 19);
+}
+
 #[test]
 fn the_interval_holds_the_part_of_an_outbreak_that_has_switched_off() {
     let mut world = fleet(1200, 60, 0.02);

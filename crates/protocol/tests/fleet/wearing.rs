@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyproof_protocol::{
     Node, Outbox,
     wire::{
-        Aggregate, BatchHeader, Content, Down, FromAgent, Kind, Method, Order, PartId, Reply,
-        Request, Route, Seats, SignedSweep, Sweep, Task, ToAgent, Up, WitnessRequest, Work,
+        Aggregate, BatchHeader, Content, Down, FromAgent, IndicatorNews, Kind, Method, Order,
+        PartId, Reply, Request, Route, Seats, SignedSweep, Sweep, Task, ToAgent, Up,
+        WitnessRequest, Work,
     },
 };
 use tallyproof_registry::{AgentId, Bytes, Charts, Edit, QuerierId, RelayId, StoreId};
@@ -101,6 +102,21 @@ fn old_sweeps_do_not_make_agents_forget_the_present_one() {
         }
     });
     assert_exactly(&answer, 100);
+}
+
+/// An agent that took that news back would call off its fetch of the list.
+#[test]
+fn an_old_sweep_does_not_make_an_agent_forget_that_there_are_new_indicators() {
+    let (mut world, news) =
+        (World::new(120, 12, 3, 68), IndicatorNews { version: 3, spread_s: 60 });
+    world.querier.set_indicators(world.now, news);
+    world.ask("n < 0");
+    let relay = world.store_relays(0)[0];
+    for old in old_sweeps(2) {
+        ask_agent(&mut world, relay, 0, &old);
+        world.wait(7);
+        assert_eq!(world.agents[0].indicator_news(), news);
+    }
 }
 
 #[test]

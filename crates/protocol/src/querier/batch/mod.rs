@@ -55,8 +55,8 @@ pub struct Batch {
     /// Shared with the answers that are being worked out.
     pub receipts: Arc<Receipts>,
     pub reports: Reports,
-    /// Whether the second trip has ended. Every host has then had its chance over every route, so an
-    /// answer is judged by what it lacks, even if its time runs out in a later trip.
+    /// Whether every host has had its chance over every route, which takes at least two trips. An
+    /// answer is then judged by what it lacks, even if its time runs out in a later one.
     pub is_complete: bool,
     /// The datagrams that it has taken, since most that arrive are copies.
     seen: HashSet<Mac>,
@@ -319,7 +319,7 @@ impl Batch {
                 missing_witnesses = left.witnesses,
                 "a trip has ended"
             );
-            self.is_complete |= trip.number > 0;
+            self.is_complete |= trip.number > 0 && !self.owes_turns(&trip);
             if let Step::Finish = step {
                 return Some(self.finish(now, rtt));
             }
@@ -336,7 +336,7 @@ impl Batch {
         rng: &mut impl CryptoRng,
     ) {
         let (topology, is_first) = (Arc::clone(&self.receipts.topology), ended.number == 0);
-        let (hosts, asks_anew) = (topology.hosts.len(), is_first || self.owes_turns());
+        let (hosts, asks_anew) = (topology.hosts.len(), is_first || self.owes_turns(&ended));
         if ended.number == 1 {
             // Even if all that is missing was lost by chance, the links may be better than feared.
             let (mut loss, all) = (fleet.trip_loss, Vec::from_iter(&self.reports.requests));
@@ -358,6 +358,9 @@ impl Batch {
         let sent_by = self.orders.next_at();
         if self.missing > TUNING.few_hosts {
             pacer.hold_until(sent_by);
+            for at in (0..self.parts.len()).filter(|_| is_first) {
+                self.parts[at].overdue = self.missing_in(at);
+            }
         }
         if asks_anew {
             self.asked_at = sent_by;
@@ -369,8 +372,8 @@ impl Batch {
     }
 
     /// The share of the expected hosts that are missing, in parts of which some have been heard. So
-    /// a relay that is dead does not count. Nor does one that lies, since the worst top relay is
-    /// left out.
+    /// a relay that is dead does not count. The worst top relay is left out. Lower ones can feign
+    /// loss, but give up their routes for it.
     fn loss(&self) -> Option<f64> {
         if self.missing <= TUNING.few_hosts {
             return Some(0.0);
@@ -400,7 +403,9 @@ impl Batch {
     /// Each part that its first route has failed or held up, with that route, and with one that did
     /// better if there was any.
     pub fn failed_routes(&self) -> impl Iterator<Item = (usize, &Route, Option<&Route>)> {
-        let failed = self.parts.iter().enumerate().filter(|(_, it)| it.has_route_failed());
+        let heard = |part| self.receipts.seats(part, Presence::Heard);
+        let failed =
+            self.parts.iter().enumerate().filter(move |&(at, it)| it.has_route_failed(heard(at)));
         failed.filter_map(|(part, it)| Some((part, it.first_route.as_ref()?, it.rescuer.as_ref())))
     }
 

@@ -1,7 +1,5 @@
 //! What a batch knows of one part, besides its receipts.
 
-use std::ops::Range;
-
 use crate::{
     Time,
     wire::{Route, Seats},
@@ -25,7 +23,11 @@ pub struct PartState {
     pub folding: Vec<Route>,
     /// Whether one has. A stolen agent may be the cause, so the part's receipts then come singly.
     pub is_spoiled: bool,
-    pub turns: Turns,
+    /// Whether every relay has asked each missing host again by itself. No dead collector and no
+    /// stolen agent can make that fail.
+    pub was_asked_singly: bool,
+    /// The hosts that the first trip lacked, if it lacked so many in all as to need a large retry.
+    pub overdue: Seats,
     /// How many expected hosts another route than the first has brought, and the first to do so.
     pub rescued: usize,
     pub rescuer: Option<Route>,
@@ -35,40 +37,19 @@ pub struct PartState {
     pub over_lan: u32,
 }
 
-/// How many of a part's relays have asked its missing hosts again. No host is given up until all have.
-#[derive(Clone, Copy, Default)]
-pub struct Turns(usize);
-
-impl Turns {
-    pub const ALL: Self = Self(usize::MAX);
-
-    pub fn have_all_been_taken(self) -> bool {
-        self.0 == Self::ALL.0
-    }
-
-    /// Which of so many relays ask in this trip, counting on from the one that asked in the first.
-    /// One does, then two and so on, and once all have had a turn they take one trip each.
-    pub fn take(&mut self, relays: usize, trip: u8) -> Range<usize> {
-        if self.0 >= relays {
-            *self = Self::ALL;
-            return usize::from(trip)..usize::from(trip) + 1;
-        }
-        let (done, now_done) = (self.0, (2 * self.0 + 1).min(relays));
-        *self = if now_done < relays { Self(now_done) } else { Self::ALL };
-        done + 1..now_done + 1
-    }
-}
-
 impl PartState {
-    pub fn has_route_failed(&self) -> bool {
+    /// A large retry slows everyone, so a route fails by adding even one running host to it.
+    pub fn has_route_failed(&self, heard: Seats) -> bool {
         let many = RESCUES_TO_SWITCH.min(self.expected.len().div_ceil(2)).max(1);
-        self.rescued.max(self.slow) >= many
+        self.rescued.max(self.slow) >= many || !(self.overdue & heard).is_empty()
+    }
+
+    pub fn is_mostly(&self, missing: Seats) -> bool {
+        missing.len() * 2 > self.expected.len()
     }
 
     pub fn spoil(&mut self, route: &Route) {
-        if self.folding.contains(route) && !std::mem::replace(&mut self.is_spoiled, true) {
-            self.turns = Turns::default();
-        }
+        self.is_spoiled |= self.folding.contains(route);
         self.folding.retain(|other| other != route);
     }
 
@@ -79,8 +60,8 @@ impl PartState {
             return 0;
         }
         let rest = std::mem::take(&mut self.silent) - heard;
-        (self.expected, self.probes, self.turns) =
-            (self.expected | rest, Seats::default(), Turns::default());
+        (self.expected, self.probes, self.was_asked_singly) =
+            (self.expected | rest, Seats::default(), false);
         rest.len()
     }
 }

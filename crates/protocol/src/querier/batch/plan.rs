@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use tallyproof_registry::AgentId;
 
-use super::{Batch, Carrier, Presence, Requested, part::Turns};
+use super::{Batch, Carrier, Presence, Requested};
 use crate::{
     querier::{fleet_state::FleetState, topology::Place},
     tuning::TUNING,
@@ -106,6 +106,7 @@ impl Batch {
 
     /// A few hosts are asked by every relay at once, which is quickest. Many are more likely behind
     /// a full queue, so the relays take turns, and a retry costs no more than the first trip did.
+    /// A turn can fail through another host, so the last few of a part are asked by all in the end.
     fn ask_again(
         &mut self,
         trip: u8,
@@ -116,16 +117,21 @@ impl Batch {
         let (topology, state) = (&self.receipts.topology, &mut self.parts[at]);
         let (part, all) = (topology.parts[at].id, fleet.routes(topology, at));
         let relays: Vec<_> = all.chunk_by(|a, b| a.last() == b.last()).collect();
-        let (mut routes, mut method, mut cost) = (all.clone(), Method::Singly, 1.0);
-        if self.missing <= TUNING.few_hosts || relays.is_empty() {
-            state.turns = Turns::ALL;
+        let slowdown = topology.hosts.len() as f64 / self.missing as f64;
+        let are_few = self.missing <= TUNING.few_hosts;
+        let (mut routes, mut method) = (all.clone(), Method::Singly);
+        let mut cost = if are_few { 1.0 } else { slowdown.min(TUNING.retry_slowdown) };
+        if are_few || relays.is_empty() {
+            state.was_asked_singly = true;
+        } else if trip > 1 && !state.was_asked_singly && !state.is_mostly(expected) {
+            (state.was_asked_singly, cost) = (true, cost / relays.len() as f64);
         } else {
             let first = state.first_route.as_ref().and_then(|route| route.last());
             let first = relays.iter().position(|to| to[0].last() == first).unwrap_or(0);
-            let turn = state.turns.take(relays.len(), trip);
-            let slowdown = topology.hosts.len() as f64 / self.missing as f64;
-            cost = slowdown.min(TUNING.retry_slowdown) / turn.len() as f64;
-            routes = turn.flat_map(|at| relays[(first + at) % relays.len()]).copied().collect();
+            // The next relay goes first, then all the others, and then one in each trip.
+            let askers = if trip == 2 { relays.len().max(2) - 1 } else { 1 };
+            let turn = relays.iter().cycle().skip(first + usize::from(trip)).take(askers);
+            (routes, cost) = (turn.copied().flatten().copied().collect(), cost / askers as f64);
             if !state.is_spoiled {
                 method = topology.method(at);
                 state.folding.extend(routes.iter().copied().cloned());

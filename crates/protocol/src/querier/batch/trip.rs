@@ -88,12 +88,15 @@ impl Batch {
         left
     }
 
-    /// Whether a missing host has yet to be asked again by some relay.
-    pub(super) fn owes_turns(&self) -> bool {
-        let is_owed = |at: usize| {
-            !self.parts[at].turns.have_all_been_taken() && !self.missing_in(at).is_empty()
-        };
-        (0..self.parts.len()).any(is_owed)
+    /// Whether a missing host has yet to be asked by every relay, once this trip is over.
+    pub(super) fn owes_turns(&self, trip: &Trip) -> bool {
+        let is_mostly_missing = |at: usize| self.parts[at].is_mostly(self.missing_in(at));
+        self.not_asked_singly().any(|at| trip.number < 2 || !is_mostly_missing(at))
+    }
+
+    fn not_asked_singly(&self) -> impl Iterator<Item = usize> {
+        (0..self.parts.len())
+            .filter(|&at| !self.parts[at].was_asked_singly && !self.missing_in(at).is_empty())
     }
 
     /// Call it once all of the trip's orders have left.
@@ -111,7 +114,7 @@ impl Batch {
             rtt.smoothed().mul_f64(0.75 + 3.0 * self.missing as f64 / self.expected.max(1) as f64);
         let timeout = (self.progress.1 + quiet).max(sent_at + rtt.timeout()).min(limit);
         let (next_trip_at, gives_up_at) =
-            if trip.number == 0 || left.needs_more_witnesses || self.owes_turns() {
+            if trip.number == 0 || left.needs_more_witnesses || self.owes_turns(trip) {
                 // The next trip can make up for a few stragglers at no cost in time.
                 let is_nearly_done = self.missing as f64 <= STRAGGLERS * self.expected as f64
                     && self.can_speculate()
@@ -156,25 +159,26 @@ impl Batch {
         let is_rescuing = |at: usize| self.parts[at].rescued > 0 && !self.missing_in(at).is_empty();
 
         let tries = rtt.timeout() * TUNING.tries;
-        let for_receipts = if self.exceeds_tolerance(new_silence) {
-            // The status is at stake, and these hosts were heard lately, so they may only be slow.
-            tries + self.patience
-        } else if !self.patience.is_zero()
-            && (self.exceeds_tolerance(all_silence) || self.watched.iter().any(is_unheard))
-        {
-            // It is too, but these hosts were silent before, and get only what chance calls for.
-            rtt.timeout() + self.patience
-        } else if self.is_too_silent() || (0..self.parts.len()).any(is_rescuing) {
-            // A host whose first route failed may have one relay left, which needs time to retry.
-            rtt.timeout()
-        } else if self.receipts.counts().unheard > 0 {
-            // Some host has nearly always just died, so this is the usual wait: one round trip.
-            // The estimate may be a new querier's guess, and no reply is quicker than the first.
-            let quickest = self.delays.shortest().unwrap_or_default();
-            rtt.smoothed().max(quickest * 9 / 8) + TUNING.jitter / 2
-        } else {
-            Duration::ZERO
-        };
+        let for_receipts =
+            if self.exceeds_tolerance(new_silence) || self.not_asked_singly().next().is_some() {
+                // Much is at stake, and these hosts were heard lately, so they may only be slow.
+                tries + self.patience
+            } else if !self.patience.is_zero()
+                && (self.exceeds_tolerance(all_silence) || self.watched.iter().any(is_unheard))
+            {
+                // It is too, but these hosts were silent before, and get only what chance calls for.
+                rtt.timeout() + self.patience
+            } else if self.is_too_silent() || (0..self.parts.len()).any(is_rescuing) {
+                // A host whose first route failed may have one relay left, which needs time to retry.
+                rtt.timeout()
+            } else if self.receipts.counts().unheard > 0 {
+                // Some host has nearly always just died, so this is the usual wait: one round trip.
+                // The estimate may be a new querier's guess, and no reply is quicker than the first.
+                let quickest = self.delays.shortest().unwrap_or_default();
+                rtt.smoothed().max(quickest * 9 / 8) + TUNING.jitter / 2
+            } else {
+                Duration::ZERO
+            };
         // A witness gets a round trip longer than its receipt took. While they keep coming, the
         // rest are more likely queued than withheld.
         let for_witnesses =

@@ -37,8 +37,8 @@ pub struct Droppers(BTreeMap<RelayId, Suspicion>);
 /// A relay's losses since it last delivered a witness.
 struct Suspicion {
     chance: f64,
-    /// The relays just above it on those routes. One of them alone could be the real dropper.
-    parents: BTreeSet<RelayId>,
+    /// The relays that were above it on all those routes. Any of them could be the real dropper.
+    above: Vec<RelayId>,
     /// The first few hosts whose witnesses those were.
     hosts: BTreeSet<AgentId>,
     updated_at: Time,
@@ -68,14 +68,14 @@ impl Droppers {
         for &(host, route) in lost {
             let Some(at) = route.iter().position(|it| !working.contains(it)) else { continue };
             let suspicion = self.0.entry(route[at]).or_insert_with(|| {
-                let (parents, hosts) = Default::default();
-                Suspicion { chance: 1.0, parents, hosts, updated_at: now }
+                let (above, hosts) = (route[..at].to_vec(), BTreeSet::new());
+                Suspicion { chance: 1.0, above, hosts, updated_at: now }
             });
             let routes = routes.entry(route[at]).or_default();
             if routes.len() < LOSSES_PER_SWEEP && routes.insert(route) {
                 suspicion.chance *= loss;
             }
-            suspicion.parents.extend(route[..at].last());
+            suspicion.above.retain(|it| route.contains(it));
             suspicion.hosts.extend((suspicion.hosts.len() < HOSTS_TO_NAME_RELAYS).then_some(host));
             suspicion.updated_at = now;
         }
@@ -85,7 +85,7 @@ impl Droppers {
         let is_named = |&(relay, suspicion): &(&RelayId, &Suspicion)| {
             let parents = registry.relays.get(relay.index()).map_or(0, |it| it.parents.len());
             suspicion.chance < FALSE_NAMINGS
-                && suspicion.parents.len() >= parents.min(2)
+                && (suspicion.above.is_empty() || parents < 2)
                 && suspicion.hosts.len() >= HOSTS_TO_NAME_RELAYS
         };
         self.0.iter().filter(is_named).map(|(&relay, _)| relay)
@@ -158,4 +158,35 @@ fn above_unheard_stores(topology: &Topology, unheard: &[(StoreId, u32)]) -> Vec<
         route.iter().find(|it| !has_heard_store[it.index()]).or(route.last()).copied()
     };
     dark.into_iter().filter_map(suspect).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_registry::{SecretKey, Settings};
+
+    use super::*;
+
+    #[test]
+    fn a_relay_is_not_named_for_losses_that_one_top_relay_explains() {
+        let key = SecretKey::from_seed([0; 32]).public();
+        let mut registry = Registry::new(key, Settings::default());
+        for n in 0..6 {
+            registry.add_relay(format!("r{n}"), key, ([127, 0, 0, 1], n).into());
+        }
+        registry.relays[4].parents = vec![RelayId(2), RelayId(3)];
+        let route = |relays: [u32; 3]| Route::from(relays.map(RelayId));
+        let working = [[0, 2, 5], [0, 3, 5], [1, 2, 5]].map(route);
+
+        let mut droppers = Droppers::default();
+        let mut named_after = |host, lost: &Route| {
+            let routes = working.iter().cycle().take(99).chain([lost]);
+            let requests: Vec<_> = routes.map(|route| (AgentId(host), route)).collect();
+            droppers.update(Time::default(), &requests, &working.clone().into(), 0.0);
+            Vec::from_iter(droppers.named(&registry))
+        };
+        for host in 0..10 {
+            assert_eq!(named_after(host, &route([0, 2 + host % 2, 4])), []);
+        }
+        assert_eq!(named_after(0, &route([1, 2, 4])), [RelayId(4)]);
+    }
 }
