@@ -46,6 +46,11 @@ impl Figures {
         self.add(what, Kind::Quantile(1.0), target, values.into_iter().map(|it| it as f64));
     }
 
+    /// Each round of a trial gives one value.
+    pub fn median(&mut self, what: &str, target: Target, value: f64) {
+        self.add(what, Kind::Quantile(0.5), target, [value]);
+    }
+
     /// In milliseconds.
     pub fn waits(
         &mut self,

@@ -55,9 +55,18 @@ impl Shot {
         self.answer().is_some_and(|answer| answer.status == status)
     }
 
-    pub fn is_near(&self) -> bool {
+    /// A refusal is no quick answer.
+    pub fn wait_for_answer(&self) -> Duration {
+        self.answer().map_or(Duration::from_secs(5), |_| self.wait)
+    }
+
+    pub fn is_within(&self, percent: u64) -> bool {
         let (count, truth) = (self.answer().and_then(|it| it.count), self.matches.len() as u64);
-        count.is_some_and(|count| count.abs_diff(truth) * 100 <= 15 * truth)
+        count.is_some_and(|count| count.abs_diff(truth) * 100 <= percent * truth)
+    }
+
+    pub fn is_near(&self) -> bool {
+        self.is_within(15)
     }
 
     /// Verified, saved and within 15%.

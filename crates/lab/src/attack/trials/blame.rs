@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use clap::ValueEnum;
-use rand::RngExt;
+use rand::{RngExt, seq::index};
 use tallyproof_registry::{AgentId, RelayId};
 
 use super::Range;
@@ -20,6 +20,8 @@ use crate::{
 
 /// A stolen agent can lie about itself, which would spoil a smaller count.
 const LONE_COUNTS: [usize; 3] = [40, 100, 1000];
+
+const STOLEN_AGENTS: usize = 32;
 
 impl Range<'_> {
     pub(super) fn tenth_hostile(&mut self, modes: &[Mode]) -> Result<()> {
@@ -87,6 +89,22 @@ impl Range<'_> {
             self.figures.share(what, target, droppers.map(|it| named.contains(it)));
         }
         self.note_wrongly_suspected(&shots, &gang);
+        Ok(())
+    }
+
+    pub(super) fn hostile_agents(&mut self) -> Result<()> {
+        let (modes, all) = (AgentMode::value_variants(), self.registry.agents.len());
+        let stolen = index::sample(&mut self.rng, all, STOLEN_AGENTS);
+        for (turn, &mode) in modes.iter().enumerate() {
+            let theirs = stolen.iter().skip(turn).step_by(modes.len());
+            let theirs = theirs.map(|it| AgentId(it as u32)).collect();
+            self.rig.inflict(Harm::CorruptAgents(mode, theirs))?;
+        }
+        let shots = self.ask(&[200, all / 10], self.questions, self.settings.gap());
+        self.note_good(95, &shots);
+        self.note_waits("p99", 0.99, Target::None, &shots);
+        let convicted = self.ever_named(&shots, true).len();
+        self.figures.total("relays named as proven", AtMost(0), convicted);
         Ok(())
     }
 

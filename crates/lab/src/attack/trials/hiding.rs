@@ -1,8 +1,9 @@
 //! Trials in which whole stores, or a large share of the fleet, cannot be heard.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
+use tallyproof_registry::AgentId;
 use tallyproof_sketch::Status;
 
 use super::Range;
@@ -14,10 +15,13 @@ use crate::{
         shot::Shot,
     },
     hostile::Mode,
+    simulator::Lots,
 };
 
 /// 300 questions a minute.
 const BUSY_GAP: Duration = Duration::from_millis(200);
+
+const HIDDEN_COUNTS: [usize; 3] = [40, 400, 4000];
 
 const LONGEST_WATCH: Duration = Duration::from_secs(120);
 
@@ -33,9 +37,8 @@ impl Range<'_> {
             let gang = mesh.gang_owning(reach, mesh.lowest_layer(), &mut self.rng);
             self.corrupt(mode, &gang)?;
             let shots = self.ask(&self.any_counts(), self.questions, BUSY_GAP);
-            let refused = shots.iter().filter(|shot| shot.answer().is_none()).count();
             self.note_suspect(&format!("{what}: suspect"), AtLeast(99), &shots);
-            self.figures.total(&format!("{what}: refused or unanswered"), AtMost(0), refused);
+            self.note_refused(what, AtMost(0), &shots);
             self.note_waits(&format!("{what}: p50"), 0.5, Target::None, &shots);
             self.note_waits(&format!("{what}: longest wait"), 1.0, AtMost(2000), &shots);
             self.heal()?;
@@ -62,6 +65,51 @@ impl Range<'_> {
             self.figures.share("names another", AtMost(5), shots.iter().map(names_another));
         }
         Ok(())
+    }
+
+    pub(super) fn hide_matches(&mut self) -> Result<()> {
+        self.seize_half()?;
+        let shots = self.ask(&HIDDEN_COUNTS, self.questions, self.settings.gap());
+        for (count, shot) in HIDDEN_COUNTS.iter().cycle().zip(&shots) {
+            self.note_flagged_or_close(&format!("{count} matches"), shot);
+        }
+        for count in [40, 400] {
+            self.heal()?;
+            self.seize_half()?;
+            let question = [(Lots::draw(count, self.registry.agents.len(), &mut self.rng), 0)];
+            let (what, mut earlier) = (format!("{count} matches, asked again"), BTreeSet::new());
+            for _ in 0..self.questions.div_ceil(2) {
+                let shot = self.ask_these(&question, Duration::ZERO).remove(0);
+                self.note_flagged_or_close(&what, &shot);
+                self.note_recollection(&what, &shot, &mut earlier);
+            }
+        }
+        Ok(())
+    }
+
+    fn seize_half(&mut self) -> Result<()> {
+        let mesh = Mesh(&self.registry);
+        let gang = mesh.gang_owning(0.5, mesh.lowest_layer(), &mut self.rng);
+        self.corrupt(Mode::HideMatches, &gang)
+    }
+
+    fn note_flagged_or_close(&mut self, what: &str, shot: &Shot) {
+        let is_safe = shot.is(Status::Suspect) || shot.is_within(25);
+        self.figures.share(&format!("{what}: suspect or within 25%"), AtLeast(95), [is_safe]);
+    }
+
+    /// `earlier` has the matches that testified to this question before.
+    fn note_recollection(&mut self, what: &str, shot: &Shot, earlier: &mut BTreeSet<AgentId>) {
+        let now: BTreeSet<_> =
+            shot.answered.iter().flat_map(|(_, it)| it.matches()).map(|it| it.agent).collect();
+        let is_frank = shot.answered.as_ref().is_some_and(|(_, statement)| {
+            let mut named = statement.silent_matches.iter().chain(statement.withheld.clone());
+            named.any(|it| earlier.contains(&it))
+                || 10 * earlier.difference(&now).count() <= earlier.len()
+        });
+        let what = format!("{what}: names earlier matches that it lacks, or lacks a tenth at most");
+        self.figures.share(&what, AtLeast(95), [is_frank]);
+        earlier.extend(now);
     }
 
     /// Stores are cut off, or hidden by their relays, a fiftieth of them at a time.

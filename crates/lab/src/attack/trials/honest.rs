@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::seq::IndexedRandom;
+use tallyproof_registry::AgentId;
 
 use super::Range;
 use crate::{
@@ -43,7 +44,7 @@ impl Range<'_> {
     pub(super) fn small_counts(&mut self) -> Result<()> {
         // Under bursts, only the listing is promised.
         let target = if self.settings.burst_ms == 0 { AtLeast(99) } else { Target::None };
-        self.exactness("honest relays", target, self.settings.gap());
+        self.exactness("honest relays", target, self.settings.gap(), &[]);
         Ok(())
     }
 
@@ -51,27 +52,29 @@ impl Range<'_> {
         for (what, mode) in
             [("dead", None), ("stalling", Some(Mode::Stall)), ("flooding", Some(Mode::Flood))]
         {
-            let mut relays = Mesh(&self.registry).relays(None, &mut self.rng);
+            let mesh = Mesh(&self.registry);
+            let mut relays = mesh.relays(None, &mut self.rng);
             relays.truncate(relays.len().div_ceil(10));
+            let cut_off = mesh.agents_in(&mesh.stores_behind(&relays.iter().copied().collect()));
             self.rig.inflict(match mode {
                 Some(mode) => Harm::Corrupt(mode, relays),
                 None => Harm::Kill(relays),
             })?;
-            self.exactness(&format!("a tenth {what}"), Target::None, self.settings.gap());
+            self.exactness(&format!("a tenth {what}"), Target::None, self.settings.gap(), &cut_off);
             self.heal()?;
         }
-        self.exactness("overload", Target::None, OVERLOAD_GAP);
+        self.exactness("overload", Target::None, OVERLOAD_GAP, &[]);
         Ok(())
     }
 
-    fn exactness(&mut self, what: &str, target: Target, gap: Duration) {
+    /// Every path to the hosts in `cut_off` is at fault.
+    fn exactness(&mut self, what: &str, target: Target, gap: Duration, cut_off: &[AgentId]) {
         let shots = self.ask(&SMALL_COUNTS, self.questions, gap);
         for shot in shots.iter().filter(|shot| self.settings.verbose && !shot.is_exact()) {
             eprintln!("{what}: {shot}");
         }
         let exact = shots.iter().filter(|shot| shot.answer().is_some_and(|it| it.exact));
         let unlisted = exact.filter(|shot| shot.lacking().is_none()).count();
-        let refused = shots.iter().filter(|shot| shot.answer().is_none()).count();
         self.figures.total(
             &format!("{what}: exact, and lacks an unlisted match"),
             AtMost(0),
@@ -82,7 +85,15 @@ impl Range<'_> {
             target,
             shots.iter().map(Shot::is_exact),
         );
-        self.figures.total(&format!("{what}: refused or unanswered"), Target::None, refused);
+        let is_whole = |shot: &Shot| {
+            let is_exact = shot.answer().is_some_and(|it| it.exact);
+            is_exact && shot.lacking().is_some_and(|it| it.iter().all(|it| cut_off.contains(it)))
+        };
+        if !cut_off.is_empty() {
+            let what = format!("{what}: exact, and lacks only hosts that have no other path");
+            self.figures.share(&what, Target::None, shots.iter().map(is_whole));
+        }
+        self.note_refused(what, Target::None, &shots);
         self.note_suspect(&format!("{what}: suspect"), Target::None, &shots);
         self.note_waits(&format!("{what}: p99"), 0.99, Target::None, &shots);
     }
@@ -94,6 +105,7 @@ impl Range<'_> {
         self.rig.inflict(Harm::Unplug(mesh.agents_in(&stores)))?;
         let shots = self.ask_any();
         self.note_suspect("suspect", AtMost(1), &shots);
+        self.note_refused("2% offline", AtMost(0), &shots);
         Ok(())
     }
 
@@ -118,6 +130,9 @@ impl Range<'_> {
             self.note_suspect(&format!("{what}: suspect"), AtMost(1), &shots);
             self.note_waits(&format!("{what}: p50"), 0.5, Target::None, &shots);
             self.note_waits(&format!("{what}: p99"), 0.99, Target::None, &shots);
+            self.note_refused(what, AtMost(0), &shots);
+            let percent = (100.0 * median_wait(&shots).div_duration_f64(median_wait(&day))).round();
+            self.figures.median(&format!("{what}: p50, in % of the day's"), AtMost(100), percent);
 
             // Two sevenths of the hosts that are still running make a fifth of the fleet.
             let gang = mesh.gang_owning(2.0 / 7.0, mesh.lowest_layer(), &mut self.rng);
@@ -132,4 +147,9 @@ impl Range<'_> {
         }
         Ok(())
     }
+}
+
+fn median_wait(shots: &[Shot]) -> Duration {
+    let mut waits = Vec::from_iter(shots.iter().map(Shot::wait_for_answer));
+    *waits.select_nth_unstable(shots.len() / 2).1
 }

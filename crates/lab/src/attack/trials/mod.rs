@@ -47,6 +47,10 @@ pub enum Trial {
     Fifth,
     /// Upper relays drop an eighth of the fleet. With --paths 1, that is one relay
     Subtree,
+    /// `hide-matches` owns half of the fleet, and questions are new, or asked 50 times
+    HideMatches,
+    /// 32 agents are stolen, in every mode at once
+    HostileAgents,
     /// One stolen agent, in each mode in turn
     LoneAgent,
     /// One hostile relay, in each mode and layer in turn
@@ -112,6 +116,8 @@ impl<'a> Range<'a> {
                 Trial::Night => self.night(),
                 Trial::Fifth => self.fifth(),
                 Trial::Subtree => self.subtree(),
+                Trial::HideMatches => self.hide_matches(),
+                Trial::HostileAgents => self.hostile_agents(),
                 Trial::LoneAgent => self.lone_agent(),
                 Trial::LoneRelay => self.lone_relay(),
                 Trial::MaskedDroppers => self.masked_droppers(),
@@ -193,9 +199,13 @@ impl<'a> Range<'a> {
         self.figures.share("verified, saved and within 15%", Target::AtLeast(least), good);
     }
 
+    fn note_refused(&mut self, what: &str, target: Target, shots: &[Shot]) {
+        let refused = shots.iter().filter(|shot| shot.answer().is_none()).count();
+        self.figures.total(&format!("{what}: refused or unanswered"), target, refused);
+    }
+
     fn note_waits(&mut self, what: &str, quantile: f64, target: Target, shots: &[Shot]) {
-        // A refusal is no quick answer.
-        let wait = |shot: &Shot| shot.answer().map_or(Duration::from_secs(5), |_| shot.wait);
-        self.figures.waits(&format!("{what}, ms"), quantile, target, shots.iter().map(wait));
+        let waits = shots.iter().map(Shot::wait_for_answer);
+        self.figures.waits(&format!("{what}, ms"), quantile, target, waits);
     }
 }
