@@ -80,6 +80,7 @@ pub struct Settings {
 
 /// Fails if any target is missed.
 pub fn run(settings: &Settings) -> Result<ExitCode> {
+    tallyproof::logging::init(false);
     let seed = settings.seed.map_or_else(Seed::fresh, Seed);
     let kind = if settings.simulated { "simulated" } else { "running" };
     println!("{} agents, {kind}, --paths {}, --seed {}", settings.agents, settings.paths, seed.0);

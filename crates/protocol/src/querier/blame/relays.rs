@@ -61,12 +61,18 @@ impl Droppers {
         self.0
             .retain(|relay, it| !working.contains(relay) && now - it.updated_at < FORGOTTEN_AFTER);
 
-        // On bad links, or in overload, a loss says less.
-        let loss = lost.len() as f64 / requests.len().max(1) as f64;
-        let loss = loss.max(late).clamp(LEAST_LOSS, 1.0);
+        let failed_at = |route: &Route| route.iter().position(|it| !working.contains(it));
+        let mut own_losses = BTreeMap::<_, usize>::new();
+        for relay in lost.iter().filter_map(|(_, route)| Some(route[failed_at(route)?])) {
+            *own_losses.entry(relay).or_default() += 1;
+        }
         let mut routes = BTreeMap::<_, BTreeSet<_>>::new();
-        for &(host, route) in lost {
-            let Some(at) = route.iter().position(|it| !working.contains(it)) else { continue };
+        for &&(host, route) in &lost {
+            let Some(at) = failed_at(route) else { continue };
+            // On bad links, or in overload, a loss says less. A relay's own losses are no excuse.
+            let own = own_losses[&route[at]];
+            let loss = (lost.len() - own + 1) as f64 / (requests.len() - own + 2) as f64;
+            let loss = loss.max(late).clamp(LEAST_LOSS, 1.0);
             let suspicion = self.0.entry(route[at]).or_insert_with(|| {
                 let (above, hosts) = (route[..at].to_vec(), BTreeSet::new());
                 Suspicion { chance: 1.0, above, hosts, updated_at: now }
