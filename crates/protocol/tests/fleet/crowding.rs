@@ -9,7 +9,7 @@ use std::{
 
 use tallyproof_sketch::Status;
 
-use crate::world::{World, assert_exactly};
+use crate::world::{World, assert_exactly, ms};
 
 #[test]
 fn a_match_is_counted_though_all_that_it_sends_at_one_moment_is_lost() {
@@ -88,4 +88,16 @@ fn sweeps_slow_down_for_a_network_three_times_as_slow_too() {
     let later = once_settled(400);
     assert!(later.iter().all(|&(dropped, _)| dropped < SWEEP / 4), "{later:?}");
     assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
+}
+
+#[test]
+fn a_fifth_that_falls_silent_is_not_taken_for_congestion() {
+    let mut world = World::with_stores(6000, 60, 45, 3, 3);
+    world.warm_up();
+    let (before, asked_at) = (world.querier.controllers().rate_limit, world.now);
+    world.unplug(|n| n / 60 % 5 == 0);
+    let answer = world.ask("n < 0");
+    assert_eq!((answer.status, answer.unheard_count), (Status::Suspect, 1200));
+    assert!(world.querier.controllers().rate_limit >= before);
+    assert!(world.now - asked_at < ms(1300), "{:?}", world.now - asked_at);
 }

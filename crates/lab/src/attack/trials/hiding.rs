@@ -21,6 +21,9 @@ use crate::{
 /// 300 questions a minute.
 const BUSY_GAP: Duration = Duration::from_millis(200);
 
+/// The questions of the first five seconds, in which the querier learns who is silent.
+const ONSET: usize = 25;
+
 const HIDDEN_COUNTS: [usize; 3] = [40, 400, 4000];
 
 const LONGEST_WATCH: Duration = Duration::from_secs(120);
@@ -41,6 +44,8 @@ impl Range<'_> {
             self.note_refused(what, AtMost(0), &shots);
             self.note_waits(&format!("{what}: p50"), 0.5, Target::None, &shots);
             self.note_waits(&format!("{what}: longest wait"), 1.0, AtMost(2000), &shots);
+            let later = &shots[shots.len().min(ONSET)..];
+            self.note_waits(&format!("{what}: the same after 5 s"), 1.0, Target::None, later);
             self.heal()?;
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 mod delays;
 mod orders;
+mod outage;
 mod part;
 mod plan;
 mod query;
@@ -22,6 +23,7 @@ use tallyproof_sketch::Serial;
 
 use self::{
     delays::Delays,
+    outage::Sample,
     reports::{Reports, Requested},
     trip::{Outstanding, Progress, Step, Trip},
 };
@@ -72,6 +74,7 @@ pub struct Batch {
     /// When it last heard a new host.
     pub heard_at: Option<Time>,
     delays: Delays,
+    sample: Sample,
     /// When a relay last had its turn to ask the missing hosts, and a new witness was last requested.
     asked_at: Time,
     requested_at: Time,
@@ -138,6 +141,7 @@ impl Batch {
             heard: 0,
             heard_at: None,
             delays: Delays::default(),
+            sample: Sample::default(),
             asked_at: now,
             requested_at: now,
             progress: Progress::default(),
@@ -291,7 +295,7 @@ impl Batch {
             let Some(deadline) =
                 self.unanswered().map(|it| it.request.deadline).max().filter(|&it| it > now)
             else {
-                return Some(self.finish(now, rtt));
+                return Some(self.finish(now, rtt, pacer));
             };
             self.orders.send(now, &self.receipts.topology, out);
             let left = self.outstanding();
@@ -321,7 +325,7 @@ impl Batch {
             );
             self.is_complete |= trip.number > 0 && !self.owes_turns(&trip);
             if let Step::Finish = step {
-                return Some(self.finish(now, rtt));
+                return Some(self.finish(now, rtt, pacer));
             }
             self.begin_next_trip(now, (trip, left, deadline), fleet, pacer, rng);
         }
@@ -344,10 +348,12 @@ impl Batch {
             loss.update(lost, relays);
             self.patience = self.patience.min(loss.patience());
         }
+        if is_first {
+            self.draw_sample(now, pacer.rate_limit, rng);
+        }
         // If a quarter of the fleet is missing after a retry, that was too fast as well.
-        if let Some(loss) =
-            (is_first || self.missing * 4 > self.expected).then(|| self.loss()).flatten()
-        {
+        let was_too_fast = self.missing * 4 > self.expected && !self.is_in_outage();
+        if let Some(loss) = (is_first || was_too_fast).then(|| self.loss()).flatten() {
             pacer.take_loss(now, ended.started_at, hosts, loss);
         }
 
@@ -433,7 +439,10 @@ impl Batch {
         self.reports.requests.iter().filter(is_answered).collect()
     }
 
-    fn finish(&mut self, now: Time, rtt: &RttEstimator) -> Outcome {
+    fn finish(&mut self, now: Time, rtt: &RttEstimator, pacer: &mut Pacer) -> Outcome {
+        if self.is_in_outage() {
+            pacer.rate_limit = pacer.rate_limit.max(self.sample.rate_limit);
+        }
         self.orders.clear();
         self.unasked = 0;
         self.wake_at = now + LINGER;

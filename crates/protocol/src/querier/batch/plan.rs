@@ -21,6 +21,11 @@ impl Batch {
         let topology = self.receipts.topology.clone();
         let missing: Vec<_> = (0..self.parts.len()).map(|part| self.missing_in(part)).collect();
 
+        let is_in_outage = self.is_in_outage();
+        if is_in_outage {
+            self.ask_sample(trip, fleet);
+        }
+
         // A missing host that turns out to match would cost another trip. So if they are few, they
         // all testify now, whatever their verdicts and ranks, which tells relays nothing.
         let speculative: Vec<_> = match self.can_speculate() {
@@ -49,6 +54,9 @@ impl Batch {
             for some in of_part.chunks(WITNESS_REQUESTS_PER_ORDER) {
                 self.request_witnesses(trip, some, &routes);
             }
+        }
+        if is_in_outage && trip > 1 {
+            return;
         }
         // Chance alone can silence a host for a whole sweep, where links lose in bursts.
         let asks_silent = trip > 1 && self.receipts.counts().unheard as usize <= TUNING.few_hosts;

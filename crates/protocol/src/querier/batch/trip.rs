@@ -92,6 +92,7 @@ impl Batch {
     pub(super) fn owes_turns(&self, trip: &Trip) -> bool {
         let is_mostly_missing = |at: usize| self.parts[at].is_mostly(self.missing_in(at));
         self.not_asked_singly().any(|at| trip.number < 2 || !is_mostly_missing(at))
+            && !self.is_in_outage()
     }
 
     fn not_asked_singly(&self) -> impl Iterator<Item = usize> {
@@ -159,26 +160,29 @@ impl Batch {
         let is_rescuing = |at: usize| self.parts[at].rescued > 0 && !self.missing_in(at).is_empty();
 
         let tries = rtt.timeout() * TUNING.tries;
-        let for_receipts =
-            if self.exceeds_tolerance(new_silence) || self.not_asked_singly().next().is_some() {
-                // Much is at stake, and these hosts were heard lately, so they may only be slow.
-                tries + self.patience
-            } else if !self.patience.is_zero()
-                && (self.exceeds_tolerance(all_silence) || self.watched.iter().any(is_unheard))
-            {
-                // It is too, but these hosts were silent before, and get only what chance calls for.
-                rtt.timeout() + self.patience
-            } else if self.is_too_silent() || (0..self.parts.len()).any(is_rescuing) {
-                // A host whose first route failed may have one relay left, which needs time to retry.
-                rtt.timeout()
-            } else if self.receipts.counts().unheard > 0 {
-                // Some host has nearly always just died, so this is the usual wait: one round trip.
-                // The estimate may be a new querier's guess, and no reply is quicker than the first.
-                let quickest = self.delays.shortest().unwrap_or_default();
-                rtt.smoothed().max(quickest * 9 / 8) + TUNING.jitter / 2
-            } else {
-                Duration::ZERO
-            };
+        let for_receipts = if self.is_in_outage() {
+            // The sample's tries began before the others had all been asked.
+            let had = self.asked_at - self.sample.drawn_at;
+            (tries + self.patience).saturating_sub(had).max(rtt.timeout())
+        } else if self.exceeds_tolerance(new_silence) || self.not_asked_singly().next().is_some() {
+            // Much is at stake, and these hosts were heard lately, so they may only be slow.
+            tries + self.patience
+        } else if !self.patience.is_zero()
+            && (self.exceeds_tolerance(all_silence) || self.watched.iter().any(is_unheard))
+        {
+            // It is too, but these hosts were silent before, and get only what chance calls for.
+            rtt.timeout() + self.patience
+        } else if self.is_too_silent() || (0..self.parts.len()).any(is_rescuing) {
+            // A host whose first route failed may have one relay left, which needs time to retry.
+            rtt.timeout()
+        } else if self.receipts.counts().unheard > 0 {
+            // Some host has nearly always just died, so this is the usual wait: one round trip.
+            // The estimate may be a new querier's guess, and no reply is quicker than the first.
+            let quickest = self.delays.shortest().unwrap_or_default();
+            rtt.smoothed().max(quickest * 9 / 8) + TUNING.jitter / 2
+        } else {
+            Duration::ZERO
+        };
         // A witness gets a round trip longer than its receipt took. While they keep coming, the
         // rest are more likely queued than withheld.
         let for_witnesses =

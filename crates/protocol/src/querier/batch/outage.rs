@@ -1,0 +1,61 @@
+//! Tells an outage from congestion, when the first trip has missed more hosts than are tolerated.
+//!
+//! Every relay asks a sample of them, which is too small to fill a queue. If the sample stays silent,
+//! the rest are down or hidden too, and neither asking them again nor slowing down would bring them.
+
+use rand::{Rng, seq::IteratorRandom};
+use tallyproof_registry::AgentId;
+
+use super::{Batch, Presence};
+use crate::{
+    Time,
+    querier::fleet_state::FleetState,
+    tuning::TUNING,
+    wire::{Method, Seats, Task, Work},
+};
+
+#[derive(Default)]
+pub struct Sample {
+    hosts: Vec<AgentId>,
+    pub drawn_at: Time,
+    /// The pacer's limit before it took this batch's losses for congestion.
+    pub rate_limit: f64,
+}
+
+impl Batch {
+    pub(super) fn draw_sample(&mut self, now: Time, rate_limit: f64, rng: &mut impl Rng) {
+        if self.misses_too_many() {
+            let topology = &self.receipts.topology;
+            let missing =
+                (0..self.parts.len()).flat_map(|at| topology.agents(at, self.missing_in(at)));
+            let hosts = missing.sample(rng, TUNING.few_hosts);
+            self.sample = Sample { hosts, drawn_at: now, rate_limit };
+        }
+    }
+
+    /// Whether less than an eighth of the sample has been heard so far.
+    pub(super) fn is_in_outage(&self) -> bool {
+        let is_heard = |&&host: &&AgentId| self.receipts.presence(host) == Some(Presence::Heard);
+        let hosts = &self.sample.hosts;
+        self.misses_too_many() && hosts.iter().filter(is_heard).count() * 8 < hosts.len()
+    }
+
+    pub(super) fn ask_sample(&mut self, trip: u8, fleet: &FleetState) {
+        let topology = &self.receipts.topology;
+        let by_part = topology.seats_of(self.sample.hosts.iter().copied());
+        for (at, expected) in by_part.into_iter().enumerate() {
+            let expected = expected & self.missing_in(at);
+            if let Some(carrier) = self.parts[at].carrier.filter(|_| !expected.is_empty()) {
+                let (absent, method) = (Seats::default(), Method::Singly);
+                let work = Work::Receipts { expected, absent, method };
+                let task = Task { trip, part: topology.parts[at].id, work };
+                let (sweep, routes) = (&self.carriers[carrier].sweep, fleet.routes(topology, at));
+                self.orders.push(sweep, &routes, &task, expected.len() as f64);
+            }
+        }
+    }
+
+    fn misses_too_many(&self) -> bool {
+        self.missing > self.receipts.topology.tolerated().max(TUNING.few_hosts)
+    }
+}
