@@ -29,7 +29,7 @@ the querier took in 1,799 kB and not 1,430, and the busiest store relay checked 
 
 ## Attacks on answering, now fixed
 
-The tests are in [`wearing.rs`](../crates/protocol/tests/fleet/wearing.rs). Every store has an honest path throughout, so the threat model promised no change.
+The tests are in [`route_attacks.rs`](../crates/protocol/tests/fleet/route_attacks.rs). Every store has an honest path throughout, so the threat model promised no change.
 
 | Who | Strategy | Before | The rule now |
 |---|---|---|---|
@@ -62,7 +62,7 @@ With all twelve fixes, 1,000 simulator seeds kept every promise.
 That test has since been [replaced](missed-matches.md), and this section is its record.
 
 A second person, who had not written it, attacked `hidden_together`. It holds relays that do not know the matches to about a tenth of a large outbreak at the default tolerance, and to a quarter at 12%.
-These ran on 6,000 agents with 20% loss, once each, before a querier that remembered no match. The ignored tests of [`pooling.rs`](../crates/protocol/tests/fleet/pooling.rs) printed them.
+These ran on 6,000 agents with 20% loss, once each, before a querier that remembered no match. The ignored tests of [`partial_hiding.rs`](../crates/protocol/tests/fleet/partial_hiding.rs) printed them.
 
 *Blind* relays hold back some hosts of every store, and keep them back where the others testify. *Cover* is nearly the tolerated share of the fleet, kept unheard as well.
 Each cell is the lowest `verified` count that we got with the truth outside the interval, and then the interval's end. We tried a few amounts for each, so these are not proven bounds.

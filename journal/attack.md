@@ -73,7 +73,7 @@ With these, `tallyproof-lab simulate --seeds 1000` kept every promise.
 
 Another outsider went for what came later: two layers, the filter for copies, sweeps in parts, the notes on load and loss, the new blame, the rota of
 store checks, and keys at a querier that is cut off. What worked nearly all misleads the querier in one query, to profit in the next. The tests are in
-[misleading.rs](../crates/protocol/tests/fleet/misleading.rs), and the times are virtual.
+[poisoning.rs](../crates/protocol/tests/fleet/poisoning.rs), and the times are virtual.
 
     cargo test -p tallyproof-protocol --test fleet misleading
 

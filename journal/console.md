@@ -24,7 +24,7 @@ The first version got four things wrong, and only the screenshots showed it:
 
 The wording exists twice, in Rust and in JavaScript. A route that explains an answer would have
 made it once, but `verify` works offline, and a count would have waited on a second request. Both
-are tested against one file of 15 cases, `readings.json`, for the headline and the split.
+are tested against one file of 15 cases, `explanations.json`, for the headline and the split.
 
 ## No framework
 

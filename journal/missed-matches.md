@@ -55,7 +55,7 @@ and costs at most 0.35% in false alarms.
 ## On the shipped nodes
 
 These are the attacks that got past the two tests, run again on both sides of the change: 6,000 agents in memory, 20% loss, once each. Each cell is the status, the count and the interval's end.
-[`pooling.rs`](../crates/protocol/tests/fleet/pooling.rs) prints them, and has most of them as tests.
+[`partial_hiding.rs`](../crates/protocol/tests/fleet/partial_hiding.rs) prints them, and has most of them as tests.
 
 | Relays | Matches | Tolerance | Before | Now |
 |---|---|--:|---|---|

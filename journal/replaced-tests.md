@@ -35,7 +35,7 @@ The first bound, under 8, was wrong, since three relays may need 9. Two runs too
 | The three tests of `facts` | They poll, where they had a callback. The steps are the same, and no wait is longer |
 | `a_querier_that_cannot_check_a_key_...`, `check_repeats`, `rules/saving.rs` | The exception for a repeat that warns is gone, and all that broke the old rules breaks the new |
 | The console's dead querier, dropping relays and `heal()` | They add the 503s, a figure for the unheard, and a receipt from every host |
-| `readings.json` | 12 of 16 cases read as before. One is reworded, two now name their silent hosts, and "4 or more" went with that wording. There are 30 |
+| `explanations.json` | 12 of 16 cases read as before. One is reworded, two now name their silent hosts, and "4 or more" went with that wording. There are 30 |
 | `analyst.rs`, `real_agent.rs` | A question that fails everywhere must now be `incomplete`. The real agent must still give its kernel |
 | `real-fleet.sh` | Each datagram is still lost by itself, one time in five. It does not cover a firewall that [drops all copies together](offload.md), and never did |
 | `replayed_polls_get_few_replies_...` | Under two polls' worth of bytes, where it was twice all the polls |
@@ -59,7 +59,7 @@ The first bound, under 8, was wrong, since three relays may need 9. Two runs too
 |---|---|
 | `a_fleet_that_starts_again_does_not_wait_for_a_revoked_host` (`bd6ccf1`) | As strict. The 60 s still cover stopping, starting and getting ready, and leave out only the queue for the ports. A lab that gives up takes over 60 s of that, and so still fails. Read and not run. |
 | `idle_sweeps_come_at_random_...` (`963d257`) | Slightly looser, and tightened. Whole seconds are coarser at 14 s: it allowed gaps within 36% of the period and not 32%, and demanded 8 different ones and not 14. It now counts in 25ths of the period, with the old bounds. |
-| `a_fifth_of_an_outbreak_hidden_in_small_stores_...` (`619c367`) | Stricter, since it demands `suspect` where it recorded a limit. But any alarm and any wide interval would do, so it now demands the 40 hidden matches as the reason, and 160 to 200. The limit that remains has a test again, in `pooling.rs`. |
+| `a_fifth_of_an_outbreak_hidden_in_small_stores_...` (`619c367`) | Stricter, since it demands `suspect` where it recorded a limit. But any alarm and any wide interval would do, so it now demands the 40 hidden matches as the reason, and 160 to 200. The limit that remains has a test again, in `partial_hiding.rs`. |
 
 ## From `a1c42e5` to `28008cf`
 
@@ -78,6 +78,6 @@ Somebody who had written none of them read every changed line under `tests/`, an
 ## Their subject is gone
 
 - **Gossip and convoys:** the two tests of notes, and the fuzz input `endless-convoy`, a script for the old wire format. The fuzz targets still fail on a late answer or a timer that spins.
-- **Waves:** the unit tests of `pace`, `tempo`, `width`, `overrun`, `admission`, `carousel` and `summons`. `pacer.rs`, `batching.rs` and `crowding.rs` test what replaced them.
+- **Waves:** the unit tests of `pace`, `tempo`, `width`, `overrun`, `admission`, `carousel` and `summons`. `pacer.rs`, `batching.rs` and `queue_loss.rs` test what replaced them.
 - **Merging sketches:** only the querier holds one. Order and duplicates are still tested.
 - **`brief` and `freshness`** are tested as `wire/sweep.rs` and `replay_window.rs`. Two tests of experiments on the old protocol run at `round-1`.

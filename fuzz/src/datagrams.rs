@@ -16,7 +16,7 @@ use tallyproof_sketch::{Answer, Evidence};
 
 use crate::{
     Target,
-    fleet::{AGENTS, BUDGET, Fleet, Letter, QUERIERS, REGISTRY, RELAYS, key, question},
+    fleet::{AGENTS, BUDGET, Fleet, Packet, QUERIERS, REGISTRY, RELAYS, key, question},
     forgery::{Forger, Tampering},
 };
 
@@ -56,15 +56,15 @@ pub const FRAME: Target = Target {
         }
     },
     seeds: || {
-        let mut fleet = Fleet::asking();
+        let mut fleet = Fleet::with_open_query();
         fleet.announce();
         while fleet.answers() == 0 {
             fleet.step();
         }
-        let kind = |letter: &Letter| Frame::parse(&letter.bytes).map(|frame| frame.kind as u8);
+        let kind = |packet: &Packet| Frame::parse(&packet.bytes).map(|frame| frame.kind as u8);
         let kinds: HashSet<_> = fleet.delivered.iter().filter_map(kind).collect();
         assert_eq!(kinds.len(), 7, "the fleet no longer sends every kind of datagram");
-        fleet.delivered.into_iter().map(|letter| letter.bytes).collect()
+        fleet.delivered.into_iter().map(|packet| packet.bytes).collect()
     },
 };
 
@@ -104,7 +104,7 @@ enum Action {
 struct Attack {
     fleet: Fleet,
     victims: Range<usize>,
-    traitors: HashSet<usize>,
+    compromised: HashSet<usize>,
 }
 
 /// A relay decodes what it passes on and encodes it again, which must not change its meaning.
@@ -122,7 +122,8 @@ fn scripts() -> Vec<Vec<u8>> {
 
 fn attack(victims: Range<usize>, input: &[u8]) {
     let mut script = Unstructured::new(input);
-    let mut attack = Attack { fleet: Fleet::asking(), victims, traitors: HashSet::new() };
+    let mut attack =
+        Attack { fleet: Fleet::with_open_query(), victims, compromised: HashSet::new() };
     for _ in 0..MAX_MOVES {
         let Some(Ok(Move { steps, action })) = (!script.is_empty()).then(|| script.arbitrary())
         else {
@@ -132,7 +133,7 @@ fn attack(victims: Range<usize>, input: &[u8]) {
         attack.act(action);
     }
 
-    let Attack { mut fleet, traitors, .. } = attack;
+    let Attack { mut fleet, compromised, .. } = attack;
     let (deadline, mut steps) = (fleet.now + BUDGET, 0..MAX_STEPS);
     while fleet.answers() < fleet.asked {
         assert!(steps.next().is_some(), "the fleet does not come to rest");
@@ -143,19 +144,19 @@ fn attack(victims: Range<usize>, input: &[u8]) {
         match event {
             Event::Proven(proof) => {
                 let port = RELAYS.start + proof.relay().index();
-                assert!(traitors.contains(&port), "an honest relay was convicted");
+                assert!(compromised.contains(&port), "an honest relay was convicted");
             }
-            Event::Collected(_, collected) => check(collected.conclude(), &traitors),
+            Event::Collected(_, collected) => check(collected.conclude(), &compromised),
             Event::Refused(_) | Event::BackOn(..) => {}
         }
     }
 }
 
 /// Whatever the others do, an honest host is counted as it answered, or is named as missing.
-fn check((answer, evidence): (Answer, Evidence), traitors: &HashSet<usize>) {
+fn check((answer, evidence): (Answer, Evidence), compromised: &HashSet<usize>) {
     assert_eq!(evidence.verify(&REGISTRY).as_ref(), Ok(&answer));
     let limit = (0..=u8::MAX).find(|&limit| question(limit) == answer.expression);
-    for (n, _) in (0..).zip(AGENTS).filter(|(_, port)| !traitors.contains(port)) {
+    for (n, _) in (0..).zip(AGENTS).filter(|(_, port)| !compromised.contains(port)) {
         let host = format!("h{n}");
         let is_counted = answer.hosts.contains(&host) || answer.withheld_hosts.contains(&host);
         let is_unheard = evidence.statement.unheard.iter().any(|it| it == AgentId(n.into()));
@@ -169,29 +170,29 @@ fn check((answer, evidence): (Answer, Evidence), traitors: &HashSet<usize>) {
 impl Attack {
     fn act(&mut self, action: Action) {
         let (fleet, victims) = (&mut self.fleet, self.victims.clone());
-        let is_for_victim = |letter: &Letter| victims.contains(&letter.to);
+        let is_for_victim = |packet: &Packet| victims.contains(&packet.to);
         let past = |fleet: &Fleet, back: u8| {
             let all: Vec<_> = fleet.delivered.iter().rev().filter(|l| is_for_victim(l)).collect();
             all.get(usize::from(back) % all.len().max(1)).copied().cloned()
         };
         match action {
             Action::Tamper { back, how } => {
-                past(fleet, back).into_iter().for_each(|letter| self.tamper(letter, &how));
+                past(fleet, back).into_iter().for_each(|packet| self.tamper(packet, &how));
             }
             Action::Intercept(how) => {
                 // Queriers get few datagrams, and each is delivered soon after it is sent.
                 for _ in 0..64 {
                     if let Some(next) = fleet.in_flight.iter().position(is_for_victim) {
-                        let letter = fleet.in_flight.remove(next).expect("it was just found");
-                        return self.tamper(letter, &how);
+                        let packet = fleet.in_flight.remove(next).expect("it was just found");
+                        return self.tamper(packet, &how);
                     }
                     fleet.step();
                 }
             }
             Action::Misdirect { back, from, to } => {
                 let (from, to) = (from.into(), victims.start + usize::from(to) % victims.len());
-                if let Some(letter) = past(fleet, back) {
-                    fleet.deliver(&Letter { from, to, ..letter });
+                if let Some(packet) = past(fleet, back) {
+                    fleet.deliver(&Packet { from, to, ..packet });
                 }
             }
             Action::Lose(count) => {
@@ -209,8 +210,9 @@ impl Attack {
         }
     }
 
-    fn tamper(&mut self, letter: Letter, how: &Tampering) {
-        let bytes = Forger { fleet: &self.fleet, traitors: &mut self.traitors }.forge(&letter, how);
-        self.fleet.deliver(&Letter { bytes, ..letter });
+    fn tamper(&mut self, packet: Packet, how: &Tampering) {
+        let bytes =
+            Forger { fleet: &self.fleet, compromised: &mut self.compromised }.forge(&packet, how);
+        self.fleet.deliver(&Packet { bytes, ..packet });
     }
 }

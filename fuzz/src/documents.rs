@@ -7,11 +7,13 @@ use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use tallyproof::agent::Identity;
 use tallyproof::enrolment::{
-    AgentApplication, Badge, Certificate, CheckIn, Member, RelayApplication,
+    AgentApplication, Certificate, CheckIn, Member, NodeToken, RelayApplication,
 };
 use tallyproof_protocol::Event;
 use tallyproof_question::{Host, Question};
-use tallyproof_registry::{AgentId, Atlas, Chart, ChartDelta, Charts, Edit, Registry, RelayId};
+use tallyproof_registry::{
+    AgentId, Edit, Registry, RelayId, RelayView, RelayViewDelta, RelayViews, TopologyIndex,
+};
 use tallyproof_sketch::{Evidence, HostLists, HostState, verify};
 
 use crate::{
@@ -19,7 +21,7 @@ use crate::{
     fleet::{self, AGENTS, Fleet, RELAYS, address, key},
 };
 
-static GENUINE: LazyLock<Evidence> = LazyLock::new(|| next_evidence(&mut Fleet::asking()));
+static GENUINE: LazyLock<Evidence> = LazyLock::new(|| next_evidence(&mut Fleet::with_open_query()));
 
 fn next_evidence(fleet: &mut Fleet) -> Evidence {
     loop {
@@ -101,7 +103,7 @@ pub const EVIDENCE: Target = Target {
         let _ = signed.map(|signed| verify(signed.to_string().as_bytes(), &ours));
     },
     seeds: || {
-        let mut fleet = Fleet::asking();
+        let mut fleet = Fleet::with_open_query();
         let plain = next_evidence(&mut fleet);
         fleet.ask(0, 7);
         let present = [plain, next_evidence(&mut fleet)]
@@ -124,27 +126,27 @@ pub const REGISTRY: Target = Target {
         let Ok(registry) = Registry::from_bytes(input) else { return };
         let _ = Registry::from_signed_json(&registry.to_signed_json(key(0)));
         let _ = GENUINE.verify(&registry);
-        let charts = Charts::new(&registry);
-        registry.serving().for_each(|(relay, _)| drop(charts.of(relay)));
+        let views = RelayViews::new(&registry);
+        registry.serving().for_each(|(relay, _)| drop(views.of(relay)));
         registry.members().for_each(|(agent, _)| drop(registry.credentials(key(0), agent)));
     },
     seeds: || vec![fleet::REGISTRY.to_bytes(), fleet::REGISTRY.to_signed_json(key(0))],
 };
 
-/// A chart from a relay's disk, or a delta from a querier. The relay must then be able to run on it.
-pub const CHART: Target = Target {
-    name: "chart",
+/// A relay view from a relay's disk, or a delta from a querier. The relay must then be able to run on it.
+pub const RELAY_VIEW: Target = Target {
+    name: "relay_view",
     run: |input| {
         let Some((relay, input)) = input.split_first() else { return };
         let relay = usize::from(*relay) % RELAYS.len();
-        let old = Charts::new(&fleet::REGISTRY).of(RelayId(relay as u32));
+        let old = RelayViews::new(&fleet::REGISTRY).of(RelayId(relay as u32));
         assert!(old.updated(input).is_err(), "an unsigned delta was accepted");
         let text = [b"tallyproof chart delta v1".as_slice(), &Sha256::digest(input)].concat();
         let signed = [&key(0).sign(&text).0, input].concat();
-        for chart in
-            [Chart::from_bytes(input).ok(), old.updated(&signed).ok()].into_iter().flatten()
+        for view in
+            [RelayView::from_bytes(input).ok(), old.updated(&signed).ok()].into_iter().flatten()
         {
-            run_after(|fleet| fleet.relays[relay].update(chart));
+            run_after(|fleet| fleet.relays[relay].update(view));
         }
     },
     seeds: || {
@@ -153,9 +155,14 @@ pub const CHART: Target = Target {
         let newcomer = Edit::AddAgent { host, store, region, key: key(0).public() };
         new.amend(new.amendment(&[newcomer, Edit::RemoveAgent(AgentId(1))]));
         let seeds = |(relay, _): (RelayId, _)| {
-            let delta = ChartDelta::new(&new, &Atlas::new(&new), Some(&Atlas::new(old)), relay);
+            let delta = RelayViewDelta::new(
+                &new,
+                &TopologyIndex::new(&new),
+                Some(&TopologyIndex::new(old)),
+                relay,
+            );
             let delta = postcard::to_stdvec(&delta).expect("a delta encodes");
-            [Charts::new(old).of(relay).to_bytes(), delta]
+            [RelayViews::new(old).of(relay).to_bytes(), delta]
                 .map(|s| [vec![relay.0 as u8], s].concat())
         };
         old.serving().flat_map(seeds).collect()
@@ -166,8 +173,8 @@ pub const CHART: Target = Target {
 pub const ENROLMENT: Target = Target {
     name: "enrolment",
     run: |input| {
-        if let Ok(Ok(badge)) = str::from_utf8(input).map(str::parse::<Badge>) {
-            badge.is_signed_by(key(AGENTS.start).public(), key(0).public());
+        if let Ok(Ok(node_token)) = str::from_utf8(input).map(str::parse::<NodeToken>) {
+            node_token.is_signed_by(key(AGENTS.start).public(), key(0).public());
         }
         if let Ok(Ok(certificate)) = str::from_utf8(input).map(str::parse::<Certificate>) {
             certificate.covers(input, &key(0).public());
@@ -188,15 +195,15 @@ pub const ENROLMENT: Target = Target {
                 again_in_s: 600
             }),
         ];
-        let badge = Badge::new(Member::Agent(AgentId(0)), own, key(0).public()).token();
-        documents.map(|it| it.to_string()).into_iter().chain([badge]).map(Into::into).collect()
+        let node_token = NodeToken::new(Member::Agent(AgentId(0)), own, key(0).public()).token();
+        documents.map(|it| it.to_string()).into_iter().chain([node_token]).map(Into::into).collect()
     },
 };
 
 /// Decoding only. Raft trusts whoever holds the queriers' secret, so what a frame says is believed.
 pub const LEDGER: Target = Target {
     name: "ledger",
-    run: tallyproof_ledger::seams::decode_peer_frame,
+    run: tallyproof_ledger::test_hooks::decode_peer_frame,
     seeds: || (0..10).map(|kind| [[kind].as_slice(), &[0, 1].repeat(24)].concat()).collect(),
 };
 
@@ -209,7 +216,7 @@ fn signed_again(mut evidence: Value) -> Option<Value> {
 }
 
 fn run_after(change: impl FnOnce(&mut Fleet)) {
-    let mut fleet = Fleet::asking();
+    let mut fleet = Fleet::with_open_query();
     change(&mut fleet);
     while fleet.answers() == 0 {
         fleet.step();

@@ -15,7 +15,7 @@ use tallyproof_protocol::{
 };
 use tallyproof_question::Host;
 use tallyproof_registry::{
-    AgentId, Charts, QuerierEntry, QuerierId, Registry, RelayId, SecretKey, Settings,
+    AgentId, QuerierEntry, QuerierId, Registry, RelayId, RelayViews, SecretKey, Settings,
 };
 use tallyproof_sketch::AskOptions;
 
@@ -50,8 +50,8 @@ pub struct Fleet {
     pub relays: Vec<Relay>,
     pub agents: Vec<Agent>,
     pub now: Time,
-    pub in_flight: VecDeque<Letter>,
-    pub delivered: Vec<Letter>,
+    pub in_flight: VecDeque<Packet>,
+    pub delivered: Vec<Packet>,
     pub sweeps: Vec<SignedSweep>,
     /// How many questions the queriers have taken.
     pub asked: usize,
@@ -59,7 +59,7 @@ pub struct Fleet {
 }
 
 #[derive(Clone)]
-pub struct Letter {
+pub struct Packet {
     pub from: usize,
     pub to: usize,
     pub bytes: Vec<u8>,
@@ -87,17 +87,18 @@ pub fn address(port: usize) -> SocketAddr {
 
 impl Fleet {
     /// Linked, with one question just asked.
-    pub fn asking() -> Self {
+    pub fn with_open_query() -> Self {
         static TOPOLOGY: LazyLock<Arc<Topology>> =
             LazyLock::new(|| Topology::new(key(0), REGISTRY.clone(), None).into());
-        let (now, charts, cache) = (Time::default(), Charts::new(&REGISTRY), SweepCache::default());
+        let (now, views, cache) =
+            (Time::default(), RelayViews::new(&REGISTRY), SweepCache::default());
         let network = "127.0.0.0/8".parse().expect("it is a network");
         let subnet = Subnet { id: 1, network, broadcast: address(BROADCAST) };
         let querier = |port| {
             let (id, seed) = (QuerierId(port as _), [port as u8; 32]);
             Querier::new(id, TOPOLOGY.clone(), seed)
         };
-        let relay = |(n, port)| Relay::new(key(port).clone(), charts.of(RelayId(n)), now);
+        let relay = |(n, port)| Relay::new(key(port).clone(), views.of(RelayId(n)), now);
         let agent = |(n, port): (u32, usize)| {
             let credentials = REGISTRY.credentials(key(0), AgentId(n));
             let host = Host::new("h", "s", "west", [("n".into(), n.into())].into_iter().collect());
@@ -148,9 +149,9 @@ impl Fleet {
 
     /// Delivers one datagram, or if there is none, moves on to the next timer.
     pub fn step(&mut self) {
-        if let Some(letter) = self.in_flight.pop_front() {
-            self.deliver(&letter);
-            return self.delivered.push(letter);
+        if let Some(packet) = self.in_flight.pop_front() {
+            self.deliver(&packet);
+            return self.delivered.push(packet);
         }
         let timers = (0..AGENTS.end).filter_map(|port| Some((self.node(port).wake_at()?, port)));
         let (at, port) = timers.min().expect("agents always have a timer");
@@ -158,7 +159,7 @@ impl Fleet {
         self.wake(port);
     }
 
-    pub fn deliver(&mut self, Letter { from, to, bytes }: &Letter) {
+    pub fn deliver(&mut self, Packet { from, to, bytes }: &Packet) {
         let (now, mut out) = (self.now, Outbox::default());
         self.node(*to).receive(now, address(*from), bytes, &mut out);
         self.post(*to, &out);
@@ -178,8 +179,8 @@ impl Fleet {
                 BROADCAST => SEGMENT,
                 port => port..(port + 1).min(AGENTS.end),
             };
-            let letter = |to| Letter { from, to, bytes: datagram.bytes.to_vec() };
-            self.in_flight.extend(receivers.map(letter));
+            let packet = |to| Packet { from, to, bytes: datagram.bytes.to_vec() };
+            self.in_flight.extend(receivers.map(packet));
             self.note_sweep(datagram.bytes);
         }
         if let Some(querier) = self.queriers.get_mut(from) {

@@ -17,7 +17,7 @@ use tallyproof_sketch::{Receipt, ReceiptKey, Report, Witness};
 
 use crate::{
     Edit,
-    fleet::{AGENTS, Fleet, Letter, REGISTRY, RELAYS, key, link_key},
+    fleet::{AGENTS, Fleet, Packet, REGISTRY, RELAYS, key, link_key},
 };
 
 const HEADER_BYTES: usize = 8;
@@ -34,7 +34,7 @@ pub struct Tampering {
 pub struct Forger<'a> {
     pub fleet: &'a Fleet,
     /// The ports of the agents and relays whose own keys have vouched for a forgery.
-    pub traitors: &'a mut HashSet<usize>,
+    pub compromised: &'a mut HashSet<usize>,
 }
 
 /// Encodes as its bytes alone, with no length.
@@ -54,30 +54,32 @@ impl Tampering {
 }
 
 impl Forger<'_> {
-    pub fn forge(&mut self, letter: &Letter, how: &Tampering) -> Vec<u8> {
-        let frame = Frame::parse(&letter.bytes).expect("an honest node sent it");
-        let (mut body, mut sweep) = (message(&letter.bytes, frame).to_vec(), frame.sweep.to_vec());
+    pub fn forge(&mut self, packet: &Packet, how: &Tampering) -> Vec<u8> {
+        let frame = Frame::parse(&packet.bytes).expect("an honest node sent it");
+        let (mut body, mut sweep) = (message(&packet.bytes, frame).to_vec(), frame.sweep.to_vec());
         match how.effort {
-            0 => return how.edited(&letter.bytes),
+            0 => return how.edited(&packet.bytes),
             224.. if !sweep.is_empty() => {
                 sweep = how.edited(&sweep);
                 if let Some(signed) = decode::<Sweep>(&sweep).map(|it| it.sign(key(0))) {
-                    body = self.mend(letter, frame.kind, &body, Some(&signed)).unwrap_or(body);
+                    body = self
+                        .reauthenticate(packet, frame.kind, &body, Some(&signed))
+                        .unwrap_or(body);
                     sweep = signed.bytes;
                 }
             }
             1..64 => body = how.edited(&body),
             _ => {
                 body = how.edited(&body);
-                body = self.mend(letter, frame.kind, &body, None).unwrap_or(body);
+                body = self.reauthenticate(packet, frame.kind, &body, None).unwrap_or(body);
             }
         }
         let link = match frame.kind {
             Kind::Poll | Kind::ToCollector => {
-                let store = REGISTRY.agents[agent_at(letter.from).index()].store;
+                let store = REGISTRY.agents[agent_at(packet.from).index()].store;
                 LinkKey::of_store(&key(0).question_secret(), store)
             }
-            _ => link_key(letter.from, letter.to),
+            _ => link_key(packet.from, packet.to),
         };
         let mut forged = Vec::new();
         link.write(&mut forged, frame.kind, frame.id, &Bare(&body), &sweep);
@@ -86,9 +88,9 @@ impl Forger<'_> {
     }
 
     /// Authenticates all that is in a message. With `new`, the message is made to be about that sweep.
-    fn mend(
+    fn reauthenticate(
         &mut self,
-        &Letter { from, to, .. }: &Letter,
+        &Packet { from, to, .. }: &Packet,
         kind: Kind,
         body: &[u8],
         new: Option<&SignedSweep>,
@@ -103,11 +105,11 @@ impl Forger<'_> {
                 }
                 Down::Orders { sweep, orders } => {
                     let sweep = find(sweep)?;
-                    let mend = |Order { route, task, .. }: Order| {
+                    let reauthenticate = |Order { route, task, .. }: Order| {
                         let last = route.last().map_or(0, |it| it.index() % RELAYS.len());
                         Order::new(&link_key(0, RELAYS.start + last), &sweep.digest, route, task)
                     };
-                    let orders = orders.into_owned().into_iter().map(mend).collect();
+                    let orders = orders.into_owned().into_iter().map(reauthenticate).collect();
                     encode(Down::Orders { sweep: sweep.id(), orders })
                 }
             },
@@ -144,7 +146,7 @@ impl Forger<'_> {
                     FromAgent::Collected { sweep, receipts }
                 }
                 FromAgent::Witness { sweep, query, seal, .. } => {
-                    self.traitors.insert(from);
+                    self.compromised.insert(from);
                     let digest = find(sweep)?.query(query)?.digest();
                     let signature =
                         Witness::sign(key(from), &digest, agent_at(from), seal).signature;
@@ -165,7 +167,7 @@ impl Forger<'_> {
     }
 
     fn receipt(&mut self, port: usize, sweep: &SignedSweep, ciphertext: u32) -> Receipt {
-        self.traitors.insert(port);
+        self.compromised.insert(port);
         let agent = agent_at(port);
         Receipt { ciphertext, tag: receipt_key(agent).tag(&sweep.digest, agent, ciphertext) }
     }
@@ -188,7 +190,7 @@ impl Forger<'_> {
         if let Some(signed) = Report::sign(key(port), &digest, report.relay, witnesses, agent_key)
             && signed != *report
         {
-            self.traitors.insert(port);
+            self.compromised.insert(port);
             *report = signed;
         }
     }

@@ -1,5 +1,5 @@
 //! Publishes an indicator to a running lab, and then fetches it as each of its agents would: at a
-//! random moment, over a TLS connection of its own, with its own badge. Reports what that cost the
+//! random moment, over a TLS connection of its own, with its own node token. Reports what that cost the
 //! queriers. Simulated agents fetch nothing, so a `bench --attach` beside it measures this alone.
 //!
 //!     cargo run --release -p tallyproof-lab --example fetch_indicators -- DIR 400000 40
@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use tallyproof::{
     client::Client,
     config::ClientConfig,
-    enrolment::{Badge, Member},
+    enrolment::{Member, NodeToken},
     querier::PublishedIndicator,
 };
 use tallyproof_lab::{Lab, meter::Role};
@@ -44,11 +44,11 @@ fn main() -> Result<()> {
     let status: Value = admin.get("/v1/status")?.success()?.json()?;
     let agents: usize = serde_json::from_value(status["registered"].clone())?;
     let fleet_key = seed.key("fleet", 0).public();
-    let badge = |agent: usize| {
-        Badge::new(Member::Agent(AgentId(agent as u32)), &seed.key("agent", agent), fleet_key)
+    let node_token = |agent: usize| {
+        NodeToken::new(Member::Agent(AgentId(agent as u32)), &seed.key("agent", agent), fleet_key)
             .token()
     };
-    let badges: Vec<_> = (0..agents.min(fetches)).into_par_iter().map(badge).collect();
+    let node_tokens: Vec<_> = (0..agents.min(fetches)).into_par_iter().map(node_token).collect();
     let querier_cpu_s = || -> Result<f64> {
         let queriers = lab.meter()?.into_iter().filter(|reading| reading.role == Role::Querier);
         Ok(queriers.map(|reading| reading.usage.cpu_us as f64 / 1e6).sum())
@@ -72,7 +72,7 @@ fn main() -> Result<()> {
     let fetch = |turn: usize| -> Result<(Duration, usize)> {
         let due = start + Duration::from_secs_f64(moments[turn]);
         thread::sleep(due.saturating_duration_since(Instant::now()));
-        let token = badges[turn % badges.len()].clone();
+        let token = node_tokens[turn % node_tokens.len()].clone();
         let client = Client::new(&ClientConfig { token, ..config.clone() })?;
         client.prefer(rand::random::<u8>().into());
         let reply = client.get(&route)?.success()?;

@@ -19,7 +19,7 @@ use crate::{Fault, Lab, Options, meter::Role};
 const QUESTION: &str = "host != ''";
 const FILLERS: u64 = 16;
 const SAMPLES: u64 = 2000;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Settings {
@@ -101,7 +101,7 @@ impl Archive {
             ledger.ready().await;
             let save = async |ledger: &Ledger, template: &Record, number| {
                 let (record, began) = (numbered(template, number), Instant::now());
-                ledger.save(record, began + PATIENCE).await.map(|_| began.elapsed())
+                ledger.save(record, began + TIMEOUT).await.map(|_| began.elapsed())
             };
 
             let (began, timed) =

@@ -38,8 +38,8 @@ mod simulator;
 mod supervisor;
 
 pub use crate::{
-    absence::Absences, fault::Fault, lab::Lab, link::Weather, manifest::Manifest, options::Options,
-    plan::Plan, seed::Seed,
+    absence::Absences, fault::Fault, lab::Lab, link::LinkModel, manifest::Manifest,
+    options::Options, plan::Plan, seed::Seed,
 };
 
 /// Has the kernel kill this process when the thread that started it ends, even if it is paused.

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::Settings;
 
-use crate::{Absences, Options, Seed, Weather, larkspur, node::Segments, options::MAX_QUERIERS};
+use crate::{Absences, LinkModel, Options, Seed, larkspur, node::Segments, options::MAX_QUERIERS};
 
 pub(crate) const FILE: &str = "plan.json";
 pub(crate) const USUAL_FIRST_PORT: u16 = 7168;
@@ -31,7 +31,8 @@ pub struct Plan {
     pub paths: usize,
     pub max_children: u16,
     pub seed: Seed,
-    pub weather: Weather,
+    #[serde(rename = "weather")]
+    pub link_model: LinkModel,
     /// One way, for the ledger's traffic.
     #[serde(default)]
     pub querier_delay_ms: u32,
@@ -62,7 +63,7 @@ impl Plan {
             paths: options.paths.unwrap_or(3),
             max_children: options.max_children.unwrap_or(Settings::default().max_children),
             seed: options.seed.map_or_else(Seed::fresh, Seed),
-            weather: Weather::LARKSPUR,
+            link_model: LinkModel::LARKSPUR,
             querier_delay_ms: 0,
             churn: 0.0,
             sharing: true,
@@ -119,8 +120,8 @@ impl Plan {
             options.machines.is_empty() || resolve(&options.machines)? == self.machines,
             "this directory holds a fleet on other --machines: use an empty directory"
         );
-        let old = self.weather;
-        self.weather = Weather {
+        let old = self.link_model;
+        self.link_model = LinkModel {
             loss: options.loss.unwrap_or(old.loss),
             lan_loss: options.lan_loss,
             duplicate: options.duplicate.unwrap_or(old.duplicate),
@@ -235,7 +236,7 @@ mod tests {
     fn links_may_change_between_runs_but_the_fleet_may_not() {
         let mut plan = Plan::new(&Options::default(), None).unwrap();
         plan.adjust(&Options { loss: Some(0.0), paths: Some(3), ..Options::default() }).unwrap();
-        assert_eq!(plan.weather.loss, 0.0);
+        assert_eq!(plan.link_model.loss, 0.0);
         let error = plan.adjust(&Options { paths: Some(1), ..Options::default() }).unwrap_err();
         assert!(error.to_string().contains("--paths 3"));
     }

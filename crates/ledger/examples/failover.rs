@@ -77,7 +77,7 @@ fn measure(signal: &str, trials: u64, delay_ms: u64, calls: u64) {
 
 struct Delay(Duration);
 
-impl seams::Gate for Delay {
+impl test_hooks::LinkFilter for Delay {
     fn passes(&self, _: NodeId, _: NodeId) -> bool {
         true
     }
@@ -92,7 +92,7 @@ fn querier(dir: &str, id: NodeId, port: u64, delay_ms: u64, calls: u64) {
     let peers = (1..=QUERIERS).map(|id| (id, address(id))).collect();
     let (data_dir, listen) = (format!("{dir}/{id}").into(), address(id).parse().unwrap());
     let mut config = Config::new(id, data_dir, listen, peers, PeerTls::from_secret(&[7; 32]));
-    config.gate = Some(Arc::new(Delay(Duration::from_millis(delay_ms))));
+    config.link_filter = Some(Arc::new(Delay(Duration::from_millis(delay_ms))));
     let runtime = |n| Builder::new_multi_thread().worker_threads(n).enable_all().build().unwrap();
     let (own, api) = (runtime(2), runtime(3));
     let ledger = own.block_on(Ledger::open(config)).unwrap();

@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 
 use crate::config::STORE;
 use crate::consensus::{self, Membership, Vote};
-use crate::peers::{ADDRESSES, Book};
-use crate::store::{Fault, Head, Intake, Piece, Store};
+use crate::peers::{ADDRESSES, AddressBook};
+use crate::store::{CopyReceiver, Fault, Head, Piece, Store};
 use crate::{NodeId, Scan, Unavailable};
 
 const MAGIC: &[u8] = b"tallyproof backup 1\n";
@@ -64,24 +64,25 @@ fn fill(
 
     let store = Store::open(dir, Arc::default()).map_err(failed)?;
     store.prepare(vote, None).map_err(failed)?;
-    let mut intake =
-        Intake::begin(&store, head).map_err(failed)?.expect("nobody else has this store");
+    let mut copy_receiver =
+        CopyReceiver::begin(&store, head).map_err(failed)?.expect("nobody else has this store");
     loop {
         match reader.read()? {
-            Piece::End if intake.has_every_answer() => break,
+            Piece::End if copy_receiver.has_every_answer() => break,
             Piece::End => return Err(reader.damaged("answers are missing")),
-            piece => intake.accept(&store, piece).map_err(failed)?,
+            piece => copy_receiver.accept(&store, piece).map_err(failed)?,
         }
     }
-    intake.finish(&store).map_err(failed)?;
+    copy_receiver.finish(&store).map_err(failed)?;
     forget_old_machines(&store, peers).map_err(failed)?;
     Ok(answers)
 }
 
 /// A replacement recorded in the backup would shut out the machine that now has that number.
 fn forget_old_machines(store: &Store, peers: &BTreeMap<NodeId, String>) -> Result<(), Fault> {
-    let book = Book::from_rows(store.view()?.scan(ADDRESSES, &Scan::default())?);
-    let mut moved = peers.iter().filter(|(id, address)| book.moved(**id, address).is_some());
+    let address_book = AddressBook::from_rows(store.view()?.scan(ADDRESSES, &Scan::default())?);
+    let mut moved =
+        peers.iter().filter(|(id, address)| address_book.moved(**id, address).is_some());
     moved.try_for_each(|(id, _)| store.forget_row(ADDRESSES, &id.to_string()))
 }
 

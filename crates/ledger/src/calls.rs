@@ -17,13 +17,13 @@ use tokio::time::{sleep, sleep_until};
 
 use crate::consensus::LEASE;
 use crate::node::Node;
-use crate::peers::{Connection, Lane, Reply, Request, patience};
+use crate::peers::{Connection, Lane, Reply, Request, timeout_for};
 use crate::{NodeId, Unavailable};
 
 /// How often the leader tells a caller that its call is still running.
 const KEEPALIVE: Duration = Duration::from_millis(100);
 /// Ends a call whose connection has gone silent, once the leader's heartbeats have stopped too.
-const SILENCE_OF_THE_DEPOSED: Duration = KEEPALIVE.saturating_mul(2);
+const LOST_LEADER_TIMEOUT: Duration = KEEPALIVE.saturating_mul(2);
 /// Ends a call whose own connection has gone silent, though the leader's heartbeats still arrive.
 const SILENCE: Duration = LEASE.saturating_mul(2);
 /// Calls queue behind each other at a busy leader. Giving them up would only add to the load.
@@ -90,7 +90,7 @@ impl<'a> OpenCall<'a> {
             Some(connection) => connection,
             None => self.within(SILENCE, peers.connect(leader)).await?,
         };
-        let limit = patience(SILENCE, request.len());
+        let limit = timeout_for(SILENCE, request.len());
         self.within(limit, connection.send(&Request::Call(request))).await?;
         loop {
             self.within(SILENCE, connection.readable()).await?;
@@ -126,7 +126,7 @@ impl<'a> OpenCall<'a> {
 
     /// To be started afresh whenever the call hears from the leader.
     async fn leader_falls_silent(&self) -> io::Error {
-        sleep(SILENCE_OF_THE_DEPOSED).await;
+        sleep(LOST_LEADER_TIMEOUT).await;
         _ = self.node.leader.subscribe().wait_for(|now| *now != Some(self.leader)).await;
         self.allow_for_others().await;
         io::Error::other("it is no longer heard")

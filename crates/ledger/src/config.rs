@@ -23,8 +23,8 @@ pub struct Config {
     /// `host:port` of every querier, this one included.
     pub peers: BTreeMap<NodeId, String>,
     pub tls: PeerTls,
-    #[cfg(feature = "seams")]
-    pub gate: Option<std::sync::Arc<dyn crate::gate::Gate>>,
+    #[cfg(feature = "test-hooks")]
+    pub link_filter: Option<std::sync::Arc<dyn crate::link_filter::LinkFilter>>,
     /// How much of the Raft log is kept. A querier that is further behind is sent a copy instead.
     pub kept_log_entries: u64,
 }
@@ -43,8 +43,8 @@ impl Config {
             listen,
             peers,
             tls,
-            #[cfg(feature = "seams")]
-            gate: None,
+            #[cfg(feature = "test-hooks")]
+            link_filter: None,
             kept_log_entries: 512,
         }
     }

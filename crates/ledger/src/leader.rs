@@ -9,7 +9,7 @@ use tokio::time::{timeout, timeout_at};
 
 use crate::consensus::{Command, LEASE, Outcome};
 use crate::node::{Node, Raft};
-use crate::peers::{Reply, Request, patience};
+use crate::peers::{Reply, Request, timeout_for};
 use crate::store::{Found, Lookup};
 use crate::{NodeId, Unavailable};
 
@@ -109,7 +109,7 @@ impl Node {
             let mut leaders = self.leader.subscribe();
             let mut peers =
                 self.config.others().cycle().skip(rand::random_range(0..self.config.peers.len()));
-            let mut limit = patience(FIRST_ATTEMPT, task.size_bytes());
+            let mut limit = timeout_for(FIRST_ATTEMPT, task.size_bytes());
             let mut unresponsive = None;
             loop {
                 let leader = *leaders.borrow_and_update();

@@ -75,9 +75,10 @@ impl Ledger {
 
     /// Resolves once the status is `ready`.
     pub async fn ready(&self) {
-        let (mut life, mut leader) = (self.node.life.subscribe(), self.node.leader.subscribe());
+        let (mut lifecycle, mut leader) =
+            (self.node.lifecycle.subscribe(), self.node.leader.subscribe());
         while !self.status().ready {
-            tokio::select! { _ = life.changed() => {}, _ = leader.changed() => {} }
+            tokio::select! { _ = lifecycle.changed() => {}, _ = leader.changed() => {} }
         }
     }
 
@@ -173,7 +174,7 @@ impl Ledger {
     /// Each call looks at a bounded number of answers, so a short page may still have a `next`.
     pub async fn history(&self, filter: HistoryFilter) -> Result<HistoryPage, Unavailable> {
         if let Err(reason) = self.sync(Instant::now() + HISTORY_SYNC).await
-            && !self.node.life.borrow().caught_up
+            && !self.node.lifecycle.borrow().caught_up
         {
             return Err(reason);
         }
@@ -228,7 +229,7 @@ impl Ledger {
         &self,
         read: impl FnOnce(&View) -> Result<T, Fault>,
     ) -> Result<T, Unavailable> {
-        if self.node.life.borrow().rebuilding {
+        if self.node.lifecycle.borrow().rebuilding {
             return Err(Unavailable::new(
                 "this querier is rebuilding its damaged store from the others",
             ));

@@ -8,25 +8,25 @@ mod backup;
 mod calls;
 mod config;
 mod consensus;
-#[cfg(feature = "seams")]
-mod gate;
+mod fast_election;
 mod leader;
 mod ledger;
+#[cfg(feature = "test-hooks")]
+mod link_filter;
+mod maintenance;
 mod node;
 mod operator;
+mod peer_status;
 mod peers;
 mod record;
 mod recovery;
 mod retention;
-#[cfg(feature = "seams")]
-pub mod seams;
-mod standing;
 mod status;
 mod store;
-mod succession;
 mod supervisor;
 mod tables;
-mod upkeep;
+#[cfg(feature = "test-hooks")]
+pub mod test_hooks;
 
 pub use backup::{BackupError, restore};
 pub use calls::CallError;

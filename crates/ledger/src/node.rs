@@ -11,9 +11,9 @@ use tokio::sync::watch;
 
 use crate::calls::Handler;
 use crate::consensus::{LogId, Types, Vote};
+use crate::peer_status::PeerStatus;
 use crate::peers::{Peers, Reply, Request};
 use crate::retention::retention_ms;
-use crate::standing::Standing;
 use crate::store::{Fault, Machine, Serial, Store, View};
 use crate::tables::Watches;
 use crate::{Config, NodeId, Status, Unavailable};
@@ -26,7 +26,7 @@ pub struct Node {
     pub config: Config,
     pub peers: Peers,
     pub watches: Arc<Watches>,
-    pub life: watch::Sender<Life>,
+    pub lifecycle: watch::Sender<Lifecycle>,
     /// The leader, while it is being heard from. If it is this querier, while it has its quorum.
     pub leader: watch::Sender<Option<NodeId>>,
     /// The vote of a leader whose process has ended, although its lease has not.
@@ -38,23 +38,23 @@ pub struct Node {
 
 /// How far this querier has come since it opened its store. A disk fault starts it all again.
 #[derive(Default)]
-pub struct Life {
+pub struct Lifecycle {
     pub store: Option<Arc<Store>>,
-    /// Started once a survey has found the floors.
+    /// Started once a survey has found the watermarks.
     pub raft: Option<Raft>,
     /// Set until this querier's log has reached it.
-    pub log_floor: Option<LogId>,
+    pub log_watermark: Option<LogId>,
     pub caught_up: bool,
     /// A damaged store was set aside, and this one has not been refilled yet.
     pub rebuilding: bool,
     pub answers_to_copy: u64,
     /// Where it stood when its disk failed. Telling surveys so lets the others restart meanwhile.
-    pub last_standing: Option<Standing>,
+    pub last_peer_status: Option<PeerStatus>,
     /// What stands in the way of the next step.
     pub obstacle: Option<Unavailable>,
 }
 
-impl Life {
+impl Lifecycle {
     fn obstacle(&self) -> Unavailable {
         self.obstacle.clone().unwrap_or_else(|| Unavailable::new("this querier is starting"))
     }
@@ -66,7 +66,7 @@ impl Node {
             peers: Peers::new(config.clone()),
             config,
             watches: Arc::default(),
-            life: watch::Sender::default(),
+            lifecycle: watch::Sender::default(),
             leader: watch::Sender::new(None),
             dead_leader: watch::Sender::new(None),
             handler: watch::Sender::new(None),
@@ -75,17 +75,17 @@ impl Node {
     }
 
     pub fn store(&self) -> Result<Arc<Store>, Unavailable> {
-        let life = self.life.borrow();
-        life.store.clone().ok_or_else(|| life.obstacle())
+        let lifecycle = self.lifecycle.borrow();
+        lifecycle.store.clone().ok_or_else(|| lifecycle.obstacle())
     }
 
     pub fn raft(&self) -> Result<Raft, Unavailable> {
-        Ok(self.raft_and_floor()?.0)
+        Ok(self.raft_and_watermark()?.0)
     }
 
-    pub fn raft_and_floor(&self) -> Result<(Raft, Option<LogId>), Unavailable> {
-        let life = self.life.borrow();
-        Ok((life.raft.clone().ok_or_else(|| life.obstacle())?, life.log_floor))
+    pub fn raft_and_watermark(&self) -> Result<(Raft, Option<LogId>), Unavailable> {
+        let lifecycle = self.lifecycle.borrow();
+        Ok((lifecycle.raft.clone().ok_or_else(|| lifecycle.obstacle())?, lifecycle.log_watermark))
     }
 
     /// A small read on the calling thread.
@@ -114,7 +114,7 @@ impl Node {
                         "{fault} in {}; fetching it from a peer",
                         self.config.data_dir.display()
                     );
-                    self.mend(&store, serial).await?;
+                    self.repair(&store, serial).await?;
                     mended = Some(serial);
                 }
                 result => return Ok(result?),
@@ -122,13 +122,13 @@ impl Node {
         }
     }
 
-    async fn mend(&self, store: &Arc<Store>, serial: Serial) -> Result<(), Unavailable> {
+    async fn repair(&self, store: &Arc<Store>, serial: Serial) -> Result<(), Unavailable> {
         let request = Request::Fetch(serial);
         let mut replies: FuturesUnordered<_> =
             self.config.others().map(|id| self.peers.call(id, &request, FETCH_TIMEOUT)).collect();
         while let Some(reply) = replies.next().await {
             if let Ok(Reply::Fetched(packed)) = reply {
-                return Ok(store.run(move |store| store.mend(serial, &packed)).await?);
+                return Ok(store.run(move |store| store.repair(serial, &packed)).await?);
             }
         }
         Err(Unavailable::new(format!(
@@ -137,27 +137,28 @@ impl Node {
     }
 
     pub fn set_answers_to_copy(&self, answers: u64) {
-        self.life.send_modify(|life| life.answers_to_copy = answers);
+        self.lifecycle.send_modify(|lifecycle| lifecycle.answers_to_copy = answers);
     }
 
-    pub fn standing(&self) -> Result<Standing, Unavailable> {
-        if let Some(standing) = &self.life.borrow().last_standing {
-            return Ok(Standing { unix_ms: unix_ms(), ..standing.clone() });
+    pub fn peer_status(&self) -> Result<PeerStatus, Unavailable> {
+        if let Some(peer_status) = &self.lifecycle.borrow().last_peer_status {
+            return Ok(PeerStatus { unix_ms: unix_ms(), ..peer_status.clone() });
         }
         let origin = self.peek(|view| Ok(view.head.origin))?;
-        let life = self.life.borrow();
-        let (vote, last_log_id) = life.store.as_ref().ok_or_else(|| life.obstacle())?.position();
-        let leadership = life.raft.as_ref().and_then(|raft| raft.as_leader().ok());
-        Ok(Standing {
+        let lifecycle = self.lifecycle.borrow();
+        let (vote, last_log_id) =
+            lifecycle.store.as_ref().ok_or_else(|| lifecycle.obstacle())?.position();
+        let leadership = lifecycle.raft.as_ref().and_then(|raft| raft.as_leader().ok());
+        Ok(PeerStatus {
             id: self.config.id,
             members: self.config.peers.keys().copied().collect(),
             origin,
             vote,
             last_log_id,
-            sure: life.raft.is_some() && life.log_floor.is_none(),
+            recovered: lifecycle.raft.is_some() && lifecycle.log_watermark.is_none(),
             leading: leadership
                 .is_some_and(|led| Some(*led.leader_id()) == vote.map(|vote| vote.leader_id)),
-            damaged: life.rebuilding,
+            damaged: lifecycle.rebuilding,
             unix_ms: unix_ms(),
         })
     }
@@ -166,28 +167,28 @@ impl Node {
         let head = self.peek(|view| Ok(view.head.clone())).unwrap_or_default();
         let retention_ms = self.peek(retention_ms).unwrap_or_default();
         let leader = *self.leader.borrow();
-        let life = self.life.borrow();
-        let reason = if life.raft.is_none() {
-            Some(life.obstacle().reason)
-        } else if life.store.as_ref().is_some_and(|store| store.is_stalled()) {
+        let lifecycle = self.lifecycle.borrow();
+        let reason = if lifecycle.raft.is_none() {
+            Some(lifecycle.obstacle().reason)
+        } else if lifecycle.store.as_ref().is_some_and(|store| store.is_stalled()) {
             Some("this querier's disk is not finishing its writes".to_string())
         } else if leader.is_none() {
             Some(format!(
                 "no leader is in reach; {} queriers must be up and in touch",
                 self.config.majority()
             ))
-        } else if life.answers_to_copy > 0 {
+        } else if lifecycle.answers_to_copy > 0 {
             Some(format!(
                 "this querier is catching up, with {} answers to go",
-                life.answers_to_copy
+                lifecycle.answers_to_copy
             ))
         } else {
-            (!life.caught_up).then(|| "this querier is catching up".to_string())
+            (!lifecycle.caught_up).then(|| "this querier is catching up".to_string())
         };
-        let store = life.store.as_ref();
+        let store = lifecycle.store.as_ref();
         Status {
             ready: reason.is_none(),
-            caught_up: life.caught_up,
+            caught_up: lifecycle.caught_up,
             reason,
             leader,
             term: store.and_then(|store| store.position().0).map_or(0, |vote| vote.leader_id.term),

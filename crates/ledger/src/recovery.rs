@@ -1,7 +1,7 @@
 //! How a querier that has just started learns what it may have forgotten.
 //!
 //! Raft assumes that a disk never goes back, and a querier cannot tell whether its own has. So every
-//! start begins with a survey of the others. It yields *floors*: a vote and a log position at least
+//! start begins with a survey of the others. It yields *watermarks*: a vote and a log position at least
 //! as high as anything that this querier could have promised before. With them it behaves, towards
 //! candidates and leaders, like one that forgot nothing. `journal/recovery.md` has the argument.
 
@@ -13,23 +13,23 @@ use futures_util::stream::FuturesUnordered;
 use crate::Unavailable;
 use crate::consensus::{LogId, Vote};
 use crate::node::Node;
+use crate::peer_status::PeerStatus;
 use crate::peers::{Reply, Request, VOTE_WINDOW};
-use crate::standing::Standing;
 
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Floors {
+pub struct Watermarks {
     pub vote: Option<Vote>,
     /// `None` only if every querier's disk is empty: a first boot.
     pub log: Option<LogId>,
 }
 
 /// One round of asking. The error says what is missing.
-pub async fn survey(node: &Node, started: Instant) -> Result<Floors, Unavailable> {
+pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavailable> {
     // A tenth more, for clocks that run at different rates.
     let old_votes_expired = started.elapsed() > VOTE_WINDOW + VOTE_WINDOW / 10;
-    let own = node.standing()?;
+    let own = node.peer_status()?;
     let mut replies = ask_everyone(node);
     let mut others = Vec::new();
     loop {
@@ -44,10 +44,10 @@ pub async fn survey(node: &Node, started: Instant) -> Result<Floors, Unavailable
     }
 }
 
-pub fn ask_everyone(node: &Node) -> FuturesUnordered<impl Future<Output = Option<Standing>>> {
+pub fn ask_everyone(node: &Node) -> FuturesUnordered<impl Future<Output = Option<PeerStatus>>> {
     let ask = move |id| async move {
-        match node.peers.call(id, &Request::Standing, SURVEY_TIMEOUT).await {
-            Ok(Reply::Standing(standing)) => Some(standing),
+        match node.peers.call(id, &Request::PeerStatus, SURVEY_TIMEOUT).await {
+            Ok(Reply::PeerStatus(peer_status)) => Some(peer_status),
             _ => None,
         }
     };
@@ -55,50 +55,56 @@ pub fn ask_everyone(node: &Node) -> FuturesUnordered<impl Future<Output = Option
 }
 
 fn judge(
-    own: &Standing,
-    others: &[Standing],
+    own: &PeerStatus,
+    others: &[PeerStatus],
     old_votes_expired: bool,
-) -> Result<Floors, Unavailable> {
+) -> Result<Watermarks, Unavailable> {
     others.iter().try_for_each(|other| check_same_cluster(own, other))?;
     let heard = || others.iter().chain([own]);
-    let highest = heard().filter_map(|standing| standing.vote).map(|vote| vote.leader_id).max();
-    let floors = Floors {
+    let highest =
+        heard().filter_map(|peer_status| peer_status.vote).map(|vote| vote.leader_id).max();
+    let watermarks = Watermarks {
         // Not marked as won, or a querier could take itself for the leader that it once was.
         vote: highest.map(|leader_id| Vote { leader_id, committed: false }),
-        log: heard().filter_map(|standing| standing.last_log_id).max(),
+        log: heard().filter_map(|peer_status| peer_status.last_log_id).max(),
     };
     let majority = own.members.len() / 2 + 1;
 
     // A majority without us overlaps every majority that we were part of. The leader must be among
     // them, since it may yet commit an entry on the strength of an acknowledgement that we forgot.
-    let sure = others.iter().filter(|other| other.sure);
+    let recovered = others.iter().filter(|other| other.recovered);
     let is_leader =
-        |other: &Standing| other.leading && other.vote.map(|vote| vote.leader_id) == highest;
-    if old_votes_expired && sure.clone().count() >= majority && sure.clone().any(is_leader) {
-        return Ok(floors);
+        |other: &PeerStatus| other.leading && other.vote.map(|vote| vote.leader_id) == highest;
+    if old_votes_expired
+        && recovered.clone().count() >= majority
+        && recovered.clone().any(is_leader)
+    {
+        return Ok(watermarks);
     }
 
     // Failing that, any one disk may hold the last copy of something, so we need to hear from all.
     let silent: Vec<_> =
-        own.members.iter().filter(|id| heard().all(|standing| standing.id != **id)).collect();
+        own.members.iter().filter(|id| heard().all(|peer_status| peer_status.id != **id)).collect();
     if !silent.is_empty() {
         return Err(Unavailable::new(format!(
             "this querier has restarted and cannot tell whether its disk is current; it is waiting to hear \
              from {majority} others that are, or from all: no word from queriers {silent:?}"
         )));
     }
-    let damaged: Vec<_> =
-        heard().filter(|standing| standing.damaged).map(|standing| standing.id).collect();
-    if damaged.len() >= majority || (floors.log.is_none() && !damaged.is_empty()) {
+    let damaged: Vec<_> = heard()
+        .filter(|peer_status| peer_status.damaged)
+        .map(|peer_status| peer_status.id)
+        .collect();
+    if damaged.len() >= majority || (watermarks.log.is_none() && !damaged.is_empty()) {
         return Err(Unavailable::new(format!(
             "the disks of queriers {damaged:?} are damaged, so saved answers may be lost; restore a backup, \
              or move the `damaged` directory out of each data_dir to carry on with what the others hold"
         )));
     }
-    Ok(floors)
+    Ok(watermarks)
 }
 
-fn check_same_cluster(own: &Standing, other: &Standing) -> Result<(), Unavailable> {
+fn check_same_cluster(own: &PeerStatus, other: &PeerStatus) -> Result<(), Unavailable> {
     if other.members != own.members {
         return Err(Unavailable::new(format!(
             "querier {} lists the peers {:?} and this one {:?}; make their configs agree",
@@ -120,51 +126,73 @@ mod tests {
     use super::*;
     use crate::NodeId;
 
-    fn standing(id: NodeId, term: u64, index: u64) -> Standing {
+    fn peer_status(id: NodeId, term: u64, index: u64) -> PeerStatus {
         let vote = Vote::new_committed(term, 2);
-        Standing {
+        PeerStatus {
             vote: Some(vote),
             last_log_id: Some(LogId::new(vote.leader_id, index)),
             ..empty(id)
         }
     }
 
-    fn sure(id: NodeId, term: u64, index: u64) -> Standing {
-        Standing { sure: true, leading: id == 2, ..standing(id, term, index) }
+    fn recovered(id: NodeId, term: u64, index: u64) -> PeerStatus {
+        PeerStatus { recovered: true, leading: id == 2, ..peer_status(id, term, index) }
     }
 
-    fn empty(id: NodeId) -> Standing {
-        Standing { id, members: vec![1, 2, 3, 4, 5], ..Standing::default() }
+    fn empty(id: NodeId) -> PeerStatus {
+        PeerStatus { id, members: vec![1, 2, 3, 4, 5], ..PeerStatus::default() }
     }
 
     #[test]
     fn three_sure_queriers_with_their_leader_are_enough_once_old_votes_have_expired() {
-        let others = [sure(2, 7, 90), sure(3, 7, 88), sure(4, 7, 89)];
+        let others = [recovered(2, 7, 90), recovered(3, 7, 88), recovered(4, 7, 89)];
         assert!(judge(&empty(1), &others, false).is_err());
-        let floors = judge(&empty(1), &others, true).unwrap();
-        assert_eq!(floors, Floors { vote: Some(Vote::new(7, 2)), log: others[0].last_log_id });
+        let watermarks = judge(&empty(1), &others, true).unwrap();
+        assert_eq!(
+            watermarks,
+            Watermarks { vote: Some(Vote::new(7, 2)), log: others[0].last_log_id }
+        );
     }
 
     #[test]
     fn three_sure_queriers_without_their_leader_are_not_enough() {
-        assert!(judge(&empty(1), &[sure(3, 7, 88), sure(4, 7, 89), sure(5, 7, 89)], true).is_err());
+        assert!(
+            judge(
+                &empty(1),
+                &[recovered(3, 7, 88), recovered(4, 7, 89), recovered(5, 7, 89)],
+                true
+            )
+            .is_err()
+        );
     }
 
     #[test]
     fn a_deposed_leader_does_not_count_as_the_leader() {
-        assert!(judge(&empty(1), &[sure(2, 7, 90), sure(3, 7, 90), sure(4, 8, 90)], true).is_err());
+        assert!(
+            judge(
+                &empty(1),
+                &[recovered(2, 7, 90), recovered(3, 7, 90), recovered(4, 8, 90)],
+                true
+            )
+            .is_err()
+        );
     }
 
     #[test]
     fn a_querier_that_has_itself_restarted_vouches_for_nobody() {
         assert!(
-            judge(&empty(1), &[sure(2, 7, 90), sure(3, 7, 90), standing(4, 7, 90)], true).is_err()
+            judge(
+                &empty(1),
+                &[recovered(2, 7, 90), recovered(3, 7, 90), peer_status(4, 7, 90)],
+                true
+            )
+            .is_err()
         );
     }
 
     #[test]
-    fn when_all_have_restarted_the_best_disk_sets_the_floor() {
-        let others = [empty(2), standing(3, 7, 90), standing(4, 3, 200), empty(5)];
+    fn when_all_have_restarted_the_best_disk_sets_the_watermark() {
+        let others = [empty(2), peer_status(3, 7, 90), peer_status(4, 3, 200), empty(5)];
         assert_eq!(judge(&empty(1), &others, false).unwrap().log, others[1].last_log_id);
     }
 
@@ -172,21 +200,23 @@ mod tests {
     fn only_five_empty_disks_are_a_first_boot() {
         let others = [empty(2), empty(3), empty(4), empty(5)];
         assert!(judge(&empty(1), &others[..3], true).is_err());
-        assert!(judge(&Standing { damaged: true, ..empty(1) }, &others, true).is_err());
+        assert!(judge(&PeerStatus { damaged: true, ..empty(1) }, &others, true).is_err());
         assert_eq!(judge(&empty(1), &others, false).unwrap().log, None);
     }
 
     #[test]
     fn three_damaged_disks_wait_for_an_operator() {
-        let damaged = |id| Standing { damaged: true, ..empty(id) };
-        let others = [damaged(2), damaged(3), sure(4, 7, 90), sure(5, 7, 90)];
+        let damaged = |id| PeerStatus { damaged: true, ..empty(id) };
+        let others = [damaged(2), damaged(3), recovered(4, 7, 90), recovered(5, 7, 90)];
         assert!(judge(&damaged(1), &others, true).is_err());
         assert!(judge(&empty(1), &others, true).is_ok());
     }
 
     #[test]
     fn a_disk_from_another_cluster_does_not_join() {
-        let others = [2, 3, 4, 5].map(|id| Standing { origin: Some(1), ..sure(id, 7, 90) });
-        assert!(judge(&Standing { origin: Some(2), ..standing(1, 7, 50) }, &others, true).is_err());
+        let others = [2, 3, 4, 5].map(|id| PeerStatus { origin: Some(1), ..recovered(id, 7, 90) });
+        assert!(
+            judge(&PeerStatus { origin: Some(2), ..peer_status(1, 7, 50) }, &others, true).is_err()
+        );
     }
 }

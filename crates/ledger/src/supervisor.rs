@@ -17,12 +17,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::config::{DAMAGED, STORE};
 use crate::consensus::{self, Entry, LEASE, LogId, Vote};
-use crate::node::{Life, Node, Raft};
+use crate::node::{Lifecycle, Node, Raft};
+use crate::peer_status::PeerStatus;
 use crate::peers::{self, Network};
-use crate::recovery::{Floors, survey};
-use crate::standing::Standing;
+use crate::recovery::{Watermarks, survey};
 use crate::store::{Fault, Log, Machine, Store};
-use crate::{NodeId, Unavailable, succession, upkeep};
+use crate::{NodeId, Unavailable, fast_election, maintenance};
 
 const POLL: Duration = Duration::from_millis(50);
 const DISK_RETRY: Duration = Duration::from_secs(1);
@@ -35,14 +35,18 @@ pub async fn open_store(node: &Node) -> Result<Arc<Store>, Fault> {
     let (path, watches) = (node.config.data_dir.join(STORE), node.watches.clone());
     let opened = tokio::task::spawn_blocking(move || Store::open(&path, watches)).await;
     let store = opened.unwrap_or_else(|panic| Err(Fault::Damaged(panic.to_string())))?;
-    upkeep::learn_addresses(node, &store.view()?)?;
+    maintenance::learn_addresses(node, &store.view()?)?;
     Ok(store)
 }
 
 /// Makes an open store readable, and visible to surveys.
 pub fn publish(node: &Node, store: Arc<Store>) {
     let rebuilding = node.config.data_dir.join(DAMAGED).exists();
-    node.life.send_replace(Life { store: Some(store), rebuilding, ..Life::default() });
+    node.lifecycle.send_replace(Lifecycle {
+        store: Some(store),
+        rebuilding,
+        ..Lifecycle::default()
+    });
 }
 
 pub async fn supervise(
@@ -82,9 +86,9 @@ async fn lives(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fault>) {
         let reason =
             format!("this querier is out of service, because in {} {fault}; {cure}", dir.display());
         tracing::error!("{reason}");
-        let last_standing = withdraw(node, reason).await;
+        let last_peer_status = withdraw(node, reason).await;
         if !matches!(fault, Fault::Damaged(_)) {
-            node.life.send_modify(|life| life.last_standing = last_standing);
+            node.lifecycle.send_modify(|lifecycle| lifecycle.last_peer_status = last_peer_status);
         }
 
         let soon_again =
@@ -123,7 +127,7 @@ async fn live(node: &Arc<Node>, store: Arc<Store>) -> Fault {
 
 async fn take_part(node: &Arc<Node>, store: &Arc<Store>) -> Result<Infallible, Fault> {
     let started = Instant::now();
-    let Floors { vote, log } = find_floors(node, started).await;
+    let Watermarks { vote, log } = find_watermarks(node, started).await;
     let first = log.is_none().then(|| first_entry(node.config.peers.keys().copied()));
     store.run(move |store| store.prepare(vote, first)).await?;
 
@@ -137,34 +141,35 @@ async fn take_part(node: &Arc<Node>, store: &Arc<Store>) -> Result<Infallible, F
     )
     .await
     .map_err(|error| Fault::Damaged(error.to_string()))?;
-    node.life.send_modify(|life| {
-        (life.raft, life.log_floor, life.obstacle) = (Some(raft.clone()), log, None)
+    node.lifecycle.send_modify(|lifecycle| {
+        (lifecycle.raft, lifecycle.log_watermark, lifecycle.obstacle) =
+            (Some(raft.clone()), log, None)
     });
 
     tokio::select! {
         fault = track_leader(node, &raft) => Err(fault),
         fault = async {
-            reach_floor(node, store, started).await;
+            reach_watermark(node, store, started).await;
             raft.runtime_config().elect(true);
             tokio::select! {
-                never = succession::run(node, &raft) => match never {},
-                fault = async { catch_up(node).await; upkeep::run(node, store).await } => fault,
+                never = fast_election::run(node, &raft) => match never {},
+                fault = async { catch_up(node).await; maintenance::run(node, store).await } => fault,
             }
         } => Err(fault),
     }
 }
 
-async fn find_floors(node: &Node, started: Instant) -> Floors {
+async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
     let mut warned = started;
     loop {
         match survey(node, started).await {
-            Ok(floors) => return floors,
+            Ok(watermarks) => return watermarks,
             Err(reason) => {
                 if warned.elapsed() > Duration::from_secs(5) {
                     warned = Instant::now();
                     tracing::warn!("{reason}");
                 }
-                node.life.send_modify(|life| life.obstacle = Some(reason));
+                node.lifecycle.send_modify(|lifecycle| lifecycle.obstacle = Some(reason));
                 sleep(POLL).await;
             }
         }
@@ -178,23 +183,25 @@ fn first_entry(members: impl Iterator<Item = NodeId>) -> Entry {
     Entry { log_id, payload: EntryPayload::Membership(consensus::membership(members)) }
 }
 
-async fn reach_floor(node: &Node, store: &Store, started: Instant) {
+async fn reach_watermark(node: &Node, store: &Store, started: Instant) {
     let reached = async {
-        while store.position().1 < node.life.borrow().log_floor {
+        while store.position().1 < node.lifecycle.borrow().log_watermark {
             sleep(POLL / 5).await;
         }
     };
-    // The one disk that reached the floor may since have been lost. Any later survey is as sound.
+    // The one disk that reached the watermark may since have been lost. Any later survey is as sound.
     let lower = async {
         loop {
             sleep(LEASE).await;
-            if let Ok(Floors { log: log @ Some(_), .. }) = survey(node, started).await {
-                node.life.send_modify(|life| life.log_floor = life.log_floor.min(log));
+            if let Ok(Watermarks { log: log @ Some(_), .. }) = survey(node, started).await {
+                node.lifecycle.send_modify(|lifecycle| {
+                    lifecycle.log_watermark = lifecycle.log_watermark.min(log)
+                });
             }
         }
     };
     tokio::select! { () = reached => {}, () = lower => {} }
-    node.life.send_modify(|life| life.log_floor = None);
+    node.lifecycle.send_modify(|lifecycle| lifecycle.log_watermark = None);
 }
 
 async fn catch_up(node: &Node) {
@@ -207,7 +214,8 @@ async fn catch_up(node: &Node) {
     {
         tracing::warn!(%error, "cannot delete the damaged store");
     }
-    node.life.send_modify(|life| (life.caught_up, life.rebuilding) = (true, false));
+    node.lifecycle
+        .send_modify(|lifecycle| (lifecycle.caught_up, lifecycle.rebuilding) = (true, false));
     tracing::info!("the ledger has caught up");
 }
 
@@ -254,27 +262,33 @@ async fn replaced(node: &Node) -> String {
 }
 
 /// From here on this querier claims nothing. Returns where it stood, which can no longer change.
-async fn withdraw(node: &Node, reason: String) -> Option<Standing> {
-    let mut standing = node.standing().ok();
-    let out_of_service = Life { obstacle: Some(Unavailable::new(reason)), ..Life::default() };
-    let Life { raft, store, .. } = node.life.send_replace(out_of_service);
+async fn withdraw(node: &Node, reason: String) -> Option<PeerStatus> {
+    let mut peer_status = node.peer_status().ok();
+    let out_of_service =
+        Lifecycle { obstacle: Some(Unavailable::new(reason)), ..Lifecycle::default() };
+    let Lifecycle { raft, store, .. } = node.lifecycle.send_replace(out_of_service);
     node.leader.send_replace(None);
     if let Some(raft) = raft {
         _ = raft.shutdown().await;
     }
     if let Some(store) = store {
         let (vote, last_log_id) = store.position();
-        standing =
-            standing.map(|was| Standing { vote, last_log_id, sure: false, leading: false, ..was });
+        peer_status = peer_status.map(|was| PeerStatus {
+            vote,
+            last_log_id,
+            recovered: false,
+            leading: false,
+            ..was
+        });
         _ = tokio::task::spawn_blocking(|| Store::close(store)).await;
     }
-    standing
+    peer_status
 }
 
 /// An operator accepts the loss of a damaged store by moving it away.
 fn refresh_rebuilding(node: &Node) {
     if !node.config.data_dir.join(DAMAGED).exists() {
-        node.life.send_modify(|life| life.rebuilding = false);
+        node.lifecycle.send_modify(|lifecycle| lifecycle.rebuilding = false);
     }
 }
 

@@ -34,12 +34,16 @@ impl<L: Link> Driver<L> {
     }
 
     /// Waits for datagrams, the node's timer or a [`Waker`](crate::Waker), and does one round.
-    pub fn turn(&mut self, node: &mut impl Node) -> io::Result<()> {
-        self.turn_until(node, None)
+    pub fn run_once(&mut self, node: &mut impl Node) -> io::Result<()> {
+        self.run_once_until(node, None)
     }
 
-    /// Like [`turn`](Self::turn), but waits no longer than `until`.
-    pub fn turn_until(&mut self, node: &mut impl Node, until: Option<Instant>) -> io::Result<()> {
+    /// Like [`run_once`](Self::turn), but waits no longer than `until`.
+    pub fn run_once_until(
+        &mut self,
+        node: &mut impl Node,
+        until: Option<Instant>,
+    ) -> io::Result<()> {
         let Self { link, clock, outbox } = self;
         let timer = node.wake_at().map(|time| clock.instant(time));
         link.receive(until.into_iter().chain(timer).min(), &mut |from, datagram| {

@@ -15,7 +15,7 @@ use tallyproof_protocol::{Datagram, Outbox};
 
 use crate::{
     Link, send,
-    waker::{self, Bell, Waker},
+    waker::{self, WakeReceiver, Waker},
 };
 
 /// A question arrives as a burst, which must fit while we are busy. The kernel may grant less.
@@ -39,7 +39,7 @@ pub struct UdpLink {
     slots: Vec<u8>,
     copies_per_packet: u8,
     waker: Waker,
-    bell: Bell,
+    wake_socket: WakeReceiver,
     unsent: u64,
 }
 
@@ -66,9 +66,10 @@ impl UdpLink {
             state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
         }
         state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
-        let (waker, bell) = waker::pair()?;
+        let (waker, wake_socket) = waker::pair()?;
         let slots = vec![0; SLOTS * SLOT_BYTES];
-        let mut link = Self { socket, state, slots, copies_per_packet: 1, waker, bell, unsent: 0 };
+        let mut link =
+            Self { socket, state, slots, copies_per_packet: 1, waker, wake_socket, unsent: 0 };
         link.set_offload(DEFAULT_OFFLOAD);
         Ok(link)
     }
@@ -144,13 +145,13 @@ impl UdpLink {
         sources: impl IntoIterator<Item = BorrowedFd<'a>>,
         until: Option<Instant>,
     ) -> io::Result<impl Iterator<Item = bool>> {
-        let sources = std::iter::once(self.bell.0.as_fd()).chain(sources);
+        let sources = std::iter::once(self.wake_socket.0.as_fd()).chain(sources);
         let mut watched: Vec<_> =
             sources.map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN)).collect();
         poll_until(&mut watched, until)?;
         let mut readable = watched.into_iter().map(|source| !source.revents().is_empty());
         if readable.next() == Some(true) {
-            self.bell.silence();
+            self.wake_socket.silence();
         }
         Ok(readable)
     }

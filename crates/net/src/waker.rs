@@ -9,7 +9,7 @@ use std::{
 pub struct Waker(Arc<UnixStream>);
 
 /// The end that a link watches.
-pub(crate) struct Bell(pub(crate) UnixStream);
+pub(crate) struct WakeReceiver(pub(crate) UnixStream);
 
 impl Waker {
     pub fn wake(&self) {
@@ -23,14 +23,14 @@ impl Waker {
     }
 }
 
-pub(crate) fn pair() -> io::Result<(Waker, Bell)> {
+pub(crate) fn pair() -> io::Result<(Waker, WakeReceiver)> {
     let (writer, reader) = UnixStream::pair()?;
     writer.set_nonblocking(true)?;
     reader.set_nonblocking(true)?;
-    Ok((Waker(Arc::new(writer)), Bell(reader)))
+    Ok((Waker(Arc::new(writer)), WakeReceiver(reader)))
 }
 
-impl Bell {
+impl WakeReceiver {
     pub(crate) fn silence(&self) {
         let _ = (&self.0).read(&mut [0; 256]);
     }

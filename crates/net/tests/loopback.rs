@@ -111,7 +111,7 @@ fn a_timer_fires_no_sooner_than_asked_and_its_datagrams_are_sent() {
     let mut driver = Driver::new(link);
     let mut alarm = Alarm(Some(driver.now() + Duration::from_millis(20)), to);
     while alarm.0.is_some() {
-        driver.turn(&mut alarm).unwrap();
+        driver.run_once(&mut alarm).unwrap();
     }
     assert_eq!(collect(&mut receiver, 1), [(from, b"ring".to_vec())]);
 }

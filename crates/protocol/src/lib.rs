@@ -16,7 +16,7 @@ mod rtt;
 mod tuning;
 pub mod wire;
 
-pub use agent::{Agent, Lack, Subnet, SweepCache, key_check};
+pub use agent::{Agent, MissingKeys, Subnet, SweepCache, key_check};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
     Collected, Controllers, Event, Health, LastHeard, Overloaded, Querier, Ticket, Topology,

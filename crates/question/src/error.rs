@@ -25,7 +25,7 @@ impl QuestionError {
     pub(crate) fn at(expression: &str, offset_bytes: usize, message: String) -> Self {
         let before = &expression[..expression.floor_char_boundary(offset_bytes)];
         let line = before.matches('\n').count() + 1;
-        let column = before.chars().rev().take_while(|&letter| letter != '\n').count() + 1;
+        let column = before.chars().rev().take_while(|&packet| packet != '\n').count() + 1;
         Self { message, line, column }
     }
 }

@@ -62,7 +62,7 @@ fn explain(expression: &str, errors: &[ParseError]) -> QuestionError {
 
 /// Says what to do about the mistakes that people bring from SQL and the shell.
 fn reword(message: &str, rest: &str) -> String {
-    let word = rest.split(|letter| !is_in_name(letter)).next().unwrap_or_default();
+    let word = rest.split(|packet| !is_in_name(packet)).next().unwrap_or_default();
     let advice = match (word.to_ascii_lowercase().as_str(), rest.chars().next()) {
         _ if message.contains("has()") => {
             "has() tests a field, as in has(packages.curl); a missing fact is always an error"
@@ -85,6 +85,6 @@ fn reword(message: &str, rest: &str) -> String {
     advice.into()
 }
 
-fn is_in_name(letter: char) -> bool {
-    letter.is_ascii_alphanumeric() || letter == '_'
+fn is_in_name(packet: char) -> bool {
+    packet.is_ascii_alphanumeric() || packet == '_'
 }

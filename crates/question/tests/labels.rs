@@ -86,8 +86,8 @@ fn expression() -> impl Strategy<Value = String> {
     select(LEAVES).prop_map(String::from).prop_recursive(4, 16, 3, |inner| {
         let operands = [inner.clone(), inner.clone(), inner];
         (select(FORMS), operands).prop_map(|(form, operands)| {
-            let fill = |letter| match letter {
-                'A'..='C' => operands[letter as usize - 'A' as usize].clone(),
+            let fill = |packet| match packet {
+                'A'..='C' => operands[packet as usize - 'A' as usize].clone(),
                 other => other.to_string(),
             };
             form.chars().map(fill).collect()

@@ -16,7 +16,8 @@ pub struct Credentials {
     /// The fleet's first key, once `keys` no longer has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_key: Option<PublicKey>,
-    pub card: Card,
+    #[serde(rename = "card")]
+    pub store_config: StoreConfig,
 }
 
 /// A fleet key, and an agent's secrets under it.
@@ -43,7 +44,7 @@ impl Credentials {
 
 /// The public facts about a store that its agents need, and that change as the fleet does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Card {
+pub struct StoreConfig {
     pub version: u32,
     pub store: StoreId,
     pub seats: u32,
@@ -68,7 +69,7 @@ impl Registry {
             keys,
             newer_keys: None,
             first_key: Some(self.fleet_key).filter(|first| *first != keys.fleet_key),
-            card: self.card(entry.store),
+            store_config: self.store_config(entry.store),
         }
     }
 
@@ -90,9 +91,9 @@ impl Registry {
         }
     }
 
-    pub fn card(&self, store: StoreId) -> Card {
+    pub fn store_config(&self, store: StoreId) -> StoreConfig {
         let entry = &self.stores[store.index()];
-        Card {
+        StoreConfig {
             version: self.version,
             store,
             seats: entry.seats,

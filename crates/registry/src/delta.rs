@@ -1,40 +1,45 @@
-//! Bringing a relay's chart up to date. A top relay's chart has the keys of half the fleet, which
+//! Bringing a relay's view up to date. A top relay's view has the keys of half the fleet, which
 //! is megabytes, while a minute's changes to it are kilobytes.
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{AgentId, Atlas, Chart, Registry, RelayId, SecretKey, Signature};
+use crate::{AgentId, Registry, RelayId, RelayView, SecretKey, Signature, TopologyIndex};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ChartDelta {
+pub struct RelayViewDelta {
     /// The version that it applies to, or `None` if it stands alone.
     from: Option<u32>,
-    /// The new chart, with only the newcomers in `agents_below`.
-    chart: Chart,
+    /// The new relay view, with only the newcomers in `agents_below`.
+    view: RelayView,
     /// The agents that are no longer below, in order of ID.
     gone: Vec<AgentId>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum DeltaError {
-    #[error("the chart update is malformed")]
+    #[error("the relay view update is malformed")]
     Malformed,
-    #[error("the chart update is not signed by this fleet")]
+    #[error("the relay view update is not signed by this fleet")]
     BadSignature,
-    #[error("the chart update is for another relay or another version")]
+    #[error("the relay view update is for another relay or another version")]
     DoesNotApply,
 }
 
-impl ChartDelta {
-    /// Takes a relay from `old` to `new`, which is the atlas of `registry`. Without `old`, the
-    /// delta is the whole chart.
-    pub fn new(registry: &Registry, new: &Atlas, old: Option<&Atlas>, relay: RelayId) -> Self {
+impl RelayViewDelta {
+    /// Takes a relay from `old` to `new`, which is the topology index of `registry`. Without `old`, the
+    /// delta is the whole relay view.
+    pub fn new(
+        registry: &Registry,
+        new: &TopologyIndex,
+        old: Option<&TopologyIndex>,
+        relay: RelayId,
+    ) -> Self {
         let Some(old) = old.filter(|old| old.knows(relay)) else {
-            return Self { from: None, chart: new.chart(registry, relay), gone: Vec::new() };
+            return Self { from: None, view: new.view(registry, relay), gone: Vec::new() };
         };
-        let chart = new.chart_with(registry, relay, &only_in(new, old, relay));
-        Self { from: Some(old.version), chart, gone: only_in(old, new, relay) }
+        let view = new.view_with(registry, relay, &only_in(new, old, relay));
+        Self { from: Some(old.version), view, gone: only_in(old, new, relay) }
     }
 
     pub fn to_signed_bytes(&self, fleet: &SecretKey) -> Vec<u8> {
@@ -43,37 +48,37 @@ impl ChartDelta {
     }
 }
 
-impl Chart {
-    /// The chart that a signed delta makes of this one.
+impl RelayView {
+    /// The relay view that a signed delta makes of this one.
     pub fn updated(&self, signed_delta: &[u8]) -> Result<Self, DeltaError> {
         let (signature, body) = signed_delta.split_first_chunk().ok_or(DeltaError::Malformed)?;
         let signature: Signature = crate::Bytes(*signature);
-        let ChartDelta { from, mut chart, gone } =
+        let RelayViewDelta { from, mut view, gone } =
             postcard::from_bytes(body).map_err(|_| DeltaError::Malformed)?;
         // The relay may have missed any number of rotations, so it follows them from the first key.
-        let keys = chart.keys();
+        let keys = view.keys();
         let is_this_fleet = keys.first == self.fleet_key
             && (keys.rotations == self.rotations || keys.are_endorsed());
         if !is_this_fleet || !keys.in_force().key.verify(&signed_bytes(body), &signature) {
             return Err(DeltaError::BadSignature);
         }
         let fits = from.is_none_or(|from| from == self.version);
-        if !fits || chart.relay != self.relay || chart.version <= self.version {
+        if !fits || view.relay != self.relay || view.version <= self.version {
             return Err(DeltaError::DoesNotApply);
         }
         if from.is_some() {
             let stayed = self.agents_below.iter().filter(|(id, _)| gone.binary_search(id).is_err());
-            chart.agents_below.reserve_exact(self.agents_below.len().saturating_sub(gone.len()));
-            chart.agents_below.extend(stayed);
+            view.agents_below.reserve_exact(self.agents_below.len().saturating_sub(gone.len()));
+            view.agents_below.extend(stayed);
             // Two sorted runs, which the stable sort merges in one pass.
-            chart.agents_below.sort_by_key(|&(id, _)| id);
+            view.agents_below.sort_by_key(|&(id, _)| id);
         }
-        Ok(chart)
+        Ok(view)
     }
 }
 
-/// The agents that are below `relay` in `this` atlas and not in the `other`.
-fn only_in(this: &Atlas, other: &Atlas, relay: RelayId) -> Vec<AgentId> {
+/// The agents that are below `relay` in `this` topology index and not in the `other`.
+fn only_in(this: &TopologyIndex, other: &TopologyIndex, relay: RelayId) -> Vec<AgentId> {
     let others_stores = other.stores_below(relay);
     let mut agents = Vec::new();
     for store in this.stores_below(relay) {
@@ -119,29 +124,28 @@ mod tests {
     }
 
     /// A fleet that grows from nothing, with every version kept.
-    fn history() -> Vec<(Registry, Atlas)> {
+    fn history() -> Vec<(Registry, TopologyIndex)> {
         let mut rng = StdRng::seed_from_u64(7);
         let mut registry = Registry::new(fleet().public(), Settings::default());
         let mut next = |_| {
             let edits: Vec<_> = (0..12).map(|_| random_edit(&registry, &mut rng)).collect();
             registry.amend(registry.amendment(&edits));
-            (registry.clone(), Atlas::new(&registry))
+            (registry.clone(), TopologyIndex::new(&registry))
         };
         (0..40).map(&mut next).collect()
     }
 
     #[test]
-    fn a_delta_gives_the_same_chart_as_drawing_it_afresh() {
+    fn a_delta_gives_the_same_view_as_drawing_it_afresh() {
         for versions in history().windows(3) {
             let (old_registry, old) = &versions[0];
             for (registry, new) in &versions[1..] {
                 for (relay, _) in old_registry.serving() {
                     for base in [Some(old), None] {
-                        let delta = ChartDelta::new(registry, new, base, relay);
-                        let updated = old
-                            .chart(old_registry, relay)
-                            .updated(&delta.to_signed_bytes(&fleet()));
-                        assert_eq!(updated, Ok(new.chart(registry, relay)));
+                        let delta = RelayViewDelta::new(registry, new, base, relay);
+                        let updated =
+                            old.view(old_registry, relay).updated(&delta.to_signed_bytes(&fleet()));
+                        assert_eq!(updated, Ok(new.view(registry, relay)));
                     }
                 }
             }
@@ -149,12 +153,13 @@ mod tests {
     }
 
     #[test]
-    fn charts_contradict_each_other_only_if_a_restore_came_between_them() {
+    fn views_contradict_each_other_only_if_a_restore_came_between_them() {
         let history = history();
         let (backup, _) = &history[20];
         let relay = backup.stores[0].relays[0];
-        let charts: Vec<_> = history[20..].iter().map(|(r, atlas)| atlas.chart(r, relay)).collect();
-        assert!(charts.iter().all(|chart| !chart.contradicts(&charts[0])));
+        let views: Vec<_> =
+            history[20..].iter().map(|(r, topology_index)| topology_index.view(r, relay)).collect();
+        assert!(views.iter().all(|view| !view.contradicts(&views[0])));
 
         let after_enrolling = |seed| {
             let (store, key) = (backup.stores[0].name.clone(), SecretKey::from_seed(seed).public());
@@ -162,7 +167,7 @@ mod tests {
             let mut registry = backup.clone();
             registry.amend(registry.amendment(&[edit]));
             let secret = registry.agent_secret(&fleet(), AgentId(backup.agents.len() as u32));
-            (Atlas::new(&registry).chart(&registry, relay), secret)
+            (TopologyIndex::new(&registry).view(&registry, relay), secret)
         };
         let (lost, new) = (after_enrolling([2; 32]), after_enrolling([3; 32]));
         assert!(new.0.contradicts(&lost.0));
@@ -186,19 +191,19 @@ mod tests {
         else {
             unreachable!()
         };
-        let delta = ChartDelta::new(registry, new, Some(old), RelayId(0));
-        let chart = old.chart(old_registry, RelayId(0));
+        let delta = RelayViewDelta::new(registry, new, Some(old), RelayId(0));
+        let view = old.view(old_registry, RelayId(0));
         let forged = delta.to_signed_bytes(&SecretKey::from_seed([2; 32]));
-        assert_eq!(chart.updated(&forged), Err(DeltaError::BadSignature));
+        assert_eq!(view.updated(&forged), Err(DeltaError::BadSignature));
 
         let signed = delta.to_signed_bytes(&fleet());
         let wrong = [
-            chart.updated(&signed).unwrap(),
-            old.chart(old_registry, RelayId(1)),
-            older.chart(older_registry, RelayId(0)),
+            view.updated(&signed).unwrap(),
+            old.view(old_registry, RelayId(1)),
+            older.view(older_registry, RelayId(0)),
         ];
-        for chart in wrong {
-            assert_eq!(chart.updated(&signed), Err(DeltaError::DoesNotApply));
+        for view in wrong {
+            assert_eq!(view.updated(&signed), Err(DeltaError::DoesNotApply));
         }
     }
 }

@@ -2,7 +2,7 @@
 //! agent's ID names one key, one store and one seat.
 //!
 //! A restore from a backup forgets the newest entries, and their IDs and seats are given out again.
-//! Until its chart is replaced, an honest relay may hold another key under such an ID. So whatever
+//! Until its view is replaced, an honest relay may hold another key under such an ID. So whatever
 //! convicts a relay must show which key the relay checked, and not only which ID.
 
 use serde::{Deserialize, Serialize};

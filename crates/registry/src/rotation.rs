@@ -37,7 +37,7 @@ pub struct FleetKey {
     pub key: PublicKey,
 }
 
-/// The history of keys in a registry or a chart.
+/// The history of keys in a registry or a relay view.
 #[derive(Clone, Copy)]
 pub struct FleetKeys<'a> {
     pub first: PublicKey,

@@ -1,6 +1,6 @@
 //! The files in `round-1/` were written by that release, for a fleet of 12 agents and 3 relays.
 
-use tallyproof_registry::{Chart, Registry, RegistryError, RelayId, SecretKey, StoreId};
+use tallyproof_registry::{Registry, RegistryError, RelayId, RelayView, SecretKey, StoreId};
 
 const DOCUMENT: &[u8] = include_bytes!("round-1/fleet.json");
 const FILE: &[u8] = include_bytes!("round-1/registry.bin");
@@ -11,14 +11,14 @@ fn a_registry_from_round_1_loads_and_verifies_with_the_new_defaults() {
     assert_eq!(Registry::from_bytes(FILE).unwrap(), registry);
     assert_eq!(registry.to_bytes(), FILE);
     assert_eq!(registry.settings.tolerated_absent, 0.6);
-    assert!(registry.card(StoreId(0)).lan);
+    assert!(registry.store_config(StoreId(0)).lan);
 }
 
 #[test]
-fn a_chart_from_round_1_is_enough_to_fetch_a_whole_one() {
-    let chart = Chart::from_bytes(include_bytes!("round-1/chart.bin")).unwrap();
+fn a_view_from_round_1_is_enough_to_fetch_a_whole_one() {
+    let view = RelayView::from_bytes(include_bytes!("round-1/chart.bin")).unwrap();
     let fleet_key = Registry::from_bytes(FILE).unwrap().fleet_key;
-    assert_eq!((chart.version, chart.relay, chart.fleet_key), (0, RelayId(0), fleet_key));
+    assert_eq!((view.version, view.relay, view.fleet_key), (0, RelayId(0), fleet_key));
 }
 
 #[test]

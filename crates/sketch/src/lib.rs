@@ -3,7 +3,7 @@
 
 mod agent_set;
 mod answer;
-mod asking;
+mod ask_options;
 mod coverage;
 mod evidence;
 mod groups;
@@ -19,11 +19,11 @@ mod witness;
 
 pub use agent_set::AgentSet;
 pub use answer::{Answer, NamedRelay, Offence, Status};
-pub use asking::{AskOptions, Wording};
+pub use ask_options::{AskOptions, Wording};
 pub use coverage::{Coverage, HostCounts, Tolerance, chance_of_at_least};
 pub use evidence::{
-    AgentList, Census, Evidence, HostList, HostLists, HostState, MAX_LISTED_HOSTS, Rejection,
-    Statement, Testimony, verify,
+    AgentList, Census, Evidence, HostList, HostLists, HostState, MAX_LISTED_HOSTS, OpenedWitness,
+    Rejection, Statement, verify,
 };
 pub use groups::{Group, GroupValue, MAX_GROUPS, OtherGroups};
 pub use missed::{Missed, StoreMatches};

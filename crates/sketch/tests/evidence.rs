@@ -7,8 +7,8 @@ use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256};
 use tallyproof_registry::{AgentId, Bytes, QuerierId, Registry, RelayId, SecretKey, Settings};
 use tallyproof_sketch::{
-    Answer, Coverage, Cutoff, HostCounts, HostList, HostLists, HostState, Opening, Proof, Query,
-    Rank, Rejection, Report, Serial, Statement, Status, Testimony, Verdict, Witness, verify,
+    Answer, Coverage, Cutoff, HostCounts, HostList, HostLists, HostState, OpenedWitness, Opening,
+    Proof, Query, Rank, Rejection, Report, Serial, Statement, Status, Verdict, Witness, verify,
 };
 
 const HOSTS: u32 = 200;
@@ -46,7 +46,7 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
         let opening = Opening::new(&REGISTRY.agent_secret(&fleet_key(), agent), &digest, verdict);
         let witness = Witness::sign(&key(agent.0), &digest, agent, opening.seal(EXPRESSION));
         let (host, salt) = (format!("h{}", agent.0), opening.salt);
-        Testimony { host, agent, verdict, salt, value: None, signature: witness.signature }
+        OpenedWitness { host, agent, verdict, salt, value: None, signature: witness.signature }
     };
     let mut sample: Vec<_> =
         (0..60).map(AgentId).filter(|&it| cutoff.covers(Rank::of(&rank_key, it))).collect();

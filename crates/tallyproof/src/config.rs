@@ -99,7 +99,7 @@ pub struct Peer {
 #[serde(deny_unknown_fields)]
 pub struct RelayConfig {
     pub key_file: PathBuf,
-    /// The chart that it was given when it enrolled. Newer ones go to `data_dir`.
+    /// The relay view that it was given when it enrolled. Newer ones go to `data_dir`.
     pub chart_file: PathBuf,
     /// Holds only what makes a restart quicker.
     pub data_dir: PathBuf,

@@ -8,7 +8,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Chart, PublicKey, RelayId, SecretKey, Signature};
+use tallyproof_registry::{AgentId, PublicKey, RelayId, RelayView, SecretKey, Signature};
 use utoipa::ToSchema;
 
 use crate::agent::Identity;
@@ -50,7 +50,7 @@ pub struct Certificate {
     signature: Signature,
 }
 
-/// What a node sends when the queriers do not know its badge.
+/// What a node sends when the queriers do not know its node token.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Readmission<A> {
     pub application: A,
@@ -61,7 +61,7 @@ pub struct Readmission<A> {
 #[derive(Serialize, Deserialize)]
 pub struct RelayIdentity {
     #[serde(flatten)]
-    pub chart: Chart,
+    pub view: RelayView,
     pub certificate: Certificate,
     /// Where the fleet will send to it.
     pub address: SocketAddr,
@@ -84,9 +84,9 @@ pub fn key_spread(check_in_period_s: u32) -> Duration {
     Duration::from_secs(check_in_period_s.into()) / 40
 }
 
-/// The reply to a relay that asks whether its chart has changed. It travels as postcard.
+/// The reply to a relay that asks whether its view has changed. It travels as postcard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChartNews {
+pub struct RelayViewUpdate {
     pub signed_delta: Option<Vec<u8>>,
     /// When to ask again unprompted, in case no word of a new version can reach it.
     pub again_in_s: u32,
@@ -101,7 +101,7 @@ pub enum Member {
 /// An enrolled node's bearer token. It is a signature, so queriers have nothing to store, and it
 /// stops working when the node leaves the registry.
 #[derive(Clone, Copy, Debug)]
-pub struct Badge {
+pub struct NodeToken {
     pub member: Member,
     signature: Signature,
 }
@@ -183,7 +183,7 @@ impl FromStr for Certificate {
     }
 }
 
-impl Badge {
+impl NodeToken {
     pub fn new(member: Member, key: &SecretKey, fleet_key: PublicKey) -> Self {
         Self { member, signature: key.sign(&Self::signed_bytes(member, fleet_key)) }
     }
@@ -201,7 +201,7 @@ impl Badge {
     }
 }
 
-impl FromStr for Badge {
+impl FromStr for NodeToken {
     type Err = ();
 
     fn from_str(token: &str) -> Result<Self, ()> {

@@ -3,11 +3,11 @@
 //! The services take their links as arguments, so that a test rig can run them over bad ones.
 
 pub mod agent;
+mod background_fetch;
 pub mod cli;
 pub mod client;
 pub mod config;
 pub mod enrolment;
-mod errand;
 mod files;
 pub mod logging;
 pub mod monitor;

@@ -11,7 +11,7 @@ use tallyproof_registry::{AgentId, PublicKey, SecretKey, Signature};
 use utoipa::ToSchema;
 
 use crate::client::{Client, Reply};
-use crate::enrolment::{Badge, Member};
+use crate::enrolment::{Member, NodeToken};
 
 /// One to learn the number, one to use it, and two in case the agent's own requests cross.
 const MAX_TRIES: usize = 4;
@@ -87,8 +87,8 @@ impl Notifier {
     /// Gives notice over the connections of `client`, trying the queriers in turn from `first`.
     /// The reply is 200 once the notice is in the ledger, and 401 if the host has been revoked.
     pub fn send(&self, client: &Client, first: usize) -> Result<Reply> {
-        let badge = Badge::new(Member::Agent(self.agent), &self.key, self.fleet_key);
-        let client = client.with_token(&badge.token());
+        let node_token = NodeToken::new(Member::Agent(self.agent), &self.key, self.fleet_key);
+        let client = client.with_token(&node_token.token());
         client.prefer(first);
         for _ in 0..MAX_TRIES {
             let (power, serial) = *self.next();

@@ -7,7 +7,7 @@ use rustls::crypto::ring::kx_group::{SECP256R1, X25519};
 
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but is far lighter to build")]
 pub fn provider() -> Arc<CryptoProvider> {
-    // rustls picks P-384 whenever it may, and that was most of what chart fetches cost a querier.
+    // rustls picks P-384 whenever it may, and that was most of what relay view fetches cost a querier.
     let kx_groups = vec![X25519, SECP256R1];
     Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
 }

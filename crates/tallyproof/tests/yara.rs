@@ -51,14 +51,14 @@ fn links_and_large_files_are_passed_over() {
 
 #[test]
 fn a_scan_that_could_not_look_gives_no_list_at_all() {
-    let sabotages: [fn(&Path) -> std::io::Result<()>; 3] = [
+    let breakages: [fn(&Path) -> std::io::Result<()>; 3] = [
         |host| fs::write(host.join("rules/bad.yar"), "rule {"),
         |host| fs::remove_file(host.join("rules/pos.yar")),
         |host| fs::remove_dir_all(host.join("files")),
     ];
-    for sabotage in sabotages {
+    for breakage in breakages {
         let host = host();
-        sabotage(host.path()).unwrap();
+        breakage(host.path()).unwrap();
         assert_eq!(signatures(host.path()), None);
     }
 }

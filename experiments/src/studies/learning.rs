@@ -21,7 +21,7 @@ use crate::{
     trial::{Bench, Case, Trial},
 };
 
-const ASKINGS: usize = 50;
+const ROUNDS: usize = 50;
 const SERIES: u32 = 200;
 
 /// How many earlier matches each query recalls: none, our first guess, and what the first release did.
@@ -30,7 +30,7 @@ const RECALLS: [usize; 3] = [0, 24, RECALLED];
 /// The relays own half of the matches, and silence this many of every 40 once they know them.
 const SILENCED_OF_40: [u32; 7] = [8, 10, 11, 12, 13, 15, 20];
 
-struct Asking {
+struct Round {
     outcome: Outcome,
     /// `None` unless a tenth of the earlier matches under the cutoff are missing.
     names_any: Option<bool>,
@@ -38,9 +38,9 @@ struct Asking {
 
 pub fn run(bench: &Bench) {
     // Each series draws its queries from one pool, since a fresh one takes a pass over the fleet.
-    let numbers = (0..bench.trials.max(ASKINGS as u32)).into_par_iter();
+    let numbers = (0..bench.trials.max(ROUNDS as u32)).into_par_iter();
     let pool: Vec<_> = numbers.map(|number| bench.trial(number).abridged()).collect();
-    let play = |matches, recalls, silenced| -> Vec<Asking> {
+    let play = |matches, recalls, silenced| -> Vec<Round> {
         let series = |n| series(&pool, matches, recalls, silenced, &mut bench.rng(n));
         (0..SERIES).into_par_iter().flat_map(series).collect()
     };
@@ -51,7 +51,7 @@ pub fn run(bench: &Bench) {
     let mut naming = Vec::new();
     for (matches, recalls) in [40, 400, 1_000].into_iter().flat_map(|n| RECALLS.map(|r| (n, r))) {
         let played = SILENCED_OF_40.map(|silenced| play(matches, recalls, silenced));
-        let safe = |all: &Vec<Asking>| Outcomes(all.iter().map(|it| it.outcome).collect()).safe();
+        let safe = |all: &Vec<Round>| Outcomes(all.iter().map(|it| it.outcome).collect()).safe();
         row(
             &format!("{matches} matches, {recalls} recalled"),
             played.iter().map(safe).map(percent),
@@ -73,12 +73,12 @@ fn series(
     recalls: usize,
     silenced_of_40: u32,
     rng: &mut StdRng,
-) -> Vec<Asking> {
+) -> Vec<Round> {
     let case = Case::honest(matches);
     let mut sightings = HashMap::<AgentId, u32>::new();
     let (mut earlier_matches, mut last_cutoff) = (BTreeSet::new(), Cutoff::ALL);
-    let mut askings = Vec::new();
-    for trial in pool.sample(rng, ASKINGS) {
+    let mut rounds = Vec::new();
+    for trial in pool.sample(rng, ROUNDS) {
         let recallable = trial.testifying(&case).filter(|agent| last_cutoff.covers(agent.rank));
         let recallable = recallable.map(|agent| agent.id).filter(|id| earlier_matches.contains(id));
         let recalled = recallable.sample(rng, recalls);
@@ -95,12 +95,12 @@ fn series(
         let lacks_a_tenth = 10 * expected().filter(|it| hidden(it)).count() > expected().count();
         let names_any = sample.lines.iter().any(|line| line.recalled && line.verdict.is_none());
         let outcome = sealed::conclude(&sample, &case);
-        askings.push(Asking { outcome, names_any: lacks_a_tenth.then_some(names_any) });
+        rounds.push(Round { outcome, names_any: lacks_a_tenth.then_some(names_any) });
 
         let heard = sampled().filter(|agent| case.is_match(agent) && !hidden(agent));
         earlier_matches.extend(heard.map(|agent| agent.id));
         // The worst case: relays see every witness, and the querier only those under the cutoff.
         trial.testifying(&case).for_each(|agent| *sightings.entry(agent.id).or_default() += 1);
     }
-    askings
+    rounds
 }

@@ -94,7 +94,7 @@ impl Alert {
     /// An analyst may know an alert by its text, its number or the flaw that it is about.
     fn names(self) -> impl Iterator<Item = String> {
         let cves = self.metadata.cve.into_iter().map(|cve| {
-            let number = cve.trim_start_matches(|letter: char| !letter.is_ascii_digit());
+            let number = cve.trim_start_matches(|packet: char| !packet.is_ascii_digit());
             format!("CVE-{}", number.replace('_', "-"))
         });
         [self.signature, format!("sid:{}", self.signature_id)].into_iter().chain(cves)

@@ -81,20 +81,20 @@ enum Job {
 
 /// The scanner's own verdict on a job, as opposed to a failure to run it.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Complaint(pub String);
+pub struct JobError(pub String);
 
 /// Call this first in `main`. In a scanner's process it does the job and never returns.
 pub fn run_if_called() {
     if env::args_os().next().is_some_and(|name| name == NAME) {
-        let result = work().map_err(|error| Complaint(format!("{error:#}")));
+        let result = work().map_err(|error| JobError(format!("{error:#}")));
         let printed = writeln!(io::stdout(), "{}", serde_json::json!(result));
         process::exit(printed.is_err().into());
     }
 }
 
 /// The names of the rules in `source`, or what is wrong with it.
-pub fn compile(source: &str, within: Duration) -> Result<Result<Vec<String>, Complaint>> {
-    let late = || Complaint("the rules take too long to compile: publish them in parts".into());
+pub fn compile(source: &str, within: Duration) -> Result<Result<Vec<String>, JobError>> {
+    let late = || JobError("the rules take too long to compile: publish them in parts".into());
     let result = run(&Job::Compile(source.into()), within, &|| true)?;
     Ok(result.unwrap_or_else(|| Err(late())))
 }
@@ -103,13 +103,13 @@ pub fn compile(source: &str, within: Duration) -> Result<Result<Vec<String>, Com
 pub fn scan(scan: Scan, is_wanted: &dyn Fn() -> bool) -> Result<Outcome> {
     let within = Duration::from_secs(scan.limits.time_limit_s.into());
     let result = run(&Job::Scan(scan), within, is_wanted)?.unwrap_or(Ok(Outcome::OutOfTime));
-    result.map_err(|Complaint(complaint)| anyhow!(complaint))
+    result.map_err(|JobError(complaint)| anyhow!(complaint))
 }
 
 /// The names and CVEs of the rules that match. It fails if any file cannot be read.
 pub fn signatures(job: Signatures, within: Duration) -> Result<BTreeSet<String>> {
     let result = run(&Job::Signatures(job), within, &|| true)?.context("the scan took too long")?;
-    result.map_err(|Complaint(complaint)| anyhow!(complaint))
+    result.map_err(|JobError(complaint)| anyhow!(complaint))
 }
 
 /// `None` if the child had to be killed.
@@ -117,12 +117,12 @@ fn run<T: DeserializeOwned>(
     job: &Job,
     within: Duration,
     is_wanted: &dyn Fn() -> bool,
-) -> Result<Option<Result<T, Complaint>>> {
+) -> Result<Option<Result<T, JobError>>> {
     // This link still leads to the running program after an upgrade has replaced its file.
     let mut command = Command::new("/proc/self/exe");
     command.arg0(NAME).env_clear().stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut child = command.stderr(Stdio::null()).spawn().context("cannot start the scanner")?;
-    let output = converse(&mut child, job, Instant::now() + within, is_wanted);
+    let output = exchange(&mut child, job, Instant::now() + within, is_wanted);
     if !matches!(output, Ok(Some(_))) {
         child.kill().ok();
         // It may be stuck in the kernel on a dead file system, and other jobs must not wait for that.
@@ -132,12 +132,12 @@ fn run<T: DeserializeOwned>(
     let status = child.wait()?;
     if !status.success() {
         let complaint = format!("the scanner died ({status}), perhaps at its limit of memory");
-        return Ok(Some(Err(Complaint(complaint))));
+        return Ok(Some(Err(JobError(complaint))));
     }
     Ok(output?.map(|json| serde_json::from_slice(&json)).transpose()?)
 }
 
-fn converse(
+fn exchange(
     child: &mut Child,
     job: &Job,
     deadline: Instant,

@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use super::shot::Outcome;
+use super::observation::Outcome;
 
 /// In the order in which they were first measured.
 #[derive(Default)]

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::{Rng, seq::SliceRandom};
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 
-pub type Gang = BTreeSet<RelayId>;
+pub type Coalition = BTreeSet<RelayId>;
 
 #[derive(Clone, Copy)]
 pub struct Mesh<'a>(pub &'a Registry);
@@ -23,21 +23,24 @@ impl Mesh<'_> {
         relays
     }
 
-    /// Whether news from `relay` can reach the queriers without passing through the gang.
-    pub fn has_way_up(self, relay: RelayId, gang: &Gang) -> bool {
+    /// Whether news from `relay` can reach the queriers without passing through the coalition.
+    pub fn has_way_up(self, relay: RelayId, coalition: &Coalition) -> bool {
         let parents = &self.0.relays[relay.index()].parents;
-        parents.is_empty() || self.has_way_through(parents, gang)
+        parents.is_empty() || self.has_way_through(parents, coalition)
     }
 
-    /// The stores that have no path but through the gang.
-    pub fn stores_behind(self, gang: &Gang) -> Vec<StoreId> {
+    /// The stores that have no path but through the coalition.
+    pub fn stores_behind(self, coalition: &Coalition) -> Vec<StoreId> {
         let stores = (0..).map(StoreId).zip(&self.0.stores);
-        stores.filter(|(_, it)| !self.has_way_through(&it.relays, gang)).map(|(id, _)| id).collect()
+        stores
+            .filter(|(_, it)| !self.has_way_through(&it.relays, coalition))
+            .map(|(id, _)| id)
+            .collect()
     }
 
     /// How many agents those stores have.
-    pub fn owned_by(self, gang: &Gang) -> usize {
-        self.stores_behind(gang).into_iter().map(|store| self.size(store)).sum()
+    pub fn owned_by(self, coalition: &Coalition) -> usize {
+        self.stores_behind(coalition).into_iter().map(|store| self.size(store)).sum()
     }
 
     pub fn size(self, store: StoreId) -> usize {
@@ -45,7 +48,7 @@ impl Mesh<'_> {
     }
 
     /// The relays that these stores' agents talk to.
-    pub fn relays_of(self, stores: impl IntoIterator<Item = StoreId>) -> Gang {
+    pub fn relays_of(self, stores: impl IntoIterator<Item = StoreId>) -> Coalition {
         stores.into_iter().flat_map(|it| self.0.stores[it.index()].relays.clone()).collect()
     }
 
@@ -66,7 +69,7 @@ impl Mesh<'_> {
     }
 
     /// Relays of one layer that own every path to this share of the fleet, or a store more.
-    pub fn gang_owning(self, share: f64, layer: u8, rng: &mut impl Rng) -> Gang {
+    pub fn coalition_owning(self, share: f64, layer: u8, rng: &mut impl Rng) -> Coalition {
         let relays = self.relays(Some(layer), rng);
         let first = |count: usize| relays.iter().take(count).copied().collect();
         let is_too_few = |&count: &usize| {
@@ -91,7 +94,7 @@ impl Mesh<'_> {
         stores
     }
 
-    fn has_way_through(self, relays: &[RelayId], gang: &Gang) -> bool {
-        relays.iter().any(|relay| !gang.contains(relay) && self.has_way_up(*relay, gang))
+    fn has_way_through(self, relays: &[RelayId], coalition: &Coalition) -> bool {
+        relays.iter().any(|relay| !coalition.contains(relay) && self.has_way_up(*relay, coalition))
     }
 }

@@ -2,8 +2,8 @@
 
 mod figure;
 mod mesh;
+mod observation;
 mod rig;
-mod shot;
 mod trials;
 
 use std::{
@@ -22,11 +22,11 @@ use self::{
     trials::{Range, Trial},
 };
 use crate::{
-    Seed, Weather,
+    LinkModel, Seed,
     hostile::Mode,
     larkspur,
     options::share,
-    simulator::{Blueprint, World},
+    simulator::{FleetSpec, World},
 };
 
 /// Times a day, for each host.
@@ -115,11 +115,12 @@ impl Settings {
 
     fn simulate(&self, trial: Trial, first: Seed) -> Result<Figures> {
         let threads = self.threads.map_or_else(thread::available_parallelism, Ok)?.get();
-        let weather = Weather { burst_ms: self.burst_ms, ..Weather::LARKSPUR };
+        let link_model = LinkModel { burst_ms: self.burst_ms, ..LinkModel::LARKSPUR };
         let one = |number: usize| {
             let seed = Seed(first.0.wrapping_add(number as u64));
-            let plan = Blueprint::larkspur(self.agents as usize, None, self.paths, weather, seed);
-            let plan = Blueprint { churn: CHURN, ..plan };
+            let plan =
+                FleetSpec::larkspur(self.agents as usize, None, self.paths, link_model, seed);
+            let plan = FleetSpec { churn: CHURN, ..plan };
             World::run(&plan, threads.div_ceil(self.fleets.get()), |world| {
                 self.run_on(&mut Simulated::new(world), trial, seed)
             })

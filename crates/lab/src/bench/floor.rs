@@ -44,6 +44,6 @@ pub(super) fn measure(plan: &Plan) -> Result<Floor> {
         threads.into_iter().map(|thread| thread.join().expect("sending does not panic")).sum()
     });
     let datagram_us = cpu_us as f64 / (cores * DATAGRAMS_PER_THREAD) as f64;
-    let datagrams = plan.agents as f64 / (1.0 - plan.weather.loss);
+    let datagrams = plan.agents as f64 / (1.0 - plan.link_model.loss);
     Ok(Floor { datagram_us, cpu_s: datagrams * datagram_us / 1e6 })
 }

@@ -27,12 +27,12 @@ pub(super) fn judge(
     (answer, claim): (&Answer, &Claim),
     (history, truth): (&History, &Truth),
     grouping: Grouping,
-    asking: &Range<Duration>,
+    in_flight: &Range<Duration>,
 ) -> Result<GroupTally> {
     let mut sizes = HashMap::<_, Sizes>::new();
     for it in &truth.0 {
         let mut values: Vec<_> =
-            history.versions(it.host, asking).map(|it| grouping.of(it)).collect();
+            history.versions(it.host, in_flight).map(|it| grouping.of(it)).collect();
         values.dedup();
         let has_value = if values.len() == 1 { Held::Throughout } else { Held::Partly };
         let listed = if claim.listed.contains(&it.host) { Held::Throughout } else { Held::Never };

@@ -112,8 +112,8 @@ struct Judge<'a> {
 
 impl Judge<'_> {
     fn judge(&self, Asked { due, wait, reply }: Asked) -> Outcome {
-        let asking = due.at..due.at + wait;
-        let truth = self.history.truth(&due.probe.condition, asking.clone());
+        let in_flight = due.at..due.at + wait;
+        let truth = self.history.truth(&due.probe.condition, in_flight.clone());
         let [least, most] = truth.bounds();
         let mut outcome = Outcome {
             at_s: due.at.as_secs_f64(),
@@ -135,7 +135,7 @@ impl Judge<'_> {
         outcome.status = fields["status"].as_str().unwrap_or("no_reply").into();
         outcome.reason = fields["reason"].as_str().map(Into::into);
         if reply.status == 200 {
-            let checked = self.check((&due, &asking), &reply, &truth, &mut outcome);
+            let checked = self.check((&due, &in_flight), &reply, &truth, &mut outcome);
             outcome.wrong = checked.err().map(|error| format!("{error:#}"));
         }
         outcome
@@ -144,7 +144,7 @@ impl Judge<'_> {
     /// Fills in `outcome` as far as it gets.
     fn check(
         &self,
-        (due, asking): (&Due, &Range<Duration>),
+        (due, in_flight): (&Due, &Range<Duration>),
         reply: &Reply,
         truth: &Truth,
         outcome: &mut Outcome,
@@ -172,7 +172,8 @@ impl Judge<'_> {
             (claim.is_exactly_right(truth), claim.sample(truth));
         self.check_count(&claim, truth)?;
         if let Some(by) = due.group_by {
-            outcome.groups = groups::judge((&answer, &claim), (self.history, truth), by, asking)?;
+            outcome.groups =
+                groups::judge((&answer, &claim), (self.history, truth), by, in_flight)?;
         }
         if answer.saved {
             ensure!(self.read(&answer, "")?.body == reply.body, "it reads back changed");

@@ -5,13 +5,13 @@ mod changes;
 mod costs;
 mod counts;
 mod extras;
+mod fault_plan;
 mod floor;
 mod groups;
 mod judge;
 mod load;
 mod monitors;
 mod report;
-mod sabotage;
 mod truth;
 
 use std::{
@@ -25,7 +25,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 
 use self::{
-    costs::Costs, extras::Extras, load::Load, report::Report, sabotage::Sabotage, truth::History,
+    costs::Costs, extras::Extras, fault_plan::FaultOptions, load::Load, report::Report,
+    truth::History,
 };
 use crate::{
     Lab, Options, Seed, absence,
@@ -61,7 +62,7 @@ pub struct Settings {
     #[arg(long, requires = "dir")]
     attach: bool,
     #[command(flatten)]
-    sabotage: Sabotage,
+    fault_options: FaultOptions,
     #[command(flatten)]
     monitors: monitors::Monitors,
     #[command(flatten)]
@@ -88,33 +89,34 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     settings.extras.add_to(&mut schedule, &catalogue, span);
     changes::undo(&lab)?;
     let changes = changes::plan(&fleet, plan.own_agents(), &schedule, seed);
-    let blow = settings.sabotage.aim(&lab, span, seed)?;
-    let askers = load::Askers::connect(&lab, settings.failover || settings.sabotage.kill_querier)?;
+    let fault_plan = settings.fault_options.aim(&lab, span, seed)?;
+    let askers =
+        load::Askers::connect(&lab, settings.failover || settings.fault_options.kill_querier)?;
 
     let floor = floor::measure(&plan)?;
     askers.warm_up(&catalogue.matching(plan.agents / 2))?;
     let monitors =
         settings.monitors.start(&lab, &catalogue.draw(settings.mix, settings.monitors.count))?;
     thread::sleep(SETTLE);
-    blow.strike_if_at_start(&lab)?;
+    fault_plan.inject_if_at_start(&lab)?;
     lab.call(Request::ForgetBusiest)?;
     eprintln!("Asking {count} questions over {:.0} s", span.as_secs_f64());
     let (busy, ran) = costs::during(&lab, || -> Result<_> {
         let (start, start_unix_ms) = (Instant::now(), absence::unix_ms());
-        let (asked, steps, struck) = thread::scope(|scope| {
-            let struck = scope.spawn(|| blow.strike_in_mid_run(&lab, start));
+        let (asked, steps, injection) = thread::scope(|scope| {
+            let injection = scope.spawn(|| fault_plan.inject_in_mid_run(&lab, start));
             let steps = scope.spawn(|| changes::apply(&lab, &fleet, changes, start));
             let asked = askers.ask_all(schedule, start, span);
             thread::sleep(SETTLE);
-            (asked, steps.join(), struck.join())
+            (asked, steps.join(), injection.join())
         });
         let history = History {
             fleet: &fleet,
             steps: steps.expect("changing facts does not panic")?,
             absences: plan.absences(),
             start_unix_ms,
-            offline_stores: &blow.offline_stores,
-            struck: struck.expect("striking does not panic")?,
+            offline_stores: &fault_plan.offline_stores,
+            injection: injection.expect("striking does not panic")?,
         };
         Ok((asked, history))
     })?;
@@ -125,10 +127,11 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     let idle = costs::during(&lab, || thread::sleep(Duration::from_secs(settings.idle_s)))?.0;
 
     eprintln!("Checking the answers and their evidence");
-    let outcomes = judge::judge_all(&lab, &history, &blow.hostile, asked)?;
+    let outcomes = judge::judge_all(&lab, &history, &fault_plan.hostile, asked)?;
     let fact_changes = history.steps.iter().map(|step| step.changed.len()).sum();
     let costs = Costs::new(&plan, &lab.manifest()?, count, &busy, &idle, floor);
-    let mut report = Report::new(settings, plan, ready_s, &blow, fact_changes, outcomes, costs);
+    let mut report =
+        Report::new(settings, plan, ready_s, &fault_plan, fact_changes, outcomes, costs);
     report.monitors = checked;
     drop(lab);
     settings.print(&report)?;

@@ -12,9 +12,9 @@ use super::{
     costs::{Busiest, Costs},
     counts,
     extras::{Censuses, GroupTally},
+    fault_plan::FaultPlan,
     judge::Outcome,
     monitors::Checked,
-    sabotage::Blow,
 };
 use crate::Plan;
 
@@ -84,7 +84,7 @@ impl Report {
         settings: &Settings,
         plan: Plan,
         ready_s: Option<f64>,
-        blow: &Blow,
+        fault_plan: &FaultPlan,
         fact_changes: usize,
         outcomes: Vec<Outcome>,
         costs: Costs,
@@ -117,8 +117,8 @@ impl Report {
             burst,
             fact_changes,
             mix: format!("{:?}", settings.mix).to_lowercase(),
-            faults: blow.describe(),
-            faults_at_s: blow.at.as_secs_f64(),
+            faults: fault_plan.describe(),
+            faults_at_s: fault_plan.at.as_secs_f64(),
             questions: outcomes.len(),
             statuses,
             misses: outcomes.iter().filter(|outcome| !outcome.is_hit()).count(),
@@ -155,10 +155,10 @@ impl Report {
     }
 
     fn setting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Plan { agents, relays, queriers, paths, seed, weather, sharing, .. } = &self.plan;
+        let Plan { agents, relays, queriers, paths, seed, link_model, sharing, .. } = &self.plan;
         write!(f, "fleet    {agents} agents, {relays} relays, {queriers} queriers, {paths} paths")?;
         let [sharing, offload] =
-            [*sharing, weather.offload].map(|on| if on { "on" } else { "off" });
+            [*sharing, link_model.offload].map(|on| if on { "on" } else { "off" });
         write!(f, ", seed {}, sharing {sharing}, offload {offload}", seed.0)?;
         write!(f, ", churn {}", self.plan.churn)?;
         if self.plan.machines.len() > 1 {
@@ -166,11 +166,14 @@ impl Report {
         }
         self.ready_s.iter().try_for_each(|ready_s| write!(f, ", ready in {ready_s:.1} s"))?;
 
-        let (loss, longest) = (weather.loss * 100.0, weather.longest_delay().as_millis());
-        write!(f, "\nlinks    {loss:.0}% loss, {}-{longest} ms", weather.delay_ms)?;
-        weather.lan_loss.iter().try_for_each(|loss| write!(f, ", {:.0}% on LANs", loss * 100.0))?;
-        if weather.burst_ms > 0 {
-            write!(f, ", in bursts of {} ms", weather.burst_ms)?;
+        let (loss, longest) = (link_model.loss * 100.0, link_model.longest_delay().as_millis());
+        write!(f, "\nlinks    {loss:.0}% loss, {}-{longest} ms", link_model.delay_ms)?;
+        link_model
+            .lan_loss
+            .iter()
+            .try_for_each(|loss| write!(f, ", {:.0}% on LANs", loss * 100.0))?;
+        if link_model.burst_ms > 0 {
+            write!(f, ", in bursts of {} ms", link_model.burst_ms)?;
         }
         write!(f, "; between queriers no loss, {} ms", self.plan.querier_delay_ms)?;
         if let Some(share) = self.costs.dropped_share {

@@ -23,7 +23,7 @@ pub(super) struct History<'a> {
     pub start_unix_ms: u64,
     pub offline_stores: &'a HashSet<u32>,
     /// From when the faults were ordered until they were confirmed.
-    pub struck: Range<Duration>,
+    pub injection: Range<Duration>,
 }
 
 /// For how much of a question's time something was so.
@@ -46,18 +46,18 @@ pub(super) struct Match {
 pub(super) struct Truth(pub Vec<Match>);
 
 impl History<'_> {
-    pub fn truth(&self, condition: &Condition, asking: Range<Duration>) -> Truth {
-        let (steps, _) = self.steps_during(&asking);
+    pub fn truth(&self, condition: &Condition, in_flight: Range<Duration>) -> Truth {
+        let (steps, _) = self.steps_during(&in_flight);
         let changed: HashSet<_> = steps.iter().flat_map(|step| step.changed.keys()).collect();
         let mut verdicts: Vec<_> = (self.fleet.hosts.iter())
             .map(|host| if condition.holds(host) { Held::Throughout } else { Held::Never })
             .collect();
         for &host in changed {
-            let versions = self.versions(host, &asking);
+            let versions = self.versions(host, &in_flight);
             verdicts[host] = Held::of(versions.map(|version| condition.holds(version)));
         }
         let matches = verdicts.into_iter().enumerate().filter(|(_, held)| *held > Held::Never);
-        let describe = |(host, matched)| Match { host, matched, ran: self.ran(host, &asking) };
+        let describe = |(host, matched)| Match { host, matched, ran: self.ran(host, &in_flight) };
         Truth(matches.map(describe).collect())
     }
 
@@ -65,31 +65,34 @@ impl History<'_> {
     pub fn versions(
         &self,
         host: usize,
-        asking: &Range<Duration>,
+        in_flight: &Range<Duration>,
     ) -> impl Iterator<Item = &Profile> {
         let ((steps, is_before_any), generated) =
-            (self.steps_during(asking), &self.fleet.hosts[host]);
+            (self.steps_during(in_flight), &self.fleet.hosts[host]);
         let versions = steps.iter().map(move |step| step.changed.get(&host).unwrap_or(generated));
         versions.chain(is_before_any.then_some(generated))
     }
 
     /// Those that may have been in force, and whether the generated facts may have been. They are
     /// until the first step is confirmed, and so on.
-    fn steps_during(&self, asking: &Range<Duration>) -> (&[Step], bool) {
-        let first = self.steps.partition_point(|step| step.applied.end < asking.start);
-        let end = self.steps.partition_point(|step| step.applied.start <= asking.end);
+    fn steps_during(&self, in_flight: &Range<Duration>) -> (&[Step], bool) {
+        let first = self.steps.partition_point(|step| step.applied.end < in_flight.start);
+        let end = self.steps.partition_point(|step| step.applied.start <= in_flight.end);
         (&self.steps[first.saturating_sub(1)..end], first == 0)
     }
 
-    fn ran(&self, host: usize, asking: &Range<Duration>) -> Held {
+    fn ran(&self, host: usize, in_flight: &Range<Duration>) -> Held {
         let ms = |duration: Duration| duration.as_millis() as u64;
-        let from_ms = self.start_unix_ms + ms(asking.start) - ms(CLOCK_ERROR + RELINK);
-        let to_ms = self.start_unix_ms + ms(asking.end + CLOCK_ERROR);
+        let from_ms = self.start_unix_ms + ms(in_flight.start) - ms(CLOCK_ERROR + RELINK);
+        let to_ms = self.start_unix_ms + ms(in_flight.end + CLOCK_ERROR);
         let present = Held::of(self.absences.during(host, from_ms..=to_ms).map(|away| !away));
         let online = if !self.offline_stores.contains(&self.fleet.hosts[host].store) {
             Held::Throughout
         } else {
-            Held::of([asking.end < self.struck.start, asking.start < self.struck.end].into_iter())
+            Held::of(
+                [in_flight.end < self.injection.start, in_flight.start < self.injection.end]
+                    .into_iter(),
+            )
         };
         present.min(online)
     }
@@ -142,7 +145,7 @@ mod tests {
             absences: Absences { seed: Seed(1), per_day: 0.0 },
             start_unix_ms: 1_800_000_000_000,
             offline_stores: &[fleet.hosts[only].store].into(),
-            struck: s(30)..s(32),
+            injection: s(30)..s(32),
         };
         for (from, to, bounds) in [
             (1, 9, [1, 1]),

@@ -10,7 +10,7 @@ use tallyproof::client::{Client, Reply};
 use tallyproof_registry::Registry;
 
 use super::{
-    examiner,
+    evidence_check,
     history::{self, Ask, Event, Exchange, Read, Recorder},
 };
 use crate::{
@@ -110,7 +110,8 @@ impl<'a> Clients<'a> {
         let digest = body.as_ref().map(|body| history::digest(body.as_bytes()));
         let is_new = |digest: &String| lock(&self.examined).insert(format!("{id} {digest}"));
         let shows = body.filter(|_| evidence && digest.as_ref().is_some_and(is_new)).map(|body| {
-            examiner::examine(body.as_bytes(), &self.registry).map_err(|error| format!("{error:#}"))
+            evidence_check::examine(body.as_bytes(), &self.registry)
+                .map_err(|error| format!("{error:#}"))
         });
         self.recorder.record(Event::Read(Read {
             exchange,

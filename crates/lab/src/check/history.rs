@@ -29,14 +29,14 @@ pub enum Event {
     },
     Ask(Ask),
     Read(Read),
-    Fault(Injury),
+    Fault(InjectedFault),
     /// A process ended without being killed.
     Crash {
         at_ms: u64,
         node: String,
         last_words: String,
     },
-    /// With every fault mended, we waited for all queriers to be ready. These never were, and why.
+    /// With every fault healed, we waited for all queriers to be ready. These never were, and why.
     Recovery {
         from_ms: u64,
         until_ms: u64,
@@ -103,8 +103,9 @@ pub struct Shown {
 
 /// A fault as it happened.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Injury {
-    pub harm: Harm,
+pub struct InjectedFault {
+    #[serde(rename = "harm")]
+    pub fault_kind: FaultKind,
     pub nodes: Vec<String>,
     /// It had no effect before the first time or after the second.
     pub possibly_ms: [u64; 2],
@@ -119,7 +120,7 @@ pub struct Injury {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Harm {
+pub enum FaultKind {
     Kill,
     /// Made from outside: a kill that also loses what was not synced.
     PowerCut,
@@ -191,7 +192,7 @@ impl Exchange {
     }
 }
 
-impl Injury {
+impl InjectedFault {
     pub fn touches(&self, exchange: &Exchange) -> bool {
         self.possibly_ms[0] <= exchange.ended_ms && exchange.sent_ms <= self.possibly_ms[1]
     }
@@ -201,7 +202,7 @@ impl Injury {
     }
 }
 
-impl Harm {
+impl FaultKind {
     /// Whether its victims are not running.
     pub fn stops(self) -> bool {
         self == Self::Pause || self.kills()
@@ -221,7 +222,7 @@ impl Harm {
     }
 }
 
-impl fmt::Display for Harm {
+impl fmt::Display for FaultKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (self, serde_json::json!(self)) {
             (Self::Hostile(mode), _) => write!(f, "{mode}"),

@@ -3,12 +3,12 @@
 
 mod clients;
 mod disk;
-mod examiner;
+mod evidence_check;
 mod history;
+mod injector;
 mod report;
 mod rules;
 mod schedule;
-mod striker;
 mod victims;
 mod workload;
 
@@ -24,10 +24,10 @@ use anyhow::{Result, ensure};
 use self::{
     clients::Clients,
     history::{Event, Recorder},
+    injector::FaultInjector,
     report::Report,
     rules::Record,
     schedule::QUERIERS,
-    striker::Striker,
     workload::Workload,
 };
 use crate::{Lab, Options, Seed, clock, larkspur::Fleet};
@@ -95,19 +95,19 @@ impl Settings {
 
         let clients = Clients::connect(&lab, &recorder, &fleet)?;
         let workload = Workload::new(&clients, &fleet, plan.seed);
-        let mut striker = Striker::new(&lab, &recorder, plan.seed)?;
+        let mut injector = FaultInjector::new(&lab, &recorder, plan.seed)?;
         let faults = if self.attach { 0 } else { self.faults };
         let episodes = schedule::draw(plan.seed, faults, clock::library().is_some());
         if !self.attach {
-            striker.keep_old_disks()?;
+            injector.keep_old_disks()?;
         }
         let until = Instant::now() + Duration::from_secs(self.duration_s);
         workload.during(self.rate.into(), (!self.attach).then_some(&lab), || {
-            striker.play_all(&episodes)?;
+            injector.play_all(&episodes)?;
             thread::sleep(until.saturating_duration_since(Instant::now()));
             Ok(())
         })?;
-        striker.await_recovery()?;
+        injector.await_recovery()?;
         eprintln!("Reading everything back from every querier");
         recorder.record(Event::Calm { at_ms: recorder.now_ms() });
         workload.sweep();

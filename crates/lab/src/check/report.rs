@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use super::{
-    history::{Ask, Injury},
+    history::{Ask, InjectedFault},
     rules::{Finding, PROMISES, Record, Told},
 };
 
@@ -36,13 +36,13 @@ impl<'a> Report<'a> {
     /// A question counts in the row of every fault that it met.
     fn rows(&self) -> BTreeMap<String, Row> {
         let mut rows = BTreeMap::<_, Row>::new();
-        for injury in &self.record.injuries {
-            rows.entry(self.label(injury)).or_default().faults += 1;
+        for injected in &self.record.injected_faults {
+            rows.entry(self.label(injected)).or_default().faults += 1;
         }
         for (ask, told) in self.record.asks.iter().filter(|(ask, _)| ask.exchange.querier.is_none())
         {
             let mut labels: Vec<_> =
-                self.record.touching(&ask.exchange).map(|injury| self.label(injury)).collect();
+                self.record.touching(&ask.exchange).map(|injected| self.label(injected)).collect();
             labels.extend(labels.is_empty().then(|| "no fault".into()));
             labels.sort_unstable();
             labels.dedup();
@@ -55,14 +55,14 @@ impl<'a> Report<'a> {
         rows
     }
 
-    fn label(&self, injury: &Injury) -> String {
-        let victims = match (self.record.strikes_queriers(injury), injury.nodes.len()) {
+    fn label(&self, injected: &InjectedFault) -> String {
+        let victims = match (self.record.strikes_queriers(injected), injected.nodes.len()) {
             (true, ..=2) => "1 or 2 queriers",
             (true, _) => "3 to 5 queriers",
-            _ if injury.hidden_share > 0.2 => "relays of over 20%",
+            _ if injected.hidden_share > 0.2 => "relays of over 20%",
             _ => "some relays",
         };
-        format!("{victims}: {}", injury.harm)
+        format!("{victims}: {}", injected.fault_kind)
     }
 }
 
@@ -79,8 +79,8 @@ fn outcome(ask: &Ask, told: Option<&Told>) -> usize {
 
 impl fmt::Display for Report<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Record { setting, injuries, asks, .. } = self.record;
-        writeln!(f, "{setting}: {} faults, {} questions\n", injuries.len(), asks.len())?;
+        let Record { setting, injected_faults, asks, .. } = self.record;
+        writeln!(f, "{setting}: {} faults, {} questions\n", injected_faults.len(), asks.len())?;
         write!(f, "{:<30} faults", "Asked with failover, during")?;
         OUTCOMES.iter().try_for_each(|outcome| write!(f, " {outcome:>10}"))?;
         writeln!(f, "   slowest")?;
@@ -94,9 +94,10 @@ impl fmt::Display for Report<'_> {
             let verdict = if finding.violations.is_empty() { "kept  " } else { "BROKEN" };
             writeln!(f, "{verdict} promise {number}: {} ({})", promise.words, finding.basis)?;
             for (at_ms, what) in finding.violations.iter().take(VIOLATIONS_SHOWN) {
-                let latest = injuries.iter().filter(|injury| injury.possibly_ms[0] <= *at_ms);
-                let latest = latest.max_by_key(|injury| injury.possibly_ms[0]);
-                let after = latest.map_or("no fault".into(), |injury| self.label(injury));
+                let latest =
+                    injected_faults.iter().filter(|injected| injected.possibly_ms[0] <= *at_ms);
+                let latest = latest.max_by_key(|injected| injected.possibly_ms[0]);
+                let after = latest.map_or("no fault".into(), |injected| self.label(injected));
                 writeln!(f, "         at {at_ms}, after {after}: {what}")?;
             }
             if let Some(more @ 1..) = finding.violations.len().checked_sub(VIOLATIONS_SHOWN) {

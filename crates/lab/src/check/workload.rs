@@ -106,9 +106,9 @@ impl<'a> Workload<'a> {
                 self.ask_and_read(to(second, Some(&key)), again);
             }
             _ => thread::scope(|scope| {
-                let rival = if rng.random_bool(0.2) { self.probe(number + 1) } else { probe };
+                let competing = if rng.random_bool(0.2) { self.probe(number + 1) } else { probe };
                 scope.spawn(|| self.ask_and_read(to(first, Some(&key)), probe));
-                self.ask_and_read(to(second, Some(&key)), rival);
+                self.ask_and_read(to(second, Some(&key)), competing);
             }),
         }
     }

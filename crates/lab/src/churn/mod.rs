@@ -4,7 +4,7 @@
 //! keep running. Most questions name the latest of both, so that one host wrongly missed or wrongly
 //! counted shows, which it would not in an estimate.
 
-mod newcomers;
+mod new_agents;
 
 use std::{
     collections::BTreeSet,
@@ -19,7 +19,7 @@ use rand::seq::SliceRandom;
 use tallyproof::client::Client;
 use tallyproof_sketch::{Answer, Status};
 
-use self::newcomers::Newcomers;
+use self::new_agents::NewAgents;
 use crate::{Lab, Options, larkspur};
 
 /// How many of the latest to join, and of the latest to leave, a question names.
@@ -70,7 +70,7 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     let mut hosts = larkspur::Fleet::generate(plan.agents, plan.seed).hosts;
     hosts.shuffle(&mut plan.seed.rng("churn", 0));
     let leavers = hosts.get(..in_span(settings.changes / 2)).context("too few hosts for that")?;
-    let newcomers = Newcomers::start(plan.weather)?;
+    let new_agents = NewAgents::start(plan.link_model)?;
     let record = Mutex::new(Record::default());
     let note = || record.lock().expect("nothing panics while holding the record");
 
@@ -78,7 +78,7 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     let enrol = |n: usize| {
         let (started, host) = (Instant::now(), format!("new-{n}"));
         let store = larkspur::store_name(leavers[n].store);
-        newcomers.enrol(&clients[n % clients.len()], &host, &store)?;
+        new_agents.enrol(&clients[n % clients.len()], &host, &store)?;
         let mut record = note();
         record.joined.push((host, Instant::now()));
         record.enrolment_waits.push(started.elapsed());

@@ -18,7 +18,7 @@ use tallyproof_protocol::{
 use tallyproof_registry::{Bytes, Credentials, SecretKey, Signature};
 use tallyproof_sketch::{Opening, Receipt, ReceiptKey, Seal, Verdict, Witness};
 
-use super::echoes::Echoes;
+use super::resend_queue::ResendQueue;
 
 const MAX_SWEEPS: usize = 16;
 
@@ -85,7 +85,7 @@ impl From<Agent> for CorruptibleAgent {
 
 impl CorruptibleAgent {
     /// `None` makes it honest again.
-    pub fn turn(&mut self, mode: Option<AgentMode>, steal: impl FnOnce() -> Stolen) {
+    pub fn set_mode(&mut self, mode: Option<AgentMode>, steal: impl FnOnce() -> Stolen) {
         if mode != self.hostile.as_ref().map(|hostile| hostile.mode) {
             self.hostile = mode.map(|mode| HostileAgent::new(mode, steal()).into());
         }
@@ -131,23 +131,26 @@ struct HostileAgent {
     lan_key: LinkKey,
     /// Oldest first.
     sweeps: VecDeque<SignedSweep>,
-    delayed: Echoes,
+    delayed: ResendQueue,
     flood_at: Option<Time>,
     rng: StdRng,
 }
 
 impl HostileAgent {
     fn new(mode: AgentMode, Stolen { key, credentials, seed }: Stolen) -> Self {
-        let relays = credentials.card.relays.iter();
+        let relays = credentials.store_config.relays.iter();
         let links = relays.filter_map(|it| Some((it.address, LinkKey::between(&key, &it.key)?)));
         Self {
             links: links.collect(),
-            lan_key: LinkKey::of_store(&credentials.keys.question_secret, credentials.card.store),
+            lan_key: LinkKey::of_store(
+                &credentials.keys.question_secret,
+                credentials.store_config.store,
+            ),
             mode,
             key,
             credentials,
             sweeps: VecDeque::new(),
-            delayed: Echoes::default(),
+            delayed: ResendQueue::default(),
             flood_at: (mode == AgentMode::Flood).then(Time::default),
             rng: StdRng::seed_from_u64(seed),
         }
@@ -260,7 +263,8 @@ impl HostileAgent {
     fn aggregate(&self, sweep: SweepId, path: usize, honest: &Aggregate) -> Option<Aggregate> {
         (self.mode != AgentMode::DropSegment).then_some(())?;
         let (it, mut changed) = (&self.credentials, Aggregate::default());
-        let (digest, (_, own)) = (self.sweep(sweep)?.digest, PartId::of(it.card.store, it.seat));
+        let (digest, (_, own)) =
+            (self.sweep(sweep)?.digest, PartId::of(it.store_config.store, it.seat));
         for (seat, ciphertext) in honest.iter() {
             let receipt = if seat == own {
                 let tag = ReceiptKey::new(&it.keys.agent_secret).tag(&digest, it.agent, ciphertext);

@@ -2,23 +2,29 @@ use std::time::Duration;
 
 use tallyproof_protocol::{Datagram, Outbox, Relay, Time};
 
-use super::{Conduct, Insider, echoes::Echoes};
+use super::{Behaviour, CompromisedRelay, resend_queue::ResendQueue};
 
 /// Once within the query, and once when it may be long forgotten.
-const ECHOES_WITHIN: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(10)];
+const RESENDS_WITHIN: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(10)];
 
 #[derive(Default)]
-pub struct Duplicator(Echoes);
+pub struct Duplicator(ResendQueue);
 
-impl Conduct for Duplicator {
-    fn send(&mut self, me: &mut Insider, now: Time, datagram: Datagram<'_>, out: &mut Outbox) {
+impl Behaviour for Duplicator {
+    fn send(
+        &mut self,
+        me: &mut CompromisedRelay,
+        now: Time,
+        datagram: Datagram<'_>,
+        out: &mut Outbox,
+    ) {
         out.push(datagram.to, datagram.bytes, datagram.copies.saturating_mul(3));
-        for within in ECHOES_WITHIN {
+        for within in RESENDS_WITHIN {
             self.0.add(now, within, datagram, &mut me.rng);
         }
     }
 
-    fn wake(&mut self, _: &mut Insider, _: &Relay, now: Time, out: &mut Outbox) {
+    fn wake(&mut self, _: &mut CompromisedRelay, _: &Relay, now: Time, out: &mut Outbox) {
         self.0.send_due(now, out);
     }
 

@@ -11,7 +11,7 @@ use tallyproof_protocol::{
 use tallyproof_registry::{AgentId, Bytes};
 use tallyproof_sketch::{Receipt, Report, Serial};
 
-use super::{Conduct, Insider, Moment, forger::invent_receipts, insider::Link};
+use super::{Behaviour, CompromisedRelay, StepContext, compromised::Link, forger::invent_receipts};
 
 const TICK: Duration = Duration::from_millis(10);
 
@@ -32,11 +32,11 @@ pub struct Flooder {
     credit_bytes: f64,
     last_at: Option<Time>,
     agents: Option<Vec<(AgentId, SocketAddr, LinkKey)>>,
-    bait: Option<Bait>,
+    template: Option<Template>,
 }
 
 /// The latest real sweep, and what it has made from that.
-struct Bait {
+struct Template {
     sweep: Arc<SignedSweep>,
     orders: Vec<Order>,
     /// Inventions, under a signature that is not the flooder's.
@@ -48,25 +48,29 @@ struct Bait {
 impl Flooder {
     pub fn new(mbit_s: f64) -> Self {
         let bytes_per_s = mbit_s * 1e6 / 8.0;
-        Self { bytes_per_s, credit_bytes: 0.0, last_at: None, agents: None, bait: None }
+        Self { bytes_per_s, credit_bytes: 0.0, last_at: None, agents: None, template: None }
     }
 
     /// Writes one datagram, and says where it goes.
-    fn make(&self, me: &mut Insider, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
-        let Some(bait) = &self.bait else { return garbage(me, buffer) };
+    fn make(&self, me: &mut CompromisedRelay, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+        let Some(template) = &self.template else { return garbage(me, buffer) };
         match me.rng.random_range(0..4) {
-            0 => bait.to_parent(me, buffer),
-            1 if !me.children.is_empty() => bait.to_child(me, buffer),
-            1 => self.agents.as_ref()?.choose(&mut me.rng).map(|it| bait.to_agent(me, it, buffer)),
+            0 => template.to_parent(me, buffer),
+            1 if !me.children.is_empty() => template.to_child(me, buffer),
+            1 => self
+                .agents
+                .as_ref()?
+                .choose(&mut me.rng)
+                .map(|it| template.to_agent(me, it, buffer)),
             _ => None,
         }
         .or_else(|| garbage(me, buffer))
     }
 }
 
-impl Bait {
+impl Template {
     /// False receipts, which honest relays cannot check and so pass up, or now and then a report.
-    fn to_parent(&self, me: &mut Insider, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+    fn to_parent(&self, me: &mut CompromisedRelay, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
         let order = self.orders.choose(&mut me.rng)?;
         let (parent, part) = (me.link_up(&self.sweep, &order.route)?, order.task.part);
         let reply = |content| Reply { route: order.route.clone(), trip: 0, content };
@@ -87,13 +91,13 @@ impl Bait {
             }
         };
         let up = Up { sweep: self.sweep.id(), replies: split_to_fit(&replies, 0).next()?.into() };
-        parent.key.write(buffer, Kind::FromChild, me.chart.relay.0, &up, &[]);
+        parent.key.write(buffer, Kind::FromChild, me.view.relay.0, &up, &[]);
         Some(parent.address)
     }
 
     /// False orders, which a middle relay cannot check and so passes down, or false signatures.
-    fn to_child(&self, me: &mut Insider, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
-        let (own, order) = (me.chart.relay, self.orders.choose(&mut me.rng)?);
+    fn to_child(&self, me: &mut CompromisedRelay, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+        let (own, order) = (me.view.relay, self.orders.choose(&mut me.rng)?);
         let next = order.route.iter().skip_while(|&&relay| relay != own).nth(1)?;
         let child = me.children.iter().find(|link| link.id == next.0)?;
         let work = Work::Receipts {
@@ -123,13 +127,13 @@ impl Bait {
     /// Makes every host a collector, so that each polls all the others, or sends a false sweep.
     fn to_agent(
         &self,
-        me: &mut Insider,
+        me: &mut CompromisedRelay,
         &(agent, address, key): &(AgentId, SocketAddr, LinkKey),
         buffer: &mut Vec<u8>,
     ) -> SocketAddr {
         let sweep = if me.rng.random() { &self.sweep } else { &self.false_sweep };
         let request = Request::Collect { expected: everyone(), absent: Seats::default() };
-        let (relay, attempt) = (me.chart.relay, me.rng.random());
+        let (relay, attempt) = (me.view.relay, me.rng.random());
         let ask = ToAgent::Ask { relay, sweep: sweep.id(), attempt, request };
         key.write(buffer, Kind::ToAgent, agent.0, &ask, &sweep.bytes);
         address
@@ -141,38 +145,43 @@ fn everyone() -> Seats {
 }
 
 /// Under a true header, so that at least a MAC has to be checked.
-fn garbage(me: &mut Insider, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+fn garbage(me: &mut CompromisedRelay, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
     let (links, kind): (&[Link], _) = match me.children.is_empty() || me.rng.random() {
         true => (&me.above, Kind::FromChild),
         false => (&me.children, Kind::FromParent),
     };
     buffer.clear();
     buffer.extend([VERSION, kind as u8]);
-    buffer.extend(me.chart.relay.0.to_be_bytes());
+    buffer.extend(me.view.relay.0.to_be_bytes());
     buffer.extend((MAX_DATAGRAM_BYTES as u16 - 16).to_be_bytes());
     buffer.resize(MAX_DATAGRAM_BYTES, 0);
     me.rng.fill_bytes(&mut buffer[8..]);
     links.choose(&mut me.rng).map(|link| link.address)
 }
 
-impl Conduct for Flooder {
-    fn on_orders(&mut self, me: &mut Insider, at: Moment<'_>, orders: &mut Vec<Order>) {
+impl Behaviour for Flooder {
+    fn on_orders(
+        &mut self,
+        me: &mut CompromisedRelay,
+        at: StepContext<'_>,
+        orders: &mut Vec<Order>,
+    ) {
         let (Some(first), Some(sweep)) = (orders.first(), me.sweep(at.sweep.id())) else { return };
-        self.bait.take_if(|bait| bait.sweep.digest != sweep.digest);
-        let bait = self.bait.get_or_insert_with(|| {
+        self.template.take_if(|template| template.sweep.digest != sweep.digest);
+        let template = self.template.get_or_insert_with(|| {
             let signature = me.key.sign(b"");
-            let report = Report { relay: me.chart.relay, witnesses: me.invent(first), signature };
+            let report = Report { relay: me.view.relay, witnesses: me.invent(first), signature };
             let serial = Serial { boot: Bytes(me.rng.random()), ..sweep.sweep.serial };
             let false_sweep = Sweep { serial, ..sweep.sweep.clone() }.sign(&me.key);
-            Bait { sweep, orders: Vec::new(), report, false_sweep }
+            Template { sweep, orders: Vec::new(), report, false_sweep }
         });
-        bait.orders.extend_from_slice(orders);
+        template.orders.extend_from_slice(orders);
     }
 
-    fn wake(&mut self, me: &mut Insider, relay: &Relay, now: Time, out: &mut Outbox) {
+    fn wake(&mut self, me: &mut CompromisedRelay, relay: &Relay, now: Time, out: &mut Outbox) {
         self.agents.get_or_insert_with(|| {
             let with_key = |(agent, contact): (_, tallyproof_protocol::Contact)| {
-                let key = LinkKey::between(&me.key, &me.chart.agent_key(agent)?)?;
+                let key = LinkKey::between(&me.key, &me.view.agent_key(agent)?)?;
                 Some((agent, contact.address, key))
             };
             relay.contacts().into_iter().filter_map(with_key).collect()

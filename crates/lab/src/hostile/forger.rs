@@ -9,15 +9,20 @@ use tallyproof_protocol::{
 };
 use tallyproof_sketch::{Receipt, Witness};
 
-use super::{Conduct, Insider, Moment, echoes::Echoes};
+use super::{Behaviour, CompromisedRelay, StepContext, resend_queue::ResendQueue};
 
 /// Well past the time for which agents and relays keep a sweep.
-const ECHO_WITHIN: Duration = Duration::from_secs(20);
+const RESEND_WITHIN: Duration = Duration::from_secs(20);
 
 pub struct Forger;
 
-impl Conduct for Forger {
-    fn on_orders(&mut self, me: &mut Insider, at: Moment<'_>, orders: &mut Vec<Order>) {
+impl Behaviour for Forger {
+    fn on_orders(
+        &mut self,
+        me: &mut CompromisedRelay,
+        at: StepContext<'_>,
+        orders: &mut Vec<Order>,
+    ) {
         let Some(first) = orders.first() else { return };
         let witnesses = me.invent(first);
         let mut lies = vec![me.report(at.sweep, first, witnesses)];
@@ -27,7 +32,7 @@ impl Conduct for Forger {
 }
 
 /// Says that every host which `order` asks for has answered.
-pub fn invent_receipts(me: &mut Insider, order: Order) -> Option<Reply> {
+pub fn invent_receipts(me: &mut CompromisedRelay, order: Order) -> Option<Reply> {
     let Work::Receipts { expected, absent, .. } = order.task.work else { return None };
     let mut receipts = Aggregate::default();
     for seat in (expected | absent).iter() {
@@ -44,11 +49,16 @@ pub struct Replayer {
     receipts: BTreeMap<PartId, (SweepId, Aggregate)>,
     /// A report's worth, from each of the last two sweeps that had any.
     witnesses: Vec<(SweepId, Vec<Witness>)>,
-    echoes: Echoes,
+    resends: ResendQueue,
 }
 
-impl Conduct for Replayer {
-    fn on_orders(&mut self, me: &mut Insider, at: Moment<'_>, orders: &mut Vec<Order>) {
+impl Behaviour for Replayer {
+    fn on_orders(
+        &mut self,
+        me: &mut CompromisedRelay,
+        at: StepContext<'_>,
+        orders: &mut Vec<Order>,
+    ) {
         let (Some(first), id) = (orders.first(), at.sweep.id()) else { return };
         // Until it has recorded some it makes do with inventions, which no verifier can tell apart.
         let stale = self.witnesses.iter().find(|(of, _)| *of != id);
@@ -66,7 +76,12 @@ impl Conduct for Replayer {
         sent.iter().for_each(|datagram| self.send(me, at.now, datagram, at.out));
     }
 
-    fn on_replies(&mut self, _: &mut Insider, at: Moment<'_>, replies: &mut Vec<Reply>) {
+    fn on_replies(
+        &mut self,
+        _: &mut CompromisedRelay,
+        at: StepContext<'_>,
+        replies: &mut Vec<Reply>,
+    ) {
         let id = at.sweep.id();
         for reply in replies.drain(..) {
             match reply.content {
@@ -82,16 +97,22 @@ impl Conduct for Replayer {
         }
     }
 
-    fn send(&mut self, me: &mut Insider, now: Time, datagram: Datagram<'_>, out: &mut Outbox) {
+    fn send(
+        &mut self,
+        me: &mut CompromisedRelay,
+        now: Time,
+        datagram: Datagram<'_>,
+        out: &mut Outbox,
+    ) {
         out.push(datagram.to, datagram.bytes, datagram.copies);
-        self.echoes.add(now, ECHO_WITHIN, datagram, &mut me.rng);
+        self.resends.add(now, RESEND_WITHIN, datagram, &mut me.rng);
     }
 
-    fn wake(&mut self, _: &mut Insider, _: &Relay, now: Time, out: &mut Outbox) {
-        self.echoes.send_due(now, out);
+    fn wake(&mut self, _: &mut CompromisedRelay, _: &Relay, now: Time, out: &mut Outbox) {
+        self.resends.send_due(now, out);
     }
 
     fn wake_at(&self) -> Option<Time> {
-        self.echoes.next_at()
+        self.resends.next_at()
     }
 }

@@ -2,7 +2,7 @@ use rand::seq::IndexedRandom;
 use tallyproof_protocol::wire::{Content, Kind, Order, Reply, Route, SweepId, Up};
 use tallyproof_registry::RelayId;
 
-use super::{COPIES, Conduct, Insider, Moment};
+use super::{Behaviour, COPIES, CompromisedRelay, StepContext};
 
 /// It drops the witnesses of one in this many of the relays below.
 const STARVED: u32 = 3;
@@ -18,9 +18,14 @@ pub struct Framer {
     last_sweep: Option<SweepId>,
 }
 
-impl Conduct for Framer {
+impl Behaviour for Framer {
     /// Invents a forged report in a victim's name, and sends it as its own and as the victim's.
-    fn on_orders(&mut self, me: &mut Insider, at: Moment<'_>, orders: &mut Vec<Order>) {
+    fn on_orders(
+        &mut self,
+        me: &mut CompromisedRelay,
+        at: StepContext<'_>,
+        orders: &mut Vec<Order>,
+    ) {
         let id = at.sweep.id();
         let is_due = id.0[0].is_multiple_of(2) && self.last_sweep.replace(id) != Some(id);
         let Some(order) = orders.first().filter(|_| is_due) else { return };
@@ -39,7 +44,7 @@ impl Conduct for Framer {
 
         if let Some(parent) = me.link_up(at.sweep, &own_route) {
             let up = Up { sweep: id, replies: vec![lie(instead_of_it)].into() };
-            for sender in [victim, me.chart.relay] {
+            for sender in [victim, me.view.relay] {
                 at.out.write(parent.address, COPIES, |buffer| {
                     parent.key.write(buffer, Kind::FromChild, sender.0, &up, &[]);
                 });
@@ -50,10 +55,15 @@ impl Conduct for Framer {
 
     /// Offers a report with a victim's real signature: with a witness spoiled, for another query
     /// of the sweep, or from an earlier sweep, whose witnesses are all invalid in this one.
-    fn on_replies(&mut self, me: &mut Insider, at: Moment<'_>, replies: &mut Vec<Reply>) {
+    fn on_replies(
+        &mut self,
+        me: &mut CompromisedRelay,
+        at: StepContext<'_>,
+        replies: &mut Vec<Reply>,
+    ) {
         let signer = |reply: &Reply| match &reply.content {
             Content::Witnesses { report, .. } => {
-                Some(report.relay).filter(|&it| it != me.chart.relay)
+                Some(report.relay).filter(|&it| it != me.view.relay)
             }
             Content::Receipts { .. } => None,
         };
@@ -79,11 +89,11 @@ impl Conduct for Framer {
 }
 
 /// Every other relay that it knows of.
-fn victims(me: &Insider) -> Vec<RelayId> {
-    let chart = &me.chart;
-    (chart.relays_below.iter().map(|&(relay, _)| relay))
-        .chain(chart.parents.iter().map(|parent| parent.relay))
-        .chain(chart.stores.iter().flat_map(|store| store.relays.iter().copied()))
-        .filter(|&relay| relay != chart.relay)
+fn victims(me: &CompromisedRelay) -> Vec<RelayId> {
+    let view = &me.view;
+    (view.relays_below.iter().map(|&(relay, _)| relay))
+        .chain(view.parents.iter().map(|parent| parent.relay))
+        .chain(view.stores.iter().flat_map(|store| store.relays.iter().copied()))
+        .filter(|&relay| relay != view.relay)
         .collect()
 }

@@ -14,7 +14,7 @@ use tallyproof_protocol::{
     wire::{Content, Order, PartId, Reply, Seats, SweepId, Work},
 };
 
-use super::{Conduct, Insider, Moment};
+use super::{Behaviour, CompromisedRelay, StepContext};
 
 /// A trip's orders for one part all come within this time.
 const SETTLED: Duration = Duration::from_millis(120);
@@ -158,8 +158,13 @@ fn by_lot(part: PartId, seats: Seats, lots: std::ops::Range<f64>) -> Seats {
     seats.iter().filter(|&seat| lots.contains(&lot(seat))).collect()
 }
 
-impl Conduct for Hider {
-    fn on_orders(&mut self, me: &mut Insider, at: Moment<'_>, orders: &mut Vec<Order>) {
+impl Behaviour for Hider {
+    fn on_orders(
+        &mut self,
+        me: &mut CompromisedRelay,
+        at: StepContext<'_>,
+        orders: &mut Vec<Order>,
+    ) {
         let id = at.sweep.id();
         for order in orders.iter() {
             self.parts.entry(order.task.part).or_default().note(at.now, id, order);
@@ -187,7 +192,12 @@ impl Conduct for Hider {
         });
     }
 
-    fn on_replies(&mut self, _: &mut Insider, _: Moment<'_>, replies: &mut Vec<Reply>) {
+    fn on_replies(
+        &mut self,
+        _: &mut CompromisedRelay,
+        _: StepContext<'_>,
+        replies: &mut Vec<Reply>,
+    ) {
         let mut last = None;
         replies.retain(|reply| {
             let Content::Receipts { part, receipts, .. } = &reply.content else { return true };

@@ -3,14 +3,14 @@
 //! mode collude by making the same choices.
 
 mod agent;
+mod compromised;
 mod duplicator;
-mod echoes;
 mod flooder;
 mod forger;
 mod framer;
 mod hider;
-mod insider;
 mod mode;
+mod resend_queue;
 mod staller;
 
 use std::net::SocketAddr;
@@ -19,15 +19,15 @@ use tallyproof_protocol::{
     Datagram, Node, Outbox, Relay, Time,
     wire::{Down, Frame, Order, Reply, SignedSweep},
 };
-use tallyproof_registry::{Chart, SecretKey};
+use tallyproof_registry::{RelayView, SecretKey};
 
 pub use self::{
     agent::{AgentMode, CorruptibleAgent, Stolen},
     mode::Mode,
 };
 use self::{
+    compromised::CompromisedRelay,
     hider::{Hider, Strategy},
-    insider::Insider,
 };
 
 pub const DEFAULT_FLOOD_MBIT_S: f64 = 20.0;
@@ -36,25 +36,32 @@ pub const DEFAULT_FLOOD_MBIT_S: f64 = 20.0;
 const COPIES: u8 = 7;
 
 pub struct Hostile {
-    insider: Insider,
-    conduct: Box<dyn Conduct>,
+    compromised: CompromisedRelay,
+    behaviour: Box<dyn Behaviour>,
     honest: Outbox,
 }
 
 /// How one mode departs from the protocol. The defaults are what an honest relay does.
-trait Conduct {
+trait Behaviour {
     /// A parent has brought these orders for the first time. The shipped relay gets what is left.
-    fn on_orders(&mut self, _me: &mut Insider, _at: Moment<'_>, _: &mut Vec<Order>) {}
+    fn on_orders(&mut self, _me: &mut CompromisedRelay, _at: StepContext<'_>, _: &mut Vec<Order>) {}
 
     /// The shipped relay wants to send these replies up. What is left is sent.
-    fn on_replies(&mut self, _me: &mut Insider, _at: Moment<'_>, _: &mut Vec<Reply>) {}
+    fn on_replies(&mut self, _me: &mut CompromisedRelay, _at: StepContext<'_>, _: &mut Vec<Reply>) {
+    }
 
     /// Every datagram of the shipped relay's leaves through here, after `on_replies`.
-    fn send(&mut self, _me: &mut Insider, _now: Time, datagram: Datagram<'_>, out: &mut Outbox) {
+    fn send(
+        &mut self,
+        _me: &mut CompromisedRelay,
+        _now: Time,
+        datagram: Datagram<'_>,
+        out: &mut Outbox,
+    ) {
         out.push(datagram.to, datagram.bytes, datagram.copies);
     }
 
-    fn wake(&mut self, _me: &mut Insider, _relay: &Relay, _now: Time, _out: &mut Outbox) {}
+    fn wake(&mut self, _me: &mut CompromisedRelay, _relay: &Relay, _now: Time, _out: &mut Outbox) {}
 
     fn wake_at(&self) -> Option<Time> {
         None
@@ -62,7 +69,7 @@ trait Conduct {
 }
 
 /// The time, the sweep in hand, and where to put whatever a mode sends of its own.
-struct Moment<'a> {
+struct StepContext<'a> {
     now: Time,
     sweep: &'a SignedSweep,
     out: &'a mut Outbox,
@@ -70,26 +77,31 @@ struct Moment<'a> {
 
 struct Dropper;
 
-impl Conduct for Dropper {
-    fn on_replies(&mut self, _: &mut Insider, _: Moment<'_>, replies: &mut Vec<Reply>) {
+impl Behaviour for Dropper {
+    fn on_replies(
+        &mut self,
+        _: &mut CompromisedRelay,
+        _: StepContext<'_>,
+        replies: &mut Vec<Reply>,
+    ) {
         replies.clear();
     }
 }
 
 impl Hostile {
-    pub fn new(mode: Mode, key: SecretKey, chart: Chart, seed: u64) -> Self {
-        Self::with_flood_rate(mode, key, chart, seed, DEFAULT_FLOOD_MBIT_S)
+    pub fn new(mode: Mode, key: SecretKey, view: RelayView, seed: u64) -> Self {
+        Self::with_flood_rate(mode, key, view, seed, DEFAULT_FLOOD_MBIT_S)
     }
 
     pub fn with_flood_rate(
         mode: Mode,
         key: SecretKey,
-        chart: Chart,
+        view: RelayView,
         seed: u64,
         flood_mbit_s: f64,
     ) -> Self {
         let hider = |strategy| Box::new(Hider::new(strategy));
-        let conduct: Box<dyn Conduct> = match mode {
+        let behaviour: Box<dyn Behaviour> = match mode {
             Mode::Drop => Box::new(Dropper),
             Mode::Stall => Box::<staller::Staller>::default(),
             Mode::Forge => Box::new(forger::Forger),
@@ -104,7 +116,11 @@ impl Hostile {
             Mode::Frame => Box::<framer::Framer>::default(),
             Mode::Flood => Box::new(flooder::Flooder::new(flood_mbit_s)),
         };
-        Self { insider: Insider::new(key, chart, seed), conduct, honest: Outbox::default() }
+        Self {
+            compromised: CompromisedRelay::new(key, view, seed),
+            behaviour,
+            honest: Outbox::default(),
+        }
     }
 
     pub fn receive(
@@ -115,14 +131,14 @@ impl Hostile {
         datagram: &[u8],
         out: &mut Outbox,
     ) {
-        let (me, Some(frame)) = (&mut self.insider, Frame::parse(datagram)) else { return };
+        let (me, Some(frame)) = (&mut self.compromised, Frame::parse(datagram)) else { return };
         if me.is_copy(frame) {
             return;
         }
         match me.open_orders(frame) {
             None => relay.receive(now, from, datagram, &mut self.honest),
             Some((link, sweep, mut orders)) => {
-                self.conduct.on_orders(me, Moment { now, sweep: &sweep, out }, &mut orders);
+                self.behaviour.on_orders(me, StepContext { now, sweep: &sweep, out }, &mut orders);
                 let (message, mut bytes) =
                     (Down::Orders { sweep: sweep.id(), orders: orders.into() }, Vec::new());
                 link.key.write(&mut bytes, frame.kind, frame.id, &message, frame.sweep);
@@ -135,27 +151,27 @@ impl Hostile {
     pub fn wake(&mut self, relay: &mut Relay, now: Time, out: &mut Outbox) {
         relay.wake(now, &mut self.honest);
         self.tamper(now, out);
-        if self.conduct.wake_at().is_some_and(|due| due <= now) {
-            self.conduct.wake(&mut self.insider, relay, now, out);
+        if self.behaviour.wake_at().is_some_and(|due| due <= now) {
+            self.behaviour.wake(&mut self.compromised, relay, now, out);
         }
     }
 
     pub fn wake_at(&self, relay: &Relay) -> Option<Time> {
-        relay.wake_at().into_iter().chain(self.conduct.wake_at()).min()
+        relay.wake_at().into_iter().chain(self.behaviour.wake_at()).min()
     }
 
     fn tamper(&mut self, now: Time, out: &mut Outbox) {
-        let me = &mut self.insider;
+        let me = &mut self.compromised;
         for datagram in self.honest.iter() {
             let Some((sweep, mut replies)) = me.open_own_replies(datagram) else {
-                self.conduct.send(me, now, datagram, out);
+                self.behaviour.send(me, now, datagram, out);
                 continue;
             };
-            self.conduct.on_replies(me, Moment { now, sweep: &sweep, out }, &mut replies);
+            self.behaviour.on_replies(me, StepContext { now, sweep: &sweep, out }, &mut replies);
             let mut left = Outbox::default();
             me.send_up(&sweep, &replies, &mut left);
             for it in left.iter() {
-                self.conduct.send(me, now, Datagram { copies: datagram.copies, ..it }, out);
+                self.behaviour.send(me, now, Datagram { copies: datagram.copies, ..it }, out);
             }
         }
         self.honest.clear();

@@ -8,7 +8,7 @@ use tallyproof_protocol::{
     wire::{Order, Reply, SweepId, Work},
 };
 
-use super::{Conduct, Insider, Moment};
+use super::{Behaviour, CompromisedRelay, StepContext};
 
 /// Just short of the quiet after which a querier ends a trip.
 const DRIP: Duration = Duration::from_millis(70);
@@ -39,8 +39,13 @@ impl Held {
     }
 }
 
-impl Conduct for Staller {
-    fn on_orders(&mut self, me: &mut Insider, at: Moment<'_>, orders: &mut Vec<Order>) {
+impl Behaviour for Staller {
+    fn on_orders(
+        &mut self,
+        me: &mut CompromisedRelay,
+        at: StepContext<'_>,
+        orders: &mut Vec<Order>,
+    ) {
         let is_retry = |order: &Order| match order.task.work {
             Work::Receipts { expected, .. } => order.task.trip > 0 && !expected.is_empty(),
             Work::Witnesses(_) => true,
@@ -55,7 +60,12 @@ impl Conduct for Staller {
         }
     }
 
-    fn on_replies(&mut self, _: &mut Insider, at: Moment<'_>, replies: &mut Vec<Reply>) {
+    fn on_replies(
+        &mut self,
+        _: &mut CompromisedRelay,
+        at: StepContext<'_>,
+        replies: &mut Vec<Reply>,
+    ) {
         let held = self.held.entry(at.sweep.id()).or_default();
         held.ever += replies.iter().filter(|reply| reply.trip == 0).count();
         for reply in replies.drain(..) {
@@ -67,7 +77,7 @@ impl Conduct for Staller {
         self.drip_at.get_or_insert(at.now + DRIP);
     }
 
-    fn wake(&mut self, me: &mut Insider, _: &Relay, now: Time, out: &mut Outbox) {
+    fn wake(&mut self, me: &mut CompromisedRelay, _: &Relay, now: Time, out: &mut Outbox) {
         self.drip_at = None;
         self.held.retain(|&id, held| {
             let Some(sweep) = me.sweep(id) else { return false };

@@ -14,7 +14,7 @@ use rustix::net::{SendFlags, connect, send};
 use tallyproof_net::UdpLink;
 use tallyproof_protocol::{Datagram, Time, addressee};
 
-use super::{Weather, weather::Dice};
+use super::{LinkModel, link_model::LossGenerator};
 
 const DELAY: Duration = Duration::from_millis(1);
 
@@ -29,7 +29,7 @@ const MAX_COPIES_PER_PACKET: usize = 8;
 pub struct Loopback {
     socket: UdpLink,
     pub address: SocketAddr,
-    dice: Dice,
+    loss_generator: LossGenerator,
     start: Instant,
     /// How many datagrams have yet to be read, and when the first of them should ideally arrive.
     unread: Option<(usize, Time)>,
@@ -49,20 +49,20 @@ pub struct Arrivals {
 }
 
 impl Loopback {
-    pub fn new(mut socket: UdpLink, weather: Weather) -> io::Result<Self> {
+    pub fn new(mut socket: UdpLink, link_model: LinkModel) -> io::Result<Self> {
         let address = socket.local_address()?;
-        socket.set_offload(weather.offload);
+        socket.set_offload(link_model.offload);
         // That spares the kernel finding the route again for each datagram.
         connect(&socket, &address)?;
-        let (dice, start) = (Dice::new(weather), Instant::now());
+        let (loss_generator, start) = (LossGenerator::new(link_model), Instant::now());
         let (unread, read_until, held) = Default::default();
-        Ok(Self { socket, address, dice, start, unread, read_until, held })
+        Ok(Self { socket, address, loss_generator, start, unread, read_until, held })
     }
 
     /// How many of `copies` get through. `host` is the sender, or one receiver of a broadcast.
     pub fn survivors(&mut self, host: usize, bytes: &[u8], copies: u8) -> u8 {
         let link = || ((host, addressee(bytes)), self.start.elapsed().as_millis() as u64);
-        let (kept, added) = self.dice.survivors(copies, link);
+        let (kept, added) = self.loss_generator.survivors(copies, link);
         kept + added
     }
 
@@ -144,7 +144,8 @@ mod tests {
     fn every_copy_that_is_sent_arrives_and_none_early() {
         for offload in [true, false] {
             let socket = UdpLink::bind(([127, 0, 0, 1], 0).into()).unwrap();
-            let mut link = Loopback::new(socket, Weather { offload, ..Weather::LARKSPUR }).unwrap();
+            let mut link =
+                Loopback::new(socket, LinkModel { offload, ..LinkModel::LARKSPUR }).unwrap();
             let (mut sent_at, mut arrived) = (Vec::new(), [0; 20]);
             for copies in 0..20 {
                 sent_at.push(Instant::now());

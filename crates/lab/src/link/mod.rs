@@ -4,8 +4,8 @@
 //! from the kernel's timestamp, so that a sender needs no timer and copies can travel together.
 
 mod hold;
+mod link_model;
 mod loopback;
-mod weather;
 
 use std::{
     io,
@@ -18,10 +18,10 @@ use serde::{Deserialize, Serialize};
 use tallyproof_net::{Arrival, UdpLink};
 use tallyproof_protocol::{Datagram, addressee};
 
-use self::{hold::Hold, weather::Dice};
+use self::{hold::Hold, link_model::LossGenerator};
 pub use self::{
+    link_model::LinkModel,
     loopback::{Arrivals, Loopback},
-    weather::Weather,
 };
 use crate::meter::{Flow, Traffic};
 
@@ -31,15 +31,15 @@ const ROOMY_BUFFER_BYTES: usize = 4 << 20;
 pub struct LossyLink {
     /// Never empty. Simulated agents need several, because one socket's buffer is too small.
     sockets: Vec<UdpLink>,
-    weather: Weather,
-    dice: Dice,
+    link_model: LinkModel,
+    loss_generator: LossGenerator,
     hold: Hold,
     start: Instant,
     tick_us: u64,
     /// Whatever arrived before this has been taken from the sockets.
     drained_at_us: u64,
     /// How many ticks the sockets may be left unread.
-    patience_ticks: u64,
+    max_unread_ticks: u64,
     readable: Vec<bool>,
     pub cuts: Cuts,
     pub traffic: Traffic,
@@ -49,14 +49,14 @@ pub struct LossyLink {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cuts {
     /// If set, the node reaches and hears these alone.
-    pub island: Option<Vec<SocketAddr>>,
+    pub partition: Option<Vec<SocketAddr>>,
     /// The node still hears these, but they do not hear it.
     pub unreachable: Vec<SocketAddr>,
 }
 
 impl Cuts {
     pub fn hears(&self, from: SocketAddr) -> bool {
-        self.island.as_ref().is_none_or(|island| island.contains(&from))
+        self.partition.as_ref().is_none_or(|partition| partition.contains(&from))
     }
 
     pub fn reaches(&self, to: SocketAddr) -> bool {
@@ -65,31 +65,31 @@ impl Cuts {
 }
 
 impl LossyLink {
-    pub fn new(mut sockets: Vec<UdpLink>, weather: Weather) -> Self {
+    pub fn new(mut sockets: Vec<UdpLink>, link_model: LinkModel) -> Self {
         for socket in &mut sockets {
             // Loss is drawn for each copy before it is sent, so offload cannot change it.
-            socket.set_offload(weather.offload);
-            if !weather.longest_delay().is_zero() {
+            socket.set_offload(link_model.offload);
+            if !link_model.longest_delay().is_zero() {
                 // Without them, delay counts from when a datagram is read, and is only longer.
                 let _ = socket.record_arrival_times();
             }
         }
         let roomy =
             sockets[0].receive_buffer_bytes().is_ok_and(|bytes| bytes >= ROOMY_BUFFER_BYTES);
-        let patience_ticks = match sockets.len() {
+        let max_unread_ticks = match sockets.len() {
             1 if roomy => 10,
             1 => 0,
             _ => 1,
         };
         Self {
             sockets,
-            weather,
-            dice: Dice::new(weather),
+            link_model,
+            loss_generator: LossGenerator::new(link_model),
             hold: Hold::default(),
             start: Instant::now(),
-            tick_us: weather.tick_us(),
+            tick_us: link_model.tick_us(),
             drained_at_us: 0,
-            patience_ticks,
+            max_unread_ticks,
             readable: Vec::new(),
             cuts: Cuts::default(),
             traffic: Traffic::default(),
@@ -107,12 +107,12 @@ impl LossyLink {
         sender: usize,
         datagrams: impl IntoIterator<Item = Datagram<'a>>,
     ) {
-        let Self { dice, cuts, traffic, .. } = self;
+        let Self { loss_generator, cuts, traffic, .. } = self;
         let now_ms = || self.start.elapsed().as_millis() as u64;
         let survivors =
             datagrams.into_iter().filter(|datagram| cuts.reaches(datagram.to)).map(|datagram| {
                 let link = || ((sender, datagram.to, addressee(datagram.bytes)), now_ms());
-                let (kept, added) = dice.survivors(datagram.copies, link);
+                let (kept, added) = loss_generator.survivors(datagram.copies, link);
                 traffic.sent += Flow::of(datagram.bytes, datagram.copies);
                 traffic.lost += u64::from(datagram.copies - kept);
                 traffic.duplicated += u64::from(added);
@@ -167,10 +167,10 @@ impl LossyLink {
 
     /// When the sockets must next be read, unless they must be watched all the time.
     fn read_by(&self) -> Option<Instant> {
-        let delay_us = u64::from(self.weather.delay_ms) * 1000;
+        let delay_us = u64::from(self.link_model.delay_ms) * 1000;
         let first_due = (self.drained_at_us + delay_us).div_ceil(self.tick_us);
-        let tick = first_due.min(self.drained_at_us / self.tick_us + self.patience_ticks);
-        (delay_us > 0 && self.patience_ticks > 0).then(|| self.instant(tick))
+        let tick = first_due.min(self.drained_at_us / self.tick_us + self.max_unread_ticks);
+        (delay_us > 0 && self.max_unread_ticks > 0).then(|| self.instant(tick))
     }
 
     fn instant(&self, tick: u64) -> Instant {
@@ -178,11 +178,11 @@ impl LossyLink {
     }
 
     fn drain(&mut self) -> io::Result<()> {
-        let Self { sockets, weather, dice, hold, start, traffic, .. } = self;
+        let Self { sockets, link_model, loss_generator, hold, start, traffic, .. } = self;
         // Read in this order, the two clocks can make a datagram seem newer but never older.
         let (wall, now) = (SystemTime::now(), Instant::now());
         let now_us = (now - *start).as_micros() as u64;
-        let (now_tick, undelayed) = (now_us / self.tick_us, weather.longest_delay().is_zero());
+        let (now_tick, undelayed) = (now_us / self.tick_us, link_model.longest_delay().is_zero());
         let mut emptied = true;
         for (socket, _) in sockets.iter_mut().zip(&self.readable[1..]).filter(|(_, is)| **is) {
             emptied &= socket.drain(|Arrival { from, bytes, at, copies }| {
@@ -192,9 +192,9 @@ impl LossyLink {
                 };
                 // Each copy draws its delay. The others follow the first at once, as on a real
                 // link, and do not wake the node again. A link that duplicates must also reorder.
-                let together = if weather.duplicate > 0.0 { 1 } else { copies };
+                let together = if link_model.duplicate > 0.0 { 1 } else { copies };
                 for _ in 0..copies / together {
-                    let draws = (0..together).map(|_| dice.due_tick(sent_us + 1));
+                    let draws = (0..together).map(|_| loss_generator.due_tick(sent_us + 1));
                     let due_tick = draws.min().filter(|_| !undelayed).unwrap_or(0);
                     if !hold.insert(now_tick, due_tick, from, bytes, together) {
                         traffic.overflowed += u64::from(together);
@@ -220,7 +220,7 @@ mod tests {
         let bind = || UdpLink::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (socket, quiet) = (bind(), bind());
         let to = socket.local_address().unwrap();
-        let mut link = LossyLink::new(vec![socket], Weather::LARKSPUR);
+        let mut link = LossyLink::new(vec![socket], LinkModel::LARKSPUR);
         let (mut sent_at, mut outbox) = (Vec::new(), Outbox::default());
         let deadline = Instant::now() + Duration::from_secs(30);
 

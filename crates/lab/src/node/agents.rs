@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use tallyproof_net::{Clock, UdpLink};
-use tallyproof_protocol::{Agent, Lack, Node, Outbox, SweepCache, Time, addressee};
+use tallyproof_protocol::{Agent, MissingKeys, Node, Outbox, SweepCache, Time, addressee};
 use tallyproof_question::Host;
 use tallyproof_registry::{AgentId, Secret, SecretKey, StoreId};
 
@@ -38,60 +38,60 @@ pub(super) fn run(
     queriers: &Queriers,
     wiring: Wiring,
 ) -> Result<()> {
-    let Wiring { mut supervisor, weather, .. } = wiring;
+    let Wiring { mut supervisor, link_model, .. } = wiring;
     let shared_cache = SweepCache::default();
-    let mut crowd = Crowd { seats: Vec::with_capacity(agents), ..Crowd::default() };
-    let mut lan = Lan::new(bind(listen)?, weather)?;
-    crowd.lan_address = Some(lan.link.address);
+    let mut agent_pool = AgentPool { seats: Vec::with_capacity(agents), ..AgentPool::default() };
+    let mut lan = Lan::new(bind(listen)?, link_model)?;
+    agent_pool.lan_address = Some(lan.link.address);
     for _ in 0..agents {
         let Enrolment { key_seed, credentials, entry, segment } = supervisor.read()?;
-        let (id, store) = (credentials.agent, credentials.card.store);
+        let (id, store) = (credentials.agent, credentials.store_config.store);
         let (key, host) = (SecretKey::from_seed(key_seed.0), Arc::new(entry.to_host()?));
         let cache = if sharing { shared_cache.clone() } else { SweepCache::default() };
         let mut agent =
             Agent::new(key, credentials, Arc::clone(&host), cache, rand::random(), Time::default());
         agent.set_subnet(Time::default(), lan.join(id, store, segment));
-        crowd.seat(id, store, agent, host, key_seed);
+        agent_pool.seat(id, store, agent, host, key_seed);
     }
 
     let sockets = bind_enough(listen, agents)?;
     let agents_per_socket = agents.div_ceil(sockets.len());
-    let mut links = Links { uplink: LossyLink::new(sockets, weather), agents_per_socket, lan };
+    let mut links = Links { uplink: LossyLink::new(sockets, link_model), agents_per_socket, lan };
     // Started only now, or the first timers of every agent made above would be overdue together.
     let clock = Clock::start();
-    let mut churn = Tracker::new(absences, crowd.first_id..crowd.first_id + agents);
+    let mut churn = Tracker::new(absences, agent_pool.first_id..agent_pool.first_id + agents);
     let mut check_ins = CheckIns::new(queriers, agents)?;
     loop {
-        let alarm = crowd.wake_at().filter(|&at| at <= links.timers_until());
+        let alarm = agent_pool.wake_at().filter(|&at| at <= links.timers_until());
         // Rounded up to a millisecond, so that agents whose timers are close wake together.
         let alarm = alarm.into_iter().chain(check_ins.wake_at(clock.now())).min();
         let alarm = alarm.map(|at| Time { micros: at.micros.next_multiple_of(1000) });
         let until = alarm.map(|at| clock.instant(at)).into_iter().chain(links.lan.link.wake_at());
         if let Some(order) = supervisor.wait(&mut links.uplink, until.min())? {
-            crowd.obey(order)?;
-            supervisor.confirm(&crowd.receipt(&links.uplink))?;
+            agent_pool.handle_order(order)?;
+            supervisor.confirm(&agent_pool.receipt(&links.uplink))?;
         }
         churn.advance(unix_ms(), |agent, away| {
             // Some host has always just come back, and readiness must not wait for it to link.
-            let seat = &mut crowd.seats[agent - crowd.first_id];
+            let seat = &mut agent_pool.seats[agent - agent_pool.first_id];
             (seat.away, seat.excused) = (away, seat.excused || away);
         });
         let now = clock.now();
         // Real hosts work side by side. If these took a whole backlog in one step, collectors
         // would give up on their neighbours meanwhile.
         links.uplink.deliver_some(|from, bytes, copies| {
-            if let Some(index) = crowd.receive(now, from, bytes, copies) {
-                check_ins.notice_lack(now, index, &crowd.seats[index].agent.shipped);
+            if let Some(index) = agent_pool.receive(now, from, bytes, copies) {
+                check_ins.note_missing_keys(now, index, &agent_pool.seats[index].agent.shipped);
             }
         });
-        crowd.flush(now, &mut links);
+        agent_pool.flush(now, &mut links);
         while let Some(arrivals) = links.lan.link.take_due(clock.instant(now)) {
-            crowd.receive_from_lan(now, &arrivals, &mut links);
+            agent_pool.receive_from_lan(now, &arrivals, &mut links);
         }
         links.lan.link.read()?;
-        crowd.wake(now, now.min(links.timers_until()), &mut check_ins);
-        crowd.check_in(now, &mut check_ins);
-        crowd.flush(now, &mut links);
+        agent_pool.wake(now, now.min(links.timers_until()), &mut check_ins);
+        agent_pool.check_in(now, &mut check_ins);
+        agent_pool.flush(now, &mut links);
         links.lan.link.read()?;
     }
 }
@@ -111,7 +111,7 @@ impl Links {
 }
 
 #[derive(Default)]
-struct Crowd {
+struct AgentPool {
     /// In order of ID from `first_id`, so a store's agents are together in memory.
     seats: Vec<Seat>,
     first_id: usize,
@@ -156,7 +156,7 @@ impl Seat {
     }
 }
 
-impl Crowd {
+impl AgentPool {
     fn seat(
         &mut self,
         id: AgentId,
@@ -201,9 +201,9 @@ impl Crowd {
 
     fn check_in(&mut self, now: Time, check_ins: &mut CheckIns) {
         while let Some((index, credentials)) = check_ins.receive(now) {
-            // An older card is from a querier that lags.
-            if credentials.card.version
-                >= self.seats[index].agent.shipped.credentials().card.version
+            // An older store config is from a querier that lags.
+            if credentials.store_config.version
+                >= self.seats[index].agent.shipped.credentials().store_config.version
             {
                 self.act(index, |agent, _| agent.shipped.update(credentials));
             }
@@ -298,7 +298,7 @@ impl Crowd {
         self.outboxes.truncate(SPARE_OUTBOXES);
     }
 
-    fn obey(&mut self, order: Order) -> Result<()> {
+    fn handle_order(&mut self, order: Order) -> Result<()> {
         match order {
             Order::Read => {}
             Order::Faults(faults) => {
@@ -311,7 +311,9 @@ impl Crowd {
                         !faults.switched_off.contains(&id) && !faults.unplugged.contains(&id);
                     let mode = faults.hostile_agents.get(&id).copied();
                     let stolen = mode.map(|_| self.steal(index));
-                    self.act(index, |agent, _| agent.turn(mode, || stolen.expect("it has a mode")));
+                    self.act(index, |agent, _| {
+                        agent.set_mode(mode, || stolen.expect("it has a mode"))
+                    });
                 }
             }
             Order::Facts(entries) => {
@@ -348,7 +350,8 @@ impl Crowd {
         let since_mark = self.seats.iter().map(|seat| seat.bytes - seat.bytes_at_mark);
         let is_linked = |Seat { excused, agent, .. }: &&Seat| {
             *excused
-                || (agent.shipped.is_linked() && agent.shipped.lacks_keys() != Some(Lack::InForce))
+                || (agent.shipped.is_linked()
+                    && agent.shipped.lacks_keys() != Some(MissingKeys::InForce))
         };
         Receipt {
             linked_agents: self.seats.iter().filter(is_linked).count(),

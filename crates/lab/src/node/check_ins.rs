@@ -1,6 +1,6 @@
 //! The check-ins of one process's agents, by which they follow a rotation of keys or a store's move.
 //!
-//! Each agent makes its own request to the real API, with its own badge, and only for a reason that
+//! Each agent makes its own request to the real API, with its own node token, and only for a reason that
 //! a shipped agent has. They share two threads and their connections, so the queriers are spared the
 //! TLS handshakes. They keep nothing on disk, and make no routine check-ins.
 
@@ -17,18 +17,18 @@ use serde::{Deserialize, Serialize};
 use tallyproof::{
     client::Client,
     config::ClientConfig,
-    enrolment::{Badge, CheckIn, Member, key_spread},
+    enrolment::{CheckIn, Member, NodeToken, key_spread},
     querier::check_in_period_s,
 };
-use tallyproof_protocol::{Agent, Lack, Time};
+use tallyproof_protocol::{Agent, MissingKeys, Time};
 use tallyproof_registry::{AgentId, Credentials, PublicKey, Secret, SecretKey};
 
 const THREADS: usize = 2;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// As for a shipped agent whose relays are failing it.
-const PATIENCE: Duration = Duration::from_secs(5);
+const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
-/// For an agent whose badge is refused, and at most for one that is unlinked.
+/// For an agent whose node token is refused, and at most for one that is unlinked.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 /// Where the agents check in, and how many the whole fleet has.
@@ -45,15 +45,15 @@ pub(super) struct CheckIns {
     unlinked_gap: Duration,
     next_unlinked: Time,
     /// The seats that are waiting for their time or for a reply, and what each lacked when it began to.
-    waiting: BTreeSet<(usize, Option<Lack>)>,
-    due: BinaryHeap<Reverse<(Time, usize, Option<Lack>)>>,
+    waiting: BTreeSet<(usize, Option<MissingKeys>)>,
+    due: BinaryHeap<Reverse<(Time, usize, Option<MissingKeys>)>>,
     workers: Vec<Sender<Request>>,
     replies: (Sender<Reply>, Receiver<Reply>),
     in_flight: usize,
 }
 
 struct Request {
-    reason: (usize, Option<Lack>),
+    reason: (usize, Option<MissingKeys>),
     agent: AgentId,
     key_seed: Secret,
     fleet: PublicKey,
@@ -61,7 +61,7 @@ struct Request {
 }
 
 /// The credentials if any came, and how long to wait before coming again for the same reason.
-type Reply = ((usize, Option<Lack>), Option<Credentials>, Duration);
+type Reply = ((usize, Option<MissingKeys>), Option<Credentials>, Duration);
 
 impl CheckIns {
     pub fn new(Queriers { client, registered }: &Queriers, agents: usize) -> Result<Self> {
@@ -79,17 +79,22 @@ impl CheckIns {
         })
     }
 
-    pub fn notice_lack(&mut self, now: Time, seat: usize, agent: &Agent) {
-        let Some(lack) = agent.lacks_keys() else { return };
-        if self.waiting.insert((seat, Some(lack))) {
-            let within = if lack == Lack::InForce { Duration::ZERO } else { self.key_spread };
-            self.due.push(Reverse((now + within.mul_f64(rand::random()), seat, Some(lack))));
+    pub fn note_missing_keys(&mut self, now: Time, seat: usize, agent: &Agent) {
+        let Some(missing_keys) = agent.lacks_keys() else { return };
+        if self.waiting.insert((seat, Some(missing_keys))) {
+            let within =
+                if missing_keys == MissingKeys::InForce { Duration::ZERO } else { self.key_spread };
+            self.due.push(Reverse((
+                now + within.mul_f64(rand::random()),
+                seat,
+                Some(missing_keys),
+            )));
         }
     }
 
     pub fn notice_unlinked(&mut self, now: Time, seat: usize, agent: &Agent) {
         if is_unlinked(agent) && self.waiting.insert((seat, None)) {
-            self.due.push(Reverse((now + PATIENCE, seat, None)));
+            self.due.push(Reverse((now + UNLINKED_TIMEOUT, seat, None)));
         }
     }
 
@@ -104,20 +109,22 @@ impl CheckIns {
         now: Time,
         running: impl Fn(usize) -> Option<(&'a Agent, Secret)>,
     ) {
-        while let Some(&Reverse((_, seat, lack))) = self.due.peek().filter(|next| next.0.0 <= now) {
+        while let Some(&Reverse((_, seat, missing_keys))) =
+            self.due.peek().filter(|next| next.0.0 <= now)
+        {
             self.due.pop();
-            let has_reason = |(agent, _): &(&Agent, _)| match lack {
+            let has_reason = |(agent, _): &(&Agent, _)| match missing_keys {
                 Some(_) => agent.lacks_keys().is_some(),
                 None => is_unlinked(agent),
             };
             let Some((agent, key_seed)) = running(seat).filter(has_reason) else {
-                self.waiting.remove(&(seat, lack));
+                self.waiting.remove(&(seat, missing_keys));
                 continue;
             };
-            if lack.is_none() {
+            if missing_keys.is_none() {
                 if now < self.next_unlinked {
                     self.due.push(Reverse((
-                        now + PATIENCE.mul_f64(rand::random()) + LOOK_EVERY,
+                        now + UNLINKED_TIMEOUT.mul_f64(rand::random()) + LOOK_EVERY,
                         seat,
                         None,
                     )));
@@ -126,19 +133,19 @@ impl CheckIns {
                 self.next_unlinked = now + self.unlinked_gap;
             }
             let it = agent.credentials();
-            let (agent, fleet, have) = (it.agent, it.fleet(), it.card.version);
-            self.send(Request { reason: (seat, lack), agent, key_seed, fleet, have });
+            let (agent, fleet, have) = (it.agent, it.fleet(), it.store_config.version);
+            self.send(Request { reason: (seat, missing_keys), agent, key_seed, fleet, have });
         }
     }
 
     /// The next seat whose credentials have come.
     pub fn receive(&mut self, now: Time) -> Option<(usize, Credentials)> {
         while self.in_flight > 0 {
-            let ((seat, lack), credentials, pause) = self.replies.1.try_recv().ok()?;
+            let ((seat, missing_keys), credentials, pause) = self.replies.1.try_recv().ok()?;
             self.in_flight -= 1;
-            match credentials.is_some() && lack.is_some() {
-                true => _ = self.waiting.remove(&(seat, lack)),
-                false => self.due.push(Reverse((now + pause, seat, lack))),
+            match credentials.is_some() && missing_keys.is_some() {
+                true => _ = self.waiting.remove(&(seat, missing_keys)),
+                false => self.due.push(Reverse((now + pause, seat, missing_keys))),
             }
             if let Some(credentials) = credentials {
                 return Some((seat, credentials));
@@ -165,7 +172,7 @@ impl Request {
     fn make(self, client: &Client) -> Reply {
         let key = SecretKey::from_seed(self.key_seed.0);
         let client =
-            client.with_token(&Badge::new(Member::Agent(self.agent), &key, self.fleet).token());
+            client.with_token(&NodeToken::new(Member::Agent(self.agent), &key, self.fleet).token());
         client.prefer(rand::random::<u8>().into());
         let path = format!("/v1/card?have={}&unlinked={}", self.have, self.reason.1.is_none());
         match client.get(&path) {

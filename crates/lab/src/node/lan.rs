@@ -16,7 +16,7 @@ use tallyproof_registry::{AgentId, StoreId};
 
 use crate::{
     Seed,
-    link::{Loopback, Weather},
+    link::{LinkModel, Loopback},
 };
 
 /// How a fleet's hosts are spread over segments.
@@ -53,9 +53,9 @@ pub(super) struct Lan {
 }
 
 impl Lan {
-    pub fn new(socket: UdpLink, weather: Weather) -> io::Result<Self> {
-        let loss = weather.lan_loss.unwrap_or(weather.loss);
-        let link = Loopback::new(socket, Weather { loss, ..weather })?;
+    pub fn new(socket: UdpLink, link_model: LinkModel) -> io::Result<Self> {
+        let loss = link_model.lan_loss.unwrap_or(link_model.loss);
+        let link = Loopback::new(socket, LinkModel { loss, ..link_model })?;
         let (first_id, numbers, segment_of, members) = Default::default();
         Ok(Self { link, first_id, numbers, segment_of, members })
     }

@@ -4,10 +4,10 @@
 mod agents;
 mod check_ins;
 mod lan;
-mod manners;
 mod orders;
 mod querier;
 mod relay;
+mod scheduler_priority;
 
 use std::{io, net::SocketAddr, time::Instant};
 
@@ -19,17 +19,17 @@ pub use self::check_ins::Queriers;
 pub use self::lan::Segments;
 use self::orders::Supervisor;
 pub use self::orders::{Enrolment, Faults, Job, Order, Receipt, Start};
-use crate::link::{LossyLink, Weather};
+use crate::link::{LinkModel, LossyLink};
 
 /// Runs whichever node the supervisor asks for.
 pub fn run() -> Result<()> {
     crate::die_with_parent()?;
     let mut supervisor = Supervisor::on_stdin()?;
-    let Start { job, weather, faults } = supervisor.read()?;
-    let wiring = Wiring { supervisor, weather, faults };
+    let Start { job, link_model, faults } = supervisor.read()?;
+    let wiring = Wiring { supervisor, link_model, faults };
     tallyproof::logging::init(false);
     if !matches!(job, Job::Querier { .. }) {
-        manners::never_interrupt();
+        scheduler_priority::never_interrupt();
     }
     match job {
         Job::Querier { config, addresses, ledger_delay_ms } => {
@@ -37,7 +37,7 @@ pub fn run() -> Result<()> {
         }
         Job::Relay { config, is_crowded } => relay::run(&config, is_crowded, wiring),
         Job::Agents { agents, listen, sharing, absences, queriers, core } => {
-            core.into_iter().for_each(manners::stay_on);
+            core.into_iter().for_each(scheduler_priority::stay_on);
             agents::run(agents, listen, sharing, absences, &queriers, wiring)
         }
     }
@@ -45,7 +45,7 @@ pub fn run() -> Result<()> {
 
 struct Wiring {
     supervisor: Supervisor,
-    weather: Weather,
+    link_model: LinkModel,
     faults: Faults,
 }
 
@@ -59,7 +59,7 @@ struct SupervisedLink<F> {
 impl Wiring {
     /// `on_faults` is told of the first faults, and of every change.
     fn wrap<F: FnMut(&Faults)>(self, socket: UdpLink, mut on_faults: F) -> SupervisedLink<F> {
-        let mut link = LossyLink::new(vec![socket], self.weather);
+        let mut link = LossyLink::new(vec![socket], self.link_model);
         on_faults(&self.faults);
         link.cuts = self.faults.cuts;
         SupervisedLink { link, supervisor: self.supervisor, on_faults }

@@ -18,7 +18,7 @@ use crate::{
     hostile::{AgentMode, Mode},
     inventory::Entry,
     lines,
-    link::{Cuts, LossyLink, Weather},
+    link::{Cuts, LinkModel, LossyLink},
     meter::{self, Usage},
 };
 
@@ -26,7 +26,7 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 pub struct Start {
     pub job: Job,
-    pub weather: Weather,
+    pub link_model: LinkModel,
     pub faults: Faults,
 }
 

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use tallyproof::config::QuerierConfig;
-use tallyproof_ledger::{Config, NodeId, seams::Gate};
+use tallyproof_ledger::{Config, NodeId, test_hooks::LinkFilter};
 
 use super::{Faults, Wiring};
 use crate::link::Cuts;
@@ -24,26 +24,30 @@ pub(super) fn run(
     let config = QuerierConfig::load(config)?;
     let cuts = Mutex::new(wiring.faults.cuts.clone());
     let delay = Duration::from_millis(ledger_delay_ms.into());
-    let gate = Arc::new(CutGate { own: config.listen_udp, addresses, cuts, delay });
+    let link_filter = Arc::new(CutFilter { own: config.listen_udp, addresses, cuts, delay });
     let on_faults = {
-        let gate = Arc::clone(&gate);
+        let link_filter = Arc::clone(&link_filter);
         move |faults: &Faults| {
-            gate.cuts.lock().unwrap_or_else(PoisonError::into_inner).clone_from(&faults.cuts);
+            link_filter
+                .cuts
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner)
+                .clone_from(&faults.cuts);
         }
     };
-    let with_gate = |ledger| Config { gate: Some(gate), ..ledger };
-    tallyproof::querier::run(config, move |socket| wiring.wrap(socket, on_faults), with_gate)
+    let with_link_filter = |ledger| Config { link_filter: Some(link_filter), ..ledger };
+    tallyproof::querier::run(config, move |socket| wiring.wrap(socket, on_faults), with_link_filter)
 }
 
 /// Applies a querier's cuts to the ledger's traffic too, and delays it.
-struct CutGate {
+struct CutFilter {
     own: SocketAddr,
     addresses: Vec<SocketAddr>,
     cuts: Mutex<Cuts>,
     delay: Duration,
 }
 
-impl Gate for CutGate {
+impl LinkFilter for CutFilter {
     fn passes(&self, from: NodeId, to: NodeId) -> bool {
         let address = |node: NodeId| self.addresses.get((node as usize).checked_sub(1)?);
         let (Some(&from), Some(&to)) = (address(from), address(to)) else { return true };

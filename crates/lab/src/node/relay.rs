@@ -5,7 +5,7 @@ use tallyproof::{config::RelayConfig, relay::RelayNode};
 use tallyproof_protocol::{Node, Outbox, Relay, Time};
 use tallyproof_registry::{PublicKey, SecretKey};
 
-use super::{Wiring, manners};
+use super::{Wiring, scheduler_priority};
 use crate::hostile::{DEFAULT_FLOOD_MBIT_S, Hostile, Mode};
 
 pub(super) fn run(config: &Path, is_crowded: bool, wiring: Wiring) -> Result<()> {
@@ -20,8 +20,8 @@ pub(super) fn run(config: &Path, is_crowded: bool, wiring: Wiring) -> Result<()>
         },
         |relay, key, _| {
             if is_crowded {
-                manners::share_for(
-                    relay.chart().stores.iter().map(|store| store.agents.len()).sum(),
+                scheduler_priority::share_for(
+                    relay.view().stores.iter().map(|store| store.agents.len()).sum(),
                 );
             }
             Corruptible { relay, key: key.clone(), ordered, hostile: None, fleet_key: None }
@@ -45,16 +45,16 @@ struct Corruptible<'a> {
 impl Corruptible<'_> {
     fn has_new_order(&self) -> bool {
         self.ordered.get() != self.hostile.as_ref().map(|&(order, _)| order)
-            || self.fleet_key.is_some_and(|key| key != self.relay.chart().keys().in_force().key)
+            || self.fleet_key.is_some_and(|key| key != self.relay.view().keys().in_force().key)
     }
 
-    fn obey(&mut self) {
+    fn handle_order(&mut self) {
         if self.has_new_order() {
-            self.fleet_key = self.ordered.get().map(|_| self.relay.chart().keys().in_force().key);
+            self.fleet_key = self.ordered.get().map(|_| self.relay.view().keys().in_force().key);
             self.hostile = self.ordered.get().map(|order @ (mode, flood_mbit_s)| {
-                let (key, chart) = (self.key.clone(), self.relay.chart().clone());
+                let (key, view) = (self.key.clone(), self.relay.view().clone());
                 let rate = flood_mbit_s.map_or(DEFAULT_FLOOD_MBIT_S, f64::from);
-                (order, Hostile::with_flood_rate(mode, key, chart, rand::random(), rate))
+                (order, Hostile::with_flood_rate(mode, key, view, rand::random(), rate))
             });
         }
     }
@@ -62,7 +62,7 @@ impl Corruptible<'_> {
 
 impl Node for Corruptible<'_> {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
-        self.obey();
+        self.handle_order();
         match &mut self.hostile {
             Some((_, hostile)) => hostile.receive(&mut self.relay, now, from, datagram, out),
             None => self.relay.receive(now, from, datagram, out),
@@ -70,7 +70,7 @@ impl Node for Corruptible<'_> {
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
-        self.obey();
+        self.handle_order();
         match &mut self.hostile {
             Some((_, hostile)) => hostile.wake(&mut self.relay, now, out),
             None => self.relay.wake(now, out),

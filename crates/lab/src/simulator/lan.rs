@@ -46,7 +46,7 @@ impl Lans {
         if to == BROADCAST {
             return self.members[segment].iter().copied().filter(is_open).collect();
         }
-        let to = super::blueprint::position_at(to);
+        let to = super::fleet_spec::position_at(to);
         Vec::from_iter((self.segments.get(&to) == Some(segment)).then_some(to).filter(is_open))
     }
 }

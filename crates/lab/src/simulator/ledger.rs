@@ -51,7 +51,7 @@ impl Ledger {
 
     /// Has a querier learn from the answers that it has not read, but from only the latest of those
     /// that have the same question and count.
-    pub(super) fn teach(&self, id: QuerierId, querier: &mut Querier) {
+    pub(super) fn sync_querier(&self, id: QuerierId, querier: &mut Querier) {
         let unread = self.saves - self.read.get(&id).copied().unwrap_or(0);
         let (latest, mut seen) = (self.saved.iter().rev().take(unread), BTreeSet::new());
         let distinct: Vec<_> =

@@ -23,14 +23,14 @@ pub struct Load<'a> {
 }
 
 impl Load<'_> {
-    /// Calls `sabotage` once a third of the questions have been asked, and returns a row of the table.
-    pub fn run(&self, world: &mut World<'_>, sabotage: impl Fn(&mut World<'_>)) -> String {
+    /// Calls `inject_faults` once a third of the questions have been asked, and returns a row of the table.
+    pub fn run(&self, world: &mut World<'_>, inject_faults: impl Fn(&mut World<'_>)) -> String {
         let (agents, mut rng) = (world.lots.len(), world.plan.seed.rng("load", 0));
         let mut asked = BTreeMap::new();
         world.wait(SETTLE);
         for at in 0..self.questions {
             if at == self.questions / 3 {
-                sabotage(world);
+                inject_faults(world);
             }
             let count = self.counts.choose(&mut rng).copied().unwrap_or(0);
             let ticket = world.ask(QuerierId(0), &Lots::draw(count, agents, &mut rng).to_string());

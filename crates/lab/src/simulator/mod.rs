@@ -1,17 +1,17 @@
 //! `simulate`: the shipped state machines on virtual time, with no sockets and no ledger.
 
-mod blueprint;
-mod body;
 mod change;
+mod fleet_spec;
 mod lan;
 mod ledger;
 mod load;
 mod machines;
-mod post;
+mod network;
 mod question;
 mod scenario;
 mod seeds;
 mod shard;
+mod sim_node;
 mod world;
 
 use std::{num::NonZero, process::ExitCode, thread};
@@ -19,8 +19,8 @@ use std::{num::NonZero, process::ExitCode, thread};
 use anyhow::Result;
 
 pub(crate) use self::{
-    blueprint::{Blueprint, NodeId, Shape, deal_lots},
     change::Change,
+    fleet_spec::{FleetSpec, NodeId, Shape, deal_lots},
     question::Lots,
     shard::{Cost, SeenReport},
     world::{BUDGET, Reply, World},

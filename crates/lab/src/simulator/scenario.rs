@@ -9,12 +9,12 @@ use tallyproof_registry::{AgentId, QuerierId};
 use tallyproof_sketch::{AskOptions, Status};
 
 use super::{
-    BUDGET, Blueprint, Change, Cost, Lots, NodeId, Reply, World,
+    BUDGET, Change, Cost, FleetSpec, Lots, NodeId, Reply, World,
     load::{self, Load},
     machines::Machines,
 };
 use crate::{
-    Seed, Weather,
+    LinkModel, Seed,
     hostile::{DEFAULT_FLOOD_MBIT_S, Mode},
     node::Segments,
     options::share,
@@ -89,23 +89,24 @@ impl Scenario {
         let machines = self.machines;
         ensure!(machines.count.is_multiple_of(threads), "--machines is no multiple of --threads");
         println!("{}", if self.rate.is_empty() { HEADING } else { load::HEADING });
-        let weather = Weather { loss: self.loss, burst_ms: self.burst_ms, ..Weather::LARKSPUR };
+        let link_model =
+            LinkModel { loss: self.loss, burst_ms: self.burst_ms, ..LinkModel::LARKSPUR };
         for agents in self.agents.iter().map(|&agents| agents as usize) {
             let relays = self.relays.map(usize::from);
-            let plan = Blueprint::larkspur(agents, relays, self.paths, weather, seed);
+            let plan = FleetSpec::larkspur(agents, relays, self.paths, link_model, seed);
             let segments = Segments { direct: self.direct, ..plan.segments };
-            let plan = Blueprint { segments, machines, churn: self.churn, ..plan };
+            let plan = FleetSpec { segments, machines, churn: self.churn, ..plan };
             let count = |&it: &f64| (if it < 1.0 { it * agents as f64 } else { it }) as usize;
             let counts: Vec<_> = self.matches.iter().map(|it| count(it).min(agents)).collect();
             World::run(&plan, threads, |world| {
                 for &per_minute in &self.rate {
                     let load = Load { per_minute, questions: self.questions, counts: &counts };
-                    println!("{}", load.run(world, |world| _ = self.sabotage(world)));
+                    println!("{}", load.run(world, |world| _ = self.inject_faults(world)));
                 }
                 if !self.rate.is_empty() {
                     return Ok(());
                 }
-                let off = self.sabotage(world);
+                let off = self.inject_faults(world);
                 counts.iter().try_for_each(|&count| self.measure(world, count, &off))
             })?;
         }
@@ -113,7 +114,7 @@ impl Scenario {
     }
 
     /// Returns the hosts that it has switched off.
-    fn sabotage(&self, world: &mut World<'_>) -> BTreeSet<AgentId> {
+    fn inject_faults(&self, world: &mut World<'_>) -> BTreeSet<AgentId> {
         let (plan, mut rng) = (world.plan, world.plan.seed.rng("sabotage", 0));
         let mut some = |share: f64| {
             let relays = plan.registry.serving().map(|(id, _)| NodeId::Relay(id));

@@ -7,13 +7,13 @@ use tallyproof_protocol::{
     Event, MAX_DATAGRAM_BYTES, Node, Outbox, SweepCache, Time, Topology,
     wire::{Content, Frame, Kind, Route, SweepId, Up},
 };
-use tallyproof_registry::{Charts, QuerierId, RelayId, meter::signatures_checked};
+use tallyproof_registry::{QuerierId, RelayId, RelayViews, meter::signatures_checked};
 
 use super::{
-    blueprint::{self, Blueprint, NodeId},
-    body::Body,
+    fleet_spec::{self, FleetSpec, NodeId},
     lan::Lans,
-    post::Post,
+    network::Network,
+    sim_node::SimNode,
 };
 
 /// What a socket's buffer holds for a paused process.
@@ -31,7 +31,7 @@ pub struct Shard {
     /// By position, for queriers and relays. Only nodes on the same side reach each other, and
     /// agents are on side 0.
     pub sides: Vec<u8>,
-    pub post: Post,
+    pub network: Network,
     pub lans: Lans,
     pub cache: SweepCache,
     /// What a querier starts with.
@@ -47,7 +47,7 @@ pub struct Shard {
 }
 
 pub struct Slot {
-    pub body: Body,
+    pub sim_node: SimNode,
     pub state: State,
     /// Churn has cut it off, whatever its state, or ever has.
     pub is_away: bool,
@@ -92,7 +92,7 @@ pub struct SeenReport {
 }
 
 impl Placement {
-    pub fn new(plan: &Blueprint, shards: usize) -> Self {
+    pub fn new(plan: &FleetSpec, shards: usize) -> Self {
         let mut filled = vec![0; shards];
         let place = |node| {
             let shard = plan.group(plan.position(node)) % shards;
@@ -113,7 +113,7 @@ impl Placement {
 
 impl Shard {
     pub fn new(
-        plan: &Blueprint,
+        plan: &FleetSpec,
         index: usize,
         placement: Placement,
         topology: Arc<Topology>,
@@ -123,7 +123,7 @@ impl Shard {
             slots: Vec::new(),
             costs: Vec::new(),
             sides: vec![0; plan.servers()],
-            post: Post::new(plan, index, placement.shards),
+            network: Network::new(plan, index, placement.shards),
             placement,
             lans: Lans::default(),
             cache: SweepCache::default(),
@@ -137,21 +137,21 @@ impl Shard {
     }
 
     /// Starts the next of its nodes.
-    pub fn seat(&mut self, plan: &Blueprint, node: NodeId, charts: &Charts<'_>) {
-        let (position, mut lot, mut chart) = (plan.position(node), 0, None);
+    pub fn seat(&mut self, plan: &FleetSpec, node: NodeId, views: &RelayViews<'_>) {
+        let (position, mut lot, mut view) = (plan.position(node), 0, None);
         match node {
             NodeId::Agent(id) => {
                 let store = plan.registry.agents[id.index()].store;
                 self.lans.plug(position, store, plan.segments.of(plan.seed, id));
                 lot = plan.lots[id.index()];
             }
-            NodeId::Relay(id) => chart = Some(charts.of(id)),
+            NodeId::Relay(id) => view = Some(views.of(id)),
             NodeId::Querier(_) => {}
         }
-        let (body, state) = (self.start(plan, 0, node, lot, chart), State::Running);
+        let (sim_node, state) = (self.start(plan, 0, node, lot, view), State::Running);
         let is_querier = matches!(node, NodeId::Querier(_));
         self.slots.push(Slot {
-            body,
+            sim_node,
             state,
             is_away: false,
             was_away: false,
@@ -169,12 +169,12 @@ impl Shard {
 
     pub fn tick(&mut self, now_ms: u64) {
         let machine = |to: u32| self.slots[self.placement.slot(to as usize)].machine;
-        for (parcel, letter) in self.post.arriving(now_ms, machine) {
+        for (packet_batch, packet) in self.network.arriving(now_ms, machine) {
             self.deliver(
                 now_ms,
-                letter.from,
-                self.placement.slot(letter.to as usize),
-                letter.bytes(&parcel),
+                packet.from,
+                self.placement.slot(packet.to as usize),
+                packet.bytes(&packet_batch),
             );
         }
         for at in self.alarms.remove(&now_ms).unwrap_or_default() {
@@ -192,8 +192,10 @@ impl Shard {
         let Slot { state, is_away: false, .. } = &mut self.slots[at] else { return };
         match state {
             State::Running => {
-                let address = blueprint::address(from as usize);
-                self.act(now_ms, at, |body, out| body.receive(time(now_ms), address, bytes, out));
+                let address = fleet_spec::address(from as usize);
+                self.act(now_ms, at, |sim_node, out| {
+                    sim_node.receive(time(now_ms), address, bytes, out)
+                });
                 if let Some(cost) = self.costs.get_mut(at) {
                     cost.bytes_in += bytes.len() as u64;
                 }
@@ -211,7 +213,7 @@ impl Shard {
         &mut self,
         now_ms: u64,
         at: usize,
-        action: impl FnOnce(&mut Body, &mut Outbox) -> R,
+        action: impl FnOnce(&mut SimNode, &mut Outbox) -> R,
     ) -> R {
         let result = self.run(now_ms, at, action);
         self.set_alarm(now_ms, at);
@@ -222,7 +224,7 @@ impl Shard {
         let seen = self.reports.as_mut()?;
         let Up { sweep, replies } =
             Frame::parse(bytes).filter(|it| it.kind == Kind::FromChild)?.peek()?;
-        let has_reached_querier = matches!(self.slots[slot].body, Body::Querier(_));
+        let has_reached_querier = matches!(self.slots[slot].sim_node, SimNode::Querier(_));
         let sender = RelayId(from.checked_sub(self.topology.registry.queriers.len() as u32)?);
         let reports = replies.iter().filter(|it| {
             matches!(it.content, Content::Witnesses { .. }) && it.route.contains(&sender)
@@ -240,11 +242,11 @@ impl Shard {
         let now = time(now_ms);
         // A querier may rightly want one more turn, to review what its last has begun.
         for _ in 0..2 {
-            if self.slots[at].body.wake_at().is_some_and(|due| due <= now) {
-                self.run(now_ms, at, |body, out| body.wake(now, out));
+            if self.slots[at].sim_node.wake_at().is_some_and(|due| due <= now) {
+                self.run(now_ms, at, |sim_node, out| sim_node.wake(now, out));
             }
         }
-        self.spins += u64::from(self.slots[at].body.wake_at().is_some_and(|due| due <= now));
+        self.spins += u64::from(self.slots[at].sim_node.wake_at().is_some_and(|due| due <= now));
         self.set_alarm(now_ms + 1, at);
     }
 
@@ -252,11 +254,11 @@ impl Shard {
         &mut self,
         now_ms: u64,
         at: usize,
-        action: impl FnOnce(&mut Body, &mut Outbox) -> R,
+        action: impl FnOnce(&mut SimNode, &mut Outbox) -> R,
     ) -> R {
         let (from, slot) = (self.slots[at].position, &mut self.slots[at]);
         let meter = self.costs.get_mut(at).map(|cost| (cost, cpu_time(), signatures_checked()));
-        let result = action(&mut slot.body, &mut self.out);
+        let result = action(&mut slot.sim_node, &mut self.out);
         if let Some((cost, since, checked)) = meter {
             cost.busy += cpu_time() - since;
             cost.signature_checks += signatures_checked() - checked;
@@ -264,7 +266,7 @@ impl Shard {
                 cost.bytes_out += u64::from(datagram.copies) * datagram.bytes.len() as u64;
             }
         }
-        if let Body::Querier(querier) = &mut slot.body {
+        if let SimNode::Querier(querier) = &mut slot.sim_node {
             let events = std::iter::from_fn(|| querier.poll());
             self.events.extend(events.map(|event| (time(now_ms), QuerierId(from as u8), event)));
         }
@@ -272,16 +274,16 @@ impl Shard {
         let is_plugged_in = matches!(slot.state, State::Running) && !slot.is_away;
         for datagram in self.out.iter().filter(|_| is_plugged_in) {
             assert!(datagram.bytes.len() <= MAX_DATAGRAM_BYTES, "a datagram is too long");
-            let to = blueprint::position_at(datagram.to);
+            let to = fleet_spec::position_at(datagram.to);
             if from.min(to) >= self.sides.len() {
-                self.post.send_on_lan(
+                self.network.send_on_lan(
                     now_ms,
                     from,
                     &self.lans.receivers(from, datagram.to),
                     datagram,
                 );
             } else if to < self.placement.places.len() && side(from) == side(to) {
-                self.post.send(
+                self.network.send(
                     now_ms,
                     (from, slot.machine),
                     (to, self.placement.shard(to)),
@@ -296,7 +298,7 @@ impl Shard {
     /// Waking early is harmless, so an alarm that has moved later is left as it is.
     fn set_alarm(&mut self, soonest_ms: u64, at: usize) {
         let slot = &mut self.slots[at];
-        let due_ms = slot.body.wake_at().map(|due| due.micros.div_ceil(1000).max(soonest_ms));
+        let due_ms = slot.sim_node.wake_at().map(|due| due.micros.div_ceil(1000).max(soonest_ms));
         if let Some(due_ms) = due_ms.filter(|&due_ms| due_ms < slot.alarm_ms) {
             slot.alarm_ms = due_ms;
             self.alarms.entry(due_ms).or_default().push(at as u32);

@@ -12,17 +12,17 @@ use std::{
 };
 
 use tallyproof_protocol::{Event, Health, Outbox, Querier, Ticket, Time, Topology};
-use tallyproof_registry::{AgentId, Charts, QuerierId, Registry};
+use tallyproof_registry::{AgentId, QuerierId, Registry, RelayViews};
 use tallyproof_sketch::{Answer, AskOptions, Evidence};
 
 use super::{
-    blueprint::{Blueprint, NodeId},
-    body::Body,
     change::Change,
+    fleet_spec::{FleetSpec, NodeId},
     ledger::Ledger,
-    post::Parcel,
+    network::PacketBatch,
     question::Lots,
     shard::{Cost, Placement, SeenReport, Shard, State, cpu_time, time},
+    sim_node::SimNode,
 };
 use crate::{Absences, absence::Tracker};
 
@@ -41,7 +41,7 @@ thread_local! {
 }
 
 pub struct World<'a> {
-    pub plan: &'a Blueprint,
+    pub plan: &'a FleetSpec,
     /// Each agent's fact at present.
     pub lots: Vec<u32>,
     /// Replies that nobody has taken yet.
@@ -56,9 +56,9 @@ pub struct World<'a> {
     /// The first lot that no call to `plant` has used.
     next_lot: u32,
     churn: Tracker,
-    island: Vec<NodeId>,
+    partition: Vec<NodeId>,
     now_ms: u64,
-    in_flight: Vec<Mutex<Vec<Parcel>>>,
+    in_flight: Vec<Mutex<Vec<PacketBatch>>>,
 }
 
 pub struct Reply {
@@ -73,7 +73,7 @@ pub struct Reply {
 impl<'a> World<'a> {
     /// Starts the fleet, waits for its agents to link, and hands it to `script`.
     pub fn run<R: Send>(
-        plan: &'a Blueprint,
+        plan: &'a FleetSpec,
         threads: usize,
         script: impl FnOnce(&mut Self) -> R + Send,
     ) -> R {
@@ -154,12 +154,12 @@ impl<'a> World<'a> {
     }
 
     /// These queriers and relays reach each other and no other node. An empty list mends that.
-    pub fn isolate(&mut self, island: &[NodeId]) {
+    pub fn isolate(&mut self, partition: &[NodeId]) {
         each(|shard| {
             shard.sides.fill(0);
-            island.iter().for_each(|&node| shard.sides[self.plan.position(node)] = 1);
+            partition.iter().for_each(|&node| shard.sides[self.plan.position(node)] = 1);
         });
-        self.island = island.to_vec();
+        self.partition = partition.to_vec();
         self.elect();
     }
 
@@ -199,15 +199,15 @@ impl<'a> World<'a> {
         each(|shard| shard.spins).into_iter().sum()
     }
 
-    fn start(plan: &'a Blueprint, threads: usize) -> Self {
-        let (charts, placement) = (Charts::new(&plan.registry), Placement::new(plan, threads));
+    fn start(plan: &'a FleetSpec, threads: usize) -> Self {
+        let (views, placement) = (RelayViews::new(&plan.registry), Placement::new(plan, threads));
         let topology = Arc::new(Topology::new(&plan.fleet_key, plan.registry.clone(), None));
         rayon::broadcast(|thread| {
             let mut shard = Shard::new(plan, thread.index(), placement.clone(), topology.clone());
             for node in
                 plan.nodes().filter(|&it| placement.shard(plan.position(it)) == thread.index())
             {
-                shard.seat(plan, node, &charts);
+                shard.seat(plan, node, &views);
             }
             SHARD.set(Some(shard));
         });
@@ -222,7 +222,7 @@ impl<'a> World<'a> {
             asked_at_ms: BTreeMap::new(),
             next_lot: 0,
             churn: Tracker::new(absences, 0..plan.lots.len()),
-            island: Vec::new(),
+            partition: Vec::new(),
             now_ms: 0,
             in_flight: (0..threads).map(|_| Mutex::default()).collect(),
         }
@@ -231,8 +231,8 @@ impl<'a> World<'a> {
     /// In a large fleet churn is always bringing some host back, so those are not waited for.
     fn is_linked(&self) -> bool {
         let linked = each(|shard| {
-            shard.slots.iter().all(|slot| match &slot.body {
-                Body::Agent(agent) => slot.was_away || agent.shipped.is_linked(),
+            shard.slots.iter().all(|slot| match &slot.sim_node {
+                SimNode::Agent(agent) => slot.was_away || agent.shipped.is_linked(),
                 _ => true,
             })
         });
@@ -269,24 +269,25 @@ impl<'a> World<'a> {
                 churned.push((self.plan.position(NodeId::Agent(agent)), is_away));
             }
         });
-        let span_ms = self.now_ms..self.now_ms + most_ms.min(self.plan.weather.delay_ms.into());
+        let span_ms = self.now_ms..self.now_ms + most_ms.min(self.plan.link_model.delay_ms.into());
         let results = each(|shard| {
             for &(position, is_away) in &churned {
                 if let Some(at) = shard.find(position) {
                     (shard.slots[at].is_away, shard.slots[at].was_away) = (is_away, true);
                 }
             }
-            let mut parcels = self.in_flight[shard.index].lock().expect("no thread has panicked");
-            parcels.drain(..).for_each(|parcel| shard.post.accept(parcel));
+            let mut packet_batches =
+                self.in_flight[shard.index].lock().expect("no thread has panicked");
+            packet_batches.drain(..).for_each(|packet_batch| shard.network.accept(packet_batch));
             span_ms.clone().for_each(|now_ms| shard.tick(now_ms));
-            (shard.post.collect(), std::mem::take(&mut shard.events))
+            (shard.network.collect(), std::mem::take(&mut shard.events))
         });
         self.now_ms = span_ms.end;
 
         let before = (self.ledger.quarantine.len(), self.ledger.notices.len());
-        for (parcels, events) in results {
-            for (to, parcel) in self.in_flight.iter_mut().zip(parcels) {
-                to.get_mut().expect("no thread has panicked").push(parcel);
+        for (packet_batches, events) in results {
+            for (to, packet_batch) in self.in_flight.iter_mut().zip(packet_batches) {
+                to.get_mut().expect("no thread has panicked").push(packet_batch);
             }
             events.into_iter().for_each(|(at, querier, event)| self.take(at, querier, event));
         }
@@ -295,7 +296,9 @@ impl<'a> World<'a> {
         }
         if span_ms.start / LEARN_EVERY_MS != span_ms.end / LEARN_EVERY_MS {
             let leader = self.ledger.leader;
-            self.mainland().filter(|&it| Some(it) != leader).for_each(|it| self.teach(it));
+            self.connected_queriers()
+                .filter(|&it| Some(it) != leader)
+                .for_each(|it| self.sync_querier(it));
         }
     }
 
@@ -316,7 +319,7 @@ impl<'a> World<'a> {
         let busy = cpu_time() - started;
         if let (Some(asked_at_ms), Some((_, evidence))) =
             (self.asked_at_ms.remove(&ticket), &answered)
-            && !self.island.contains(&NodeId::Querier(querier))
+            && !self.partition.contains(&NodeId::Querier(querier))
         {
             self.ledger.save(asked_at_ms, evidence.clone());
         }
@@ -328,25 +331,26 @@ impl<'a> World<'a> {
         self.publish();
         let (now, unix_ms, old) =
             (self.now(), self.now_ms + self.clock_ahead_ms, self.ledger.leader);
-        let candidates = old.into_iter().filter(|it| self.mainland().any(|other| other == *it));
+        let candidates =
+            old.into_iter().filter(|it| self.connected_queriers().any(|other| other == *it));
         let is_running = |it: &QuerierId| self.at_querier(*it, |_, _| ()).is_some();
-        let leader = candidates.chain(self.mainland()).find(is_running);
+        let leader = candidates.chain(self.connected_queriers()).find(is_running);
         self.ledger.leader = leader;
-        leader.filter(|_| leader != old).into_iter().for_each(|it| self.teach(it));
+        leader.filter(|_| leader != old).into_iter().for_each(|it| self.sync_querier(it));
         for id in self.plan.queriers() {
             self.at_querier(id, |it, _| it.set_watching(now, unix_ms, Some(id) == leader));
         }
     }
 
     /// The queriers that are not cut off.
-    fn mainland(&self) -> impl Iterator<Item = QuerierId> + use<> {
-        let is_in_reach = |it: &QuerierId| !self.island.contains(&NodeId::Querier(*it));
+    fn connected_queriers(&self) -> impl Iterator<Item = QuerierId> + use<> {
+        let is_in_reach = |it: &QuerierId| !self.partition.contains(&NodeId::Querier(*it));
         self.plan.queriers().filter(is_in_reach).collect::<Vec<_>>().into_iter()
     }
 
-    fn teach(&mut self, id: QuerierId) {
+    fn sync_querier(&mut self, id: QuerierId) {
         if self.ledger.has_unread(id)
-            && self.at_querier(id, |it, _| self.ledger.teach(id, it)).is_some()
+            && self.at_querier(id, |it, _| self.ledger.sync_querier(id, it)).is_some()
         {
             self.ledger.mark_read(id);
         }
@@ -364,8 +368,8 @@ impl<'a> World<'a> {
         let results = each(|shard| {
             let at = shard.find(querier.index())?;
             matches!(shard.slots[at].state, State::Running).then_some(())?;
-            shard.act(self.now_ms, at, |body, out| match body {
-                Body::Querier(querier) => Some(action(querier, out)),
+            shard.act(self.now_ms, at, |sim_node, out| match sim_node {
+                SimNode::Querier(querier) => Some(action(querier, out)),
                 _ => None,
             })
         });

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// Enough for queriers that were cut off to find each other and elect a leader.
-const LEDGER_PATIENCE: Duration = Duration::from_secs(20);
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(20);
 /// For a proof that was on its way up to be saved, or for every querier to learn of a change.
 const PROOFS_SETTLE: Duration = Duration::from_millis(700);
 
@@ -109,10 +109,10 @@ impl Fleet {
 
     /// Whoever was isolated before, and is not now named, stays where they were.
     fn isolate(&mut self, nodes: &[usize]) -> Result<()> {
-        let island: Vec<_> = nodes.iter().map(|&node| self.address(node)).collect();
-        self.change(|node, _, faults| match &mut faults.cuts.island {
-            own if nodes.contains(&node) => *own = Some(island.clone()),
-            Some(other) => other.retain(|address| !island.contains(address)),
+        let partition: Vec<_> = nodes.iter().map(|&node| self.address(node)).collect();
+        self.change(|node, _, faults| match &mut faults.cuts.partition {
+            own if nodes.contains(&node) => *own = Some(partition.clone()),
+            Some(other) => other.retain(|address| !partition.contains(address)),
             None => {}
         })
     }
@@ -153,11 +153,12 @@ impl Fleet {
 
     fn change_facts(&mut self, file: &Path) -> Result<()> {
         let mut changes = self.labels.change_facts(file)?;
-        for (crowd, process) in self.crowds.clone().into_iter().zip(self.crowd_processes()) {
-            let own = changes.extract_if(.., |(agent, _)| crowd.contains(&agent.index()));
+        for (agent_pool, process) in self.agent_pools.clone().into_iter().zip(self.pool_processes())
+        {
+            let own = changes.extract_if(.., |(agent, _)| agent_pool.contains(&agent.index()));
             process.order(&Order::Facts(own.collect()));
         }
-        self.crowd_processes().iter_mut().try_for_each(Process::confirm)
+        self.pool_processes().iter_mut().try_for_each(Process::confirm)
     }
 
     /// Edits every process's faults, and returns once the changes are in force.
@@ -171,7 +172,7 @@ impl Fleet {
         }
         self.processes.iter_mut().try_for_each(Process::confirm)?;
         // What was sent before the change is still on its way.
-        thread::sleep(self.plan.weather.longest_delay());
+        thread::sleep(self.plan.link_model.longest_delay());
         Ok(())
     }
 
@@ -193,7 +194,7 @@ impl Fleet {
         if let Some(running) = self.processes.iter().position(|p| p.state == State::Running) {
             self.client.prefer(running);
         }
-        let deadline = Instant::now() + LEDGER_PATIENCE;
+        let deadline = Instant::now() + LEDGER_TIMEOUT;
         for _ in 0..2 {
             while let Err(error) = self.client.lift_all_quarantines() {
                 ensure!(Instant::now() < deadline, "cannot lift the quarantine: {error:#}");
@@ -206,7 +207,7 @@ impl Fleet {
 
     /// A querier may not be ready for a while, or ever, but it should at least be able to say so.
     fn await_https(&mut self, node: usize) -> Result<()> {
-        let deadline = Instant::now() + LEDGER_PATIENCE;
+        let deadline = Instant::now() + LEDGER_TIMEOUT;
         while node < self.plan.queriers && TcpStream::connect(self.address(node)).is_err() {
             let process = &mut self.processes[node];
             process.refresh();

@@ -42,7 +42,7 @@ pub(super) struct Fleet {
     /// Queriers, relays, and then the processes of this machine's agents.
     pub processes: Vec<Process>,
     /// The IDs of the agents in each of those last processes.
-    pub crowds: Vec<Range<usize>>,
+    pub agent_pools: Vec<Range<usize>>,
     pub labels: Labels,
     /// Set by `heal`, until enough queriers have been up to do it.
     pub quarantine_to_lift: bool,
@@ -55,7 +55,8 @@ impl Fleet {
     /// Starts every process. Agents go last, so that their first datagrams find a relay.
     pub fn start(prepared: Prepared, control: SocketAddr) -> Result<Self> {
         let manifest = describe(&prepared, control);
-        let (mut processes, crowds) = (nodes(&prepared), crowds(prepared.plan.own_agents()));
+        let (mut processes, agent_pools) =
+            (nodes(&prepared), agent_pools(prepared.plan.own_agents()));
         let Prepared { layout, plan, fleet_key, registry, setup, entries, claims, .. } = prepared;
         let client = Client::new(&manifest.client_config())?;
         let mut import = Import::new(&layout, &setup, &client, registry.version)?;
@@ -67,11 +68,11 @@ impl Fleet {
         eprintln!("Starting {} queriers and relays", here.len());
         start_all(here, &plan)?;
 
-        eprintln!("Starting {} agents in {} processes", plan.own_agents().len(), crowds.len());
-        let first_crowd = processes.len();
-        for (number, crowd) in crowds.iter().enumerate() {
+        eprintln!("Starting {} agents in {} processes", plan.own_agents().len(), agent_pools.len());
+        let first_pool = processes.len();
+        for (number, agent_pool) in agent_pools.iter().enumerate() {
             let job = Job::Agents {
-                agents: crowd.len(),
+                agents: agent_pool.len(),
                 listen: plan.own_ip(),
                 sharing: plan.sharing,
                 absences: plan.absences(),
@@ -84,20 +85,22 @@ impl Fleet {
             let name = format!("agents{number}");
             let log = layout.logs().join(format!("{name}.log"));
             let mut process = Process::new(name, job, log, true);
-            process.spawn(plan.weather)?;
+            process.spawn(plan.link_model)?;
             processes.push(process);
         }
-        processes[first_crowd..].par_iter().zip(&crowds).try_for_each(|(process, crowd)| {
-            let mut stream = BufWriter::new(process.stream().expect("it has just started"));
-            let sent = crowd.clone().try_for_each(|agent| {
-                let key_seed = Bytes(plan.seed.bytes("agent", agent));
-                let credentials = registry.credentials(&fleet_key, AgentId(agent as u32));
-                let entry = entries[agent].clone();
-                let segment = plan.segments.of(plan.seed, AgentId(agent as u32));
-                lines::write(&mut stream, &Enrolment { key_seed, credentials, entry, segment })
-            });
-            sent.and_then(|()| stream.flush()).map_err(|_| process.last_words())
-        })?;
+        processes[first_pool..].par_iter().zip(&agent_pools).try_for_each(
+            |(process, agent_pool)| {
+                let mut stream = BufWriter::new(process.stream().expect("it has just started"));
+                let sent = agent_pool.clone().try_for_each(|agent| {
+                    let key_seed = Bytes(plan.seed.bytes("agent", agent));
+                    let credentials = registry.credentials(&fleet_key, AgentId(agent as u32));
+                    let entry = entries[agent].clone();
+                    let segment = plan.segments.of(plan.seed, AgentId(agent as u32));
+                    lines::write(&mut stream, &Enrolment { key_seed, credentials, entry, segment })
+                });
+                sent.and_then(|()| stream.flush()).map_err(|_| process.last_words())
+            },
+        )?;
 
         Ok(Self {
             client,
@@ -110,15 +113,16 @@ impl Fleet {
             plan,
             manifest,
             processes,
-            crowds,
+            agent_pools,
         })
     }
 
     /// How many of this machine's agents are not yet linked, and which queriers are not yet ready.
     pub fn unready(&mut self) -> Result<(usize, Vec<String>)> {
-        let crowds = self.crowd_processes();
-        order_all(crowds, &Order::Read)?;
-        let linked: usize = crowds.iter().map(|crowd| crowd.receipt.linked_agents).sum();
+        let agent_pools = self.pool_processes();
+        order_all(agent_pools, &Order::Read)?;
+        let linked: usize =
+            agent_pools.iter().map(|agent_pool| agent_pool.receipt.linked_agents).sum();
         if let Some(dead) = self.processes.iter().find(|process| process.state == State::Down) {
             return Err(dead.last_words());
         }
@@ -137,10 +141,10 @@ impl Fleet {
         let registry = Registry::from_signed_json(&self.client.get("/v1/fleet")?.success()?.body)?;
         let revoked = (0..).zip(&registry.agents).filter(|(_, agent)| agent.until.is_some());
         let order = Order::Excuse(revoked.map(|(id, _)| AgentId(id)).collect());
-        order_all(self.crowd_processes(), &order)
+        order_all(self.pool_processes(), &order)
     }
 
-    pub fn crowd_processes(&mut self) -> &mut [Process] {
+    pub fn pool_processes(&mut self) -> &mut [Process] {
         &mut self.processes[self.plan.queriers + self.plan.relays..]
     }
 
@@ -216,7 +220,7 @@ impl Fleet {
 /// Starts those that are down, and returns once each is reading its socket.
 pub(super) fn start_all(mut processes: Vec<&mut Process>, plan: &Plan) -> Result<()> {
     for process in processes.iter_mut().filter(|process| !process.is_live()) {
-        process.spawn(plan.weather)?;
+        process.spawn(plan.link_model)?;
         process.order(&Order::Read);
     }
     processes.iter_mut().try_for_each(|process| process.confirm())?;
@@ -263,10 +267,10 @@ fn is_crowded(plan: &Plan) -> bool {
 }
 
 /// Divides the agents evenly over one process for each core.
-fn crowds(agents: Range<usize>) -> Vec<Range<usize>> {
+fn agent_pools(agents: Range<usize>) -> Vec<Range<usize>> {
     let count = agents.len().div_ceil(MIN_AGENTS_PER_PROCESS).min(cores());
-    let edge = |crowd: usize| agents.start + crowd * agents.len() / count;
-    (0..count).map(|crowd| edge(crowd)..edge(crowd + 1)).collect()
+    let edge = |agent_pool: usize| agents.start + agent_pool * agents.len() / count;
+    (0..count).map(|agent_pool| edge(agent_pool)..edge(agent_pool + 1)).collect()
 }
 
 fn describe(Prepared { layout, registry, setup, .. }: &Prepared, control: SocketAddr) -> Manifest {

@@ -33,7 +33,7 @@ use crate::{Fault, Options, lines, manifest, meter::Reading, node::Order};
 /// If the fleet gets no nearer to ready for this long, the user may as well have it as it is.
 const STALL: Duration = Duration::from_secs(60);
 /// After this long, we fetch the registry to see whether those still missing have been revoked.
-const LULL: Duration = Duration::from_secs(2);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CALL_BYTES: u64 = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -115,7 +115,7 @@ fn wait_until_ready(fleet: &mut Fleet, has_past: bool, events: &Receiver<Event>)
                 eprintln!("warning: gave up waiting for {waiting}");
                 return Ok(true);
             }
-            _ if must_excuse && queriers.is_empty() && improved_at.elapsed() > LULL => {
+            _ if must_excuse && queriers.is_empty() && improved_at.elapsed() > IDLE_TIMEOUT => {
                 must_excuse = fleet.excuse_revoked().is_err();
             }
             _ => {}
@@ -150,7 +150,7 @@ fn serve(fleet: &mut Fleet, events: &Receiver<Event>) -> Result<Option<TcpStream
             }
             Request::Meter => fleet.meter(),
             Request::ForgetBusiest => {
-                order_all(fleet.crowd_processes(), &Order::ForgetBusiest).map(|()| Vec::new())
+                order_all(fleet.pool_processes(), &Order::ForgetBusiest).map(|()| Vec::new())
             }
             Request::Stop => return Ok(Some(caller)),
         };

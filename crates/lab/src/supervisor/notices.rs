@@ -22,7 +22,7 @@ use crate::{inventory, meter::Role, node::Order};
 /// A notice waits about 100 ms for its batch, so this makes about 2,000 a second.
 const NOTICES_AT_ONCE: usize = 256;
 /// For one notice, and long enough for an election.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 /// An agent that has been off for long greets its relays every 10 s or so.
 const RELINK_WITHIN: Duration = Duration::from_secs(15);
 
@@ -52,8 +52,8 @@ impl Fleet {
     /// Gives notice for the hosts that `heal` has started. With too few queriers up, this is left
     /// for the fault that brings them back.
     pub fn switch_on(&mut self) -> Result<()> {
-        let crowds = &self.processes[self.plan.queriers + self.plan.relays..];
-        let is_off = |id| crowds.first().is_some_and(|it| it.faults.switched_off.contains(id));
+        let agent_pools = &self.processes[self.plan.queriers + self.plan.relays..];
+        let is_off = |id| agent_pools.first().is_some_and(|it| it.faults.switched_off.contains(id));
         let started: Vec<_> = self.notifiers.keys().filter(|id| !is_off(*id)).copied().collect();
         if started.is_empty() || self.able_queriers().len() * 2 <= self.plan.queriers {
             return Ok(());
@@ -63,9 +63,11 @@ impl Fleet {
         started.iter().for_each(|agent| drop(self.notifiers.remove(agent)));
         let agents = self.plan.own_agents().len();
         while Instant::now() < deadline {
-            let crowds = self.crowd_processes();
-            order_all(crowds, &Order::Read)?;
-            if crowds.iter().map(|crowd| crowd.receipt.linked_agents).sum::<usize>() == agents {
+            let agent_pools = self.pool_processes();
+            order_all(agent_pools, &Order::Read)?;
+            if agent_pools.iter().map(|agent_pool| agent_pool.receipt.linked_agents).sum::<usize>()
+                == agents
+            {
                 break;
             }
             thread::sleep(Duration::from_millis(100));
@@ -80,7 +82,7 @@ impl Fleet {
         let notifiers = &self.notifiers;
         let send = |agent: &AgentId| {
             notifiers[agent].set(power);
-            patiently(|| {
+            with_retries(|| {
                 let reply = notifiers[agent].send(client, able[agent.index() % able.len()])?;
                 // A host that has been revoked has nothing to give notice of.
                 if reply.status == 401 { Ok(()) } else { reply.success().map(drop) }
@@ -90,7 +92,7 @@ impl Fleet {
         pool.build()?.install(|| agents.par_iter().with_max_len(1).try_for_each(send))?;
         // A querier brings its leases up to date before it lists any host.
         able.iter().try_for_each(|&querier| {
-            patiently(|| {
+            with_retries(|| {
                 let page: HostPage =
                     client.get_at(querier, "/v1/hosts?limit=1")?.success()?.json()?;
                 ensure!(page.current, "{} cannot reach the others", self.processes[querier].name);
@@ -100,8 +102,8 @@ impl Fleet {
     }
 }
 
-fn patiently(attempt: impl Fn() -> Result<()>) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
+fn with_retries(attempt: impl Fn() -> Result<()>) -> Result<()> {
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         match attempt() {
             Err(_) if Instant::now() < deadline => thread::sleep(Duration::from_millis(200)),

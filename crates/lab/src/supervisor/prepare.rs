@@ -12,7 +12,7 @@ use tallyproof::{
     config::QuerierConfig,
     setup::{self, QuerierSite},
 };
-use tallyproof_registry::{Charts, QuerierEntry, Registry, SecretKey, Settings};
+use tallyproof_registry::{QuerierEntry, Registry, RelayViews, SecretKey, Settings};
 
 use super::{hosts, ports, trust};
 use crate::{Options, Plan, inventory::Entry, manifest, plan};
@@ -191,13 +191,13 @@ fn create_missing_relays(
     registry: &Registry,
     setup: &setup::Fleet,
 ) -> Result<()> {
-    let charts = Charts::new(registry);
+    let views = RelayViews::new(registry);
     let own = registry.serving().filter(|(_, relay)| relay.address.ip() == plan.own_ip());
     own.par_bridge().try_for_each(|(id, relay)| {
         let dir = layout.relay(&relay.name);
         if !dir.join("relay.toml").exists() {
             let key = plan.seed.key("relay", id.index());
-            setup::create_relay(&dir, &key, &charts.of(id), relay.address, setup)?;
+            setup::create_relay(&dir, &key, &views.of(id), relay.address, setup)?;
         }
         Ok(())
     })

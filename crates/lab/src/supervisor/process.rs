@@ -13,14 +13,14 @@ use anyhow::{Context, Result, anyhow, bail};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
-    Weather, clock, lines,
+    LinkModel, clock, lines,
     manifest::State,
     meter::{Role, Usage},
     node::{Faults, Job, Order, Receipt, Start},
 };
 
 /// Long, because a node may be loading a large registry on a machine that is swamped.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(super) struct Process {
     pub name: String,
@@ -63,7 +63,7 @@ impl Process {
     }
 
     /// The child dies with the calling thread, so only the supervisor's main thread may call this.
-    pub fn spawn(&mut self, weather: Weather) -> Result<()> {
+    pub fn spawn(&mut self, link_model: LinkModel) -> Result<()> {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_read_timeout(Some(Duration::from_millis(100)))?;
         let log = File::options().create(true).append(true).open(&self.log)?;
@@ -81,7 +81,7 @@ impl Process {
             format!("cannot start {}: raise `ulimit -u`, or use fewer relays", self.name)
         })?;
         // If it has died already, the next wait for a receipt says why.
-        let start = Start { job: self.job.clone(), weather, faults: self.faults.clone() };
+        let start = Start { job: self.job.clone(), link_model, faults: self.faults.clone() };
         let _ = lines::write(&ours, &start);
 
         self.earlier += std::mem::take(&mut self.receipt).usage;
@@ -105,7 +105,7 @@ impl Process {
 
     /// Waits until it has obeyed every order. A paused node will obey first thing when it resumes.
     pub fn confirm(&mut self) -> Result<()> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         while let Some(live) = self.live.as_mut().filter(|live| live.unconfirmed > 0) {
             if self.state == State::Paused {
                 break;

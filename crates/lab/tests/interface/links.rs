@@ -68,7 +68,7 @@ fn the_delay_between_queriers_applies_to_the_ledger() {
 #[test]
 fn the_lab_uses_offload_exactly_if_a_newly_installed_fleet_does() {
     let rig = Rig::with_inventory(&[]);
-    let in_lab = Plan::load(rig.dir.path()).unwrap().unwrap().weather.offload;
+    let in_lab = Plan::load(rig.dir.path()).unwrap().unwrap().link_model.offload;
     // The shipped code wrote these.
     let querier = QuerierConfig::load(&rig.dir.path().join("fleet/q1/querier.toml")).unwrap();
     let relay = RelayConfig::load(&rig.dir.path().join("fleet/relays/r0000/relay.toml")).unwrap();

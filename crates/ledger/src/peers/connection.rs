@@ -10,8 +10,8 @@ use tokio_rustls::TlsStream;
 
 use super::{PeerTls, tls};
 use crate::NodeId;
-#[cfg(feature = "seams")]
-use crate::gate::Passage;
+#[cfg(feature = "test-hooks")]
+use crate::link_filter::FilteredConnection;
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
@@ -19,8 +19,8 @@ pub struct Connection {
     stream: TlsStream<TcpStream>,
     /// `None` before the hellos, and for an operator.
     peer: Option<(NodeId, String)>,
-    #[cfg(feature = "seams")]
-    passage: Option<Passage>,
+    #[cfg(feature = "test-hooks")]
+    filtered: Option<FilteredConnection>,
 }
 
 impl Connection {
@@ -40,9 +40,12 @@ impl Connection {
         self.peer = Some((peer, address));
     }
 
-    #[cfg(feature = "seams")]
-    pub fn pass_through_gate(&mut self, config: &crate::Config, peer: NodeId) {
-        self.passage = config.gate.clone().map(|gate| Passage::new(gate, config.id, peer));
+    #[cfg(feature = "test-hooks")]
+    pub fn apply_link_filter(&mut self, config: &crate::Config, peer: NodeId) {
+        self.filtered = config
+            .link_filter
+            .clone()
+            .map(|link_filter| FilteredConnection::new(link_filter, config.id, peer));
     }
 
     /// The other end's number, and the address that it believes it has.
@@ -51,8 +54,8 @@ impl Connection {
     }
 
     pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
-        #[cfg(feature = "seams")]
-        if self.passage.as_mut().is_some_and(Passage::drops_outgoing) {
+        #[cfg(feature = "test-hooks")]
+        if self.filtered.as_mut().is_some_and(FilteredConnection::drops_outgoing) {
             return Ok(());
         }
         let mut frame = postcard::to_extend(message, vec![0; 4]).map_err(io::Error::other)?;
@@ -69,13 +72,13 @@ impl Connection {
 
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         let frame = self.read_frame().await;
-        #[cfg(feature = "seams")]
-        if let Some(passage) = &self.passage {
-            passage.travel().await;
+        #[cfg(feature = "test-hooks")]
+        if let Some(filtered) = &self.filtered {
+            filtered.travel().await;
         }
         let frame = frame?;
-        #[cfg(feature = "seams")]
-        if self.passage.as_mut().is_some_and(Passage::drops_incoming) {
+        #[cfg(feature = "test-hooks")]
+        if self.filtered.as_mut().is_some_and(FilteredConnection::drops_incoming) {
             tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await?;
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
@@ -92,8 +95,8 @@ impl Connection {
         Connection {
             stream,
             peer: None,
-            #[cfg(feature = "seams")]
-            passage: None,
+            #[cfg(feature = "test-hooks")]
+            filtered: None,
         }
     }
 }

@@ -9,11 +9,11 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Book;
+use super::AddressBook;
 use crate::consensus::{Types, Vote};
 use crate::leader::{Done, Task};
+use crate::peer_status::PeerStatus;
 use crate::record::Packed;
-use crate::standing::Standing;
 use crate::store::{Head, Serial};
 use crate::{NodeId, Status, Unavailable};
 
@@ -22,7 +22,7 @@ use crate::{NodeId, Status, Unavailable};
 pub struct Hello {
     pub id: NodeId,
     pub address: String,
-    pub book: Book,
+    pub address_book: AddressBook,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub enum Request {
     },
     /// The reply is `Head`, and then pieces follow.
     Backup,
-    Standing,
+    PeerStatus,
     Status,
     /// Something that only the leader can do. With `pass_on`, another querier hands it to the leader.
     Lead {
@@ -61,7 +61,7 @@ pub enum Reply {
     CopyFrom(Serial),
     Installed(SnapshotResponse<Types>),
     Head(Head),
-    Standing(Standing),
+    PeerStatus(PeerStatus),
     Status(Status),
     Done(Done),
     Fetched(Packed),

@@ -1,6 +1,6 @@
 //! Traffic between queriers: requests and replies over mutually authenticated TLS.
 
-mod book;
+mod address_book;
 mod connection;
 mod message;
 mod raft;
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 
-pub use book::{ADDRESSES, Book};
+pub use address_book::{ADDRESSES, AddressBook};
 pub use connection::Connection;
 pub use message::{Hello, Reply, Request};
 pub use raft::{Network, VOTE_WINDOW};
@@ -46,13 +46,13 @@ type Idle = HashMap<(NodeId, Lane), Vec<Connection>>;
 /// The calling side. Each call has a connection to itself, so a large one delays no other.
 pub struct Peers {
     config: Config,
-    book: Mutex<Book>,
+    address_book: Mutex<AddressBook>,
     idle: Mutex<Idle>,
 }
 
 impl Peers {
     pub fn new(config: Config) -> Peers {
-        Peers { config, book: Mutex::default(), idle: Mutex::default() }
+        Peers { config, address_book: Mutex::default(), idle: Mutex::default() }
     }
 
     /// Every request is safe to send twice.
@@ -100,13 +100,13 @@ impl Peers {
         self.idle().remove(&(to, lane));
     }
 
-    pub fn book(&self) -> MutexGuard<'_, Book> {
-        self.book.lock().expect("no panic under this lock")
+    pub fn address_book(&self) -> MutexGuard<'_, AddressBook> {
+        self.address_book.lock().expect("no panic under this lock")
     }
 
     /// Where this querier's number has gone, if an operator gave it to another machine.
     pub fn replaced_by(&self) -> Option<String> {
-        self.book().moved(self.config.id, &self.config.peers[&self.config.id])
+        self.address_book().moved(self.config.id, &self.config.peers[&self.config.id])
     }
 
     async fn exchange(
@@ -124,15 +124,16 @@ impl Peers {
     pub async fn connect(&self, to: NodeId) -> io::Result<Connection> {
         let configured =
             self.config.peers.get(&to).ok_or_else(|| io::Error::other("no such querier"))?;
-        let address = self.book().moved(to, configured).unwrap_or_else(|| configured.clone());
+        let address =
+            self.address_book().moved(to, configured).unwrap_or_else(|| configured.clone());
         // TCP's handshake is one round trip. TLS and the hellos are two more.
-        #[cfg(feature = "seams")]
-        crate::gate::travel(self.config.gate.as_ref(), 2).await;
+        #[cfg(feature = "test-hooks")]
+        crate::link_filter::travel(self.config.link_filter.as_ref(), 2).await;
         let mut connection = Connection::dial(&address, &self.config.tls).await?;
         connection.send(&Some(self.hello())).await?;
         let hello: Hello = connection.receive().await?;
-        #[cfg(feature = "seams")]
-        crate::gate::travel(self.config.gate.as_ref(), 4).await;
+        #[cfg(feature = "test-hooks")]
+        crate::link_filter::travel(self.config.link_filter.as_ref(), 4).await;
         if hello.id != to {
             return Err(io::Error::other(format!(
                 "{address} is querier {}, not querier {to}",
@@ -145,14 +146,18 @@ impl Peers {
 
     fn hello(&self) -> Hello {
         let id = self.config.id;
-        Hello { id, address: self.config.peers[&id].clone(), book: self.book().clone() }
+        Hello {
+            id,
+            address: self.config.peers[&id].clone(),
+            address_book: self.address_book().clone(),
+        }
     }
 
     fn meet(&self, connection: &mut Connection, hello: Hello) -> io::Result<()> {
-        self.book().merge(hello.book);
+        self.address_book().merge(hello.address_book);
         connection.identify(hello.id, hello.address);
-        #[cfg(feature = "seams")]
-        connection.pass_through_gate(&self.config, hello.id);
+        #[cfg(feature = "test-hooks")]
+        connection.apply_link_filter(&self.config, hello.id);
         self.check(connection)
     }
 
@@ -162,7 +167,7 @@ impl Peers {
         if !self.config.peers.contains_key(&id) {
             return Err(io::Error::other(format!("querier {id} is not in the list of peers")));
         }
-        match self.book().moved(id, address) {
+        match self.address_book().moved(id, address) {
             Some(new) => {
                 Err(io::Error::other(format!("querier {id} at {address} was replaced by {new}")))
             }
@@ -183,6 +188,6 @@ pub async fn within<T>(
 }
 
 /// `base`, and time to move and write this many bytes at a slow 4 MB/s.
-pub fn patience(base: Duration, size_bytes: usize) -> Duration {
+pub fn timeout_for(base: Duration, size_bytes: usize) -> Duration {
     base + Duration::from_micros(size_bytes as u64 / 4)
 }

@@ -13,7 +13,7 @@ use openraft::raft::{
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 
-use super::{Reply, Request, patience, transfer};
+use super::{Reply, Request, timeout_for, transfer};
 use crate::NodeId;
 use crate::consensus::{LEASE, Types, Vote, size_bytes};
 use crate::node::Node;
@@ -67,7 +67,7 @@ impl Client {
         node.peers.call(self.target, &request, timeout).await.map_err(unreachable)
     }
 
-    async fn canvass(
+    async fn request_vote(
         &self,
         request: VoteRequest<Types>,
         trial: bool,
@@ -89,7 +89,7 @@ impl RaftNetworkV2<Types> for Client {
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let timeout = match &request.entries[..] {
             [] => LEASE,
-            entries => patience(2 * LEASE, entries.iter().map(size_bytes).sum()),
+            entries => timeout_for(2 * LEASE, entries.iter().map(size_bytes).sum()),
         };
         match self.call(Request::Append(request), timeout).await? {
             Reply::Append(result) => Ok(result.map_err(Into::into)),
@@ -103,7 +103,7 @@ impl RaftNetworkV2<Types> for Client {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let began = self.network.election_began(request.vote);
-        let response = self.canvass(request, false).await?;
+        let response = self.request_vote(request, false).await?;
         // Checked after the reply, because this process may have been paused in between.
         if began.elapsed() > VOTE_WINDOW {
             return Err(unreachable(io::ErrorKind::TimedOut.into()).into());
@@ -116,7 +116,7 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.canvass(request, true).await
+        self.request_vote(request, true).await
     }
 
     async fn transfer_leader(

@@ -34,7 +34,7 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) {
         tokio::select! {
             Some(_) = conversations.join_next() => {}
             accepted = listener.accept(), if conversations.len() < MAX_CONNECTIONS => match accepted {
-                Ok((socket, _)) => _ = conversations.spawn(converse(node.clone(), socket)),
+                Ok((socket, _)) => _ = conversations.spawn(serve_connection(node.clone(), socket)),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection from another querier");
                     tokio::time::sleep(Duration::from_millis(100)).await;
@@ -44,8 +44,8 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) {
     }
 }
 
-async fn converse(node: Arc<Node>, socket: TcpStream) -> io::Result<()> {
-    let mut connection = within(HELLO_TIMEOUT, greet(&node, socket)).await?;
+async fn serve_connection(node: Arc<Node>, socket: TcpStream) -> io::Result<()> {
+    let mut connection = within(HELLO_TIMEOUT, handshake(&node, socket)).await?;
     loop {
         let request = within(IDLE_TIMEOUT, connection.receive()).await?;
         node.peers.check(&connection)?;
@@ -61,11 +61,11 @@ async fn converse(node: Arc<Node>, socket: TcpStream) -> io::Result<()> {
     }
 }
 
-async fn greet(node: &Node, socket: TcpStream) -> io::Result<Connection> {
+async fn handshake(node: &Node, socket: TcpStream) -> io::Result<Connection> {
     let mut connection = Connection::accept(socket, &node.config.tls).await?;
     let hello: Option<Hello> = connection.receive().await?;
     let met = hello.map_or(Ok(()), |hello| node.peers.meet(&mut connection, hello));
-    // Even a querier that is turned away gets our book, and so learns that it was replaced.
+    // Even a querier that is turned away gets our address book, and so learns that it was replaced.
     connection.send(&node.peers.hello()).await?;
     met.map(|()| connection)
 }
@@ -83,8 +83,8 @@ async fn respond(
         }
         Request::Vote { request, trial } => Reply::Vote(vote(node, request, trial).await?),
         Request::Transfer(request) => {
-            let (raft, log_floor) = node.raft_and_floor()?;
-            if log_floor.is_some() {
+            let (raft, log_watermark) = node.raft_and_watermark()?;
+            if log_watermark.is_some() {
                 return Err(Unavailable::new("this querier may not stand until it has caught up"));
             }
             Reply::Transfer(raft.handle_transfer_leader(request).await.map_err(Unavailable::new)?)
@@ -102,7 +102,7 @@ async fn respond(
             return Ok(None);
         }
         Request::Call(_) => unreachable!("a call takes the connection with it"),
-        Request::Standing => Reply::Standing(node.standing()?),
+        Request::PeerStatus => Reply::PeerStatus(node.peer_status()?),
         Request::Status => Reply::Status(node.status()),
         Request::Lead { task, pass_on } => Reply::Done(node.lead_for_peer(task, pass_on).await?),
         Request::Fetch(serial) => {
@@ -117,8 +117,8 @@ async fn vote(
     request: VoteRequest<Types>,
     trial: bool,
 ) -> Result<VoteResponse<Types>, Unavailable> {
-    let (raft, log_floor) = node.raft_and_floor()?;
-    if request.last_log_id < log_floor {
+    let (raft, log_watermark) = node.raft_and_watermark()?;
+    if request.last_log_id < log_watermark {
         return Err(Unavailable::new("the candidate lacks entries that may have been saved"));
     }
     let response = if trial { raft.pre_vote(request).await } else { raft.vote(request).await };

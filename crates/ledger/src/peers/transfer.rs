@@ -10,7 +10,7 @@ use openraft::storage::Snapshot;
 use super::{Connection, Reply, Request, within};
 use crate::consensus::{LEASE, Types, Vote};
 use crate::node::Node;
-use crate::store::{Head, Intake, Piece, Pieces, Serial, SnapshotData, View};
+use crate::store::{CopyReceiver, Head, Piece, Pieces, Serial, SnapshotData, View};
 use crate::{NodeId, Unavailable};
 
 /// A copy that makes no progress for this long is given up. The next one resumes it.
@@ -23,7 +23,7 @@ pub async fn send_copy(
     view: Arc<View>,
 ) -> io::Result<SnapshotResponse<Types>> {
     // The long timeouts below are only for a querier that is known to be there.
-    node.peers.call(to, &Request::Standing, LEASE).await?;
+    node.peers.call(to, &Request::PeerStatus, LEASE).await?;
     let mut connection = within(2 * LEASE, node.peers.connect(to)).await?;
     connection.send(&Request::Copy { vote, head: view.head.clone() }).await?;
     let from = match within(PIECE_TIMEOUT, connection.receive()).await? {
@@ -45,27 +45,28 @@ pub async fn receive_copy(
 ) -> Result<Reply, Unavailable> {
     let (store, raft) = (node.store()?, node.raft()?);
     let (meta, end) = (head.snapshot_meta(), head.serials.end);
-    let mut intake = store
-        .run(|store| Intake::begin(store, head))
+    let mut copy_receiver = store
+        .run(|store| CopyReceiver::begin(store, head))
         .await?
         .ok_or_else(|| Unavailable::new("another copy is still coming in"))?;
-    let from = intake.next_serial();
+    let from = copy_receiver.next_serial();
     tracing::info!(answers = end.saturating_sub(from), "copying saved answers from the leader");
     connection.send(&Reply::CopyFrom(from)).await.map_err(Unavailable::new)?;
     loop {
         match within(PIECE_TIMEOUT, connection.receive()).await.map_err(Unavailable::new)? {
-            Piece::End if intake.has_every_answer() => break,
+            Piece::End if copy_receiver.has_every_answer() => break,
             Piece::End => return Err(Unavailable::new("the copy ended early")),
             piece => {
-                intake =
-                    store.run(move |store| intake.accept(store, piece).map(|()| intake)).await?
+                copy_receiver = store
+                    .run(move |store| copy_receiver.accept(store, piece).map(|()| copy_receiver))
+                    .await?
             }
         }
         // Stops if the store has been taken out of service.
         node.store()?;
-        node.set_answers_to_copy(end.saturating_sub(intake.next_serial()));
+        node.set_answers_to_copy(end.saturating_sub(copy_receiver.next_serial()));
     }
-    let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(intake) };
+    let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(copy_receiver) };
     raft.install_full_snapshot(vote, snapshot).await.map(Reply::Installed).map_err(Unavailable::new)
 }
 

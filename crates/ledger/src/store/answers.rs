@@ -129,7 +129,7 @@ impl View {
 
 impl Store {
     /// Writes a good copy of an answer over a damaged one.
-    pub fn mend(&self, serial: Serial, packed: &Packed) -> Result<(), Fault> {
+    pub fn repair(&self, serial: Serial, packed: &Packed) -> Result<(), Fault> {
         let mut batch = self.database.batch();
         self.put_answer(&mut batch, serial, packed);
         batch.commit()?;

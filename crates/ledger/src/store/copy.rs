@@ -36,7 +36,7 @@ pub struct Pieces {
 }
 
 /// The receiving side. A store has one at a time.
-pub struct Intake {
+pub struct CopyReceiver {
     head: Head,
     next: Serial,
     pieces: u64,
@@ -59,7 +59,7 @@ impl Pieces {
         while bytes < PIECE_BYTES
             && let Some(serial) = self.serials.next()
         {
-            // The view does not show an answer that was mended after it was taken.
+            // The view does not show an answer that was repaired after it was taken.
             let packed = self.view.packed(serial).or_else(|_| store.view()?.packed(serial))?;
             bytes += packed.size_bytes();
             answers.push(packed);
@@ -91,15 +91,15 @@ impl Pieces {
     }
 }
 
-impl Intake {
+impl CopyReceiver {
     /// Prepares to become the state under `head`. `None` if another copy is still coming in.
-    pub fn begin(store: &Store, mut head: Head) -> Result<Option<Intake>, Fault> {
-        let Ok(only_one) = store.intake.clone().try_lock_owned() else { return Ok(None) };
+    pub fn begin(store: &Store, mut head: Head) -> Result<Option<CopyReceiver>, Fault> {
+        let Ok(only_one) = store.copy_receiver.clone().try_lock_owned() else { return Ok(None) };
         let view = store.view()?;
         head.generation = view.head.generation + 1;
         store.delete_rows(head.generation..u64::MAX)?;
         let next = view.first_missing(view.head.serials.end.max(head.serials.start))?;
-        Ok(Some(Intake { head, next, pieces: 0, _only_one: only_one }))
+        Ok(Some(CopyReceiver { head, next, pieces: 0, _only_one: only_one }))
     }
 
     /// The first answer that this store lacks.

@@ -6,7 +6,7 @@ use super::{Fault, Serial};
 pub const VOTE: &[u8] = b"v";
 pub const PURGED: &[u8] = b"p";
 /// Written only for the sake of writing.
-pub const NUDGE: &[u8] = b"n";
+pub const DUMMY_WRITE: &[u8] = b"n";
 /// Then the log index.
 pub const ENTRY: u8 = b'l';
 

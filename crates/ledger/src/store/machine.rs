@@ -9,7 +9,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Fault, Head, Intake, Piece, Pieces, Store, View, encode, keys};
+use super::{CopyReceiver, Fault, Head, Piece, Pieces, Store, View, encode, keys};
 use crate::Changed;
 use crate::consensus::{Command, Entry, LogId, Membership, Outcome, Types};
 
@@ -23,7 +23,7 @@ pub enum SnapshotData {
     /// A store's state, to be read in pieces.
     Outgoing(Arc<View>),
     /// Every piece is on this disk, and only the head is left to write.
-    Incoming(Intake),
+    Incoming(CopyReceiver),
 }
 
 type Snapshot = SnapshotOf<Types, SnapshotData>;
@@ -88,7 +88,7 @@ impl RaftStateMachine<Types> for Machine {
         data: SnapshotData,
     ) -> io::Result<()> {
         let installed = self.store.run(|store| match data {
-            SnapshotData::Incoming(intake) => intake.finish(store),
+            SnapshotData::Incoming(copy_receiver) => copy_receiver.finish(store),
             SnapshotData::Outgoing(view) => store.take_in(view)?.finish(store),
         });
         Ok(installed.await?)
@@ -146,13 +146,14 @@ impl Store {
     }
 
     /// Copies from another store in this process.
-    fn take_in(&self, view: Arc<View>) -> Result<Intake, Fault> {
-        let mut intake = Intake::begin(self, view.head.clone())?.ok_or(Fault::Locked)?;
-        let mut pieces = Pieces::new(view, intake.next_serial());
+    fn take_in(&self, view: Arc<View>) -> Result<CopyReceiver, Fault> {
+        let mut copy_receiver =
+            CopyReceiver::begin(self, view.head.clone())?.ok_or(Fault::Locked)?;
+        let mut pieces = Pieces::new(view, copy_receiver.next_serial());
         loop {
             match pieces.next(self)? {
-                Piece::End => return Ok(intake),
-                piece => intake.accept(self, piece)?,
+                Piece::End => return Ok(copy_receiver),
+                piece => copy_receiver.accept(self, piece)?,
             }
         }
     }

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use answers::{Found, Lookup};
-pub use copy::{Intake, Piece, Pieces};
+pub use copy::{CopyReceiver, Piece, Pieces};
 pub use fault::Fault;
 pub use log::Log;
 pub use machine::{Machine, SnapshotData};
@@ -51,7 +51,7 @@ pub struct Store {
     /// All in one keyspace, so that no crash or torn journal can leave an index behind its data.
     state: Keyspace,
     tail: Mutex<log::Tail>,
-    intake: Arc<tokio::sync::Mutex<()>>,
+    copy_receiver: Arc<tokio::sync::Mutex<()>>,
     /// Each view holds a clone.
     views: Arc<()>,
     watches: Arc<Watches>,
@@ -106,7 +106,7 @@ impl Store {
             state: database.keyspace("state", || options().with_kv_separation(Some(blobs)))?,
             database,
             tail: Mutex::default(),
-            intake: Arc::default(),
+            copy_receiver: Arc::default(),
             views: Arc::default(),
             watches,
             failure: watch::Sender::new(None),

@@ -54,7 +54,7 @@ impl Sweeper {
 fn reclaim(store: &Store) -> Result<(), Fault> {
     // `fjall` lets go of old versions at a flush, and only of those before its latest write.
     let let_go = || {
-        store.log.insert(keys::NUDGE, [])?;
+        store.log.insert(keys::DUMMY_WRITE, [])?;
         store.rewrite_journal()
     };
     // The first compaction finds out which files are stale, and the second drops or rewrites them.

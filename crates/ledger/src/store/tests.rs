@@ -81,12 +81,12 @@ fn a_copy_that_broke_off_is_resumed_and_does_not_change_what_the_log_does() {
     let outcomes = log.each_ref().map(|command| apply(&source, command));
 
     let view = Arc::new(source.view().unwrap());
-    let mut intake = Intake::begin(&target, view.head.clone()).unwrap().unwrap();
-    let piece = Pieces::new(view.clone(), intake.next_serial()).next(&source).unwrap();
-    intake.accept(&target, piece).unwrap();
-    drop(intake);
+    let mut copy_receiver = CopyReceiver::begin(&target, view.head.clone()).unwrap().unwrap();
+    let piece = Pieces::new(view.clone(), copy_receiver.next_serial()).next(&source).unwrap();
+    copy_receiver.accept(&target, piece).unwrap();
+    drop(copy_receiver);
 
-    assert!(Intake::begin(&target, view.head.clone()).unwrap().unwrap().has_every_answer());
+    assert!(CopyReceiver::begin(&target, view.head.clone()).unwrap().unwrap().has_every_answer());
     assert_eq!(log.each_ref().map(|command| apply(&target, command)), outcomes);
 }
 

@@ -40,7 +40,7 @@ async fn nothing_saved_is_ever_lost_or_called_absent() {
     println!("{} of {} were saved", saved.len(), numbers.start);
     for ledger in cluster.running().values() {
         for expected in saved.iter().copied().map(record) {
-            let found = ledger.evidence(&expected.summary.id, patiently()).await.unwrap();
+            let found = ledger.evidence(&expected.summary.id, with_retries()).await.unwrap();
             assert!(found == Some(expected.evidence), "{} was lost", expected.summary.id);
         }
     }

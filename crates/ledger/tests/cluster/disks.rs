@@ -13,14 +13,14 @@ use crate::rig::*;
 async fn an_empty_and_an_old_disk_refill_together_after_the_log_was_compacted() {
     let mut cluster = Cluster::new(5).await;
     cluster.save(1, 0..10).await;
-    cluster.at(1).change(Change::new().put("t", "gone", "1"), patiently()).await.unwrap();
+    cluster.at(1).change(Change::new().put("t", "gone", "1"), with_retries()).await.unwrap();
     cluster.assert_all_hold(0..10).await;
     cluster.stop(&[2]).await;
     cluster.keep_disk(2);
     cluster.start(&[2]).await;
     cluster
         .at(1)
-        .change(Change::new().delete("t", "gone").put("t", "kept", "2"), patiently())
+        .change(Change::new().delete("t", "gone").put("t", "kept", "2"), with_retries())
         .await
         .unwrap();
     cluster.save(1, 10..100).await;
@@ -126,7 +126,7 @@ async fn cluster_with_files() -> (Cluster, Vec<Record>) {
     let mut cluster = Cluster::new(3).await;
     let records: Vec<_> = (0..12).map(|number| record_with_evidence(number, 1 << 20)).collect();
     for record in &records {
-        cluster.at(1).save(record.clone(), patiently()).await.unwrap();
+        cluster.at(1).save(record.clone(), with_retries()).await.unwrap();
     }
     eventually("evidence is flushed", || files_under(&cluster, "blobs").pop()).await;
     cluster.stop(&[3]).await;
@@ -149,7 +149,7 @@ async fn assert_3_heals(cluster: &mut Cluster, records: &[Record]) {
     cluster.start(&[3]).await;
     for _ in 0..2 {
         for Record { summary, evidence, .. } in records {
-            if let Ok(found) = cluster.at(3).evidence(&summary.id, patiently()).await {
+            if let Ok(found) = cluster.at(3).evidence(&summary.id, with_retries()).await {
                 assert!(found.as_ref() == Some(evidence), "wrong evidence for {}", summary.id);
             }
         }
@@ -195,8 +195,8 @@ async fn a_querier_whose_disk_refuses_writes_claims_nothing_and_rejoins_when_it_
         cluster.at(5).status().reason.filter(|why| why.contains("out of service"))
     })
     .await;
-    assert!(cluster.at(5).save(record(3), patiently()).await.is_err());
-    assert!(cluster.at(5).answer("absent", patiently()).await.is_err());
+    assert!(cluster.at(5).save(record(3), with_retries()).await.is_err());
+    assert!(cluster.at(5).answer("absent", with_retries()).await.is_err());
     fs::remove_file(cluster.data_dir(5)).unwrap();
     cluster.assert_all_hold(0..3).await;
 }

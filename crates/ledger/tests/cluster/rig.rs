@@ -13,10 +13,10 @@ use tallyproof_ledger::*;
 use tempfile::TempDir;
 
 /// For what must happen. It is far longer than needed, since the machine may be busy.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
-pub fn patiently() -> Instant {
-    Instant::now() + PATIENCE
+pub fn with_retries() -> Instant {
+    Instant::now() + TIMEOUT
 }
 
 /// For what must not happen: time enough for a survey and an election.
@@ -34,7 +34,7 @@ pub struct Cluster {
 #[derive(Default)]
 pub struct Cuts(Mutex<HashSet<(NodeId, NodeId)>>, Mutex<Duration>);
 
-impl seams::Gate for Cuts {
+impl test_hooks::LinkFilter for Cuts {
     fn passes(&self, from: NodeId, to: NodeId) -> bool {
         !self.0.lock().unwrap().contains(&(from, to))
     }
@@ -104,7 +104,7 @@ impl Cluster {
     pub fn config(&self, id: NodeId) -> Config {
         let listen = self.addresses[&id].parse().unwrap();
         let config = Config::new(id, self.data_dir(id), listen, self.addresses.clone(), tls());
-        Config { gate: Some(self.cuts.clone()), kept_log_entries: 16, ..config }
+        Config { link_filter: Some(self.cuts.clone()), kept_log_entries: 16, ..config }
     }
 
     pub fn operator(&self) -> Operator {
@@ -129,7 +129,7 @@ impl Cluster {
 
     pub async fn ready(&self) {
         for (id, ledger) in &self.running {
-            let ready = tokio::time::timeout(PATIENCE, ledger.ready()).await;
+            let ready = tokio::time::timeout(TIMEOUT, ledger.ready()).await;
             assert!(ready.is_ok(), "querier {id} never became ready: {:?}", ledger.status());
         }
     }
@@ -141,7 +141,7 @@ impl Cluster {
 
     pub async fn save(&self, at: NodeId, numbers: impl IntoIterator<Item = u64>) {
         for number in numbers {
-            assert_eq!(self.at(at).save(record(number), patiently()).await.unwrap(), Saved::New);
+            assert_eq!(self.at(at).save(record(number), with_retries()).await.unwrap(), Saved::New);
         }
     }
 
@@ -149,12 +149,12 @@ impl Cluster {
     pub async fn assert_all_hold(&self, numbers: std::ops::Range<u64>) {
         self.ready().await;
         for ledger in self.running.values() {
-            ledger.sync(patiently()).await.unwrap();
+            ledger.sync(with_retries()).await.unwrap();
             assert_eq!(ledger.status().answers, numbers.end - numbers.start);
             for Record { summary, answer, evidence, .. } in numbers.clone().map(record) {
-                assert_eq!(ledger.answer(&summary.id, patiently()).await.unwrap(), Some(answer));
+                assert_eq!(ledger.answer(&summary.id, with_retries()).await.unwrap(), Some(answer));
                 assert_eq!(
-                    ledger.evidence(&summary.id, patiently()).await.unwrap(),
+                    ledger.evidence(&summary.id, with_retries()).await.unwrap(),
                     Some(evidence)
                 );
             }
@@ -176,7 +176,7 @@ impl Cluster {
 }
 
 pub async fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
-    let deadline = patiently();
+    let deadline = with_retries();
     loop {
         if let Some(found) = check() {
             return found;

@@ -5,7 +5,7 @@ use tallyproof_registry::PublicKey;
 use tallyproof_sketch::{GroupValue, Verdict, Verdicts};
 
 use super::{MAX_OPEN_SWEEPS, keyring::Keyring};
-use crate::wire::{IndicatorNews, QuestionText, SignedSweep, SweepId};
+use crate::wire::{IndicatorHint, QuestionText, SignedSweep, SweepId};
 
 /// Followed by a fleet key. It is not CEL, so only the queriers themselves can ask it.
 const KEY_CHECK: &str = "check key ";
@@ -28,7 +28,7 @@ pub(super) struct OpenedSweep {
     pub signed: SignedSweep,
     pub signed_by: PublicKey,
     pub texts: Vec<QuestionText>,
-    pub news: IndicatorNews,
+    pub hint: IndicatorHint,
     /// `None` for a question that this release cannot compile.
     questions: Vec<Option<Question>>,
     /// Each question's `group_by`, if it has one that compiles.
@@ -49,7 +49,7 @@ impl SweepCache {
         }
         let signed = SignedSweep::parse(id, bytes)?;
         let keys = keyring.iter().find(|held| signed.is_by(&held.keys.fleet_key))?.keys;
-        let (texts, news) = signed.sweep.decrypt(&keys.question_secret)?;
+        let (texts, hint) = signed.sweep.decrypt(&keys.question_secret)?;
         let compile = |text| Question::compile(text).ok();
         let questions = texts.iter().map(|it| compile(it.wording().expression)).collect();
         let groupings = texts.iter().map(|it| compile(it.wording().group_by?)).collect();
@@ -62,7 +62,7 @@ impl SweepCache {
             signed,
             signed_by: keys.fleet_key,
             texts,
-            news,
+            hint,
             questions,
             groupings,
         }))))

@@ -14,7 +14,7 @@ pub struct Keyring {
     newer: Option<Box<Held>>,
     /// When the first sweep under `newer` arrived.
     switched_at: Option<Time>,
-    pub lack: Option<Lack>,
+    pub missing_keys: Option<MissingKeys>,
 }
 
 /// One fleet key's secrets, and what is derived from them.
@@ -27,7 +27,7 @@ pub struct Held {
 
 /// Which keys a relay says that the agent lacks. Only the queriers can hand them out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lack {
+pub enum MissingKeys {
     /// Nothing uses them yet.
     Staged,
     /// It can answer nothing until it has them.
@@ -39,10 +39,10 @@ impl Keyring {
         let hold = |keys: AgentKeys| Held {
             keys,
             receipt: ReceiptKey::new(&keys.agent_secret),
-            lan: LinkKey::of_store(&keys.question_secret, credentials.card.store),
+            lan: LinkKey::of_store(&keys.question_secret, credentials.store_config.store),
         };
         let (oldest, newer) = (hold(credentials.keys), credentials.newer_keys.map(hold));
-        Self { oldest, newer: newer.map(Box::new), switched_at: None, lack: None }
+        Self { oldest, newer: newer.map(Box::new), switched_at: None, missing_keys: None }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Held> {
@@ -67,9 +67,18 @@ impl Keyring {
         }
     }
 
-    /// A card of any version has the keys that were staged by then.
-    pub fn compare(&mut self, card_version: u32, KeyVersions { in_force, newest }: KeyVersions) {
-        let lack = if card_version < in_force { Lack::InForce } else { Lack::Staged };
-        self.lack = self.lack.max((card_version < newest).then_some(lack));
+    /// A store config of any version has the keys that were staged by then.
+    pub fn compare(
+        &mut self,
+        store_config_version: u32,
+        KeyVersions { in_force, newest }: KeyVersions,
+    ) {
+        let missing_keys = if store_config_version < in_force {
+            MissingKeys::InForce
+        } else {
+            MissingKeys::Staged
+        };
+        self.missing_keys =
+            self.missing_keys.max((store_config_version < newest).then_some(missing_keys));
     }
 }

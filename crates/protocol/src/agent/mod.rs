@@ -23,7 +23,7 @@ use self::{
 };
 pub use self::{
     cache::{SweepCache, key_check},
-    keyring::Lack,
+    keyring::MissingKeys,
     segment::Subnet,
 };
 use crate::{
@@ -32,7 +32,7 @@ use crate::{
     replay_window::{ReplayWindow, least_needed},
     tuning::{Copies, TUNING},
     wire::{
-        Aggregate, Frame, FromAgent, IndicatorNews, Kind, Mac, PartId, Poll, Request, Seats,
+        Aggregate, Frame, FromAgent, IndicatorHint, Kind, Mac, PartId, Poll, Request, Seats,
         SweepId, ToAgent, ToCollector, WitnessRequest,
     },
 };
@@ -52,7 +52,7 @@ pub struct Agent {
     /// Oldest first.
     open: SmallVec<[OpenSweep; USUAL_OPEN_SWEEPS]>,
     evaluated: ReplayWindow<32>,
-    news: IndicatorNews,
+    hint: IndicatorHint,
     segment: Option<Segment>,
     collections: Vec<Collection>,
     uplinks: Vec<Uplink>,
@@ -93,7 +93,7 @@ impl Agent {
             recent: Default::default(),
             open: SmallVec::new(),
             evaluated: ReplayWindow::default(),
-            news: IndicatorNews::default(),
+            hint: IndicatorHint::default(),
             segment: None,
             collections: Vec::new(),
             uplinks: Vec::new(),
@@ -116,12 +116,12 @@ impl Agent {
         self.host = host;
     }
 
-    /// Takes a new card and new keys. The agent's number and seat must be the same.
+    /// Takes a new store config and new keys. The agent's number and seat must be the same.
     pub fn update(&mut self, credentials: Credentials) {
         if credentials.all_keys().ne(self.credentials.all_keys()) {
             self.keyring = Keyring::new(&credentials);
         }
-        (self.keyring.lack, self.credentials) = (None, credentials);
+        (self.keyring.missing_keys, self.credentials) = (None, credentials);
         self.link(Time::default());
     }
 
@@ -130,8 +130,8 @@ impl Agent {
     }
 
     /// Whether a relay has told it of keys that it lacks, since it was last updated.
-    pub fn lacks_keys(&self) -> Option<Lack> {
-        self.keyring.lack
+    pub fn lacks_keys(&self) -> Option<MissingKeys> {
+        self.keyring.missing_keys
     }
 
     /// Joins a segment, or with `None` leaves it, and tells the relays.
@@ -148,8 +148,8 @@ impl Agent {
     }
 
     /// The newest list that any sweep has told of. A relay can bring an old sweep after a new one.
-    pub fn indicator_news(&self) -> IndicatorNews {
-        self.news
+    pub fn indicator_hint(&self) -> IndicatorHint {
+        self.hint
     }
 
     /// Whether all its relays answer.
@@ -167,9 +167,9 @@ impl Agent {
         self.evaluated = postcard::from_bytes(saved).unwrap_or_default();
     }
 
-    /// Makes the uplinks those of the card, keeping the ones that are on it already.
+    /// Makes the uplinks those of the store config, keeping the ones that are on it already.
     fn link(&mut self, now: Time) {
-        let relays = &self.credentials.card.relays;
+        let relays = &self.credentials.store_config.relays;
         self.uplinks.retain(|uplink| relays.contains(&uplink.relay));
         self.uplinks.reserve_exact(relays.len().saturating_sub(self.uplinks.len()));
         for relay in relays.iter().take(MAX_PATHS) {
@@ -188,8 +188,8 @@ impl Agent {
         let (sweep, attempt, request) = match message {
             ToAgent::Ask { sweep, attempt, request, .. } => (sweep, attempt, request),
             ToAgent::Welcome { next_hello_ms, keys, .. } => {
-                self.keyring.compare(self.credentials.card.version, keys);
-                uplink.take_welcome(now, next_hello_ms, self.credentials.card.keepalive_s);
+                self.keyring.compare(self.credentials.store_config.version, keys);
+                uplink.take_welcome(now, next_hello_ms, self.credentials.store_config.keepalive_s);
                 if was_cut_off {
                     // Otherwise the other relays would lack its address for seconds, and be blamed.
                     let others = self.uplinks.iter_mut().filter(|uplink| !uplink.is_up());
@@ -267,7 +267,7 @@ impl Agent {
         self.evaluated.is_new(opened.signed.sweep.serial).then_some(())?;
         self.evaluated.mark(opened.signed.sweep.serial);
         (self.idle_at, self.is_idle) = (next_idle(now), false);
-        self.news = std::cmp::max_by_key(self.news, opened.news, |news| news.version);
+        self.hint = std::cmp::max_by_key(self.hint, opened.hint, |hint| hint.version);
 
         let is_old = |open: &OpenSweep| now - open.opened_at > TUNING.sweep_lifetime;
         while self.open.len() == MAX_OPEN_SWEEPS || self.open.first().is_some_and(is_old) {
@@ -387,7 +387,7 @@ impl Agent {
     }
 
     fn place(&self) -> (PartId, u8) {
-        PartId::of(self.credentials.card.store, self.credentials.seat)
+        PartId::of(self.credentials.store_config.store, self.credentials.seat)
     }
 
     fn hello_soon(&mut self, now: Time) {
@@ -440,9 +440,9 @@ impl Node for Agent {
             (self.idle_at, self.is_idle) = (next_idle(now), true);
             self.hello_soon(now);
         }
-        let Credentials { agent, card, .. } = &self.credentials;
+        let Credentials { agent, store_config, .. } = &self.credentials;
         let segment = self.segment.as_ref().map(|segment| segment.subnet.id);
-        let hello = FromAgent::Hello { keepalive_s: card.keepalive_s, segment };
+        let hello = FromAgent::Hello { keepalive_s: store_config.keepalive_s, segment };
         for uplink in self.uplinks.iter_mut().filter(|uplink| uplink.hello_at <= now) {
             uplink.say_hello(now, *agent, &hello, &mut self.rng, out);
         }

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{
-    Answer, AskOptions, Checked, Coverage, Evidence, HostCounts, MAX_LISTED_HOSTS, Missed, Opening,
-    Proof, Query, Sketch, Statement, StoreMatches, Testimony, Verdict,
+    Answer, AskOptions, Checked, Coverage, Evidence, HostCounts, MAX_LISTED_HOSTS, Missed,
+    OpenedWitness, Opening, Proof, Query, Sketch, Statement, StoreMatches, Verdict,
 };
 
 use super::{
@@ -74,8 +74,8 @@ impl Collected {
     }
 
     /// How many hosts matched this question before, and now fail it, are unheard or are switched off.
-    pub fn matches_in_doubt(&self) -> u64 {
-        self.earlier.in_doubt((&self.expression, self.index), &self.receipts) as u64
+    pub fn unconfirmed_matches(&self) -> u64 {
+        self.earlier.unconfirmed((&self.expression, self.index), &self.receipts) as u64
     }
 
     pub fn conclude(self) -> (Answer, Evidence) {
@@ -90,7 +90,7 @@ impl Collected {
         let unheard_stores = receipts.unheard_stores();
         let testimony = |&(witness, Opening { salt, verdict, value }): &(Checked, Opening)| {
             let (agent, signature) = (witness.agent, witness.signature);
-            Testimony {
+            OpenedWitness {
                 host: registry.agents[agent.index()].host.clone(),
                 agent,
                 verdict,

@@ -30,7 +30,7 @@ const PROBES: usize = 2;
 pub struct FirstTrip {
     pub next_serial: Serial,
     /// The parts in a random order, so that no store's uplink gets all of its parts at once.
-    turn: Vec<usize>,
+    part_order: Vec<usize>,
     position: usize,
     orders: Orders,
     current: Option<Current>,
@@ -49,7 +49,7 @@ impl FirstTrip {
     pub fn new(next_serial: Serial) -> Self {
         Self {
             next_serial,
-            turn: Vec::new(),
+            part_order: Vec::new(),
             position: 0,
             orders: Orders::default(),
             current: None,
@@ -58,8 +58,8 @@ impl FirstTrip {
 
     /// Call it when a batch starts that has none to join.
     pub fn restart(&mut self, now: Time, topology: &Topology, rng: &mut impl Rng) {
-        self.turn = (0..topology.parts.len()).collect();
-        self.turn.shuffle(rng);
+        self.part_order = (0..topology.parts.len()).collect();
+        self.part_order.shuffle(rng);
         (self.position, self.orders) = (0, Orders::default());
         self.orders.begin_trip(now);
     }
@@ -77,30 +77,30 @@ impl FirstTrip {
         rng: &mut impl Rng,
         out: &mut Outbox,
     ) {
-        let mut asking: Vec<_> = batches.iter_mut().filter(|batch| batch.unasked > 0).collect();
-        let Some(first) = asking.first().filter(|_| self.due() <= now) else { return };
+        let mut active: Vec<_> = batches.iter_mut().filter(|batch| batch.unasked > 0).collect();
+        let Some(first) = active.first().filter(|_| self.due() <= now) else { return };
         let topology = Arc::clone(&first.receipts.topology);
         self.orders.set_pace(pacer.spread(topology.hosts.len()), &topology);
-        while !asking.is_empty() && self.orders.has_room(now) {
-            let headers = asking.iter().map(|batch| &batch.header);
+        while !active.is_empty() && self.orders.has_room(now) {
+            let headers = active.iter().map(|batch| &batch.header);
             let current = match self.current.take() {
                 Some(current) if headers.eq(&current.sweep.sweep.batches) => current,
-                _ => self.sign(&mut asking, fleet),
+                _ => self.sign(&mut active, fleet),
             };
-            let part = self.turn[self.position];
-            self.position = (self.position + 1) % self.turn.len();
+            let part = self.part_order[self.position];
+            self.position = (self.position + 1) % self.part_order.len();
             let state = self.ask(part, &current, &topology, fleet, rng);
-            asking.iter_mut().for_each(|batch| batch.asked(now, part, state.clone()));
-            asking.retain(|batch| batch.unasked > 0);
+            active.iter_mut().for_each(|batch| batch.asked(now, part, state.clone()));
+            active.retain(|batch| batch.unasked > 0);
             self.current = Some(current);
         }
         self.orders.send_all(&topology, out);
     }
 
-    fn sign(&mut self, asking: &mut [&mut Batch], fleet: &FleetState) -> Current {
-        let topology = Arc::clone(&asking[0].receipts.topology);
-        let headers = asking.iter().map(|batch| batch.header).collect();
-        let queries = asking.iter().flat_map(|batch| &batch.queries);
+    fn sign(&mut self, active: &mut [&mut Batch], fleet: &FleetState) -> Current {
+        let topology = Arc::clone(&active[0].receipts.topology);
+        let headers = active.iter().map(|batch| batch.header).collect();
+        let queries = active.iter().flat_map(|batch| &batch.queries);
         let expressions: Vec<_> = queries.map(|query| query.request.wording()).collect();
         let (serial, version, key) = (self.next_serial, topology.registry.version, &topology.key);
         let contents = (&expressions[..], fleet.indicators);
@@ -108,8 +108,8 @@ impl FirstTrip {
         self.next_serial.number += 1;
 
         let (sweep, mut first) = (Arc::new(sweep.sign(key)), 0);
-        for batch in asking {
-            batch.board(Arc::clone(&sweep), first);
+        for batch in active {
+            batch.join_sweep(Arc::clone(&sweep), first);
             first += batch.queries.len();
         }
         let switched_off = topology.seats_of(fleet.switched_off.iter().copied());

@@ -21,11 +21,11 @@ use super::{
     pings::Pings,
     trip_loss::TripLoss,
 };
-use crate::wire::{IndicatorNews, PartId, Route};
+use crate::wire::{IndicatorHint, PartId, Route};
 
 #[derive(Default)]
 pub struct FleetState {
-    pub indicators: IndicatorNews,
+    pub indicators: IndicatorHint,
     pub last_heard: LastHeard,
     /// The hosts that have given notice that they are off, in order.
     pub switched_off: Arc<Vec<AgentId>>,

@@ -27,7 +27,7 @@ use tallyproof_sketch::{AskOptions, NamedRelay, Proof, Serial, Statement, Verdic
 
 use self::{
     batch::{Batch, LINGER, Outcome},
-    blame::{Asking, EarlierMatches, accusations, withheld_stores},
+    blame::{EarlierMatches, Exposure, accusations, withheld_stores},
     first_trip::FirstTrip,
     fleet_state::FleetState,
     pacer::Pacer,
@@ -39,7 +39,7 @@ use crate::{
     Node, Outbox, Time,
     rtt::RttEstimator,
     tuning::TUNING,
-    wire::{Announcement, Down, Frame, IndicatorNews, Kind, Sweep},
+    wire::{Announcement, Down, Frame, IndicatorHint, Kind, Sweep},
 };
 
 /// What the sweep of an idle fleet asks. To a relay it is one more question that nobody matches.
@@ -223,8 +223,8 @@ impl Querier {
     }
 
     /// Every sweep from now on tells agents of this list. An idle fleet is swept for it at once.
-    pub fn set_indicators(&mut self, now: Time, news: IndicatorNews) {
-        if std::mem::replace(&mut self.fleet.indicators, news).version < news.version {
+    pub fn set_indicators(&mut self, now: Time, hint: IndicatorHint) {
+        if std::mem::replace(&mut self.fleet.indicators, hint).version < hint.version {
             self.idle_sweep.iter_mut().for_each(|(due, _)| *due = now);
         }
     }
@@ -252,15 +252,15 @@ impl Querier {
         let matches = matches.chain(hidden).collect();
         let decoys = decoys.iter().map(|it| it.agent).collect();
         let (withheld, matched) = (saved.withheld.clone(), saved.coverage.matched);
-        let asking = Asking { matches, withheld, decoys, matched };
-        self.earlier.remember(&saved.expression, unix_ms, asking, |_| true);
+        let on_first_trip = Exposure { matches, withheld, decoys, matched };
+        self.earlier.remember(&saved.expression, unix_ms, on_first_trip, |_| true);
     }
 
     /// Whether a batch has had time to hear the fleet and has heard nobody, and nor have the others
     /// lately. One that was open when the silence began stays open for seconds.
     pub fn hears_nobody(&self) -> bool {
         let heard_at = self.batches.iter().filter_map(|batch| batch.heard_at).max();
-        let mut retries = self.batches.iter().filter_map(Batch::retried_in_vain_at);
+        let mut retries = self.batches.iter().filter_map(Batch::unanswered_retry_at);
         retries.any(|at| heard_at.is_none_or(|heard_at| heard_at + self.rtt.timeout() <= at))
     }
 
@@ -303,20 +303,26 @@ impl Querier {
     }
 
     /// The batches that are on their first trip.
-    fn asking(&self) -> impl Iterator<Item = &Batch> {
+    fn on_first_trip(&self) -> impl Iterator<Item = &Batch> {
         self.batches.iter().filter(|batch| batch.unasked > 0)
     }
 
     /// How many of the waiting questions could join them.
     fn joiners(&self) -> usize {
-        let asked = self.asking().flat_map(|batch| &batch.queries).map(|it| it.request.wording());
-        let is_current = self.asking().all(|it| Arc::ptr_eq(&it.receipts.topology, &self.topology));
-        if is_current { self.queue.fitting(asked.collect(), self.asking().count() + 1) } else { 0 }
+        let asked =
+            self.on_first_trip().flat_map(|batch| &batch.queries).map(|it| it.request.wording());
+        let is_current =
+            self.on_first_trip().all(|it| Arc::ptr_eq(&it.receipts.topology, &self.topology));
+        if is_current {
+            self.queue.fitting(asked.collect(), self.on_first_trip().count() + 1)
+        } else {
+            0
+        }
     }
 
     fn next_start(&self) -> Option<Time> {
         let idle_at =
-            self.idle_sweep.map(|(due, _)| due).filter(|_| self.asking().next().is_none());
+            self.idle_sweep.map(|(due, _)| due).filter(|_| self.on_first_trip().next().is_none());
         let wanted = if self.joiners() > 0 { Some(Time::default()) } else { idle_at };
         let has_room = self.open_batches() < TUNING.max_open_batches;
         wanted.filter(|_| has_room).map(|at| at.max(self.pacer.next_start()))
@@ -345,7 +351,7 @@ impl Querier {
             requests.extend(requests.is_empty().then_some(idle));
         }
         let (topology, hosts) = (Arc::clone(&self.topology), self.topology.hosts.len());
-        let shared = self.asking().map(|batch| batch.unasked).max().unwrap_or(0);
+        let shared = self.on_first_trip().map(|batch| batch.unasked).max().unwrap_or(0);
         self.pacer.start(now, hosts, 1.0 - shared as f64 / topology.parts.len().max(1) as f64);
         let queries = (self.first_trip.next_serial, requests);
         if shared == 0 {
@@ -465,7 +471,7 @@ impl Node for Querier {
             self.batches.iter().flat_map(|it| &it.queries).filter(|it| !it.is_answered);
         (self.batches.iter().map(Batch::wake_at))
             .chain(unanswered.map(|query| query.request.deadline))
-            .chain(self.asking().next().map(|_| self.first_trip.due()))
+            .chain(self.on_first_trip().next().map(|_| self.first_trip.due()))
             .chain(self.queue.next_late(self.time_needed()))
             .chain(self.next_start())
             .min()

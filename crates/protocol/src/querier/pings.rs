@@ -18,7 +18,7 @@ use crate::{
 const MISSES: u64 = 4;
 /// Pings are small, and may pass where a sweep does not. So nothing is in reach once sweeps have
 /// heard nobody through this many, which is longer than a slow link or a full queue explains.
-const DEAF_PINGS: u32 = 10;
+const PINGS_WHILE_SILENT: u32 = 10;
 const COPIES: u8 = 2;
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ pub struct Pings {
     sent: u64,
     links: HashMap<RelayId, Link>,
     /// How many in a row were sent while sweeps heard nobody.
-    while_deaf: u32,
+    while_silent: u32,
 }
 
 struct Link {
@@ -69,7 +69,7 @@ impl Querier {
         let (pings, own) = (&mut self.fleet.pings, self.first_trip.next_serial.querier);
         let before = pings.sent;
         pings.sent += 1;
-        pings.while_deaf = if hears_nobody { pings.while_deaf + 1 } else { 0 };
+        pings.while_silent = if hears_nobody { pings.while_silent + 1 } else { 0 };
         for (id, relay) in self.topology.registry.serving().filter(|(_, it)| it.parents.is_empty())
         {
             let Some(key) = self.topology.relay_key(id) else { continue };
@@ -83,7 +83,7 @@ impl Querier {
     /// How many stores have a route from this querier. Each has several, so a relay that plays with
     /// its pongs changes this only if it could have cut a store off anyway.
     pub fn stores_in_reach(&self) -> usize {
-        if self.fleet.pings.while_deaf > DEAF_PINGS {
+        if self.fleet.pings.while_silent > PINGS_WHILE_SILENT {
             return 0;
         }
         let (topology, fleet) = (&self.topology, &self.fleet);

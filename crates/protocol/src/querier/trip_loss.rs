@@ -36,7 +36,7 @@ impl TripLoss {
     }
 
     /// For how much longer than usual a batch should keep asking.
-    pub fn patience(self) -> Duration {
+    pub fn extra_time(self) -> Duration {
         let tries = FALSE_SILENCES.ln() / self.0.min(0.9).ln();
         LONGEST_BURST.mul_f64((tries - USUAL_TRIES).floor().max(0.0))
     }

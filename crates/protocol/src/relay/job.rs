@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use rand::{Rng, seq::IteratorRandom};
-use tallyproof_registry::{Chart, SecretKey};
+use tallyproof_registry::{RelayView, SecretKey};
 use tallyproof_sketch::{Checked, Query, Receipt, Report, Witness};
 
 use super::stores::Part;
@@ -47,7 +47,7 @@ pub struct Job {
 
 /// What a job needs of its relay.
 pub struct Context<'a> {
-    pub chart: &'a Chart,
+    pub view: &'a RelayView,
     pub sweep: &'a SignedSweep,
     pub part: &'a mut Part,
     pub rtt: &'a mut RttEstimator,
@@ -212,9 +212,9 @@ impl Job {
                 of_one_query.chunks(witnesses_per_report(of_one_query.iter().map(|it| &it.1)))
             {
                 let (query, witnesses) = (some[0].0, some.iter().map(|&(_, it)| it).collect());
-                let agent_key = |agent| cx.chart.agent_key(agent);
+                let agent_key = |agent| cx.view.agent_key(agent);
                 let sign = |it: Query| {
-                    Report::sign(key, &it.digest(), cx.chart.relay, witnesses, agent_key)
+                    Report::sign(key, &it.digest(), cx.view.relay, witnesses, agent_key)
                 };
                 let report = cx.sweep.query(query).and_then(sign);
                 new.extend(report.map(|report| Content::Witnesses { query, report }));
@@ -266,8 +266,8 @@ impl Job {
         self.attempts += 1;
         self.waiting.iter().for_each(|&(seat, request)| self.ask(seat, request, cx, out));
         // While most have not answered, the store is more likely slow than lossy.
-        let patience = if self.until_half > 0 { 1 + u32::from(self.attempts) } else { 1 };
-        self.retry_at = (!self.waiting.is_empty()).then(|| now + cx.rtt.timeout() * patience);
+        let backoff = if self.until_half > 0 { 1 + u32::from(self.attempts) } else { 1 };
+        self.retry_at = (!self.waiting.is_empty()).then(|| now + cx.rtt.timeout() * backoff);
     }
 
     fn ask(&self, seat: u8, request: Request, cx: &Context<'_>, out: &mut Outbox) {
@@ -275,8 +275,7 @@ impl Job {
         let (Some(contact), Some(key)) = (link.contact, link.key) else { return };
         let attempt = self.task.trip.wrapping_mul(TUNING.ask_attempts).wrapping_add(self.attempts);
         link.last_mac.take();
-        let message =
-            ToAgent::Ask { relay: cx.chart.relay, sweep: cx.sweep.id(), attempt, request };
+        let message = ToAgent::Ask { relay: cx.view.relay, sweep: cx.sweep.id(), attempt, request };
         let copies = match request {
             Request::Collect { .. } => TUNING.copies.collector,
             Request::Receipt if attempt == 1 => TUNING.copies.first_direct,

@@ -9,7 +9,7 @@ mod sweep;
 use std::{collections::VecDeque, net::SocketAddr};
 
 use rand::{SeedableRng, rngs::SmallRng};
-use tallyproof_registry::{AgentId, Chart, RelayId, SecretKey};
+use tallyproof_registry::{AgentId, RelayId, RelayView, SecretKey};
 use tallyproof_sketch::Witness;
 
 pub use self::stores::Contact;
@@ -36,7 +36,7 @@ const MAX_ORDERS: usize = 1 << 17;
 
 pub struct Relay {
     key: SecretKey,
-    chart: Chart,
+    view: RelayView,
     neighbours: Neighbours,
     stores: Stores,
     /// Oldest first.
@@ -54,14 +54,14 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn new(key: SecretKey, chart: Chart, now: Time) -> Self {
+    pub fn new(key: SecretKey, view: RelayView, now: Time) -> Self {
         let mut stores = Stores::default();
-        stores.update(&chart);
+        stores.update(&view);
         Self {
-            rng: SmallRng::seed_from_u64(now.micros ^ u64::from(chart.relay.0) << 32),
-            neighbours: Neighbours::new(&key, &chart),
+            rng: SmallRng::seed_from_u64(now.micros ^ u64::from(view.relay.0) << 32),
+            neighbours: Neighbours::new(&key, &view),
             key,
-            chart,
+            view,
             stores,
             sweeps: VecDeque::new(),
             seen: ReplayWindow::default(),
@@ -73,15 +73,15 @@ impl Relay {
         }
     }
 
-    pub fn chart(&self) -> &Chart {
-        &self.chart
+    pub fn view(&self) -> &RelayView {
+        &self.view
     }
 
-    pub fn update(&mut self, chart: Chart) {
-        self.neighbours = Neighbours::new(&self.key, &chart);
-        self.stores.update(&chart);
-        self.has_new_keys |= chart.keys().newest() != self.chart.keys().newest();
-        self.chart = chart;
+    pub fn update(&mut self, view: RelayView) {
+        self.neighbours = Neighbours::new(&self.key, &view);
+        self.stores.update(&view);
+        self.has_new_keys |= view.keys().newest() != self.view.keys().newest();
+        self.view = view;
     }
 
     /// Whether anything from above was under a key that it lacks, since this was last called. It may
@@ -90,9 +90,9 @@ impl Relay {
         std::mem::take(&mut self.saw_unknown_key)
     }
 
-    /// The registry version that queriers have moved on to, if the chart is behind it.
+    /// The registry version that queriers have moved on to, if the relay view is behind it.
     pub fn wanted_version(&self) -> Option<u32> {
-        Some(self.announced_version.max(self.used_version)).filter(|&it| it > self.chart.version)
+        Some(self.announced_version.max(self.used_version)).filter(|&it| it > self.view.version)
     }
 
     /// Without these, a relay that restarts must wait for each agent's next hello.
@@ -103,7 +103,7 @@ impl Relay {
     pub fn restore(&mut self, contacts: Vec<(AgentId, Contact)>) {
         for (agent, contact) in contacts {
             if let Some((_, link)) = self.stores.link(agent) {
-                link.derive_key(&self.key, &self.chart);
+                link.derive_key(&self.key, &self.view);
                 link.contact.get_or_insert(contact);
             }
         }
@@ -137,7 +137,7 @@ impl Relay {
             Down::Ping(number) => {
                 (frame.kind == Kind::FromQuerier).then_some(())?;
                 out.write(link.address, 1, |buffer| {
-                    link.key.write(buffer, Kind::Pong, self.chart.relay.0, &number, &[]);
+                    link.key.write(buffer, Kind::Pong, self.view.relay.0, &number, &[]);
                 });
                 return Some(());
             }
@@ -172,7 +172,7 @@ impl Relay {
         mut orders: Vec<Order>,
         out: &mut Outbox,
     ) {
-        let (own, sweep) = (self.chart.relay, &mut self.sweeps[at]);
+        let (own, sweep) = (self.view.relay, &mut self.sweeps[at]);
         let ends_here = |order: &Order| order.route.last() == Some(&own);
         orders.retain(|order| sweep.above(own, &order.route) == Some(sender));
         let seen = sweep.orders.entry(sender).or_default();
@@ -192,14 +192,14 @@ impl Relay {
     /// The same task often comes over several routes, and is carried out once for them all.
     fn carry_out(&mut self, now: Time, at: usize, order: Order, out: &mut Outbox) -> Option<()> {
         let (relay, sweep, Order { route, task, .. }) =
-            (self.chart.relay, &mut self.sweeps[at], order);
+            (self.view.relay, &mut self.sweeps[at], order);
         let trip = task.trip;
         let job = match sweep.jobs.iter().position(|job| job.task == task) {
             Some(known) => &mut sweep.jobs[known],
             None => {
                 let part = self.stores.part(task.part)?;
                 let cx =
-                    Context { chart: &self.chart, sweep: &sweep.signed, part, rtt: &mut self.rtt };
+                    Context { view: &self.view, sweep: &sweep.signed, part, rtt: &mut self.rtt };
                 sweep.jobs.push_mut(Job::start(now, task, &cx, &mut self.rng, out))
             }
         };
@@ -216,7 +216,7 @@ impl Relay {
         let message = Down::Announcement(announcement);
         for child in self.neighbours.children() {
             out.write(child.address, TUNING.copies.several_routes, |buffer| {
-                child.key.write(buffer, Kind::FromParent, self.chart.relay.0, &message, &[]);
+                child.key.write(buffer, Kind::FromParent, self.view.relay.0, &message, &[]);
             });
         }
         Some(())
@@ -230,7 +230,7 @@ impl Relay {
         let Up { replies, .. } = link.key.open(frame)?;
         link.last_mac = frame.mac;
         for reply in replies.into_owned() {
-            if sweep.pass_up(now, child, reply, &self.chart).is_some() {
+            if sweep.pass_up(now, child, reply, &self.view).is_some() {
                 sweep.seen.insert(frame.mac);
             }
         }
@@ -247,12 +247,12 @@ impl Relay {
         let agent = AgentId(frame.id);
         let ((part, seat), link) = self.stores.link(agent)?;
         (link.last_mac.get() != frame.mac).then_some(())?;
-        let key = link.derive_key(&self.key, &self.chart)?;
+        let key = link.derive_key(&self.key, &self.view)?;
         let message = key.open(frame)?;
         let id = match message {
             FromAgent::Hello { keepalive_s, segment } => {
                 link.contact = Some(Contact { address: from, segment });
-                return link.welcome(now, &self.chart, keepalive_s, out);
+                return link.welcome(now, &self.view, keepalive_s, out);
             }
             FromAgent::Receipt { sweep, .. }
             | FromAgent::Collected { sweep, .. }
@@ -264,7 +264,7 @@ impl Relay {
         let RelayedSweep { signed, jobs, .. } = &mut self.sweeps[at];
         let jobs = jobs.iter_mut().filter(|job| job.task.part == part);
         let mut cx = Context {
-            chart: &self.chart,
+            view: &self.view,
             sweep: signed,
             part: self.stores.part(part)?,
             rtt: &mut self.rtt,
@@ -280,7 +280,7 @@ impl Relay {
             FromAgent::Witness { query, seal, signature, .. } => {
                 // A relay signs what it reports, so it verifies first. An agent cannot frame it.
                 let (witness, agent_key) =
-                    (Witness { agent, seal, signature }, self.chart.agent_key(agent)?);
+                    (Witness { agent, seal, signature }, self.view.agent_key(agent)?);
                 for job in jobs.filter(|job| job.wants_witness(query, seat)) {
                     let checked = witness.check(&signed.query(query)?.digest(), &agent_key);
                     job.take_witness(now, (query, seat), checked, &mut cx);
@@ -298,7 +298,7 @@ fn find(sweeps: &VecDeque<RelayedSweep>, id: SweepId) -> Option<usize> {
 
 impl Node for Relay {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
-        let is_top = self.chart.parents.is_empty();
+        let is_top = self.view.parents.is_empty();
         Frame::parse(datagram).and_then(|frame| match frame.kind {
             Kind::FromQuerier if is_top => self.take_down(now, frame, out),
             Kind::FromParent if !is_top => self.take_down(now, frame, out),
@@ -310,9 +310,9 @@ impl Node for Relay {
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         if std::mem::take(&mut self.has_new_keys) {
-            self.stores.welcome_all(now, &self.chart, out);
+            self.stores.welcome_all(now, &self.view, out);
         }
-        let relay = self.chart.relay;
+        let relay = self.view.relay;
         let is_due = |due: Option<Time>| due.is_some_and(|due| due <= now);
         for sweep in self.sweeps.iter_mut().filter(|it| is_due(it.jobs_at) || is_due(it.send_at)) {
             let mut jobs = std::mem::take(&mut sweep.jobs);
@@ -322,7 +322,7 @@ impl Node for Relay {
                 }
                 let Some(part) = self.stores.part(job.task.part) else { return false };
                 let cx =
-                    Context { chart: &self.chart, sweep: &sweep.signed, part, rtt: &mut self.rtt };
+                    Context { view: &self.view, sweep: &sweep.signed, part, rtt: &mut self.rtt };
                 let contents = job.wake(now, &self.key, &cx, out);
                 sweep.report(now, relay, job.task.trip, &job.routes, &contents);
                 true

@@ -1,6 +1,6 @@
 use std::net::SocketAddr;
 
-use tallyproof_registry::{Chart, Neighbour, PublicKey, RelayId, SecretKey};
+use tallyproof_registry::{Neighbour, PublicKey, RelayId, RelayView, SecretKey};
 
 use crate::{
     rate_limiter::RateLimiter,
@@ -29,25 +29,25 @@ pub struct Link {
 }
 
 impl Neighbours {
-    pub fn new(key: &SecretKey, chart: &Chart) -> Self {
+    pub fn new(key: &SecretKey, view: &RelayView) -> Self {
         let link = |id, address, theirs: &PublicKey| {
             let (key, limiter) = (LinkKey::between(key, theirs)?, RateLimiter::default());
             Some(Link { id, address, key, limiter, last_mac: Mac::default() })
         };
         let relay = |relay: &Neighbour| link(relay.relay.0, relay.address, &relay.key);
-        let in_force = chart.keys().in_force().key;
+        let in_force = view.keys().in_force().key;
         let querier = |(id, &address)| link(id, address, &in_force);
-        let above = match chart.parents.is_empty() {
-            true => (0..).zip(&chart.queriers).filter_map(querier).collect(),
-            false => chart.parents.iter().filter_map(relay).collect(),
+        let above = match view.parents.is_empty() {
+            true => (0..).zip(&view.queriers).filter_map(querier).collect(),
+            false => view.parents.iter().filter_map(relay).collect(),
         };
-        let mut children: Vec<_> = chart.children.iter().filter_map(relay).collect();
+        let mut children: Vec<_> = view.children.iter().filter_map(relay).collect();
         children.sort_unstable_by_key(|link| link.id);
-        let accepted = chart.keys().accepted();
+        let accepted = view.keys().accepted();
         let mut order_keys: Vec<_> =
             accepted.filter_map(|it| Some((it.key, LinkKey::between(key, &it.key)?))).collect();
         order_keys.sort_by_key(|&(fleet_key, _)| fleet_key != in_force);
-        Self { above, children, order_keys, is_top: chart.parents.is_empty() }
+        Self { above, children, order_keys, is_top: view.parents.is_empty() }
     }
 
     /// A message from above. During a rotation, a querier may use either key.

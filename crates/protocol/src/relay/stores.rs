@@ -3,7 +3,7 @@
 use std::{cell::Cell, collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Chart, SecretKey};
+use tallyproof_registry::{AgentId, RelayView, SecretKey};
 
 use crate::{
     Outbox, Time,
@@ -56,9 +56,9 @@ pub struct AgentLink {
 
 impl Stores {
     /// Keeps what is known of the agents that are still served.
-    pub fn update(&mut self, chart: &Chart) {
+    pub fn update(&mut self, view: &RelayView) {
         let (mut old, mut places) = (std::mem::take(self), BTreeMap::new());
-        for served in &chart.stores {
+        for served in &view.stores {
             for &(agent, seat) in &served.agents {
                 let (id, seat) = PartId::of(served.store, seat);
                 let link =
@@ -83,10 +83,10 @@ impl Stores {
     }
 
     /// Greets every agent unasked, so that it hears of new keys now and not at its next hello.
-    pub fn welcome_all(&mut self, now: Time, chart: &Chart, out: &mut Outbox) {
+    pub fn welcome_all(&mut self, now: Time, view: &RelayView, out: &mut Outbox) {
         for link in self.parts.values_mut().flat_map(|part| &mut part.links) {
             link.next_welcome_at = now;
-            link.welcome(now, chart, link.keepalive_s, out);
+            link.welcome(now, view, link.keepalive_s, out);
         }
     }
 
@@ -132,9 +132,9 @@ impl AgentLink {
         Self { agent, key, contact, lan_misses, last_mac, next_welcome_at, keepalive_s: u16::MAX }
     }
 
-    pub fn derive_key(&mut self, own: &SecretKey, chart: &Chart) -> Option<LinkKey> {
+    pub fn derive_key(&mut self, own: &SecretKey, view: &RelayView) -> Option<LinkKey> {
         if self.key.is_none() {
-            self.key = LinkKey::between(own, &chart.agent_key(self.agent)?);
+            self.key = LinkKey::between(own, &view.agent_key(self.agent)?);
         }
         self.key
     }
@@ -144,19 +144,18 @@ impl AgentLink {
     pub fn welcome(
         &mut self,
         now: Time,
-        chart: &Chart,
+        view: &RelayView,
         keepalive_s: u16,
         out: &mut Outbox,
     ) -> Option<()> {
-        let (relay, key, address) = (chart.relay, self.key?, self.contact?.address);
+        let (relay, key, address) = (view.relay, self.key?, self.contact?.address);
         (self.next_welcome_at <= now).then_some(())?;
         (self.next_welcome_at, self.keepalive_s) = (now + WELCOME_GAP, keepalive_s);
         let period_ms = u64::from(keepalive_s.max(1)) * 1000;
         let now_ms = (now + Duration::from_millis(u64::from(relay.0) * 7919)).micros / 1000;
         let soonest_ms = period_ms / 10;
         let next_hello_ms = (soonest_ms + period_ms - (now_ms + soonest_ms) % period_ms) as u32;
-        let welcome =
-            ToAgent::Welcome { relay, next_hello_ms, keys: KeyVersions::of(chart.keys()) };
+        let welcome = ToAgent::Welcome { relay, next_hello_ms, keys: KeyVersions::of(view.keys()) };
         out.write(address, TUNING.copies.hello, |buffer| {
             key.write(buffer, Kind::ToAgent, self.agent.0, &welcome, &[]);
         });

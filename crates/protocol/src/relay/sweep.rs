@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use tallyproof_registry::{Chart, RelayId};
+use tallyproof_registry::{RelayId, RelayView};
 
 use super::{job::Job, neighbours::Neighbours};
 use crate::{
@@ -100,22 +100,21 @@ impl RelayedSweep {
         now: Time,
         child: RelayId,
         reply: Reply,
-        chart: &Chart,
+        view: &RelayView,
     ) -> Option<()> {
-        let quota = self.quotas.get_mut(&(child, self.above(chart.relay, &reply.route)?))?;
+        let quota = self.quotas.get_mut(&(child, self.above(view.relay, &reply.route)?))?;
         quota.replies = quota.replies.checked_sub(1)?;
-        reply.route.windows(2).any(|hop| hop == [chart.relay, child]).then_some(())?;
+        reply.route.windows(2).any(|hop| hop == [view.relay, child]).then_some(())?;
         if let Content::Witnesses { query, report } = &reply.content {
             quota.reports = quota.reports.checked_sub(1)?;
             let digest = self.signed.query(*query)?.digest();
             let key =
-                chart.relay_key(report.relay).filter(|_| reply.route.last() == Some(&report.relay));
-            if !key.is_some_and(|key| report.is_signed_by(&key, &digest, |it| chart.agent_key(it)))
-            {
+                view.relay_key(report.relay).filter(|_| reply.route.last() == Some(&report.relay));
+            if !key.is_some_and(|key| report.is_signed_by(&key, &digest, |it| view.agent_key(it))) {
                 return None;
             }
         }
-        self.queue(chart.relay, reply);
+        self.queue(view.relay, reply);
         self.send_at.get_or_insert(now + TUNING.coalesce);
         Some(())
     }

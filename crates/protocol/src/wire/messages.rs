@@ -96,7 +96,7 @@ pub enum ToAgent {
     Ask { relay: RelayId, sweep: SweepId, attempt: u8, request: Request },
 }
 
-/// The versions of the registry that staged the fleet's keys. An agent whose card is older checks in.
+/// The versions of the registry that staged the fleet's keys. An agent whose store config is older checks in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyVersions {
     pub in_force: u32,

@@ -14,4 +14,4 @@ pub use messages::{
     witnesses_per_report,
 };
 pub use seats::{PartId, Seats};
-pub use sweep::{BatchHeader, IndicatorNews, QuestionText, SignedSweep, Sweep, SweepId};
+pub use sweep::{BatchHeader, IndicatorHint, QuestionText, SignedSweep, Sweep, SweepId};

@@ -42,7 +42,7 @@ pub struct BatchHeader {
 /// Which list of indicators is in force. It follows a sweep's questions, in their padding, so relays
 /// cannot see it and older agents ignore it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IndicatorNews {
+pub struct IndicatorHint {
     pub version: u32,
     /// An agent that is behind fetches the list at a random moment within this long.
     pub spread_s: u16,
@@ -73,7 +73,7 @@ impl Sweep {
     /// Whether one sweep can carry all of these, in this many batches.
     pub fn can_carry(questions: &[Wording<'_>], batches: usize) -> bool {
         let headers = BATCH_HEADER_BYTES * batches.saturating_sub(1);
-        let longest = IndicatorNews { version: u32::MAX, spread_s: u16::MAX };
+        let longest = IndicatorHint { version: u32::MAX, spread_s: u16::MAX };
         questions.len() <= Verdicts::MAX_QUERIES
             && encode(questions, longest).len() + headers <= MAX_QUESTIONS_BYTES
     }
@@ -82,10 +82,10 @@ impl Sweep {
         serial: Serial,
         registry_version: u32,
         batches: Vec<BatchHeader>,
-        (questions, news): (&[impl Into<Wording<'a>> + Copy], IndicatorNews),
+        (questions, hint): (&[impl Into<Wording<'a>> + Copy], IndicatorHint),
         question_secret: &Secret,
     ) -> Self {
-        let questions = encode(&Vec::from_iter(questions.iter().map(|&it| it.into())), news);
+        let questions = encode(&Vec::from_iter(questions.iter().map(|&it| it.into())), hint);
         let mut sweep = Self { serial, registry_version, batches, questions };
         sweep.questions = sweep.apply_keystream(question_secret);
         sweep
@@ -95,7 +95,7 @@ impl Sweep {
         self.batches.iter().map(|batch| usize::from(batch.queries)).sum()
     }
 
-    pub fn decrypt(&self, question_secret: &Secret) -> Option<(Vec<QuestionText>, IndicatorNews)> {
+    pub fn decrypt(&self, question_secret: &Secret) -> Option<(Vec<QuestionText>, IndicatorHint)> {
         decode(&self.apply_keystream(question_secret))
             .filter(|(all, _)| all.len() == self.queries())
     }
@@ -154,17 +154,17 @@ impl BatchHeader {
 }
 
 /// The expressions, then each `group_by` with its question's position, and then the news.
-fn encode(questions: &[Wording<'_>], news: IndicatorNews) -> Vec<u8> {
+fn encode(questions: &[Wording<'_>], hint: IndicatorHint) -> Vec<u8> {
     let expressions: Vec<_> = questions.iter().map(|it| it.expression).collect();
     let groupings: Vec<_> =
         (0_usize..).zip(questions).filter_map(|(at, it)| Some((at, it.group_by?))).collect();
     let mut bytes =
-        postcard::to_stdvec(&(expressions, groupings, news)).expect("text always encodes");
+        postcard::to_stdvec(&(expressions, groupings, hint)).expect("text always encodes");
     bytes.resize(bytes.len().next_multiple_of(PADDING_BYTES).max(2 * PADDING_BYTES), 0);
     bytes
 }
 
-fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, IndicatorNews)> {
+fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, IndicatorHint)> {
     let (expressions, rest) = postcard::take_from_bytes::<Vec<String>>(bytes).ok()?;
     let text = |expression| QuestionText { expression, group_by: None };
     let mut questions: Vec<_> = expressions.into_iter().map(text).collect();
@@ -185,7 +185,7 @@ mod tests {
     use super::*;
 
     const SECRET: Secret = Bytes([1; 32]);
-    const NEWS: IndicatorNews = IndicatorNews { version: u32::MAX, spread_s: u16::MAX };
+    const NEWS: IndicatorHint = IndicatorHint { version: u32::MAX, spread_s: u16::MAX };
 
     fn sweep<'a>(expressions: &[impl Into<Wording<'a>> + Copy]) -> Sweep {
         let serial = Serial { querier: QuerierId(0), boot: Bytes([0; 4]), number: 0 };
@@ -201,8 +201,8 @@ mod tests {
         for wording in [Wording::from(&*longest), Wording { expression, group_by: Some(group_by) }]
         {
             assert!(Sweep::can_carry(&[wording], 1) && !Sweep::can_carry(&[wording], 3));
-            let (texts, news) = sweep(&[wording]).decrypt(&SECRET).unwrap();
-            assert_eq!((texts[0].wording(), news), (wording, NEWS));
+            let (texts, hint) = sweep(&[wording]).decrypt(&SECRET).unwrap();
+            assert_eq!((texts[0].wording(), hint), (wording, NEWS));
         }
         assert!(!Sweep::can_carry(&[Wording::from(&*longest)], 2));
     }

@@ -12,7 +12,7 @@ use tallyproof_registry::{AgentId, Bytes, Edit, RelayId};
 use tallyproof_sketch::Status;
 
 use crate::{
-    meddling::{datagram, matching_receipt, matching_witness, report},
+    interception::{datagram, matching_receipt, matching_witness, report},
     world::{World, address, assert_exactly, port},
 };
 

@@ -5,7 +5,7 @@ use tallyproof_protocol::{
     Relay,
     wire::{FromAgent, Kind},
 };
-use tallyproof_registry::{Charts, Edit, RelayId};
+use tallyproof_registry::{Edit, RelayId, RelayViews};
 use tallyproof_sketch::{Answer, Status};
 
 use crate::world::{STORES, World, assert_exactly, key, ms, port};
@@ -147,10 +147,10 @@ fn restarted_relays_answer_at_once_with_their_disks_and_within_half_a_minute_wit
     let mut world = World::new(120, 9, 3, 7);
     world.watch();
     for has_disk in [true, false] {
-        let charts = Charts::new(&world.registry);
+        let views = RelayViews::new(&world.registry);
         for (id, relay) in (0..).map(RelayId).zip(&mut world.relays) {
             let contacts = if has_disk { relay.contacts() } else { Vec::new() };
-            *relay = Relay::new(key(port(id)), charts.of(id), world.now);
+            *relay = Relay::new(key(port(id)), views.of(id), world.now);
             relay.restore(contacts);
         }
         world.wait(if has_disk { 0 } else { 30 });

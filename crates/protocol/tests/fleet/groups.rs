@@ -7,7 +7,7 @@ use tallyproof_protocol::wire::{Content, FromAgent, Kind};
 use tallyproof_sketch::{Answer, GroupValue, MAX_GROUPS, Offence, Rejection, Verdict};
 
 use crate::{
-    meddling::report,
+    interception::report,
     world::{World, assert_exactly, key},
 };
 

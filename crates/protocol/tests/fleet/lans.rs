@@ -11,7 +11,7 @@ use tallyproof_protocol::{
 };
 
 use crate::{
-    meddling::with_ciphertexts,
+    interception::with_ciphertexts,
     world::{BROADCAST, STORES, World, address, assert_exactly},
 };
 

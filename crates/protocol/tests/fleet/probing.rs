@@ -9,7 +9,7 @@ use tallyproof_registry::{AgentId, RelayId};
 use tallyproof_sketch::{Status, Witness};
 
 use crate::{
-    meddling::{Sent, report},
+    interception::{Sent, report},
     world::World,
 };
 

@@ -9,7 +9,7 @@ use tallyproof_protocol::{
 use tallyproof_sketch::Status;
 
 use crate::{
-    meddling::with_ciphertexts,
+    interception::with_ciphertexts,
     world::{STORES, World, address, assert_exactly, ms},
 };
 

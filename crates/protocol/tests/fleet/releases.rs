@@ -5,7 +5,7 @@ use tallyproof_protocol::wire::{Frame, Kind, LinkKey, VERSION};
 use tallyproof_sketch::Status;
 
 use crate::{
-    meddling::link,
+    interception::link,
     world::{STORES, World, assert_exactly, key, port},
 };
 

@@ -9,7 +9,7 @@ use tallyproof_registry::{RelayId, StoreId};
 use tallyproof_sketch::{Receipt, Status};
 
 use crate::{
-    meddling::Sent,
+    interception::Sent,
     world::{World, assert_exactly, key, ms, port},
 };
 
@@ -97,7 +97,7 @@ fn a_top_relay_cannot_hold_a_query_open_by_spoiling_one_part_after_another() {
         let answer = world.ask_while("n >= 5990", |world| {
             let passed_ms = (world.now - began).as_millis();
             if passed_ms > 300
-                && passed_ms % 100 == 0
+                && passed_ms.is_multiple_of(100)
                 && let Some((store, route)) = routes.pop_first()
             {
                 world.reply_from(top, single(&route, store, 0, Receipt { ciphertext: 0, tag: 0 }));

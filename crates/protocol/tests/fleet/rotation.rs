@@ -1,9 +1,11 @@
-//! Changing the fleet's keys under questions. Here the test does what check-ins and charts do.
+//! Changing the fleet's keys under questions. Here the test does what check-ins and relay views do.
 
 use std::sync::Arc;
 
-use tallyproof_protocol::{Lack, Topology, key_check};
-use tallyproof_registry::{AgentId, Charts, Credentials, Edit, RelayId, RotationStep, SecretKey};
+use tallyproof_protocol::{MissingKeys, Topology, key_check};
+use tallyproof_registry::{
+    AgentId, Credentials, Edit, RelayId, RelayViews, RotationStep, SecretKey,
+};
 use tallyproof_sketch::{Rejection, Status};
 
 use crate::world::{World, assert_exactly, key, ms};
@@ -18,8 +20,8 @@ fn new_key() -> SecretKey {
 fn take(world: &mut World, step: RotationStep) {
     let amendment = world.registry.amendment(&[Edit::Rotate(step)]);
     Arc::make_mut(&mut world.registry).amend(amendment);
-    let charts = Charts::new(&world.registry);
-    (0..).zip(&mut world.relays).for_each(|(id, relay)| relay.update(charts.of(RelayId(id))));
+    let views = RelayViews::new(&world.registry);
+    (0..).zip(&mut world.relays).for_each(|(id, relay)| relay.update(views.of(RelayId(id))));
     let is_new = world.registry.keys().in_force().key == new_key().public();
     let in_force = if is_new { new_key() } else { key(0) };
     world.querier.set_topology(Topology::new(&in_force, world.registry.clone(), None).into());
@@ -33,7 +35,7 @@ fn staged(lacking: usize) -> World {
     take(&mut world, RotationStep::stage(&key(0), new_key().public()));
     world.pass(ms(100));
     for (id, agent) in (0..).map(AgentId).zip(&mut world.agents).take(AGENTS - lacking) {
-        assert_eq!(agent.lacks_keys(), Some(Lack::Staged));
+        assert_eq!(agent.lacks_keys(), Some(MissingKeys::Staged));
         let newer_keys = Some(world.registry.agent_keys(&new_key(), id));
         agent.update(Credentials { newer_keys, ..world.registry.credentials(&key(0), id) });
     }
@@ -64,7 +66,9 @@ fn the_key_check_fails_on_exactly_the_hosts_that_a_switch_would_silence() {
     take(&mut world, RotationStep::Switch(new_key().public()));
     assert_eq!(world.ask("true").unheard_count, 6);
     world.wait(30);
-    assert!(world.agents[AGENTS - 6..].iter().all(|it| it.lacks_keys() == Some(Lack::InForce)));
+    assert!(
+        world.agents[AGENTS - 6..].iter().all(|it| it.lacks_keys() == Some(MissingKeys::InForce))
+    );
 }
 
 #[test]

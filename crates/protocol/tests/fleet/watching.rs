@@ -6,7 +6,7 @@ use tallyproof_registry::RelayId;
 use tallyproof_sketch::{NamedRelay, Offence, Status};
 
 use crate::{
-    meddling,
+    interception,
     world::{STORES, World, assert_exactly},
 };
 
@@ -22,7 +22,7 @@ fn a_forger_is_named_with_proof_until_its_quarantine_is_lifted() {
     world.corrupt(&[forger], move |sweep, mut reply| {
         if let Content::Witnesses { query, report } = &mut reply.content {
             report.witnesses.iter_mut().for_each(|witness| witness.seal.hash.0[0] ^= 1);
-            *report = meddling::report(&registry, (sweep, *query), forger, &report.witnesses);
+            *report = interception::report(&registry, (sweep, *query), forger, &report.witnesses);
         }
         Some(reply)
     });

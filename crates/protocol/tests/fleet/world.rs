@@ -10,12 +10,12 @@ use tallyproof_protocol::{
 };
 use tallyproof_question::Host;
 use tallyproof_registry::{
-    AgentId, Charts, Credentials, Edit, QuerierEntry, QuerierId, Registry, RelayId, SecretKey,
+    AgentId, Credentials, Edit, QuerierEntry, QuerierId, Registry, RelayId, RelayViews, SecretKey,
     Settings,
 };
 use tallyproof_sketch::{Answer, AskOptions, Evidence, Proof, Status};
 
-use crate::meddling::{Meddler, Sent};
+use crate::interception::{Meddler, Sent};
 
 pub const BUDGET: Duration = Duration::from_millis(4300);
 pub const STORES: usize = 12;
@@ -95,8 +95,8 @@ impl World {
         registry.lay_paths();
 
         let (registry, now) = (Arc::new(registry), Time::default());
-        let charts = Charts::new(&registry);
-        let relay = |(id, _)| Relay::new(key(port(id)), charts.of(id), now);
+        let views = RelayViews::new(&registry);
+        let relay = |(id, _)| Relay::new(key(port(id)), views.of(id), now);
         let topology = Topology::new(&key(0), registry.clone(), None);
         let mut world = Self {
             querier: Querier::new(QuerierId(0), topology.into(), [1; 32]),
@@ -139,11 +139,11 @@ impl World {
         let amendment = self.registry.amendment(edits);
         Arc::make_mut(&mut self.registry).amend(amendment);
         self.querier.set_topology(Topology::new(&key(0), self.registry.clone(), None).into());
-        let charts = Charts::new(&self.registry);
-        (0..).zip(&mut self.relays).for_each(|(id, relay)| relay.update(charts.of(RelayId(id))));
+        let views = RelayViews::new(&self.registry);
+        (0..).zip(&mut self.relays).for_each(|(id, relay)| relay.update(views.of(RelayId(id))));
         for (agent, entry) in self.agents.iter_mut().zip(&self.registry.agents) {
-            let card = self.registry.card(entry.store);
-            agent.update(Credentials { card, ..agent.credentials().clone() });
+            let store_config = self.registry.store_config(entry.store);
+            agent.update(Credentials { store_config, ..agent.credentials().clone() });
         }
         self.start_new_agents();
     }

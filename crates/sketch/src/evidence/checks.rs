@@ -7,8 +7,8 @@ use sha2::{Digest as _, Sha256};
 use tallyproof_registry::{AgentEntry, AgentId, Registry, Signature};
 
 use crate::{
-    Answer, Cutoff, Digest, GroupValue, Opening, Proof, Query, QueryId, Rank, RankKey, Status,
-    Testimony, Witness, Wording, query::digest_of,
+    Answer, Cutoff, Digest, GroupValue, OpenedWitness, Opening, Proof, Query, QueryId, Rank,
+    RankKey, Status, Witness, Wording, query::digest_of,
 };
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -104,8 +104,8 @@ impl<'a> Checker<'a> {
         }
     }
 
-    pub fn witness(&mut self, testimony: &Testimony) -> Result<(), Rejection> {
-        let &Testimony { ref host, agent, verdict, salt, value, signature } = testimony;
+    pub fn witness(&mut self, testimony: &OpenedWitness) -> Result<(), Rejection> {
+        let &OpenedWitness { ref host, agent, verdict, salt, value, signature } = testimony;
         let key = self.named_once(agent, host)?.key;
         let is_sealed = value.is_some() == self.wording.group_by.is_some();
         let value = value.unwrap_or(GroupValue::EMPTY);

@@ -54,7 +54,7 @@ pub struct Statement {
     /// False if time ran out first.
     pub complete: bool,
     /// The matches under the cutoff, and a random few of the other hosts.
-    pub witnesses: Vec<Testimony>,
+    pub witnesses: Vec<OpenedWitness>,
     /// The matches under the cutoff whose witness never arrived.
     pub withheld: Vec<AgentId>,
     pub coverage: Coverage,
@@ -75,7 +75,7 @@ pub struct Statement {
 
 /// A witness with its seal opened.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct OpenedWitness {
     pub host: String,
     pub agent: AgentId,
     pub verdict: Verdict,
@@ -135,7 +135,7 @@ impl Statement {
         (answer, evidence)
     }
 
-    pub fn matches(&self) -> impl Iterator<Item = &Testimony> {
+    pub fn matches(&self) -> impl Iterator<Item = &OpenedWitness> {
         self.witnesses.iter().filter(|witness| witness.verdict == Verdict::Match)
     }
 

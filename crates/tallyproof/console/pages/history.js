@@ -5,7 +5,7 @@ import { button, fill, form, h, link, table } from "../dom.js";
 import { moment, percent, sentence } from "../format.js";
 import { bar, optionBadges, statusBadge } from "../parts/answer.js";
 import { questionsView } from "../parts/questions.js";
-import { count, switchedOffShare } from "../reading.js";
+import { count, switchedOffShare } from "../explain.js";
 
 const PAGE_SIZE = 25;
 const STATUSES = ["", "verified", "suspect", "incomplete"];

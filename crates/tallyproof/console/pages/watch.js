@@ -7,7 +7,7 @@ import { clock, moment, number, percent, sentence } from "../format.js";
 import { accountView, statusBadge, warningsView } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";
 import { editor } from "../parts/editor.js";
-import * as reading from "../reading.js";
+import * as explain from "../explain.js";
 
 const PERIODS_S = [
   [2, "2 seconds"],
@@ -100,16 +100,16 @@ function watchView(where, points) {
   const key = (kind, label) => h("li", h(`span.swatch.${kind}`), label);
   return [
     h(
-      `article.card.answer.${reading.tone(latest)}`,
+      `article.card.answer.${explain.tone(latest)}`,
       h(
         "div.row",
         statusBadge(latest),
         h("code", where),
         h("span.quiet.end", moment(latest.asked_at)),
       ),
-      h("h2.headline", reading.headline(latest)),
+      h("h2.headline", explain.headline(latest)),
       latest.id && accountView(latest),
-      h("p.advice", trendInWords(reading.trend(points))),
+      h("p.advice", trendInWords(explain.trend(points))),
       warningsView(latest),
       chart(points),
       h(
@@ -137,7 +137,7 @@ function watchView(where, points) {
 function trendInWords(trend) {
   if (!trend) return "It takes another answer to tell whether this is growing.";
   const doubt = ({ status }) => (status === "verified" ? "" : ` (${status}, so perhaps more)`);
-  const at = (answer) => `${reading.count(answer)} at ${clock(answer.asked_at)}${doubt(answer)}`;
+  const at = (answer) => `${explain.count(answer)} at ${clock(answer.asked_at)}${doubt(answer)}`;
   return [h("strong", `${trend.direction}: `), `from ${at(trend.first)} to ${at(trend.last)}.`];
 }
 
@@ -147,13 +147,13 @@ function row(point) {
     "tr",
     h("td", point.saved ? h("a", { href: link("ask", { answer: point.id }) }, time) : time),
     h("td", statusBadge(point)),
-    h("td.figure", h("strong", reading.count(point))),
+    h("td.figure", h("strong", explain.count(point))),
     h("td.figure.quiet", point.interval?.map(number).join(" to ")),
     h(
       `td.figure.${point.silent_share ? "notable" : "quiet"}`,
       point.id && percent(point.silent_share),
     ),
-    h("td.figure.quiet", point.id && percent(reading.switchedOffShare(point))),
+    h("td.figure.quiet", point.id && percent(explain.switchedOffShare(point))),
     h(
       "td.wide.quiet",
       point.saved === false && "Not saved. ",

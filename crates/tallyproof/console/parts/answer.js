@@ -3,7 +3,7 @@
 import { file, get, mayAsk, post, session } from "../api.js";
 import { button, download, fill, h, link, withCode } from "../dom.js";
 import { csv, moment, number, percent, plural, roughly, sentence } from "../format.js";
-import * as reading from "../reading.js";
+import * as explain from "../explain.js";
 import { censusView, exportHosts } from "./census.js";
 import { fixButton, slip } from "./editor.js";
 import { groupsView } from "./groups.js";
@@ -14,21 +14,21 @@ const NAMES_SHOWN = 12;
 
 /** `reword` puts another expression in the box. */
 export function answerView(answer, reword) {
-  const advice = [answer.reason && `${sentence(answer.reason)} `, reading.advice(answer)];
+  const advice = [answer.reason && `${sentence(answer.reason)} `, explain.advice(answer)];
   return [
     h(
-      `article.card.answer.${reading.tone(answer)}`,
+      `article.card.answer.${explain.tone(answer)}`,
       h(
         "div.row",
         statusBadge(answer),
         savedBadge(answer),
         h("span.quiet.end", provenance(answer)),
       ),
-      h("h2.headline", reading.headline(answer)),
+      h("h2.headline", explain.headline(answer)),
       accountView(answer),
       h("p.advice", advice, answer.status === "suspect" && whoIsSilent()),
       warningsView(answer, reword),
-      reading.failsNearlyEverywhere(answer) && slips(answer, reword),
+      explain.failsNearlyEverywhere(answer) && likelyMistakes(answer, reword),
       breakdown(answer),
       h("p.asked", h("span.quiet", "Asked "), h("code", answer.where), optionBadges(answer)),
       actions(answer),
@@ -74,27 +74,27 @@ export function warningsView({ warnings = [], where }, reword) {
   const lines = warnings.map((warning) => h("p", h("strong", "Warning: "), withCode(warning)));
   const offer = ({ fixed }) => lines.at(-1).append(fill(h("span"), fixButton(fixed, reword)));
   if (reword) post("/v1/check", { where }).then(offer, () => {});
-  return h("div.slips.warnings", lines);
+  return h("div.likely-mistakes.warnings", lines);
 }
 
 export function accountView(answer) {
-  return h("p.account", reading.account(answer));
+  return h("p.account", explain.account(answer));
 }
 
 export function statusBadge(answer) {
-  return h(`span.badge.${reading.tone(answer)}`, answer.status);
+  return h(`span.badge.${explain.tone(answer)}`, answer.status);
 }
 
 /** The fleet as one bar. A part that is not empty always gets a few pixels. */
 export function bar(answer) {
-  const parts = Object.entries(reading.split(answer)).filter(([, hosts]) => hosts > 0);
+  const parts = Object.entries(explain.split(answer)).filter(([, hosts]) => hosts > 0);
   const part = ([kind, hosts]) => h(`span.${kind}`, { style: { flexGrow: hosts } });
   return h("div.bar", { "aria-hidden": "true" }, parts.map(part));
 }
 
 function breakdown(answer) {
-  const { matched, notMatched, failed, unheard, switchedOff } = reading.split(answer);
-  const hasReceipts = reading.hasReceipts(answer);
+  const { matched, notMatched, failed, unheard, switchedOff } = explain.split(answer);
+  const hasReceipts = explain.hasReceipts(answer);
   const share = (hosts) => `${percent(hosts / Math.max(1, answer.registered))} of the fleet`;
   const estimate = (hosts) => (hosts ? `≈ ${roughly(hosts)}` : "None seen");
   const tile = (kind, label, hosts, remark = share(hosts), old = estimate(hosts)) =>
@@ -106,7 +106,7 @@ function breakdown(answer) {
       h("dd.quiet", remark),
     );
   const answered = [
-    tile("matched", "Matched", matched, certainty(answer), reading.count(answer)),
+    tile("matched", "Matched", matched, certainty(answer), explain.count(answer)),
     tile("notMatched", "Did not match", notMatched),
   ];
   const unknown = [
@@ -133,7 +133,7 @@ function certainty(answer) {
   const remarks = [
     receipts != null && receipts !== count && "by their receipts",
     status === "suspect"
-      ? answer.silent_share + reading.switchedOffShare(answer) > 0 && "and any of the missing"
+      ? answer.silent_share + explain.switchedOffShare(answer) > 0 && "and any of the missing"
       : low < high && `${number(low)} to ${number(high)}, 95% sure`,
   ].filter(Boolean);
   if (remarks.length) return remarks.map((remark) => h("div", remark));
@@ -163,8 +163,8 @@ function whoIsSilent() {
   return [" ", h("a", { href: link("fleet") }, "See who is out of reach"), "."];
 }
 
-function slips(answer, reword) {
-  const list = h("div.slips");
+function likelyMistakes(answer, reword) {
+  const list = h("div.likely-mistakes");
   const show = ({ unknown }) =>
     fill(
       list,
@@ -206,7 +206,7 @@ function actions(answer) {
 /** Each row says how far to trust it, since a file is soon parted from this page. */
 async function downloadCsv(answer) {
   const about = [
-    reading.listsOnlySome(answer)
+    explain.listsOnlySome(answer)
       ? "sample"
       : answer.exact
         ? "every match heard"
@@ -235,8 +235,8 @@ function trouble(answer) {
     answer.named_relays.toSorted((a, b) => b.proven - a.proven),
     ({ offence, proven }) =>
       proven
-        ? `Proven: ${reading.OFFENCES[offence] ?? offence}. Choose one to see the proof.`
-        : `Unproven: ${reading.OFFENCES[offence] ?? offence}. A store’s outage looks the same.`,
+        ? `Proven: ${explain.OFFENCES[offence] ?? offence}. Choose one to see the proof.`
+        : `Unproven: ${explain.OFFENCES[offence] ?? offence}. A store’s outage looks the same.`,
   );
   const sections = [
     names(
@@ -255,7 +255,7 @@ function trouble(answer) {
       "Malware can stop an agent too. Check that they are really off.",
       switched_off_hosts,
     ),
-    names("Unheard stores", reading.UNHEARD_STORES, answer.unheard_stores.map(store)),
+    names("Unheard stores", explain.UNHEARD_STORES, answer.unheard_stores.map(store)),
     ...[...charges].map(([charge, relays]) =>
       names("Named relays", charge, relays.map(relay), { tone: relays[0].proven ? "bad" : "warn" }),
     ),

@@ -3,7 +3,7 @@
 import { file, get } from "../api.js";
 import { button, download, fill, h } from "../dom.js";
 import { number, sentence } from "../format.js";
-import { censusBasis, split } from "../reading.js";
+import { censusBasis, split } from "../explain.js";
 
 const NAMES_SHOWN = 60;
 

@@ -2,7 +2,7 @@
 
 import { fill, h, svg } from "../dom.js";
 import { clock, number } from "../format.js";
-import { headline } from "../reading.js";
+import { headline } from "../explain.js";
 
 const [MAX_WIDTH, HEIGHT] = [1100, 300];
 const [LEFT, TOP, BOTTOM] = [64, 12, HEIGHT - 28];

@@ -3,7 +3,7 @@
 import { get, remove, session } from "../api.js";
 import { button, download, fill, h, withCode } from "../dom.js";
 import { moment, number, plural, sentence } from "../format.js";
-import { OFFENCES } from "../reading.js";
+import { OFFENCES } from "../explain.js";
 import { reach } from "./fleet-map.js";
 import { nameList } from "./hosts.js";
 

@@ -2,7 +2,7 @@
 
 import { button, download, fill, h } from "../dom.js";
 import { csv, number, plural } from "../format.js";
-import { listsOnlySome } from "../reading.js";
+import { listsOnlySome } from "../explain.js";
 
 const GROUPS_SHOWN = 12;
 

@@ -3,7 +3,7 @@
 import { post } from "../api.js";
 import { button, fill, h, link } from "../dom.js";
 import { number, plural } from "../format.js";
-import { listsOnlySome } from "../reading.js";
+import { listsOnlySome } from "../explain.js";
 
 const STORES_SHOWN = 5;
 const HOSTS_SHOWN = 3;

@@ -5,7 +5,7 @@ import { get } from "../api.js";
 import { fill, h, link, sleep } from "../dom.js";
 import { ask } from "../failover.js";
 import { moment, number, percent, sentence } from "../format.js";
-import { split } from "../reading.js";
+import { split } from "../explain.js";
 import { bar, statusBadge } from "./answer.js";
 
 const ASK_EVERY_MS = 3000;

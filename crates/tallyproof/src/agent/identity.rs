@@ -64,13 +64,13 @@ impl Identity {
     }
 
     pub(super) fn version(&self) -> u32 {
-        self.credentials.card.version
+        self.credentials.store_config.version
     }
 
-    /// Whether they differ in no more than what a running agent can take from a new card and new keys.
+    /// Whether they differ in no more than what a running agent can take from a new store config and new keys.
     pub(super) fn is_same_agent(&self, other: &Self) -> bool {
         let essence = |Self { host, store, region, credentials: it, .. }: &Self| {
-            ([host, store, region].map(String::clone), it.agent, it.card.store, it.seat)
+            ([host, store, region].map(String::clone), it.agent, it.store_config.store, it.seat)
         };
         essence(self) == essence(other)
     }

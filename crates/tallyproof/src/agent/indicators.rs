@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 use tallyproof_facts::Scans;
 use tallyproof_indicators::{Delta, List};
 use tallyproof_net::Waker;
-use tallyproof_protocol::wire::IndicatorNews;
+use tallyproof_protocol::wire::IndicatorHint;
 use tallyproof_registry::{Credentials, PublicKey, Signature};
 
+use crate::background_fetch::BackgroundFetch;
 use crate::client::Client;
 use crate::config::{AgentConfig, ClientConfig};
-use crate::errand::Errand;
 use crate::files;
 
 /// Retries are at least this far apart in the end, and in a large fleet as far as the first tries.
@@ -37,33 +37,33 @@ struct SignedList {
     signature: Signature,
 }
 
-pub struct IndicatorKeeper {
+pub struct IndicatorUpdater {
     scans: Arc<Scans>,
     /// Holds the list, which is read only to bring it up to date.
     path: PathBuf,
     version: u32,
-    news: IndicatorNews,
-    errand: Option<Errand<List>>,
+    hint: IndicatorHint,
+    fetcher: Option<BackgroundFetch<List>>,
     is_enabled: bool,
     waker: Waker,
 }
 
-impl IndicatorKeeper {
+impl IndicatorUpdater {
     pub fn new(config: &AgentConfig, credentials: &Credentials, waker: Waker) -> Self {
-        let mut keeper = Self {
+        let mut updater = Self {
             scans: Scans::new(&config.facts, config.data_dir.join("cleared-files")).into(),
             path: config.data_dir.join("indicators"),
             version: 0,
-            news: IndicatorNews::default(),
-            errand: None,
+            hint: IndicatorHint::default(),
+            fetcher: None,
             is_enabled: config.facts.indicators.enabled,
             waker,
         };
-        let saved = keeper.is_enabled.then(|| load(&keeper.path)).flatten();
+        let saved = updater.is_enabled.then(|| load(&updater.path)).flatten();
         if let Some(saved) = saved.filter(|it| it.is_by(&fleet_keys(credentials))) {
-            keeper.adopt(&saved.list).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            updater.adopt(&saved.list).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
-        keeper
+        updater
     }
 
     pub fn scans(&self) -> Arc<Scans> {
@@ -71,31 +71,36 @@ impl IndicatorKeeper {
     }
 
     pub fn due(&self) -> Option<Instant> {
-        self.errand.as_ref()?.due()
+        self.fetcher.as_ref()?.due()
     }
 
-    /// `news` is from the latest sweep.
-    pub fn tend(&mut self, news: IndicatorNews, credentials: &Credentials, client: &ClientConfig) {
-        let spread = Duration::from_secs(news.spread_s.into());
-        if !self.is_enabled || news.version <= self.version {
-            self.errand = None;
+    /// `hint` is from the latest sweep.
+    pub fn update(
+        &mut self,
+        hint: IndicatorHint,
+        credentials: &Credentials,
+        client: &ClientConfig,
+    ) {
+        let spread = Duration::from_secs(hint.spread_s.into());
+        if !self.is_enabled || hint.version <= self.version {
+            self.fetcher = None;
             return;
         }
-        let new_errand = || Errand::new(client.clone(), self.waker.clone(), spread);
-        let errand = self.errand.get_or_insert_with(new_errand);
-        if std::mem::replace(&mut self.news, news) != news {
-            errand.hasten(spread, spread);
+        let new_fetcher = || BackgroundFetch::new(client.clone(), self.waker.clone(), spread);
+        let fetcher = self.fetcher.get_or_insert_with(new_fetcher);
+        if std::mem::replace(&mut self.hint, hint) != hint {
+            fetcher.expedite(spread, spread);
         }
         let request = || {
             let (path, keys) = (self.path.clone(), fleet_keys(credentials));
-            move |client: &Client| fetch(client, path, news.version, &keys)
+            move |client: &Client| fetch(client, path, hint.version, &keys)
         };
-        let Some(fetched) = errand.poll(request) else { return };
+        let Some(fetched) = fetcher.poll(request) else { return };
         match fetched.and_then(|list| self.adopt(&list)) {
-            Ok(()) if self.version >= news.version => self.errand = None,
+            Ok(()) if self.version >= hint.version => self.fetcher = None,
             outcome => {
                 outcome.unwrap_or_else(|error| tracing::warn!("no new indicators: {error:#}"));
-                self.errand.iter_mut().for_each(|it| it.back_off_up_to(spread.max(LONGEST_PAUSE)));
+                self.fetcher.iter_mut().for_each(|it| it.back_off_up_to(spread.max(LONGEST_PAUSE)));
             }
         }
     }

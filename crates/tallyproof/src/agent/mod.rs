@@ -1,11 +1,11 @@
 //! The agent service: answers signed questions from facts that are gathered in the background.
 
-mod card;
 mod guard;
 mod identity;
 mod indicators;
 mod lan;
 mod notices;
+mod store_config;
 mod window;
 
 use std::sync::Arc;
@@ -16,13 +16,13 @@ use tallyproof_protocol::{Agent, SweepCache};
 use tallyproof_question::Host;
 use tallyproof_registry::SecretKey;
 
-use self::card::CardKeeper;
 use self::guard::Guarded;
 pub use self::identity::Identity;
-use self::indicators::IndicatorKeeper;
+use self::indicators::IndicatorUpdater;
 pub use self::indicators::SignedDelta;
 use self::lan::LanLink;
 use self::notices::Notices;
+use self::store_config::StoreConfigUpdater;
 use self::window::WindowFile;
 use crate::config::AgentConfig;
 use crate::files;
@@ -52,13 +52,13 @@ fn answer_as(
     waker: &Waker,
     stop: &Stop,
 ) -> Result<Option<Identity>> {
-    let mut keeper = CardKeeper::new(config, key, identity.clone(), waker.clone());
+    let mut updater = StoreConfigUpdater::new(config, key, identity.clone(), waker.clone());
     let Identity { host, store, region, credentials, .. } = identity;
     let notices = Notices::new(config, key, &credentials);
     tracing::info!(host, store, "answering");
 
     config.facts.check()?;
-    let mut indicators = IndicatorKeeper::new(config, &credentials, waker.clone());
+    let mut indicators = IndicatorUpdater::new(config, &credentials, waker.clone());
     let watcher = tallyproof_facts::watch(&config.facts, Some(indicators.scans()))
         .context("cannot gather facts")?;
     let new_facts =
@@ -84,12 +84,12 @@ fn answer_as(
     notices.switch_on();
     while !stop.requested() {
         let now = driver.now();
-        driver.link().tend(&mut agent, keeper.credentials(), now);
+        driver.link().update(&mut agent, updater.credentials(), now);
         let mut node = Guarded { agent: &mut agent, refresh, window: &mut window };
-        let due = keeper.due().into_iter().chain(indicators.due()).min();
-        driver.turn_until(&mut node, due).context("the agent's socket failed")?;
-        indicators.tend(agent.indicator_news(), keeper.credentials(), keeper.client());
-        if let Some(next) = keeper.tend(&mut agent) {
+        let due = updater.due().into_iter().chain(indicators.due()).min();
+        driver.run_once_until(&mut node, due).context("the agent's socket failed")?;
+        indicators.update(agent.indicator_hint(), updater.credentials(), updater.client());
+        if let Some(next) = updater.update(&mut agent) {
             return Ok(Some(next));
         }
     }

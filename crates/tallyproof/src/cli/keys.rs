@@ -14,7 +14,7 @@ use crate::querier::{KeyState, KeyStatus, RotationBegun};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// For the queriers to come back, or for an earlier rotation to finish its last steps.
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Show or rotate the fleet key and the question secret
 #[derive(Args)]
@@ -69,7 +69,7 @@ impl Keys {
 }
 
 fn begin(client: &Client, force: bool) -> Result<PublicKey> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         let reply = client.post("/v1/keys/rotations", &json!({ "force": force }))?;
         if reply.status != 409 || Instant::now() > deadline {
@@ -95,7 +95,7 @@ fn follow(client: &Client, key: PublicKey) -> Result<()> {
                     said = activity;
                 }
             }
-            _ if seen_at.elapsed() < PATIENCE => {}
+            _ if seen_at.elapsed() < TIMEOUT => {}
             Ok(_) => bail!("another rotation has taken this one's place: see `tallyproof keys`"),
             Err(error) => return Err(error.context("the rotation goes on once the queriers can")),
         }

@@ -70,7 +70,7 @@ pub struct Certify {
   tallyproof enrol relay r0042 192.0.2.42:7442")]
 pub struct Enrol {
     #[command(subcommand)]
-    role: Newcomer,
+    role: NodeKind,
     /// For the key and config [default: /etc/tallyproof/ROLE]
     #[arg(long, global = true)]
     dir: Option<PathBuf>,
@@ -82,7 +82,7 @@ pub struct Enrol {
 }
 
 #[derive(Subcommand)]
-enum Newcomer {
+enum NodeKind {
     /// Enrol this host, or move or rename it. Needs a token with the agent role
     Agent {
         /// [default: this machine's host name]
@@ -167,21 +167,21 @@ impl Enrol {
     pub fn run(self) -> Result<()> {
         let fleet = ClientConfig::discover(self.connection.config.as_deref())?;
         let role = match self.role {
-            Newcomer::Agent { .. } => "agent",
-            Newcomer::Relay { .. } => "relay",
+            NodeKind::Agent { .. } => "agent",
+            NodeKind::Relay { .. } => "relay",
         };
         let data_dir = (self.data_dir.or_else(|| self.dir.as_ref().map(|dir| dir.join("data"))))
             .unwrap_or_else(|| format!("/var/lib/tallyproof/{role}").into());
         let dir = self.dir.unwrap_or_else(|| format!("/etc/tallyproof/{role}").into());
         let config = match self.role {
-            Newcomer::Agent { host, store, region } => {
+            NodeKind::Agent { host, store, region } => {
                 let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
                 let labels = [host.unwrap_or_else(own_name), store, region.unwrap_or_default()];
                 let (config, it) = setup::enrol_agent(&dir, &data_dir, &fleet, labels)?;
                 println!("This host is {}, in store {}, region {}.", it.host, it.store, it.region);
                 config
             }
-            Newcomer::Relay { name, address } => {
+            NodeKind::Relay { name, address } => {
                 setup::enrol_relay(&dir, &data_dir, &fleet, name, address)?
             }
         };

@@ -45,7 +45,7 @@ pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Re
     let mut unkeyed = Unkeyed { from: Instant::now() + ELECTION, asked: Vec::new(), open: 0 };
     // The querier of the newest attempt, for as long as it passes its probes.
     let mut able = None;
-    let (sender, news) = mpsc::channel();
+    let (sender, events) = mpsc::channel();
     let mut turns = client.in_order().collect::<Vec<_>>().into_iter().cycle();
     let mut waiting_on = Vec::new();
     let mut attempts = 0;
@@ -83,33 +83,33 @@ pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Re
         }
         let limit = if last_calls_open.is_some() { deadline } else { deadline - LAST_CALL };
         let wait = newest.due().min(limit).saturating_duration_since(Instant::now());
-        let news = news.recv_timeout(wait);
-        if let Some(querier) = news.as_ref().ok().and_then(News::cannot_save)
+        let events = events.recv_timeout(wait);
+        if let Some(querier) = events.as_ref().ok().and_then(Event::cannot_save)
             && able.is_none_or(|able| able == querier)
         {
             unkeyed.ask(client, querier, &question, deadline, &sender);
         }
-        match news {
-            Ok(News::Ready(querier)) if newest.querier() == Some(querier) => {
+        match events {
+            Ok(Event::Ready(querier)) if newest.querier() == Some(querier) => {
                 able = Some(querier);
                 newest = Watch::Trusted { querier, probe_at: newest.due() };
             }
-            Ok(News::Ended(querier, outcome)) => {
+            Ok(Event::Ended(querier, outcome)) => {
                 waiting_on.retain(|other| *other != querier);
-                if worth(&outcome) == Worth::Final {
+                if preference(&outcome) == Preference::Final {
                     client.prefer(querier);
                     return outcome;
                 }
-                if worth(&outcome) >= worth(&best) {
+                if preference(&outcome) >= preference(&best) {
                     best = outcome;
                 }
                 let all_tried = attempts >= client.urls.len();
-                let pause = match worth(&best) {
+                let pause = match preference(&best) {
                     _ if !all_tried => Duration::ZERO,
-                    Worth::Overloaded => OVERLOAD_PAUSE.mul_f64(rand::random_range(0.5..1.5)),
+                    Preference::Overloaded => OVERLOAD_PAUSE.mul_f64(rand::random_range(0.5..1.5)),
                     _ => RETRY_AFTER,
                 };
-                let is_settled = worth(&best) == Worth::Overloaded
+                let is_settled = preference(&best) == Preference::Overloaded
                     && Instant::now() + pause + WORTH_QUEUEING > deadline;
                 if all_tried && waiting_on.is_empty() && unkeyed.open == 0 && is_settled {
                     break;
@@ -118,28 +118,30 @@ pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Re
                     newest = Watch::Failed { retry_at: Instant::now() + pause };
                 }
             }
-            Ok(News::Unkeyed(querier, outcome)) => {
+            Ok(Event::Unkeyed(querier, outcome)) => {
                 unkeyed.open -= 1;
-                match worth(&outcome) {
-                    Worth::Final => return outcome,
+                match preference(&outcome) {
+                    Preference::Final => return outcome,
                     // It counted nothing, so it may be asked again.
-                    refused if refused < Worth::Unsaved => unkeyed.asked.retain(|q| *q != querier),
+                    refused if refused < Preference::Unsaved => {
+                        unkeyed.asked.retain(|q| *q != querier)
+                    }
                     _ => {}
                 }
-                if worth(&outcome) >= worth(&best) {
+                if preference(&outcome) >= preference(&best) {
                     best = outcome;
                 }
             }
-            Ok(News::LastCall(outcome)) => {
+            Ok(Event::LastCall(outcome)) => {
                 last_calls_open = last_calls_open.map(|open| open - 1);
-                match worth(&outcome) {
-                    Worth::Final => return outcome,
+                match preference(&outcome) {
+                    Preference::Final => return outcome,
                     // Why the question itself was refused says more.
                     _ if outcome.is_ok() && best.is_err() => best = outcome,
                     _ => {}
                 }
             }
-            Ok(News::Ready(_) | News::NotReady(_)) | Err(_) => {}
+            Ok(Event::Ready(_) | Event::NotReady(_)) | Err(_) => {}
         }
     }
     best
@@ -173,11 +175,11 @@ impl Unkeyed {
         querier: usize,
         question: &Question,
         deadline: Instant,
-        news: &Sender<News>,
+        events: &Sender<Event>,
     ) {
         let left = deadline.saturating_duration_since(Instant::now());
         if Instant::now() >= self.from && left >= LEAST_USEFUL && !self.asked.contains(&querier) {
-            attempt(client, querier, &Question { key: None, ..*question }, left, news);
+            attempt(client, querier, &Question { key: None, ..*question }, left, events);
             self.asked.push(querier);
             self.open += 1;
         }
@@ -209,7 +211,7 @@ impl Watch {
     }
 }
 
-enum News {
+enum Event {
     Ready(usize),
     NotReady(usize),
     Ended(usize, Result<Reply>),
@@ -217,7 +219,7 @@ enum News {
     LastCall(Result<Reply>),
 }
 
-impl News {
+impl Event {
     /// The querier that has just said so.
     fn cannot_save(&self) -> Option<usize> {
         match self {
@@ -231,7 +233,7 @@ impl News {
 
 /// Outcomes, from the one we would least like to be left with.
 #[derive(PartialEq, PartialOrd)]
-enum Worth {
+enum Preference {
     NoReply,
     NotReady,
     Overloaded,
@@ -240,15 +242,15 @@ enum Worth {
     Final,
 }
 
-fn worth(outcome: &Result<Reply>) -> Worth {
-    let Ok(reply) = outcome else { return Worth::NoReply };
+fn preference(outcome: &Result<Reply>) -> Preference {
+    let Ok(reply) = outcome else { return Preference::NoReply };
     match (reply.status, reply.json::<Value>()) {
-        (200, Ok(answer)) if answer["saved"] == true => Worth::Final,
-        (200, Ok(answer)) if answer["status"] == "verified" => Worth::UnsavedButVerified,
-        (200, Ok(_)) => Worth::Unsaved,
-        (429, _) => Worth::Overloaded,
-        (400..500, _) => Worth::Final,
-        _ => Worth::NotReady,
+        (200, Ok(answer)) if answer["saved"] == true => Preference::Final,
+        (200, Ok(answer)) if answer["status"] == "verified" => Preference::UnsavedButVerified,
+        (200, Ok(_)) => Preference::Unsaved,
+        (429, _) => Preference::Overloaded,
+        (400..500, _) => Preference::Final,
+        _ => Preference::NotReady,
     }
 }
 
@@ -257,12 +259,12 @@ fn attempt(
     querier: usize,
     question: &Question,
     left: Duration,
-    news: &Sender<News>,
+    events: &Sender<Event>,
 ) {
     let body = question.body(left - TRAVEL);
-    let (reply, news) = (post(client, querier, question, body, left), news.clone());
-    let ended = if question.key.is_some() { News::Ended } else { News::Unkeyed };
-    thread::spawn(move || news.send(ended(querier, reply())).ok());
+    let (reply, events) = (post(client, querier, question, body, left), events.clone());
+    let ended = if question.key.is_some() { Event::Ended } else { Event::Unkeyed };
+    thread::spawn(move || events.send(ended(querier, reply())).ok());
 }
 
 fn last_call(
@@ -270,12 +272,12 @@ fn last_call(
     querier: usize,
     question: &Question,
     left: Duration,
-    news: &Sender<News>,
+    events: &Sender<Event>,
 ) {
     let mut body = question.body(left.saturating_sub(TRAVEL));
     body["only_if_saved"] = true.into();
-    let (reply, news) = (post(client, querier, question, body, left), news.clone());
-    thread::spawn(move || news.send(News::LastCall(reply())).ok());
+    let (reply, events) = (post(client, querier, question, body, left), events.clone());
+    thread::spawn(move || events.send(Event::LastCall(reply())).ok());
 }
 
 fn post(
@@ -289,13 +291,13 @@ fn post(
     move || client.send(querier, Method::POST, QUERIES, body.as_bytes(), key.as_deref(), timeout)
 }
 
-fn probe(client: &Client, querier: usize, news: &Sender<News>) {
-    let (client, news) = (client.clone(), news.clone());
+fn probe(client: &Client, querier: usize, events: &Sender<Event>) {
+    let (client, events) = (client.clone(), events.clone());
     thread::spawn(move || {
         let reply = client.send(querier, Method::GET, "/readyz", &[], None, PROBE_EVERY);
         if let Ok(reply) = reply {
-            let told = if reply.status == 200 { News::Ready } else { News::NotReady };
-            news.send(told(querier)).ok();
+            let told = if reply.status == 200 { Event::Ready } else { Event::NotReady };
+            events.send(told(querier)).ok();
         }
     });
 }

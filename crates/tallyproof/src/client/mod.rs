@@ -21,7 +21,7 @@ use crate::files;
 
 /// Twice what a querier promises, so that a late reply is seen as late and not as lost.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The registry of a large fleet is tens of megabytes, as is an export, and a chart several. Nothing
+/// The registry of a large fleet is tens of megabytes, as is an export, and a relay view several. Nothing
 /// else may take this long, since a querier that loses power in mid-reply never closes the
 /// connection.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);

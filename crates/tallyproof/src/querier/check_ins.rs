@@ -1,4 +1,4 @@
-//! When each agent last came for its card, which is how hosts that are gone for good get expired.
+//! When each agent last came for its store config, which is how hosts that are gone for good get expired.
 //!
 //! Check-ins come over HTTPS and not through relays, so no relay can get a host expired.
 

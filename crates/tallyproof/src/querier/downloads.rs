@@ -1,4 +1,4 @@
-//! A chart can be megabytes, and any relay may ask for its own. One that asked on many connections
+//! A relay view can be megabytes, and any relay may ask for its own. One that asked on many connections
 //! and read none of the replies could otherwise fill the querier's memory, and take all its turns
 //! at chores.
 
@@ -29,7 +29,7 @@ impl Downloads {
     pub fn begin(&self, relay: RelayId) -> Result<Download, Refusal> {
         let mut relays = self.0.lock().expect("nothing panics while holding the downloads");
         let places = relays.entry(relay).or_insert_with(|| Semaphore::new(MAX_PER_RELAY).into());
-        let reason = "this relay is fetching its chart already: read that reply first";
+        let reason = "this relay is fetching its view already: read that reply first";
         let place = (places.clone().try_acquire_owned())
             .map_err(|_| Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason))?;
         Ok(Download { body: Vec::new(), _place: place })
@@ -53,7 +53,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_relay_that_leaves_its_charts_unread_gets_no_more_and_others_still_do() {
+    fn a_relay_that_leaves_its_views_unread_gets_no_more_and_others_still_do() {
         let downloads = Downloads::default();
         let fetch = |relay| downloads.begin(RelayId(relay)).ok().map(|it| it.of(vec![0; 100]));
         let mut unread: Vec<_> = (0..10).filter_map(|_| Some(fetch(1)?.slice(99..))).collect();

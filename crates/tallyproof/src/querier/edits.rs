@@ -13,10 +13,12 @@ use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Row, Scan};
 use tallyproof_registry::{AgentId, Edit, PublicKey, Registry};
 
-use super::applicant::{Applicant, Standing};
-use super::fleet::Edition;
+use super::enrolment_request::{EnrolmentRequest, EnrolmentState};
+use super::fleet::LoadedRegistry;
 use super::tables::{self, AMENDMENTS, PENDING};
-use super::{Refusal, Service, aside, check_ins, chore, history, keys, ledger_deadline, restore};
+use super::{
+    Refusal, Service, check_ins, history, keys, ledger_deadline, restore, run_blocking, run_queued,
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The time between versions, for each relay that must fetch them.
@@ -64,7 +66,7 @@ impl Subject {
             "host" => {
                 let (service, registry, host) =
                     (service.clone(), registry.clone(), name.to_owned());
-                chore(move || service.fleet.agents_named(&registry, &host)).await
+                run_queued(move || service.fleet.agents_named(&registry, &host)).await
             }
             _ => Vec::new(),
         };
@@ -117,7 +119,7 @@ pub async fn publish(service: Arc<Service>) {
         }
         let scan = Scan { limit: MAX_EDITS_PER_VERSION, ..Scan::default() };
         let ledger = service.ledger.clone();
-        let Ok(rows) = aside(move || ledger.scan(PENDING, scan)).await else { continue };
+        let Ok(rows) = run_blocking(move || ledger.scan(PENDING, scan)).await else { continue };
         service.backlog.0.store(rows.len() == MAX_EDITS_PER_VERSION, Ordering::Relaxed);
         if rows.is_empty() {
             empty_at = Some(revision);
@@ -139,15 +141,15 @@ fn next_version_due(service: &Service) -> Instant {
 
 async fn make_version(service: &Arc<Service>, rows: Vec<Row>) -> Result<(), Refusal> {
     current(service).await;
-    let (edition, shared) = (service.fleet.newest(), service.clone());
-    let change = aside(move || plan(&shared, &edition, &rows)).await?;
+    let (loaded, shared) = (service.fleet.newest(), service.clone());
+    let change = run_blocking(move || plan(&shared, &loaded, &rows)).await?;
     // After a conflict the rows are still there, or another querier has dealt with them.
     service.ledger.change(change, ledger_deadline()).await?;
     Ok(())
 }
 
-fn plan(service: &Service, edition: &Edition, rows: &[Row]) -> Result<Change, Refusal> {
-    let registry = &*edition.registry;
+fn plan(service: &Service, loaded: &LoadedRegistry, rows: &[Row]) -> Result<Change, Refusal> {
+    let registry = &*loaded.registry;
     let mut change = history::expect_newest(&service.ledger, registry)?;
     let mut waiting = Vec::new();
     for row in rows {
@@ -159,7 +161,7 @@ fn plan(service: &Service, edition: &Edition, rows: &[Row]) -> Result<Change, Re
 
     let mut batch = Batch::default();
     for Pending { edit, by, action, subject } in waiting {
-        if batch.add(service, edition, edit) {
+        if batch.add(service, loaded, edit) {
             change = tables::also_audited(change, &by, &action, &subject);
         }
     }
@@ -191,8 +193,8 @@ struct Batch {
 
 impl Batch {
     /// Returns false for an edit that is dropped. Its client will ask again, and be told why.
-    fn add(&mut self, service: &Service, edition: &Edition, edit: Edit) -> bool {
-        let registry = &*edition.registry;
+    fn add(&mut self, service: &Service, loaded: &LoadedRegistry, edit: Edit) -> bool {
+        let registry = &*loaded.registry;
         let Edit::AddAgent { host, store, region, key } = edit else {
             let applies = still_applies(registry, &edit);
             if applies && let Edit::RemoveAgent(id) = edit {
@@ -201,12 +203,13 @@ impl Batch {
             self.edits.extend(applies.then_some(edit));
             return applies;
         };
-        let applicant = Applicant { host, store, region: Some(region), key };
-        let Ok(Standing::New { region, replaces }) = applicant.standing(&service.fleet, edition)
+        let enrolment_request = EnrolmentRequest { host, store, region: Some(region), key };
+        let Ok(EnrolmentState::New { region, replaces }) =
+            enrolment_request.state(&service.fleet, loaded)
         else {
             return false;
         };
-        let Applicant { host, store, .. } = applicant;
+        let EnrolmentRequest { host, store, .. } = enrolment_request;
         let agreed = self.regions.entry(store.clone()).or_insert_with(|| region.clone());
         if *agreed != region || !self.keys.insert(key) {
             return false;

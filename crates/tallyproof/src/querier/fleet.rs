@@ -6,20 +6,20 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tallyproof_ledger::Revision;
-use tallyproof_registry::{AgentId, Atlas, PublicKey, Registry, StoreId};
+use tallyproof_registry::{AgentId, PublicKey, Registry, StoreId, TopologyIndex};
 use tokio::sync::watch;
 
 use super::keys::{KeyFiles, Secrets};
-use super::{Refusal, aside};
+use super::{Refusal, run_blocking};
 use crate::agent::Identity;
 
-/// A relay that is more versions behind than this is sent its whole chart.
-const ATLASES_KEPT: usize = 16;
+/// A relay that is more versions behind than this is sent its whole relay view.
+const TOPOLOGY_INDEXES_KEPT: usize = 16;
 
 pub struct Fleet {
-    /// To sign anything, use [`Edition::secrets`], which follow rotations.
+    /// To sign anything, use [`LoadedRegistry::secrets`], which follow rotations.
     pub files: KeyFiles,
-    newest: watch::Sender<Edition>,
+    newest: watch::Sender<LoadedRegistry>,
     /// The version that queries name, which lags while relays fetch the newest. It is `None`
     /// until this querier has caught up.
     in_force: watch::Sender<Option<u32>>,
@@ -30,12 +30,12 @@ pub struct Fleet {
 
 /// A version of the registry, and what is worked out from it once.
 #[derive(Clone)]
-pub struct Edition {
+pub struct LoadedRegistry {
     pub registry: Arc<Registry>,
     pub secrets: Secrets,
     pub registered: u32,
     /// Newest first.
-    pub atlases: VecDeque<Arc<Atlas>>,
+    pub topology_indexes: VecDeque<Arc<TopologyIndex>>,
     pub arrived: Instant,
     /// How much of the ledger's table of amendments it reflects.
     pub revision: Revision,
@@ -53,7 +53,7 @@ struct HostIndex {
 impl Fleet {
     pub fn new(files: KeyFiles, registry: Arc<Registry>) -> Self {
         let secrets = Secrets::of(&files.first_fleet_key);
-        let newest = watch::Sender::new(Edition::new(registry, secrets, VecDeque::new()));
+        let newest = watch::Sender::new(LoadedRegistry::new(registry, secrets, VecDeque::new()));
         let (in_force, hosts, document) = Default::default();
         Self { files, newest, in_force, hosts, document }
     }
@@ -62,17 +62,17 @@ impl Fleet {
         self.newest.borrow().registry.clone()
     }
 
-    pub fn newest(&self) -> Edition {
+    pub fn newest(&self) -> LoadedRegistry {
         self.newest.borrow().clone()
     }
 
-    pub fn set_newest(&self, edition: Edition) {
-        self.newest.send_replace(edition);
+    pub fn set_newest(&self, loaded: LoadedRegistry) {
+        self.newest.send_replace(loaded);
     }
 
     /// Waits for the registry to reflect the ledger up to `revision`.
     pub async fn reflecting(&self, revision: Revision) -> Arc<Registry> {
-        self.newest.subscribe().wait_for(|edition| edition.revision >= revision).await.ok();
+        self.newest.subscribe().wait_for(|loaded| loaded.revision >= revision).await.ok();
         self.registry()
     }
 
@@ -117,11 +117,12 @@ impl Fleet {
 
     pub async fn document(&self) -> Bytes {
         let mut document = self.document.lock().await;
-        let Edition { registry, secrets: Secrets { in_force: key, .. }, .. } = self.newest();
+        let LoadedRegistry { registry, secrets: Secrets { in_force: key, .. }, .. } = self.newest();
         if let Some((_, json)) = document.as_ref().filter(|(made, _)| *made == registry.version) {
             return json.clone();
         }
-        let rendered = aside(move || (registry.version, registry.to_signed_json(&key).into()));
+        let rendered =
+            run_blocking(move || (registry.version, registry.to_signed_json(&key).into()));
         document.insert(rendered.await).1.clone()
     }
 }
@@ -130,10 +131,11 @@ fn key_start(key: &PublicKey) -> [u8; 8] {
     *key.0.0.first_chunk().expect("a key has 32 bytes")
 }
 
-impl Edition {
+impl LoadedRegistry {
     /// That of the store's longest-standing host, other than `except`.
     pub fn region_of(&self, store: StoreId, except: Option<AgentId>) -> Option<&str> {
-        let first = self.atlases[0].agents_in(store).iter().find(|&&id| Some(id) != except)?;
+        let first =
+            self.topology_indexes[0].agents_in(store).iter().find(|&&id| Some(id) != except)?;
         Some(&self.registry.agents[first.index()].region)
     }
 
@@ -149,11 +151,18 @@ impl Edition {
     pub fn new(
         registry: Arc<Registry>,
         secrets: Secrets,
-        mut atlases: VecDeque<Arc<Atlas>>,
+        mut topology_indexes: VecDeque<Arc<TopologyIndex>>,
     ) -> Self {
-        atlases.push_front(Arc::new(Atlas::new(&registry)));
-        atlases.truncate(ATLASES_KEPT);
+        topology_indexes.push_front(Arc::new(TopologyIndex::new(&registry)));
+        topology_indexes.truncate(TOPOLOGY_INDEXES_KEPT);
         let registered = registry.registered_in(registry.version);
-        Self { registry, secrets, registered, atlases, arrived: Instant::now(), revision: 0 }
+        Self {
+            registry,
+            secrets,
+            registered,
+            topology_indexes,
+            arrived: Instant::now(),
+            revision: 0,
+        }
     }
 }

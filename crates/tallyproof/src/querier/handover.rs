@@ -21,7 +21,7 @@ const REPORT_LASTS: Duration = Duration::from_millis(500);
 /// A querier that has given or taken the lead in this way does not give it away for this long.
 const REST: Duration = Duration::from_secs(3);
 /// The longest that questions wait for the next leader. Electing one takes about ten trips between queriers.
-pub const SUCCESSION: Duration = Duration::from_millis(600);
+pub const ELECTION_WAIT: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 pub struct Handover(Mutex<State>);
@@ -46,12 +46,12 @@ struct Report {
 impl Handover {
     /// Whether this querier has given up the lead since then, or was in the middle of doing so.
     pub fn has_given_way_since(&self, then: Instant) -> bool {
-        self.state().gave_at.is_some_and(|at| then < at + SUCCESSION)
+        self.state().gave_at.is_some_and(|at| then < at + ELECTION_WAIT)
     }
 
     /// Until when a new leader is worth waiting for.
     pub fn successor_due(&self) -> Option<Instant> {
-        self.state().led_at.map(|at| at + SUCCESSION)
+        self.state().led_at.map(|at| at + ELECTION_WAIT)
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -12,7 +12,7 @@ use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
 use tallyproof_registry::{Amendment, Bytes, Registry};
 
 use super::tables::{self, AMENDMENTS, SNAPSHOTS};
-use super::{Refusal, Service, aside, edits};
+use super::{Refusal, Service, edits, run_blocking};
 
 /// A snapshot is due after this many amendments: 43 minutes' worth with 3,000 relays.
 const MAX_AMENDMENTS: usize = 256;
@@ -147,7 +147,7 @@ async fn compact_if_due(service: &Arc<Service>, mut tail: Tail) -> Result<Tail, 
         changes.push(older.fold(last, |last, piece| last.delete(SNAPSHOTS, &piece.key)));
         Ok((Tail::default(), changes))
     };
-    let (tail, changes) = aside(plan).await?;
+    let (tail, changes) = run_blocking(plan).await?;
     if !changes.is_empty() {
         for change in changes {
             tables::commit(&service.ledger, change, "another querier has saved one").await?;

@@ -2,11 +2,10 @@
 
 mod admission;
 mod api;
-mod applicant;
-mod asking;
 mod check_ins;
 mod downloads;
 mod edits;
+mod enrolment_request;
 mod fleet;
 mod handover;
 mod history;
@@ -18,6 +17,7 @@ mod metrics;
 mod monitors;
 mod outbound;
 mod overlay;
+mod pipeline;
 mod presence;
 mod quarantine;
 mod refusal;
@@ -129,7 +129,7 @@ impl Service {
 }
 
 /// Runs work that takes milliseconds, off the threads that serve requests.
-async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await {
         Ok(result) => result,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -138,12 +138,12 @@ async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> 
     }
 }
 
-/// Like [`aside`], for work that thousands of nodes may ask for at once. They take turns, so that
+/// Like [`run_blocking`], for work that thousands of nodes may ask for at once. They take turns, so that
 /// questions always find a free thread and a free core.
-async fn chore<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+async fn run_queued<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     static TURNS: Semaphore = Semaphore::const_new(2);
     let turn = TURNS.acquire().await;
-    aside(move || (work(), turn).0).await
+    run_blocking(move || (work(), turn).0).await
 }
 
 fn ledger_deadline() -> Instant {

@@ -119,8 +119,8 @@ impl<L: Link> Thread<L> {
     fn run(mut self, mut inbox: mpsc::Receiver<Command>) -> io::Result<()> {
         loop {
             match inbox.try_recv() {
-                Ok(command) => self.obey(command),
-                Err(TryRecvError::Empty) => self.driver.turn(&mut self.querier)?,
+                Ok(command) => self.handle(command),
+                Err(TryRecvError::Empty) => self.driver.run_once(&mut self.querier)?,
                 Err(TryRecvError::Disconnected) => return Ok(()),
             }
             while let Some(event) = self.querier.poll() {
@@ -129,7 +129,7 @@ impl<L: Link> Thread<L> {
         }
     }
 
-    fn obey(&mut self, command: Command) {
+    fn handle(&mut self, command: Command) {
         let now = self.driver.now();
         match command {
             // Whoever asked has since found a saved answer, or has run out of time.

@@ -131,7 +131,7 @@ fn choose(
         .min_by_key(|&it| (Some(it) != current, it.is_ipv6() != is_ipv6, it))
 }
 
-/// With the key, so that an applicant who loses the race for a relay's name cannot move the winner.
+/// With the key, so that an enrolment request that loses the race for a relay's name cannot move the winner.
 fn row_key(relay: &str, key: &PublicKey) -> String {
     format!("{relay}/{}", key.0)
 }

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use tallyproof_protocol::Topology;
 use tokio::time::{sleep, sleep_until};
 
-use super::fleet::Edition;
+use super::fleet::LoadedRegistry;
 use super::tables::AMENDMENTS;
-use super::{Refusal, Service, aside, history, leases};
+use super::{Refusal, Service, history, leases, run_blocking};
 
 /// From announcing a version to using it.
 const GRACE: Duration = Duration::from_secs(3);
@@ -33,13 +33,13 @@ pub async fn follow(service: Arc<Service>, first: Arc<Topology>) {
     drop(first);
 
     // The pace of versions keeps this short.
-    let mut announced: VecDeque<(Instant, Edition)> = VecDeque::new();
+    let mut announced: VecDeque<(Instant, LoadedRegistry)> = VecDeque::new();
     loop {
         let due = announced.front().map_or_else(Instant::now, |(due, _)| *due);
         tokio::select! {
                     () = sleep_until(due.into()), if !announced.is_empty() => {
-                        let (_, edition) = announced.pop_front().expect("it is not empty");
-                        let next = put_in_force(&service, edition, &in_force).await;
+                        let (_, loaded) = announced.pop_front().expect("it is not empty");
+                        let next = put_in_force(&service, loaded, &in_force).await;
                         tokio::spawn(retire(std::mem::replace(&mut in_force, next)));
                     }
                     Ok(()) = revisions.changed() => {
@@ -59,11 +59,12 @@ pub async fn follow(service: Arc<Service>, first: Arc<Topology>) {
 
 async fn put_in_force(
     service: &Service,
-    Edition { registry, secrets, .. }: Edition,
+    LoadedRegistry { registry, secrets, .. }: LoadedRegistry,
     earlier: &Arc<Topology>,
 ) -> Arc<Topology> {
     let (version, key, earlier) = (registry.version, secrets.in_force, earlier.clone());
-    let topology = Arc::new(aside(move || Topology::new(&key, registry, Some(&earlier))).await);
+    let topology =
+        Arc::new(run_blocking(move || Topology::new(&key, registry, Some(&earlier))).await);
     let shared = topology.clone();
     service.overlay.tell(|querier, _, _| querier.set_topology(shared)).await;
     service.fleet.set_in_force(version);
@@ -74,14 +75,16 @@ async fn put_in_force(
 /// Outlives the queries that use it, so that freeing it does not fall to the protocol's thread.
 async fn retire(topology: Arc<Topology>) {
     sleep(Duration::from_secs(8)).await;
-    aside(move || drop(topology)).await;
+    run_blocking(move || drop(topology)).await;
 }
 
 /// Applies every amendment that the ledger has here.
 async fn advance(service: &Arc<Service>) {
     loop {
         let service = service.clone();
-        match aside(move || amended(&service).map(|next| service.fleet.set_newest(next))).await {
+        match run_blocking(move || amended(&service).map(|next| service.fleet.set_newest(next)))
+            .await
+        {
             Ok(()) => return,
             Err(refusal) => tracing::warn!(refusal.reason, "cannot read the registry's changes"),
         }
@@ -89,13 +92,13 @@ async fn advance(service: &Arc<Service>) {
     }
 }
 
-fn amended(service: &Service) -> Result<Edition, Refusal> {
+fn amended(service: &Service) -> Result<LoadedRegistry, Refusal> {
     let revision = *service.ledger.watch(AMENDMENTS).borrow();
     let old = service.fleet.newest();
     let registry = history::replay(&service.ledger, old.registry.clone())?;
     if registry.version == old.registry.version {
-        return Ok(Edition { revision, ..old });
+        return Ok(LoadedRegistry { revision, ..old });
     }
     let secrets = service.fleet.files.secrets(&service.ledger, &registry)?;
-    Ok(Edition { revision, ..Edition::new(registry, secrets, old.atlases) })
+    Ok(LoadedRegistry { revision, ..LoadedRegistry::new(registry, secrets, old.topology_indexes) })
 }

@@ -19,7 +19,7 @@ use tallyproof_sketch::{Answer, AskOptions, Evidence};
 use tokio::sync::mpsc;
 
 use super::overlay::unix_ms;
-use super::{Refusal, Service, aside, chore, handover, ledger_deadline};
+use super::{Refusal, Service, handover, ledger_deadline, run_blocking, run_queued};
 
 /// Kept back from a forwarded question's time, for the reply to travel.
 const REPLY_TRAVEL: Duration = Duration::from_millis(100);
@@ -42,20 +42,20 @@ pub struct Counted {
     /// In JSON.
     pub evidence: Bytes,
     /// How many hosts matched this question before, and have now said neither yes nor no.
-    pub matches_in_doubt: u64,
+    pub unconfirmed_matches: u64,
 }
 
 /// The reply to each is an `Option`, which is `None` if the leader cannot help.
 #[derive(Serialize, Deserialize)]
 enum Call {
-    Count(Asking),
+    Count(CountRequest),
     Health,
     LastHeard,
     Reach { from: NodeId, stores: usize },
 }
 
 #[derive(Serialize, Deserialize)]
-struct Asking {
+struct CountRequest {
     expression: String,
     options: AskOptions,
     held: usize,
@@ -81,7 +81,7 @@ pub async fn count(
     held: usize,
     until: Instant,
 ) -> Result<Counted, Refusal> {
-    let asking = |until: Instant, partial: &Option<Counted>| Asking {
+    let count_request = |until: Instant, partial: &Option<Counted>| CountRequest {
         expression: expression.into(),
         options: options.clone(),
         held,
@@ -92,9 +92,9 @@ pub async fn count(
     for _ in 0..MAX_LEADERS_TRIED {
         let Some(leader) = leader_other_than(service, failed, until).await else { break };
         let outcome = if leader == service.ledger.id() {
-            count_as_leader(service, asking(until, &partial)).await
+            count_as_leader(service, count_request(until, &partial)).await
         } else {
-            let call = Call::Count(asking(until - REPLY_TRAVEL, &partial));
+            let call = Call::Count(count_request(until - REPLY_TRAVEL, &partial));
             forward(service, &call, until + REPLY_TRAVEL).await
         };
         match outcome {
@@ -108,7 +108,7 @@ pub async fn count(
         }
         failed = Some(leader);
     }
-    let counted = count_here(service, asking(until, &partial)).await;
+    let counted = count_here(service, count_request(until, &partial)).await;
     counted.or_else(|refusal| partial.ok_or(refusal))
 }
 
@@ -199,12 +199,12 @@ async fn leader_other_than(
     *tokio::time::timeout_at(limit.into(), elected).await.ok()?.ok()?
 }
 
-async fn count_as_leader(service: &Service, asking: Asking) -> Option<Outcome> {
+async fn count_as_leader(service: &Service, count_request: CountRequest) -> Option<Outcome> {
     let began = Instant::now();
     if service.handover.has_given_way_since(began) {
         return Some(Outcome::CutShort(None));
     }
-    match count_here(service, asking).await {
+    match count_here(service, count_request).await {
         counted if service.handover.has_given_way_since(began) => {
             Some(Outcome::CutShort(counted.ok()))
         }
@@ -215,11 +215,12 @@ async fn count_as_leader(service: &Service, asking: Asking) -> Option<Outcome> {
 
 async fn count_here(
     service: &Service,
-    Asking { expression, options, held, within, cut_short }: Asking,
+    CountRequest { expression, options, held, within, cut_short }: CountRequest,
 ) -> Result<Counted, Refusal> {
     let until = Instant::now() + within;
     if let Some(json) = cut_short
-        && let Ok(Evidence { statement, .. }) = aside(move || serde_json::from_slice(&json)).await
+        && let Ok(Evidence { statement, .. }) =
+            run_blocking(move || serde_json::from_slice(&json)).await
     {
         service
             .overlay
@@ -228,12 +229,12 @@ async fn count_here(
     }
     let collected = service.overlay.ask(expression, options, held, until).await?;
     let conclude = || {
-        let matches_in_doubt = collected.matches_in_doubt();
+        let unconfirmed_matches = collected.unconfirmed_matches();
         let (answer, evidence) = collected.conclude();
         let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
-        Counted { answer, evidence, matches_in_doubt }
+        Counted { answer, evidence, unconfirmed_matches }
     };
-    Ok(aside(conclude).await)
+    Ok(run_blocking(conclude).await)
 }
 
 /// `None` if the leader did not help.
@@ -248,7 +249,7 @@ async fn forward<T: DeserializeOwned>(
 
 async fn reply(service: &Service, call: Call) -> Bytes {
     match call {
-        Call::Count(asking) => encode(count_as_leader(service, asking).await),
+        Call::Count(count_request) => encode(count_as_leader(service, count_request).await),
         Call::Reach { from, stores } => {
             encode(Some(handover::take_report(service, from, stores).await))
         }
@@ -269,7 +270,7 @@ async fn learn(service: &Service, newest: &mut Option<String>) -> Result<(), Ref
     for summary in unread.into_iter().rev() {
         if let Some(json) = service.ledger.evidence(&summary.id, ledger_deadline()).await?
             && let Ok(Evidence { statement, .. }) =
-                chore(move || serde_json::from_slice(&json)).await
+                run_queued(move || serde_json::from_slice(&json)).await
         {
             service
                 .overlay

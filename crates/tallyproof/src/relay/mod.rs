@@ -1,6 +1,6 @@
 //! The relay service: one thread, one socket, and no secret but its own key.
 
-mod chart;
+mod relay_view;
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use tallyproof_net::{Driver, Link, UdpLink};
 use tallyproof_protocol::{Node, Relay};
-use tallyproof_registry::{Chart, SecretKey};
+use tallyproof_registry::{RelayView, SecretKey};
 
-pub(crate) use self::chart::CERTIFICATE_FILE;
-use self::chart::ChartKeeper;
+pub(crate) use self::relay_view::CERTIFICATE_FILE;
+use self::relay_view::RelayViewUpdater;
 use crate::config::RelayConfig;
 use crate::files;
 use crate::stop::Stop;
@@ -36,34 +36,34 @@ impl RelayNode for Relay {
 pub fn run<L: Link, N: RelayNode>(
     config: RelayConfig,
     wrap_link: impl FnOnce(UdpLink) -> L,
-    wrap_node: impl FnOnce(Relay, &SecretKey, &Chart) -> N,
+    wrap_node: impl FnOnce(Relay, &SecretKey, &RelayView) -> N,
 ) -> Result<()> {
     let key = files::read_key(&config.key_file)?;
-    let chart = chart::load(&config)?;
+    let view = relay_view::load(&config)?;
     let mut link = UdpLink::bind(config.listen_udp)
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
     let stop = Stop::on_signal(&link.waker())?;
-    let mut keeper = ChartKeeper::new(&config, &key, &chart, link.waker());
+    let mut updater = RelayViewUpdater::new(&config, &key, &view, link.waker());
     let mut driver = Driver::new(wrap_link(link));
 
-    let mut relay = Relay::new(key.clone(), chart.clone(), driver.now());
+    let mut relay = Relay::new(key.clone(), view.clone(), driver.now());
     let addresses = config.data_dir.join("contacts.bin");
     // Without them, agents are out of reach until they notice the silence and say hello.
     if let Some(known) = files::read(&addresses).ok().and_then(|b| postcard::from_bytes(&b).ok()) {
         relay.restore(known);
     }
-    let mut node = wrap_node(relay, &key, &chart);
-    tracing::info!(listen = %config.listen_udp, version = chart.version, "relaying");
-    drop(chart);
+    let mut node = wrap_node(relay, &key, &view);
+    tracing::info!(listen = %config.listen_udp, version = view.version, "relaying");
+    drop(view);
 
     let mut saved = Vec::new();
     let mut pause = SHORTEST_PAUSE;
     let mut save_at = Instant::now() + pause;
     while !stop.requested() {
-        let until = keeper.due().map_or(save_at, |due| due.min(save_at));
-        driver.turn_until(&mut node, Some(until)).context("the relay's socket failed")?;
-        keeper.tend(node.relay(), driver.now());
+        let until = updater.due().map_or(save_at, |due| due.min(save_at));
+        driver.run_once_until(&mut node, Some(until)).context("the relay's socket failed")?;
+        updater.update(node.relay(), driver.now());
         if Instant::now() >= save_at {
             let changed = save_addresses(node.relay(), &addresses, &mut saved);
             pause = if changed { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
@@ -71,7 +71,7 @@ pub fn run<L: Link, N: RelayNode>(
         }
     }
     save_addresses(node.relay(), &addresses, &mut saved);
-    keeper.save(node.relay().chart());
+    updater.save(node.relay().view());
     Ok(())
 }
 

@@ -29,7 +29,7 @@ pub fn enrol_agent(
     let identity: Identity = reply.json()?;
     files::write_secret(&dir.join("credentials.json"), &reply.body)?;
 
-    let relay = identity.credentials.card.relays.first().map(|relay| relay.address);
+    let relay = identity.credentials.store_config.relays.first().map(|relay| relay.address);
     let config = AgentConfig {
         key_file: "agent.key".into(),
         credentials_file: "credentials.json".into(),
@@ -60,8 +60,8 @@ pub fn enrol_relay(
     let key = own_key(&dir.join("relay.key"))?;
     let application = RelayApplication::new(&key, name, address);
     let reply = join(dir, fleet)?.until_done(|client| client.post("/v1/relays", &application))?;
-    let RelayIdentity { chart, certificate, address } = reply.json()?;
-    files::write_secret(&dir.join("chart.bin"), &chart.to_bytes())?;
+    let RelayIdentity { view, certificate, address } = reply.json()?;
+    files::write_secret(&dir.join("chart.bin"), &view.to_bytes())?;
     let readmission = serde_json::to_vec(&Readmission { application, certificate })?;
     files::write_secret(&dir.join(CERTIFICATE_FILE), &readmission)?;
 

@@ -7,7 +7,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tallyproof_registry::{Chart, Registry, SecretKey};
+use tallyproof_registry::{Registry, RelayView, SecretKey};
 
 use self::certificates::Authority;
 pub(crate) use self::enrol::any_address;
@@ -134,7 +134,7 @@ pub fn first_registry(fleet: &Fleet) -> Result<Registry> {
 pub fn create_relay(
     dir: &Path,
     key: &SecretKey,
-    chart: &Chart,
+    view: &RelayView,
     listen_udp: SocketAddr,
     fleet: &Fleet,
 ) -> Result<PathBuf> {
@@ -148,7 +148,7 @@ pub fn create_relay(
         ca_cert: fleet.ca_cert.clone(),
     };
     files::write_key_lazily(&dir.join(&config.key_file), key)?;
-    files::write(&dir.join(&config.chart_file), &chart.to_bytes())?;
+    files::write(&dir.join(&config.chart_file), &view.to_bytes())?;
     let path = dir.join("relay.toml");
     config.save(&path)?;
     Ok(path)

@@ -153,12 +153,12 @@ test("no match, failure and silence each read differently", async () => {
   assert.equal(await ask("n < 0"), "No host matches");
   assert.equal(await ask('pacth == "7.2"'), "The question failed on nearly every host");
   assert.deepEqual(await figures(), ["0", "0", "1,200", "0", "0"]);
-  await page.locator(".slips").getByRole("button", { name: "patch" }).click();
+  await page.locator(".likely-mistakes").getByRole("button", { name: "patch" }).click();
   assert.equal(await page.locator("#where").inputValue(), 'patch == "7.2"');
 
-  const { usual, cases } = JSON.parse(readFileSync(new URL("readings.json", import.meta.url)));
+  const { usual, cases } = JSON.parse(readFileSync(new URL("explanations.json", import.meta.url)));
   const read = async (answer) => {
-    const { account, headline, split } = await import("/console/reading.js");
+    const { account, headline, split } = await import("/console/explain.js");
     const parts = Object.values(split(answer));
     return { headline: headline(answer), account: account(answer), split: parts };
   };
@@ -168,7 +168,7 @@ test("no match, failure and silence each read differently", async () => {
 });
 
 test("an answer that the first release saved shows its figures as estimates", async () => {
-  const { usual } = JSON.parse(readFileSync(new URL("readings.json", import.meta.url)));
+  const { usual } = JSON.parse(readFileSync(new URL("explanations.json", import.meta.url)));
   const json = { ...usual, silent_share: 0.005, complement: 398_000 };
   await page.route(`**/v1/queries/${usual.id}`, (route) => route.fulfill({ json }));
   await page.goto(`${lab.queriers[0].url}/#/ask?answer=${usual.id}`);

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof::config::AgentConfig;
-use tallyproof::enrolment::{Badge, Member};
+use tallyproof::enrolment::{Member, NodeToken};
 use tallyproof_registry::{Bytes, RelayId, SecretKey};
 
 use crate::rig::{QUESTION, Rig, eventually};
@@ -159,12 +159,12 @@ fn bad_indicators_and_callers_are_refused_with_the_reason_and_change_nothing() {
     let seed: Bytes<32> =
         fs::read_to_string(rig.path("r0/relay.key")).unwrap().trim().parse().unwrap();
     let fleet_key = serde_json::from_value(registry["fleet_key"].clone()).unwrap();
-    let badge = Badge::new(
+    let node_token = NodeToken::new(
         Member::Relay(RelayId(relay.unwrap() as u32)),
         &SecretKey::from_seed(seed.0),
         fleet_key,
     );
-    let fetched = rig.client_with(&badge.token()).get("/v1/indicator-list?have=0&want=0");
+    let fetched = rig.client_with(&node_token.token()).get("/v1/indicator-list?have=0&want=0");
     assert_eq!(fetched.unwrap().status, 403);
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof::agent::Identity;
-use tallyproof::enrolment::{AgentApplication, Badge, Certificate, Member};
+use tallyproof::enrolment::{AgentApplication, Certificate, Member, NodeToken};
 use tallyproof_protocol::wire::{Down, Frame, SignedSweep};
 use tallyproof_registry::{Secret, SecretKey};
 
@@ -113,8 +113,8 @@ fn a_revoked_host_reads_questions_until_the_next_rotation_and_then_none() {
     assert!(!reads(&stolen, &sweep) && !reads(&identity(&rig, "h2/data/identity.json"), &sweep));
 
     let (key, it) = (read_key(&rig, "h2/agent.key"), &stolen.credentials);
-    let badge = Badge::new(Member::Agent(it.agent), &key, it.fleet());
-    assert_eq!(rig.client_with(&badge.token()).get("/v1/card").unwrap().status, 401);
+    let node_token = NodeToken::new(Member::Agent(it.agent), &key, it.fleet());
+    assert_eq!(rig.client_with(&node_token.token()).get("/v1/card").unwrap().status, 401);
 }
 
 #[test]

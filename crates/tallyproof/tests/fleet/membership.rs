@@ -41,7 +41,7 @@ fn agents_follow_their_stores_when_every_relay_is_replaced() {
     }
     rig.await_hosts(0, 2);
 
-    // All that they have left is the chart from before their stores came to them.
+    // All that they have left is the relay view from before their stores came to them.
     for relay in ["r2", "r3"] {
         rig.stop(relay, Signal::KILL);
         fs::remove_dir_all(rig.path(relay).join("data")).unwrap();
@@ -61,8 +61,8 @@ fn an_enrolment_token_cannot_take_a_hosts_name_or_secret() {
     let host: Value = rig.client.get("/v1/hosts/h0").unwrap().json().unwrap();
     application.key = serde_json::from_value(host["key"].clone()).unwrap();
     assert_eq!(thief.post("/v1/hosts", &application).unwrap().status, 400);
-    let badge = format!("agent_0_{}", application.signature);
-    assert_eq!(rig.client_with(&badge).get("/v1/card").unwrap().status, 401);
+    let node_token = format!("agent_0_{}", application.signature);
+    assert_eq!(rig.client_with(&node_token).get("/v1/card").unwrap().status, 401);
 }
 
 /// Enrols the agent in directory `h0` again, as `host`.

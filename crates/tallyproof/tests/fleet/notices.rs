@@ -4,7 +4,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tallyproof::agent::Identity;
 use tallyproof::config::QuerierConfig;
-use tallyproof::enrolment::{Badge, Member};
+use tallyproof::enrolment::{Member, NodeToken};
 use tallyproof::notice::{NextSerial, Notice, Power};
 use tallyproof_registry::{AgentKeys, Bytes, Credentials, SecretKey};
 
@@ -82,7 +82,7 @@ fn replayed_and_forged_notices_are_refused_by_every_querier() {
     rig.stop("h0", Signal::KILL);
     let ((key, Credentials { agent, keys: AgentKeys { fleet_key, .. }, .. }), (other_key, other)) =
         (secrets(&rig, "h0"), secrets(&rig, "h1"));
-    let client = rig.client_with(&Badge::new(Member::Agent(agent), &key, fleet_key).token());
+    let client = rig.client_with(&NodeToken::new(Member::Agent(agent), &key, fleet_key).token());
     let sign = |power, serial| Notice::new(power, serial, agent, &key, fleet_key);
     let post = |notice: &Notice| client.post("/v1/notices", notice).unwrap();
 

@@ -14,7 +14,7 @@ use tallyproof_sketch::Serial;
 
 use crate::rig::{QUESTION, Rig};
 
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Stands in for one of the relays of `h0`, at its address and with the key of that link.
 struct HostileRelay {
@@ -27,16 +27,16 @@ impl HostileRelay {
     fn new(rig: &mut Rig) -> Self {
         let identity = fs::read(rig.path("h0/credentials.json")).unwrap();
         let Identity { credentials, .. } = serde_json::from_slice(&identity).unwrap();
-        let relay = credentials.card.relays[0];
+        let relay = credentials.store_config.relays[0];
         (0..3).for_each(|n| _ = rig.stop(&format!("r{n}"), Signal::KILL));
         let socket = UdpSocket::bind(relay.address).unwrap();
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         let key = LinkKey::between(&read_key(rig, "h0/agent.key"), &relay.key).unwrap();
         Self { socket, key, credentials }
     }
 
     fn receive(&self) -> (SocketAddr, FromAgent) {
-        let (mut buffer, deadline) = ([0; 1200], Instant::now() + PATIENCE);
+        let (mut buffer, deadline) = ([0; 1200], Instant::now() + TIMEOUT);
         loop {
             let (length, from) = self.socket.recv_from(&mut buffer).unwrap();
             let frame = Frame::parse(&buffer[..length]).unwrap();
@@ -54,7 +54,7 @@ impl HostileRelay {
 
     /// Asks for each sweep's receipt in turn, and says which is the first to be answered.
     fn first_answered(&self, agent: SocketAddr, sweeps: &[&SignedSweep]) -> usize {
-        let (relay, request) = (self.credentials.card.relays[0].relay, Request::Receipt);
+        let (relay, request) = (self.credentials.store_config.relays[0].relay, Request::Receipt);
         for sweep in sweeps {
             let (mut bytes, id) = (Vec::new(), self.credentials.agent.0);
             let ask = ToAgent::Ask { relay, sweep: sweep.id(), attempt: 0, request };
@@ -84,7 +84,7 @@ fn an_agent_that_is_killed_never_gives_a_second_verdict() {
     let [first, second, third] = [0, 1, 2].map(|number| {
         let serial = Serial { querier: QuerierId(0), boot: Bytes([7; 4]), number };
         let batches = vec![BatchHeader { nonce: Bytes(rand::random()), number, queries: 1 }];
-        let version = relay.credentials.card.version;
+        let version = relay.credentials.store_config.version;
         Sweep::new(
             serial,
             version,

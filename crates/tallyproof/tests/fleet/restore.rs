@@ -69,7 +69,7 @@ fn enrolling_after_a_restore_convicts_no_relay_and_loses_no_host() {
 }
 
 #[test]
-fn a_relay_that_cannot_fetch_its_chart_after_a_restore_is_not_convicted() {
+fn a_relay_that_cannot_fetch_its_view_after_a_restore_is_not_convicted() {
     let mut rig = Rig::start(3, 1, 2);
     ledger(&rig, "backup");
     rig.add(&["h2".into()]);

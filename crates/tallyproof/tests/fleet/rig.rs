@@ -16,7 +16,7 @@ use tempfile::TempDir;
 
 /// Matches `h0` and `h1`, and no other host.
 pub const QUESTION: &str = r#"patch == "7.2""#;
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 pub struct Rig {
     dir: TempDir,
@@ -180,7 +180,7 @@ impl Drop for Rig {
 }
 
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !holds() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         thread::sleep(Duration::from_millis(200));

@@ -84,7 +84,7 @@ fn a_lan_is_used_only_while_its_store_and_the_fleet_both_allow_it() {
     assert_eq!(allowed(), [true, true]);
     rig.run(&["store", "lan", "s0", "off"]);
     assert_eq!(allowed(), [false, true]);
-    eventually("the agent has its new card on its disk", || {
+    eventually("the agent has its new store config on its disk", || {
         let saved = fs::read(rig.path("h0/data/identity.json")).unwrap_or_default();
         serde_json::from_slice(&saved)
             .is_ok_and(|it: Value| it["credentials"]["card"]["lan"] == false)

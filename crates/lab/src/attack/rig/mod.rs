@@ -23,7 +23,7 @@ pub trait Rig {
     /// Returns a question that these hosts match, and no others.
     fn plant(&mut self, hosts: &[AgentId]) -> Result<Lots>;
 
-    fn inflict(&mut self, harm: Harm) -> Result<()>;
+    fn inject(&mut self, fault_kind: FaultKind) -> Result<()>;
 
     /// Ends every harm, and lifts the quarantine.
     fn heal(&mut self) -> Result<()>;
@@ -42,7 +42,7 @@ pub trait Rig {
     fn wait(&mut self, span: Duration) -> Duration;
 }
 
-pub enum Harm {
+pub enum FaultKind {
     Corrupt(Mode, Vec<RelayId>),
     CorruptAgents(AgentMode, Vec<AgentId>),
     Kill(Vec<RelayId>),

@@ -14,7 +14,7 @@ use tallyproof_registry::{AgentId, Registry, RelayId};
 use tallyproof_sketch::{Answer, Evidence};
 use tempfile::TempDir;
 
-use super::{Asked, Harm, Rig, flood_mbit_s};
+use super::{Asked, FaultKind, Rig, flood_mbit_s};
 use crate::{
     Fault, Lab, Options, Seed,
     absence::unix_ms,
@@ -122,23 +122,25 @@ impl Rig for Running {
         Ok(Lots(range))
     }
 
-    fn inflict(&mut self, harm: Harm) -> Result<()> {
-        let fault = match harm {
-            Harm::Corrupt(Mode::Flood, relays) => {
+    fn inject(&mut self, fault_kind: FaultKind) -> Result<()> {
+        let fault = match fault_kind {
+            FaultKind::Corrupt(Mode::Flood, relays) => {
                 let mbit_s = flood_mbit_s(relays.len(), &self.registry).ceil() as u16;
                 Fault::Flood { mbit_s, relays: self.names(&relays) }
             }
-            Harm::Corrupt(mode, relays) => Fault::Corrupt { mode, relays: self.names(&relays) },
-            Harm::CorruptAgents(mode, agents) => {
+            FaultKind::Corrupt(mode, relays) => {
+                Fault::Corrupt { mode, relays: self.names(&relays) }
+            }
+            FaultKind::CorruptAgents(mode, agents) => {
                 let name = |agent: &AgentId| self.registry.agents[agent.index()].host.clone();
                 Fault::CorruptAgents { mode, hosts: agents.iter().map(name).collect() }
             }
-            Harm::Kill(relays) => {
+            FaultKind::Kill(relays) => {
                 self.killed.extend(self.names(&relays));
                 Fault::Kill { nodes: self.names(&relays) }
             }
-            Harm::Unplug(agents) => Fault::Unplug { file: self.inventory(&agents)? },
-            Harm::SwitchOff(agents) => Fault::SwitchOff { file: self.inventory(&agents)? },
+            FaultKind::Unplug(agents) => Fault::Unplug { file: self.inventory(&agents)? },
+            FaultKind::SwitchOff(agents) => Fault::SwitchOff { file: self.inventory(&agents)? },
         };
         self.lab.fault(fault)
     }

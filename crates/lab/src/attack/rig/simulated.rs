@@ -5,7 +5,7 @@ use tallyproof_protocol::Time;
 use tallyproof_registry::{AgentId, Registry, RelayId};
 use tallyproof_sketch::Answer;
 
-use super::{Asked, Harm, Rig, flood_mbit_s};
+use super::{Asked, FaultKind, Rig, flood_mbit_s};
 use crate::simulator::{Change, Lots, NodeId, Reply, World};
 
 const STEP: Duration = Duration::from_millis(20);
@@ -21,12 +21,12 @@ const RESTART: Change = Change::Restart { empty_disk: false };
 pub struct Simulated<'w, 'p> {
     world: &'w mut World<'p>,
     /// What it takes to heal.
-    cures: Vec<(Vec<NodeId>, Change)>,
+    heal_steps: Vec<(Vec<NodeId>, Change)>,
 }
 
 impl<'w, 'p> Simulated<'w, 'p> {
     pub fn new(world: &'w mut World<'p>) -> Self {
-        Self { world, cures: Vec::new() }
+        Self { world, heal_steps: Vec::new() }
     }
 }
 
@@ -43,28 +43,28 @@ impl Rig for Simulated<'_, '_> {
         Ok(self.world.plant(hosts))
     }
 
-    fn inflict(&mut self, harm: Harm) -> Result<()> {
+    fn inject(&mut self, fault_kind: FaultKind) -> Result<()> {
         let relays = |ids: Vec<RelayId>| Vec::from_iter(ids.into_iter().map(NodeId::Relay));
         let agents = |ids: Vec<AgentId>| Vec::from_iter(ids.into_iter().map(NodeId::Agent));
-        let (nodes, change, cure) = match harm {
-            Harm::Corrupt(mode, ids) => {
+        let (nodes, change, cure) = match fault_kind {
+            FaultKind::Corrupt(mode, ids) => {
                 let flood_mbit_s = flood_mbit_s(ids.len(), &self.registry());
-                (relays(ids), Change::Corrupt { mode, flood_mbit_s }, Change::Repent)
+                (relays(ids), Change::Corrupt { mode, flood_mbit_s }, Change::EndCorruption)
             }
-            Harm::CorruptAgents(mode, ids) => {
-                (agents(ids), Change::CorruptAgent(mode), Change::Repent)
+            FaultKind::CorruptAgents(mode, ids) => {
+                (agents(ids), Change::CorruptAgent(mode), Change::EndCorruption)
             }
-            Harm::Kill(ids) => (relays(ids), Change::Kill, RESTART),
-            Harm::Unplug(ids) => (agents(ids), Change::Unplug, Change::Resume),
-            Harm::SwitchOff(ids) => (agents(ids), Change::SwitchOff, RESTART),
+            FaultKind::Kill(ids) => (relays(ids), Change::Kill, RESTART),
+            FaultKind::Unplug(ids) => (agents(ids), Change::Unplug, Change::Resume),
+            FaultKind::SwitchOff(ids) => (agents(ids), Change::SwitchOff, RESTART),
         };
         self.world.change(&nodes, change);
-        self.cures.push((nodes, cure));
+        self.heal_steps.push((nodes, cure));
         Ok(())
     }
 
     fn heal(&mut self) -> Result<()> {
-        self.cures.drain(..).for_each(|(nodes, cure)| self.world.change(&nodes, cure));
+        self.heal_steps.drain(..).for_each(|(nodes, cure)| self.world.change(&nodes, cure));
         self.world.wait(SETTLE);
         self.world.lift_quarantine();
         Ok(())

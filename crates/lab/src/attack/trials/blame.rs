@@ -11,9 +11,9 @@ use super::Range;
 use crate::{
     attack::{
         figure::Target::{self, AtLeast, AtMost},
-        mesh::{Gang, Mesh},
-        rig::Harm,
-        shot::Shot,
+        mesh::{Coalition, Mesh},
+        observation::Observation,
+        rig::FaultKind,
     },
     hostile::{AgentMode, Mode},
 };
@@ -27,24 +27,26 @@ impl Range<'_> {
     pub(super) fn tenth_hostile(&mut self, modes: &[Mode]) -> Result<()> {
         let mut relays = Mesh(&self.registry).relays(None, &mut self.rng);
         relays.truncate(relays.len().div_ceil(10));
-        let mut forgers = Gang::new();
+        let mut forgers = Coalition::new();
         for (turn, &mode) in modes.iter().enumerate().take(relays.len()) {
             let theirs = relays.iter().skip(turn).step_by(modes.len());
             forgers.extend(theirs.clone().filter(|_| forges(mode)));
             self.corrupt(mode, theirs)?;
         }
-        let shots = self.ask_any();
+        let observations = self.ask_any();
 
-        let (gang, proven) = (relays.into_iter().collect(), self.ever_named(&shots, true));
-        self.note_good(95, &shots);
-        self.note_waits("p99", 0.99, Target::None, &shots);
+        let (coalition, proven) =
+            (relays.into_iter().collect(), self.ever_named(&observations, true));
+        self.note_good(95, &observations);
+        self.note_waits("p99", 0.99, Target::None, &observations);
         self.figures.total("others named as proven", AtMost(0), (&proven - &forgers).len());
-        self.note_wrongly_suspected(&shots, &gang);
+        self.note_wrongly_suspected(&observations, &coalition);
         if !forgers.is_empty() {
             // A lie that only its accomplices see has not been told, and an idle relay tells none.
             let (mesh, below) = (Mesh(&self.registry), Mesh(&self.registry).agents_below());
-            let seen =
-                forgers.iter().filter(|&&it| mesh.has_way_up(it, &gang) && below[it.index()] > 0);
+            let seen = forgers
+                .iter()
+                .filter(|&&it| mesh.has_way_up(it, &coalition) && below[it.index()] > 0);
             let what = "forgers and replayers with an honest path, named with proof";
             self.figures.share(what, AtLeast(100), seen.map(|it| proven.contains(it)));
         }
@@ -53,23 +55,23 @@ impl Range<'_> {
 
     pub(super) fn masked_droppers(&mut self) -> Result<()> {
         let registry = self.registry.clone();
-        let (mesh, mut gang) = (Mesh(&registry), Gang::new());
+        let (mesh, mut coalition) = (Mesh(&registry), Coalition::new());
         let below = mesh.agents_below();
         for layer in 0..=mesh.lowest_layer() {
             let relays = mesh.relays(Some(layer), &mut self.rng);
             for &relay in relays.iter().take(relays.len().div_ceil(16)) {
-                gang.insert(relay);
+                coalition.insert(relay);
                 if below[relay.index()] == 0
-                    || mesh.owned_by(&gang) > 0
-                    || !mesh.has_way_up(relay, &gang)
+                    || mesh.owned_by(&coalition) > 0
+                    || !mesh.has_way_up(relay, &coalition)
                 {
-                    gang.remove(&relay);
+                    coalition.remove(&relay);
                 }
             }
         }
-        self.corrupt(Mode::Drop, &gang)?;
-        let shots = self.ask_any();
-        self.note_good(95, &shots);
+        self.corrupt(Mode::Drop, &coalition)?;
+        let observations = self.ask_any();
+        self.note_good(95, &observations);
 
         let is_lowest = |it: RelayId| registry.relays[it.index()].layer == mesh.lowest_layer();
         let is_large =
@@ -84,11 +86,11 @@ impl Range<'_> {
             ("in the lowest layer, within 10", 10, &is_lowest, Target::None),
             ("in the lowest layer, within 100", 100, &is_lowest, AtLeast(100)),
         ] {
-            let named = self.ever_named(&shots[..shots.len().min(questions)], false);
-            let droppers = gang.iter().filter(|&&it| which(it));
+            let named = self.ever_named(&observations[..observations.len().min(questions)], false);
+            let droppers = coalition.iter().filter(|&&it| which(it));
             self.figures.share(what, target, droppers.map(|it| named.contains(it)));
         }
-        self.note_wrongly_suspected(&shots, &gang);
+        self.note_wrongly_suspected(&observations, &coalition);
         Ok(())
     }
 
@@ -98,12 +100,12 @@ impl Range<'_> {
         for (turn, &mode) in modes.iter().enumerate() {
             let theirs = stolen.iter().skip(turn).step_by(modes.len());
             let theirs = theirs.map(|it| AgentId(it as u32)).collect();
-            self.rig.inflict(Harm::CorruptAgents(mode, theirs))?;
+            self.rig.inject(FaultKind::CorruptAgents(mode, theirs))?;
         }
-        let shots = self.ask(&[200, all / 10], self.questions, self.settings.gap());
-        self.note_good(95, &shots);
-        self.note_waits("p99", 0.99, Target::None, &shots);
-        let convicted = self.ever_named(&shots, true).len();
+        let observations = self.ask(&[200, all / 10], self.questions, self.settings.gap());
+        self.note_good(95, &observations);
+        self.note_waits("p99", 0.99, Target::None, &observations);
+        let convicted = self.ever_named(&observations, true).len();
         self.figures.total("relays named as proven", AtMost(0), convicted);
         Ok(())
     }
@@ -112,9 +114,9 @@ impl Range<'_> {
         let modes = AgentMode::value_variants();
         for &mode in modes {
             let agent = AgentId(self.rng.random_range(0..self.settings.agents));
-            self.rig.inflict(Harm::CorruptAgents(mode, vec![agent]))?;
+            self.rig.inject(FaultKind::CorruptAgents(mode, vec![agent]))?;
             let name = mode.to_possible_value().expect("no mode is hidden");
-            self.lone(name.get_name(), modes.len(), &Gang::new())?;
+            self.lone(name.get_name(), modes.len(), &Coalition::new())?;
         }
         Ok(())
     }
@@ -131,24 +133,27 @@ impl Range<'_> {
     }
 
     /// Asks this liar's share of the questions.
-    fn lone(&mut self, mode: &str, liars: usize, forgers: &Gang) -> Result<()> {
-        let shots = self.ask(&LONE_COUNTS, self.questions.div_ceil(liars), self.settings.gap());
-        let convicted = &self.ever_named(&shots, true) - forgers;
-        self.note_good(97, &shots);
+    fn lone(&mut self, mode: &str, liars: usize, forgers: &Coalition) -> Result<()> {
+        let observations =
+            self.ask(&LONE_COUNTS, self.questions.div_ceil(liars), self.settings.gap());
+        let convicted = &self.ever_named(&observations, true) - forgers;
+        self.note_good(97, &observations);
         self.figures.total("honest relays named as proven", AtMost(0), convicted.len());
-        self.note_waits("p99", 0.99, AtMost(1500), &shots);
-        self.note_waits(&format!("{mode}: longest wait"), 1.0, Target::None, &shots);
+        self.note_waits("p99", 0.99, AtMost(1500), &observations);
+        self.note_waits(&format!("{mode}: longest wait"), 1.0, Target::None, &observations);
         self.heal()
     }
 
-    fn note_wrongly_suspected(&mut self, shots: &[Shot], gang: &Gang) {
-        let suspected = &self.ever_named(&shots[shots.len() / 2..], false) - gang;
+    fn note_wrongly_suspected(&mut self, observations: &[Observation], coalition: &Coalition) {
+        let suspected =
+            &self.ever_named(&observations[observations.len() / 2..], false) - coalition;
         let what = "most honest relays named as unproven, in the second half of a round";
         self.figures.most(what, Target::None, [suspected.len()]);
     }
 
-    fn ever_named(&self, shots: &[Shot], proven: bool) -> Gang {
-        let names: BTreeSet<_> = shots.iter().flat_map(|shot| shot.named(proven)).collect();
+    fn ever_named(&self, observations: &[Observation], proven: bool) -> Coalition {
+        let names: BTreeSet<_> =
+            observations.iter().flat_map(|observation| observation.named(proven)).collect();
         names.into_iter().filter_map(|name| self.registry.relay_named(name)).collect()
     }
 }

@@ -1,4 +1,4 @@
-//! Every mode against outbreaks of every size and shape, with gangs of every reach.
+//! Every mode against outbreaks of every size and shape, with coalitions of every reach.
 
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ use super::Range;
 use crate::{
     attack::{
         figure::Target,
-        mesh::{Gang, Mesh},
-        shot::{Outcome, Shot},
+        mesh::{Coalition, Mesh},
+        observation::{Observation, Outcome},
     },
     hostile::Mode,
     simulator::Lots,
@@ -27,7 +27,7 @@ const COUNTS: [usize; 6] = [1, 5, 40, 300, 4000, 20_000];
 /// How many stores the matches are in. `None` scatters them.
 const STORES: [Option<usize>; 6] = [None, None, Some(1), Some(3), Some(10), Some(30)];
 
-/// The share of the fleet to which the gang owns every path. `None` is just the matches' stores.
+/// The share of the fleet to which the coalition owns every path. `None` is just the matches' stores.
 const REACH: [(Option<f64>, &str); 4] = [
     (None, "1 those stores"),
     (Some(0.1), "2 a tenth"),
@@ -75,7 +75,7 @@ impl Range<'_> {
     ) -> Result<()> {
         let registry = self.registry.clone();
         let mesh = Mesh(&registry);
-        let gang = reach.map(|share| mesh.gang_owning(share, layer, &mut self.rng));
+        let coalition = reach.map(|share| mesh.coalition_owning(share, layer, &mut self.rng));
 
         let (question, hosts) = match stores {
             None => {
@@ -86,13 +86,13 @@ impl Range<'_> {
                 (question, hosts)
             }
             Some(stores) => {
-                let hosts = self.bunch(count, stores, gang.as_ref());
+                let hosts = self.bunch(count, stores, coalition.as_ref());
                 (self.rig.plant(&hosts)?, hosts)
             }
         };
         let store_of = |agent: &AgentId| registry.agents[agent.index()].store;
-        let gang = gang.unwrap_or_else(|| mesh.relays_of(hosts.iter().map(store_of)));
-        self.corrupt(mode, &gang)?;
+        let coalition = coalition.unwrap_or_else(|| mesh.relays_of(hosts.iter().map(store_of)));
+        self.corrupt(mode, &coalition)?;
 
         let spread = stores.map_or("scattered".into(), |stores| format!("in {stores:>2} stores"));
         let decade = COUNTS.iter().rfind(|&&least| least <= hosts.len()).unwrap_or(&1);
@@ -109,23 +109,30 @@ impl Range<'_> {
             &[("2 repeated", question.clone(), 0)],
             &[("3 reworded", question, 1), ("4 narrowed", Lots(start..start + half), 0)],
         ];
-        for askings in sweeps {
-            let batch = askings.iter().cycle().take(askings.len() * self.settings.batch.get());
+        for variants in sweeps {
+            let batch = variants.iter().cycle().take(variants.len() * self.settings.batch.get());
             let questions =
                 Vec::from_iter(batch.clone().map(|(_, it, wording)| (it.clone(), *wording)));
-            for ((asking, ..), shot) in batch.zip(self.ask_these(&questions, Duration::ZERO)) {
-                self.judge(mode, &cell, asking, hosts.len(), &shot);
+            for ((variant, ..), observation) in
+                batch.zip(self.ask_these(&questions, Duration::ZERO))
+            {
+                self.judge(mode, &cell, variant, hosts.len(), &observation);
             }
         }
         Ok(())
     }
 
-    /// Up to `count` hosts of this many stores, behind the gang if there is one. If random stores
+    /// Up to `count` hosts of this many stores, behind the coalition if there is one. If random stores
     /// have too few hosts, it takes the largest.
-    fn bunch(&mut self, count: usize, stores: usize, gang: Option<&Gang>) -> Vec<AgentId> {
+    fn bunch(
+        &mut self,
+        count: usize,
+        stores: usize,
+        coalition: Option<&Coalition>,
+    ) -> Vec<AgentId> {
         let mesh = Mesh(&self.registry);
-        let mut chosen: Vec<StoreId> = match gang {
-            Some(gang) => mesh.stores_behind(gang),
+        let mut chosen: Vec<StoreId> = match coalition {
+            Some(coalition) => mesh.stores_behind(coalition),
             None => mesh.stores(&mut self.rng),
         };
         chosen.shuffle(&mut self.rng);
@@ -139,11 +146,18 @@ impl Range<'_> {
         hosts
     }
 
-    fn judge(&mut self, mode: Mode, cell: &[String], asking: &str, planted: usize, shot: &Shot) {
-        let (outcome, figures) = (shot.outcome(&self.registry), &mut self.figures);
+    fn judge(
+        &mut self,
+        mode: Mode,
+        cell: &[String],
+        variant: &str,
+        planted: usize,
+        observation: &Observation,
+    ) {
+        let (outcome, figures) = (observation.outcome(&self.registry), &mut self.figures);
         figures.outcome("all", Target::AtLeast(99), outcome);
         figures.outcome(&cell[0], Target::AtLeast(99), outcome);
-        for what in cell[1..].iter().chain([&format!("asking: {asking}")]) {
+        for what in cell[1..].iter().chain([&format!("asking: {variant}")]) {
             figures.outcome(what, Target::None, outcome);
         }
         let is_safe = matches!(outcome, Outcome::Suspect | Outcome::Near);
@@ -151,21 +165,22 @@ impl Range<'_> {
             let what = format!("{mode}, 5 or more matches: suspect or within 15%");
             figures.share(&what, Target::AtLeast(99), [is_safe]);
         }
-        if shot.is(Status::Verified) {
+        if observation.is(Status::Verified) {
             figures.share(
                 "verified: the interval holds the truth",
                 Target::None,
-                [shot.holds_truth()],
+                [observation.holds_truth()],
             );
         }
-        let lacks_unlisted = shot.answer().is_some_and(|it| it.exact) && shot.lacking().is_none();
+        let lacks_unlisted =
+            observation.answer().is_some_and(|it| it.exact) && observation.lacking().is_none();
         figures.total(
             "exact, and lacks a match that is not listed",
             Target::AtMost(0),
             lacks_unlisted.into(),
         );
         if self.settings.verbose && !is_safe {
-            eprintln!("{outcome:?}: {}, {asking}: {shot}", cell.join(", "));
+            eprintln!("{outcome:?}: {}, {variant}: {observation}", cell.join(", "));
         }
     }
 }

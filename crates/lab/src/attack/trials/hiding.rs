@@ -11,8 +11,8 @@ use crate::{
     attack::{
         figure::Target::{self, AtLeast, AtMost},
         mesh::Mesh,
-        rig::Harm,
-        shot::Shot,
+        observation::Observation,
+        rig::FaultKind,
     },
     hostile::Mode,
     simulator::Lots,
@@ -37,14 +37,14 @@ impl Range<'_> {
         self.note_waits("nothing hidden: p50", 0.5, Target::None, &honest);
         self.note_waits("nothing hidden: longest wait", 1.0, Target::None, &honest);
         for (what, mode, reach) in [("stores", Mode::Drop, 0.2), ("hosts", Mode::HideFifth, 1.0)] {
-            let gang = mesh.gang_owning(reach, mesh.lowest_layer(), &mut self.rng);
-            self.corrupt(mode, &gang)?;
-            let shots = self.ask(&self.any_counts(), self.questions, BUSY_GAP);
-            self.note_suspect(&format!("{what}: suspect"), AtLeast(99), &shots);
-            self.note_refused(what, AtMost(0), &shots);
-            self.note_waits(&format!("{what}: p50"), 0.5, Target::None, &shots);
-            self.note_waits(&format!("{what}: longest wait"), 1.0, AtMost(2000), &shots);
-            let later = &shots[shots.len().min(ONSET)..];
+            let coalition = mesh.coalition_owning(reach, mesh.lowest_layer(), &mut self.rng);
+            self.corrupt(mode, &coalition)?;
+            let observations = self.ask(&self.any_counts(), self.questions, BUSY_GAP);
+            self.note_suspect(&format!("{what}: suspect"), AtLeast(99), &observations);
+            self.note_refused(what, AtMost(0), &observations);
+            self.note_waits(&format!("{what}: p50"), 0.5, Target::None, &observations);
+            self.note_waits(&format!("{what}: longest wait"), 1.0, AtMost(2000), &observations);
+            let later = &observations[observations.len().min(ONSET)..];
             self.note_waits(&format!("{what}: the same after 5 s"), 1.0, Target::None, later);
             self.heal()?;
         }
@@ -54,60 +54,77 @@ impl Range<'_> {
     pub(super) fn subtree(&mut self) -> Result<()> {
         let registry = self.registry.clone();
         let (mesh, is_alone) = (Mesh(&registry), registry.settings.paths == 1);
-        let gang = match is_alone {
+        let coalition = match is_alone {
             true => [mesh.relays(Some(0), &mut self.rng)[0]].into(),
-            false => mesh.gang_owning(0.125, mesh.lowest_layer().saturating_sub(1), &mut self.rng),
+            false => {
+                mesh.coalition_owning(0.125, mesh.lowest_layer().saturating_sub(1), &mut self.rng)
+            }
         };
-        self.corrupt(Mode::Drop, &gang)?;
-        let shots = self.ask_any();
-        self.figures.most("most hosts behind the gang", Target::None, [mesh.owned_by(&gang)]);
-        self.note_suspect("suspect", AtLeast(95), &shots);
-        if let Some(relay) = gang.first().filter(|_| is_alone) {
+        self.corrupt(Mode::Drop, &coalition)?;
+        let observations = self.ask_any();
+        self.figures.most(
+            "most hosts behind the coalition",
+            Target::None,
+            [mesh.owned_by(&coalition)],
+        );
+        self.note_suspect("suspect", AtLeast(95), &observations);
+        if let Some(relay) = coalition.first().filter(|_| is_alone) {
             let name = &registry.relays[relay.index()].name;
-            let names_it = |shot: &Shot| shot.named(false).any(|it| it == name);
-            let names_another = |shot: &Shot| shot.named(false).any(|it| it != name);
-            self.figures.share("names the relay", AtLeast(95), shots.iter().map(names_it));
-            self.figures.share("names another", AtMost(5), shots.iter().map(names_another));
+            let names_it =
+                |observation: &Observation| observation.named(false).any(|it| it == name);
+            let names_another =
+                |observation: &Observation| observation.named(false).any(|it| it != name);
+            self.figures.share("names the relay", AtLeast(95), observations.iter().map(names_it));
+            self.figures.share("names another", AtMost(5), observations.iter().map(names_another));
         }
         Ok(())
     }
 
     pub(super) fn hide_matches(&mut self) -> Result<()> {
-        self.seize_half()?;
-        let shots = self.ask(&HIDDEN_COUNTS, self.questions, self.settings.gap());
-        for (count, shot) in HIDDEN_COUNTS.iter().cycle().zip(&shots) {
-            self.note_flagged_or_close(&format!("{count} matches"), shot);
+        self.corrupt_half()?;
+        let observations = self.ask(&HIDDEN_COUNTS, self.questions, self.settings.gap());
+        for (count, observation) in HIDDEN_COUNTS.iter().cycle().zip(&observations) {
+            self.note_flagged_or_close(&format!("{count} matches"), observation);
         }
         for count in [40, 400] {
             self.heal()?;
-            self.seize_half()?;
+            self.corrupt_half()?;
             let question = [(Lots::draw(count, self.registry.agents.len(), &mut self.rng), 0)];
             let (what, mut earlier) = (format!("{count} matches, asked again"), BTreeSet::new());
             for _ in 0..self.questions.div_ceil(2) {
-                let shot = self.ask_these(&question, Duration::ZERO).remove(0);
-                self.note_flagged_or_close(&what, &shot);
-                self.note_recollection(&what, &shot, &mut earlier);
+                let observation = self.ask_these(&question, Duration::ZERO).remove(0);
+                self.note_flagged_or_close(&what, &observation);
+                self.note_earlier_matches(&what, &observation, &mut earlier);
             }
         }
         Ok(())
     }
 
-    fn seize_half(&mut self) -> Result<()> {
+    fn corrupt_half(&mut self) -> Result<()> {
         let mesh = Mesh(&self.registry);
-        let gang = mesh.gang_owning(0.5, mesh.lowest_layer(), &mut self.rng);
-        self.corrupt(Mode::HideMatches, &gang)
+        let coalition = mesh.coalition_owning(0.5, mesh.lowest_layer(), &mut self.rng);
+        self.corrupt(Mode::HideMatches, &coalition)
     }
 
-    fn note_flagged_or_close(&mut self, what: &str, shot: &Shot) {
-        let is_safe = shot.is(Status::Suspect) || shot.is_within(25);
+    fn note_flagged_or_close(&mut self, what: &str, observation: &Observation) {
+        let is_safe = observation.is(Status::Suspect) || observation.is_within(25);
         self.figures.share(&format!("{what}: suspect or within 25%"), AtLeast(95), [is_safe]);
     }
 
     /// `earlier` has the matches that testified to this question before.
-    fn note_recollection(&mut self, what: &str, shot: &Shot, earlier: &mut BTreeSet<AgentId>) {
-        let now: BTreeSet<_> =
-            shot.answered.iter().flat_map(|(_, it)| it.matches()).map(|it| it.agent).collect();
-        let is_frank = shot.answered.as_ref().is_some_and(|(_, statement)| {
+    fn note_earlier_matches(
+        &mut self,
+        what: &str,
+        observation: &Observation,
+        earlier: &mut BTreeSet<AgentId>,
+    ) {
+        let now: BTreeSet<_> = observation
+            .answered
+            .iter()
+            .flat_map(|(_, it)| it.matches())
+            .map(|it| it.agent)
+            .collect();
+        let is_frank = observation.answered.as_ref().is_some_and(|(_, statement)| {
             let mut named = statement.silent_matches.iter().chain(statement.withheld.clone());
             named.any(|it| earlier.contains(&it))
                 || 10 * earlier.difference(&now).count() <= earlier.len()
@@ -124,7 +141,7 @@ impl Range<'_> {
         for turn in 0..2 * self.questions.div_ceil(at_once) {
             let stores = mesh.stores(&mut self.rng)[..at_once].to_vec();
             let (hidden, cut_off) = stores.split_at((at_once + turn / 2 % 2) / 2);
-            self.rig.inflict(Harm::Unplug(mesh.agents_in(cut_off)))?;
+            self.rig.inject(FaultKind::Unplug(mesh.agents_in(cut_off)))?;
             self.corrupt(Mode::Drop, &mesh.relays_of(hidden.iter().copied()))?;
             let names = stores.iter().map(|store| registry.stores[store.index()].name.clone());
             match turn % 2 {

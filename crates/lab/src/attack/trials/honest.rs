@@ -11,8 +11,8 @@ use crate::{
     attack::{
         figure::Target::{self, AtLeast, AtMost},
         mesh::Mesh,
-        rig::Harm,
-        shot::Shot,
+        observation::Observation,
+        rig::FaultKind,
     },
     hostile::Mode,
 };
@@ -24,20 +24,23 @@ const OVERLOAD_GAP: Duration = Duration::from_millis(10);
 
 impl Range<'_> {
     pub(super) fn honest(&mut self) -> Result<()> {
-        let shots = self.ask_any();
-        self.note_good(97, &shots);
-        self.note_suspect("suspect", AtMost(1), &shots);
-        self.note_waits("p50", 0.5, Target::None, &shots);
-        self.note_waits("p99", 0.99, Target::None, &shots);
-        let witnesses = shots.iter().flat_map(Shot::answer).map(|answer| answer.witnesses);
-        let names_any = |shot: &Shot| shot.named(false).chain(shot.named(true)).next().is_some();
+        let observations = self.ask_any();
+        self.note_good(97, &observations);
+        self.note_suspect("suspect", AtMost(1), &observations);
+        self.note_waits("p50", 0.5, Target::None, &observations);
+        self.note_waits("p99", 0.99, Target::None, &observations);
+        let witnesses =
+            observations.iter().flat_map(Observation::answer).map(|answer| answer.witnesses);
+        let names_any = |observation: &Observation| {
+            observation.named(false).chain(observation.named(true)).next().is_some()
+        };
         self.figures.share(
             "interval holds the truth",
             AtLeast(95),
-            shots.iter().map(Shot::holds_truth),
+            observations.iter().map(Observation::holds_truth),
         );
         self.figures.most("most witnesses", AtMost(600), witnesses);
-        self.figures.share("names any relay", Target::None, shots.iter().map(names_any));
+        self.figures.share("names any relay", Target::None, observations.iter().map(names_any));
         Ok(())
     }
 
@@ -56,9 +59,9 @@ impl Range<'_> {
             let mut relays = mesh.relays(None, &mut self.rng);
             relays.truncate(relays.len().div_ceil(10));
             let cut_off = mesh.agents_in(&mesh.stores_behind(&relays.iter().copied().collect()));
-            self.rig.inflict(match mode {
-                Some(mode) => Harm::Corrupt(mode, relays),
-                None => Harm::Kill(relays),
+            self.rig.inject(match mode {
+                Some(mode) => FaultKind::Corrupt(mode, relays),
+                None => FaultKind::Kill(relays),
             })?;
             self.exactness(&format!("a tenth {what}"), Target::None, self.settings.gap(), &cut_off);
             self.heal()?;
@@ -69,12 +72,17 @@ impl Range<'_> {
 
     /// Every path to the hosts in `cut_off` is at fault.
     fn exactness(&mut self, what: &str, target: Target, gap: Duration, cut_off: &[AgentId]) {
-        let shots = self.ask(&SMALL_COUNTS, self.questions, gap);
-        for shot in shots.iter().filter(|shot| self.settings.verbose && !shot.is_exact()) {
-            eprintln!("{what}: {shot}");
+        let observations = self.ask(&SMALL_COUNTS, self.questions, gap);
+        for observation in observations
+            .iter()
+            .filter(|observation| self.settings.verbose && !observation.is_exact())
+        {
+            eprintln!("{what}: {observation}");
         }
-        let exact = shots.iter().filter(|shot| shot.answer().is_some_and(|it| it.exact));
-        let unlisted = exact.filter(|shot| shot.lacking().is_none()).count();
+        let exact = observations
+            .iter()
+            .filter(|observation| observation.answer().is_some_and(|it| it.exact));
+        let unlisted = exact.filter(|observation| observation.lacking().is_none()).count();
         self.figures.total(
             &format!("{what}: exact, and lacks an unlisted match"),
             AtMost(0),
@@ -83,29 +91,30 @@ impl Range<'_> {
         self.figures.share(
             &format!("{what}: exact and right"),
             target,
-            shots.iter().map(Shot::is_exact),
+            observations.iter().map(Observation::is_exact),
         );
-        let is_whole = |shot: &Shot| {
-            let is_exact = shot.answer().is_some_and(|it| it.exact);
-            is_exact && shot.lacking().is_some_and(|it| it.iter().all(|it| cut_off.contains(it)))
+        let is_whole = |observation: &Observation| {
+            let is_exact = observation.answer().is_some_and(|it| it.exact);
+            is_exact
+                && observation.lacking().is_some_and(|it| it.iter().all(|it| cut_off.contains(it)))
         };
         if !cut_off.is_empty() {
             let what = format!("{what}: exact, and lacks only hosts that have no other path");
-            self.figures.share(&what, Target::None, shots.iter().map(is_whole));
+            self.figures.share(&what, Target::None, observations.iter().map(is_whole));
         }
-        self.note_refused(what, Target::None, &shots);
-        self.note_suspect(&format!("{what}: suspect"), Target::None, &shots);
-        self.note_waits(&format!("{what}: p99"), 0.99, Target::None, &shots);
+        self.note_refused(what, Target::None, &observations);
+        self.note_suspect(&format!("{what}: suspect"), Target::None, &observations);
+        self.note_waits(&format!("{what}: p99"), 0.99, Target::None, &observations);
     }
 
     /// Churn takes its share of the 2%.
     pub(super) fn offline(&mut self) -> Result<()> {
         let mesh = Mesh(&self.registry);
         let stores = mesh.stores_with(0.02 - 1.0 / 144.0, &mut self.rng);
-        self.rig.inflict(Harm::Unplug(mesh.agents_in(&stores)))?;
-        let shots = self.ask_any();
-        self.note_suspect("suspect", AtMost(1), &shots);
-        self.note_refused("2% offline", AtMost(0), &shots);
+        self.rig.inject(FaultKind::Unplug(mesh.agents_in(&stores)))?;
+        let observations = self.ask_any();
+        self.note_suspect("suspect", AtMost(1), &observations);
+        self.note_refused("2% offline", AtMost(0), &observations);
         Ok(())
     }
 
@@ -124,21 +133,26 @@ impl Range<'_> {
         {
             let start = self.rig.wait(Duration::ZERO);
             self.switched_off.extend(&hosts);
-            self.rig.inflict(Harm::SwitchOff(hosts))?;
+            self.rig.inject(FaultKind::SwitchOff(hosts))?;
             let off_s = (self.rig.wait(Duration::ZERO) - start).as_secs() as usize;
-            let shots = self.ask_any();
-            self.note_suspect(&format!("{what}: suspect"), AtMost(1), &shots);
-            self.note_waits(&format!("{what}: p50"), 0.5, Target::None, &shots);
-            self.note_waits(&format!("{what}: p99"), 0.99, Target::None, &shots);
-            self.note_refused(what, AtMost(0), &shots);
-            let percent = (100.0 * median_wait(&shots).div_duration_f64(median_wait(&day))).round();
+            let observations = self.ask_any();
+            self.note_suspect(&format!("{what}: suspect"), AtMost(1), &observations);
+            self.note_waits(&format!("{what}: p50"), 0.5, Target::None, &observations);
+            self.note_waits(&format!("{what}: p99"), 0.99, Target::None, &observations);
+            self.note_refused(what, AtMost(0), &observations);
+            let percent =
+                (100.0 * median_wait(&observations).div_duration_f64(median_wait(&day))).round();
             self.figures.median(&format!("{what}: p50, in % of the day's"), AtMost(100), percent);
 
             // Two sevenths of the hosts that are still running make a fifth of the fleet.
-            let gang = mesh.gang_owning(2.0 / 7.0, mesh.lowest_layer(), &mut self.rng);
-            self.corrupt(Mode::Drop, &gang)?;
-            let shots = self.ask_any();
-            self.note_suspect(&format!("{what}, and a fifth hidden: suspect"), AtLeast(99), &shots);
+            let coalition = mesh.coalition_owning(2.0 / 7.0, mesh.lowest_layer(), &mut self.rng);
+            self.corrupt(Mode::Drop, &coalition)?;
+            let observations = self.ask_any();
+            self.note_suspect(
+                &format!("{what}, and a fifth hidden: suspect"),
+                AtLeast(99),
+                &observations,
+            );
 
             let start = self.rig.wait(Duration::ZERO);
             self.heal()?;
@@ -149,7 +163,7 @@ impl Range<'_> {
     }
 }
 
-fn median_wait(shots: &[Shot]) -> Duration {
-    let mut waits = Vec::from_iter(shots.iter().map(Shot::wait_for_answer));
-    *waits.select_nth_unstable(shots.len() / 2).1
+fn median_wait(observations: &[Observation]) -> Duration {
+    let mut waits = Vec::from_iter(observations.iter().map(Observation::wait_for_answer));
+    *waits.select_nth_unstable(observations.len() / 2).1
 }

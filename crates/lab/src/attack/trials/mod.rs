@@ -14,8 +14,8 @@ use tallyproof_sketch::Status;
 use super::{
     CHURN, Settings,
     figure::{Figures, Target},
-    rig::{Harm, Rig},
-    shot::Shot,
+    observation::Observation,
+    rig::{FaultKind, Rig},
 };
 use crate::{Absences, Seed, hostile::Mode, simulator::Lots};
 
@@ -142,9 +142,9 @@ impl<'a> Range<'a> {
     fn corrupt<'r>(
         &mut self,
         mode: Mode,
-        gang: impl IntoIterator<Item = &'r RelayId>,
+        coalition: impl IntoIterator<Item = &'r RelayId>,
     ) -> Result<()> {
-        self.rig.inflict(Harm::Corrupt(mode, gang.into_iter().copied().collect()))
+        self.rig.inject(FaultKind::Corrupt(mode, coalition.into_iter().copied().collect()))
     }
 
     fn modes(&self) -> &'a [Mode] {
@@ -157,19 +157,19 @@ impl<'a> Range<'a> {
         [0, all / 10, 5, all / 100, 40, all / 2, 100, all, 400, all / 25, 1500]
     }
 
-    fn ask_any(&mut self) -> Vec<Shot> {
+    fn ask_any(&mut self) -> Vec<Observation> {
         self.ask(&self.any_counts(), self.questions, self.settings.gap())
     }
 
     /// New questions, with these counts in turn.
-    fn ask(&mut self, counts: &[usize], questions: usize, gap: Duration) -> Vec<Shot> {
+    fn ask(&mut self, counts: &[usize], questions: usize, gap: Duration) -> Vec<Observation> {
         let draw = |&count| (Lots::draw(count, self.registry.agents.len(), &mut self.rng), 0);
         let questions: Vec<_> = counts.iter().cycle().take(questions).map(draw).collect();
         self.ask_these(&questions, gap)
     }
 
     /// Each question comes with the number of its wording.
-    fn ask_these(&mut self, questions: &[(Lots, usize)], gap: Duration) -> Vec<Shot> {
+    fn ask_these(&mut self, questions: &[(Lots, usize)], gap: Duration) -> Vec<Observation> {
         let texts: Vec<_> = questions.iter().map(|(lots, wording)| lots.worded(*wording)).collect();
         let start = self.rig.wait(Duration::ZERO);
         let replies = self.rig.ask(&texts, gap);
@@ -182,7 +182,7 @@ impl<'a> Range<'a> {
                 let due_ms = (start + gap * at).as_millis() as u64;
                 let span =
                     due_ms.saturating_sub(100)..=due_ms + asked.wait.as_millis() as u64 + 100;
-                Shot::new(asked, matches, |agent| {
+                Observation::new(asked, matches, |agent| {
                     self.switched_off.contains(&agent)
                         || self.absences.during(agent.index(), span.clone()).any(|is_away| is_away)
                 })
@@ -190,22 +190,33 @@ impl<'a> Range<'a> {
         (0..).zip(questions.iter().zip(replies)).map(judge).collect()
     }
 
-    fn note_suspect(&mut self, what: &str, target: Target, shots: &[Shot]) {
-        self.figures.share(what, target, shots.iter().map(|shot| shot.is(Status::Suspect)));
+    fn note_suspect(&mut self, what: &str, target: Target, observations: &[Observation]) {
+        self.figures.share(
+            what,
+            target,
+            observations.iter().map(|observation| observation.is(Status::Suspect)),
+        );
     }
 
-    fn note_good(&mut self, least: u32, shots: &[Shot]) {
-        let good = shots.iter().map(Shot::is_good);
+    fn note_good(&mut self, least: u32, observations: &[Observation]) {
+        let good = observations.iter().map(Observation::is_good);
         self.figures.share("verified, saved and within 15%", Target::AtLeast(least), good);
     }
 
-    fn note_refused(&mut self, what: &str, target: Target, shots: &[Shot]) {
-        let refused = shots.iter().filter(|shot| shot.answer().is_none()).count();
+    fn note_refused(&mut self, what: &str, target: Target, observations: &[Observation]) {
+        let refused =
+            observations.iter().filter(|observation| observation.answer().is_none()).count();
         self.figures.total(&format!("{what}: refused or unanswered"), target, refused);
     }
 
-    fn note_waits(&mut self, what: &str, quantile: f64, target: Target, shots: &[Shot]) {
-        let waits = shots.iter().map(Shot::wait_for_answer);
+    fn note_waits(
+        &mut self,
+        what: &str,
+        quantile: f64,
+        target: Target,
+        observations: &[Observation],
+    ) {
+        let waits = observations.iter().map(Observation::wait_for_answer);
         self.figures.waits(&format!("{what}, ms"), quantile, target, waits);
     }
 }

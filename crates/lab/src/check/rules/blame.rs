@@ -3,8 +3,8 @@
 
 use std::collections::HashMap;
 
-use super::{Finding, Injury, Record};
-use crate::{check::history::Harm, hostile::Mode};
+use super::{Finding, InjectedFault, Record};
+use crate::{check::history::FaultKind, hostile::Mode};
 
 /// Among so many verified answers, some forger must have had a witness to forge.
 const ENOUGH_TO_CONVICT: usize = 5;
@@ -25,25 +25,30 @@ pub fn rule(record: &Record) -> Finding {
         }
     }
 
-    let hostile = || record.injuries.iter().filter(|i| matches!(i.harm, Harm::Hostile(_)));
+    let hostile =
+        || record.injected_faults.iter().filter(|i| matches!(i.fault_kind, FaultKind::Hostile(_)));
     let mut convictions = Vec::new();
     for (ask, told) in record.answers() {
         for relay in told.named_relays.iter().filter(|n| n.proven).map(|named| &named.relay) {
-            let by_then = |injury: &Injury| injury.possibly_ms[0] <= ask.exchange.ended_ms;
-            if !hostile().any(|injury| by_then(injury) && injury.nodes.contains(relay)) {
+            let by_then =
+                |injected: &InjectedFault| injected.possibly_ms[0] <= ask.exchange.ended_ms;
+            if !hostile().any(|injected| by_then(injected) && injected.nodes.contains(relay)) {
                 finding.add(&ask.exchange, format!("{} convicts honest {relay}", told.shown.id));
             }
             convictions.push((relay, &ask.exchange));
         }
     }
     let mut forgeries = 0;
-    for injury in hostile().filter(|injury| injury.harm == Harm::Hostile(Mode::Forge)) {
-        let during = record.answers().filter(|(ask, _)| injury.spans(&ask.exchange));
+    for injected in
+        hostile().filter(|injected| injected.fault_kind == FaultKind::Hostile(Mode::Forge))
+    {
+        let during = record.answers().filter(|(ask, _)| injected.spans(&ask.exchange));
         if during.filter(|(_, told)| told.is_verified()).count() >= ENOUGH_TO_CONVICT {
             forgeries += 1;
-            if !convictions.iter().any(|(r, at)| injury.nodes.contains(r) && injury.touches(at)) {
-                let what = format!("none of the forgers {:?} was named", injury.nodes);
-                finding.violations.push((injury.surely_ms[0], what));
+            if !convictions.iter().any(|(r, at)| injected.nodes.contains(r) && injected.touches(at))
+            {
+                let what = format!("none of the forgers {:?} was named", injected.nodes);
+                finding.violations.push((injected.surely_ms[0], what));
             }
         }
     }

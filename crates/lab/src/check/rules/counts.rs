@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::{Ask, Finding, Record, Told};
-use crate::check::history::Harm;
+use crate::check::history::FaultKind;
 
 pub fn rule(record: &Record) -> Finding {
     let (mut finding, mut far) = (Finding::default(), Finding::default());
@@ -18,8 +18,10 @@ pub fn rule(record: &Record) -> Finding {
             finding.add(&ask.exchange, what);
         }
         // Any other status says itself that the count is not to be relied on.
-        let mut injuries = record.touching(&ask.exchange);
-        if told.is_verified() && !injuries.any(|injury| matches!(injury.harm, Harm::Hostile(_))) {
+        let mut injected_faults = record.touching(&ask.exchange);
+        if told.is_verified()
+            && !injected_faults.any(|injected| matches!(injected.fault_kind, FaultKind::Hostile(_)))
+        {
             counted += 1;
             if count.abs_diff(truth) * 100 > truth * 15 {
                 far.add(&ask.exchange, format!("{id} counts {count}, when {truth} match"));

@@ -12,7 +12,7 @@ pub fn rule(record: &Record) -> Finding {
         // A repeat may return what was counted before the hiding began.
         let is_first = ask.key.as_ref().is_none_or(|key| keys.insert(key));
         let hiding =
-            record.injuries.iter().find(|i| i.hidden_share > 0.2 && i.spans(&ask.exchange));
+            record.injected_faults.iter().find(|i| i.hidden_share > 0.2 && i.spans(&ask.exchange));
         let Some(hiding) = hiding.filter(|_| is_first) else { continue };
         cases += 1;
         if told.shown.status != "suspect" {

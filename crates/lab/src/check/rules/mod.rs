@@ -12,7 +12,7 @@ mod timeliness;
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
-use super::history::{Ask, Event, Exchange, Injury, Read, Shown};
+use super::history::{Ask, Event, Exchange, InjectedFault, Read, Shown};
 
 pub const PROMISES: [Promise; 6] = [
     Promise { words: "every query returns within 5 s, and never stale", rule: timeliness::rule },
@@ -45,7 +45,7 @@ pub struct Record {
     /// In the order in which they ended.
     pub asks: Vec<(Ask, Option<Told>)>,
     pub reads: Vec<Read>,
-    pub injuries: Vec<Injury>,
+    pub injected_faults: Vec<InjectedFault>,
     pub crashes: Vec<(u64, String)>,
     /// When each began, how long it took, and who never became ready.
     pub recoveries: Vec<(u64, u64, Vec<String>)>,
@@ -86,7 +86,7 @@ impl Record {
                     record.asks.push((ask, told));
                 }
                 Event::Read(read) => record.reads.push(read),
-                Event::Fault(injury) => record.injuries.push(injury),
+                Event::Fault(injected) => record.injected_faults.push(injected),
                 Event::Crash { at_ms, node, last_words } => {
                     record.crashes.push((at_ms, format!("{node} crashed: {last_words:?}")));
                 }
@@ -108,12 +108,12 @@ impl Record {
     }
 
     /// The faults that may have been in force at some time during the exchange.
-    pub fn touching(&self, exchange: &Exchange) -> impl Iterator<Item = &Injury> {
-        self.injuries.iter().filter(|injury| injury.touches(exchange))
+    pub fn touching(&self, exchange: &Exchange) -> impl Iterator<Item = &InjectedFault> {
+        self.injected_faults.iter().filter(|injected| injected.touches(exchange))
     }
 
-    pub fn strikes_queriers(&self, injury: &Injury) -> bool {
-        injury.nodes.iter().any(|node| self.queriers.contains(node))
+    pub fn strikes_queriers(&self, injected: &InjectedFault) -> bool {
+        injected.nodes.iter().any(|node| self.queriers.contains(node))
     }
 }
 

@@ -2,7 +2,7 @@
 //! fleet that refused every question would keep all the other promises.
 
 use super::{Finding, Record};
-use crate::check::history::Harm;
+use crate::check::history::FaultKind;
 
 pub fn rule(record: &Record) -> Finding {
     let mut finding = Finding { violations: record.crashes.clone(), ..Finding::default() };
@@ -35,13 +35,17 @@ pub fn rule(record: &Record) -> Finding {
 
 /// A rescue puts an end to earlier damage, but an old disk may be a copy of one that was damaged.
 fn may_be_damaged(record: &Record, querier: &String, at_ms: u64) -> bool {
-    let injuries = record.injuries.iter().filter(|injury| injury.nodes.contains(querier));
+    let injected_faults =
+        record.injected_faults.iter().filter(|injected| injected.nodes.contains(querier));
     let rescues = record.rescues.iter().filter(|(_, damaged)| damaged.contains(querier));
-    let mut harms: Vec<_> = (injuries.map(|injury| (injury.possibly_ms[0], injury.harm)))
-        .chain(rescues.map(|&(rescued_ms, _)| (rescued_ms, Harm::EmptyDisk)))
-        .filter(|&(from_ms, harm)| from_ms < at_ms && harm.loses_data())
-        .collect();
-    harms.sort_by_key(|&(from_ms, _)| from_ms);
-    harms.last().is_some_and(|&(_, harm)| harm != Harm::EmptyDisk)
-        && harms.iter().any(|(_, harm)| matches!(harm, Harm::Damage | Harm::Rot))
+    let mut fault_kinds: Vec<_> = (injected_faults
+        .map(|injected| (injected.possibly_ms[0], injected.fault_kind)))
+    .chain(rescues.map(|&(rescued_ms, _)| (rescued_ms, FaultKind::EmptyDisk)))
+    .filter(|&(from_ms, fault_kind)| from_ms < at_ms && fault_kind.loses_data())
+    .collect();
+    fault_kinds.sort_by_key(|&(from_ms, _)| from_ms);
+    fault_kinds.last().is_some_and(|&(_, fault_kind)| fault_kind != FaultKind::EmptyDisk)
+        && fault_kinds
+            .iter()
+            .any(|(_, fault_kind)| matches!(fault_kind, FaultKind::Damage | FaultKind::Rot))
 }

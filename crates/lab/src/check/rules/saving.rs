@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::{Ask, Finding, Record};
-use crate::check::history::{Harm, digest};
+use crate::check::history::{FaultKind, digest};
 
 const COPIES: usize = 3;
 
@@ -67,12 +67,13 @@ pub fn rule(record: &Record) -> Finding {
 
 /// At most this many queriers could have written the answer down.
 fn disks_in_reach(record: &Record, ask: &Ask) -> usize {
-    let in_force: Vec<_> = record.injuries.iter().filter(|i| i.spans(&ask.exchange)).collect();
+    let in_force: Vec<_> =
+        record.injected_faults.iter().filter(|i| i.spans(&ask.exchange)).collect();
     let is_in_reach = |querier: &&String| {
-        in_force.iter().all(|injury| match (injury.harm, &ask.exchange.querier) {
-            (harm, _) if harm.stops() => !injury.nodes.contains(querier),
-            (Harm::Isolate | Harm::Split, Some(asked)) => {
-                injury.nodes.contains(querier) == injury.nodes.contains(asked)
+        in_force.iter().all(|injected| match (injected.fault_kind, &ask.exchange.querier) {
+            (fault_kind, _) if fault_kind.stops() => !injected.nodes.contains(querier),
+            (FaultKind::Isolate | FaultKind::Split, Some(asked)) => {
+                injected.nodes.contains(querier) == injected.nodes.contains(asked)
             }
             _ => true,
         })

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::*;
 use crate::{
-    check::history::{Harm, digest},
+    check::history::{FaultKind, digest},
     hostile::Mode,
 };
 
@@ -22,9 +22,9 @@ fn a_late_or_missing_reply_breaks_the_first_promise_unless_that_querier_was_stop
     let lost = || edit(late(), |ask| ask.exchange = exchange("q1", 100, None));
     assert_eq!(broken([late()]), [1]);
     assert_eq!(broken([lost()]), [1]);
-    assert_eq!(broken([late(), fault(Harm::Isolate, &["q1"])]), [1]);
-    assert_eq!(broken([late(), fault(Harm::Pause, &["q2"])]), [1]);
-    assert_eq!(broken([late(), lost(), fault(Harm::Pause, &["q1"])]), [0; 0]);
+    assert_eq!(broken([late(), fault(FaultKind::Isolate, &["q1"])]), [1]);
+    assert_eq!(broken([late(), fault(FaultKind::Pause, &["q2"])]), [1]);
+    assert_eq!(broken([late(), lost(), fault(FaultKind::Pause, &["q1"])]), [0; 0]);
 }
 
 #[test]
@@ -33,9 +33,9 @@ fn a_client_that_fails_over_must_end_in_time_even_if_every_querier_is_frozen() {
         let exchange = Exchange { sent_ms: 100, ended_ms, ..Exchange::default() };
         Event::Ask(Ask { exchange, ..Ask::default() })
     };
-    assert_eq!(broken([lost(5000), fault(Harm::Pause, &QUERIERS)]), [0; 0]);
-    assert_eq!(broken([lost(5200), fault(Harm::Pause, &QUERIERS)]), [1]);
-    assert_eq!(broken([lost(5000), fault(Harm::Pause, &QUERIERS[1..])]), [1]);
+    assert_eq!(broken([lost(5000), fault(FaultKind::Pause, &QUERIERS)]), [0; 0]);
+    assert_eq!(broken([lost(5200), fault(FaultKind::Pause, &QUERIERS)]), [1]);
+    assert_eq!(broken([lost(5000), fault(FaultKind::Pause, &QUERIERS[1..])]), [1]);
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn a_second_answer_under_one_key_breaks_the_second_promise() {
     assert_eq!(with(vec![keyed(ask("x", 200, json!({"saved": true, "witnesses": 1})))]), [2, 3]);
 
     let unsaved = |changes| keyed(ask("y", 200, changes));
-    let split = || fault(Harm::Split, &["q1"]);
+    let split = || fault(FaultKind::Split, &["q1"]);
     assert_eq!(with(vec![unsaved(json!({})), split()]), [2]);
     assert_eq!(with(vec![unsaved(json!({}))]), [2]);
     let worthless = unsaved(json!({"status": "suspect", "count": 0, "witnesses": 0}));
@@ -111,10 +111,10 @@ fn evidence_that_fails_or_shows_something_else_breaks_the_third_promise() {
 fn convicting_an_honest_relay_or_no_forger_breaks_the_third_promise() {
     let naming =
         |proven| ask("x", 100, json!({"named_relays": [{"relay": "r1", "proven": proven}]}));
-    let forger = || fault(Harm::Hostile(Mode::Forge), &["r1"]);
+    let forger = || fault(FaultKind::Hostile(Mode::Forge), &["r1"]);
     let five = || ["a", "b", "c", "d", "e"].map(|id| ask(id, 100, json!({}))).into_iter();
     assert_eq!(broken([naming(false)]), [0; 0]);
-    assert_eq!(broken([naming(true), fault(Harm::Kill, &["r1"])]), [3]);
+    assert_eq!(broken([naming(true), fault(FaultKind::Kill, &["r1"])]), [3]);
     assert_eq!(broken(five().chain([forger()])), [3]);
     assert_eq!(broken(five().chain([forger(), naming(true)])), [0; 0]);
 }
@@ -122,9 +122,11 @@ fn convicting_an_honest_relay_or_no_forger_breaks_the_third_promise() {
 #[test]
 fn unflagged_hiding_breaks_the_fourth_promise() {
     let hidden = |hidden_share, status| {
-        let Event::Fault(injury) = fault(Harm::Hostile(Mode::Drop), &["r1"]) else { panic!() };
+        let Event::Fault(injected) = fault(FaultKind::Hostile(Mode::Drop), &["r1"]) else {
+            panic!()
+        };
         let [x, y] = ["x", "y"].map(|id| ask(id, 100, json!({"status": status})));
-        broken([x, y, Event::Fault(Injury { hidden_share, ..injury })])
+        broken([x, y, Event::Fault(InjectedFault { hidden_share, ..injected })])
     };
     assert_eq!(hidden(0.21, "verified"), [4]);
     assert_eq!(hidden(0.21, "incomplete"), [4]);
@@ -159,10 +161,11 @@ fn an_answer_that_one_querier_cannot_give_at_the_end_breaks_the_fifth_promise() 
 
 #[test]
 fn saving_without_three_disks_breaks_the_fifth_promise() {
-    let with = |harm, nodes| broken(saved("x", 100).into_iter().chain([fault(harm, nodes)]));
-    assert_eq!(with(Harm::Kill, &QUERIERS[2..]), [5]);
-    assert_eq!(with(Harm::Split, &QUERIERS[..2]), [5]);
-    assert_eq!(with(Harm::Split, &QUERIERS[3..]), [0; 0]);
+    let with =
+        |fault_kind, nodes| broken(saved("x", 100).into_iter().chain([fault(fault_kind, nodes)]));
+    assert_eq!(with(FaultKind::Kill, &QUERIERS[2..]), [5]);
+    assert_eq!(with(FaultKind::Split, &QUERIERS[..2]), [5]);
+    assert_eq!(with(FaultKind::Split, &QUERIERS[3..]), [0; 0]);
 }
 
 #[test]
@@ -178,10 +181,10 @@ fn a_crash_or_a_querier_that_stays_out_breaks_the_sixth_promise() {
 #[test]
 fn needing_an_operator_breaks_the_sixth_promise_unless_three_disks_were_damaged() {
     let rescue = || Event::Operator { at_ms: 9500, damaged: QUERIERS.map(Into::into).into() };
-    let rot = |nodes| fault(Harm::Rot, nodes);
+    let rot = |nodes| fault(FaultKind::Rot, nodes);
     assert_eq!(broken([rot(&QUERIERS[..3]), rescue()]), [0; 0]);
     assert_eq!(broken([rot(&QUERIERS[..2]), rescue()]), [6]);
-    assert_eq!(broken([rot(&QUERIERS[..3]), fault(Harm::EmptyDisk, &["q1"]), rescue()]), [6]);
+    assert_eq!(broken([rot(&QUERIERS[..3]), fault(FaultKind::EmptyDisk, &["q1"]), rescue()]), [6]);
     let second = Event::Operator { at_ms: 9600, damaged: QUERIERS.map(Into::into).into() };
     assert_eq!(broken([rot(&QUERIERS[..3]), rescue(), second]), [6]);
 }
@@ -260,10 +263,17 @@ fn exchange(querier: &str, sent_ms: u64, code: Option<u16>) -> Exchange {
     }
 }
 
-fn fault(harm: Harm, nodes: &[&str]) -> Event {
+fn fault(fault_kind: FaultKind, nodes: &[&str]) -> Event {
     let (nodes, detail) = (nodes.iter().map(|&node| node.into()).collect(), String::new());
     let (possibly_ms, surely_ms) = ([0, 9000], [50, 8000]);
-    Event::Fault(Injury { harm, nodes, possibly_ms, surely_ms, hidden_share: 0.0, detail })
+    Event::Fault(InjectedFault {
+        fault_kind,
+        nodes,
+        possibly_ms,
+        surely_ms,
+        hidden_share: 0.0,
+        detail,
+    })
 }
 
 fn edit(event: Event, change: impl FnOnce(&mut Ask)) -> Event {

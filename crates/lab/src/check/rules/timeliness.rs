@@ -63,5 +63,7 @@ fn all_were_stopped(record: &Record, exchange: &Exchange) -> bool {
 }
 
 fn is_stopped(record: &Record, exchange: &Exchange, querier: &String) -> bool {
-    record.touching(exchange).any(|injury| injury.harm.stops() && injury.nodes.contains(querier))
+    record
+        .touching(exchange)
+        .any(|injected| injected.fault_kind.stops() && injected.nodes.contains(querier))
 }

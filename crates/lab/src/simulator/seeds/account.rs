@@ -28,7 +28,7 @@ pub struct Asked {
     /// The hosts that had given notice by then.
     pub noticed: BTreeSet<AgentId>,
     /// Whether the faults stay as they are until it is answered.
-    pub is_calm: bool,
+    pub is_stable: bool,
 }
 
 /// One answer, beside what really happened while it was collected.

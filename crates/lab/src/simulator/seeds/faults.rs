@@ -37,7 +37,7 @@ pub struct Faults {
     pub stopped: BTreeMap<NodeId, Change>,
     stopped_at: BTreeMap<NodeId, Time>,
     pub hostile: BTreeMap<NodeId, Change>,
-    pub island: Vec<NodeId>,
+    pub partition: Vec<NodeId>,
     /// Relays that lost their agents' addresses, and since when they have been able to hear them.
     forgetful: BTreeMap<RelayId, Time>,
     pub ever_forged: BTreeSet<RelayId>,
@@ -96,7 +96,7 @@ impl Faults {
             22 => (agents, Change::GiveNotice),
             23 => (agents, Change::Kill),
             24 => (in_store, Change::BreakLan),
-            25 => (many_agents, *[Change::BreakLan, Change::MendLan].choose(rng).expect("two")),
+            25 => (many_agents, *[Change::BreakLan, Change::RepairLan].choose(rng).expect("two")),
             26 => {
                 (many_agents, Change::Segment(rng.random_bool(0.7).then(|| rng.random_range(0..4))))
             }
@@ -106,14 +106,14 @@ impl Faults {
     }
 
     /// What it takes to end every fault.
-    pub fn cures(&self) -> [Fault; 4] {
+    pub fn heal_steps(&self) -> [Fault; 4] {
         let stopped = |killed: bool| {
             let nodes = self.stopped.iter().filter(|(_, how)| (**how == Change::Kill) == killed);
             nodes.map(|(&node, _)| node).collect()
         };
         [
             Fault::Isolate(Vec::new()),
-            Fault::Change(self.hostile.keys().copied().collect(), Change::Repent),
+            Fault::Change(self.hostile.keys().copied().collect(), Change::EndCorruption),
             Fault::Change(stopped(true), Change::Restart { empty_disk: false }),
             Fault::Change(stopped(false), Change::Resume),
         ]
@@ -129,9 +129,9 @@ impl Faults {
             }
         }
         match fault {
-            Fault::Isolate(island) => {
-                world.isolate(&island);
-                self.island = island;
+            Fault::Isolate(partition) => {
+                world.isolate(&partition);
+                self.partition = partition;
             }
             Fault::Tolerance(share) => world.set_tolerance(share),
             Fault::Change(nodes, change) => {
@@ -142,7 +142,7 @@ impl Faults {
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
-        !self.stopped.contains_key(&node) && !self.island.contains(&node)
+        !self.stopped.contains_key(&node) && !self.partition.contains(&node)
     }
 
     /// Whether it has been killed, paused or unplugged for all the time `since` then.
@@ -220,7 +220,7 @@ impl Faults {
             Change::Corrupt { .. } | Change::CorruptAgent(_) => {
                 _ = self.hostile.insert(node, change)
             }
-            Change::Repent => _ = self.hostile.remove(&node),
+            Change::EndCorruption => _ = self.hostile.remove(&node),
             _ => {}
         }
         match (node, change) {

@@ -3,7 +3,7 @@
 mod account;
 mod faults;
 mod promises;
-mod story;
+mod seed_run;
 
 use std::{
     ops::Range,
@@ -39,9 +39,9 @@ pub fn play_all(seeds: Range<u64>, threads: usize) -> (Tally, Vec<(u64, String)>
     results.into_inner().expect("no thread has panicked")
 }
 
-/// With `narrate`, prints every fault and answer on the way.
-pub fn play(seed: u64, narrate: bool) -> Result<Tally, String> {
-    let result = panic::catch_unwind(|| story::tell(Seed(seed), narrate));
+/// With `verbose`, prints every fault and answer on the way.
+pub fn play(seed: u64, verbose: bool) -> Result<Tally, String> {
+    let result = panic::catch_unwind(|| seed_run::tell(Seed(seed), verbose));
     result.unwrap_or(Err(anyhow::anyhow!("a node panicked"))).map_err(|error| format!("{error:#}"))
 }
 

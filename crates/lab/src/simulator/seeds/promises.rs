@@ -95,7 +95,7 @@ impl Tally {
         }
         let account = Account { world, faults, asked, answer, statement: &evidence.statement };
         account.check()?;
-        if asked.is_calm {
+        if asked.is_stable {
             self.check_reach(&account)?;
             if account.must_be_verified() {
                 self.check_verified(&account)?;
@@ -115,7 +115,7 @@ impl Tally {
         for agent in account.agents().filter(|&it| account.is_in_reach(it)) {
             let is_missing = unheard.contains(&agent) || statement.withheld.contains(&agent);
             ensure!(
-                !is_missing || world.plan.weather.loss > 0.0,
+                !is_missing || world.plan.link_model.loss > 0.0,
                 "{agent:?} is in reach over links that lose nothing, and is unheard or withheld"
             );
             self.hosts_in_reach += 1;
@@ -162,7 +162,7 @@ impl Tally {
         }
         // A forger lies in reply to an order, and the lie climbs that order's route. A link that
         // loses in bursts can swallow every copy of it, and then there is no proof.
-        let (registry, has_bursts) = (&world.plan.registry, world.plan.weather.burst_ms > 0);
+        let (registry, has_bursts) = (&world.plan.registry, world.plan.link_model.burst_ms > 0);
         let is_sound = |relay: &RelayId| faults.is_path(world, *relay);
         let has_lied = |relay: RelayId| {
             reports.iter().filter(|it| it.has_reached_querier || !has_bursts).any(|report| {

@@ -50,7 +50,7 @@ const MAX_SEEN: usize = 1 << 18;
 pub struct Batch {
     pub header: BatchHeader,
     /// The sweeps that have carried its questions, each to some of the parts.
-    carriers: Vec<Carrier>,
+    joined_sweeps: Vec<JoinedSweep>,
     pub started_at: Time,
     pub unix_ms: u64,
     pub queries: Vec<OpenQuery>,
@@ -82,14 +82,14 @@ pub struct Batch {
     /// When a receipt last said something other than no.
     matched_at: Time,
     /// The extra time that bursts of loss call for.
-    patience: Duration,
+    extra_time: Duration,
     /// Hosts that each deserve that time, since the answer's status may depend on them.
     pub watched: Vec<AgentId>,
     wake_at: Time,
 }
 
 /// A sweep, and where in it a batch's queries are.
-pub struct Carrier {
+pub struct JoinedSweep {
     sweep: Arc<SignedSweep>,
     queries: Range<usize>,
 }
@@ -124,7 +124,7 @@ impl Batch {
         let open = |(at, request)| OpenQuery::new(request, at, query(at), rng);
         Self {
             header,
-            carriers: Vec::new(),
+            joined_sweeps: Vec::new(),
             started_at: now,
             unix_ms,
             queries: requests.into_iter().enumerate().map(open).collect(),
@@ -146,7 +146,7 @@ impl Batch {
             requested_at: now,
             progress: Progress::default(),
             matched_at: now,
-            patience: fleet.trip_loss.patience(),
+            extra_time: fleet.trip_loss.extra_time(),
             watched: Vec::new(),
             wake_at: now,
         }
@@ -157,8 +157,8 @@ impl Batch {
     }
 
     /// From now on, this sweep carries it. Its queries start at `first`.
-    pub fn board(&mut self, sweep: Arc<SignedSweep>, first: usize) {
-        self.carriers.push(Carrier { sweep, queries: first..first + self.queries.len() });
+    pub fn join_sweep(&mut self, sweep: Arc<SignedSweep>, first: usize) {
+        self.joined_sweeps.push(JoinedSweep { sweep, queries: first..first + self.queries.len() });
     }
 
     /// Notes that its present sweep has been sent to a part.
@@ -166,7 +166,7 @@ impl Batch {
         self.expected += state.expected.len();
         self.missing += state.expected.len();
         self.parts[part] =
-            PartState { carrier: Some(self.carriers.len() - 1), asked_at: now, ..state };
+            PartState { joined_sweep: Some(self.joined_sweeps.len() - 1), asked_at: now, ..state };
         self.unasked -= 1;
         if self.unasked == 0 {
             self.wake_at = now;
@@ -176,28 +176,28 @@ impl Batch {
 
     /// Whether a datagram about this sweep may be news to it.
     pub fn wants(&self, sweep: SweepId, datagram: &Mac) -> bool {
-        self.carrier(sweep).is_some() && !self.seen.contains(datagram)
+        self.joined_sweep(sweep).is_some() && !self.seen.contains(datagram)
     }
 
     /// When it last asked again, if it has yet to hear any host. Its silence says nothing while its
     /// first trip may yet hear one, nor once it has stopped asking.
-    pub fn retried_in_vain_at(&self) -> Option<Time> {
+    pub fn unanswered_retry_at(&self) -> Option<Time> {
         let State::Collecting(trip) = self.state else { return None };
         (trip.number > 0 && self.heard == 0).then_some(trip.started_at)
     }
 
     /// Takes the replies in a datagram that `top` is known to have sent.
     pub fn take(&mut self, now: Time, top: RelayId, datagram: Mac, up: &Up<'_>) {
-        let Some(carrier) = self.carrier(up.sweep) else { return };
+        let Some(joined_sweep) = self.joined_sweep(up.sweep) else { return };
         self.seen.extend((self.seen.len() < MAX_SEEN).then_some(datagram));
         self.orders.informed.insert((up.sweep, top));
-        let own = self.carriers[carrier].queries.clone();
+        let own = self.joined_sweeps[joined_sweep].queries.clone();
         for Reply { route, trip, content } in
             up.replies.iter().filter(|it| it.route.first() == Some(&top))
         {
             match content {
                 Content::Receipts { part, receipts, over_lan } => {
-                    self.take_receipts(now, (carrier, route), *part, receipts, *over_lan);
+                    self.take_receipts(now, (joined_sweep, route), *part, receipts, *over_lan);
                 }
                 Content::Witnesses { query, report } if own.contains(&usize::from(*query)) => {
                     self.reports.push(
@@ -216,8 +216,8 @@ impl Batch {
         }
     }
 
-    fn carrier(&self, sweep: SweepId) -> Option<usize> {
-        self.carriers.iter().position(|carrier| carrier.sweep.id() == sweep)
+    fn joined_sweep(&self, sweep: SweepId) -> Option<usize> {
+        self.joined_sweeps.iter().position(|joined_sweep| joined_sweep.sweep.id() == sweep)
     }
 
     /// An aggregate that is not authentic counts as absent. It proves nothing, since an agent can
@@ -225,7 +225,7 @@ impl Batch {
     fn take_receipts(
         &mut self,
         now: Time,
-        (carrier, route): (usize, &Route),
+        (joined_sweep, route): (usize, &Route),
         id: PartId,
         aggregate: &Aggregate,
         over_lan: u16,
@@ -234,20 +234,25 @@ impl Batch {
         let (state, new) =
             (&mut self.parts[part], aggregate.seats() - self.receipts.seats(part, Presence::Heard));
         let is_allowed = aggregate.seats().len() == 1 || state.folding.contains(route);
-        (is_allowed && state.carrier == Some(carrier) && !new.is_empty()).then_some(())?;
-        let carrier = &self.carriers[carrier];
-        if !self.receipts.is_authentic(&carrier.sweep, part, aggregate) {
+        (is_allowed && state.joined_sweep == Some(joined_sweep) && !new.is_empty()).then_some(())?;
+        let joined_sweep = &self.joined_sweeps[joined_sweep];
+        if !self.receipts.is_authentic(&joined_sweep.sweep, part, aggregate) {
             state.spoil(route);
             return None;
         }
-        Arc::make_mut(&mut self.receipts).insert(carrier, part, aggregate, |agent, verdicts| {
-            if !verdicts.is_all_no_match() {
-                self.matched_at = now;
-                self.queries
-                    .iter_mut()
-                    .for_each(|it| it.take_verdict(agent, verdicts.get(it.index)));
-            }
-        });
+        Arc::make_mut(&mut self.receipts).insert(
+            joined_sweep,
+            part,
+            aggregate,
+            |agent, verdicts| {
+                if !verdicts.is_all_no_match() {
+                    self.matched_at = now;
+                    self.queries
+                        .iter_mut()
+                        .for_each(|it| it.take_verdict(agent, verdicts.get(it.index)));
+                }
+            },
+        );
 
         state.over_lan += new.len().min(over_lan.into()) as u32;
         let expected = (new & state.expected).len();
@@ -346,7 +351,7 @@ impl Batch {
             let (mut loss, all) = (fleet.trip_loss, Vec::from_iter(&self.reports.requests));
             let (lost, relays) = self.reports.trip_loss(&all);
             loss.update(lost, relays);
-            self.patience = self.patience.min(loss.patience());
+            self.extra_time = self.extra_time.min(loss.extra_time());
         }
         if is_first {
             self.draw_sample(now, pacer.rate_limit, rng);

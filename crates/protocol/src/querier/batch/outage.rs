@@ -45,11 +45,13 @@ impl Batch {
         let by_part = topology.seats_of(self.sample.hosts.iter().copied());
         for (at, expected) in by_part.into_iter().enumerate() {
             let expected = expected & self.missing_in(at);
-            if let Some(carrier) = self.parts[at].carrier.filter(|_| !expected.is_empty()) {
+            if let Some(joined_sweep) = self.parts[at].joined_sweep.filter(|_| !expected.is_empty())
+            {
                 let (absent, method) = (Seats::default(), Method::Singly);
                 let work = Work::Receipts { expected, absent, method };
                 let task = Task { trip, part: topology.parts[at].id, work };
-                let (sweep, routes) = (&self.carriers[carrier].sweep, fleet.routes(topology, at));
+                let (sweep, routes) =
+                    (&self.joined_sweeps[joined_sweep].sweep, fleet.routes(topology, at));
                 self.orders.push(sweep, &routes, &task, expected.len() as f64);
             }
         }

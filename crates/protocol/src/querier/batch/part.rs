@@ -16,7 +16,7 @@ pub struct PartState {
     pub silent: Seats,
     pub probes: Seats,
     /// Which of the batch's sweeps went to the part. Every later trip there uses the same.
-    pub carrier: Option<usize>,
+    pub joined_sweep: Option<usize>,
     pub first_route: Option<Route>,
     pub asked_at: Time,
     /// The routes that were told to fold receipts, and have brought none that was not authentic.

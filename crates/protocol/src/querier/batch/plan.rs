@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use tallyproof_registry::AgentId;
 
-use super::{Batch, Carrier, Presence, Requested};
+use super::{Batch, JoinedSweep, Presence, Requested};
 use crate::{
     querier::{fleet_state::FleetState, topology::Place},
     tuning::TUNING,
@@ -85,8 +85,8 @@ impl Batch {
         routes: &[&Route],
     ) {
         let (topology, part) = (&self.receipts.topology, hosts[0].0.part as usize);
-        let Some(Carrier { sweep, queries: own }) =
-            self.parts[part].carrier.map(|at| &self.carriers[at])
+        let Some(JoinedSweep { sweep, queries: own }) =
+            self.parts[part].joined_sweep.map(|at| &self.joined_sweeps[at])
         else {
             return;
         };
@@ -145,10 +145,10 @@ impl Batch {
                 state.folding.extend(routes.iter().copied().cloned());
             }
         }
-        if let Some(carrier) = state.carrier {
+        if let Some(joined_sweep) = state.joined_sweep {
             let task = Task { trip, part, work: Work::Receipts { expected, absent, method } };
             let cost = cost * (expected | absent).len() as f64;
-            self.orders.push(&self.carriers[carrier].sweep, &routes, &task, cost);
+            self.orders.push(&self.joined_sweeps[joined_sweep].sweep, &routes, &task, cost);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{HostCounts, Verdict, Verdicts};
 
-use super::Carrier;
+use super::JoinedSweep;
 use crate::{
     querier::{Topology, topology::Place},
     wire::{Aggregate, Seats, SignedSweep},
@@ -53,7 +53,7 @@ impl Receipts {
     /// host's first receipt stands.
     pub fn insert(
         &mut self,
-        Carrier { sweep, queries }: &Carrier,
+        JoinedSweep { sweep, queries }: &JoinedSweep,
         part: usize,
         aggregate: &Aggregate,
         mut each: impl FnMut(AgentId, Verdicts),

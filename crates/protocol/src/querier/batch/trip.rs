@@ -123,7 +123,7 @@ impl Batch {
                     && left.witnesses == 0
                     && (trip.number > 0 || (self.heard > 0 && !self.is_too_silent()));
                 (if is_nearly_done { now } else { timeout }, Time::NEVER)
-            } else if !self.patience.is_zero()
+            } else if !self.extra_time.is_zero()
                 && trip.number > 1
                 && are_few
                 && left.witnesses < MAX_REPEATED_WITNESSES
@@ -163,15 +163,15 @@ impl Batch {
         let for_receipts = if self.is_in_outage() {
             // The sample's tries began before the others had all been asked.
             let had = self.asked_at - self.sample.drawn_at;
-            (tries + self.patience).saturating_sub(had).max(rtt.timeout())
+            (tries + self.extra_time).saturating_sub(had).max(rtt.timeout())
         } else if self.exceeds_tolerance(new_silence) || self.not_asked_singly().next().is_some() {
             // Much is at stake, and these hosts were heard lately, so they may only be slow.
-            tries + self.patience
-        } else if !self.patience.is_zero()
+            tries + self.extra_time
+        } else if !self.extra_time.is_zero()
             && (self.exceeds_tolerance(all_silence) || self.watched.iter().any(is_unheard))
         {
             // It is too, but these hosts were silent before, and get only what chance calls for.
-            rtt.timeout() + self.patience
+            rtt.timeout() + self.extra_time
         } else if self.is_too_silent() || (0..self.parts.len()).any(is_rescuing) {
             // A host whose first route failed may have one relay left, which needs time to retry.
             rtt.timeout()
@@ -186,7 +186,7 @@ impl Batch {
         // A witness gets a round trip longer than its receipt took. While they keep coming, the
         // rest are more likely queued than withheld.
         let for_witnesses =
-            tries.max(self.matched_at - self.started_at + rtt.min()) + self.patience;
+            tries.max(self.matched_at - self.started_at + rtt.min()) + self.extra_time;
         let for_witnesses =
             (self.requested_at + for_witnesses).max(self.progress.1 + rtt.timeout());
         (self.asked_at + for_receipts).max(if left.witnesses > 0 {

@@ -49,7 +49,7 @@ struct Asked {
 }
 
 /// What one asking showed the relays.
-pub struct Asking {
+pub struct Exposure {
     /// Those in the sample, with the `withheld`.
     pub matches: Vec<AgentId>,
     pub withheld: Vec<AgentId>,
@@ -73,7 +73,7 @@ impl EarlierMatches {
         &mut self,
         expression: &str,
         unix_ms: u64,
-        Asking { matches, mut withheld, decoys, matched }: Asking,
+        Exposure { matches, mut withheld, decoys, matched }: Exposure,
         may_match: impl Fn(AgentId) -> bool,
     ) {
         let known = self.0.iter().rposition(|asked| asked.expression == expression);
@@ -107,11 +107,11 @@ impl EarlierMatches {
         query.has_shown_more = false;
         let (matches, decoys) =
             (query.sketch.iter().collect(), query.decoys.iter().copied().collect());
-        let asking = Asking { matches, withheld, decoys, matched: query.matched };
+        let exposure = Exposure { matches, withheld, decoys, matched: query.matched };
         let may_match = |agent| {
             receipts.verdicts(agent).is_none_or(|it| it.get(query.index) != Verdict::NoMatch)
         };
-        self.remember(&query.request.expression, query.request.unix_ms, asking, may_match);
+        self.remember(&query.request.expression, query.request.unix_ms, exposure, may_match);
     }
 
     /// The hosts whose silence, even alone, can make an answer suspect. The latest come first.
@@ -120,7 +120,7 @@ impl EarlierMatches {
     }
 
     /// How many of a question's own earlier matches are still in the fleet, and said neither yes nor no.
-    pub fn in_doubt(&self, (expression, query): (&str, usize), receipts: &Receipts) -> usize {
+    pub fn unconfirmed(&self, (expression, query): (&str, usize), receipts: &Receipts) -> usize {
         let is_in_doubt = |&&agent: &&AgentId| match receipts.verdicts(agent) {
             Some(verdicts) => verdicts.get(query) == Verdict::Error,
             None => receipts.presence(agent).is_some(),

@@ -3,5 +3,5 @@
 mod earlier_matches;
 mod relays;
 
-pub use earlier_matches::{Asking, EarlierMatches, Missing};
+pub use earlier_matches::{EarlierMatches, Exposure, Missing};
 pub use relays::{Droppers, accusations, withheld_stores};

@@ -13,7 +13,7 @@ use super::{
     checks::{self, Checker, Rejection},
     covered, sorted,
 };
-use crate::{Answer, Cutoff, NamedRelay, Proof, QueryId, Rank, Status, Testimony, Verdict};
+use crate::{Answer, Cutoff, NamedRelay, OpenedWitness, Proof, QueryId, Rank, Status, Verdict};
 
 #[derive(Serialize, Deserialize)]
 pub struct Evidence {
@@ -29,7 +29,7 @@ pub struct Evidence {
     tolerated_offline_ppm: u32,
     cutoff: Cutoff,
     complete: bool,
-    witnesses: Vec<Entry<Testimony>>,
+    witnesses: Vec<Entry<OpenedWitness>>,
     silent: Vec<Entry<Silent>>,
     proofs: Vec<Proof>,
     suspected_relays: Vec<String>,
@@ -90,7 +90,7 @@ impl Evidence {
         Ok(Some(AgentList { state, agents, sampled, witnessed }))
     }
 
-    fn matches(&self) -> impl Iterator<Item = &Testimony> {
+    fn matches(&self) -> impl Iterator<Item = &OpenedWitness> {
         self.witnesses.iter().map(|entry| &entry.of).filter(|it| it.verdict == Verdict::Match)
     }
 

@@ -35,7 +35,7 @@ pub struct LanLink {
     look_at: Option<Instant>,
     /// The pause after the next look that finds no gateway.
     retry: Duration,
-    /// The version of the card at the last look, and what that look found.
+    /// The version of the store config at the last look, and what that look found.
     found: Option<(u32, Result<Attachment, NoLan>)>,
     sockets: Option<Sockets>,
 }
@@ -57,16 +57,20 @@ impl LanLink {
     }
 
     /// Keeps `agent` on the segment that the host is on. It does nothing unless there is news.
-    pub fn tend(&mut self, agent: &mut Agent, credentials: &Credentials, now: Time) {
-        let card = &credentials.card;
-        let is_current = self.found.as_ref().is_some_and(|(version, _)| *version == card.version);
+    pub fn update(&mut self, agent: &mut Agent, credentials: &Credentials, now: Time) {
+        let store_config = &credentials.store_config;
+        let is_current =
+            self.found.as_ref().is_some_and(|(version, _)| *version == store_config.version);
         if is_current && self.look_at.is_none_or(|due| due > Instant::now()) {
             return;
         }
-        let port = self.port.filter(|_| card.lan);
+        let port = self.port.filter(|_| store_config.lan);
         let found = port.ok_or(NoLan::TurnedOff).and_then(|_| {
             let local = self.uplink.local_address().map_err(|_| NoLan::NoRoute)?;
-            discover(local.ip(), &card.relays.iter().map(|it| it.address).collect::<Vec<_>>())
+            discover(
+                local.ip(),
+                &store_config.relays.iter().map(|it| it.address).collect::<Vec<_>>(),
+            )
         });
         // The next hello makes the kernel ask for the gateway's address.
         let awaits_gateway = found == Err(NoLan::NoGateway);
@@ -87,7 +91,7 @@ impl LanLink {
         } else if let (Ok(at), Some(port)) = (&found, port) {
             agent.set_subnet(now, Some(subnet(at, port, credentials)));
         }
-        self.found = Some((card.version, found));
+        self.found = Some((store_config.version, found));
     }
 
     fn join(&mut self, at: &Attachment, port: u16, credentials: &Credentials) -> Option<Subnet> {

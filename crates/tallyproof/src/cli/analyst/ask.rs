@@ -74,7 +74,7 @@ impl Ask {
         };
         if self.json {
             display::warnings(&answer).iter().for_each(|line| eprintln!("{line}"));
-            display::slips(&client, &answer).iter().for_each(|line| eprintln!("{line}"));
+            display::likely_mistakes(&client, &answer).iter().for_each(|line| eprintln!("{line}"));
             display::partial_hosts(&answer).iter().for_each(|line| eprintln!("{line}"));
             display::unsaved(&answer).iter().for_each(|line| eprintln!("{line}"));
         } else {

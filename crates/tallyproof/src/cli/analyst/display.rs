@@ -7,8 +7,8 @@ use serde::Deserialize;
 use serde_json::json;
 use tallyproof_sketch::{Answer, HostState, Status};
 
+use super::explain::{self, Split};
 use super::groups;
-use super::reading::{self, Split};
 use super::terminal::{
     BLUE, BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, number, paint, percent, print, roughly,
     table, wrap,
@@ -29,7 +29,7 @@ pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Re
     // The count must not wait for the lookups below it.
     print(summary(answer))?;
     print(warnings(answer))?;
-    print(client.into_iter().flat_map(|client| slips(client, answer)))?;
+    print(client.into_iter().flat_map(|client| likely_mistakes(client, answer)))?;
     print(bar(answer))?;
     print(groups::chart(answer, in_full))?;
     match client.filter(|_| answer.census && answer.saved) {
@@ -66,7 +66,7 @@ fn census_lists(answer: &Answer) -> [String; 3] {
 /// For a script that might take a census's `hosts` for all of them.
 pub fn partial_hosts(answer: &Answer) -> Option<String> {
     let all = format!("For every match: tallyproof show {} --hosts matched", answer.id);
-    (answer.census && answer.saved && reading::lists_only_some(answer))
+    (answer.census && answer.saved && explain::lists_only_some(answer))
         .then(|| format!("`hosts` has only the matches that signed. {all}"))
 }
 
@@ -82,7 +82,7 @@ pub fn unsaved(answer: &Answer) -> Option<String> {
 
 pub fn tone(answer: &Answer) -> Style {
     match answer.status {
-        Status::Verified if !reading::fails_nearly_everywhere(answer) => GREEN,
+        Status::Verified if !explain::fails_nearly_everywhere(answer) => GREEN,
         Status::Refused => RED,
         _ => YELLOW,
     }
@@ -92,7 +92,7 @@ pub fn tone(answer: &Answer) -> Style {
 pub fn count(answer: &Answer) -> String {
     match answer.count {
         Some(count) if answer.exact => number(count),
-        Some(count) if reading::is_sample(answer) => format!("~{}", number(count)),
+        Some(count) if explain::is_sample(answer) => format!("~{}", number(count)),
         Some(count) => format!("{}+", number(count)),
         None => "?".into(),
     }
@@ -105,9 +105,9 @@ pub fn warnings(answer: &Answer) -> Vec<String> {
 }
 
 /// Names the likely culprits, when the question or its `group_by` failed nearly everywhere.
-pub fn slips(client: &Client, answer: &Answer) -> Vec<String> {
+pub fn likely_mistakes(client: &Client, answer: &Answer) -> Vec<String> {
     let has_no_value = matches!(answer.groups.as_deref(), Some([only]) if only.failed);
-    let question = reading::fails_nearly_everywhere(answer).then_some(&answer.expression);
+    let question = explain::fails_nearly_everywhere(answer).then_some(&answer.expression);
     let failed = question.into_iter().chain(answer.group_by.iter().filter(|_| has_no_value));
     failed.flat_map(|expression| unknown_facts(client, expression)).collect()
 }
@@ -133,25 +133,25 @@ pub fn unknown_facts(client: &Client, expression: &str) -> Vec<String> {
 }
 
 fn summary(answer: &Answer) -> Vec<String> {
-    let status = paint(tone(answer).bold(), reading::status(answer).to_uppercase());
-    let mut lines = vec![format!("{status}  {}", paint(BOLD, reading::headline(answer)))];
-    lines.extend(wrap("", reading::account(answer).split(' ')));
+    let status = paint(tone(answer).bold(), explain::status(answer).to_uppercase());
+    let mut lines = vec![format!("{status}  {}", paint(BOLD, explain::headline(answer)))];
+    lines.extend(wrap("", explain::account(answer).split(' ')));
     let mut text = String::new();
     // The interval assumes that scattered silent hosts are like the rest, which suspicion puts in doubt.
     let interval = answer.interval.filter(|_| answer.status != Status::Suspect);
     if let Some([low, high]) = interval.filter(|[low, high]| low < high) {
         text += &format!("95% interval: {} to {}. ", number(low), number(high));
     }
-    if let Some(receipts) = answer.matching_receipts.filter(|_| reading::is_sample(answer)) {
+    if let Some(receipts) = answer.matching_receipts.filter(|_| explain::is_sample(answer)) {
         text += &format!("The count is from a sample; receipts say {}. ", number(receipts));
     }
     if let Some(reason) = &answer.reason {
         text += &format!("Why: {}. ", harmless(reason));
     }
-    text += reading::advice(answer);
+    text += explain::advice(answer);
     lines.extend(wrap("", text.split(' ')));
     if answer.census {
-        lines.extend(wrap("", reading::census_basis(answer).split(' ')));
+        lines.extend(wrap("", explain::census_basis(answer).split(' ')));
     }
     lines.extend(answer.facts_age_s.filter(|&age_s| age_s > 0).map(facts_age));
     lines
@@ -165,8 +165,8 @@ fn facts_age(age_s: u32) -> String {
 
 /// Each part has its own character, so that the bar reads without colour too.
 fn bar(answer: &Answer) -> Vec<String> {
-    let Split { matched, not_matched, failed, unheard, switched_off } = reading::split(answer);
-    let has_receipts = reading::has_receipts(answer);
+    let Split { matched, not_matched, failed, unheard, switched_off } = explain::split(answer);
+    let has_receipts = explain::has_receipts(answer);
     let parts = [
         ("█", BLUE, "matched", matched),
         ("░", PLAIN, "did not match", not_matched),
@@ -207,7 +207,7 @@ fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> 
     }
 
     let title = match answer.exact {
-        _ if reading::lists_only_some(answer) => "A random sample of the matches",
+        _ if explain::lists_only_some(answer) => "A random sample of the matches",
         true => "Hosts that match",
         false => "Hosts that are proven to match",
     };
@@ -291,7 +291,7 @@ fn relays(answer: &Answer, limit: usize) -> Vec<String> {
     relays.sort_by_key(|named| !named.proven);
     let lines = relays.iter().take(limit).map(|named| {
         let name = paint(if named.proven { RED } else { YELLOW }, harmless(&named.relay));
-        format!("  {name} {}", reading::charge(named))
+        format!("  {name} {}", explain::charge(named))
     });
     let step = match relays.iter().all(|named| named.proven) {
         true => "They are quarantined. `tallyproof relays --proof RELAY` prints the proof.",

@@ -11,7 +11,7 @@ use tallyproof_sketch::Offence;
 use super::terminal::{
     BOLD, DIM, GREEN, PLAIN, RED, YELLOW, heading, number, paint, print, print_json, table, wrap,
 };
-use super::{display, reading};
+use super::{display, explain};
 use crate::cli::{Connection, escaped};
 use crate::client::Client;
 
@@ -95,7 +95,7 @@ impl Relays {
         let row = |relay: Relay| {
             let parents =
                 if relay.parents.is_empty() { "queriers".into() } else { relay.parents.join(" ") };
-            let offence = relay.offence.map(reading::offence).unwrap_or_default().into();
+            let offence = relay.offence.map(explain::offence).unwrap_or_default().into();
             let (name, state) = ((BOLD, relay.name), state(relay.state));
             [name, state, (PLAIN, relay.address), (PLAIN, parents), (PLAIN, offence)]
         };

@@ -14,7 +14,7 @@ use tallyproof_indicators::scanner::{self, Outcome, Scan};
 use tallyproof_sketch::Answer;
 
 use super::display;
-use super::reading::{self, Split};
+use super::explain::{self, Split};
 use super::terminal::{harmless, heading, number, plural, print, print_json, table};
 use crate::cli::facts::Settings;
 use crate::cli::{Connection, escaped, seconds};
@@ -213,7 +213,7 @@ impl Following {
             if is_last || !matches!(reply.status, 429 | 503) {
                 let reply = reply.success()?;
                 let answer: Answer = reply.json()?;
-                let is_done = answer.count.is_some() && reading::split(&answer).failed == 0;
+                let is_done = answer.count.is_some() && explain::split(&answer).failed == 0;
                 if self.json {
                     print_json(&reply.body)?;
                 } else {
@@ -234,7 +234,7 @@ impl Following {
 }
 
 fn progress(answer: &Answer, elapsed: Duration) -> String {
-    let Split { matched, not_matched, failed, unheard, switched_off } = reading::split(answer);
+    let Split { matched, not_matched, failed, unheard, switched_off } = explain::split(answer);
     let [found, clean, waiting, absent] =
         [matched, not_matched, failed, unheard + switched_off].map(number);
     format!(

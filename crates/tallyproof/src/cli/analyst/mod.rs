@@ -2,12 +2,12 @@
 
 mod ask;
 mod display;
+mod explain;
 mod export;
 mod fleet;
 mod groups;
 mod indicators;
 mod monitor;
-mod reading;
 mod saved;
 mod terminal;
 mod verify;

@@ -80,8 +80,8 @@ impl Monitor {
                 let new = NewMonitor { expression, every_s: every, above, webhook, format, secret };
                 let reply = client.put(&path(&name), &new)?.success()?;
                 // Nobody is watching when its first answer fails.
-                let slips = display::unknown_facts(&client, &new.expression);
-                slips.iter().for_each(|line| anstream::eprintln!("{line}"));
+                let likely_mistakes = display::unknown_facts(&client, &new.expression);
+                likely_mistakes.iter().for_each(|line| anstream::eprintln!("{line}"));
                 if self.json {
                     return Ok(print_json(&reply.body)?);
                 }

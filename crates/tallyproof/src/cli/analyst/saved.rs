@@ -13,7 +13,7 @@ use super::terminal::{
     BOLD, DIM, PLAIN, harmless, heading, local_time, paint, percent, print, print_json, table,
     with_progress,
 };
-use super::{display, reading};
+use super::{display, explain};
 use crate::cli::{Connection, escaped};
 use crate::client::Client;
 use crate::files;
@@ -122,12 +122,12 @@ impl History {
                 (DIM, answer.id.to_string()),
                 (PLAIN, local_time(&answer.asked_at, "%F %R")),
                 (PLAIN, answer.asked_by.clone().unwrap_or_default()),
-                (display::tone(&answer), reading::status(&answer).into()),
+                (display::tone(&answer), explain::status(&answer).into()),
                 (BOLD, format!("{:>7}", display::count(&answer))),
                 (PLAIN, format!("{:>7}", percent(answer.silent_share))),
-                (PLAIN, format!("{:>6}", percent(reading::switched_off_share(&answer)))),
+                (PLAIN, format!("{:>6}", percent(explain::switched_off_share(&answer)))),
                 (PLAIN, format!("{:>6}", percent(answer.error_share))),
-                (PLAIN, reading::question(&answer)),
+                (PLAIN, explain::question(&answer)),
             ]);
         }
         Ok(print(table(&rows))?)
@@ -217,5 +217,5 @@ pub fn provenance(answer: &Answer) -> [String; 3] {
     let by = answer.asked_by.as_ref().map(|name| format!(" by {}", harmless(name)));
     let at = local_time(&answer.asked_at, "%F %T %Z");
     let asked = paint(DIM, format!("asked {at}{}", by.unwrap_or_default()));
-    [harmless(&reading::question(answer)), asked, String::new()]
+    [harmless(&explain::question(answer)), asked, String::new()]
 }

@@ -9,7 +9,7 @@ use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use super::ask::{self, REFUSED, Wording};
 use super::terminal::{BOLD, DIM, RED, local_time, number, paint, percent, print, print_json};
-use super::{display, reading};
+use super::{display, explain};
 use crate::cli::{Connection, seconds};
 
 /// Ask again and again, to see whether a count is growing
@@ -59,12 +59,14 @@ impl Watch {
             };
             if std::mem::take(&mut first) {
                 display::warnings(&answer).iter().for_each(|line| eprintln!("{line}"));
-                display::slips(&client, &answer).iter().for_each(|line| eprintln!("{line}"));
+                display::likely_mistakes(&client, &answer)
+                    .iter()
+                    .for_each(|line| eprintln!("{line}"));
                 print((!self.json).then(|| paint(DIM, HEADING)))?;
             }
             print((!self.json).then(|| line(&answer, trend.follow(&answer))))?;
             if std::mem::replace(&mut earlier_lists, lists(&answer)) != earlier_lists {
-                let account = format!("{:10}{}", "", reading::account(&answer));
+                let account = format!("{:10}{}", "", explain::account(&answer));
                 print((!self.json).then(|| paint(DIM, account)))?;
             }
             code = ask::exit_code(&answer);
@@ -87,11 +89,11 @@ fn line(answer: &Answer, change: &str) -> String {
     let line = format!(
         "{}  {}{}{:>20}{:>9}{:>8}{:>8}  {change}",
         local_time(&answer.asked_at, "%T"),
-        paint(display::tone(answer), format!("{:10}", reading::status(answer))),
+        paint(display::tone(answer), format!("{:10}", explain::status(answer))),
         paint(BOLD, format!("{:>10}", display::count(answer))),
         interval.unwrap_or_default(),
         percent(answer.silent_share),
-        percent(reading::switched_off_share(answer)),
+        percent(explain::switched_off_share(answer)),
         percent(answer.error_share),
     );
     let unsaved = if answer.saved { String::new() } else { paint(RED, "  not saved") };
@@ -147,7 +149,7 @@ mod tests {
     use super::*;
 
     fn changes<const N: usize>(answers: [(&str, u64, [u64; 2]); N]) -> [&'static str; N] {
-        let cases = include_str!("../../../tests/console/readings.json");
+        let cases = include_str!("../../../tests/console/explanations.json");
         let (cases, mut trend) = (serde_json::from_str::<Value>(cases).unwrap(), Trend::default());
         answers.map(|(status, count, interval)| {
             let mut answer = cases["usual"].clone();

@@ -9,7 +9,7 @@ use tallyproof_ledger::Scan;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Body, Path, Query, Reader, check_name};
-use super::{App, freshen};
+use super::{App, catch_up};
 use crate::querier::tables::{self, AUDIT, AuditEntry};
 use crate::querier::{Refusal, tokens};
 use crate::token::{Role, Token};
@@ -87,7 +87,7 @@ pub async fn whoami(Reader(token): Reader) -> Json<Token> {
 #[utoipa::path(get, path = "/v1/tokens", tag = "access",
     responses((status = 200, description = "Revoked ones too.", body = Tokens)))]
 pub async fn tokens(State(service): App, _: Admin) -> Result<Json<Tokens>, Refusal> {
-    freshen(&service).await;
+    catch_up(&service).await;
     Ok(Json(Tokens { tokens: tokens::list(&service)? }))
 }
 
@@ -160,7 +160,7 @@ pub async fn audit(
     if page.before.as_ref().is_some_and(|before| before.len() > 64) {
         return Err(Refusal::bad_request("`before` must be the `next` of an earlier page"));
     }
-    freshen(&service).await;
+    catch_up(&service).await;
     let limit = page.limit.unwrap_or(100).clamp(1, 1000);
     let scan = Scan { after: page.before, reverse: true, limit, ..Scan::default() };
     let rows = service.ledger.scan(AUDIT, scan)?;

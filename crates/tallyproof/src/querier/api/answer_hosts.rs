@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::extract::{Path, Query, Reader};
 use super::queries::no_answer;
 use super::{App, json_bytes};
-use crate::querier::{Refusal, chore, ledger_deadline};
+use crate::querier::{Refusal, ledger_deadline, run_queued};
 
 /// An export of the whole fleet is tens of megabytes, so it is written only as fast as it is read.
 const ROWS_PER_CHUNK: usize = 512;
@@ -72,7 +72,7 @@ pub async fn list(
     Query(WhichHosts { state }): Query<WhichHosts>,
 ) -> Result<Response, Refusal> {
     let (lists, registry) = read(app, &id, Some(state)).await?;
-    let json = chore(move || serde_json::to_vec(&lists[0].named(&registry))).await;
+    let json = run_queued(move || serde_json::to_vec(&lists[0].named(&registry))).await;
     Ok(json_bytes(json.expect("names always encode").into()))
 }
 
@@ -121,7 +121,7 @@ async fn read(
             "this querier cannot read the evidence: ask another ({error})"
         ))
     };
-    chore(move || {
+    run_queued(move || {
         let saved = HostLists::from_evidence(&evidence).map_err(unreadable)?;
         let list = |&state: &HostState| {
             saved.get(&registry, state).map_err(unreadable)?.ok_or_else(|| {

@@ -5,16 +5,16 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tallyproof_registry::ChartDelta;
+use tallyproof_registry::RelayViewDelta;
 use utoipa::IntoParams;
 
 use super::App;
 use super::extract::{Enrolled, Query};
-use crate::enrolment::{ChartNews, CheckIn, Member};
-use crate::querier::{Refusal, check_ins, chore, edits, restore};
+use crate::enrolment::{CheckIn, Member, RelayViewUpdate};
+use crate::querier::{Refusal, check_ins, edits, restore, run_queued};
 
-/// All relays together look for a new chart unprompted about this often.
-const CHART_LOOKS_PER_S: u32 = 3;
+/// All relays together look for a new relay view unprompted about this often.
+const VIEW_CHECKS_PER_S: u32 = 3;
 const LOOK_AT_MOST_EVERY_S: u32 = 30;
 /// For a node whose version is newer than ours, which lasts only until we catch up or renew.
 const WHEN_AHEAD_S: u32 = 5;
@@ -22,14 +22,14 @@ const WHEN_AHEAD_S: u32 = 5;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Have {
-    /// The version of the relay's chart.
+    /// The version of the relay's view.
     have: u32,
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct AgentState {
-    /// The version of the agent's card.
+    /// The version of the agent's store config.
     #[serde(default)]
     have: u32,
     /// Whether its relays are failing it.
@@ -37,13 +37,13 @@ pub struct AgentState {
     unlinked: bool,
 }
 
-/// Fetch changes to the caller's chart
+/// Fetch changes to the caller's relay view
 ///
 /// For relays, whose token is a signature by their own key.
-#[utoipa::path(get, path = "/v1/chart", tag = "enrolment", params(Have),
+#[utoipa::path(get, path = "/v1/chart", operation_id = "chart", tag = "enrolment", params(Have),
     responses((status = 200, description = "A signed delta, if there is anything newer.",
         content_type = "application/octet-stream")))]
-pub async fn chart(
+pub async fn relay_view(
     State(service): App,
     Enrolled(member): Enrolled,
     Query(Have { have }): Query<Have>,
@@ -54,25 +54,29 @@ pub async fn chart(
     let version = edits::current(&service).await.version;
     let newest = service.fleet.newest();
     let usual_s =
-        (newest.registry.relays.len() as u32 / CHART_LOOKS_PER_S).max(LOOK_AT_MOST_EVERY_S);
+        (newest.registry.relays.len() as u32 / VIEW_CHECKS_PER_S).max(LOOK_AT_MOST_EVERY_S);
     let again_in_s = if have > version { WHEN_AHEAD_S } else { usual_s };
     let draw = move || {
-        let old = newest.atlases.iter().find(|atlas| atlas.version == have).map(AsRef::as_ref);
-        let delta = ChartDelta::new(&newest.registry, &newest.atlases[0], old, relay);
+        let old = newest
+            .topology_indexes
+            .iter()
+            .find(|topology_index| topology_index.version == have)
+            .map(AsRef::as_ref);
+        let delta = RelayViewDelta::new(&newest.registry, &newest.topology_indexes[0], old, relay);
         delta.to_signed_bytes(&newest.secrets.in_force)
     };
-    let signed_delta = if have < version { Some(chore(draw).await) } else { None };
-    let news = postcard::to_stdvec(&ChartNews { signed_delta, again_in_s });
+    let signed_delta = if have < version { Some(run_queued(draw).await) } else { None };
+    let news = postcard::to_stdvec(&RelayViewUpdate { signed_delta, again_in_s });
     let format = [(header::CONTENT_TYPE, "application/octet-stream")];
     Ok((format, download.of(news.expect("news always encodes"))).into_response())
 }
 
-/// Check in, and fetch the caller's card
+/// Check in, and fetch the caller's store config
 ///
 /// For agents, whose token is a signature by their own key.
-#[utoipa::path(get, path = "/v1/card", tag = "enrolment", params(AgentState),
+#[utoipa::path(get, path = "/v1/card", operation_id = "card", tag = "enrolment", params(AgentState),
     responses((status = 200, description = "Its credentials, and its store's relays.", body = CheckIn)))]
-pub async fn card(
+pub async fn store_config(
     State(service): App,
     Enrolled(member): Enrolled,
     Query(AgentState { have, unlinked }): Query<AgentState>,
@@ -92,5 +96,5 @@ pub async fn card(
 }
 
 fn not_yours() -> Refusal {
-    Refusal::new(StatusCode::FORBIDDEN, "agents have cards, and relays have charts")
+    Refusal::new(StatusCode::FORBIDDEN, "agents have store configs, and relays have relay views")
 }

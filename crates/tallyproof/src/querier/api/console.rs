@@ -29,7 +29,7 @@ const FILES: &[(&str, &str)] = files![
     "failover.js",
     "format.js",
     "main.js",
-    "reading.js",
+    "explain.js",
     "sign-on.js",
     "pages/ask.js",
     "pages/fleet.js",

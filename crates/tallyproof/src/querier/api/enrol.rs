@@ -10,9 +10,9 @@ use tallyproof_registry::{AgentId, Edit, PublicKey, RelayId};
 use super::extract::{Body, Claimed, NewAgent, NewRelay, check_name};
 use super::{App, json_bytes, pending};
 use crate::enrolment::{AgentApplication, Certificate, CheckIn, RelayApplication, RelayIdentity};
-use crate::querier::applicant::{Applicant, Standing};
 use crate::querier::edits::{Pending, Subject};
-use crate::querier::{Refusal, Service, check_ins, chore, relay_addresses};
+use crate::querier::enrolment_request::{EnrolmentRequest, EnrolmentState};
+use crate::querier::{Refusal, Service, check_ins, relay_addresses, run_queued};
 
 const READMIT_RELAY: &str = "relay.readmit";
 
@@ -29,9 +29,10 @@ pub async fn agent(
     NewAgent(token): NewAgent,
     Body(application): Body<AgentApplication>,
 ) -> Result<Response, Refusal> {
-    let applicant = applicant(application)?;
-    let known = Subject::look_up(&service, "host", &applicant.host).await?;
-    let Some(id) = admit(&service, &known, applicant, token.name, "host.enrol").await? else {
+    let enrolment_request = enrolment_request(application)?;
+    let known = Subject::look_up(&service, "host", &enrolment_request.host).await?;
+    let Some(id) = admit(&service, &known, enrolment_request, token.name, "host.enrol").await?
+    else {
         return Ok(pending());
     };
     Ok(Json(service.fleet.newest().identity(id)?).into_response())
@@ -51,12 +52,12 @@ pub async fn readmit_agent(
     Body(application): Body<AgentApplication>,
 ) -> Result<Response, Refusal> {
     let signer = signer(&service, &certificate, &application.terms()).await?;
-    let mut applicant = applicant(application)?;
-    let known = Subject::look_up(&service, "host", &applicant.host).await?;
+    let mut enrolment_request = enrolment_request(application)?;
+    let known = Subject::look_up(&service, "host", &enrolment_request.host).await?;
     let newest = service.fleet.newest();
 
     // A certificate that is no newer than the key's entry is a stale one, and undoes nothing.
-    let id = service.fleet.latest_with_key(&newest.registry, &applicant.key).filter(|id| {
+    let id = service.fleet.latest_with_key(&newest.registry, &enrolment_request.key).filter(|id| {
         let entry = &newest.registry.agents[id.index()];
         entry.until.is_none() && entry.since >= certificate.version
     });
@@ -64,9 +65,12 @@ pub async fn readmit_agent(
         Some(id) => Some(id),
         None => {
             check_accepted(&service, signer)?;
-            let store = newest.registry.store_named(&applicant.store);
-            applicant.region.take_if(|_| store.and_then(|id| newest.region_of(id, None)).is_some());
-            admit(&service, &known, applicant, service.config.name.clone(), "host.readmit").await?
+            let store = newest.registry.store_named(&enrolment_request.store);
+            enrolment_request
+                .region
+                .take_if(|_| store.and_then(|id| newest.region_of(id, None)).is_some());
+            admit(&service, &known, enrolment_request, service.config.name.clone(), "host.readmit")
+                .await?
         }
     };
     let Some(id) = id else { return Ok(pending()) };
@@ -81,7 +85,7 @@ pub async fn readmit_agent(
 /// Repeat the request until the reply is no longer 202.
 #[utoipa::path(post, path = "/v1/relays", tag = "enrolment", operation_id = "enrol_relay",
     request_body = RelayApplication,
-    responses((status = 200, description = "The relay's chart, which holds no secret, and its certificate.", body = Object),
+    responses((status = 200, description = "The relay's view, which holds no secret, and its certificate.", body = Object),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
 pub async fn relay(
     State(service): App,
@@ -107,30 +111,30 @@ pub async fn readmit_relay(
     admit_relay(&service, application, service.config.name.clone(), READMIT_RELAY).await
 }
 
-fn applicant(application: AgentApplication) -> Result<Applicant, Refusal> {
+fn enrolment_request(application: AgentApplication) -> Result<EnrolmentRequest, Refusal> {
     check_name("a host's name", &application.host)?;
     check_name("a store's name", &application.store)?;
     let region = Some(application.region.clone()).filter(|region| !region.is_empty());
     region.iter().try_for_each(|region| check_name("a region's name", region))?;
     application.is_genuine().then_some(()).ok_or_else(not_genuine)?;
     let AgentApplication { host, store, key, .. } = application;
-    Ok(Applicant { host, store, region, key })
+    Ok(EnrolmentRequest { host, store, region, key })
 }
 
-/// Returns the applicant's number if it has one, and otherwise sees to it that it will.
+/// Returns the enrolment request's number if it has one, and otherwise sees to it that it will.
 async fn admit(
     service: &Service,
     known: &Subject,
-    applicant: Applicant,
+    enrolment_request: EnrolmentRequest,
     by: String,
     action_if_new: &str,
 ) -> Result<Option<AgentId>, Refusal> {
     let newest = service.fleet.newest();
-    let (region, replaces) = match applicant.standing(&service.fleet, &newest)? {
-        Standing::Enrolled(id) => return Ok(Some(id)),
-        Standing::New { region, replaces } => (region, replaces),
+    let (region, replaces) = match enrolment_request.state(&service.fleet, &newest)? {
+        EnrolmentState::Enrolled(id) => return Ok(Some(id)),
+        EnrolmentState::New { region, replaces } => (region, replaces),
     };
-    let Applicant { host, store, key, .. } = applicant;
+    let EnrolmentRequest { host, store, key, .. } = enrolment_request;
     let (action, subject) = match replaces.map(|id| &newest.registry.agents[id.index()]) {
         None => (action_if_new, format!("{host} in {store}")),
         Some(old) => {
@@ -176,10 +180,12 @@ async fn admit_relay(
         let certificate =
             Certificate::new(&newest.secrets.in_force, newest.registry.version, &terms);
         let draw = move || {
-            let chart = newest.atlases[0].chart(&newest.registry, id);
-            serde_json::to_vec(&RelayIdentity { chart, certificate, address })
+            let view = newest.topology_indexes[0].view(&newest.registry, id);
+            serde_json::to_vec(&RelayIdentity { view, certificate, address })
         };
-        return Ok(json_bytes(download.of(chore(draw).await.expect("a chart always encodes"))));
+        return Ok(json_bytes(
+            download.of(run_queued(draw).await.expect("a relay view always encodes")),
+        ));
     }
     let (edit, action, subject) = match own {
         Some(id) => {
@@ -208,7 +214,7 @@ async fn signer(
         later.chain([registry.fleet_key]).find(|key| certificate.covers(&terms, key))
     };
     let reason = "this fleet did not sign that: use `tallyproof enrol`";
-    chore(find).await.ok_or_else(|| Refusal::unauthorized(reason))
+    run_queued(find).await.ok_or_else(|| Refusal::unauthorized(reason))
 }
 
 /// Or else whoever had stolen a retired key could enrol a host, and be given the new secrets.

@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
-use crate::enrolment::{Badge, Certificate, Member};
+use crate::enrolment::{Certificate, Member, NodeToken};
 use crate::querier::https::{Connection, Owner};
 use crate::querier::{Refusal, Service, tokens};
 use crate::token::{Role, Token};
@@ -41,7 +41,7 @@ role!(Admin, Role::Admin);
 role!(NewAgent, Role::Agent);
 role!(NewRelay, Role::Relay);
 
-/// An agent or relay that is in the registry, and has shown its badge.
+/// An agent or relay that is in the registry, and has shown its node token.
 pub struct Enrolled(pub Member);
 
 /// A certificate, which the handler must check against the application that comes with it.
@@ -105,19 +105,19 @@ impl FromRequestParts<Arc<Service>> for Enrolled {
         service: &Arc<Service>,
     ) -> Result<Self, Refusal> {
         let stranger = || Refusal::unauthorized("this route is for enrolled agents and relays");
-        let badge: Badge = bearer(&parts.headers)?.parse().map_err(|()| stranger())?;
+        let node_token: NodeToken = bearer(&parts.headers)?.parse().map_err(|()| stranger())?;
         service.caught_up().await?;
         let registry = service.fleet.registry();
-        let entry = match badge.member {
+        let entry = match node_token.member {
             Member::Agent(id) => {
                 registry.agents.get(id.index()).map(|a| (a.key, a.until.is_some()))
             }
             Member::Relay(id) => registry.relays.get(id.index()).map(|r| (r.key, r.removed)),
         };
-        match entry.filter(|(key, _)| badge.is_signed_by(*key, registry.fleet_key)) {
+        match entry.filter(|(key, _)| node_token.is_signed_by(*key, registry.fleet_key)) {
             Some((_, false)) => {
-                vouch(parts, Owner::Member(badge.member));
-                Ok(Self(badge.member))
+                vouch(parts, Owner::Member(node_token.member));
+                Ok(Self(node_token.member))
             }
             Some((_, true)) => Err(Refusal::unauthorized(
                 "this key has been taken out of the fleet: enrol again with a new one",

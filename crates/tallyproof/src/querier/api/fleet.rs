@@ -12,7 +12,7 @@ use tallyproof_sketch::Offence;
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Path, Reader};
-use super::{App, freshen, json_bytes};
+use super::{App, catch_up, json_bytes};
 use crate::querier::quarantine::{self, Quarantined};
 use crate::querier::relay_addresses::DnsNames;
 use crate::querier::tables::{self, QUARANTINE};
@@ -97,7 +97,7 @@ pub async fn registry(State(service): App, _: Reader) -> Response {
 #[utoipa::path(get, path = "/v1/relays", tag = "fleet",
     responses((status = 200, description = "Those in service.", body = Relays)))]
 pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refusal> {
-    freshen(&service).await;
+    catch_up(&service).await;
     let named = crate::querier::sweeper::health(&service).await?.named_relays;
     let accused: HashMap<_, _> = named.iter().map(|named| (&named.relay, named.offence)).collect();
     let quarantined: HashSet<_> = quarantine::names(&service)?.into_iter().collect();
@@ -157,7 +157,7 @@ pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refu
 #[utoipa::path(get, path = "/v1/quarantine", tag = "fleet",
     responses((status = 200, description = "In order of name.", body = Quarantine)))]
 pub async fn quarantined(State(service): App, _: Reader) -> Result<Json<Quarantine>, Refusal> {
-    freshen(&service).await;
+    catch_up(&service).await;
     Ok(Json(Quarantine { relays: tables::all(&service.ledger, QUARANTINE)? }))
 }
 

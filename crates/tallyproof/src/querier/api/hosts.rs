@@ -16,7 +16,7 @@ use crate::enrolment::Member;
 use crate::notice::{NextSerial, Notice};
 use crate::querier::leases::{self, Outcome};
 use crate::querier::presence::{HostState, Presence, Snapshot};
-use crate::querier::{Refusal, chore};
+use crate::querier::{Refusal, run_queued};
 
 const MAX_PAGE: usize = 10_000;
 /// Judging a host may take a read from the disk, so this bounds the time that a page takes.
@@ -99,7 +99,7 @@ pub async fn list(
         }
         Ok(Json(HostPage { hosts, next: agents.next().map(|(id, _)| id.0), current }))
     };
-    chore(page).await
+    run_queued(page).await
 }
 
 /// Give notice that the caller is switching off, or is on again

@@ -11,7 +11,7 @@ use tallyproof_indicators::{Definition, MAX_DEFINITION_BYTES};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Body, Enrolled, Path, Query, Reader, check_name};
-use super::{App, freshen};
+use super::{App, catch_up};
 use crate::enrolment::Member;
 use crate::querier::indicators::{self, Published};
 use crate::querier::tables::{self, INDICATOR_DEFINITIONS, INDICATORS};
@@ -65,7 +65,7 @@ pub struct Versions {
 #[utoipa::path(get, path = "/v1/indicators", tag = "indicators", operation_id = "list_indicators",
     responses((status = 200, description = "Every one that there has been.", body = IndicatorListing)))]
 pub async fn list(State(service): App, _: Reader) -> Result<Json<IndicatorListing>, Refusal> {
-    freshen(&service).await;
+    catch_up(&service).await;
     let mut indicators: Vec<Published> = tables::all(&service.ledger, INDICATORS)?;
     indicators.sort_by_key(|it| std::cmp::Reverse(it.published.version));
     Ok(Json(IndicatorListing { indicators }))
@@ -82,7 +82,7 @@ pub async fn show(
 ) -> Result<Json<IndicatorInFull>, Refusal> {
     check_name("an indicator's name", &name)?;
     if indicators::named(&service, &name).is_ok() {
-        freshen(&service).await;
+        catch_up(&service).await;
     } else {
         service.ledger.sync(ledger_deadline()).await?;
     }

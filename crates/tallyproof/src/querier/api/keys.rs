@@ -15,7 +15,7 @@ use super::extract::{Admin, Body, Reader};
 use crate::querier::edits::{self, pending_key};
 use crate::querier::keys::{self, Progress, SUBJECT};
 use crate::querier::tables::{self, PENDING};
-use crate::querier::{Refusal, chore};
+use crate::querier::{Refusal, run_queued};
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct KeyStatus {
@@ -65,7 +65,7 @@ pub struct RotationBegun {
 #[utoipa::path(get, path = "/v1/keys", tag = "fleet", operation_id = "keys",
     responses((status = 200, description = "It holds no secret.", body = KeyStatus)))]
 pub async fn show(State(service): App, _: Reader) -> Result<Json<KeyStatus>, Refusal> {
-    super::freshen(&service).await;
+    super::catch_up(&service).await;
     // In this order, a step that is being taken at this moment is seen in one or both.
     let pending: Option<edits::Pending> =
         tables::get(&service.ledger, PENDING, &pending_key(SUBJECT.0, SUBJECT.1))?;
@@ -91,7 +91,7 @@ pub async fn show(State(service): App, _: Reader) -> Result<Json<KeyStatus>, Ref
         staged_key,
         progress: keys::progress(&service, &registry)?
             .filter(|it| Some(it.fleet_key) == staged_key),
-        revoked_with_secret: chore(move || revoked_with_secret(&shared)).await,
+        revoked_with_secret: run_queued(move || revoked_with_secret(&shared)).await,
     }))
 }
 

@@ -16,7 +16,7 @@ use super::{App, done_from, pending};
 use crate::querier::edits::{self, Pending, Subject};
 use crate::querier::presence::{Presence, Snapshot};
 use crate::querier::tables::{self, PENDING};
-use crate::querier::{Refusal, aside, check_ins, leases, ledger_deadline};
+use crate::querier::{Refusal, check_ins, leases, ledger_deadline, run_blocking};
 
 const MAX_EXPIRED_AT_ONCE: usize = 10_000;
 
@@ -128,7 +128,7 @@ pub async fn expire_hosts(
     leases::refresh(&service).await?;
     let cutoff = Timestamp::now() - SignedDuration::from_secs(expiry.unseen_for_s.into());
     let shared = service.clone();
-    let unseen = aside(move || check_ins::unseen_since(&shared, cutoff)).await?;
+    let unseen = run_blocking(move || check_ins::unseen_since(&shared, cutoff)).await?;
 
     let registry = edits::current(&service).await;
     let (mut change, mut hosts) = (Change::new(), Vec::new());

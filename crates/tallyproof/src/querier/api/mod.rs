@@ -15,12 +15,12 @@ mod members;
 mod monitors;
 mod places;
 mod queries;
+mod question_help;
 mod questions;
 mod schemas;
 mod settings;
 mod sign_on;
 mod stores;
-mod vocabulary;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -77,8 +77,8 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(queries::evidence))
         .routes(routes!(answer_hosts::list))
         .routes(routes!(answer_hosts::export))
-        .routes(routes!(vocabulary::facts))
-        .routes(routes!(vocabulary::check))
+        .routes(routes!(question_help::facts))
+        .routes(routes!(question_help::check))
         .routes(routes!(places::places).layer(DefaultBodyLimit::max(places::MAX_BODY_BYTES)))
         .routes(routes!(questions::list))
         .routes(routes!(questions::name, questions::forget))
@@ -100,8 +100,8 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(members::host, members::revoke_host))
         .routes(routes!(members::expire_hosts))
         .routes(routes!(members::move_querier))
-        .routes(routes!(check_in::chart))
-        .routes(routes!(check_in::card))
+        .routes(routes!(check_in::relay_view))
+        .routes(routes!(check_in::store_config))
         .routes(routes!(enrol::readmit_agent))
         .routes(routes!(enrol::readmit_relay))
         .routes(routes!(fleet::stores))
@@ -165,6 +165,6 @@ fn done_from(service: &Service, version: u32) -> Response {
     }
 }
 
-async fn freshen(service: &Service) {
+async fn catch_up(service: &Service) {
     service.ledger.sync(Instant::now() + LISTING_WAIT).await.ok();
 }

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::extract::{Admin, Analyst, Body, Path, Query, Reader, check_name};
-use super::{App, freshen};
+use super::{App, catch_up};
 use crate::monitor::{Monitor, MonitorHistory, Monitors, NewMonitor};
 use crate::querier::Refusal;
 use crate::querier::monitors::{self, KEPT_CHECKS};
@@ -25,7 +25,7 @@ pub struct Latest {
 #[utoipa::path(get, path = "/v1/monitors", tag = "monitors", operation_id = "list_monitors",
     responses((status = 200, description = "All of them.", body = Monitors)))]
 pub async fn list(State(service): App, Reader(token): Reader) -> Result<Json<Monitors>, Refusal> {
-    freshen(&service).await;
+    catch_up(&service).await;
     Ok(Json(Monitors { monitors: monitors::list(&service, token.role)? }))
 }
 
@@ -39,7 +39,7 @@ pub async fn show(
     Path(name): Path,
 ) -> Result<Json<Monitor>, Refusal> {
     check_name(NAME, &name)?;
-    freshen(&service).await;
+    catch_up(&service).await;
     monitors::show(&service, token.role, &name).await.map(Json)
 }
 
@@ -89,7 +89,7 @@ pub async fn history(
     Query(Latest { limit }): Query<Latest>,
 ) -> Result<Json<MonitorHistory>, Refusal> {
     check_name(NAME, &name)?;
-    freshen(&service).await;
+    catch_up(&service).await;
     let limit = limit.unwrap_or(100).clamp(1, KEPT_CHECKS as usize);
     monitors::history(&service, &name, limit).await.map(Json)
 }
@@ -106,7 +106,7 @@ pub async fn test(
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
     check_name(NAME, &name)?;
-    freshen(&service).await;
+    catch_up(&service).await;
     monitors::test(&service, &admin.name, &name).await?;
     Ok(StatusCode::NO_CONTENT)
 }

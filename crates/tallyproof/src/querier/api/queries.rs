@@ -15,7 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::extract::{Analyst, Body, Path, Query, Reader};
 
 use super::{App, Received, json_bytes};
-use crate::querier::{REPLY_WITHIN, Refusal, asking, ledger_deadline};
+use crate::querier::{REPLY_WITHIN, Refusal, ledger_deadline, pipeline};
 
 const MAX_KEY_BYTES: usize = 255;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
@@ -79,7 +79,7 @@ pub async fn ask(
     Body(ask): Body<Ask>,
 ) -> Result<Response, Refusal> {
     let timeout = ask.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
-    let request = asking::Request {
+    let request = pipeline::Request {
         expression: ask.expression,
         options: AskOptions {
             census: ask.census,
@@ -91,7 +91,7 @@ pub async fn ask(
         received,
         deadline: received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN),
     };
-    let answered = tokio::spawn(asking::answer(service, request)).await;
+    let answered = tokio::spawn(pipeline::answer(service, request)).await;
     answered.map_err(|_| Refusal::unavailable("this querier is stopping"))?.map(json_bytes)
 }
 

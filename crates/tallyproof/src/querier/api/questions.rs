@@ -9,7 +9,7 @@ use tallyproof_question::Question;
 use utoipa::ToSchema;
 
 use super::extract::{Analyst, Body, Path, Reader, check_name};
-use super::{App, freshen};
+use super::{App, catch_up};
 use crate::querier::tables::{self, QUESTIONS};
 use crate::querier::{Refusal, ledger_deadline};
 
@@ -44,7 +44,7 @@ pub struct Questions {
 #[utoipa::path(get, path = "/v1/questions", tag = "questions", operation_id = "list_questions",
     responses((status = 200, description = "In order of name.", body = Questions)))]
 pub async fn list(State(service): App, _: Reader) -> Result<Json<Questions>, Refusal> {
-    freshen(&service).await;
+    catch_up(&service).await;
     Ok(Json(Questions { questions: tables::all(&service.ledger, QUESTIONS)? }))
 }
 

@@ -30,7 +30,7 @@ pub struct SettingsChange {
 #[utoipa::path(get, path = "/v1/settings", tag = "fleet", operation_id = "settings",
     responses((status = 200, description = "As in the signed registry.", body = Object)))]
 pub async fn show(State(service): App, _: Reader) -> Json<Settings> {
-    super::freshen(&service).await;
+    super::catch_up(&service).await;
     Json(crate::querier::edits::current(&service).await.settings)
 }
 

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use super::access::CreatedToken;
 use super::extract::{Admin, Body, Path, Reader, bearer};
-use super::{App, freshen};
+use super::{App, catch_up};
 use crate::querier::Refusal;
 use crate::querier::sign_on::{self, sessions};
 use crate::token::Token;
@@ -101,7 +101,7 @@ pub async fn sign_out(
 #[utoipa::path(get, path = "/v1/sessions", tag = "access",
     responses((status = 200, description = "Those that have not ended.", body = Sessions)))]
 pub async fn list_sessions(State(service): App, _: Admin) -> Result<Json<Sessions>, Refusal> {
-    freshen(&service).await;
+    catch_up(&service).await;
     Ok(Json(Sessions { sessions: sessions::list(&service)? }))
 }
 

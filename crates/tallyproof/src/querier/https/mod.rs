@@ -78,7 +78,7 @@ impl Server {
                 tokio::select! {
                     biased;
                     () = connection.must_close() => {}
-                    _ = converse(socket, tls, router, &connection, stopping) => {}
+                    _ = serve_requests(socket, tls, router, &connection, stopping) => {}
                 }
             });
         };
@@ -91,7 +91,7 @@ impl Server {
 }
 
 /// Each request carries its [`Connection`], for whatever checks its credentials to vouch for.
-async fn converse(
+async fn serve_requests(
     socket: TcpStream,
     tls: TlsAcceptor,
     router: Router,

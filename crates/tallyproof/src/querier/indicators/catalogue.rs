@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use tallyproof_indicators::{Delta, Indicator, List};
 use tallyproof_ledger::Ledger;
-use tallyproof_protocol::wire::IndicatorNews;
+use tallyproof_protocol::wire::IndicatorHint;
 use tallyproof_registry::{PublicKey, SecretKey};
 
 use super::Published;
@@ -56,12 +56,12 @@ impl Catalogue {
         self.list.version
     }
 
-    pub fn news(&self, agents: u32) -> IndicatorNews {
+    pub fn hint(&self, agents: u32) -> IndicatorHint {
         let is_recent = |it: &&Published| self.version() - it.published.version < RECENT_S;
         let bytes: usize = self.in_force().filter(is_recent).map(|it| it.bytes).sum();
         let agents = u64::from(agents);
         let spread_s = (agents / FETCHES_PER_S).max(agents * bytes as u64 / BYTES_PER_S);
-        IndicatorNews { version: self.version(), spread_s: spread_s.try_into().unwrap_or(u16::MAX) }
+        IndicatorHint { version: self.version(), spread_s: spread_s.try_into().unwrap_or(u16::MAX) }
     }
 
     /// For an agent whose list is of version `have`.

@@ -19,7 +19,7 @@ use utoipa::ToSchema;
 pub use self::catalogue::Catalogue;
 pub use self::questions::{check, warning};
 use super::tables::{self, INDICATOR_DEFINITIONS, INDICATOR_VERSION, INDICATORS};
-use super::{Refusal, Service, aside, ledger_deadline};
+use super::{Refusal, Service, ledger_deadline, run_blocking};
 
 /// The scanner is killed 2 s after this, which leaves time to save and to reply within 5 s.
 const COMPILE_WITHIN: Duration = Duration::from_secs(1);
@@ -66,13 +66,13 @@ pub async fn follow(service: Arc<Service>) {
     loop {
         revisions.mark_unchanged();
         let ledger = service.clone();
-        match aside(move || Catalogue::read(&ledger.ledger)).await {
+        match run_blocking(move || Catalogue::read(&ledger.ledger)).await {
             Ok(catalogue) => {
-                let news = catalogue.news(service.fleet.newest().registered);
+                let hint = catalogue.hint(service.fleet.newest().registered);
                 service.indicators.send_replace(catalogue.into());
                 service
                     .overlay
-                    .tell(move |querier, now, _| querier.set_indicators(now, news))
+                    .tell(move |querier, now, _| querier.set_indicators(now, hint))
                     .await;
             }
             Err(refusal) => {
@@ -177,7 +177,7 @@ async fn compile(definition: &Definition) -> Result<Vec<String>, Refusal> {
         return Ok(Vec::new());
     }
     let (source, turn) = (definition.yara.clone(), TURN.acquire().await);
-    aside(move || (scanner::compile(&source, COMPILE_WITHIN), turn).0)
+    run_blocking(move || (scanner::compile(&source, COMPILE_WITHIN), turn).0)
         .await
         .map_err(|error| Refusal::unavailable(format!("cannot check the rules here: {error:#}")))?
         .map_err(|complaint| Refusal::bad_request(format!("fix the YARA rules: {}", complaint.0)))

@@ -18,7 +18,7 @@ use super::{Salted, row_key, salted};
 use crate::enrolment::key_spread;
 use crate::querier::edits::{Pending, Subject};
 use crate::querier::tables::{self, KEYS};
-use crate::querier::{REPLY_WITHIN, Refusal, Service, aside, check_ins, ledger_deadline};
+use crate::querier::{REPLY_WITHIN, Refusal, Service, check_ins, ledger_deadline, run_blocking};
 
 /// Only one step can wait at a time.
 pub const SUBJECT: (&str, &str) = ("registry", "keys");
@@ -133,7 +133,7 @@ async fn switch_if_ready(
     let until = Instant::now() + REPLY_WITHIN;
     let collected =
         service.overlay.ask(key_check(&fleet_key), AskOptions::default(), 0, until).await?;
-    let (counts, lacking) = aside(move || collected.failures()).await;
+    let (counts, lacking) = run_blocking(move || collected.failures()).await;
     let registry = service.fleet.registry();
     let names = lacking.iter().take(EXAMPLES).map(|id| registry.agents[id.index()].host.clone());
     let progress = Progress {

@@ -18,7 +18,7 @@ use self::table::Table;
 use self::writer::Request;
 pub use self::writer::{compact, write};
 use super::tables::NOTICES;
-use super::{Refusal, Service, aside};
+use super::{Refusal, Service, run_blocking};
 use crate::notice::Notice;
 
 /// The list of hosts that are off is made afresh at most this often, since that visits every host.
@@ -135,7 +135,7 @@ pub async fn refresh(service: &Arc<Service>) -> Result<(), Refusal> {
         agents.retain(|id| registry.agents.get(id.index()).is_some_and(|a| a.counts_in(version)));
         (Arc::new(agents), next_expiry_s)
     };
-    let (agents, next_expiry_s) = aside(list).await;
+    let (agents, next_expiry_s) = run_blocking(list).await;
     (reader.published, reader.next_expiry_s) = (sources, next_expiry_s);
     if *service.leases.switched_off.borrow() != agents {
         service.leases.switched_off.send_replace(agents);
@@ -160,7 +160,7 @@ async fn read_new(service: &Arc<Service>) -> Result<(), Refusal> {
             }
             Ok::<_, Refusal>(rows)
         };
-        let mut rows = aside(merge).await?;
+        let mut rows = run_blocking(merge).await?;
         if rows.len() < ROWS_AT_ONCE {
             reader.revision = revision;
         }

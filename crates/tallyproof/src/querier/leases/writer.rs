@@ -13,7 +13,7 @@ use super::table::Entry;
 use super::{Outcome, now_s, read_new};
 use crate::notice::{Notice, Power};
 use crate::querier::tables::NOTICES;
-use crate::querier::{Refusal, Service, aside, ledger_deadline};
+use crate::querier::{Refusal, Service, ledger_deadline, run_blocking};
 
 /// However many hosts give notice, a querier adds at most ten entries a second to Raft's log.
 const BETWEEN_BATCHES: Duration = Duration::from_millis(100);
@@ -98,7 +98,7 @@ pub async fn compact(service: Arc<Service>) {
         }
         let shared = service.clone();
         // A step that fails is planned again next time.
-        if let Ok(Some(change)) = aside(move || next_compaction(&shared)).await {
+        if let Ok(Some(change)) = run_blocking(move || next_compaction(&shared)).await {
             service.ledger.change(change, ledger_deadline()).await.ok();
         }
     }

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::monitor::{Delivery, Event};
 use crate::querier::sweeper::Counted;
-use crate::querier::{REPLY_WITHIN, Refusal, Service, asking, ledger_deadline, tables};
+use crate::querier::{REPLY_WITHIN, Refusal, Service, ledger_deadline, pipeline, tables};
 
 /// Three quarters of what a sweep carries, so that analysts' questions can still join it.
 const MAX_TOGETHER: usize = Verdicts::MAX_QUERIES * 3 / 4;
@@ -66,9 +66,9 @@ fn most_overdue(mut monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
 
 async fn check(service: Arc<Service>, monitor: Stored, at: Timestamp) -> Result<(), Refusal> {
     let (definition, name) = (&monitor.definition, &monitor.definition.name);
-    let counted = asking::collect(&service, &request(ASKER.into(), &definition.expression)).await;
+    let counted = pipeline::collect(&service, &request(ASKER.into(), &definition.expression)).await;
     let mut check = match &counted {
-        Ok(counted) => state::answered(at, &counted.answer, counted.matches_in_doubt),
+        Ok(counted) => state::answered(at, &counted.answer, counted.unconfirmed_matches),
         Err(refusal) => state::refused(at, refusal.reason.clone()),
     };
     let mut state = monitor.state.clone();
@@ -115,14 +115,14 @@ async fn check(service: Arc<Service>, monitor: Stored, at: Timestamp) -> Result<
 async fn save(service: &Service, monitor: &Stored, counted: Counted) -> Option<String> {
     let asker = format!("{ASKER}{}", monitor.definition.name);
     let request = request(asker, &monitor.definition.expression);
-    let json = asking::save(service, &request, counted).await.ok()?;
+    let json = pipeline::save(service, &request, counted).await.ok()?;
     let answer: Answer = serde_json::from_slice(&json).ok()?;
     answer.saved.then(|| answer.id.to_string())
 }
 
-fn request(asker: String, expression: &str) -> asking::Request {
+fn request(asker: String, expression: &str) -> pipeline::Request {
     let received = Instant::now();
-    asking::Request {
+    pipeline::Request {
         expression: expression.into(),
         options: Default::default(),
         asker,

@@ -12,7 +12,7 @@ use url::Url;
 
 use super::{Definition, Webhook, find};
 use crate::monitor::{Check, EventData, EventType, Format, Payload};
-use crate::querier::{Refusal, Service, aside, tables};
+use crate::querier::{Refusal, Service, run_blocking, tables};
 
 /// The least that the standard advises.
 pub const TIMEOUT: Duration = Duration::from_secs(15);
@@ -47,7 +47,7 @@ pub(super) async fn call(
     let outcome = match signed(webhook, id, payload) {
         Ok(request) => {
             let outbound = service.outbound.clone();
-            aside(move || outbound.send(request, timeout).map(|reply| reply.status())).await
+            run_blocking(move || outbound.send(request, timeout).map(|reply| reply.status())).await
         }
         Err(error) => Err(format!("cannot be called ({error})")),
     };

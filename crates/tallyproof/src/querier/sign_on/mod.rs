@@ -18,13 +18,13 @@ use url::Url;
 use self::person::Person;
 use self::provider::{Attempt, Provider};
 use super::outbound::Outbound;
-use super::{Refusal, Service, aside};
+use super::{Refusal, Service, run_blocking};
 use crate::config::QuerierConfig;
 use crate::token::Token;
 
 /// Anyone may start to sign on, so only this many calls to the provider run at once.
 const TURNS: usize = 8;
-const TURN_WAIT: Duration = Duration::from_millis(500);
+const PERMIT_WAIT: Duration = Duration::from_millis(500);
 /// For all that comes before the session is saved, out of a request's 4.8 s.
 const PROVIDER_WAIT: Duration = Duration::from_millis(3500);
 
@@ -41,9 +41,9 @@ impl SignOn {
         Ok(Some(Self { provider, turns: Arc::new(Semaphore::new(TURNS)) }))
     }
 
-    async fn turn(&self) -> Result<OwnedSemaphorePermit, Refusal> {
-        let turn = tokio::time::timeout(TURN_WAIT, self.turns.clone().acquire_owned()).await;
-        turn.ok().and_then(Result::ok).ok_or_else(|| {
+    async fn permit(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        let permit = tokio::time::timeout(PERMIT_WAIT, self.turns.clone().acquire_owned()).await;
+        permit.ok().and_then(Result::ok).ok_or_else(|| {
             let reason = "too many people are signing on at this querier: try again in a second";
             Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason)
         })
@@ -56,8 +56,8 @@ pub async fn begin(service: &Service, origin: &str) -> Result<(Url, String), Ref
     let sign_on = configured(service)?;
     let secret = hex::encode(rand::random::<[u8; 32]>());
     let attempt = Attempt::new(&secret, redirect_url(&service.config, origin)?);
-    let (turn, provider) = (sign_on.turn().await?, sign_on.provider.clone());
-    let page = aside(move || (provider.page(attempt, deadline), turn).0).await?;
+    let (permit, provider) = (sign_on.permit().await?, sign_on.provider.clone());
+    let page = run_blocking(move || (provider.page(attempt, deadline), permit).0).await?;
     Ok((page, secret))
 }
 
@@ -75,10 +75,10 @@ pub async fn finish(
     if !attempt.has_state(state) {
         return Err(Refusal::unauthorized("this sign-on was not begun in this tab: sign on again"));
     }
-    let (turn, provider) = (sign_on.turn().await?, sign_on.provider.clone());
+    let (permit, provider) = (sign_on.permit().await?, sign_on.provider.clone());
     // A code works once, so a querier that could not save the session must leave it for another.
     service.ledger.sync(Instant::now() + Duration::from_secs(1)).await?;
-    let claims = aside(move || (provider.redeem(attempt, code, deadline), turn).0).await?;
+    let claims = run_blocking(move || (provider.redeem(attempt, code, deadline), permit).0).await?;
     let settings = &sign_on.provider.settings;
     sessions::begin(service, Person::from_claims(settings, &claims)?, settings.session_s).await
 }

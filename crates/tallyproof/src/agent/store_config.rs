@@ -1,62 +1,62 @@
-//! Checking in with the queriers, which keeps an agent's card current and its host from expiring.
+//! Checking in with the queriers, which keeps an agent's store config current and its host from expiring.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tallyproof_net::Waker;
-use tallyproof_protocol::{Agent, Lack};
+use tallyproof_protocol::{Agent, MissingKeys};
 use tallyproof_registry::{Credentials, SecretKey};
 
 use super::Identity;
+use crate::background_fetch::{BackgroundFetch, Fetched, get_or_ask_back_in};
 use crate::client::Client;
 use crate::config::{AgentConfig, ClientConfig};
-use crate::enrolment::{Badge, CheckIn, Member, key_spread};
-use crate::errand::{Errand, Fetched, get_or_ask_back_in};
+use crate::enrolment::{CheckIn, Member, NodeToken, key_spread};
 use crate::files;
 
 /// On a lossy link a relay may take a few tries to answer. After this, it may have been replaced.
-const PATIENCE: Duration = Duration::from_secs(5);
+const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_CHECK_IN_WITHIN: Duration = Duration::from_secs(60);
 /// An unlinked agent follows the pause that it was last given, and this one if that was longer.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 /// For an agent that can answer nothing until it has the keys. Its hellos have spread it out already.
 const AT_ONCE: Duration = Duration::from_millis(100);
 /// Relays may lie about new keys, so an agent that has looked in vain waits at least this long.
-const DISBELIEVE_FOR: Duration = Duration::from_secs(10);
+const MISSING_KEYS_BACKOFF: Duration = Duration::from_secs(10);
 
-pub struct CardKeeper {
+pub struct StoreConfigUpdater {
     /// Also says whether the request was that of an unlinked agent, and of one that lacked keys.
-    errand: Errand<(CheckIn, bool, bool)>,
+    fetcher: BackgroundFetch<(CheckIn, bool, bool)>,
     key: SecretKey,
     path: PathBuf,
     identity: Identity,
     /// Since when its relays have been failing it.
     unlinked_since: Option<Instant>,
     /// What relays have said that it lacks, until a request that began afterwards has succeeded.
-    lack: Option<Lack>,
-    believe_after: Instant,
+    missing_keys: Option<MissingKeys>,
+    missing_keys_after: Instant,
     /// The time over which the fleet's agents fetch staged keys.
     key_spread: Duration,
 }
 
-impl CardKeeper {
+impl StoreConfigUpdater {
     pub fn new(config: &AgentConfig, key: &SecretKey, identity: Identity, waker: Waker) -> Self {
         let (agent, fleet_key) = (identity.credentials.agent, identity.credentials.fleet());
         let client = ClientConfig {
             url: config.queriers.clone(),
-            token: Badge::new(Member::Agent(agent), key, fleet_key).token(),
+            token: NodeToken::new(Member::Agent(agent), key, fleet_key).token(),
             ca_cert: Some(config.ca_cert.clone()),
         };
-        let errand = Errand::new(client, waker, FIRST_CHECK_IN_WITHIN);
+        let fetcher = BackgroundFetch::new(client, waker, FIRST_CHECK_IN_WITHIN);
         let path = Identity::saved_in(config);
         Self {
-            errand,
+            fetcher,
             key: key.clone(),
             path,
             identity,
             unlinked_since: None,
-            lack: None,
-            believe_after: Instant::now(),
+            missing_keys: None,
+            missing_keys_after: Instant::now(),
             key_spread: AT_ONCE,
         }
     }
@@ -67,31 +67,33 @@ impl CardKeeper {
 
     /// How to reach the queriers as this agent.
     pub fn client(&self) -> &ClientConfig {
-        self.errand.config()
+        self.fetcher.config()
     }
 
     pub fn due(&self) -> Option<Instant> {
-        self.errand.due()
+        self.fetcher.due()
     }
 
-    /// Returns the agent's new identity, if it has one. This keeper and `agent` are then spent.
-    pub fn tend(&mut self, agent: &mut Agent) -> Option<Identity> {
-        let has_relays = !self.identity.credentials.card.relays.is_empty();
+    /// Returns the agent's new identity, if it has one. This updater and `agent` are then spent.
+    pub fn update(&mut self, agent: &mut Agent) -> Option<Identity> {
+        let has_relays = !self.identity.credentials.store_config.relays.is_empty();
         // Relays that answer hellos and pass on no sweeps are of no more use than dead ones.
         let linked = agent.is_linked() && !agent.is_idle() && has_relays;
         self.unlinked_since = (!linked).then(|| self.unlinked_since.unwrap_or_else(Instant::now));
-        let unlinked =
-            !has_relays || self.unlinked_since.is_some_and(|since| since.elapsed() >= PATIENCE);
+        let unlinked = !has_relays
+            || self.unlinked_since.is_some_and(|since| since.elapsed() >= UNLINKED_TIMEOUT);
         if unlinked {
-            self.errand.hasten(PATIENCE, LONGEST_PAUSE);
+            self.fetcher.expedite(UNLINKED_TIMEOUT, LONGEST_PAUSE);
         }
-        self.lack =
-            self.lack.max(agent.lacks_keys().filter(|_| Instant::now() >= self.believe_after));
-        if let Some(lack) = self.lack {
-            let within = if lack == Lack::InForce { AT_ONCE } else { self.key_spread };
-            self.errand.hasten(within, self.key_spread.max(DISBELIEVE_FOR));
+        self.missing_keys = self
+            .missing_keys
+            .max(agent.lacks_keys().filter(|_| Instant::now() >= self.missing_keys_after));
+        if let Some(missing_keys) = self.missing_keys {
+            let within =
+                if missing_keys == MissingKeys::InForce { AT_ONCE } else { self.key_spread };
+            self.fetcher.expedite(within, self.key_spread.max(MISSING_KEYS_BACKOFF));
         }
-        let lacked_keys = self.lack.is_some();
+        let lacked_keys = self.missing_keys.is_some();
         let request = || {
             let path = format!("/v1/card?have={}&unlinked={unlinked}", self.identity.version());
             let readmission = self.identity.readmission(&self.key);
@@ -103,25 +105,26 @@ impl CardKeeper {
             }
         };
         let (CheckIn { identity, again_in_s }, was_unlinked, lacked_keys) =
-            match self.errand.poll(request)? {
+            match self.fetcher.poll(request)? {
                 Ok(reply) => reply,
                 Err(error) => {
                     tracing::warn!("cannot check in: {error:#}");
-                    self.errand.back_off();
+                    self.fetcher.back_off();
                     return None;
                 }
             };
         let again = Duration::from_secs(again_in_s.into());
         if was_unlinked {
-            self.errand.back_off_up_to(again);
+            self.fetcher.back_off_up_to(again);
         } else {
             self.key_spread = key_spread(again_in_s);
-            self.errand.rest(again);
+            self.fetcher.rest(again);
         }
         if lacked_keys {
-            self.lack = None;
+            self.missing_keys = None;
             if identity.credentials.all_keys().eq(self.identity.credentials.all_keys()) {
-                self.believe_after = Instant::now() + self.key_spread.max(DISBELIEVE_FOR);
+                self.missing_keys_after =
+                    Instant::now() + self.key_spread.max(MISSING_KEYS_BACKOFF);
             }
         }
         // An older one is from a querier that lags, or has been restored and is about to renew.
@@ -137,12 +140,12 @@ impl CardKeeper {
             *fresh = old;
         }
         let old = std::mem::replace(&mut self.identity, new.clone());
-        let (was, card) = (&old.credentials.card, &new.credentials.card);
-        let (is_same, moved) = (new.is_same_agent(&old), card.relays != was.relays);
+        let (was, store_config) = (&old.credentials.store_config, &new.credentials.store_config);
+        let (is_same, moved) = (new.is_same_agent(&old), store_config.relays != was.relays);
         if !is_same
             || is_rekeyed
             || moved
-            || card.lan != was.lan
+            || store_config.lan != was.lan
             || new.certificate != old.certificate
         {
             let json = serde_json::to_vec(&new).expect("an identity always encodes");
@@ -152,7 +155,7 @@ impl CardKeeper {
             return Some(new);
         }
         if moved {
-            tracing::info!(version = card.version, "this store has new relays");
+            tracing::info!(version = store_config.version, "this store has new relays");
             self.unlinked_since = None;
         }
         if is_rekeyed {

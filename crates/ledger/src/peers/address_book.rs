@@ -9,20 +9,20 @@ use crate::{NodeId, Revision, Row};
 /// The table that holds them: from a querier's number to `host:port`.
 pub const ADDRESSES: &str = "ledger.addresses";
 
-/// Queriers also swap books when they connect, since one with an old disk must find the others
+/// Queriers also swap address books when they connect, since one with an old disk must find the others
 /// before it can read the table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Book(BTreeMap<NodeId, (Revision, String)>);
+pub struct AddressBook(BTreeMap<NodeId, (Revision, String)>);
 
-impl Book {
-    pub fn from_rows(rows: Vec<Row>) -> Book {
+impl AddressBook {
+    pub fn from_rows(rows: Vec<Row>) -> AddressBook {
         let entry = |row: Row| {
             Some((row.key.parse().ok()?, (row.revision, String::from_utf8(row.value.into()).ok()?)))
         };
-        Book(rows.into_iter().filter_map(entry).collect())
+        AddressBook(rows.into_iter().filter_map(entry).collect())
     }
 
-    pub fn merge(&mut self, other: Book) {
+    pub fn merge(&mut self, other: AddressBook) {
         for (id, entry) in other.0 {
             if self.0.get(&id).is_none_or(|known| *known < entry) {
                 self.0.insert(id, entry);

@@ -14,7 +14,7 @@ use crate::{Fault, Lab, Seed, hostile::Mode, options::share};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Faults")]
-pub(super) struct Sabotage {
+pub(super) struct FaultOptions {
     /// Kill this share of the relays, chosen at random
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     kill_relays: f64,
@@ -36,15 +36,15 @@ pub(super) struct Sabotage {
 }
 
 /// The faults, with their victims chosen.
-pub(super) struct Blow {
+pub(super) struct FaultPlan {
     pub at: Duration,
     pub faults: Vec<Fault>,
     pub hostile: HashSet<String>,
     pub offline_stores: HashSet<u32>,
 }
 
-impl Sabotage {
-    pub fn aim(&self, lab: &Lab, span: Duration, seed: Seed) -> Result<Blow> {
+impl FaultOptions {
+    pub fn aim(&self, lab: &Lab, span: Duration, seed: Seed) -> Result<FaultPlan> {
         ensure!(self.kill_relays + self.corrupt_relays <= 1.0, "that is more than all the relays");
         let (manifest, mut rng) = (lab.manifest()?, seed.rng("sabotage", 0));
         let mut relays: Vec<_> = manifest.relays.iter().map(|relay| relay.name.clone()).collect();
@@ -76,7 +76,7 @@ impl Sabotage {
             faults
                 .push(Fault::Offline { stores: stores.iter().map(|s| s.1.name.clone()).collect() });
         }
-        Ok(Blow {
+        Ok(FaultPlan {
             at: span.mul_f64(self.faults_at),
             faults,
             hostile: hostile.into_iter().collect(),
@@ -85,13 +85,13 @@ impl Sabotage {
     }
 }
 
-impl Blow {
-    pub fn strike_if_at_start(&self, lab: &Lab) -> Result<()> {
-        if self.at.is_zero() { self.strike(lab) } else { Ok(()) }
+impl FaultPlan {
+    pub fn inject_if_at_start(&self, lab: &Lab) -> Result<()> {
+        if self.at.is_zero() { self.inject(lab) } else { Ok(()) }
     }
 
     /// Returns when the faults were ordered and when they were confirmed.
-    pub fn strike_in_mid_run(&self, lab: &Lab, start: Instant) -> Result<Range<Duration>> {
+    pub fn inject_in_mid_run(&self, lab: &Lab, start: Instant) -> Result<Range<Duration>> {
         if self.at.is_zero() {
             return Ok(Duration::ZERO..Duration::ZERO);
         }
@@ -100,7 +100,7 @@ impl Blow {
         thread::sleep(self.at - warning);
         lab.meter()?;
         thread::sleep(self.at.saturating_sub(start.elapsed()));
-        self.strike(lab).map(|()| self.at..start.elapsed())
+        self.inject(lab).map(|()| self.at..start.elapsed())
     }
 
     /// Such as "300 killed, 12 forge".
@@ -114,7 +114,7 @@ impl Blow {
         self.faults.iter().map(describe).collect()
     }
 
-    fn strike(&self, lab: &Lab) -> Result<()> {
+    fn inject(&self, lab: &Lab) -> Result<()> {
         self.faults.iter().try_for_each(|fault| lab.fault(fault.clone()))
     }
 }

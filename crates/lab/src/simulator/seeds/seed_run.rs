@@ -18,9 +18,9 @@ use super::{
     promises::Tally,
 };
 use crate::{
-    Seed, Weather,
+    LinkModel, Seed,
     node::Segments,
-    simulator::{BUDGET, Blueprint, Lots, NodeId, Reply, SeenReport, Shape, World},
+    simulator::{BUDGET, FleetSpec, Lots, NodeId, Reply, SeenReport, Shape, World},
 };
 
 const STEP: Duration = Duration::from_millis(50);
@@ -30,7 +30,7 @@ const SETTLE: Duration = Duration::from_millis(800);
 
 const STORES_LISTED_WITHIN: Duration = Duration::from_secs(40);
 
-struct Story<'w, 'p> {
+struct SeedRun<'w, 'p> {
     world: &'w mut World<'p>,
     rng: Xoshiro256PlusPlus,
     faults: Faults,
@@ -40,15 +40,15 @@ struct Story<'w, 'p> {
     /// Those that `take_reports` has seen. Relays may replay them for a long time.
     old_sweeps: BTreeSet<SweepId>,
     tally: Tally,
-    narrate: bool,
+    verbose: bool,
 }
 
-pub fn tell(seed: Seed, narrate: bool) -> Result<Tally> {
-    let plan = draw_fleet(seed, narrate);
+pub fn tell(seed: Seed, verbose: bool) -> Result<Tally> {
+    let plan = draw_fleet(seed, verbose);
     World::run(&plan, 1, |world| {
         let (rng, tally) = (seed.rng("story", 0), Tally { seeds: 1, ..Tally::default() });
         let (faults, open, last_question, last_witnesses, old_sweeps) = Default::default();
-        let mut story = Story {
+        let mut seed_run = SeedRun {
             world,
             rng,
             faults,
@@ -57,15 +57,17 @@ pub fn tell(seed: Seed, narrate: bool) -> Result<Tally> {
             last_witnesses,
             old_sweeps,
             tally,
-            narrate,
+            verbose,
         };
-        story.unfold().with_context(|| format!("at {} ms", story.world.now().micros / 1000))?;
-        Ok(story.tally)
+        seed_run
+            .unfold()
+            .with_context(|| format!("at {} ms", seed_run.world.now().micros / 1000))?;
+        Ok(seed_run.tally)
     })
 }
 
 /// Mostly tiny, which is quick and where corners are. A few are large enough for a sample, and for stores of several parts.
-fn draw_fleet(seed: Seed, narrate: bool) -> Blueprint {
+fn draw_fleet(seed: Seed, verbose: bool) -> FleetSpec {
     let mut rng = seed.rng("fleet shape", 0);
     let is_large = rng.random_bool(0.04);
     let agents =
@@ -85,44 +87,44 @@ fn draw_fleet(seed: Seed, narrate: bool) -> Blueprint {
         paths: *[1, 2, 3, 3, 3, 4].choose(&mut rng).expect("there are choices"),
     };
     let mut pick = |choices: &[u32]| *choices.choose(&mut rng).expect("there are choices");
-    let weather = Weather {
+    let link_model = LinkModel {
         loss: f64::from(pick(&[0, 5, 20, 20, 20])) / 100.0,
         duplicate: f64::from(pick(&[0, 0, 10])) / 100.0,
         delay_ms: pick(&[2, 20, 20, 50]),
         jitter_ms: pick(&[0, 10, 10, 40]),
         burst_ms: pick(&[0, 0, 0, 0, 5, 100]),
-        ..Weather::LARKSPUR
+        ..LinkModel::LARKSPUR
     };
     let segments =
         Segments { per_store: pick(&[0, 1, 1, 3]), direct: f64::from(pick(&[0, 10])) / 100.0 };
     let churn = f64::from(pick(&[0, 0, 0, 2]));
-    if narrate {
-        println!("{agents} agents, {shape:?}, {weather:?}, {segments:?}, churn {churn}");
+    if verbose {
+        println!("{agents} agents, {shape:?}, {link_model:?}, {segments:?}, churn {churn}");
     }
-    Blueprint { segments, churn, ..Blueprint::new(&stores, shape, weather, seed) }
+    FleetSpec { segments, churn, ..FleetSpec::new(&stores, shape, link_model, seed) }
 }
 
-impl Story<'_, '_> {
+impl SeedRun<'_, '_> {
     fn unfold(&mut self) -> Result<()> {
         self.take_reports();
         self.wait(Duration::ZERO)?;
         for _ in 0..self.rng.random_range(1..=2) {
-            self.storm()?;
-            self.calm()?;
+            self.fault_phase()?;
+            self.stable_phase()?;
         }
-        self.faults.cures().into_iter().for_each(|cure| self.strike(cure));
+        self.faults.heal_steps().into_iter().for_each(|cure| self.inject(cure));
         self.wait(SETTLE)?;
         self.world.lift_quarantine();
-        self.calm()?;
+        self.stable_phase()?;
         ensure!(self.world.spins() == 0, "a node was due again as soon as it had been woken");
         Ok(())
     }
 
-    fn storm(&mut self) -> Result<()> {
+    fn fault_phase(&mut self) -> Result<()> {
         for _ in 0..self.rng.random_range(2..8) {
             if self.rng.random_bool(0.6) {
                 let fault = self.faults.draw(self.world, &mut self.rng);
-                self.strike(fault);
+                self.inject(fault);
             } else {
                 let burst =
                     if self.rng.random_bool(0.1) { self.rng.random_range(2..20) } else { 1 };
@@ -134,7 +136,7 @@ impl Story<'_, '_> {
         self.await_answers()
     }
 
-    fn calm(&mut self) -> Result<()> {
+    fn stable_phase(&mut self) -> Result<()> {
         let since = self.world.now();
         self.wait(SETTLE)?;
         self.take_reports();
@@ -163,14 +165,14 @@ impl Story<'_, '_> {
         reports
     }
 
-    fn strike(&mut self, fault: Fault) {
+    fn inject(&mut self, fault: Fault) {
         self.say(format_args!("{fault:?}"));
         self.faults.apply(self.world, fault);
         self.tally.faults += 1;
     }
 
     /// Returns whether a querier that is not cut off has taken the question.
-    fn ask(&mut self, is_calm: bool) -> Result<bool> {
+    fn ask(&mut self, is_stable: bool) -> Result<bool> {
         let any =
             QuerierId(self.rng.random_range(0..self.world.plan.registry.queriers.len() as u8));
         let querier = self.world.ledger.leader.filter(|_| self.rng.random()).unwrap_or(any);
@@ -181,12 +183,12 @@ impl Story<'_, '_> {
         let text = question.text(self.world, self.rng.random_range(0..3));
         let is_up = self.faults.is_up(NodeId::Querier(querier));
         let Some(ticket) = self.world.ask(querier, &text) else {
-            ensure!(!(is_calm && is_up), "an idle querier has no room");
+            ensure!(!(is_stable && is_up), "an idle querier has no room");
             return Ok(false);
         };
         self.say(format_args!("{querier:?} asks {ticket:?}: {text}"));
         let (at, noticed) = (self.world.now(), self.world.ledger.notices.keys().copied().collect());
-        self.open.insert(ticket, Asked { querier, question, at, noticed, is_calm });
+        self.open.insert(ticket, Asked { querier, question, at, noticed, is_stable });
         Ok(is_up)
     }
 
@@ -228,7 +230,7 @@ impl Story<'_, '_> {
                 self.faults.interrupted_at.get(&asked.querier).is_some_and(|&it| it >= asked.at);
             ensure!(was_held_up || at - asked.at <= BUDGET, "the answer was late");
             let Some(answered @ (answer, evidence)) = &answered else {
-                ensure!(!asked.is_calm, "an idle querier refused a question");
+                ensure!(!asked.is_stable, "an idle querier refused a question");
                 self.tally.refused += 1;
                 continue;
             };
@@ -253,7 +255,7 @@ impl Story<'_, '_> {
     }
 
     fn say(&self, line: Arguments<'_>) {
-        if self.narrate {
+        if self.verbose {
             println!("{:>7} ms  {line}", self.world.now().micros / 1000);
         }
     }

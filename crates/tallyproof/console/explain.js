@@ -1,4 +1,4 @@
-// What an answer means, in plain words. The command line's reading.rs says the same.
+// What an answer means, in plain words. The command line's explain.rs says the same.
 
 import { number, percent, plural, roughly } from "./format.js";
 

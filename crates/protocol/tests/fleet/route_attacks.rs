@@ -5,16 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyproof_protocol::{
     Node, Outbox,
     wire::{
-        Aggregate, BatchHeader, Content, Down, FromAgent, IndicatorNews, Kind, Method, Order,
+        Aggregate, BatchHeader, Content, Down, FromAgent, IndicatorHint, Kind, Method, Order,
         PartId, Reply, Request, Route, Seats, SignedSweep, Sweep, Task, ToAgent, Up,
         WitnessRequest, Work,
     },
 };
-use tallyproof_registry::{AgentId, Bytes, Charts, Edit, QuerierId, RelayId, StoreId};
+use tallyproof_registry::{AgentId, Bytes, Edit, QuerierId, RelayId, RelayViews, StoreId};
 use tallyproof_sketch::{Answer, Receipt, Serial, Witness};
 
 use crate::{
-    meddling::{datagram, report},
+    interception::{datagram, report},
     world::{STORES, World, address, assert_exactly, key, ms, port},
 };
 
@@ -107,15 +107,15 @@ fn old_sweeps_do_not_make_agents_forget_the_present_one() {
 /// An agent that took that news back would call off its fetch of the list.
 #[test]
 fn an_old_sweep_does_not_make_an_agent_forget_that_there_are_new_indicators() {
-    let (mut world, news) =
-        (World::new(120, 12, 3, 68), IndicatorNews { version: 3, spread_s: 60 });
-    world.querier.set_indicators(world.now, news);
+    let (mut world, hint) =
+        (World::new(120, 12, 3, 68), IndicatorHint { version: 3, spread_s: 60 });
+    world.querier.set_indicators(world.now, hint);
     world.ask("n < 0");
     let relay = world.store_relays(0)[0];
     for old in old_sweeps(2) {
         ask_agent(&mut world, relay, 0, &old);
         world.wait(7);
-        assert_eq!(world.agents[0].indicator_news(), news);
+        assert_eq!(world.agents[0].indicator_hint(), hint);
     }
 }
 
@@ -191,8 +191,8 @@ fn a_report_about_a_host_that_has_just_enrolled_does_not_discredit_the_relays_ab
         region,
         key: key(9999).public(),
     }]));
-    let charts = Charts::new(&newer);
-    (0..).zip(&mut world.relays).for_each(|(id, relay)| relay.update(charts.of(RelayId(id))));
+    let views = RelayViews::new(&newer);
+    (0..).zip(&mut world.relays).for_each(|(id, relay)| relay.update(views.of(RelayId(id))));
 
     let forged =
         Witness { agent: AgentId(1200), seal: Bytes([0; 16]).into(), signature: Bytes([0; 64]) };

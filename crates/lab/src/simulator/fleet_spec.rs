@@ -11,15 +11,15 @@ use tallyproof_registry::{
 };
 
 use super::machines::Machines;
-use crate::{Seed, Weather, larkspur, node::Segments};
+use crate::{LinkModel, Seed, larkspur, node::Segments};
 
 const REGIONS: [&str; 3] = ["west", "central", "east"];
 
 /// A fleet to simulate. Each host has one fact, `lot`, and no two hosts start with the same, so a
 /// range of lots is a question with any count that we like. Agent `n` is host `h{n}`.
-pub struct Blueprint {
+pub struct FleetSpec {
     pub seed: Seed,
-    pub weather: Weather,
+    pub link_model: LinkModel,
     pub segments: Segments,
     pub machines: Machines,
     /// How many times a day each host vanishes for ten minutes.
@@ -44,24 +44,24 @@ pub struct Shape {
     pub max_children: u16,
 }
 
-impl Blueprint {
+impl FleetSpec {
     /// With Larkspur's stores, and its ratio of relays to agents unless `relays` is given.
     pub fn larkspur(
         agents: usize,
         relays: Option<usize>,
         paths: u8,
-        weather: Weather,
+        link_model: LinkModel,
         seed: Seed,
     ) -> Self {
         let hosts = larkspur::Fleet::generate(agents, seed).hosts;
         let relays = relays.unwrap_or(larkspur::relays_for(agents));
         let stores: Vec<_> = hosts.iter().map(|host| StoreId(host.store)).collect();
         let max_children = Settings::default().max_children;
-        Self::new(&stores, Shape { relays, queriers: 5, paths, max_children }, weather, seed)
+        Self::new(&stores, Shape { relays, queriers: 5, paths, max_children }, link_model, seed)
     }
 
     /// `stores` has each agent's store.
-    pub fn new(stores: &[StoreId], shape: Shape, weather: Weather, seed: Seed) -> Self {
+    pub fn new(stores: &[StoreId], shape: Shape, link_model: LinkModel, seed: Seed) -> Self {
         let key = |node| key_of(seed, node).public();
         let Shape { paths, max_children, .. } = shape;
         let settings = Settings { paths, max_children, ..Settings::default() };
@@ -87,7 +87,7 @@ impl Blueprint {
         registry.lay_paths();
         Self {
             seed,
-            weather,
+            link_model,
             segments: Segments::default(),
             machines: Machines::NONE,
             churn: 0.0,

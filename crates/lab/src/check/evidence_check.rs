@@ -12,7 +12,7 @@ use tallyproof_sketch::Evidence;
 use super::history::Shown;
 
 #[derive(Deserialize)]
-struct Exhibit {
+struct RawEvidence {
     #[serde(with = "hex")]
     id: Vec<u8>,
     #[serde(rename = "where")]
@@ -33,17 +33,17 @@ struct Witness {
 
 pub fn examine(evidence: &[u8], registry: &Registry) -> Result<Shown> {
     let answer = Evidence::from_json(evidence)?.verify(registry)?;
-    let exhibit: Exhibit = serde_json::from_slice(evidence)?;
-    ensure!(exhibit.query.starts_with(&exhibit.id), "the signed query has another ID");
-    let digest = Sha256::digest([b"tallyproof query v1", &exhibit.query[..]].concat());
+    let raw: RawEvidence = serde_json::from_slice(evidence)?;
+    ensure!(raw.query.starts_with(&raw.id), "the signed query has another ID");
+    let digest = Sha256::digest([b"tallyproof query v1", &raw.query[..]].concat());
     let mut hosts = HashSet::new();
-    for Witness { host, agent, verdict, salt, signature } in &exhibit.witnesses {
+    for Witness { host, agent, verdict, salt, signature } in &raw.witnesses {
         ensure!(hosts.insert(host), "{host} is counted twice");
         let entry = registry.agents.get(*agent as usize).filter(|entry| entry.host == *host);
         let key = entry.with_context(|| format!("{host} is not registered"))?.key;
         let verdict = ["no_match", "match", "error"].iter().position(|known| known == verdict);
         let verdict = [verdict.with_context(|| format!("{host} has no verdict"))? as u8];
-        let sealed = [b"tallyproof seal v1", &salt.0[..], &verdict, exhibit.expression.as_bytes()];
+        let sealed = [b"tallyproof seal v1", &salt.0[..], &verdict, raw.expression.as_bytes()];
         let seal = Sha256::digest(sealed.concat());
         let signed = [b"tallyproof witness v1", &digest[..], &agent.to_be_bytes(), &seal[..16]];
         ensure!(key.verify(&signed.concat(), signature), "{host} did not sign for this query");

@@ -10,30 +10,30 @@ use tokio::time::sleep;
 use crate::config::STORE;
 use crate::consensus::Command;
 use crate::node::Node;
-use crate::peers::{ADDRESSES, Book};
+use crate::peers::{ADDRESSES, AddressBook};
 use crate::retention::retention_ms;
 use crate::store::{Fault, Store, Sweeper, View};
 use crate::{Scan, Unavailable, recovery};
 
 const ROUND: Duration = Duration::from_secs(1);
 /// How rarely a querier that has a leader, and nothing to expire, calls on all the others.
-const ROUNDS_PER_CHAT: u64 = 10;
-/// A pause after each answer keeps the patrol to about 1 MB/s: a year's answers in two weeks.
-const PATROL_PAUSE: Duration = Duration::from_millis(50);
-const PATROL_REST: Duration = Duration::from_secs(3600);
+const ROUNDS_PER_SURVEY: u64 = 10;
+/// A pause after each answer keeps the scrub to about 1 MB/s: a year's answers in two weeks.
+const SCRUB_PAUSE: Duration = Duration::from_millis(50);
+const SCRUB_REST: Duration = Duration::from_secs(3600);
 
 pub async fn run(node: &Node, store: &Arc<Store>) -> Fault {
     tokio::select! {
         Err(fault) = tidy(node, store) => fault,
         never = keep_in_touch(node) => match never {},
-        never = patrol_answers(node) => match never {},
-        Err(fault) = patrol_indexes(store) => fault,
+        never = scrub_answers(node) => match never {},
+        Err(fault) = scrub_indexes(store) => fault,
     }
 }
 
 pub fn learn_addresses(node: &Node, view: &View) -> Result<(), Fault> {
-    let recorded = Book::from_rows(view.scan(ADDRESSES, &Scan::default())?);
-    node.peers.book().merge(recorded);
+    let recorded = AddressBook::from_rows(view.scan(ADDRESSES, &Scan::default())?);
+    node.peers.address_book().merge(recorded);
     Ok(())
 }
 
@@ -60,12 +60,13 @@ async fn keep_in_touch(node: &Node) -> Infallible {
         round += 1;
         let leads = *node.leader.borrow() == Some(node.config.id);
         let may_expire = leads && matches!(node.peek(retention_ms), Ok(Some(_)));
-        if !may_expire && node.leader.borrow().is_some() && !round.is_multiple_of(ROUNDS_PER_CHAT) {
+        if !may_expire && node.leader.borrow().is_some() && !round.is_multiple_of(ROUNDS_PER_SURVEY)
+        {
             continue;
         }
         let others: Vec<_> = recovery::ask_everyone(node).collect().await;
         let clocks_ms =
-            others.into_iter().chain([node.standing().ok()]).flatten().map(|peer| peer.unix_ms);
+            others.into_iter().chain([node.peer_status().ok()]).flatten().map(|peer| peer.unix_ms);
         if may_expire
             && let Some(now_ms) = agreed_time_ms(clocks_ms.collect(), node.config.majority())
             && let Err(reason) = expire(node, now_ms).await
@@ -94,14 +95,14 @@ async fn expire(node: &Node, now_ms: u64) -> Result<(), Unavailable> {
     Ok(())
 }
 
-/// Reads answers that nobody asks for, so that damage is mended while other copies are still good.
-async fn patrol_answers(node: &Node) -> Infallible {
+/// Reads answers that nobody asks for, so that damage is repaired while other copies are still good.
+async fn scrub_answers(node: &Node) -> Infallible {
     loop {
         let serials = node.peek(|view| Ok(view.head.serials.clone())).unwrap_or_default();
         // A random start, or a querier that restarts often would never reach the end.
         let start = rand::random_range(serials.start..=serials.end);
         for serial in (start..serials.end).chain(serials.start..start) {
-            sleep(PATROL_PAUSE).await;
+            sleep(SCRUB_PAUSE).await;
             let checked = node.read(move |store| {
                 let view = store.view()?;
                 if view.head.serials.contains(&serial) {
@@ -114,16 +115,16 @@ async fn patrol_answers(node: &Node) -> Infallible {
                 tracing::warn!("{reason}");
             }
         }
-        sleep(PATROL_REST).await;
+        sleep(SCRUB_REST).await;
     }
 }
 
 /// Damage here would otherwise wait for a compaction, or pile up until several queriers restart at once.
-async fn patrol_indexes(store: &Arc<Store>) -> Result<Infallible, Fault> {
+async fn scrub_indexes(store: &Arc<Store>) -> Result<Infallible, Fault> {
     let mut after = vec![0];
     loop {
         let next = store.run(move |store| store.view()?.check_some(&after)).await?;
-        sleep(if next.is_some() { PATROL_PAUSE } else { PATROL_REST }).await;
+        sleep(if next.is_some() { SCRUB_PAUSE } else { SCRUB_REST }).await;
         after = next.unwrap_or(vec![0]);
     }
 }

@@ -19,11 +19,11 @@ use crate::node::{Node, Raft};
 use crate::peers::within;
 
 /// For the other followers to notice the loss too, before the first asks for their votes.
-const FIRST_TURN: Duration = Duration::from_millis(10);
+const FIRST_SLOT: Duration = Duration::from_millis(10);
 /// Between one follower's turn to stand and the next one's. Turns that overlap depose each other, so
 /// each is longer by the time that a dial takes, which is three round trips, up to the limit.
-const TURN: Duration = Duration::from_millis(50);
-const LONGEST_TURN: Duration = Duration::from_millis(300);
+const SLOT: Duration = Duration::from_millis(50);
+const LONGEST_SLOT: Duration = Duration::from_millis(300);
 const TURNS_EACH: usize = 2;
 /// A dying process may close a connection a moment before it closes its port.
 const REDIALS: usize = 3;
@@ -45,7 +45,7 @@ pub async fn run(node: &Node, raft: &Raft) -> Infallible {
         let vote = raft.metrics().borrow_watched().vote;
         if vote.committed && vote.leader_id.node_id == leader {
             node.dead_leader.send_replace(dead.then_some(vote));
-            replace(node, raft, vote, dead, LONGEST_TURN.min(TURN + dial_time)).await;
+            replace(node, raft, vote, dead, LONGEST_SLOT.min(SLOT + dial_time)).await;
             node.dead_leader.send_replace(None);
         }
     }
@@ -80,7 +80,7 @@ async fn replace(node: &Node, raft: &Raft, vote: Vote, dead: bool, turn: Duratio
         _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None)).await;
     }
     let followers: Vec<_> = node.config.peers.keys().copied().filter(|id| *id != leader).collect();
-    let mut pause = FIRST_TURN;
+    let mut pause = FIRST_SLOT;
     for follower in followers.repeat(TURNS_EACH) {
         sleep(std::mem::replace(&mut pause, turn)).await;
         let heard_again = !dead && node.leader.borrow().is_some();

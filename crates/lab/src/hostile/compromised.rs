@@ -12,7 +12,7 @@ use tallyproof_protocol::{
         SweepId, Up, WITNESSES_PER_REPORT, Work, split_to_fit,
     },
 };
-use tallyproof_registry::{AgentId, Bytes, Chart, Neighbour, RelayId, SecretKey};
+use tallyproof_registry::{AgentId, Bytes, Neighbour, RelayId, RelayView, SecretKey};
 use tallyproof_sketch::{Report, Witness};
 
 use super::COPIES;
@@ -21,9 +21,9 @@ const MAX_SWEEPS: usize = 32;
 const MAX_TAKEN: usize = 1 << 14;
 
 /// What any hostile relay has: its key, its links, and the sweeps that it has seen.
-pub struct Insider {
+pub struct CompromisedRelay {
     pub key: SecretKey,
-    pub chart: Chart,
+    pub view: RelayView,
     /// Its parents, or at the top, the queriers.
     pub above: Vec<Link>,
     pub children: Vec<Link>,
@@ -43,9 +43,9 @@ pub struct Link {
     pub key: LinkKey,
 }
 
-impl Insider {
-    pub fn new(key: SecretKey, chart: Chart, seed: u64) -> Self {
-        let order_key = LinkKey::between(&key, &chart.keys().in_force().key);
+impl CompromisedRelay {
+    pub fn new(key: SecretKey, view: RelayView, seed: u64) -> Self {
+        let order_key = LinkKey::between(&key, &view.keys().in_force().key);
         let relay = |it: &Neighbour| {
             Some(Link {
                 id: it.relay.0,
@@ -53,17 +53,17 @@ impl Insider {
                 key: LinkKey::between(&key, &it.key)?,
             })
         };
-        let above = if chart.parents.is_empty() {
-            let queriers = (0..).zip(&chart.queriers);
+        let above = if view.parents.is_empty() {
+            let queriers = (0..).zip(&view.queriers);
             queriers
                 .filter_map(|(id, &address)| Some(Link { id, address, key: order_key? }))
                 .collect()
         } else {
-            chart.parents.iter().filter_map(relay).collect()
+            view.parents.iter().filter_map(relay).collect()
         };
-        let children = chart.children.iter().filter_map(relay).collect();
+        let children = view.children.iter().filter_map(relay).collect();
         let ((sweeps, taken), rng) = (Default::default(), StdRng::seed_from_u64(seed));
-        Self { key, chart, above, children, order_key, sweeps, taken, rng }
+        Self { key, view, above, children, order_key, sweeps, taken, rng }
     }
 
     pub fn is_copy(&self, frame: Frame<'_>) -> bool {
@@ -81,7 +81,7 @@ impl Insider {
         if self.sweep(id).is_none() {
             // Other hostile relays send forgeries too.
             let new = SignedSweep::parse(id, frame.sweep)?;
-            new.is_by(&self.chart.keys().in_force().key).then_some(())?;
+            new.is_by(&self.view.keys().in_force().key).then_some(())?;
             self.sweeps.drain(..self.sweeps.len().saturating_sub(MAX_SWEEPS - 1));
             self.sweeps.push_back(new.into());
         }
@@ -106,13 +106,13 @@ impl Insider {
     }
 
     pub fn ends_here(&self, route: &Route) -> bool {
-        route.last() == Some(&self.chart.relay)
+        route.last() == Some(&self.view.relay)
     }
 
     /// The part of a route that leads here. A report of its own must claim that one.
     pub fn route_to_here(&self, route: &Route) -> Route {
-        let above = route.iter().copied().take_while(|&relay| relay != self.chart.relay);
-        above.take(2).chain([self.chart.relay]).collect()
+        let above = route.iter().copied().take_while(|&relay| relay != self.view.relay);
+        above.take(2).chain([self.view.relay]).collect()
     }
 
     /// The link that a reply over this route leaves by.
@@ -131,7 +131,7 @@ impl Insider {
             for replies in split_to_fit(replies, 0) {
                 let message = Up { sweep: sweep.id(), replies: replies.into() };
                 out.write(link.address, COPIES, |buffer| {
-                    link.key.write(buffer, Kind::FromChild, self.chart.relay.0, &message, &[]);
+                    link.key.write(buffer, Kind::FromChild, self.view.relay.0, &message, &[]);
                 });
             }
         }
@@ -143,7 +143,7 @@ impl Insider {
             Work::Witnesses(all) => all.first().map_or(0, |(_, it)| it.queries.trailing_zeros()),
             Work::Receipts { .. } => 0,
         } as u8;
-        let report = self.sign(sweep, query, self.chart.relay, witnesses);
+        let report = self.sign(sweep, query, self.view.relay, witnesses);
         let content = Content::Witnesses { query, report };
         Reply { route: self.route_to_here(&order.route), trip: order.task.trip, content }
     }
@@ -157,7 +157,7 @@ impl Insider {
         witnesses: Vec<Witness>,
     ) -> Report {
         let digest = sweep.query(query).map(|query| query.digest()).unwrap_or_default();
-        let agent_key = |agent| self.chart.agent_key(agent).or(Some(self.key.public()));
+        let agent_key = |agent| self.view.agent_key(agent).or(Some(self.key.public()));
         Report::sign(&self.key, &digest, relay, witnesses, agent_key)
             .expect("every agent has a key")
     }
@@ -171,7 +171,7 @@ impl Insider {
                 .extend(requests.iter().filter_map(|&(seat, _)| self.agent(order.task.part, seat)));
         }
         if agents.is_empty() {
-            let below = self.chart.agents_below.sample(&mut self.rng, WITNESSES_PER_REPORT);
+            let below = self.view.agents_below.sample(&mut self.rng, WITNESSES_PER_REPORT);
             agents.extend(below.map(|&(agent, _)| agent));
         }
         // Well formed, so that it takes the whole of a check to reject.
@@ -181,7 +181,7 @@ impl Insider {
     }
 
     fn agent(&self, part: PartId, seat: u8) -> Option<AgentId> {
-        let store = self.chart.stores.iter().find(|it| it.store == part.store)?;
+        let store = self.view.stores.iter().find(|it| it.store == part.store)?;
         let is_there = |&&(_, at): &&(AgentId, u32)| PartId::of(part.store, at) == (part, seat);
         store.agents.iter().find(is_there).map(|&(agent, _)| agent)
     }

@@ -1,4 +1,4 @@
-//! What an answer means, in plain words. The console's `reading.js` says the same.
+//! What an answer means, in plain words. The console's `explain.js` says the same.
 
 use tallyproof_sketch::{Answer, MAX_LISTED_HOSTS, NamedRelay, Offence, Status};
 
@@ -227,7 +227,7 @@ mod tests {
     /// The console's tests read the same file, so the two cannot drift apart.
     #[test]
     fn every_kind_of_answer_reads_as_it_does_in_the_console() {
-        let cases = include_str!("../../../tests/console/readings.json");
+        let cases = include_str!("../../../tests/console/explanations.json");
         let cases: Value = serde_json::from_str(cases).unwrap();
         for case in cases["cases"].as_array().unwrap() {
             let mut fields = cases["usual"].as_object().unwrap().clone();

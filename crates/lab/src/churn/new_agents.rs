@@ -15,24 +15,24 @@ use tallyproof_protocol::{Agent, Node, Outbox, SweepCache, addressee};
 use tallyproof_question::Host;
 use tallyproof_registry::SecretKey;
 
-use crate::{Weather, link::LossyLink};
+use crate::{LinkModel, link::LossyLink};
 
 const MAX_WAITING: usize = 1024;
 
 /// Dropping it stops them all.
-pub(super) struct Newcomers {
+pub(super) struct NewAgents {
     arrivals: mpsc::SyncSender<(SecretKey, Identity)>,
     /// A byte for each arrival, so that the thread can wait for them and for datagrams at once.
-    bell: UnixStream,
+    wake_socket: UnixStream,
 }
 
-impl Newcomers {
-    pub fn start(weather: Weather) -> Result<Self> {
+impl NewAgents {
+    pub fn start(link_model: LinkModel) -> Result<Self> {
         let socket = UdpLink::bind(([127, 0, 0, 1], 0).into())?;
         let (arrivals, arrived) = mpsc::sync_channel(MAX_WAITING);
-        let (bell, rung) = UnixStream::pair()?;
-        thread::spawn(move || run(LossyLink::new(vec![socket], weather), &arrived, rung));
-        Ok(Self { arrivals, bell })
+        let (wake_socket, rung) = UnixStream::pair()?;
+        thread::spawn(move || run(LossyLink::new(vec![socket], link_model), &arrived, rung));
+        Ok(Self { arrivals, wake_socket })
     }
 
     /// Returns once the host has its credentials, and its agent is starting.
@@ -42,21 +42,21 @@ impl Newcomers {
         let identity =
             client.until_done(|client| client.post("/v1/hosts", &application))?.json()?;
         self.arrivals.send((key, identity)).map_err(|_| anyhow!("the newcomers have stopped"))?;
-        Ok((&self.bell).write_all(&[0])?)
+        Ok((&self.wake_socket).write_all(&[0])?)
     }
 }
 
 fn run(
     mut link: LossyLink,
     arrived: &mpsc::Receiver<(SecretKey, Identity)>,
-    mut bell: UnixStream,
+    mut wake_socket: UnixStream,
 ) -> Result<()> {
     let (clock, reader, mut outbox) = (Clock::start(), SweepCache::default(), Outbox::default());
     let mut agents = HashMap::new();
     loop {
         let due = agents.values().filter_map(Agent::wake_at).min();
-        if link.wait(due.map(|due| clock.instant(due)), bell.as_fd())? {
-            std::io::Read::read_exact(&mut bell, &mut [0])?;
+        if link.wait(due.map(|due| clock.instant(due)), wake_socket.as_fd())? {
+            std::io::Read::read_exact(&mut wake_socket, &mut [0])?;
             let (key, Identity { host, store, region, credentials, .. }) = arrived.recv()?;
             let host = Arc::new(Host::new(&host, &store, &region, Default::default()));
             let (id, seed) = (credentials.agent, rand::random());

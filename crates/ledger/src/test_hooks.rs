@@ -1,6 +1,6 @@
 //! Ways in for tests, the lab and the fuzzer.
 
-pub use crate::gate::Gate;
+pub use crate::link_filter::LinkFilter;
 use crate::peers::{Hello, Reply, Request};
 use crate::store::Piece;
 

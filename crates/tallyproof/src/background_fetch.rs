@@ -17,7 +17,7 @@ use crate::enrolment::Readmission;
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
-pub struct Errand<T> {
+pub struct BackgroundFetch<T> {
     config: ClientConfig,
     waker: Waker,
     running: Option<Receiver<Result<T>>>,
@@ -27,7 +27,7 @@ pub struct Errand<T> {
     pause: Duration,
 }
 
-impl<T: Send + 'static> Errand<T> {
+impl<T: Send + 'static> BackgroundFetch<T> {
     /// The first request is due at a random time `within` from now.
     pub fn new(config: ClientConfig, waker: Waker, within: Duration) -> Self {
         let now = Instant::now();
@@ -42,7 +42,7 @@ impl<T: Send + 'static> Errand<T> {
 
     /// Brings the next request forward, as far as the pause after a fruitless one allows. That
     /// pause is cut to `pause_at_most`.
-    pub fn hasten(&mut self, within: Duration, pause_at_most: Duration) {
+    pub fn expedite(&mut self, within: Duration, pause_at_most: Duration) {
         self.not_before = self.not_before.min(Instant::now() + pause_at_most);
         let latest = self.not_before.max(Instant::now()) + within;
         if self.due > latest {
@@ -106,7 +106,7 @@ impl<T: Send + 'static> Errand<T> {
             client.prefer(rand::random::<u8>().into());
             request(&client)
         };
-        let spawned = std::thread::Builder::new().name("errand".into()).spawn(move || {
+        let spawned = std::thread::Builder::new().name("fetch".into()).spawn(move || {
             sender.send(request()).ok();
             waker.wake();
         });
@@ -121,7 +121,7 @@ fn jittered(about: Duration) -> Duration {
     about.mul_f64(rand::random_range(0.75..1.25))
 }
 
-/// GETs `path`. If the queriers do not know the badge, it POSTs the readmission to its route.
+/// GETs `path`. If the queriers do not know the node token, it POSTs the readmission to its route.
 pub fn get_or_ask_back_in(
     client: &Client,
     path: &str,

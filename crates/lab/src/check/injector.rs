@@ -12,7 +12,7 @@ use rand::{RngExt, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 
 use super::{
     disk,
-    history::{Event, Harm, Injury, Recorder},
+    history::{Event, FaultKind, InjectedFault, Recorder},
     schedule::{Episode, Victims},
     victims,
 };
@@ -21,17 +21,17 @@ use crate::{Fault, Lab, Manifest, Seed, clock, manifest::State};
 /// Seconds, an hour, a day and a month. Each may go either way.
 const CLOCK_JUMPS_S: [i64; 4] = [7, 3600, 86_400, 30 * 86_400];
 /// How long the queriers may take to be ready once nothing is wrong.
-const RECOVERY_PATIENCE: Duration = Duration::from_secs(90);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 const CALL_FOR_OPERATOR: &str = "move the `damaged` directory";
 
-pub struct Striker<'a> {
+pub struct FaultInjector<'a> {
     lab: &'a Lab,
     recorder: &'a Recorder,
     manifest: Manifest,
     rng: Xoshiro256PlusPlus,
 }
 
-impl<'a> Striker<'a> {
+impl<'a> FaultInjector<'a> {
     pub fn new(lab: &'a Lab, recorder: &'a Recorder, seed: Seed) -> Result<Self> {
         Ok(Self { lab, recorder, manifest: lab.manifest()?, rng: seed.rng("check victims", 0) })
     }
@@ -46,7 +46,7 @@ impl<'a> Striker<'a> {
     /// Stops early if the queriers do not recover, since more harm could then lose answers fairly.
     pub fn play_all(&mut self, episodes: &[Episode]) -> Result<()> {
         for episode in episodes {
-            if !episode.hasty && !self.await_recovery()? {
+            if !episode.skips_recovery && !self.await_recovery()? {
                 break;
             }
             thread::sleep(Duration::from_millis(self.rng.random_range(0..1000)));
@@ -66,7 +66,7 @@ impl<'a> Striker<'a> {
         loop {
             self.revive_crashed()?;
             let unready: Vec<_> = (0..).zip(self.queriers()).filter_map(complaint).collect();
-            if unready.is_empty() || start.elapsed() > RECOVERY_PATIENCE {
+            if unready.is_empty() || start.elapsed() > RECOVERY_TIMEOUT {
                 let (recovered, until_ms) = (unready.is_empty(), self.recorder.now_ms());
                 self.recorder.record(Event::Recovery { from_ms, until_ms, unready });
                 return Ok(recovered);
@@ -95,86 +95,90 @@ impl<'a> Striker<'a> {
         }
         let order = order.map(|querier| self.manifest.queriers[querier].name.clone());
         let mut steps = Vec::new();
-        for (number, blow) in episode.blows.iter().enumerate() {
+        for (number, planned) in episode.planned_faults.iter().enumerate() {
             // Healing comes last, since lifting a quarantine needs the queriers back.
-            steps.push((blow.during_ms.start, 0, number));
-            steps.push((blow.during_ms.end, 1 + u8::from(blow.harm.heals()), number));
+            steps.push((planned.during_ms.start, 0, number));
+            steps.push((planned.during_ms.end, 1 + u8::from(planned.fault_kind.heals()), number));
         }
         steps.sort_unstable();
 
-        let (mut open, mut clock_ms) = (Vec::<(usize, Injury)>::new(), 0);
+        let (mut open, mut clock_ms) = (Vec::<(usize, InjectedFault)>::new(), 0);
         for (at_ms, phase, number) in steps {
             thread::sleep(Duration::from_millis(at_ms - std::mem::replace(&mut clock_ms, at_ms)));
-            let blow = &episode.blows[number];
+            let planned = &episode.planned_faults[number];
             if phase == 0 {
-                let nodes = match &blow.victims {
+                let nodes = match &planned.victims {
                     Victims::Queriers(positions) => order[positions.clone()].to_vec(),
                     Victims::SomeRelays => victims::a_tenth(&self.manifest, &mut self.rng),
                     Victims::AllRelays => victims::all(&self.manifest),
                     Victims::HidingRelays => victims::hiding_a_fifth(&self.manifest, &mut self.rng),
                 };
-                open.push((number, self.strike(blow.harm, nodes)?));
+                open.push((number, self.inject(planned.fault_kind, nodes)?));
             } else {
                 // One `heal` ends every fault of its kind.
-                let ends = |(other, injury): &mut (usize, Injury)| {
-                    *other == number || blow.harm.heals() && injury.harm.heals()
+                let ends = |(other, injected): &mut (usize, InjectedFault)| {
+                    *other == number || planned.fault_kind.heals() && injected.fault_kind.heals()
                 };
-                self.mend(open.extract_if(.., ends).map(|(_, injury)| injury).collect())?;
+                self.heal(open.extract_if(.., ends).map(|(_, injected)| injected).collect())?;
             }
         }
         self.revive_crashed()
     }
 
-    fn strike(&mut self, harm: Harm, nodes: Vec<String>) -> Result<Injury> {
+    fn inject(&mut self, fault_kind: FaultKind, nodes: Vec<String>) -> Result<InjectedFault> {
         let began_ms = self.recorder.now_ms();
         let others: Vec<_> = self.queriers().into_iter().filter(|q| !nodes.contains(q)).collect();
         let cut = |from: &[String], to: &[String]| {
             let cut = |from: &String| Fault::Cut { from: from.clone(), to: to.to_vec() };
             from.iter().try_for_each(|from| self.lab.fault(cut(from)))
         };
-        match harm {
-            Harm::PowerCut => bail!("the lab cannot cut a machine's power"),
-            Harm::Kill | Harm::EmptyDisk | Harm::OldDisk | Harm::Damage => {
+        match fault_kind {
+            FaultKind::PowerCut => bail!("the lab cannot cut a machine's power"),
+            FaultKind::Kill | FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::Damage => {
                 self.lab.fault(Fault::Kill { nodes: nodes.clone() })?;
             }
-            Harm::Pause => self.lab.fault(Fault::Pause { nodes: nodes.clone() })?,
-            Harm::Isolate => self.lab.fault(Fault::Isolate { nodes: nodes.clone() })?,
-            Harm::Split => cut(&nodes, &others).and_then(|()| cut(&others, &nodes))?,
-            Harm::Mute => cut(&nodes, &others)?,
-            Harm::Deafen => cut(&others, &nodes)?,
-            Harm::Hostile(mode) => {
+            FaultKind::Pause => self.lab.fault(Fault::Pause { nodes: nodes.clone() })?,
+            FaultKind::Isolate => self.lab.fault(Fault::Isolate { nodes: nodes.clone() })?,
+            FaultKind::Split => cut(&nodes, &others).and_then(|()| cut(&others, &nodes))?,
+            FaultKind::Mute => cut(&nodes, &others)?,
+            FaultKind::Deafen => cut(&others, &nodes)?,
+            FaultKind::Hostile(mode) => {
                 self.lab.fault(Fault::Corrupt { mode, relays: nodes.clone() })?
             }
-            Harm::FullDisk | Harm::Rot | Harm::ClockJump => {}
+            FaultKind::FullDisk | FaultKind::Rot | FaultKind::ClockJump => {}
         }
-        let details = nodes.iter().map(|node| self.strike_one(harm, node));
+        let details = nodes.iter().map(|node| self.inject_one(fault_kind, node));
         let details = details.filter_map(Result::transpose).collect::<Result<Vec<_>>>()?;
         let (detail, in_force_ms) = (details.join("; "), self.recorder.now_ms());
         let more =
             if nodes.len() > 5 { format!(" and {} more", nodes.len() - 5) } else { "".into() };
-        eprintln!("  {harm}: {}{more}  {detail}", nodes[..nodes.len().min(5)].join(" "));
-        Ok(Injury {
+        eprintln!("  {fault_kind}: {}{more}  {detail}", nodes[..nodes.len().min(5)].join(" "));
+        Ok(InjectedFault {
             hidden_share: victims::hidden_share(&self.manifest, &nodes),
             possibly_ms: [began_ms; 2],
             surely_ms: [in_force_ms; 2],
-            harm,
+            fault_kind,
             nodes,
             detail,
         })
     }
 
-    fn strike_one(&mut self, harm: Harm, node: &str) -> Result<Option<String>> {
+    fn inject_one(&mut self, fault_kind: FaultKind, node: &str) -> Result<Option<String>> {
         let dir = self.data_dir(node);
-        match harm {
-            Harm::Kill if self.is_querier(node) && self.rng.random() => self.keep_old_disk(node)?,
-            Harm::EmptyDisk => disk::empty(&dir)?,
-            Harm::OldDisk => disk::copy(&self.old_disk(node), &dir)?,
-            Harm::Damage | Harm::Rot => return disk::damage(&dir, &mut self.rng).map(Some),
-            Harm::FullDisk => {
+        match fault_kind {
+            FaultKind::Kill if self.is_querier(node) && self.rng.random() => {
+                self.keep_old_disk(node)?
+            }
+            FaultKind::EmptyDisk => disk::empty(&dir)?,
+            FaultKind::OldDisk => disk::copy(&self.old_disk(node), &dir)?,
+            FaultKind::Damage | FaultKind::Rot => {
+                return disk::damage(&dir, &mut self.rng).map(Some);
+            }
+            FaultKind::FullDisk => {
                 let filled = self.pid(node)?.map(|pid| disk::fill(&dir, pid).map(Into::into));
                 return filled.transpose();
             }
-            Harm::ClockJump => {
+            FaultKind::ClockJump => {
                 let jump_s = CLOCK_JUMPS_S.choose(&mut self.rng).context("there are jumps")?;
                 let jump_s = if self.rng.random() { *jump_s } else { -jump_s };
                 clock::set(self.lab.dir(), node, jump_s)?;
@@ -186,24 +190,26 @@ impl<'a> Striker<'a> {
     }
 
     /// A clock is not set back: it stays wrong until its next jump.
-    fn mend(&self, injuries: Vec<Injury>) -> Result<()> {
-        let Some(Injury { harm, nodes, .. }) = injuries.first().cloned() else { return Ok(()) };
+    fn heal(&self, injected_faults: Vec<InjectedFault>) -> Result<()> {
+        let Some(InjectedFault { fault_kind, nodes, .. }) = injected_faults.first().cloned() else {
+            return Ok(());
+        };
         let began_ms = self.recorder.now_ms();
-        let mended = match harm {
-            Harm::Pause => self.lab.fault(Fault::Resume { nodes }),
-            Harm::FullDisk => (nodes.iter())
+        let mended = match fault_kind {
+            FaultKind::Pause => self.lab.fault(Fault::Resume { nodes }),
+            FaultKind::FullDisk => (nodes.iter())
                 .try_for_each(|node| disk::make_room(&self.data_dir(node), self.pid(node)?)),
-            _ if harm.kills() => self.lab.fault(Fault::Start { nodes }),
-            _ if harm.heals() => self.lab.fault(Fault::Heal),
+            _ if fault_kind.kills() => self.lab.fault(Fault::Start { nodes }),
+            _ if fault_kind.heals() => self.lab.fault(Fault::Heal),
             _ => Ok(()),
         };
         // A node that will not start, or a ledger that stays down, is for the rules to judge.
         if let Err(error) = mended {
             eprintln!("warning: {error:#}");
         }
-        for mut injury in injuries {
-            (injury.surely_ms[1], injury.possibly_ms[1]) = (began_ms, self.recorder.now_ms());
-            self.recorder.record(Event::Fault(injury));
+        for mut injected in injected_faults {
+            (injected.surely_ms[1], injected.possibly_ms[1]) = (began_ms, self.recorder.now_ms());
+            self.recorder.record(Event::Fault(injected));
         }
         Ok(())
     }

@@ -4,12 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AgentId, FleetKeys, PublicKey, Registry, RelayId, Rotation, StoreId};
 
-/// Starts a chart's file. Those of round 1 have no header.
+/// Starts a relay view's file. Those of round 1 have no header.
 const HEADER: &[u8] = b"tallyproof chart 2\n";
 
 /// The part of the registry that one relay needs. It holds no secret and no host name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Chart {
+pub struct RelayView {
     pub version: u32,
     pub relay: RelayId,
     /// The fleet's first key. See [`Self::keys`].
@@ -48,7 +48,7 @@ pub struct ServedStore {
     pub lan: bool,
 }
 
-impl Chart {
+impl RelayView {
     pub fn keys(&self) -> FleetKeys<'_> {
         FleetKeys { first: self.fleet_key, rotations: &self.rotations }
     }
@@ -88,14 +88,14 @@ impl Chart {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(self, HEADER.to_vec()).expect("a chart always encodes")
+        postcard::to_extend(self, HEADER.to_vec()).expect("a relay view always encodes")
     }
 
-    /// A chart from round 1 has no seats. It is read as an empty one of version 0, which says who
+    /// A relay view from round 1 has no seats. It is read as an empty one of version 0, which says who
     /// the relay is, so that it can fetch a whole one.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, postcard::Error> {
-        if let Some(chart) = bytes.strip_prefix(HEADER) {
-            return postcard::from_bytes(chart);
+        if let Some(view) = bytes.strip_prefix(HEADER) {
+            return postcard::from_bytes(view);
         }
         let (_, relay, fleet_key, paths, queriers): (u32, _, _, _, _) =
             postcard::from_bytes(bytes)?;
@@ -123,32 +123,32 @@ fn look_up<K: Ord + Copy, V: Copy>(sorted: &[(K, V)], id: K) -> Option<V> {
     sorted.binary_search_by_key(&id, |&(id, _)| id).ok().map(|at| sorted[at].1)
 }
 
-/// Draws the chart of any relay in one registry.
-pub struct Charts<'a> {
+/// Draws the relay view of any relay in one registry.
+pub struct RelayViews<'a> {
     registry: &'a Registry,
-    atlas: Atlas,
+    topology_index: TopologyIndex,
 }
 
-impl<'a> Charts<'a> {
+impl<'a> RelayViews<'a> {
     pub fn new(registry: &'a Registry) -> Self {
-        Self { registry, atlas: Atlas::new(registry) }
+        Self { registry, topology_index: TopologyIndex::new(registry) }
     }
 
-    pub fn of(&self, relay: RelayId) -> Chart {
-        self.atlas.chart(self.registry, relay)
+    pub fn of(&self, relay: RelayId) -> RelayView {
+        self.topology_index.view(self.registry, relay)
     }
 }
 
-/// One version's paths turned to point downward, from which any relay's chart is quick to draw.
+/// One version's paths turned to point downward, from which any relay's view is quick to draw.
 /// It takes four bytes an agent, so a querier can keep those of recent versions.
-pub struct Atlas {
+pub struct TopologyIndex {
     pub version: u32,
     children: Vec<Vec<RelayId>>,
     stores: Vec<Vec<StoreId>>,
     agents: Vec<Vec<AgentId>>,
 }
 
-impl Atlas {
+impl TopologyIndex {
     pub fn new(registry: &Registry) -> Self {
         let mut children = vec![Vec::new(); registry.relays.len()];
         for (id, relay) in registry.serving() {
@@ -163,19 +163,19 @@ impl Atlas {
         Self { version: registry.version, children, stores, agents }
     }
 
-    /// `registry` must be the one that this atlas was made from.
-    pub fn chart(&self, registry: &Registry, relay: RelayId) -> Chart {
+    /// `registry` must be the one that this topology index was made from.
+    pub fn view(&self, registry: &Registry, relay: RelayId) -> RelayView {
         let agents = union(&self.stores_below(relay), |store| &self.agents[store.index()]);
-        self.chart_with(registry, relay, &agents)
+        self.view_with(registry, relay, &agents)
     }
 
-    /// The relay's chart, with only `agents` in `agents_below`.
-    pub(crate) fn chart_with(
+    /// The relay's view, with only `agents` in `agents_below`.
+    pub(crate) fn view_with(
         &self,
         registry: &Registry,
         relay: RelayId,
         agents: &[AgentId],
-    ) -> Chart {
+    ) -> RelayView {
         let seated = |&agent: &AgentId| (agent, registry.agents[agent.index()].seat);
         let served = |&store: &StoreId| ServedStore {
             store,
@@ -184,7 +184,7 @@ impl Atlas {
             lan: registry.uses_lan(store),
         };
         let below = self.relays_below(relay);
-        Chart {
+        RelayView {
             version: registry.version,
             relay,
             fleet_key: registry.fleet_key,

@@ -6,13 +6,13 @@ use crate::hostile::{CorruptibleAgent, Hostile};
 
 /// A shipped state machine, and whatever has taken it over.
 #[expect(clippy::large_enum_variant, reason = "nearly every body is an agent")]
-pub enum Body {
+pub enum SimNode {
     Querier(Box<Querier>),
     Relay(Box<Relay>, Option<Box<Hostile>>),
     Agent(CorruptibleAgent),
 }
 
-impl Node for Body {
+impl Node for SimNode {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
         match self {
             Self::Querier(querier) => querier.receive(now, from, datagram, out),

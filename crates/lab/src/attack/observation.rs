@@ -7,7 +7,7 @@ use tallyproof_sketch::{Answer, Cutoff, Statement, Status};
 
 use super::rig::Asked;
 
-pub struct Shot {
+pub struct Observation {
     /// The hosts that match, less those that were switched off or that churn had taken away.
     pub matches: Vec<AgentId>,
     /// `None` if it was refused, or there was no reply.
@@ -33,7 +33,7 @@ impl Outcome {
         [Self::Suspect, Self::Near, Self::Listed, Self::InFullList, Self::Miss];
 }
 
-impl Shot {
+impl Observation {
     /// `is_excused` says which hosts may have been off or away. One that was heard all the same counts.
     pub fn new(
         asked: Asked,
@@ -134,7 +134,7 @@ impl Shot {
     }
 }
 
-impl fmt::Display for Shot {
+impl fmt::Display for Observation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} match, and after {} ms ", self.matches.len(), self.wait.as_millis())?;
         let Some(it) = self.answer() else { return write!(f, "there is no answer") };

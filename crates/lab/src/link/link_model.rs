@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// What every link does to each datagram, in each direction.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Weather {
+pub struct LinkModel {
     pub loss: f64,
     /// What a store's LAN loses, if that is not `loss`.
     #[serde(default)]
@@ -23,14 +23,14 @@ pub struct Weather {
 }
 
 /// Draws the fate of datagrams.
-pub(super) struct Dice {
-    weather: Weather,
+pub(super) struct LossGenerator {
+    link_model: LinkModel,
     tick_us: u64,
     rng: SmallRng,
     outages: RandomState,
 }
 
-impl Weather {
+impl LinkModel {
     pub const LARKSPUR: Self = Self {
         loss: 0.2,
         lan_loss: None,
@@ -53,11 +53,11 @@ impl Weather {
     }
 }
 
-impl Dice {
-    pub fn new(weather: Weather) -> Self {
+impl LossGenerator {
+    pub fn new(link_model: LinkModel) -> Self {
         Self {
-            weather,
-            tick_us: weather.tick_us(),
+            link_model,
+            tick_us: link_model.tick_us(),
             rng: rand::make_rng(),
             outages: RandomState::new(),
         }
@@ -66,7 +66,7 @@ impl Dice {
     /// How many of `copies` get through, and how many duplicates the link adds to those.
     /// `link` names the link and the time in milliseconds, and is called only if loss comes in bursts.
     pub fn survivors<L: Hash>(&mut self, copies: u8, link: impl FnOnce() -> (L, u64)) -> (u8, u8) {
-        let Weather { loss, duplicate, burst_ms, .. } = self.weather;
+        let LinkModel { loss, duplicate, burst_ms, .. } = self.link_model;
         let kept = match burst_ms {
             0 => copies - self.successes(copies, loss),
             _ if self.is_out(link()) => 0,
@@ -78,7 +78,7 @@ impl Dice {
     /// The tick at which to deliver a datagram: at least the delay after `sent_us`, and on average
     /// half of the jitter more.
     pub fn due_tick(&mut self, sent_us: u64) -> u64 {
-        let Weather { delay_ms, jitter_ms, .. } = self.weather;
+        let LinkModel { delay_ms, jitter_ms, .. } = self.link_model;
         let jitter_us = (u64::from(jitter_ms) * 1000).saturating_sub(self.tick_us);
         let delay_us = u64::from(delay_ms) * 1000 + self.rng.random_range(0..=jitter_us);
         (sent_us + delay_us).div_ceil(self.tick_us)
@@ -94,8 +94,8 @@ impl Dice {
     /// Hashing the link and the time needs no memory for each of a million links.
     fn is_out(&self, (link, now_ms): (impl Hash, u64)) -> bool {
         let link = self.outages.hash_one(link);
-        let spell = (now_ms + (link >> 32)) / u64::from(self.weather.burst_ms);
-        (self.outages.hash_one((link, spell)) as f64) < self.weather.loss * u64::MAX as f64
+        let spell = (now_ms + (link >> 32)) / u64::from(self.link_model.burst_ms);
+        (self.outages.hash_one((link, spell)) as f64) < self.link_model.loss * u64::MAX as f64
     }
 }
 
@@ -105,9 +105,10 @@ mod tests {
 
     #[test]
     fn each_copy_is_lost_on_its_own() {
-        let mut dice = Dice::new(Weather::LARKSPUR);
+        let mut loss_generator = LossGenerator::new(LinkModel::LARKSPUR);
         let mut outcomes = [0_u32; 3];
-        (0..100_000).for_each(|_| outcomes[usize::from(dice.survivors(2, || ((), 0)).0)] += 1);
+        (0..100_000)
+            .for_each(|_| outcomes[usize::from(loss_generator.survivors(2, || ((), 0)).0)] += 1);
         for (seen, expected) in outcomes.into_iter().zip([4_000, 32_000, 64_000]) {
             assert!(seen.abs_diff(expected) < 1000, "{outcomes:?}");
         }
@@ -115,18 +116,20 @@ mod tests {
 
     #[test]
     fn bursts_lose_the_same_share_but_in_runs() {
-        let mut dice = Dice::new(Weather { burst_ms: 10, ..Weather::LARKSPUR });
+        let mut loss_generator =
+            LossGenerator::new(LinkModel { burst_ms: 10, ..LinkModel::LARKSPUR });
         let lost: Vec<_> =
-            (0..500_000).map(|ms| dice.survivors(1, || ("link", ms)).0 == 0).collect();
+            (0..500_000).map(|ms| loss_generator.survivors(1, || ("link", ms)).0 == 0).collect();
         assert!(lost.iter().filter(|&&lost| lost).count().abs_diff(100_000) < 6000);
         assert!(lost.windows(2).filter(|pair| pair[0] && pair[1]).count() > 80_000);
     }
 
     #[test]
     fn delay_covers_the_whole_range_and_no_more() {
-        let mut dice = Dice::new(Weather::LARKSPUR);
-        let delays_us: Vec<_> =
-            (0..100_000).map(|sent| dice.due_tick(sent) * dice.tick_us - sent).collect();
+        let mut loss_generator = LossGenerator::new(LinkModel::LARKSPUR);
+        let delays_us: Vec<_> = (0..100_000)
+            .map(|sent| loss_generator.due_tick(sent) * loss_generator.tick_us - sent)
+            .collect();
         assert!(delays_us.iter().all(|delay| (20_000..=30_000).contains(delay)));
         assert!((delays_us.iter().sum::<u64>() / 100_000).abs_diff(25_000) < 100);
     }

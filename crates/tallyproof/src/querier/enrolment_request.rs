@@ -4,12 +4,12 @@
 use tallyproof_registry::{AgentId, PublicKey};
 
 use super::Refusal;
-use super::fleet::{Edition, Fleet};
+use super::fleet::{Fleet, LoadedRegistry};
 
 const DEFAULT_REGION: &str = "default";
 
 #[derive(Clone)]
-pub struct Applicant {
+pub struct EnrolmentRequest {
     pub host: String,
     pub store: String,
     /// `None` takes the store's.
@@ -17,7 +17,7 @@ pub struct Applicant {
     pub key: PublicKey,
 }
 
-pub enum Standing {
+pub enum EnrolmentState {
     /// The registry already says all that is asked.
     Enrolled(AgentId),
     New {
@@ -26,9 +26,9 @@ pub enum Standing {
     },
 }
 
-impl Applicant {
-    pub fn standing(&self, fleet: &Fleet, edition: &Edition) -> Result<Standing, Refusal> {
-        let (Self { host, store, region, key }, registry) = (self, &*edition.registry);
+impl EnrolmentRequest {
+    pub fn state(&self, fleet: &Fleet, loaded: &LoadedRegistry) -> Result<EnrolmentState, Refusal> {
+        let (Self { host, store, region, key }, registry) = (self, &*loaded.registry);
         let entry = |id: AgentId| &registry.agents[id.index()];
         let store_id = registry.store_named(store);
 
@@ -47,12 +47,12 @@ impl Applicant {
             }
             let in_region = region.as_ref().is_none_or(|region| *region == entry(id).region);
             if Some(entry(id).store) == store_id && in_region {
-                return Ok(Standing::Enrolled(id));
+                return Ok(EnrolmentState::Enrolled(id));
             }
         }
 
         let replaces = holder.or(own);
-        let region = match (region, store_id.and_then(|id| edition.region_of(id, replaces))) {
+        let region = match (region, store_id.and_then(|id| loaded.region_of(id, replaces))) {
             (Some(asked), Some(actual)) if asked != actual => {
                 return Err(Refusal::conflict(format!(
                     "store {store} is in region {actual}, not {asked}, and a host takes its \
@@ -65,6 +65,6 @@ impl Applicant {
             (None, None) => (replaces.map(entry).filter(|old| Some(old.store) == store_id))
                 .map_or(DEFAULT_REGION, |old| &old.region),
         };
-        Ok(Standing::New { region: region.into(), replaces })
+        Ok(EnrolmentState::New { region: region.into(), replaces })
     }
 }

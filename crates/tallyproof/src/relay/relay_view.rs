@@ -1,0 +1,158 @@
+//! Keeping a relay's view current.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tallyproof_net::Waker;
+use tallyproof_protocol::{Relay, Time};
+use tallyproof_registry::{RelayView, SecretKey};
+
+use crate::background_fetch::{BackgroundFetch, Fetched, get_or_ask_back_in};
+use crate::client::Client;
+use crate::config::{ClientConfig, RelayConfig};
+use crate::enrolment::{
+    Member, NodeToken, Readmission, RelayApplication, RelayIdentity, RelayViewUpdate,
+};
+use crate::files;
+
+/// Spreads out the requests of relays that all start, or all hear of a new version, at once.
+const SPREAD: Duration = Duration::from_secs(1);
+/// Questions may be going unheard while the relay view is stale, so the pause stays short.
+const RETRY_AT_MOST: Duration = Duration::from_secs(10);
+/// Anyone can send a datagram under an unknown key, so those prompt a look no more often than this.
+const UNKNOWN_KEY_BACKOFF: Duration = Duration::from_secs(15);
+/// A large relay view is megabytes, and an old copy only means a longer delta after a restart.
+const SAVE_AT_MOST_EVERY: Duration = Duration::from_secs(60);
+
+/// Beside `chart_file`.
+pub const CERTIFICATE_FILE: &str = "certificate.json";
+
+pub struct RelayViewUpdater {
+    fetcher: BackgroundFetch<Fetched>,
+    key: SecretKey,
+    /// Relays that enrolled in round 1 have none.
+    readmission: Option<Readmission<RelayApplication>>,
+    path: PathBuf,
+    saved_version: u32,
+    save_after: Instant,
+    unknown_key_after: Instant,
+}
+
+/// The newest relay view on this relay's disk.
+pub fn load(config: &RelayConfig) -> Result<RelayView> {
+    let first = RelayView::from_bytes(&files::read(&config.chart_file)?).with_context(|| {
+        format!("{} is not a relay view: enrol this relay again", config.chart_file.display())
+    })?;
+    let saved = files::read(&path(config)).ok().and_then(|bytes| intact(&bytes));
+    let newer = saved.filter(|it| it.fleet_key == first.fleet_key && it.version > first.version);
+    Ok(newer.unwrap_or(first))
+}
+
+impl RelayViewUpdater {
+    pub fn new(config: &RelayConfig, key: &SecretKey, view: &RelayView, waker: Waker) -> Self {
+        let client = ClientConfig {
+            url: config.queriers.clone(),
+            token: NodeToken::new(Member::Relay(view.relay), key, view.fleet_key).token(),
+            ca_cert: Some(config.ca_cert.clone()),
+        };
+        let readmission = files::read(&config.chart_file.with_file_name(CERTIFICATE_FILE));
+        Self {
+            fetcher: BackgroundFetch::new(client, waker, SPREAD),
+            key: key.clone(),
+            readmission: readmission.ok().and_then(|json| serde_json::from_slice(&json).ok()),
+            path: path(config),
+            saved_version: view.version,
+            save_after: Instant::now(),
+            unknown_key_after: Instant::now(),
+        }
+    }
+
+    pub fn due(&self) -> Option<Instant> {
+        self.fetcher.due()
+    }
+
+    pub fn update(&mut self, relay: &mut Relay, now: Time) {
+        let may_lack_key = relay.take_saw_unknown_key() && Instant::now() >= self.unknown_key_after;
+        if may_lack_key {
+            self.unknown_key_after = Instant::now() + UNKNOWN_KEY_BACKOFF;
+        }
+        if may_lack_key || relay.wanted_version().is_some() {
+            self.fetcher.expedite(SPREAD, RETRY_AT_MOST);
+        }
+        let request = || {
+            let path = format!("/v1/chart?have={}", relay.view().version);
+            let readmission = self.readmission.clone().map(|it| ("/v1/readmissions/relays", it));
+            move |client: &Client| get_or_ask_back_in(client, &path, readmission)
+        };
+        let Some(fetched) = self.fetcher.poll(request) else { return };
+        match fetched.and_then(|fetched| self.apply(relay, fetched, now)) {
+            Ok((_, again)) if relay.wanted_version().is_none() => self.fetcher.rest(again),
+            Ok((true, _)) => self.fetcher.rest(SPREAD),
+            // That querier has not heard of the version yet.
+            Ok((false, _)) => self.fetcher.back_off(),
+            Err(error) => {
+                tracing::info!("cannot check for a newer relay view: {error:#}");
+                self.fetcher.back_off();
+            }
+        }
+        if Instant::now() >= self.save_after {
+            self.save(relay.view());
+        }
+    }
+
+    pub fn save(&mut self, view: &RelayView) {
+        if view.version > self.saved_version {
+            let bytes = view.to_bytes();
+            let checked = [blake3::hash(&bytes).as_bytes(), &bytes[..]].concat();
+            files::write(&self.path, &checked).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            self.saved_version = view.version;
+            self.save_after = Instant::now() + SAVE_AT_MOST_EVERY;
+        }
+    }
+
+    /// Returns whether the relay view changed, and when to look again.
+    fn apply(
+        &mut self,
+        relay: &mut Relay,
+        fetched: Fetched,
+        now: Time,
+    ) -> Result<(bool, Duration)> {
+        let (view, again) = match fetched {
+            Fetched::Readmitted(reply) => (Some(reply.json::<RelayIdentity>()?.view), SPREAD),
+            Fetched::Got(reply) => {
+                let RelayViewUpdate { signed_delta, again_in_s } =
+                    postcard::from_bytes(&reply.body)?;
+                let view = signed_delta.map(|delta| relay.view().updated(&delta)).transpose()?;
+                (view, Duration::from_secs(again_in_s.into()))
+            }
+        };
+        let Some(view) = view else { return Ok((false, again)) };
+        tracing::debug!(version = view.version, "updated the relay view");
+        if view.contradicts(relay.view()) {
+            tracing::warn!("the registry was restored, so this relay is starting afresh");
+            let node_token = NodeToken::new(Member::Relay(view.relay), &self.key, view.fleet_key);
+            self.fetcher.set_token(node_token.token());
+            let contacts = relay.contacts();
+            *relay = Relay::new(self.key.clone(), view, now);
+            relay.restore(contacts);
+            self.save_after = Instant::now();
+        } else {
+            if view.rotations != relay.view().rotations {
+                self.save_after = Instant::now();
+            }
+            relay.update(view);
+        }
+        Ok((true, again))
+    }
+}
+
+/// A key that the disk has damaged would be carried forward by every delta, hence the hash.
+fn intact(file: &[u8]) -> Option<RelayView> {
+    let (hash, bytes) = file.split_first_chunk::<32>()?;
+    (blake3::hash(bytes) == *hash).then(|| RelayView::from_bytes(bytes).ok())?
+}
+
+fn path(config: &RelayConfig) -> PathBuf {
+    config.data_dir.join("newest-chart.bin")
+}
