@@ -91,7 +91,7 @@ fn querier(dir: &str, id: NodeId, port: u64, delay_ms: u64, calls: u64) {
     let address = |id| format!("127.0.0.1:{}", port + id);
     let peers = (1..=QUERIERS).map(|id| (id, address(id))).collect();
     let (data_dir, listen) = (format!("{dir}/{id}").into(), address(id).parse().unwrap());
-    let mut config = Config::new(id, data_dir, listen, peers, PeerTls::from_secret(&[7; 32]));
+    let mut config = Config::new(id, data_dir, listen, peers, PeerTls::from_secrets(&[7; 32], &[]));
     config.link_filter = Some(Arc::new(Delay(Duration::from_millis(delay_ms))));
     let runtime = |n| Builder::new_multi_thread().worker_threads(n).enable_all().build().unwrap();
     let (own, api) = (runtime(2), runtime(3));

@@ -92,11 +92,6 @@ impl Outbox {
         })
     }
 
-    /// The size of its datagrams, without their copies.
-    pub fn bytes(&self) -> usize {
-        self.bytes.len()
-    }
-
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

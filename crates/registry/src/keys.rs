@@ -66,7 +66,7 @@ pub struct PublicKey(pub Bytes<32>);
 
 impl PublicKey {
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
-        #[cfg(feature = "meter")]
+        #[cfg(feature = "test-hooks")]
         crate::meter::count(1);
         VerificationKey::try_from(self.0.0)
             .is_ok_and(|key| key.verify(&signature.0.into(), message).is_ok())
@@ -91,7 +91,7 @@ pub fn verify_all<M: AsRef<[u8]>>(
     if items.len() < 2 {
         return items.iter().all(|(key, text, signature)| key.verify(text.as_ref(), signature));
     }
-    #[cfg(feature = "meter")]
+    #[cfg(feature = "test-hooks")]
     crate::meter::count(items.len());
     let mut batch = batch::Verifier::new();
     for (key, text, signature) in items {

@@ -11,7 +11,7 @@ mod encoding;
 mod ids;
 mod keys;
 mod layout;
-#[cfg(feature = "meter")]
+#[cfg(feature = "test-hooks")]
 pub mod meter;
 mod registry;
 mod relay_view;

@@ -32,18 +32,8 @@ pub struct Cutoff(pub u64);
 impl Cutoff {
     pub const ALL: Self = Self(u64::MAX);
 
-    /// A share of 1 or more gives [`Self::ALL`].
-    pub fn at_share(share: f64) -> Self {
-        Self((share * RANKS) as u64)
-    }
-
     pub fn covers(self, rank: Rank) -> bool {
         rank.0 <= self.0
-    }
-
-    /// The share of the fleet that it is expected to cover.
-    pub fn share(self) -> f64 {
-        self.0 as f64 / RANKS
     }
 }
 

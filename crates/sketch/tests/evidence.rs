@@ -40,7 +40,8 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
 static GENUINE: LazyLock<Value> = LazyLock::new(|| {
     let serial = Serial { querier: QuerierId(0), boot: Bytes([1; 4]), number: 1 };
     let query = Query { id: Bytes([2; 16]), serial, registry_version: REGISTRY.version };
-    let (digest, rank_key, cutoff) = (query.digest(), Bytes([3; 16]), Cutoff::at_share(0.9));
+    let (digest, rank_key, cutoff) =
+        (query.digest(), Bytes([3; 16]), Cutoff((0.9 * u64::MAX as f64) as u64));
     let testimony = |agent: AgentId| {
         let verdict = if agent.0 < 60 { Verdict::Match } else { Verdict::NoMatch };
         let opening = Opening::new(&REGISTRY.agent_secret(&fleet_key(), agent), &digest, verdict);
@@ -168,7 +169,7 @@ fn a_querier_cannot_count_a_host_twice_or_from_outside_the_sample() {
         assert!(matches!(rejection, Rejection::Repeated(_)), "{rejection}");
     }
     for rejection in [
-        rejection_of_signed(|it| it["cutoff"] = json!(Cutoff::at_share(0.1))),
+        rejection_of_signed(|it| it["cutoff"] = json!(Cutoff((0.1 * u64::MAX as f64) as u64))),
         rejection_of_signed(|it| it["rank_key"] = json!("09".repeat(16))),
     ] {
         assert!(matches!(rejection, Rejection::AboveCutoff(_)), "{rejection}");

@@ -34,12 +34,6 @@ pub fn write_key(path: &Path, key: &SecretKey) -> Result<()> {
     write_secret(path, format!("{}\n", Bytes(key.seed())).as_bytes())
 }
 
-/// Like [`write_key`] without the wait for the disk, for making thousands of keys at once.
-pub fn write_key_lazily(path: &Path, key: &SecretKey) -> Result<()> {
-    replace(path, format!("{}\n", Bytes(key.seed())).as_bytes(), 0o600, false)
-        .with_context(|| format!("cannot write {}", path.display()))
-}
-
 /// Writes beside the file and renames, so that a reader never sees half of it.
 fn replace(path: &Path, bytes: &[u8], mode: u32, durable: bool) -> io::Result<()> {
     let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));

@@ -1,7 +1,7 @@
 //! The sealed sketch of the first release, less the signing.
 
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{Cutoff, Verdict};
+use tallyproof_sketch::{Cutoff, Rank, Verdict};
 
 use super::Outcome;
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
 pub fn run(trial: &Trial, case: &Case) -> Outcome {
     let mut view = View { registered: trial.registered, honest_cutoff: 1.0 };
     if case.attack != Attack::None {
-        view.honest_cutoff = collect(trial, case, &[], |_| false).cutoff.share();
+        view.honest_cutoff = Rank(collect(trial, case, &[], |_| false).cutoff.0).share();
     }
     conclude(&collect(trial, case, &[], |agent| case.attack.hides(agent, None, view)), case)
 }

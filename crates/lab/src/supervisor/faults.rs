@@ -196,7 +196,8 @@ impl Fleet {
         }
         let deadline = Instant::now() + LEDGER_TIMEOUT;
         for _ in 0..2 {
-            while let Err(error) = self.client.lift_all_quarantines() {
+            while let Err(error) = self.client.delete("/v1/quarantine").and_then(|it| it.success())
+            {
                 ensure!(Instant::now() < deadline, "cannot lift the quarantine: {error:#}");
                 thread::sleep(Duration::from_millis(100));
             }

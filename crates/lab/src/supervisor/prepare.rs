@@ -3,16 +3,19 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
+    net::SocketAddr,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tallyproof::{
-    config::QuerierConfig,
+    config::{QuerierConfig, RelayConfig},
     setup::{self, QuerierSite},
 };
-use tallyproof_registry::{QuerierEntry, Registry, RelayViews, SecretKey, Settings};
+use tallyproof_registry::{
+    Bytes, QuerierEntry, Registry, RelayView, RelayViews, SecretKey, Settings,
+};
 
 use super::{hosts, ports, trust};
 use crate::{Options, Plan, inventory::Entry, manifest, plan};
@@ -84,7 +87,7 @@ pub(super) fn prepare(dir: &Path, options: &Options) -> Result<Prepared> {
             (Registry::from_bytes(&fs::read(layout.registry())?)?, setup)
         }
         // A lab from round 1 has its fleet in the queriers' first registry.
-        Some(setup) => (setup::first_registry(&setup)?, setup),
+        Some(setup) => (saved_first_registry(&setup)?, setup),
         None => {
             eprintln!("Making keys for {} agents, from seed {}", plan.agents, plan.seed.0);
             let first = first_registry(&plan, &fleet_key);
@@ -197,8 +200,38 @@ fn create_missing_relays(
         let dir = layout.relay(&relay.name);
         if !dir.join("relay.toml").exists() {
             let key = plan.seed.key("relay", id.index());
-            setup::create_relay(&dir, &key, &views.of(id), relay.address, setup)?;
+            create_relay(&dir, &key, &views.of(id), relay.address, setup)?;
         }
         Ok(())
     })
+}
+
+fn saved_first_registry(fleet: &setup::Fleet) -> Result<Registry> {
+    let config = QuerierConfig::load(&fleet.querier_configs[0])?;
+    Ok(Registry::from_bytes(&fs::read(&config.registry_file)?)?)
+}
+
+/// Writes the files of a relay that is already in the registry, and returns its config's path.
+fn create_relay(
+    dir: &Path,
+    key: &SecretKey,
+    view: &RelayView,
+    listen_udp: SocketAddr,
+    fleet: &setup::Fleet,
+) -> Result<PathBuf> {
+    let config = RelayConfig {
+        key_file: "relay.key".into(),
+        chart_file: "chart.bin".into(),
+        data_dir: "data".into(),
+        listen_udp,
+        udp_offload: tallyproof_net::DEFAULT_OFFLOAD,
+        queriers: fleet.urls.clone(),
+        ca_cert: fleet.ca_cert.clone(),
+    };
+    fs::create_dir_all(dir)?;
+    manifest::replace(&dir.join(&config.key_file), format!("{}\n", Bytes(key.seed())).as_bytes())?;
+    manifest::replace(&dir.join(&config.chart_file), &view.to_bytes())?;
+    let path = dir.join("relay.toml");
+    config.save(&path)?;
+    Ok(path)
 }

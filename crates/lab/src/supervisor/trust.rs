@@ -6,7 +6,11 @@ use std::{fs, path::Path};
 
 use anyhow::Result;
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
-use tallyproof::{config::QuerierConfig, setup::Fleet, token};
+use tallyproof::{
+    config::{ClientConfig, QuerierConfig},
+    setup::Fleet,
+    token,
+};
 
 use crate::Plan;
 
@@ -32,5 +36,6 @@ pub(super) fn derive_from_seed(dir: &Path, plan: &Plan, fleet: &mut Fleet) -> Re
         fs::write(&config.tls_key, key.serialize_pem())?;
         QuerierConfig { first_token_hash: token::hash(&fleet.token), ..config }.save(path)?;
     }
-    fleet.client_config().save(&dir.join("client.toml"))
+    let Fleet { urls: url, token, ca_cert, .. } = fleet.clone();
+    ClientConfig { url, token, ca_cert: Some(ca_cert) }.save(&dir.join("client.toml"))
 }

@@ -21,12 +21,8 @@ pub struct PeerTls {
 }
 
 impl PeerTls {
-    /// From a secret that all queriers hold, and nobody else.
-    pub fn from_secret(secret: &[u8; 32]) -> PeerTls {
-        Self::from_secrets(secret, &[])
-    }
-
-    /// Also trusts the holders of `others`, so that queriers can change their secret one by one.
+    /// `own` is a secret that all queriers hold, and nobody else. The holders of `others` are trusted
+    /// too, so that queriers can change their secret one by one.
     pub fn from_secrets(own: &[u8; 32], others: &[[u8; 32]]) -> PeerTls {
         derive(own, others).expect("any 32 bytes are an Ed25519 seed")
     }

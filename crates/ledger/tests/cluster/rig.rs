@@ -209,7 +209,7 @@ pub fn record_with_evidence(number: u64, bytes: usize) -> Record {
 }
 
 pub fn tls() -> PeerTls {
-    PeerTls::from_secret(&[7; 32])
+    PeerTls::from_secrets(&[7; 32], &[])
 }
 
 /// Below the ports that the system hands out, so that nothing takes it while its querier is stopped.

@@ -131,6 +131,6 @@ async fn history_is_newest_first_and_can_be_searched_and_paged() {
 async fn a_stranger_without_the_secret_is_not_spoken_to() {
     let cluster = Cluster::new(1).await;
     assert!(cluster.operator().statuses().await[&1].is_ok());
-    let stranger = Operator::new(cluster.addresses.clone(), PeerTls::from_secret(&[8; 32]));
+    let stranger = Operator::new(cluster.addresses.clone(), PeerTls::from_secrets(&[8; 32], &[]));
     assert!(stranger.statuses().await[&1].is_err());
 }

@@ -130,17 +130,6 @@ impl Querier {
     }
 
     /// An event with this ticket follows within `budget`. The caller has compiled `expression`.
-    pub fn ask(
-        &mut self,
-        now: Time,
-        unix_ms: u64,
-        expression: &str,
-        budget: Duration,
-    ) -> Result<Ticket, Overloaded> {
-        self.ask_with(now, unix_ms, expression, AskOptions::default(), budget)
-    }
-
-    /// The same for a census, or a question with groups.
     pub fn ask_with(
         &mut self,
         now: Time,

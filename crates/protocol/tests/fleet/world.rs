@@ -226,7 +226,9 @@ impl World {
 
     /// Asks without waiting. The answer will be among `replies`.
     pub fn submit(&mut self, expression: &str) -> Option<Ticket> {
-        self.querier.ask(self.now, self.now.micros / 1000, expression, BUDGET).ok()
+        self.querier
+            .ask_with(self.now, self.now.micros / 1000, expression, Default::default(), BUDGET)
+            .ok()
     }
 
     pub fn wait(&mut self, seconds: u64) {

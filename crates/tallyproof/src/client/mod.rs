@@ -139,10 +139,6 @@ impl Client {
         self.get(&format!("{QUERIES}/{id}/hosts?state={state}"))?.success()?.json()
     }
 
-    pub fn lift_all_quarantines(&self) -> Result<()> {
-        self.delete("/v1/quarantine")?.success().map(drop)
-    }
-
     /// Repeats a request to change the registry until the change has taken effect.
     pub fn until_done(&self, request: impl Fn(&Self) -> Result<Reply>) -> Result<Reply> {
         let deadline = Instant::now() + CHANGE_TIMEOUT;

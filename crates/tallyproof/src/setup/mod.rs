@@ -7,12 +7,12 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tallyproof_registry::{Registry, RelayView, SecretKey};
+use tallyproof_registry::{Registry, SecretKey};
 
 use self::certificates::Authority;
 pub(crate) use self::enrol::any_address;
 pub use self::enrol::{enrol_agent, enrol_relay};
-use crate::config::{self, ClientConfig, Peer, QuerierConfig, RelayConfig};
+use crate::config::{self, ClientConfig, Peer, QuerierConfig};
 use crate::{files, token};
 
 /// Where one querier will run.
@@ -35,13 +35,6 @@ pub struct Fleet {
     pub ca_cert: PathBuf,
     pub urls: Vec<String>,
     pub querier_configs: Vec<PathBuf>,
-}
-
-impl Fleet {
-    pub fn client_config(&self) -> ClientConfig {
-        let Self { token, ca_cert, urls, .. } = self.clone();
-        ClientConfig { url: urls, token, ca_cert: Some(ca_cert) }
-    }
 }
 
 /// Writes a certificate authority, a `client.toml` with the first token, and a directory for each
@@ -123,35 +116,6 @@ pub fn open_fleet(dir: &Path) -> Result<Option<Fleet>> {
     let peers = QuerierConfig::load(&any)?.peers;
     let querier_configs = peers.iter().map(|peer| config_of(peer.name.as_ref())).collect();
     Ok(Some(Fleet { token, ca_cert: dir.join("ca.pem"), urls, querier_configs }))
-}
-
-pub fn first_registry(fleet: &Fleet) -> Result<Registry> {
-    let config = QuerierConfig::load(&fleet.querier_configs[0])?;
-    Ok(Registry::from_bytes(&files::read(&config.registry_file)?)?)
-}
-
-/// Writes the files of a relay that is already in the registry, and returns its config's path.
-pub fn create_relay(
-    dir: &Path,
-    key: &SecretKey,
-    view: &RelayView,
-    listen_udp: SocketAddr,
-    fleet: &Fleet,
-) -> Result<PathBuf> {
-    let config = RelayConfig {
-        key_file: "relay.key".into(),
-        chart_file: "chart.bin".into(),
-        data_dir: "data".into(),
-        listen_udp,
-        udp_offload: tallyproof_net::DEFAULT_OFFLOAD,
-        queriers: fleet.urls.clone(),
-        ca_cert: fleet.ca_cert.clone(),
-    };
-    files::write_key_lazily(&dir.join(&config.key_file), key)?;
-    files::write(&dir.join(&config.chart_file), &view.to_bytes())?;
-    let path = dir.join("relay.toml");
-    config.save(&path)?;
-    Ok(path)
 }
 
 impl QuerierSite {

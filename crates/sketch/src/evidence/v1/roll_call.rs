@@ -97,7 +97,7 @@ mod tests {
     /// 400 calls spread over the scales of rank, lowest first, of which `silent` says nothing.
     fn alarm(recalled: bool, silent: impl Fn(usize) -> bool) -> Option<Alarm> {
         let line = |n: usize| Line {
-            rank: Rank(Cutoff::at_share(((n as f64 - 400.0) / 40.0).exp()).0),
+            rank: Rank((((n as f64 - 400.0) / 40.0).exp() * u64::MAX as f64) as u64),
             verdict: (!silent(n)).then_some(Verdict::NoMatch),
             called: true,
             recalled: recalled && n < 24,

@@ -107,7 +107,8 @@ mod tests {
             let called = verdict != Some(Verdict::Match);
             vec![Line { rank: Rank(0), verdict, called, recalled: false }; n]
         });
-        let (cutoff, lines) = (Cutoff::at_share(f64::from(covered) / 1e5), lines.collect());
+        let (cutoff, lines) =
+            (Cutoff((f64::from(covered) / 1e5 * u64::MAX as f64) as u64), lines.collect());
         Sample {
             registered: 100_000,
             tolerated_offline: 0.02,
