@@ -109,6 +109,8 @@ impl TryFrom<Packed> for Aggregate {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use proptest::prelude::*;
 
     use super::*;
@@ -138,6 +140,26 @@ mod tests {
             prop_assert!(merged.merge(&fold(&even)));
             prop_assert_eq!(merged.merge(&fold(&even)), even.is_empty());
             prop_assert_eq!(merged, whole);
+        }
+
+        #[test]
+        fn merging_gives_the_same_however_receipts_are_split_and_ordered(
+            by_seat: BTreeMap<u8, (u32, u64, u8)>,
+        ) {
+            let (mut all, mut shares) = (Vec::new(), [const { Vec::new() }; 3]);
+            for (seat, (ciphertext, tag, share)) in by_seat {
+                all.push((seat, ciphertext, tag));
+                shares[usize::from(share % 3)].push((seat, ciphertext, tag));
+            }
+            let [a, b, c] = shares.map(|share| fold(&share));
+            let merged = |left: &Aggregate, right: &Aggregate| {
+                let mut sum = left.clone();
+                sum.merge(right);
+                sum
+            };
+            prop_assert_eq!(merged(&merged(&a, &b), &c), fold(&all));
+            prop_assert_eq!(merged(&merged(&c, &b), &a), fold(&all));
+            prop_assert_eq!(merged(&a, &merged(&b, &c)), fold(&all));
         }
     }
 }
