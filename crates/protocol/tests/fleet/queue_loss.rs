@@ -101,3 +101,23 @@ fn a_fifth_that_falls_silent_is_not_taken_for_congestion() {
     assert!(world.querier.controllers().rate_limit >= before);
     assert!(world.now - asked_at < ms(1300), "{:?}", world.now - asked_at);
 }
+
+#[test]
+fn a_short_outage_of_the_whole_fleet_is_not_taken_for_a_long_round_trip() {
+    for outage_ms in [1000, 3000] {
+        let mut world = World::with_stores(1200, 12, 24, 3, 3);
+        world.loss = 0.0;
+        world.warm_up();
+        world.unplug(|_| true);
+        world.submit("n < 3");
+        world.pass(ms(outage_ms));
+        world.heal();
+        world.wait(1);
+
+        world.unplug(|n| n % 3 == 2);
+        let asked_at = world.now;
+        let answer = world.ask("n < 2");
+        let wait = world.now - asked_at;
+        assert!(answer.exact && wait < ms(2500), "{wait:?} after an outage of {outage_ms} ms");
+    }
+}

@@ -286,8 +286,9 @@ impl Batch {
     ) -> Option<Outcome> {
         self.reports.check(&mut self.queries, &self.receipts.topology.key, &self.receipts, rng);
         // If even the first receipt is overdue, the round trip has grown, and no witness may show it.
+        // But it may be the reply to a retry after an outage, so it counts as two timeouts at most.
         if let Some(delay) = self.delays.first.take().filter(|&it| it > rtt.timeout()) {
-            rtt.update(delay);
+            rtt.update(delay.min(2 * rtt.timeout()));
         }
         loop {
             let mut trip = match self.state {
