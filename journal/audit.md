@@ -1,7 +1,7 @@
 # An independent audit under faults
 
 Someone who wrote none of the code records what clients send and get back while nodes fail, and holds that record against each promise, with programs of their own.
-[promises.md](../docs/promises.md) has the verdicts on the last commit that was audited.
+No run found a wrong count or a lost answer, and [promises.md](../docs/promises.md) has the verdicts on the last commit that was audited.
 
 **The problem.** [The project's own check](checking.md) shares code with what it checks, and was written by those who know which faults the design expects.
 
@@ -49,18 +49,35 @@ An answer is due if its querier is under no fault, three are up, and every store
    had heard anybody, and the batch from before the cut stayed open until its deadline. The existing test cut an idle leader, so it passed. Since `8904c0f` it is enough that one batch has heard nobody, and the others nobody lately.
    In four such cuts, 32 due answers were missed before. Afterwards two were, both being collected at the moment of the cut, and 24 more during the stall of item 3.
 2. **A leader that reaches one top relay of six goes on sweeping for all,** and lacks 9 to 17% of the fleet. Every answer is `suspect` and lists those hosts, though any other querier would have heard them.
-   It is not fixed. The leader cannot tell this from an outage, and sweeping again for each `suspect` answer would multiply the fleet's work just when it is hurt.
+   Sweeping again for each `suspect` answer would multiply the fleet's work just when it is hurt, so the leader now [gives way](failover.md) instead.
 3. **Starvation costs time, and the 5 s limit with it.** Other work took the load average from 15 to 290 within seconds, during two runs at once, and both recorders stood still for 2.5 to 3 s.
    Later it went to 429, in a third. All 104 late replies are from those times. None was wrong.
 4. **Restarted queriers refuse until they have caught up,** as [storage.md](../docs/storage.md#when-something-fails) says. That took about a second once enough of the others were in reach.
-5. **`census` and `group_by` in a request are ignored,** like any unknown field. The reply is an ordinary answer, which does not claim to be exact.
+5. **`census` and `group_by` in a request were ignored,** like any unknown field. [Both have since been built](../docs/census-and-groups.md).
 6. **A batch gave up as soon as half of its witnesses were in, though the rest were still coming.** After one burst with the leader killed, 24 answers were `suspect` within 1.9 s, with up to half withheld.
    Ten more bursts did not repeat it, but a test with slow agents did: 120 of 240. Since `6ceabb7` a batch waits while an eighth of what is awaited arrives in each timeout.
 7. **In the last run, a burst with the leader and two top relays killed left 19 answers `suspect` at their deadline,** most with thousands of hosts unheard. The load average was about twice the cores.
    We did not find the cause. The four other queriers all sweep at such a moment, which may be too much for a busy machine.
 
-`tallyproof-lab check --agents 3000` also kept its six promises through 201 faults at `a9afbbf`, and 200 at `6ceabb7`.
+`tallyproof-lab check --agents 3000` also kept its six promises through 201 faults at `a9afbbf`, and through 200 faults and 1,780 questions at `6ceabb7` (seed 370083067, with no clock jumps).
 `ad57680`, which gives calls to a busy leader more time, came after the last run, and was not audited.
+
+## The last run's misses
+
+At `c712339` the five promises were kept, but 82 answers that were due were `suspect` or refused. None gave a wrong count, or lost or changed a saved answer.
+
+| Answers | Cause | Since then |
+|--:|---|---|
+| 28 | The leader reached only one of the six top relays (item 2). | It [gives way](failover.md) to a querier that reaches more. |
+| 21 | Three queriers were up, but one had just restarted (item 4). | [Unchanged](failover.md#three-queriers-up-one-of-them-restarted), since no weaker rule is safe. |
+| 19 | A burst of 50, with the leader and two top relays killed (item 7). Five had no count. | [Three causes were found](failover.md#a-burst-with-the-leader-and-two-top-relays-killed). |
+| 12 | Many hosts had stopped, and their notices were not yet in force. | |
+| 2 | They lacked 4 witnesses of 39, just after paused relays and a paused leader were resumed. | |
+
+Within 2 s of a querier's or a store's return, 628 of 650 due answers were verified and saved. At other times 1,266 of 1,326 were. The wait for a due answer had a median of 0.67 s and a p99 of 4.1 s.
+
+The run had 37,936 reads and 125 changes of facts. Its 2,984 pieces of evidence held 806,500 witnesses. `tallyproof verify` agreed with the audit's checker 129 times in 129.
+A revoked host was left out of 1,887 of 1,887 answers, and a dark store was listed 1,838 times in 1,838.
 
 ## Wrong guesses
 
@@ -70,6 +87,7 @@ An answer is due if its querier is under no fault, three are up, and every store
 ## Round 1
 
 Four audits by the same method, at 400,000 agents and 50 questions a minute, are in this file at the tag `round-1`. They found nothing false verified, and nothing saved lost or changed.
+But their relays did not aim at an outbreak, and [ones that did](receipts.md#the-problem) got a `verified` 0 for 40 matches.
 They did find that a repeat at a cut-off querier could get another count, which [now gets a 503](idempotency.md), and that bursts were refused.
 
 ## Not checked
