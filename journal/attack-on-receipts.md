@@ -51,7 +51,7 @@ With all twelve fixes, 1,000 simulator seeds kept every promise.
 
 | Strategy | Result | Why it stays |
 |---|---|---|
-| In stores of 20, hold back 4 hosts of each, and keep them back where the others testify. | `verified, exact`, 160 of 200, interval 160 to 163. All 40 were in `unheard_hosts`. | No one store's silence is unlikely enough. **Since fixed:** the stores with matches are now tested together, and this answer is `suspect`, with 200 in its interval. [Some still escapes](#the-pooled-test-attacked). |
+| In stores of 20, hold back 4 hosts of each, and keep them back where the others testify. | `verified, exact`, 160 of 200, interval 160 to 163. All 40 were in `unheard_hosts`. | No one store's silence is unlikely enough. **Since fixed:** the stores with matches are now tested together, and this answer is `suspect`, with 200 in its interval. [Some still escapes](missed-matches.md#what-remains). |
 | Learn the matches, make 2% of the fleet unheard, and hide as many as chance then explains. | Still `verified` without 3 of 10, 4 of 25, 5 of 40 or 10 of 100. Reworded, among 200 remembered questions: 4, 6, 7 and 11. | So many could have crashed. The threat model used to say one or two. |
 | Two of three relays leave out one match. Or they leave out a host that was unheard last time, with two parents of the third relay. | Missed in 1 asking of 300. The latter was missed in 8 of the first 9 askings, and never after. | Waiting for every host that may have just died would slow every answer. |
 | One relay drops the first trip, and is 8 ms ahead of the others in the second. | It keeps its stores. Answers took about 500 ms, and not 335. | It costs one trip. |

@@ -33,7 +33,6 @@ The first two have one cause: turns changed what "every host has been asked" mea
 Drawing every move by lot would be simpler. We did not try it: with a tenth of the relays dead, a quarter of the draws would fail again, where a rescuer is known to work.
 
 **What it costs.** A part that needs two turns, and also has dead hosts, takes one more trip. With a top relay dead and 8% of the hosts just dead, an answer took 1.37 s and not 1.05.
-SIMULATED
 
 ## What still works
 

@@ -1,5 +1,9 @@
 # An independent attack
 
+Two outsiders attacked the first design, and we fixed ten of the holes that they found. The rest became stated limits.
+
+*This describes the first design (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run at that commit.*
+
 Someone who had written none of Tallyproof read the source and tried to break it, in fleets held in memory. Each attack was first
 written as a test and seen to succeed, unless it says "by reading". The tests are in
 [attacks.rs](../crates/protocol/tests/fleet/attacks.rs); those named `limit_` show an attack that still works.
@@ -7,6 +11,9 @@ written as a test and seen to succeed, unless it says "by reading". The tests ar
     cargo test -p tallyproof-protocol --test fleet attacks
 
 Nothing made a count too high beyond sampling error, convicted an honest relay, panicked a node or got past a token.
+
+**Corrected.** Both attacks missed the worst holes, which made counts too *low*. A later one [erased a whole outbreak](receipts.md#the-problem) with three relays, 60 times in 60.
+And a restore from backup [did convict honest relays](restoring-the-registry.md) when we tried it.
 
 ## Worked, and fixed
 
@@ -32,14 +39,14 @@ The fixes cost nothing that we could see. `tallyproof-lab simulate --agents 2000
 | 2,000, before | 415, 588 | 737 | 1,628 |
 | 2,000, after | 415, 590 | 732 | 1,605 |
 
-## Worked, and now stated in the [threat model](../docs/threat-model.md#limits)
+## Worked, and stated as limits
 
 | Attack | Result | Why it stays |
 |---|---|---|
 | Two of a store's relays ask only the scouts | 40 of 1,000 matches in that store were lost over ten answers, all `verified`, with an honest path left. | Six copies on every path would triple the cost of a sweep. |
 | Tell a store check from a question | A check comes only after seven quiet seconds. | [Since fixed](dark-stores.md#when-to-check), but passing one witness a store still does. |
 | Two hosts match, then go silent | That question is `suspect`, and the answer names them. | It is just what hiding them looks like. |
-| Replay an old wave to a restarted agent | It testifies again. | Refusing takes a clock or a disk that we would have to trust. |
+| Replay an old wave to a restarted agent | It testifies again. | Refusing takes a clock or a disk that we would have to trust. Agents now [keep their replay window on disk](real-lans.md#choices). |
 | Replay an overheard hello from another address | That relay sends there until it next hears the agent. | Checking a new address takes a round trip and a change to the wire. Worth doing. |
 
 By reading only: relays that are much quicker than the honest paths can close an answer ahead of a match that they know of; an agent
@@ -82,7 +89,7 @@ store checks, and keys at a querier that is cut off. What worked nearly all misl
 | Stall one asking, then hide matches from the next | Recall took the stalled first wave's width for the question's cutoff, and recalled only those under it: a fifth of the matches at 6,000 agents, and 1 in 160 at 400,000. With 4 of 24 matches hidden, the answer was `verified`. | Only a full sketch narrows that cutoff. The answer is `suspect`, and names all four. |
 | Slow the first wave that a querier ever times | Under about 24,000 agents the first wave is always spread, so the fastest round trip was never corrected. Every later answer took 750 ms, until a restart. A cold start could do it too. | No round trip is longer than its whole wave took. Later answers take 320 ms. |
 | A top relay vouches for a dropper in another's subtree | The querier believed it about any relay, so one accomplice could keep every dropper from being named. | It is believed only about those below it. |
-| Two recalled hosts answer a second late, with five questions in flight | In 24 s, room for questions fell from 500 to 9, and it came back at one a second. | [Stated](../docs/threat-model.md#limits). Late calls are also how a real overload shows. |
+| Two recalled hosts answer a second late, with five questions in flight | In 24 s, room for questions fell from 500 to 9, and it came back at one a second. | Stated. Late calls are also how a real overload shows. |
 | Half the fleet sits out the first sending of two sweeps | The next four exact counts took 2.1 s instead of 0.32 s. | Stated. It ends by itself, and is what loss in bursts calls for. |
 | Make twenty sweeps 180 ms late | The next took 360 ms longer than usual. | Stated. The period's cap bounds it. |
 

@@ -1,5 +1,9 @@
 # The baseline
 
+We built the plain design first, to measure later work against, and then replaced it. It cost about 100 CPU-seconds a question at 400,000 agents, because every agent signed and every datagram was acknowledged.
+
+*This describes commit `de8f9df`, which came before the first design.*
+
 Commit `de8f9df`, tagged `baseline`, is the plain version that later work is measured against. It uses the open
 sketch (the lowest 256 matches and the lowest 256 others). Every agent signs, every relay verifies what it would
 keep, and everything is sent again until it is acknowledged. `git show baseline:docs/protocol.md` describes it.
@@ -60,8 +64,8 @@ So a quiet machine does hold 50,000 agents at 50 a minute. At 400,000, all nine 
 ## What it taught us
 
 - **Relays take three quarters of the CPU,** and a question needs 15 to 20 datagrams for each agent, where the floor is
-  1.25. Neither depends on how many hosts match, since the complement is always large. To be fast, most agents must
-  not answer at all.
+  1.25. Neither depends on how many hosts match, since the complement is always large. We concluded that most agents must
+  not answer at all. **That was wrong,** and it let relays hide matches. Most agents must not *sign*: with [receipts](receipts.md) every one answers, and a question costs [8.5 CPU-seconds](speed.md) (at `d24a42c`).
 - **Retries feed overload.** A slow receiver looks like a lossy link, so it is sent more. At 400,000 agents and 50 a
   minute, 23.6 million datagrams overflowed a buffer, 72% were dropped instead of 20%, and most work was never done.
   Asking only eight agents again in a store that had said nothing was meant to prevent this, and was not enough.

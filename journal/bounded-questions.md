@@ -1,5 +1,7 @@
 # Evaluating questions at a bounded cost
 
+Agents evaluate CEL with our own metered walk over the `cel` crate's syntax tree, and not with its interpreter. The costliest question that we know takes 4.6 ms and 2.5 MB, against limits of 10 ms and 10 MB.
+
 **Problem.** No signed question may cost an agent more than 10 ms or 10 MB, and the lab evaluates each question up to
 400,000 times on hosts that are not in any cache. The first version (622ffc3) handed both jobs to the `cel`
 crate's interpreter. Figures here are from a shared 32-core machine with a load average between 5 and 25, unless they say otherwise.

@@ -1,5 +1,9 @@
 # Changing the registry while questions continue
 
+The leader gathers enrolments and revocations into versions of the registry, and each relay fetches a signed delta over HTTPS. Questions use a version 3 s after it is announced, so that none falls between two.
+
+*The figures are of the first design (commit `511407e`) or earlier.*
+
 **The problem.** A relay checks every witness, so it needs the key of every agent below it. At 1,000
 enrolments and revocations a minute, 3,000 relays and five queriers have to move from one registry to
 the next without a question falling between two of them.
@@ -11,7 +15,7 @@ the next without a question falling between two of them.
 2. The leader turns all pending rows into one version, at a pace that depends on the fleet: 3.3 ms for
    each relay, so 10 s for 3,000. That holds the queriers to about 300 chart requests a second.
 3. What is stored is the outcome (the entries that changed), and not the edits. Replaying edits would
-   tie the history to the path-laying code of one release.
+   tie the history to the path-laying code of one release. We kept every outcome for ever, which made a querier's start four times dearer after a day, so they are now [compacted](compacting-the-registry.md).
 4. Queriers announce the version through the relays. Each relay fetches a signed delta over HTTPS, on a
    thread that lasts as long as the request. Three seconds later, queries name the new version.
 

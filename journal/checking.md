@@ -1,5 +1,9 @@
 # Checking the promises from outside
 
+`tallyproof-lab check` records what clients send and get while faults strike, and judges that record afterwards. No saved answer was lost in 342 power cuts, and a querier that we weakened on purpose was caught within 75 faults.
+
+*The figures are of the first design (commit `511407e`) or earlier.*
+
 **The problem.** Each crate's tests were written by whoever wrote the crate, and mostly run in one process. None of them shows what a
 client sees while real processes die, disks go back in time and relays lie, all at once.
 
@@ -29,6 +33,9 @@ The machine was badly overloaded throughout (load 100 to 1,000 on 32 cores), so 
 
 Once faults were mended, all five queriers were ready within 2.4 s. The run with 400,000 agents shows that the check works at that size, and
 little else: starved of CPU, 20 of its 45 answers were suspect. The seed fixes the schedule but not the timing, so no run repeats exactly.
+
+**Corrected.** "Nothing" in the last column flatters the second promise. The rule excused a repeat at a cut-off querier that got a second count. Without that exception, a run of the same design
+[had 9 such repeats and 16 unsaved answers under keys](idempotency.md#under-check).
 
 At `14d3344`, with seed 882764316, the first five rules held through 200 faults and 967 saved answers, and the sixth was broken: a querier died while it was paused.
 A stopped process runs no code, and it died in the second that the shell which had started the check in the background ended. We saw the same with a stopped `sleep`: it gets a hangup,

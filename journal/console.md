@@ -1,5 +1,9 @@
 # The console and the command line
 
+An answer's first line is a sentence that leads with what is unknown, and not a bare count. The console is plain ES modules with no framework, compiled into the querier.
+
+*The figures are of the first design (commit `511407e`) or earlier.*
+
 The aim was that nobody mistakes "no answer" for "no match". Most of the decisions below were made
 by looking at screenshots, of 20,000 and then 400,000 simulated hosts. The machine was very busy
 throughout (load average 80 to 850 on 32 cores), so times here are upper bounds.
@@ -11,11 +15,13 @@ whatever the badge says. So the first line is a sentence, and it is "No host mat
 answer is verified and nothing failed or was silent. Every other zero leads with what is unknown.
 Under it the fleet is split into hosts that told us and hosts that could be either.
 
+**Corrected.** The first design could not know that nobody was silent, since it called only 400 hosts. It said "No host matches" [while relays hid 40](receipts.md#the-problem), and for 215 s [after a process had started](fresh-facts.md).
+
 The first version got four things wrong, and only the screenshots showed it:
 
 - With 16% of the fleet hidden, it said "0 to 1, 95% sure". The interval assumes that silent hosts
   are like the rest, which is just what a suspect answer puts in doubt. It now says "and any number
-  of the silent". A watch still draws the interval, but leaves such points out of its trend.
+  of the silent". A watch still draws the interval, but left such points out of its trend. That was wrong: it [hid a rise from 3 to 70](misleading-answers.md#a-rise-during-an-outage).
 - "≈ 3,276 hosts gave no answer" came from 48 silent hosts. Such figures now have three digits, and
   zero is "none seen".
 - A store's hosts scrolled in a box with no visible scrollbar, so 129 looked like 5.

@@ -1,5 +1,9 @@
 # Copies, acknowledgements or an erasure code
 
+Nodes send several copies of each datagram, and acknowledge none. In a model at 20% loss, acknowledgements took 2.8 times the sends, and 140 ms more at p99.
+
+*The figures are of the first design (commit `511407e`) or earlier.*
+
 Every link loses 20% of its datagrams, and an exact count needs every one of its witnesses. The
 [baseline](baseline.md) acknowledged everything. It was slow even with CPU to spare, and its retries fed overload. We
 replaced that with blind copies, and this is the check on that choice.
@@ -31,7 +35,7 @@ Independent loss:
 | acks, one path to an agent | 444 | 579 | 0.000 | 100.0 | 1.19 | 1.19 | 114 |
 | Reed-Solomon | 192 | 194 | 0.006 | 99.9 | 3.68 | 1.22 | 321 |
 
-**We ship six copies.** Four miss the 95% of exact counts that we promise. Five only just make it,
+**The first design shipped six copies.** Four miss the 95% of exact counts that we promise. Five only just make it,
 and a seventh buys under one point. The last witness is in after eight one-way delays, at p99 too.
 
 - **Acks** on all three paths lose nothing, but take 2.8 times the sends and 140 ms more at p99.
@@ -71,3 +75,6 @@ We guessed that the querier's repeats would make up for this. They do only in pa
 
 A loss that small looks like the 2% of hosts that may be offline. On such links a small count stays close, but is often
 a host or two short.
+
+**Corrected.** Copies alone were not enough, and the model flattered them because it has no queues. On 30 machines, copies that left together were [dropped together](overrun.md), and only 54 of 76 counts up to 100 were right.
+[Receipts](receipts.md) show who is missing, so the present design is nearer to "acks on one path": one relay asks with two copies, and asks the missing again. Without LANs that put about 30% fewer bytes on stores' uplinks.

@@ -1,6 +1,8 @@
 # Noticing a dark store
 
-This entry is about the protocol at tag `round-1` (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run there, and
+Every query made one secretly chosen host of some stores testify, so a dark store was listed within 39 s. That missed relays which hide only part of a store, and now every host answers every question.
+
+*This describes the first design (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run at that commit.*
 
 ## The problem
 
@@ -77,4 +79,8 @@ So the doubts are kept, and the first witness to be heard takes each one back to
 ## Limits
 
 A relay that hides a store only now and then is caught in proportion. One that passes a witness from the store in every query is never caught by this.
+
+**Corrected.** We took that for a small gap, but it was enough to erase an outbreak. Three relays let lone witnesses through and dropped any burst, so their store never looked dark, and its 40 matches read `verified, exact, 0` in 60 trials of 60.
+Nor did listing a store lead to its relays: six that dropped two stores were still not named after 80 s. With receipts, [the first question lists a dark store](hiding.md#the-other-figures), and names its relays.
+
 A fleet that is short of CPU lists stores that are merely late: at a load of 500 on 32 cores, 502 were listed where about 250 were cut off.

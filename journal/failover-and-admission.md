@@ -1,5 +1,10 @@
 # Failing over without doubling the load, and refusing fairly
 
+A client probes its querier while it waits, and turns to another only when a probe fails, so a frozen querier costs 0.7 s and a slow one causes no second query.
+A token is admitted while it holds fewer places than are free, so that none can lock the others out.
+
+*The figures are of the first design (commit `511407e`) or earlier.*
+
 **Failover.** `tallyproof ask` must end within 5 s when its querier freezes, and a frozen process
 keeps its connection open. The usual cure is to hedge: send the request again after a fixed delay. But
 here a request costs the whole fleet, and answers are slowest when the fleet is busiest, so hedging on
@@ -10,7 +15,7 @@ brings in the next querier only if that goes unanswered for 350 ms or is refused
 frozen, or cut off from the ledger, costs 0.7 s; a dead one costs nothing; a slow but healthy one
 causes no second query. Later attempts send `timeout_ms`, so that they too end in time, and all share
 one idempotency key. The gap: a querier that reaches the ledger but no relay passes its probes, and
-gives an honest `incomplete` or `suspect` where another might have done better.
+gives an honest `incomplete` or `suspect` where another might have done better. That gap is [now closed](failover.md).
 
 **Idempotency keys** cost a first asking almost nothing. The local disk is checked before the query,
 and the leader is asked beside it. Saving settles any race.

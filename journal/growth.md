@@ -37,7 +37,7 @@ Signature checks do not grow. At every size the querier makes 128 for 40 matches
   sweeps, so under steady load it would have to slow down. A query has 4.3 s, which leaves room for about 9,000,000 hosts. We did not run that size.
 - **The querier's link comes next.** At 4,000,000 it sends 15 MB, most of it within the first trip, which is about 150 Mbit/s.
 - **Top relays are far from any limit,** though there are never more than 24 and so their share grows with the fleet.
-- **Repeats for bursty links stop at about 700,000.** They are made only while at most 5,000 hosts are unheard, and churn alone then keeps that many away.
+- **Repeats for bursty links stopped at about 700,000.** They were made only while at most 5,000 hosts were unheard, and churn alone then keeps that many away. They now depend on how many hosts are newly missing.
 
 ## Against the first release
 

@@ -1,5 +1,9 @@
 # Real facts, on an agent that stays small
 
+Each source of facts has its own thread, and a stale fact is a missing one. We also read processes seldom, to keep an idle agent under 0.1% of a core, and [that was a mistake](fresh-facts.md).
+
+*The figures are of the first design (commit `511407e`) or earlier.*
+
 **Problem.** A question must never wait for a scan, a stale fact must not read as "no", and an idle agent must stay under
 20 MB and 0.1% of a core.
 
@@ -11,6 +15,7 @@
   The cost is that `signatures` goes missing whole when only one of its two sources fails.
 - **YARA is a separate program.** `yara-x` brings a WebAssembly compiler: its first test build took 24 CPU-minutes. As a
   program of its own it also returns its memory, and a crash on a hostile file costs one reading. The rules are compiled again for each scan.
+  The agent now has [a scanner of its own](../docs/indicators.md), which still runs in a child process.
 - **dpkg's status file is parsed, and rpm is run.** The first is plain text, and parsing it makes the test against
   `dpkg-query` a real one. The second has three binary formats.
 - **A differential osquery query is offered only if every run has been seen.** After a rotation and a restart, the log holds some changes without
@@ -41,4 +46,5 @@ So the `--release` build meets the limit with almost nothing to spare on a large
 five minutes instead of one or two. A separate program for the agent would do better still, at the price of one more thing to install. It was not tried.
 
 The other price is freshness: among 3,000 processes, the list can be four minutes old.
-That price proved too high, and [fresh-facts.md](fresh-facts.md) replaces the slow listings and the merging thread.
+
+**Corrected.** So a stale fact did read as "no": a running process was "VERIFIED No host matches" for 215 s, and a new port for 37 s. [fresh-facts.md](fresh-facts.md) replaces the slow listings and the merging thread.

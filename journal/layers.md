@@ -1,5 +1,9 @@
 # Two layers of relays, or three
 
+Relays stand in two layers, and a third is added only above about 4,100 relays. Leaving out the middle layer took the median wait from 0.85 to 0.68 s.
+
+*The figures are of the first design (commit `511407e`) or earlier.*
+
 ## The problem
 
 A question waits for two waves, and each wave crosses every link twice. With relays in layers of 24, 276 and 2,700 that is

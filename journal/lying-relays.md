@@ -1,13 +1,17 @@
 # Lying relays, against the whole system
 
-This is round 1's protocol, and its trials. [hiding.md](hiding.md) has the same figures for receipts.
+We attacked the first design with six hostile modes, and judged that it met its targets. **It did not:** those attackers were too weak, and better ones erased whole outbreaks.
+
+*This describes the first design (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run at that commit.*
+
+[hiding.md](hiding.md) has the same figures for receipts.
 
 [The sketch's figures](sketches.md) are 2,000 trials each, but have no links, waves or blame in them, and their relays fix a plan in
 advance. Here the links and blame are added, and then hostile relays that run the real protocol and react to it, under `tallyproof-lab attack`.
 
 ## The attackers
 
-Each wraps the shipped relay and keeps its key. We tried to make each as strong as its brief allows.
+Each wraps the shipped relay and keeps its key. We tried to make each as strong as we could.
 
 | Mode | What makes it strong |
 |---|---|
@@ -21,8 +25,8 @@ Each wraps the shipped relay and keeps its key. We tried to make each as strong 
 ## Thousands of trials, on the shipped layout
 
 The simulator needs several CPU-seconds for a question at 400,000 agents. So these trials keep the shipped layout, ranks, calls, count, roll call and
-rules of blame, and model only the links (`experiments/src/network.rs`): the same copies and routes, with no clock. Every hostile relay drops everything, which is
-the most that any mode can do to a count. Each figure is 2,000 queries, each with new hostile relays, and targets are in brackets.
+rules of blame, and model only the links (`experiments/src/network.rs`): the same copies and routes, with no clock. Every hostile relay drops everything, which we
+took for the most that any mode can do to a count. That was wrong: dropping everything is the easiest attack to notice, and [dropping only a burst](receipts.md#the-problem) went unseen. Each figure is 2,000 queries, each with new hostile relays, and targets are in brackets.
 
     git checkout round-1    # commit 511407e: the study needs that protocol
     cargo run --release -p tallyproof-experiments lying-relays    # about 30 CPU-minutes
@@ -102,6 +106,9 @@ one was a host short. That makes 394 of 397, close to the model's rate. We found
 
 **Relays that learn are the closest call.** They were flagged 89 times in 100, and the counts that they got verified averaged 34 of 40 and 335 of 400. The other hiders'
 averaged 37, 395 and 3,920. There is one series for each count, since it must be asked one question at a time, and the hider keeps each answer open for 4 s.
+
+**Corrected.** The `hide-matches` rows show little. That mode hid at most 22.5% of the matches, and the target allowed 25%, so it was too weak to fail its own trial. Relays that spoiled one asking, and then dropped whoever had testified in it,
+got a `verified, exact` 1 of 40 from every later one. And 18 relays that dropped bursts erased 798 matches. Both attacks are now `tallyproof-lab attack erase`.
 
 With two layers, only top relays have 5,000 agents below them, so a run has just two large droppers. And the fewest top relays that own an eighth of the fleet own rather more:
 [sketches.md](sketches.md) has exactly an eighth.

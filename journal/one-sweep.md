@@ -32,7 +32,7 @@ Without LANs, waiting had a p50 of 0.71 s and a slowest of 1.08 s in its one run
 
 ## How fast it goes round
 
-The pacer has one signal: how late the first trip's receipts are. It spreads the next trip over three times that lateness, and starts batches a little over one trip apart.
+At first the pacer had one signal: how late the first trip's receipts are. It spreads the next trip over three times that lateness, and starts batches a little over one trip apart.
 
 | At 600 a minute | Verified | p50 | Slowest | CPU-s a question |
 |---|--:|--:|--:|--:|
@@ -47,5 +47,5 @@ All the others were refused. None was wrong.
 
 - **Leaving outliers out of the lateness,** so that stalling relays could not slow the fleet. A full queue drops asks, their retries are outliers too, and the pacer then never slowed:
   `sweeps_slow_down_until_the_network_carries_them` failed. Now the pacer sees them, and their parts also change route.
-- **The pacer is proportional, so it cannot slow down far.** On a link that needs 400 ms for a sweep that it would send in 125, it keeps overrunning the queue, and retries make up the loss.
-  Counts stay exact. The test that shows it is marked `limit_`, and is an open fault: the pacer probably needs loss as a second signal.
+- **A proportional pacer cannot slow down far.** On a link that needs 400 ms for a sweep that it would send in 125, it kept overrunning the queue, and retries made up the loss.
+  Counts stayed exact in that test. On [separate machines](many-machines.md) it made answers `suspect`, so the pacer now has loss as a second signal.

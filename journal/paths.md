@@ -1,5 +1,7 @@
 # Paths: trees, cells or a mesh
 
+Each relay has any three parents in the layer above, which makes a mesh and not three trees. With a tenth of the relays lost, that cuts off 0.1% of the agents, where trees cut off 2%.
+
 Relays die, or turn hostile and drop, so each store needs several paths. With three relays for each store, how should
 the relays above be wired? An answer turns suspect once more than 2% of the fleet is silent, so that is the line to watch.
 
@@ -46,8 +48,8 @@ What each layout costs:
 Cells have as many links as the mesh and a mean not much worse, but they fail in lumps: three top relays take an eighth
 of the fleet with them. In a mesh no three relays matter much.
 
-The mesh has two costs. It has three times the links of the trees, which is why a relay reports a sampled wave to one
-parent only, and turns to the others when something is missing. And a top relay has up to 291,000 agents below it
+The mesh has two costs. It has three times the links of the trees, which is why a first trip takes only one
+route to each store, and the others are used when something is missing. And a top relay has up to 291,000 agents below it
 instead of 54,000, so it holds five times the keys and sees more of the witnesses.
 
 Leaving out the middle layer saves a round trip and cuts off no more agents. It also halves the agents below a top relay, which then

@@ -1,7 +1,7 @@
 # Receipts in place of a roll call
 
 Every host answers every question with a receipt that only a querier can read, and signed witnesses are requested afterwards.
-This replaces the first release's waves and secret roll call, which are at tag `round-1` (commit `511407e`).
+This replaces the first release's waves and secret roll call, which are at commit `511407e`.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # A querier that cannot trust its own disk
 
+A querier that starts first asks the others what it may have forgotten, and neither votes freely nor answers until it has caught up. So an old or empty disk loses no saved answer, at the price that three queriers up are not always enough.
+
 ## The problem
 
 Raft is safe only if a member remembers its vote and its log. Ours may come back with an empty disk or

@@ -1,5 +1,9 @@
 # The rig: 400,000 agents and 3,000 lossy relays on one machine
 
+The lab loses datagrams at the sender, delays them at the receiver, and never puts two agents' datagrams in one message. Waking nodes on 5 ms ticks saved about a sixth of a question's CPU, and linking at a fixed address 1.4 MB for each relay.
+
+*The figures are of the first design (commit `511407e`) or earlier.*
+
 The lab has to lose and delay millions of datagrams a second on the same cores that it measures. Whatever that costs is
 counted as the cost of a question, so it has to be small, and it must not make the protocol look better than it is.
 
@@ -13,7 +17,8 @@ query bytes. A datagram for one agent is always one message to the kernel. Putti
 the largest cost many times over, but real agents have a socket each, so it would be a gain that no customer gets.
 
 The copies of one datagram do go as one packet that the kernel splits, as they can with a real network card. `--no-offload` turns
-that off. It must be off when the network makes the loss, which we learnt when a firewall dropped all copies together.
+that off. We thought that it must be off whenever the network makes the loss, since a firewall once dropped all copies together.
+[Measuring it](offload.md) showed that this is so only where the loss comes before the packet is split.
 
 ## Loss at the sender, delay at the receiver
 

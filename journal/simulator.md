@@ -39,11 +39,12 @@ For bursts we weighed two other rules, and built neither. Insisting in every fle
 question seconds on clean links too. Insisting at any size lets one stolen agent that never signs do the same. The measured rule has one cost: a
 querier that has just started assumes the worst, so its first suspect answers take about 3 s.
 
-Three limits are left, and the first two have a test:
+Three limits were left:
 
 - **One slow host in a quick store is not waited for,** and is listed as unheard. Otherwise one stolen agent could slow every answer.
 - **A link that needs 400 ms for a sweep of 12,000 hosts keeps dropping asks,** at times a whole sweep's worth, though the counts stay exact. The pacer
   answers lateness in proportion, so it stays slow only while something is late. We first wrote that test to demand under a quarter, and it failed.
+  This has since been fixed: loss now cuts the pacer's rate limit.
 - **Under loss, a host in reach is now and then unheard.** The result below counts how often.
 
 ## Result

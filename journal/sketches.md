@@ -1,5 +1,10 @@
 # Sketches: why the sealed one
 
+We chose a sketch of the lowest-ranked matches, mixed with a secret roll call, because it flagged a hidden eighth of the fleet every time, where the others did so about a third of the time.
+The sketch survives, but **the roll call could not see a hidden outbreak,** and receipts replaced it.
+
+*This describes the first design (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run at that commit.*
+
 We need a count within 15% from a few hundred signed witnesses, and a warning when relays hide hosts. The
 [baseline](baseline.md) had the first. We doubted that it had the second, so we ran four sketches on the same data.
 
@@ -73,6 +78,10 @@ Flagged or within 25% (%), if half of the matches are dropped:
 The open check compares two noisy estimates with the fleet, so it misses 50,000 hidden hosts (12.5%) more often than
 not. It cannot see the loss of half the matches at all, since they are a tiny part of the fleet. The roll call is a list of
 names, with no such noise, and whoever drops sealed matches drops called agents too.
+
+**Corrected.** That holds only when matches are scattered and relays plan ahead. An outbreak is bunched, so its witnesses come in a burst, from a store where hardly anyone is called. Three relays that held witnesses for 40 ms and dropped any burst
+left `verified, exact, 0` for 40 matches, in 60 trials of 60. The check on the complement was also weaker than these tables suggest. With 30% of hosts switched off, every answer was `suspect`, and once that was tolerated,
+a hidden fifth was flagged 0 times in 60. And the answer's `silent_share` did not weigh the calls, so a hidden fifth could read as 3.5%.
 
 ## The sealed sketch against its targets
 
@@ -151,6 +160,8 @@ sampled. With 400 matches that left 87%, so we ship 44, which gives 98%. **With 
 under this model, at 84%.
 
 Recall is a sample, so an answer names some of the silent matches and not all, unless there are about 40.
+
+**Corrected.** This model let the querier learn the matches as soon as the relays did. Relays that spoil the first asking learn them alone. Every later answer was then `verified` and `exact`, with 1 of 40.
 
 Of the answers that lack a tenth of the earlier matches, those that name some (%):
 

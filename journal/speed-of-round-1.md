@@ -1,11 +1,16 @@
-# Speed, against its targets
+# The first design's speed, against its targets
 
-This entry is about the protocol at tag `round-1` (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run there, and
+The first design answered in a median of 0.72 s for 9.1 CPU-seconds, and verified about 360 questions a minute. It missed its targets for p99 and for rate, and **its figures were better than those of the program that we shipped.**
+
+*This describes the first design (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run at that commit.*
 
 At Larkspur the median wait is 0.72 s and a question costs 9.1 CPU-seconds. **The p99 of 1.0 s is met in only some runs, and
 the 600 questions a minute are missed.** No run below had an answer that `bench` calls wrong.
 
-Every run had a 32-core EPYC virtual machine to itself and a fresh seed, with 20% loss and 20-30 ms on every link.
+**Corrected.** That last sentence says little, because `bench` [never judged a count](judging-counts.md): it passed exact counts that lacked 9 of 80. The runs had UDP offload on, while the shipped program [had it off](offload.md), and with it off the p99 was 1.46 s.
+The links between queriers had neither loss nor delay. And no host came or went, as some always do in a real fleet.
+
+Every run had a 32-core EPYC virtual machine to itself and a fresh seed, with 20% loss and 20-30 ms on every link to an agent or a relay.
 Sharing and offload were on. No finished run is left out. With under 100 questions, p99 is simply the worst wait.
 [docs/lab.md](../docs/lab.md) says how each figure is taken. This table is of `702a03e`, with earlier commits' runs in brackets. Two small changes to
 [how loss is judged](overrun.md) came later, and were timed only on many machines. Sections that name no commit are of `87cfeca`.
@@ -211,3 +216,5 @@ one run in the earlier round,** on the same kind of machine. Ours are of three n
 **Where NATS is better.** It counts exactly among those it hears, at any size, and knows just which agents are missing.
 It had heard 97.5% after 1 s and 99.9% after 5 s (never all, within 15 s), which for a large count is closer than our
 estimate. Anyone content with 85% of the fleet has it in 0.71 s. It is also far simpler, and widely run.
+
+**Corrected.** Knowing which agents are missing was no small advantage. Without it, relays could hide an outbreak, which is why [receipts](receipts.md) now do the same.

@@ -1,5 +1,9 @@
 # Keeping a history that only grows
 
+Answers and the Raft log share one `fjall` database, and a querier that is behind copies only what it lacks. With 100,000 answers, saving one takes 3.1 ms, and refilling an empty querier 28 s.
+
+*The figures are of the first design (commit `511407e`) or earlier.*
+
 ## The problem
 
 At 50 questions a minute, evidence arrives at 12 GB of JSON a day. Saving is on the path of every

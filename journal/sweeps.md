@@ -1,5 +1,10 @@
 # Sweeping 400,000 agents
 
+A sweep was spread over time, and a new question joined it wherever it was, which took the p99 from 1.62 to 1.29 s together with a change to the lab.
+That idea survives in [one-sweep.md](one-sweep.md), but having all three relays ask every agent does not.
+
+*This describes the first design (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run at that commit.*
+
 ## The problem
 
 A rare question must reach every agent, and half of all questions are rare. Each of a store's three relays sends each agent two
@@ -23,6 +28,9 @@ The first row was that machine's first run, which is always somewhat slower. Eve
 it.** With one relay asking, that relay alone can hide a third of a store from an answer that says `exact`, by passing the first wave and
 not the second. Today that takes all three. We looked for a cheap way for the other two to check on it, and each came too late for the answer
 or cost a datagram for each agent. And a real fleet would gain nothing: the bytes are the same, and its relays are not short of CPU.
+
+**Corrected.** A datagram for each agent was affordable. A receipt is one, and with it a relay cannot skip a host unseen, so one relay now asks each. Asking once and hearing back costs about the CPU that these
+blind copies did, and [30% fewer bytes](speed.md). We had also overlooked those bytes, which came to 13 Mbit/s on the largest store's uplink.
 
 For the same reason we never put different agents' datagrams in one send, though simulated agents share sockets ([rig.md](rig.md)).
 
@@ -95,6 +103,3 @@ That last part is the rig's gain and not the protocol's.
 
 A send costs 5.3 µs on the EPYC and 3 on the Xeon, so on the EPYC the sweep alone is about 7 CPU-seconds. A bunch of five questions in a second, which is one in a hundred at 50 a minute, is more work
 than that machine does in a second. The rest is flat: signatures, wake-ups and sends between relays, none over a sixth.
-
-This entry is about the protocol at tag `round-1` (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run there, and
-[experiments/README.md](../experiments/README.md) says how to run the alternatives that lost.

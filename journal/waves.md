@@ -1,5 +1,10 @@
 # Waves, and how many paths a witness climbs
 
+A question first asked a narrow sample, and then only as many agents as would fill the sketch, so about 1,100 signed where 90,000 would have.
+Receipts bound the signing too, and account for every host, so waves are gone.
+
+*This describes the first design (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run at that commit.*
+
 ## The problem
 
 In the [baseline](baseline.md) every agent signs, and a question costs about 100 CPU-seconds. With the sealed sketch
@@ -26,6 +31,9 @@ One round (one question a row) saves up to a round trip. But it sends every ques
 with the matches until it is the baseline's again. The lowest relays cannot prune, because each holds fewer agents than a
 sketch. **Waves cost a rare question 90 to 200 ms, and bound the cost of every question.** They also tell relays roughly
 how common a question is, by how far it widens.
+
+**Corrected.** Waves bounded the signatures, and not the cost. A question that asked only 2,400 agents still took 3.1 CPU-seconds, and woke every relay nine times. The only repair was to send the wave again,
+so with a fifth of the fleet hidden, 44% of questions were refused at 300 a minute. Asking everybody, for [many questions at once](one-sweep.md), costs 2.1 CPU-seconds each at 600 a minute. Waves also needed public ranks, which let relays aim at the sample.
 
 We did not let a repeated question start at its last width, which would save that round trip. Facts change, most of all
 in an outbreak, and one wrong guess would make 400,000 agents sign.
@@ -59,6 +67,3 @@ wave that may end in one takes every path from the start.
 One parent turned out to help with blame. The querier knows each witness's chains, so it can point at the highest relay
 on a chain that was not heard. With every parent, we first meant to have each witness carry the route by which it first
 arrived, which would have blamed every relay that is merely slow.
-
-This entry is about the protocol at tag `round-1` (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run there, and
-[experiments/README.md](../experiments/README.md) says how to run the alternatives that lost.

@@ -1,5 +1,10 @@
 # When to stop waiting
 
+The querier stopped once its secret roll call had come in and a short lull had passed, so that relays did not decide when.
+That left exact counts short, and it now knows from receipts exactly whom it is waiting for.
+
+*This describes the first design (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run at that commit.*
+
 ## The problem
 
 In the [baseline](baseline.md) a relay reports when all below it have finished, so every layer waits for its unluckiest
@@ -18,10 +23,13 @@ link: 2 s for 10,000 agents with CPU to spare. Worse, a relay that stalls sets e
 The querier knows which 400 agents were called, and a relay cannot tell them from matches. So they are a fair sample of the
 witnesses still on their way, and nobody can hurry or hold back one kind without the other.
 
+**Corrected.** Relays could. An outbreak's witnesses come in a burst and calls come alone, so relays that waited 40 ms could tell them apart, and [dropped all 40 matches](receipts.md#the-problem).
+Nor are 400 calls a fine enough sample of what is late. On 30 machines, [only 54 of 76](many-machines.md) counts up to 100 were right, and one was 66 for 73.
+
 The lull is there by arithmetic, and not because we caught its absence: if 100 matches and 400 calls come in at random,
 the last of all is a match one time in five. It lasts 20 ms and a tenth of the wave's time, and more if the wave was late. On a
 starved machine, running side by side, 56 of 67 verified counts were exactly right with it and 26 of 35 without, which is too few
-to tell them apart. Both are poor. **An exact count from a fleet that is short of CPU may be one or two low.**
+to tell them apart. Both are poor. **An exact count from a fleet that is short of CPU may be one or two low.** It could be more, as above.
 
 ## When calls are missing
 
@@ -71,6 +79,3 @@ It costs such a fleet three sweeps for a count of 100, and 3 to 5 KB on an agent
 sweep, and one that was merely slow, at start-up, added 0.6 s to three questions out of the next 110. Now it takes two of the last five, and none under congestion.
 
 We also tried ending a sample the moment that its roll call was in, to save 40 ms. The test that order never changes an answer failed at once, so the lull stays unless the fleet is congested.
-
-This entry is about the protocol at tag `round-1` (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run there, and
-[experiments/README.md](../experiments/README.md) says how to run the alternatives that lost.

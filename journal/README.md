@@ -1,0 +1,95 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their figures, and what failed. [docs/](../docs) describes the present code, and these do not.
+Many figures are from one run on a busy machine, and each entry says which.
+
+There have been three designs. The **baseline** (`de8f9df`) had every agent sign. The **first design** (`511407e`, also called round 1 or the first release) asked in waves, and judged the
+fleet by a secret roll call of 400 hosts. The present one has every host return a **receipt**. Entries marked † describe a design that was replaced. Where later work showed a claim to be false, a note beside it says **Corrected**.
+[plain-words.md](plain-words.md) maps the older entries' words to today's. *Larkspur* is the lab's fleet of 400,000 hosts.
+
+## Counting, and hiding
+
+| Entry | What won | By how much |
+|---|---|---|
+| [receipts](receipts.md) | Every host answers, over a roll call | Two attacks that left 0 and 1 of 40 matches now end `suspect` or right, 860 times in 860 each. |
+| [missed-matches](missed-matches.md) | Estimating unheard matches store by store, over two tests of silence | In a model, a hidden outbreak fell outside the interval up to 100% of the time, and now at most 2.8%. |
+| [notices](notices.md) | A signed notice of switching off, over a higher tolerance | With 30% of hosts off, every answer was `suspect`. Now [none of 800 is](hiding.md#the-other-figures). |
+| [naming-relays](naming-relays.md) | Naming a relay only for three different hosts | Honest relays named under churn: 3, then 0. |
+| [misleading-answers](misleading-answers.md) | A warning for versions compared as text, and a watch that shows any rise | A rise from 3 to 70 had shown no sign. |
+| [sketches](sketches.md) † | Lowest ranks with a roll call, over three other sketches | It flagged a hidden eighth 100% of the time, against 29 to 37%, but was blind to a hidden outbreak. |
+| [waves](waves.md) † | Widening waves, over asking everybody to sign | 1,100 agents signed, and not 90,000. |
+| [when-to-stop](when-to-stop.md) † | Stopping after the roll call and a lull, over waiting for relays | 0.4 s in the simulator, where the baseline took 2 s, but small counts came up short. |
+| [dark-stores](dark-stores.md) † | One secret witness from each store in turn | A dark store was listed in 39 s. A partly hidden one never was. |
+| [baseline](baseline.md) † | Nothing: it is what we measure against | About 100 CPU-seconds a question. |
+
+## Speed and the network
+
+| Entry | What won | By how much |
+|---|---|---|
+| [speed](speed.md) | The present figures, against their targets | |
+| [many-machines](many-machines.md) | The same on separate machines | |
+| [one-sweep](one-sweep.md) | Joining the leader's sweep, over waiting for the next | A median of 0.80 s against 1.15 s. At 600 a minute, 250 of 250 verified against 165 of 200. |
+| [store-lans](store-lans.md) | A collector on each LAN, over asking each host | 130 bytes a host on the uplink, against 707. |
+| [real-lans](real-lans.md) | Finding the segment from the subnet and its gateway | On real bridges, receipts took an eleventh of the bytes. |
+| [layers](layers.md) | Two layers of relays, over three | A median of 0.68 s against 0.85 s. |
+| [paths](paths.md) | A mesh, over three trees | With a tenth of the relays lost, 0.1% of agents are cut off, against 2%. |
+| [copies-or-acks](copies-or-acks.md) | Copies, over acknowledgements and an erasure code | A p99 of 190 ms against 329, in a model. |
+| [offload](offload.md) | UDP offload on by default | About 9.5 CPU-seconds a question, against 12.1. |
+| [tuning](tuning.md) | The numbers in `tuning.rs` | |
+| [growth](growth.md) | Accepting work that grows with the fleet | Right at 4,000,000 agents, for 1.7 CPU-seconds a sweep at the querier. |
+| [sweeps](sweeps.md) † | Spreading a sweep out, over sending waves in convoys | A p99 of 1.46 s against 1.62 s, which is within the noise. |
+| [overrun](overrun.md) † | Slowing down on loss, and spacing copies | On 30 machines, 170 of 180 verified against 81 of 120. |
+| [speed-of-round-1](speed-of-round-1.md) † | The first design, over the baseline | A tenth of the CPU and a sixth of the wait, at 50,000 agents. |
+
+## Saving, and failing over
+
+| Entry | What won | By how much |
+|---|---|---|
+| [storage](storage.md) | One `fjall` database for the log and the answers | With 100,000 answers, a save takes 3.1 ms and a refill 28 s. |
+| [recovery](recovery.md) | Asking the others at every start, over trusting the disk | None of 65,928 answers was lost. A weaker rule fails four tests. |
+| [idempotency](idempotency.md) | The saved answer or a 503, over an unsaved count with a warning | Repeats that got another answer: 9, then 0. |
+| [leader-calls](leader-calls.md) | Electing at once, over a random wait | Saves stall for 136 ms when the leader is killed, against 1,053. |
+| [failover](failover.md) | Handing the lead on, over each querier sweeping | With the leader killed, 1.1 to 1.2 s against 2.1 to 2.3 s. |
+| [failover-and-admission](failover-and-admission.md) | Probing a querier, over hedging. Fair shares, over quotas | A frozen querier costs 0.7 s. Beside a greedy token, 11 of 12 questions got in. |
+
+## Running a fleet
+
+| Entry | What won | By how much |
+|---|---|---|
+| [changing-the-registry](changing-the-registry.md) | Batched versions, fetched as signed deltas | 50 of 50 answers right, at 1,000 changes a minute. |
+| [compacting-the-registry](compacting-the-registry.md) | A snapshot, over replaying every change | After a day, a backup of 65 MB against 366, and a start in under 1 s against 4. |
+| [restoring-the-registry](restoring-the-registry.md) | Secrets tied to keys, and versions to the clock | A restore no longer convicts honest relays. |
+| [moving-a-store](moving-a-store.md) | Check-ins at a pace that the queriers set | Every 30 s, against up to ten minutes. |
+| [connections](connections.md) | Four bounded pools, over quotas by address | 10,000 stalled connections take 62 MiB, against 4,120. |
+| [sign-on](sign-on.md) | A session as a token in the ledger, over a cookie | Chosen by reasoning. |
+
+## Questions and facts
+
+| Entry | What won | By how much |
+|---|---|---|
+| [bounded-questions](bounded-questions.md) | Our own metered evaluator, over the library's | The worst question takes 4.6 ms. A simple one takes 426 ns, against 1,066. |
+| [host-facts](host-facts.md) | A thread for each source, and packed facts | 21 MB among 3,000 processes, against 30. |
+| [fresh-facts](fresh-facts.md) | Reading again only the processes that have run | A new process is seen in 3.3 s, against 215 s, for 0.41% of a core. |
+| [monitors](monitors.md) | Firing on receipts, with a margin for recovery | A steady count near its threshold fires once in a week, against up to 2,569 times. |
+| [console](console.md) | A sentence before the count, and no framework | Chosen from screenshots. |
+
+## Attacks and audits
+
+| Entry | What was done | What it found |
+|---|---|---|
+| [hiding](hiding.md) | Every hostile mode, against outbreaks of every shape | No miss in 9,648 simulated answers. In 4.9%, the lost matches were only listed. |
+| [attack-on-receipts](attack-on-receipts.md) | An independent attack | Twelve holes, all fixed, and five attacks that worked in part. |
+| [attack-on-retries](attack-on-retries.md) | Another, on retries, pacing and handover | Eight holes, all fixed, and two limits. |
+| [audit](audit.md) | An independent recorder and checker, under faults | No wrong or lost answer. At `c712339`, 82 of 1,976 that should have been verified were not. |
+| [replaced-tests](replaced-tests.md) | An independent review of changed fault tests | Most were as strict. Four are looser for a reason, and the rest were tightened. |
+| [attack](attack.md) † | Two independent attacks | Ten holes, all fixed. They missed the worst. |
+| [lying-relays](lying-relays.md) † | Six hostile modes | The targets were met, by attackers that were too weak. |
+
+## The lab
+
+| Entry | What won | By how much |
+|---|---|---|
+| [rig](rig.md) | Delivering on 5 ms ticks, over 1 ms | About a sixth less CPU. |
+| [simulator](simulator.md) | Seeded faults on virtual time, with real signatures | At first 92 of 200 seeds failed. At `c712339`, 10,000 pass. |
+| [checking](checking.md) | Recording first, and judging afterwards | It caught a querier that was weakened on purpose, within 75 faults. |
+| [judging-counts](judging-counts.md) | Holding every count against the truth | `bench` had passed exact counts that lacked 9 of 80. |
