@@ -86,7 +86,7 @@ A revoked host was left out of 1,887 of 1,887 answers, and a dark store was list
 
 ## Round 1
 
-Four audits by the same method, at 400,000 agents and 50 questions a minute, are in this file at the tag `round-1`. They found nothing false verified, and nothing saved lost or changed.
+Four audits by the same method, at 400,000 agents and 50 questions a minute, are in this file at commit `511407e`. They found nothing false verified, and nothing saved lost or changed.
 But their relays did not aim at an outbreak, and [ones that did](receipts.md#the-problem) got a `verified` 0 for 40 matches.
 They did find that a repeat at a cut-off querier could get another count, which [now gets a 503](idempotency.md), and that bursts were refused.
 

@@ -4,16 +4,16 @@ We built the plain design first, to measure later work against, and then replace
 
 *This describes commit `de8f9df`, which came before the first design.*
 
-Commit `de8f9df`, tagged `baseline`, is the plain version that later work is measured against. It uses the open
+Commit `de8f9df` is the plain version that later work is measured against. It uses the open
 sketch (the lowest 256 matches and the lowest 256 others). Every agent signs, every relay verifies what it would
-keep, and everything is sent again until it is acknowledged. `git show baseline:docs/protocol.md` describes it.
+keep, and everything is sent again until it is acknowledged. `git show de8f9df:docs/protocol.md` describes it.
 
 **It does not hold 50 questions a minute at 400,000 agents on one machine, or any rate that we could measure.**
 A question costs about 100 CPU-seconds there, which 32 cores cannot fit into the 4 s that collection may take.
 
 ## Figures
 
-    git checkout baseline && cargo build --release
+    git checkout de8f9df && cargo build --release
     target/release/tallyproof-lab bench --seed 1 --agents 50000 --questions 40
 
 One 32-core Xeon, 3 paths, 5 queriers, 20% loss and 20-30 ms on every link. **The machine was busy:** other builds

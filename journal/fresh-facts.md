@@ -6,13 +6,13 @@ use it and queriers report as `facts_age_s`.
 
 ## The problem
 
-At `round-1` a running process was "VERIFIED No host matches" for 215 s, and a new port for 37 s. We had slowed the listings
+At round 1 a running process was "VERIFIED No host matches" for 215 s, and a new port for 37 s. We had slowed the listings
 to keep an idle agent under 0.1% of a core ([host-facts.md](host-facts.md)), and the answer did not say so. The target is 5 s, among 3,000
 processes, for under 1% of a core. With a reading every 3 s, that allows 30 ms for each.
 
-The four tests in `crates/tallyproof/tests/fleet/fresh_facts.rs` were copied onto `round-1` (`511407e`) and run there. All four failed:
+The four tests in `crates/tallyproof/tests/fleet/fresh_facts.rs` were copied onto round 1 (`511407e`) and run there. All four failed:
 
-| Test | At `round-1` |
+| Test | At round 1 |
 |---|---|
 | A process that is 5 s old is not denied | `verified`, `exact`, 0 |
 | A port that is 5 s old is not denied | `verified`, `exact`, 0 |
@@ -55,7 +55,7 @@ program to an answer that counts both it and its port. Each program starts just 
 
 | Processes | Busy | Share of a core | Wait | Peak memory |
 |--:|--:|--:|--:|--:|
-| 3,000, at `round-1` | 0 | 0.08% | gave up at 30 s | 16.7 MB |
+| 3,000, at round 1 | 0 | 0.08% | gave up at 30 s | 16.7 MB |
 | 300 | 0 | 0.10% | 3.4 s | 18.6 MB |
 | 3,000 | 0 | **0.41%** | **3.3 s** | 21.4 MB |
 | 3,000 | 300 | 0.78% | 3.3 s | 21.3 MB |

@@ -28,7 +28,7 @@ The simulator needs several CPU-seconds for a question at 400,000 agents. So the
 rules of blame, and model only the links (`experiments/src/network.rs`): the same copies and routes, with no clock. Every hostile relay drops everything, which we
 took for the most that any mode can do to a count. That was wrong: dropping everything is the easiest attack to notice, and [dropping only a burst](receipts.md#the-problem) went unseen. Each figure is 2,000 queries, each with new hostile relays, and targets are in brackets.
 
-    git checkout round-1    # commit 511407e: the study needs that protocol
+    git checkout 511407e    # the study needs that protocol
     cargo run --release -p tallyproof-experiments lying-relays    # about 30 CPU-minutes
 
 | True count | 0 | 1 | 40 | 100 | 400 | 4000 | 40000 | 200000 | 400000 |

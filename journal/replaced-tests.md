@@ -1,6 +1,6 @@
 # Fault tests that were changed or replaced
 
-A fault test that is wrong may be replaced only by one as strict, and someone who did not write the change must check that. This is that check, from tag `round-1`
+A fault test that is wrong may be replaced only by one as strict, and someone who did not write the change must check that. This is that check, from commit `511407e`
 to commit `eb261f6`: most tests are as strict or stricter, and those that had been loosened without need were tightened again.
 
 We listed every Rust test whose text changed or vanished, and read the diffs of the scripts, the console's tests, the fuzz targets and the rules of `check`, `bench`, `attack` and `simulate`.
@@ -80,4 +80,4 @@ Somebody who had written none of them read every changed line under `tests/`, an
 - **Gossip and convoys:** the two tests of notes, and the fuzz input `endless-convoy`, a script for the old wire format. The fuzz targets still fail on a late answer or a timer that spins.
 - **Waves:** the unit tests of `pace`, `tempo`, `width`, `overrun`, `admission`, `carousel` and `summons`. `pacer.rs`, `batching.rs` and `queue_loss.rs` test what replaced them.
 - **Merging sketches:** only the querier holds one. Order and duplicates are still tested.
-- **`brief` and `freshness`** are tested as `wire/sweep.rs` and `replay_window.rs`. Two tests of experiments on the old protocol run at `round-1`.
+- **`brief` and `freshness`** are tested as `wire/sweep.rs` and `replay_window.rs`. Two tests of experiments on the old protocol run at `511407e`.

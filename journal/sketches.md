@@ -19,7 +19,7 @@ unless its host is offline or hidden. [lying-relays.md](lying-relays.md) adds th
 | Flajolet-Martin | 128 bitmaps for the matches and 128 for the rest, with linear counting for small counts. A witness for each bit. |
 | HyperLogLog | 256 registers a side, likewise corrected. A witness for each register. |
 | Open | The lowest 256 ranks a side, as in the baseline. |
-| Sealed | The lowest 592 of the matches and a secret roll call. This is `crates/sketch` at tag `round-1`, less the signing. [Receipts](receipts.md) have since replaced it. |
+| Sealed | The lowest 592 of the matches and a secret roll call. This is `crates/sketch` at commit `511407e`, less the signing. [Receipts](receipts.md) have since replaced it. |
 
 The first three are suspect when their two counts, plus 2.33 standard errors, come to under 98% of the fleet. That aims
 at the sealed sketch's 1% of false alarms and overshoots a little, in their favour. The baseline itself used 1.645,

@@ -29,7 +29,7 @@ def call(path, body=None):
 
 
 def ask(expression, group_by=None, census=False):
-    """Returns the answer, with the evidence and the registry that bear it out."""
+    """Returns the answer, with the evidence and the registry that it was checked against."""
     answer = call("/v1/queries", {"where": expression, "group_by": group_by, "census": census})
     require(answer["saved"], "the answer was not saved, so it has no evidence")
     evidence = call(f"/v1/queries/{answer['id']}/evidence")

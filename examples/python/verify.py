@@ -8,7 +8,7 @@ VERSIONS = {None: version_1, 2: version_2}
 
 
 def verify(evidence, registry):
-    """Returns the count and the status that the evidence bears out, or raises Rejected."""
+    """Returns the count and the status that the evidence supports, or raises Rejected."""
     require(evidence.get("version") in VERSIONS, "the evidence is of a later version")
     members = members_of(evidence, registry)
     count, status = VERSIONS[evidence.get("version")].result(evidence, members)
