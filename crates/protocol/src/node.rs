@@ -4,11 +4,12 @@ use std::{
     time::Duration,
 };
 
-/// Small enough to cross any path without being split.
+/// Small enough to avoid IP fragmentation on any path. QUIC assumes the same (RFC 9000, section
+/// 14).
 pub const MAX_DATAGRAM_BYTES: usize = 1200;
 
-/// An outbox keeps room for one full datagram to each agent in a part of a store, and gives back
-/// whatever a burst took beyond that.
+/// A cleared outbox keeps this much capacity: about one full datagram for each of a part's 256
+/// agents. Anything more that a burst allocated is freed.
 const KEPT_BYTES: usize = 320 << 10;
 
 /// A driver hands over all the datagrams that are waiting, then calls `wake` if it is due, then
@@ -24,7 +25,7 @@ pub trait Node {
     fn wake_at(&self) -> Option<Time>;
 }
 
-/// A reading of a monotonic clock, from any start that the driver likes.
+/// A reading of a monotonic clock, whose origin the driver chooses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time {
     pub micros: u64,
@@ -57,7 +58,7 @@ impl Sub for Time {
     }
 }
 
-/// Datagrams waiting to be sent, in one buffer that is used again and again.
+/// Datagrams waiting to be sent, in one reusable buffer.
 #[derive(Default)]
 pub struct Outbox {
     bytes: Vec<u8>,

@@ -2,14 +2,14 @@ use std::time::Duration;
 
 use crate::Time;
 
-/// A hundred a second, which is several times what the busiest honest fleet needs.
+/// Allows 100 operations a second, which is several times what the busiest honest fleet needs.
 const REFILL: Duration = Duration::from_millis(10);
 const BURST: u32 = 200;
 
-/// Bounds the signature checks and replies that one neighbour can cause.
+/// A token bucket that bounds the signature checks and replies that one neighbour can cause.
 #[derive(Clone, Copy, Default)]
 pub struct RateLimiter {
-    /// When everything spent so far will have been earned back.
+    /// When the bucket will be full again.
     repaid_at: Time,
 }
 

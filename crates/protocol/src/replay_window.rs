@@ -2,11 +2,12 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tallyproof_sketch::Serial;
 
-/// Which sweeps have been seen, without trusting any clock: a sliding window, as in IPsec, for
-/// each of the last `BOOTS` runs of a querier.
+/// Records which sweeps have been seen, without trusting any clock. There is one sliding window, as
+/// in IPsec (RFC 4303, section 3.4.3), for each of the last `BOOTS` querier runs. A run lasts from
+/// a querier's start to its exit.
 #[derive(Default, Serialize, Deserialize)]
 pub struct ReplayWindow<const BOOTS: usize> {
-    /// Least recently begun first.
+    /// In the order in which the runs were first seen.
     windows: SmallVec<[Window; 1]>,
 }
 
@@ -28,7 +29,7 @@ impl<const BOOTS: usize> ReplayWindow<BOOTS> {
         }
     }
 
-    /// Only for a sweep whose signature has been checked.
+    /// Marks a sweep as seen. Call it only after the sweep has been authenticated.
     pub fn mark(&mut self, serial: Serial) {
         let Some(window) = self.windows.iter_mut().rfind(|window| window.is_for(serial)) else {
             if self.windows.len() == BOOTS {
@@ -49,10 +50,11 @@ impl Window {
     }
 }
 
-/// Which of its open sweeps a node should forget to make room: the first of the run that has most.
+/// Which open sweep to evict to make room: the lowest-numbered sweep of the querier run that has
+/// the most open.
 ///
-/// A sweep that is forgotten is never answered again. If that were the first to have arrived, a
-/// neighbour could push out the present one with old ones that the node had missed.
+/// An evicted sweep is never answered again. With eviction in order of arrival, a neighbour could
+/// push out the current sweep by replaying old sweeps that the node had missed.
 pub fn least_needed(open: impl Iterator<Item = Serial>) -> Option<usize> {
     let mut open: Vec<_> = open.zip(0..).collect();
     open.sort_unstable_by_key(|(it, _)| (it.querier.0, it.boot, it.number));
@@ -75,7 +77,7 @@ mod tests {
     }
 
     #[test]
-    fn a_sweep_is_new_once_in_any_order_and_never_when_long_past() {
+    fn each_sweep_is_accepted_once_in_any_order_unless_it_is_older_than_the_window() {
         let mut window = ReplayWindow::<4>::default();
         for number in [500, 503, 501, 400] {
             assert!(window.is_new(serial(1, number)));

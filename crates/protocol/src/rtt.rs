@@ -5,7 +5,8 @@ use crate::tuning::TUNING;
 /// The minimum is taken over this many samples, so that a route that has changed is forgotten.
 const WINDOW: usize = 32;
 
-/// Smooths round-trip times as RFC 6298 does.
+/// Smooths round-trip times with the gains of RFC 6298. Unlike the RFC, it starts the deviation at
+/// an eighth of the first sample, and not at half.
 #[derive(Default)]
 pub struct RttEstimator {
     /// The smoothed time and its mean deviation.

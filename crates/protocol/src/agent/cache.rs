@@ -7,19 +7,20 @@ use tallyproof_sketch::{GroupValue, Verdict, Verdicts};
 use super::{MAX_OPEN_SWEEPS, keyring::Keyring};
 use crate::wire::{IndicatorHint, QuestionText, SignedSweep, SweepId};
 
-/// Followed by a fleet key. It is not CEL, so only the queriers themselves can ask it.
+/// The prefix of a key check, which a fleet key follows. It is not valid CEL, so no analyst can ask
+/// it.
 const KEY_CHECK: &str = "check key ";
 
-/// The question that fails on a host unless it holds the secrets under this fleet key. Nobody matches
-/// it, so it costs no witnesses, and nobody who then falls silent is taken for a hidden match.
+/// A question that fails on every host that lacks the secrets of this fleet key. No host matches,
+/// so no host is remembered as a match and later taken for hidden.
 pub fn key_check(fleet_key: &PublicKey) -> String {
     format!("{KEY_CHECK}{}", fleet_key.0)
 }
 
 /// Checks, decrypts and compiles sweeps.
 ///
-/// Clones share the results, so agents that run in one thread can do this work once for identical
-/// bytes. It holds nothing about any host.
+/// Clones share one cache, so agents in the same thread open each sweep only once. The cache holds
+/// nothing about any host.
 #[derive(Clone, Default)]
 pub struct SweepCache(Rc<RefCell<VecDeque<Rc<OpenedSweep>>>>);
 

@@ -25,12 +25,12 @@ pub struct Held {
     pub lan: LinkKey,
 }
 
-/// Which keys a relay says that the agent lacks. Only the queriers can hand them out.
+/// Which keys the agent lacks, according to a relay. Only the queriers can hand keys out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MissingKeys {
-    /// Nothing uses them yet.
+    /// The missing keys are not in use yet.
     Staged,
-    /// It can answer nothing until it has them.
+    /// The missing keys are in use, so the agent cannot answer until it has fetched them.
     InForce,
 }
 
@@ -53,7 +53,8 @@ impl Keyring {
         self.iter().find(|held| held.keys.fleet_key == *fleet_key)
     }
 
-    /// Notes a genuine sweep under this key.
+    /// Records that a sweep was signed with `fleet_key`. The first sweep under the newer key starts
+    /// the countdown to retiring the older key.
     pub fn note_use(&mut self, now: Time, fleet_key: &PublicKey) {
         if *fleet_key != self.oldest.keys.fleet_key {
             self.switched_at.get_or_insert(now);
@@ -67,7 +68,8 @@ impl Keyring {
         }
     }
 
-    /// A store config of any version has the keys that were staged by then.
+    /// Works out which keys are missing. A store config comes with every key that was staged at or
+    /// before its version.
     pub fn compare(
         &mut self,
         store_config_version: u32,

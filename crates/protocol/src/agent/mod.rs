@@ -37,17 +37,18 @@ use crate::{
     },
 };
 
-/// More than five queriers can have open at once.
+/// Exceeds the number of sweeps that five queriers can have open at once.
 const MAX_OPEN_SWEEPS: usize = 64;
 
-/// This many are kept in the agent itself, which spares each sweep a cache miss.
+/// This many open sweeps are stored inline, which saves a CPU cache miss for each sweep.
 const USUAL_OPEN_SWEEPS: usize = 8;
 
-/// A host answers the polls of this many collectors in one sweep, since each trip may have its own.
+/// The most polls that a host answers in one sweep: enough for four collectors, since each trip may
+/// choose a new one.
 const MAX_POLLS: u8 = 4 * TUNING.poll_attempts;
 
 pub struct Agent {
-    /// The last few datagrams that it acted on, since most that arrive are copies of those.
+    /// The MACs of the last datagrams that the agent acted on, so that copies are dropped cheaply.
     recent: [Mac; 4],
     /// Oldest first.
     open: SmallVec<[OpenSweep; USUAL_OPEN_SWEEPS]>,
@@ -56,7 +57,8 @@ pub struct Agent {
     segment: Option<Segment>,
     collections: Vec<Collection>,
     uplinks: Vec<Uplink>,
-    /// When it will next suspect that its relays have lost its address.
+    /// If no sweep has come by this time, the agent sends hellos, in case its relays have lost its
+    /// address.
     idle_at: Time,
     is_idle: bool,
     wake_at: Time,
@@ -68,15 +70,17 @@ pub struct Agent {
     rng: SmallRng,
 }
 
-/// A sweep that this agent has evaluated. Its verdicts stand, whatever happens to the facts.
+/// A sweep that this agent has evaluated. The verdicts stay fixed even if the facts change.
 struct OpenSweep {
     id: SweepId,
     opened: Rc<OpenedSweep>,
     opened_at: Time,
     verdicts: Verdicts,
-    /// The facts behind them, if a witness may need a group value. Few hosts are asked for one.
+    /// The facts that were evaluated, kept only if the sweep has a `group_by`. Few hosts are asked
+    /// for a witness, so group values are computed on demand.
     host: Option<Arc<Host>>,
-    /// The latest poll that it has answered. None is answered twice, so a replay gets no reply.
+    /// The number of the latest poll answered. Each poll is answered once, so a replay gets no
+    /// reply.
     last_poll: u8,
 }
 
@@ -111,7 +115,7 @@ impl Agent {
         agent
     }
 
-    /// Queries that it has already answered keep their verdict.
+    /// Replaces the host's facts. Queries that were already answered keep their verdicts.
     pub fn set_host(&mut self, host: Arc<Host>) {
         self.host = host;
     }
@@ -129,7 +133,7 @@ impl Agent {
         &self.credentials
     }
 
-    /// Whether a relay has told it of keys that it lacks, since it was last updated.
+    /// The keys that a relay has reported missing since the last [`Self::update`].
     pub fn lacks_keys(&self) -> Option<MissingKeys> {
         self.keyring.missing_keys
     }
@@ -142,12 +146,13 @@ impl Agent {
         }
     }
 
-    /// Whether no sweep has reached it for longer than the queriers ever leave between two.
+    /// Whether the time since the last sweep is longer than the queriers ever leave between sweeps.
     pub fn is_idle(&self) -> bool {
         self.is_idle
     }
 
-    /// The newest list that any sweep has told of. A relay can bring an old sweep after a new one.
+    /// The newest indicator list that any sweep has announced. The latest sweep may name an older
+    /// list, because a relay can deliver sweeps out of order.
     pub fn indicator_hint(&self) -> IndicatorHint {
         self.hint
     }
@@ -157,8 +162,8 @@ impl Agent {
         !self.uplinks.is_empty() && self.uplinks.iter().all(Uplink::is_up)
     }
 
-    /// Which sweeps it has evaluated. Keep this across a restart, or a relay could have it give a
-    /// second verdict, under the same keystream as the first.
+    /// The record of which sweeps have been evaluated. Save it across restarts. Otherwise a relay
+    /// could replay a sweep and get a second verdict encrypted with the same keystream.
     pub fn replay_window(&self) -> Vec<u8> {
         postcard::to_stdvec(&self.evaluated).expect("a window always encodes")
     }
@@ -167,7 +172,7 @@ impl Agent {
         self.evaluated = postcard::from_bytes(saved).unwrap_or_default();
     }
 
-    /// Makes the uplinks those of the store config, keeping the ones that are on it already.
+    /// Matches the uplinks to the relays in the store config. Links to unchanged relays are kept.
     fn link(&mut self, now: Time) {
         let relays = &self.credentials.store_config.relays;
         self.uplinks.retain(|uplink| relays.contains(&uplink.relay));
@@ -191,7 +196,8 @@ impl Agent {
                 self.keyring.compare(self.credentials.store_config.version, keys);
                 uplink.take_welcome(now, next_hello_ms, self.credentials.store_config.keepalive_s);
                 if was_cut_off {
-                    // Otherwise the other relays would lack its address for seconds, and be blamed.
+                    // The network is back, so greet the other relays now. Waiting out the backoff
+                    // would leave them without our address for seconds, and they would be blamed.
                     let others = self.uplinks.iter_mut().filter(|uplink| !uplink.is_up());
                     others.for_each(|uplink| uplink.hello_at = now);
                 }
@@ -236,7 +242,8 @@ impl Agent {
         (self.open[at].last_poll + 1..=MAX_POLLS).contains(&poll.attempt).then_some(())?;
         self.open[at].last_poll = poll.attempt;
         let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(at)? };
-        // Another poll takes only milliseconds, so the first reply goes without copies.
+        // Polling again takes only milliseconds, so the reply to a collector's first poll is sent
+        // once.
         let copies =
             if poll.attempt % TUNING.poll_attempts == 1 { 1 } else { TUNING.copies.to_collector };
         out.write(from, copies, |buffer| {
@@ -256,7 +263,7 @@ impl Agent {
         Some(())
     }
 
-    /// The sweep's position in `open`. It is evaluated first if it is new, and signed by a querier.
+    /// The sweep's index in `open`. A new sweep is first verified and evaluated.
     fn evaluate(&mut self, now: Time, id: SweepId, bytes: &[u8]) -> Option<usize> {
         if let Some(at) = self.open.iter().rposition(|open| open.id == id) {
             return Some(at);
@@ -309,7 +316,8 @@ impl Agent {
                 && let Some(digest) = opened.signed.query(query).map(|query| query.digest())
             {
                 let verdict = verdicts.get(query.into());
-                // A decoy works its value out too, so that it takes as long as a match to reply.
+                // A decoy also computes its group value, so that reply times do not reveal who
+                // matched.
                 let value = host.as_ref().and_then(|host| opened.group_value(query.into(), host));
                 let value =
                     value.filter(|_| verdict == Verdict::Match).unwrap_or(GroupValue::EMPTY);
@@ -322,7 +330,8 @@ impl Agent {
         }
     }
 
-    /// Starts to collect. If it is asked again, its report was probably lost.
+    /// Starts collecting the segment's receipts. A repeated request means that the result was
+    /// probably lost, so the result is sent again.
     fn collect(
         &mut self,
         now: Time,
@@ -336,7 +345,8 @@ impl Agent {
         match self.collections.iter().position(|it| (it.sweep, it.relay) == (sweep, relay)) {
             Some(known) if self.collections[known].due.is_none() => self.report(known, out),
             Some(_) => {}
-            // Otherwise a relay could have every host in turn poll all the others.
+            // The sweep's polls are used up, so return only this host's receipt. Without the limit,
+            // a relay could make every host in turn poll all the others.
             None if earlier_polls == MAX_POLLS => {
                 let receipts = Aggregate::single(self.place().1, receipt);
                 self.send(

@@ -1,7 +1,7 @@
 //! An agent's segment: the hosts that it can reach by broadcast, without a relay.
 //!
-//! In each sweep a relay makes one of them the collector, which polls the others and returns their
-//! receipts as one aggregate. It vouches for nobody, so a hostile one can only leave hosts out.
+//! In each sweep a relay makes one host the collector, which polls the others and returns their
+//! receipts as one aggregate. A hostile collector can leave hosts out, but cannot forge receipts.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -21,7 +21,7 @@ use crate::{
 pub struct Subnet {
     /// The same for all hosts on the segment, and different from the store's other segments.
     pub id: u32,
-    /// Nothing from outside it is answered.
+    /// Polls from addresses outside this network are ignored.
     pub network: Ipv4Net,
     pub broadcast: SocketAddr,
 }
@@ -46,9 +46,10 @@ pub struct Collection {
     expected: Seats,
     absent: Seats,
     polls: u8,
-    /// Its polls are numbered on from those of the sweep's earlier collectors.
+    /// How many poll numbers the sweep's earlier collectors have used. Numbering continues from
+    /// here.
     earlier_polls: u8,
-    /// When to poll again or to report. It is `None` once it has reported.
+    /// When to poll again or to report. `None` after the report has been sent.
     pub due: Option<Time>,
 }
 
@@ -58,7 +59,7 @@ pub enum Step {
 }
 
 impl Collection {
-    /// `receipts` has the collector's own.
+    /// `receipts` starts with the collector's own receipt.
     pub fn new(
         now: Time,
         sweep: SweepId,
@@ -78,7 +79,8 @@ impl Collection {
         }
     }
 
-    /// Call it when it is due. Absent hosts are polled at least once, but not waited for.
+    /// The next action, once `due` has passed. Absent hosts are polled at least once, but not
+    /// waited for.
     pub fn step(&mut self, now: Time) -> Step {
         if self.polls == TUNING.poll_attempts || (self.polls > 0 && self.is_complete()) {
             self.due = None;

@@ -69,7 +69,8 @@ impl Uplink {
         self.unanswered = self.unanswered.saturating_add(1);
     }
 
-    /// Lets the relay choose the moment of the next hello, within limits that it cannot abuse.
+    /// Schedules the next hello when the relay asks, but within 10% to 110% of the keepalive
+    /// interval, so that a hostile relay can neither flood itself with hellos nor stop them.
     pub fn take_welcome(&mut self, now: Time, next_hello_ms: u32, keepalive_s: u16) {
         if self.unanswered > 0 {
             let keepalive = Duration::from_secs(keepalive_s.max(1).into());

@@ -1,4 +1,4 @@
-//! From what a sweep collected for one query, to its answer and evidence.
+//! Turns what a sweep collected for one query into its answer and evidence.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -45,7 +45,7 @@ impl Collected {
         earlier: EarlierMatches,
     ) -> Self {
         let witness = |agent| query.witness(agent, receipts);
-        // In order of ID, so that a position in the evidence says nothing.
+        // Sorted by agent ID, so that a witness's position in the evidence reveals nothing.
         let asked: BTreeSet<_> = query.sketch.iter().chain(query.decoys.iter().copied()).collect();
         Self {
             receipts: Arc::clone(receipts),
@@ -66,7 +66,7 @@ impl Collected {
         }
     }
 
-    /// Who was heard, and those of them on which the question failed.
+    /// The counts of heard and unheard hosts, and the heard hosts on which the question failed.
     pub fn failures(&self) -> (HostCounts, Vec<AgentId>) {
         let verdict = |agent| Some(self.receipts.verdicts(agent)?.get(self.index));
         let heard = self.receipts.agents(Presence::Heard);
@@ -167,7 +167,8 @@ impl Collected {
             if whole.heard == 0 || whole.is_short_for(fleet) {
                 coverage.in_unheard_stores += hosts.unheard;
             }
-            // A stolen agent can claim a match that its labels rule out.
+            // A compromised agent can claim a match that its labels rule out, so cap the matches at
+            // the number of hosts heard in scope.
             let matched = parts.map(|part| receipts.matches(part, self.index)).sum::<u32>();
             stores.push(StoreMatches { hosts, matched: matched.min(hosts.heard) });
         }
@@ -178,8 +179,9 @@ impl Collected {
         coverage
     }
 
-    /// Earlier matches come first, then hosts of a store that is short of hosts or has a match,
-    /// then others that could match. Hosts of an unheard store come last, since the store is listed.
+    /// The unheard hosts to list in the answer. Earlier matches come first, then hosts of stores
+    /// with unusually many unheard hosts or with a match, then other hosts that could match. Hosts
+    /// of a wholly unheard store come after those, since the store itself is listed.
     fn unheard_examples(&self, scope: &[Seats], silent: &Missing) -> Vec<AgentId> {
         let (receipts, topology) = (&self.receipts, &self.receipts.topology);
         let store_of = |agent: AgentId| topology.registry.agents[agent.index()].store;

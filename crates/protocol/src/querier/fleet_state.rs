@@ -1,5 +1,5 @@
-//! What earlier sweeps have shown of the fleet. All of it is learned again within a sweep or two,
-//! and none of it can change a count.
+//! What the querier has learned about the fleet from earlier sweeps. None of it can change a count,
+//! and after a restart it is learned again within a sweep or two.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -27,17 +27,18 @@ use crate::wire::{IndicatorHint, PartId, Route};
 pub struct FleetState {
     pub indicators: IndicatorHint,
     pub last_heard: LastHeard,
-    /// The hosts that have given notice that they are off, in order.
+    /// The hosts that have given notice that they are off, sorted by ID.
     pub switched_off: Arc<Vec<AgentId>>,
     /// The stores that the latest sweep did not hear, and how many hosts each should have running.
     pub unheard_stores: Vec<(StoreId, u32)>,
-    /// How many hosts it did not hear in all.
+    /// How many hosts the latest sweep did not hear.
     pub unheard_hosts: u32,
-    /// The stores whose LAN it used, and how many hosts it heard over each.
+    /// The stores whose LAN the latest sweep used, and how many hosts it heard over each.
     pub lan_stores: Vec<(StoreId, u32)>,
     pub quarantined: BTreeMap<RelayId, Proof>,
-    /// The route that each part moved to when its own last failed it, and whether that one had
-    /// rescued it. A relay can pose as the rescuer, so every other move is drawn by lot.
+    /// The route that each part moved to after its last route failed, and whether the new route was
+    /// chosen because it delivered the missing receipts. A hostile relay can arrange to be that
+    /// rescuer, so every second move picks a route at random.
     pub preferred_routes: HashMap<PartId, (Route, bool)>,
     pub trip_loss: TripLoss,
     pub droppers: Droppers,
@@ -47,10 +48,10 @@ pub struct FleetState {
 /// When hosts' receipts last arrived, in Unix milliseconds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LastHeard {
-    /// When the latest sweep began. It heard every member of its registry that is not in `silent`.
+    /// When the latest sweep began. That sweep heard every member that is not in `silent`.
     pub swept_at: Option<u64>,
     pub registry_version: u32,
-    /// A host has no time here if this querier has never heard it.
+    /// When each silent host was last heard, or `None` if this querier has never heard it.
     pub silent: BTreeMap<AgentId, Option<u64>>,
 }
 
@@ -93,7 +94,8 @@ impl FleetState {
         self.last_heard.update(batch.unix_ms, registry.version, silent.into_iter().flatten());
     }
 
-    /// A host that was only slow is expected again, unless a later batch says otherwise.
+    /// Takes hosts whose receipts came late off the silent list, unless a later batch has replaced
+    /// the list.
     pub fn note_late_receipts(&mut self, batch: &Batch) {
         if self.last_heard.swept_at == Some(batch.unix_ms) {
             self.last_heard.silent.retain(|&agent, _| batch.receipts.verdicts(agent).is_none());
@@ -109,19 +111,21 @@ impl FleetState {
         route.iter().all(|it| !self.quarantined.contains_key(it))
     }
 
-    /// The one route that the first trip takes to a part. It is kept for as long as it works, so
-    /// a relay that fails, or flaps, delays one sweep and not every one.
+    /// The single route that the first trip takes to a part. A route is kept for as long as it
+    /// works, so a relay that fails or flaps delays only one sweep.
     pub fn first_route<'a>(&self, topology: &'a Topology, part: usize) -> Option<&'a Route> {
         let (id, routes) = (topology.parts[part].id, self.routes(topology, part));
         let preferred = self.preferred_routes.get(&id).map(|(route, _)| route);
-        // With three paths, a step of four moves on to another last relay and another parent.
+        // With three paths, a step of four changes both the last relay and its parent, which
+        // spreads a store's parts over the relays.
         let spread_out = (id.store.index() + 4 * id.number as usize) % routes.len().max(1);
         let usual = routes.iter().position(|&route| Some(route) == preferred).unwrap_or(spread_out);
         let mut in_turn = routes[usual..].iter().chain(&routes[..usual]);
         in_turn.find(|route| self.pings.is_in_reach(route[0])).or(routes.get(usual)).copied()
     }
 
-    /// One route to each of a part's relays, or all of them while any is under suspicion.
+    /// One route to each of a part's relays, or every route if a suspected dropper is on any of
+    /// them.
     pub fn routes_to_each_relay<'a>(
         &self,
         topology: &'a Topology,

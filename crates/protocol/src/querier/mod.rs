@@ -42,7 +42,8 @@ use crate::{
     wire::{Announcement, Down, Frame, IndicatorHint, Kind, Sweep},
 };
 
-/// What the sweep of an idle fleet asks. To a relay it is one more question that nobody matches.
+/// The question that is asked when the fleet is idle. Relays cannot tell it from a real question
+/// that no host matches.
 const IDLE_QUESTION: &str = "false";
 
 /// A question is taken only if its batch should start within this time.
@@ -59,7 +60,8 @@ pub struct Querier {
     earlier: EarlierMatches,
     rtt: RttEstimator,
     pacer: Pacer,
-    /// When to sweep if nobody has asked by then, and a reading of both clocks to date that by.
+    /// When to sweep if no question has come by then, and the monotonic and Unix times of one
+    /// instant, from which that sweep's date is computed.
     idle_sweep: Option<(Time, (Time, u64))>,
     events: VecDeque<Event>,
     rng: StdRng,
@@ -67,9 +69,9 @@ pub struct Querier {
 
 pub enum Event {
     Collected(Ticket, Box<Collected>),
-    /// The question waited so long for its turn that too little time was left to run it.
+    /// The question was queued for so long that too little time was left to run it.
     Refused(Ticket),
-    /// A relay that is not yet in quarantine should be.
+    /// Proof against a relay that is not yet in quarantine.
     Proven(Proof),
     /// A batch that began at this time heard these hosts, which had given notice of being off.
     BackOn(Time, Vec<AgentId>),
@@ -79,7 +81,7 @@ pub enum Event {
 pub struct Health {
     pub unheard_stores: Vec<String>,
     pub named_relays: Vec<NamedRelay>,
-    /// By store, how many hosts the latest sweep heard over a LAN, if any. It is the relays' word.
+    /// By store, how many hosts the latest sweep heard over a LAN. Relays report this, unverified.
     pub lan_hosts: BTreeMap<String, u32>,
     /// How many hosts the latest sweep did not hear, and had no notice from.
     pub unheard_hosts: u32,
@@ -163,7 +165,7 @@ impl Querier {
         self.queue.room(1 + left.div_duration_f64(gap) as usize)
     }
 
-    /// Answers the open questions with what has come so far, and refuses those that are waiting.
+    /// Answers the open questions with what has arrived so far, and refuses the queued questions.
     pub fn cut_short(&mut self, now: Time) {
         self.events.extend(self.queue.take_all().map(Event::Refused));
         for query in self.batches.iter_mut().flat_map(|batch| &mut batch.queries) {
@@ -175,8 +177,8 @@ impl Querier {
         self.events.pop_front()
     }
 
-    /// Has this querier sweep the fleet whenever nobody has asked for a while, or stop doing so.
-    /// One querier should, so that dark stores are noticed and agents know that they are in reach.
+    /// Turns idle sweeps on or off. One querier should run them, so that unheard stores are noticed
+    /// while nobody is asking, and so that agents know that their links work.
     pub fn set_watching(&mut self, now: Time, unix_ms: u64, is_watching: bool) {
         let due = self.idle_sweep.map_or(now + TUNING.max_trip_wait * 2, |(due, _)| due);
         self.idle_sweep = is_watching.then_some((due, (now, unix_ms)));
@@ -211,7 +213,8 @@ impl Querier {
         self.fleet.quarantined = proofs.into_iter().map(|proof| (proof.relay(), proof)).collect();
     }
 
-    /// Every sweep from now on tells agents of this list. An idle fleet is swept for it at once.
+    /// Announces this indicator list in every later sweep. If the list is new, the next idle sweep
+    /// starts at once.
     pub fn set_indicators(&mut self, now: Time, hint: IndicatorHint) {
         if std::mem::replace(&mut self.fleet.indicators, hint).version < hint.version {
             self.idle_sweep.iter_mut().for_each(|(due, _)| *due = now);
@@ -222,8 +225,8 @@ impl Querier {
         self.fleet.switched_off = agents;
     }
 
-    /// Learns from a saved answer that this querier did not collect, or collected before it
-    /// restarted. So it is ready to take over, and relays gain nothing by waiting for that.
+    /// Learns from a saved answer that was collected by another querier, or before a restart. This
+    /// keeps the querier ready to take over, so relays gain nothing by waiting for a failover.
     pub fn learn_from(&mut self, unix_ms: u64, saved: &Statement) {
         self.learn_matches(unix_ms, saved);
         if self.fleet.last_heard.swept_at < Some(unix_ms) {
@@ -231,22 +234,24 @@ impl Querier {
         }
     }
 
-    /// Learns only who testified, and who was taken for hidden, as from an asking that was cut short.
+    /// Learns only which hosts testified or were judged hidden, and not which hosts were heard.
+    /// This suits a query that was cut short.
     pub fn learn_matches(&mut self, unix_ms: u64, saved: &Statement) {
         let (matches, decoys): (Vec<_>, Vec<_>) =
             saved.witnesses.iter().partition(|it| it.verdict == Verdict::Match);
-        // The asking that showed those to the relays may never have been saved.
+        // The query that revealed these hosts to the relays may never have been saved.
         let hidden = saved.silent_matches.iter().take(saved.coverage.probably_hidden as usize);
         let matches = matches.iter().map(|it| it.agent).chain(saved.withheld.iter().copied());
         let matches = matches.chain(hidden).collect();
         let decoys = decoys.iter().map(|it| it.agent).collect();
         let (withheld, matched) = (saved.withheld.clone(), saved.coverage.matched);
-        let on_first_trip = Exposure { matches, withheld, decoys, matched };
-        self.earlier.remember(&saved.expression, unix_ms, on_first_trip, |_| true);
+        let exposure = Exposure { matches, withheld, decoys, matched };
+        self.earlier.remember(&saved.expression, unix_ms, exposure, |_| true);
     }
 
-    /// Whether a batch has had time to hear the fleet and has heard nobody, and nor have the others
-    /// lately. One that was open when the silence began stays open for seconds.
+    /// Whether some batch has retried without any reply, and no batch had a reply during the
+    /// timeout before that retry. A batch that was open when the silence began stays open for
+    /// seconds, so its earlier replies must not count.
     pub fn hears_nobody(&self) -> bool {
         let heard_at = self.batches.iter().filter_map(|batch| batch.heard_at).max();
         let mut retries = self.batches.iter().filter_map(Batch::unanswered_retry_at);
@@ -296,7 +301,7 @@ impl Querier {
         self.batches.iter().filter(|batch| batch.unasked > 0)
     }
 
-    /// How many of the waiting questions could join them.
+    /// How many queued questions could join the batches that are on their first trip.
     fn joiners(&self) -> usize {
         let asked =
             self.on_first_trip().flat_map(|batch| &batch.queries).map(|it| it.request.wording());
@@ -317,7 +322,8 @@ impl Querier {
         wanted.filter(|_| has_room).map(|at| at.max(self.pacer.next_start()))
     }
 
-    /// How long a batch needs, with some slack. One that is cut short would look like an attack.
+    /// How long a batch needs, with some slack. A batch that ran out of time would look like an
+    /// attack.
     fn time_needed(&self) -> Duration {
         self.pacer.spread(self.topology.hosts.len()) + self.pacer.queueing + 3 * self.rtt.timeout()
     }
@@ -325,7 +331,7 @@ impl Querier {
     fn start_batch(&mut self, now: Time) {
         let mut requests = self.queue.take(self.joiners());
         if let Some((due, (asked_at, unix_ms))) = self.idle_sweep.as_mut() {
-            // At a random time, so that relays cannot tell an idle sweep by the clock.
+            // The interval is random, so that relays cannot recognise an idle sweep by its timing.
             *due = now + TUNING.idle_sweep_every.mul_f64(self.rng.random_range(0.7..1.3));
             let (expression, deadline) =
                 (IDLE_QUESTION.into(), now + TUNING.sweep_lifetime * 3 / 4);
@@ -351,7 +357,7 @@ impl Querier {
         self.batches.push(batch);
     }
 
-    /// Returns false once the batch is of no more use.
+    /// Runs the batch's due work. Returns false once the batch can be dropped.
     fn advance(&mut self, now: Time, batch: &mut Batch, out: &mut Outbox) -> bool {
         let known = batch.reports.proofs.len();
         let outcome =
@@ -369,7 +375,8 @@ impl Querier {
             Some(Outcome::Closed) => {
                 let answered = batch.answered_requests();
                 let requests: Vec<_> = answered.iter().map(|it| (it.agent, &it.route)).collect();
-                // By Markov's inequality, no greater share of the replies is later than the linger.
+                // By Markov's inequality, at most this share of replies is delayed by more than
+                // `LINGER`.
                 let late = self.pacer.queueing.div_duration_f64(LINGER);
                 self.fleet.droppers.update(now, &requests, &batch.reports.delivered, late);
                 let (lost, relays) = batch.reports.trip_loss(&answered);
@@ -392,7 +399,8 @@ impl Querier {
         {
             query.is_answered = true;
             let Some(ticket) = query.request.ticket else { continue };
-            // Relays could hold one asking open, and hide what it has shown them from this one.
+            // Relays could stall another query, and hide from this query the matches that the
+            // stalled one has revealed. So remember the matches of all open queries first.
             for Batch { queries, receipts, .. } in &mut self.batches {
                 for open in queries.iter_mut().filter(|it| it.has_shown_more) {
                     self.earlier.remember_open(open, Vec::new(), receipts);

@@ -1,7 +1,7 @@
 //! Which top relays this querier can reach, whether or not it is sweeping.
 //!
-//! Only what is authentic and new counts as a reply. So a relay can make its own link look better or
-//! worse than it is, and no other's.
+//! Only an authentic, fresh pong counts. So a relay can misrepresent its own link, but not the link
+//! of any other relay.
 
 use std::collections::HashMap;
 
@@ -16,24 +16,26 @@ use crate::{
 /// A relay is out of reach once it has been silent through this many pings. Counting pings, and not
 /// time, keeps a querier that was paused from blaming its links.
 const MISSES: u64 = 4;
-/// Pings are small, and may pass where a sweep does not. So nothing is in reach once sweeps have
-/// heard nobody through this many, which is longer than a slow link or a full queue explains.
+/// Pings are small, and may get through where sweeps do not. So once sweeps have heard nobody for
+/// this many pings, every store counts as out of reach. That is longer than a slow link or a full
+/// queue explains.
 const PINGS_WHILE_SILENT: u32 = 10;
 const COPIES: u8 = 2;
 
 #[derive(Default)]
 pub struct Pings {
-    /// The number of the latest. They start at random, so that no querier's pong fits another's.
+    /// The number of the latest ping. Numbers start at random, so that a pong for one querier
+    /// cannot be replayed to another.
     sent: u64,
     links: HashMap<RelayId, Link>,
-    /// How many in a row were sent while sweeps heard nobody.
+    /// How many consecutive pings were sent while sweeps heard nobody.
     while_silent: u32,
 }
 
 struct Link {
-    /// The latest ping that it has answered.
+    /// The number of the latest ping that the relay has answered.
     answered: u64,
-    /// The latest that had been sent when it was last heard.
+    /// The value of `sent` when the relay was last heard.
     heard_after: u64,
 }
 
@@ -80,8 +82,8 @@ impl Querier {
         }
     }
 
-    /// How many stores have a route from this querier. Each has several, so a relay that plays with
-    /// its pongs changes this only if it could have cut a store off anyway.
+    /// How many stores have a working route from this querier. Each store has several routes, so a
+    /// relay that withholds pongs changes the count only if it could have cut a store off anyway.
     pub fn stores_in_reach(&self) -> usize {
         if self.fleet.pings.while_silent > PINGS_WHILE_SILENT {
             return 0;

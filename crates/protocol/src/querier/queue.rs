@@ -6,7 +6,7 @@ use tallyproof_sketch::{AskOptions, Verdicts, Wording};
 
 use crate::{Time, wire::Sweep};
 
-/// Stands for a question until it is answered.
+/// Identifies a question until it is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
@@ -29,7 +29,8 @@ impl Request {
         self.unix_ms + (now - self.asked_at).as_millis() as u64
     }
 
-    /// One that was given less than twice the time that is `needed` may wait for half of its own.
+    /// The latest time at which to start: `needed` before the deadline, but no earlier than halfway
+    /// through the request's budget.
     fn last_start(&self, needed: Duration) -> Time {
         let budget = self.deadline - self.asked_at;
         self.asked_at + budget.saturating_sub(needed).max(budget / 2)
@@ -49,7 +50,8 @@ impl Queue {
         self.0.len()
     }
 
-    /// How many fit a sweep that has `asked` in it already, and would then have this many batches.
+    /// How many queued questions fit into a sweep that already carries `asked`, and that would then
+    /// have `batches` batches.
     pub fn fitting(&self, asked: Vec<Wording<'_>>, batches: usize) -> usize {
         fitting(&self.0, asked, batches)
     }
@@ -74,7 +76,7 @@ impl Queue {
         self.0.drain(..).filter_map(|it| it.ticket)
     }
 
-    /// When a question will next have too little time left.
+    /// The next time at which a queued question must be refused for lack of time.
     pub fn next_late(&self, needed: Duration) -> Option<Time> {
         self.0.iter().map(|request| request.last_start(needed)).min()
     }

@@ -5,10 +5,10 @@ use tallyproof_sketch::ReceiptKey;
 
 use crate::wire::{LinkKey, Method, PartId, Route, Seats};
 
-/// One version of the registry, with what a querier works out from it once instead of per sweep.
+/// One version of the registry, with the indexes and keys that a querier derives from it once.
 pub struct Topology {
     pub registry: Arc<Registry>,
-    /// The fleet key that is in force in it.
+    /// The fleet key that is in force in this version.
     pub(super) key: SecretKey,
     /// In order of ID.
     pub(super) members: Vec<AgentId>,
@@ -41,7 +41,8 @@ pub struct Place {
 }
 
 impl Topology {
-    /// It takes a fraction of a second for a large fleet. An `earlier` one saves most of that.
+    /// Takes a fraction of a second for a large fleet. Reusing the keys of `earlier` saves most of
+    /// that.
     pub fn new(fleet: &SecretKey, registry: Arc<Registry>, earlier: Option<&Self>) -> Self {
         let earlier = earlier.filter(|earlier| earlier.key.public() == fleet.public());
         let place = |(agent, entry): (_, &tallyproof_registry::AgentEntry)| {

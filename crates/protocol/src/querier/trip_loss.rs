@@ -1,12 +1,12 @@
-//! How often a whole trip fails a host that is up.
+//! Estimates how often a whole trip fails to hear a host that is up.
 //!
-//! Copies leave together, so on links that lose in bursts, a host with few routes can miss many
-//! trips by chance. Silence is believed only once chance no longer explains it. On links that lose
-//! datagrams one by one, that takes no extra time.
+//! The copies of a datagram leave together, so one burst of loss can take them all, and a host with
+//! few routes can miss many trips by chance. The querier therefore keeps asking until chance no
+//! longer explains the silence. On links with independent losses, this takes no extra time.
 
 use std::time::Duration;
 
-/// Silence is believed once chance would explain it less often than this.
+/// A host is given up once the probability that its silence is random falls below this.
 const FALSE_SILENCES: f64 = 1e-8;
 
 /// The tries that a host gets on any link.
@@ -15,13 +15,13 @@ const USUAL_TRIES: f64 = 3.0;
 /// Tries that are this far apart are taken to be lost independently.
 const LONGEST_BURST: Duration = Duration::from_millis(100);
 
-/// The estimate follows about this many observations.
+/// The moving average covers about this many observations.
 const MEMORY: f64 = 24.0;
 
 #[derive(Clone, Copy)]
 pub struct TripLoss(pub f64);
 
-/// Until it has been measured, it is that of one route whose every link is out a fifth of the time.
+/// The initial estimate is about that of a single route whose links are each down 20% of the time.
 impl Default for TripLoss {
     fn default() -> Self {
         Self(0.7)
@@ -29,8 +29,8 @@ impl Default for TripLoss {
 }
 
 impl TripLoss {
-    /// Takes the share of a batch's witnesses that came, but not in reply to the first request.
-    /// Those of one relay are lost together, so they count as one observation.
+    /// `share` is the share of a batch's witnesses that arrived only after a repeated request. One
+    /// relay's witnesses are lost together, so each of the `relays` counts as one observation.
     pub fn update(&mut self, share: f64, relays: usize) {
         self.0 = (self.0 * MEMORY + share * relays as f64) / (MEMORY + relays as f64);
     }

@@ -28,7 +28,7 @@ use crate::{
     wire::{Announcement, Down, Frame, FromAgent, Kind, Order, SignedSweep, SweepId, Up, fits},
 };
 
-/// More than five queriers can have open at once.
+/// Exceeds the number of sweeps that five queriers can have open at once.
 const MAX_SWEEPS: usize = 256;
 
 /// Bounds what each parent can make a relay keep for one sweep.
@@ -47,7 +47,7 @@ pub struct Relay {
     /// The newest versions of the registry that a querier has announced, and has used in a sweep.
     announced_version: u32,
     used_version: u32,
-    /// Its agents have yet to be told that the fleet's keys have changed.
+    /// Whether the agents still have to be told that the fleet's keys have changed.
     has_new_keys: bool,
     saw_unknown_key: bool,
     rng: SmallRng,
@@ -84,8 +84,8 @@ impl Relay {
         self.view = view;
     }
 
-    /// Whether anything from above was under a key that it lacks, since this was last called. It may
-    /// have missed a rotation, and then no announcement can reach it. Or that was a forgery.
+    /// Whether a datagram or sweep from above used an unknown key since the last call. Either it
+    /// was forged, or this relay missed a key rotation and can no longer verify announcements.
     pub fn take_saw_unknown_key(&mut self) -> bool {
         std::mem::take(&mut self.saw_unknown_key)
     }
@@ -95,7 +95,8 @@ impl Relay {
         Some(self.announced_version.max(self.used_version)).filter(|&it| it > self.view.version)
     }
 
-    /// Without these, a relay that restarts must wait for each agent's next hello.
+    /// The agents' addresses, to be saved. Without them, a restarted relay must wait for each
+    /// agent's next hello.
     pub fn contacts(&self) -> Vec<(AgentId, Contact)> {
         self.stores.contacts()
     }
@@ -119,7 +120,8 @@ impl Relay {
                 let at = match find(&self.sweeps, sweep) {
                     Some(at) => at,
                     None => {
-                        // Anyone can replay an old datagram, so only a new sweep is charged for.
+                        // Anyone can replay an old datagram, so only a new sweep counts against the
+                        // rate limit.
                         let signed = SignedSweep::parse(sweep, frame.sweep)?;
                         (self.seen.is_new(signed.sweep.serial) && link.limiter.allows(now))
                             .then_some(())?;
@@ -133,7 +135,8 @@ impl Relay {
                 (is_news && link.limiter.allows(now)).then_some(())?;
                 self.pass_on(announcement, out)?;
             }
-            // One for one, and every copy, so that a replay gains nothing and nothing need be kept.
+            // Answer every copy of a ping with one pong. A replay then gains no amplification, and
+            // the relay needs no state.
             Down::Ping(number) => {
                 (frame.kind == Kind::FromQuerier).then_some(())?;
                 out.write(link.address, 1, |buffer| {
@@ -146,8 +149,8 @@ impl Relay {
         Some(())
     }
 
-    /// Admits a new sweep. An order for this relay vouches for it, at far less cost than the
-    /// signature does.
+    /// Admits a new sweep. The MAC of an order for this relay also authenticates the sweep, and is
+    /// much cheaper to check than the sweep's signature, so it is tried first.
     fn open(&mut self, now: Time, signed: SignedSweep, order: &Order) -> Option<usize> {
         let keys = || self.neighbours.order_keys.iter().copied();
         let vouching = keys().find(|(_, key)| order.is_authentic(key, &signed.digest));
@@ -278,7 +281,8 @@ impl Relay {
                 jobs.for_each(|job| job.take_collected(now, seat, &receipts, &mut cx, out));
             }
             FromAgent::Witness { query, seal, signature, .. } => {
-                // A relay signs what it reports, so it verifies first. An agent cannot frame it.
+                // Verify the witness before signing a report on it, so that an agent cannot frame
+                // the relay.
                 let (witness, agent_key) =
                     (Witness { agent, seal, signature }, self.view.agent_key(agent)?);
                 for job in jobs.filter(|job| job.wants_witness(query, seat)) {

@@ -13,8 +13,8 @@ pub struct Neighbours {
     above: Vec<Link>,
     /// In order of ID.
     children: Vec<Link>,
-    /// Each fleet key that it accepts, with the key that it then shares with the queriers, however
-    /// far below them it is. The one in force is first.
+    /// Each accepted fleet key, with the key that this relay shares with the queriers under it.
+    /// Relays in every layer have these. The key in force comes first.
     pub order_keys: Vec<(PublicKey, LinkKey)>,
     is_top: bool,
 }
@@ -24,7 +24,7 @@ pub struct Link {
     pub address: SocketAddr,
     pub key: LinkKey,
     pub limiter: RateLimiter,
-    /// That of the last datagram that was of use. Most that follow are copies of it.
+    /// The MAC of the last datagram accepted, so that its copies are dropped cheaply.
     pub last_mac: Mac,
 }
 
@@ -63,7 +63,8 @@ impl Neighbours {
         if self.is_top { order_key } else { above.key }
     }
 
-    /// The link that `frame` claims to have come over, unless it is a copy of the last.
+    /// The link that `frame` claims to have come over, or `None` if the frame repeats that link's
+    /// last datagram.
     pub fn sender(&mut self, frame: Frame<'_>) -> Option<&mut Link> {
         let link = match frame.kind {
             Kind::FromChild => {

@@ -11,7 +11,7 @@ use crate::{
     wire::{KeyVersions, Kind, LinkKey, Mac, PartId, Seats, ToAgent},
 };
 
-/// Copies of a hello, and floods of them, get one welcome in this time.
+/// An agent gets at most one welcome in this time, however many hellos arrive.
 const WELCOME_GAP: Duration = Duration::from_millis(100);
 
 /// A host is asked directly once its segment's collectors have missed it this many times in a row.
@@ -27,7 +27,8 @@ pub struct Contact {
 #[derive(Default)]
 pub struct Stores {
     parts: BTreeMap<PartId, Part>,
-    /// In order of ID. A hash table would cost more, since it is nearly always cold in the cache.
+    /// Sorted by ID for binary search. A hash table would be slower, because it would rarely be in
+    /// the CPU cache.
     agents: Vec<AgentId>,
     places: Vec<(PartId, u8)>,
 }
@@ -47,10 +48,11 @@ pub struct AgentLink {
     pub contact: Option<Contact>,
     /// How many collectors in a row have not heard it.
     pub lan_misses: u8,
-    /// That of its last reply since it was last asked. Most datagrams that follow are copies.
+    /// The MAC of the agent's last reply since it was last asked, so that copies are dropped
+    /// cheaply.
     pub last_mac: Cell<Mac>,
     next_welcome_at: Time,
-    /// As in its last hello.
+    /// The keepalive interval from the agent's last hello.
     keepalive_s: u16,
 }
 
@@ -82,7 +84,8 @@ impl Stores {
         Some(((part, seat), self.part(part)?.link_mut(seat)?))
     }
 
-    /// Greets every agent unasked, so that it hears of new keys now and not at its next hello.
+    /// Sends every agent a welcome, so that agents learn of new keys without waiting for their next
+    /// hello.
     pub fn welcome_all(&mut self, now: Time, view: &RelayView, out: &mut Outbox) {
         for link in self.parts.values_mut().flat_map(|part| &mut part.links) {
             link.next_welcome_at = now;
@@ -139,8 +142,9 @@ impl AgentLink {
         self.key
     }
 
-    /// The reply to a hello. It asks for the next one on this relay's own beat, which its ID
-    /// staggers against the other relays'.
+    /// Replies to a hello. All of a relay's agents are asked to send their next hello at the same
+    /// instant, so that the relay wakes once. That instant is offset by the relay's ID, so that
+    /// relays do not all wake together.
     pub fn welcome(
         &mut self,
         now: Time,

@@ -15,11 +15,12 @@ use crate::{
 
 pub struct RelayedSweep {
     pub signed: SignedSweep,
-    /// The key that the relay shares with the fleet key that signed it.
+    /// The key that the relay shares with the queriers, under the fleet key that signed this sweep.
     pub order_key: LinkKey,
     pub arrived_at: Time,
     pub jobs: Vec<Job>,
-    /// The orders that it has taken from each parent, and the children's datagrams. Each is taken once.
+    /// The MACs of the orders accepted from each parent. `seen` has the MACs of the children's
+    /// datagrams. Both serve to drop duplicates.
     pub orders: BTreeMap<u32, HashSet<Mac>>,
     pub seen: HashSet<Mac>,
     /// By child, and by the parent or querier whose orders they were.
@@ -31,12 +32,12 @@ pub struct RelayedSweep {
     pub jobs_at: Option<Time>,
 }
 
-/// How much more a child may send towards one parent, going by that parent's orders. So a child that
-/// floods uses up its own quota, and neither a sibling's nor what the parent allows this relay.
+/// How many more replies a child may send towards one parent, as granted by that parent's orders. A
+/// child that floods uses up only its own quota, and not a sibling's or this relay's.
 #[derive(Default)]
 struct Quota {
     replies: usize,
-    /// Each of these costs a signature check.
+    /// Each report costs a signature check, so reports have a quota of their own.
     reports: usize,
 }
 
@@ -91,10 +92,11 @@ impl RelayedSweep {
         self.quotas.range((child, 0)..=(child, u32::MAX)).any(|(_, quota)| quota.replies > 0)
     }
 
-    /// Queues a child's reply, unless it is over its quota or is not what it claims to be.
+    /// Queues a child's reply, unless the child is over its quota or the route or signature is
+    /// wrong.
     ///
-    /// A report must carry the signature of the relay that made it. So if the querier finds an
-    /// invalid witness in it, that relay is proven to be at fault, and not this one.
+    /// A report must carry the signature of the relay that made it. An invalid witness in the
+    /// report then convicts that relay, and not the relays that forwarded it.
     pub fn pass_up(
         &mut self,
         now: Time,
@@ -166,8 +168,8 @@ impl RelayedSweep {
 }
 
 impl Quota {
-    /// Every order leaves room for one report more than it asks for, so that a relay which invents
-    /// one is convicted and not just ignored.
+    /// Each order allows one more report than it asks for, so that an invented report reaches the
+    /// querier and convicts its author.
     fn grant(&mut self, work: &Work) {
         let (receipts, witnesses) = match work {
             Work::Receipts { expected, absent, .. } => ((*expected | *absent).len(), 0),
@@ -180,7 +182,8 @@ impl Quota {
     }
 }
 
-/// How often to send a datagram between relays, or to a top relay, with items of these trips.
+/// How many copies to send of a datagram between relays, or to a top relay, given the trips of the
+/// items in it.
 pub fn copies(mut trips: impl Iterator<Item = u8>) -> u8 {
     match trips.any(|trip| trip == 0) {
         true => TUNING.copies.single_route,

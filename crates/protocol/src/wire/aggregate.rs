@@ -5,7 +5,7 @@ use super::Seats;
 
 /// The receipts of some seats of one part, with their tags XORed into one.
 ///
-/// Only a querier can check it, and only as a whole. A receipt that is folded in twice cancels
+/// Only a querier can check an aggregate, and only as a whole. A tag that is XORed in twice cancels
 /// out, so aggregates that share a seat are never merged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Packed", into = "Packed")]

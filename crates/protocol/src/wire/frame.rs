@@ -1,7 +1,7 @@
 //! A datagram is a header, a message, a MAC on those two, and sometimes a signed sweep.
 //!
-//! The MAC leaves out the sweep, which has a signature of its own and is named in the message.
-//! That spares hashing it again for every agent.
+//! The MAC does not cover the sweep, which has its own signature and whose ID is in the message. So
+//! a relay need not hash the sweep again for every agent.
 
 use constant_time_eq::constant_time_eq;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -48,7 +48,7 @@ pub struct Frame<'a> {
     pub kind: Kind,
     pub id: u32,
     pub mac: Mac,
-    /// Empty if the sender knows that the receiver has it.
+    /// The signed sweep, or nothing if the sender knows that the receiver already has it.
     pub sweep: &'a [u8],
     /// The header and the message.
     authenticated: &'a [u8],
@@ -72,7 +72,7 @@ impl<'a> Frame<'a> {
         })
     }
 
-    /// The message, which nobody has vouched for until [`LinkKey::verifies`] says so.
+    /// Decodes the message without authenticating it. Do not trust it before [`LinkKey::verifies`].
     pub fn peek<T: DeserializeOwned>(self) -> Option<T> {
         postcard::from_bytes(&self.authenticated[HEADER_BYTES..]).ok()
     }
@@ -106,12 +106,12 @@ fn size(item: &impl Serialize) -> usize {
     postcard::experimental::serialized_size(item).expect("messages always encode")
 }
 
-/// The secret of two nodes, or of the agents of one store.
+/// A MAC key that is shared by two nodes, or by the agents of one store.
 #[derive(Clone, Copy)]
 pub struct LinkKey(Secret);
 
 impl LinkKey {
-    /// `None` if the other's key is unsound.
+    /// Derives the key by Diffie-Hellman. `None` if `other` is invalid or of small order.
     pub fn between(own: &SecretKey, other: &PublicKey) -> Option<Self> {
         own.agree(other).map(Self)
     }
@@ -151,7 +151,7 @@ impl LinkKey {
         self.verifies(frame).then(|| frame.peek())?
     }
 
-    /// Text that is no datagram must not begin with [`VERSION`].
+    /// For domain separation, any `text` other than a datagram must not begin with [`VERSION`].
     pub(super) fn mac(&self, text: &[u8]) -> Mac {
         Bytes::truncated(blake3::keyed_hash(&self.0.0, text).as_bytes()).0
     }

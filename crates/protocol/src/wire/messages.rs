@@ -10,7 +10,7 @@ use tallyproof_sketch::{Digest, Receipt, Report, Seal, Token, Witness};
 
 use super::{Aggregate, LinkKey, Mac, PartId, Seats, SweepId};
 
-/// This many fill a datagram.
+/// The most witnesses that fit in one datagram.
 pub const WITNESSES_PER_REPORT: usize = 12;
 
 /// How many of these fit one report. A witness with a group value is almost twice the size.
@@ -38,7 +38,8 @@ pub enum Down<'a> {
 pub struct Order {
     pub route: Route,
     pub task: Task,
-    /// Under the key of the queriers and that relay, so that the relays above cannot invent work.
+    /// A MAC under the key that the queriers share with the last relay, so that the relays above it
+    /// cannot invent work.
     pub mac: Mac,
 }
 
@@ -55,7 +56,8 @@ pub enum Work {
     /// Get these seats' receipts.
     Receipts {
         expected: Seats,
-        /// Switched off or lately silent. They are asked once, and nobody waits for them.
+        /// Seats that are switched off or were recently silent. They are asked once, and not waited
+        /// for.
         absent: Seats,
         method: Method,
     },
@@ -65,11 +67,12 @@ pub enum Work {
 /// How a relay gathers receipts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Method {
-    /// It asks each host, and folds their receipts together.
+    /// Ask each host, and fold the receipts into one aggregate.
     Folded,
-    /// The same, but it leaves each segment to a collector.
+    /// Like `Folded`, but let a collector gather each segment's receipts.
     OverLan,
-    /// It asks each host and returns each receipt by itself, so one bad tag cannot spoil the others.
+    /// Ask each host and return each receipt separately, so that one bad tag cannot spoil the
+    /// others.
     Singly,
 }
 
@@ -90,13 +93,15 @@ pub struct Announcement {
 /// From a relay to an agent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToAgent {
-    /// A relay gives all its agents the same moment, so that it wakes once for them all.
+    /// The reply to a hello. A relay has all its agents send their next hello at the same moment,
+    /// so that it wakes once for them all.
     Welcome { relay: RelayId, next_hello_ms: u32, keys: KeyVersions },
-    /// `attempt` differs from one asking to the next, so that a retry is not taken for a copy.
+    /// `attempt` changes with each retry, so that the agent does not drop a retry as a duplicate.
     Ask { relay: RelayId, sweep: SweepId, attempt: u8, request: Request },
 }
 
-/// The versions of the registry that staged the fleet's keys. An agent whose store config is older checks in.
+/// The registry versions that staged the key in force and the newest key. An agent whose store
+/// config is older than either checks in to fetch keys.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyVersions {
     pub in_force: u32,
@@ -133,7 +138,7 @@ pub struct ToCollector {
 /// From an agent to a relay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromAgent {
-    /// Opens or refreshes the way through the store's NAT, and says which segment it is on.
+    /// Opens or refreshes the mapping in the store's NAT, and says which segment the agent is on.
     Hello {
         keepalive_s: u16,
         segment: Option<u32>,
@@ -174,7 +179,8 @@ pub enum Content {
     Receipts {
         part: PartId,
         receipts: Aggregate,
-        /// How many of them came over a LAN, on the relay's word. It is only shown to operators.
+        /// How many receipts came over a LAN, according to the relay. Only operators see this
+        /// number.
         over_lan: u16,
     },
     /// The route's last relay has verified these witnesses, and signed that it did.

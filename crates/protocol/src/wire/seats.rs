@@ -23,7 +23,8 @@ impl PartId {
 
 /// A set of the seats in one part.
 ///
-/// On the wire it is the seats at which membership changes, or a bitmap if that is no longer.
+/// On the wire it is a list of the seats at which membership flips, or a 32-byte bitmap if the list
+/// would be as long or longer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(into = "ArrayVec<u8, BITMAP_BYTES>")]
 pub struct Seats([u64; 4]);
@@ -140,7 +141,7 @@ impl<'de> Deserialize<'de> for Seats {
 impl TryFrom<&[u8]> for Seats {
     type Error = &'static str;
 
-    /// Every host of a segment does this for every poll, so it must be quick.
+    /// Every host of a segment decodes a set for every poll, so this must be fast.
     fn try_from(bytes: &[u8]) -> Result<Self, Self::Error> {
         if bytes.len() >= BITMAP_BYTES {
             let bitmap = <&[u8; BITMAP_BYTES]>::try_from(bytes).or(Err("too many seats"))?;
@@ -150,7 +151,7 @@ impl TryFrom<&[u8]> for Seats {
         }
         let (mut words, mut carry) = ([0_u64; 4], 0);
         bytes.iter().for_each(|change| words[usize::from(change / 64)] ^= 1 << (change % 64));
-        // A seat is a member if the changes up to it are odd in number.
+        // A seat is a member if an odd number of flips come at or before it, which is a prefix XOR.
         for word in &mut words {
             *word = [1, 2, 4, 8, 16, 32].iter().fold(*word, |odd, by| odd ^ (odd << by)) ^ carry;
             carry = (*word >> 63).wrapping_neg();

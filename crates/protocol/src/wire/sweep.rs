@@ -25,22 +25,22 @@ pub struct Sweep {
     pub serial: Serial,
     pub registry_version: u32,
     pub batches: Vec<BatchHeader>,
-    /// Those of all the batches, encrypted for the agents. The signature covers them.
+    /// The questions of all the batches, encrypted for the agents. The signature covers them.
     pub questions: Vec<u8>,
 }
 
-/// Stands for the same queries in every sweep that carries it.
+/// Identifies a batch's queries, which keep their IDs in every sweep that carries the batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchHeader {
     /// Random, so that nobody can foresee the queries' IDs.
     pub nonce: Bytes<16>,
-    /// That of the first sweep to carry it.
+    /// The serial number of the first sweep that carried the batch.
     pub number: u32,
     pub queries: u8,
 }
 
-/// Which list of indicators is in force. It follows a sweep's questions, in their padding, so relays
-/// cannot see it and older agents ignore it.
+/// Which indicator list is in force. The hint is encrypted with a sweep's questions, where older
+/// agents expect padding, so relays cannot see it and older agents ignore it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndicatorHint {
     pub version: u32,
@@ -136,7 +136,7 @@ impl SignedSweep {
         Bytes::truncated(&self.digest.0)
     }
 
-    /// The query that its question at `index` is part of.
+    /// The query for the sweep's question at `index`.
     pub fn query(&self, index: u8) -> Option<Query> {
         let Sweep { serial, registry_version, batches, .. } = &self.sweep;
         let mut places =
@@ -153,7 +153,7 @@ impl BatchHeader {
     }
 }
 
-/// The expressions, then each `group_by` with its question's position, and then the news.
+/// The expressions, then each `group_by` with its question's position, then the indicator hint.
 fn encode(questions: &[Wording<'_>], hint: IndicatorHint) -> Vec<u8> {
     let expressions: Vec<_> = questions.iter().map(|it| it.expression).collect();
     let groupings: Vec<_> =
@@ -168,7 +168,8 @@ fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, IndicatorHint)> {
     let (expressions, rest) = postcard::take_from_bytes::<Vec<String>>(bytes).ok()?;
     let text = |expression| QuestionText { expression, group_by: None };
     let mut questions: Vec<_> = expressions.into_iter().map(text).collect();
-    // An older querier's padding reads as an empty list, and as no news.
+    // An older querier sends only zero padding here, which decodes as no groupings and the default
+    // hint.
     let (groupings, rest): (Vec<(usize, String)>, _) =
         postcard::take_from_bytes(rest).unwrap_or_default();
     for (at, group_by) in groupings {
@@ -185,13 +186,13 @@ mod tests {
     use super::*;
 
     const SECRET: Secret = Bytes([1; 32]);
-    const NEWS: IndicatorHint = IndicatorHint { version: u32::MAX, spread_s: u16::MAX };
+    const HINT: IndicatorHint = IndicatorHint { version: u32::MAX, spread_s: u16::MAX };
 
     fn sweep<'a>(expressions: &[impl Into<Wording<'a>> + Copy]) -> Sweep {
         let serial = Serial { querier: QuerierId(0), boot: Bytes([0; 4]), number: 0 };
         let batch =
             BatchHeader { nonce: Bytes([2; 16]), number: 0, queries: expressions.len() as u8 };
-        Sweep::new(serial, 1, vec![batch], (expressions, NEWS), &SECRET)
+        Sweep::new(serial, 1, vec![batch], (expressions, HINT), &SECRET)
     }
 
     #[test]
@@ -202,7 +203,7 @@ mod tests {
         {
             assert!(Sweep::can_carry(&[wording], 1) && !Sweep::can_carry(&[wording], 3));
             let (texts, hint) = sweep(&[wording]).decrypt(&SECRET).unwrap();
-            assert_eq!((texts[0].wording(), hint), (wording, NEWS));
+            assert_eq!((texts[0].wording(), hint), (wording, HINT));
         }
         assert!(!Sweep::can_carry(&[Wording::from(&*longest)], 2));
     }

@@ -1,4 +1,5 @@
-//! Attacks that once worked, and some that still do and that the threat model owns up to.
+//! Attacks that once worked. Tests named `limit_*` show attacks that still work, and that the
+//! threat model lists.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::{
@@ -99,7 +100,8 @@ fn datagrams_that_anyone_could_have_made_change_neither_an_answer_nor_its_time()
         let seen = world.tap(|sent| Some((sent.from, sent.to(), sent.datagram.bytes.to_vec())));
         let answer = world.ask_while("n < 30", |world| {
             for (from, to, mut bytes) in seen.try_iter().filter(|_| is_attacked) {
-                // Ahead of the real one, with one bit of its header or message changed.
+                // Inject a copy ahead of the real datagram, with one bit of its header or message
+                // flipped.
                 let at =
                     rng.random_range(0..8 + usize::from(u16::from_be_bytes([bytes[6], bytes[7]])));
                 bytes[at] ^= 1 << rng.random_range(0..8);
@@ -111,7 +113,7 @@ fn datagrams_that_anyone_could_have_made_change_neither_an_answer_nor_its_time()
     assert_eq!(outcome(true), outcome(false));
 }
 
-/// The MAC leaves the sweep out.
+/// The MAC does not cover the sweep, so the altered copy has the same MAC as the real datagram.
 #[test]
 fn a_copy_with_another_sweep_does_not_make_a_node_ignore_the_real_one() {
     let mut world = World::new(120, 12, 3, 24);
@@ -128,7 +130,7 @@ fn a_copy_with_another_sweep_does_not_make_a_node_ignore_the_real_one() {
     assert_exactly(&answer, 30);
 }
 
-/// Nobody sees an idle sweep's answer, so nobody could tell whom to revoke.
+/// Nobody sees an idle sweep's answer, so no operator could tell which hosts to revoke.
 #[test]
 fn hosts_that_claim_to_match_an_idle_sweep_cannot_make_later_answers_suspect() {
     let mut world = World::new(1200, 12, 3, 25);
@@ -176,7 +178,7 @@ fn limit_two_hosts_that_match_and_go_silent_make_that_question_suspect_but_are_n
 }
 
 #[test]
-fn limit_a_hello_replayed_from_elsewhere_diverts_that_path_until_the_next() {
+fn limit_a_hello_replayed_from_elsewhere_diverts_that_path_until_the_next_hello() {
     let mut world = World::new(12, 3, 3, 28);
     let hello = FromAgent::Hello { keepalive_s: 100, segment: None };
     let hello = datagram((world.agent_port(0), 1), (Kind::FromAgent, 0), &hello, &[]);

@@ -1,4 +1,4 @@
-//! Questions that wait together share a sweep, and nothing else.
+//! Questions that are queued together share a sweep, but get independent samples and answers.
 
 use tallyproof_question::MAX_EXPRESSION_BYTES;
 use tallyproof_sketch::{Answer, Status};

@@ -15,7 +15,7 @@ fn relays_of(world: &World, stores: impl Iterator<Item = usize>) -> BTreeSet<Str
     stores.flat_map(|store| world.store_relays(store)).map(|it| format!("r{}", it.0)).collect()
 }
 
-/// As in a large fleet, few decoys come a relay's way to clear it.
+/// As in a large fleet, few decoys pass through each relay, so a suspicion is seldom cleared.
 #[test]
 fn a_relay_is_not_named_for_one_host_that_has_no_link_to_it() {
     let mut world = World::with_stores(4000, 1000, 3000, 3, 70);
@@ -29,7 +29,7 @@ fn a_relay_is_not_named_for_one_host_that_has_no_link_to_it() {
 }
 
 #[test]
-fn relays_that_withhold_an_outbreak_are_named_on_the_first_asking_and_cleared_when_they_stop() {
+fn relays_that_withhold_an_outbreak_are_named_in_the_first_query_and_cleared_when_they_stop() {
     let mut world = World::with_stores(6000, 300, 900, 3, 71);
     for (stores, matches) in [(1, 5), (1, 20), (10, 10)] {
         let question = format!("n % 300 < {stores} && n < {}", 300 * matches);

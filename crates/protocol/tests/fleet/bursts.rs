@@ -1,4 +1,4 @@
-//! What a querier adds to a fleet that a burst of questions has already filled.
+//! The extra load that a querier's retries add while a burst of questions has filled the queues.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! A census has every host's verdict, and its evidence holds the lists to the witnesses.
+//! A census has every host's verdict, and its lists must agree with the witnesses in its evidence.
 
 use tallyproof_registry::{AgentId, Edit};
 use tallyproof_sketch::{
@@ -89,7 +89,7 @@ fn a_querier_cannot_sign_lists_that_its_totals_or_witnesses_contradict() {
     assert!(matches!(twice, Err(Rejection::Repeated(_))));
     let stranger = verify(&|it| census(it).failed = set(2000..2500, AgentId(2000), AgentId(9999)));
     assert!(matches!(stranger, Err(Rejection::UnknownHost(_))));
-    // Some of those that it adds fall under the cutoff, and have no witness.
+    // Some of the added hosts rank below the cutoff, but have no witness.
     let padded = verify(&|it| {
         it.witnesses.retain(|witness| witness.verdict == Verdict::Match);
         census(it).matched = (0..2000).chain(2500..2600).map(AgentId).collect();

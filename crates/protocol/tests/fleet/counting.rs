@@ -177,7 +177,7 @@ fn the_controllers_follow_a_fleet_that_grows_from_nothing() {
             let wait = world.time("n < 40", size.min(40) as u64);
             assert!(wait < ms(800), "{wait:?} with {size} hosts");
         }
-        // Three links, there and back.
+        // The round trip crosses three links in each direction.
         let controllers = world.querier.controllers();
         assert!((ms(120)..ms(220)).contains(&controllers.smoothed_rtt), "{controllers:?}");
         assert!(world.querier.room(world.now) >= 100, "{controllers:?}");
@@ -204,7 +204,8 @@ proptest! {
         prop_assert_eq!(answers(seed, duplication), answers(0, 0.0));
     }
 
-    /// A querier that keeps running still knows the sweeps that the replays are of.
+    /// Unlike in the test above, the querier is not restarted, so it still has the replayed sweeps
+    /// open.
     #[test]
     fn replays_of_its_earlier_sweeps_never_change_a_queriers_next_answer(
         seed: u64, duplication in 0.1..1.0

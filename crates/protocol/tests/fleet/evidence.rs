@@ -6,7 +6,7 @@ use tallyproof_sketch::{Evidence, Rejection};
 
 use crate::world::World;
 
-/// A registry, and the evidence of two askings of one question.
+/// A registry, and the evidence of two queries with the same question.
 static SAVED: LazyLock<(Arc<Registry>, [Value; 2])> = LazyLock::new(|| {
     let mut world = World::new(2000, 9, 3, 20);
     let evidence = [(); 2].map(|()| {
@@ -28,7 +28,7 @@ fn witnesses(evidence: &mut Value) -> &mut Vec<Value> {
 }
 
 #[test]
-fn layout_does_not_matter() {
+fn evidence_verifies_whatever_its_json_formatting() {
     assert_eq!(verify_edited(|_| {}), Ok(()));
 }
 

@@ -112,7 +112,7 @@ fn a_relay_that_changes_or_strips_a_value_is_convicted_and_the_groups_stand() {
 }
 
 #[test]
-fn a_querier_cannot_change_a_value_or_what_it_is_the_value_of() {
+fn a_querier_cannot_change_a_group_value_or_the_group_by_expression() {
     let mut world = World::new(120, 12, 3, 7);
     world.ask_with("n < 20", false, Some("n % 2"));
     let (genuine, registry) = (world.evidence.unwrap().statement, &world.registry);

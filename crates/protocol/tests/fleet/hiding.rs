@@ -24,7 +24,7 @@ fn an_outbreak_whose_witnesses_are_dropped_is_suspect_and_every_host_of_it_is_na
 }
 
 #[test]
-fn relays_that_spoil_one_asking_cannot_hide_whoever_testified_from_a_reworded_one() {
+fn relays_that_spoil_a_query_cannot_hide_its_witnesses_from_a_reworded_question() {
     for has_restarted in [false, true] {
         let mut world = fleet(2);
         world.withhold(&world.store_relays(0));
@@ -122,7 +122,7 @@ fn a_store_of_which_only_two_hosts_are_let_through_is_listed_and_widens_the_inte
 }
 
 #[test]
-fn a_lone_host_that_goes_silent_after_it_spoiled_an_asking_is_not_taken_for_crashed() {
+fn a_lone_host_that_goes_silent_after_its_witness_was_withheld_is_not_taken_for_crashed() {
     let mut world = fleet(4);
     world.withhold(&world.store_relays(0));
     assert_eq!(world.ask("n < 5").withheld_hosts, ["h0"]);

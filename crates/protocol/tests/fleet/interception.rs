@@ -15,7 +15,7 @@ use tallyproof_sketch::{Opening, Receipt, ReceiptKey, Report, Verdict, Witness};
 
 use crate::world::{World, key, ms, port};
 
-/// Puts whatever should be sent instead into the outbox.
+/// Intercepts a datagram, and puts into the outbox whatever should be sent in its place.
 pub type Meddler = Box<dyn FnMut(Sent<'_>, &mut Outbox)>;
 
 #[derive(Clone, Copy)]
@@ -107,7 +107,7 @@ impl World {
         self.drop_if(move |sent| ports.contains(&sent.from));
     }
 
-    /// The agents whose `n` this picks send nothing.
+    /// Drops everything sent by the agents for whose `n` the predicate is true.
     pub fn unplug(&mut self, agents: impl Fn(usize) -> bool + 'static) {
         let first = self.agent_port(0);
         self.drop_if(move |sent| sent.from.checked_sub(first).is_some_and(&agents));
@@ -134,7 +134,7 @@ impl World {
         });
     }
 
-    /// A top relay tells the querier this about the latest sweep, whatever the network's luck.
+    /// Delivers `reply` about the latest sweep from a top relay to the querier, with no loss.
     pub fn reply_from(&mut self, top: RelayId, reply: Reply) {
         let up = Up { sweep: self.sweeps.last().unwrap().id(), replies: vec![reply].into() };
         self.inject(port(top), 0, datagram((port(top), 0), (Kind::FromChild, top.0), &up, &[]));
@@ -192,14 +192,14 @@ pub fn datagram(
     bytes
 }
 
-/// What whoever holds agent `n`'s secrets can seal.
+/// A receipt that claims a match, as anyone with agent `n`'s secrets could seal it.
 pub fn matching_receipt(registry: &Registry, sweep: &SignedSweep, n: usize) -> Receipt {
     let (agent, verdicts) = (AgentId(n as u32), [Verdict::Match; 16].into_iter().collect());
     let key = ReceiptKey::new(&registry.agent_secret(&key(0), agent));
     key.seal(&sweep.digest, agent, sweep.sweep.queries(), verdicts)
 }
 
-/// And what they can sign, for the sweep's first query.
+/// A witness that claims a match in the sweep's first query, signed with agent `n`'s key.
 pub fn matching_witness(world: &World, sweep: &SignedSweep, n: usize, expression: &str) -> Witness {
     let (agent, digest) = (AgentId(n as u32), sweep.query(0).unwrap().digest());
     let opening =
@@ -207,7 +207,7 @@ pub fn matching_witness(world: &World, sweep: &SignedSweep, n: usize, expression
     Witness::sign(&key(world.agent_port(n)), &digest, agent, opening.seal(expression))
 }
 
-/// Signed by `relay`, whatever the witnesses are worth.
+/// A report signed by `relay`, whether or not the witnesses are valid.
 pub fn report(
     registry: &Registry,
     (sweep, query): (&SignedSweep, u8),

@@ -75,7 +75,8 @@ fn hosts_on_isolated_ports_are_asked_directly_until_their_lan_is_mended() {
     }
 }
 
-/// Two collectors miss all but each other twice, and the third is one of them and misses the other.
+/// A host is asked directly after two misses. The first two collectors are each missed only once,
+/// so a third sweep, with one of them as collector, still waits for the other.
 #[test]
 fn no_relay_waits_for_a_broken_segment_in_more_than_three_sweeps() {
     let mut world = fleet(9);
@@ -175,6 +176,6 @@ fn replayed_polls_get_few_replies_and_none_outside_the_subnet() {
         out.iter().map(|it| usize::from(it.copies) * it.bytes.len()).sum::<usize>()
     };
     assert_eq!(reflected(([192, 0, 2, 1], 53).into()), 0);
-    // Only the polls of the last sweep, which it has not seen, are answered, and each only once.
+    // The agent has missed only the last sweep, so it answers only those polls, and each only once.
     assert!((1..2 * polls[0].len()).contains(&reflected(address(9999))));
 }

@@ -90,7 +90,7 @@ fn the_interval_holds_an_outbreak_of_which_too_little_is_hidden_to_be_suspect() 
     assert_eq!(outcome(&hide(60, 0.02, 4, 5, 110)), (Status::Verified, 380, 400));
 }
 
-/// So many are dead by chance in one store of 20.
+/// With 12% of the fleet dead, one store in 20 has this many dead hosts by chance.
 #[test]
 fn limit_hiding_that_the_fleets_silence_explains_is_verified_but_in_the_interval() {
     assert_eq!(outcome(&hide(60, 0.12, 1, 18, 700)), (Status::Verified, 82, 100));
@@ -106,8 +106,8 @@ fn limit_relays_that_know_the_very_hosts_leave_a_verified_count_but_widen_its_in
     assert_eq!(answer.unheard_hosts.len(), 20);
 }
 
-/// One of a store's five segments is infected. Relays that know no match let one host of each
-/// segment through, and keep the others back in the segment from which that one testifies.
+/// One of a store's five segments is infected. The relays know no match in advance. They let one
+/// host of each segment through, and hold back the rest of any segment whose host testifies.
 #[test]
 fn limit_relays_that_probe_each_segment_leave_a_verified_count_but_widen_its_interval() {
     let mut world = fleet(HOSTS, 60, 0.02);
@@ -187,7 +187,8 @@ fn measure_informed_hiding() {
     }
 }
 
-/// Relays also keep the tolerated share of the fleet unheard, so that a store is less easily short.
+/// Relays also silence the tolerated share of the fleet, so that a store's missing hosts stand out
+/// less.
 #[test]
 #[ignore = "a measurement"]
 fn measure_blind_hiding_under_cover() {

@@ -1,4 +1,4 @@
-//! What a querier knows of its own links, and what it hands on when it gives way.
+//! What a querier knows about its own links, and what it passes to the querier that takes over.
 
 use tallyproof_protocol::{Outbox, wire::Kind};
 use tallyproof_registry::RelayId;
@@ -97,7 +97,7 @@ fn a_querier_that_has_never_swept_sends_its_first_trip_round_dead_top_relays() {
 }
 
 #[test]
-fn hosts_that_testified_in_an_asking_that_was_cut_short_cannot_be_hidden_from_the_next_querier() {
+fn hosts_that_testified_in_a_query_that_was_cut_short_cannot_be_hidden_from_the_next_querier() {
     let mut world = World::new(6000, 12, 3, 5);
     world.drop_if(|sent| sent.orders().iter().any(|order| order.task.trip > 0));
     let ticket = world.submit("n < 8").unwrap();
@@ -114,7 +114,8 @@ fn hosts_that_testified_in_an_asking_that_was_cut_short_cannot_be_hidden_from_th
     assert_eq!(world.ask("n < 8").status, Status::Suspect);
 }
 
-/// The asking that showed them was cut short, and so was never saved. Then the lead moves again.
+/// Suppose that the query that revealed these hosts was cut short and never saved, and that the
+/// leader then changes again.
 #[test]
 fn hosts_that_an_answer_took_for_hidden_cannot_be_hidden_from_a_querier_that_has_read_it() {
     let mut world = World::new(6000, 12, 3, 7);

@@ -17,7 +17,7 @@ fn hold_back_relays(world: &mut World, delay_ms: u64) {
 }
 
 #[test]
-fn an_asking_that_relays_cut_short_does_not_stop_the_next_from_noticing_silent_matches() {
+fn a_query_that_relays_stall_does_not_stop_the_next_from_noticing_silent_matches() {
     let mut world = World::new(6000, RELAYS, 3, 40);
     assert_exactly(&world.ask("n < 24"), 24);
 

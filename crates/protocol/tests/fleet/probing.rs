@@ -27,7 +27,8 @@ fn requested(sent: Sent<'_>, trip: u8) -> Vec<usize> {
     hosts
 }
 
-/// Holds back the receipts of `held` until `trip`, and then those whose witness it requests for good.
+/// Holds back the receipts of the `held` hosts until `trip`. From then on, drops only the receipts
+/// of hosts whose witness that trip requests.
 fn hide_whoever_is_requested(world: &mut World, trip: u8, held: impl Fn(usize) -> bool + 'static) {
     let (first, mut hidden) = (world.agent_port(0), BTreeSet::new());
     world.drop_if(move |sent| {
@@ -82,9 +83,9 @@ fn how_a_bad_witness_is_treated_does_not_show_whether_its_missing_host_matches()
     assert!(has_lied && answer.unheard_stores == ["s0"], "{found:?}");
 }
 
-/// The first asking gets no witness, and so stays open until its time runs out.
+/// The first query gets no witness, and so stays open until its time runs out.
 #[test]
-fn matches_that_one_asking_shows_cannot_be_hidden_from_another_that_overtakes_it() {
+fn matches_that_a_stalled_query_reveals_cannot_be_hidden_from_a_later_query() {
     let mut world = World::with_stores(6000, STORES, 12, 3, 52);
     world.warm_up();
     let (first, known, mut hidden) = (world.agent_port(0), world.sweeps.len(), BTreeSet::new());

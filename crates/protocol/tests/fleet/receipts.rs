@@ -19,7 +19,7 @@ type Edit = fn(&Aggregate, Option<&Aggregate>) -> Vec<Aggregate>;
 fn assert_harmless(edit: Edit) {
     let mut world = World::new(1200, 12, 3, 1);
     let mut last = BTreeMap::new();
-    // Wherever the first trip goes, it meets the edit.
+    // Corrupt every relay, so that the edit applies whichever route the first trip takes.
     let relays: Vec<_> = world.registry.serving().map(|(id, _)| id).collect();
     world.corrupt(&relays, move |_, reply| match &reply.content {
         &Content::Receipts { part, ref receipts, .. } if reply.trip == 0 => {
@@ -186,9 +186,9 @@ fn a_stolen_agent_that_claims_a_match_and_never_signs_is_named_and_costs_bounded
     }
 }
 
-/// It starts out fearing bursty links, which would call for a wait of over 4 s.
+/// A new querier assumes bursty links, which would call for a wait of over 4 s.
 #[test]
-fn a_new_querier_learns_from_its_first_witnesses_not_to_wait_long_for_the_last() {
+fn a_new_querier_measures_loss_from_early_witnesses_and_soon_gives_up_on_a_missing_one() {
     let mut world = World::with_stores(3000, 300, 300, 3, 8);
     world.claim_and_never_sign(700);
     let asked_at = world.now;

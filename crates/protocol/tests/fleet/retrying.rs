@@ -1,4 +1,4 @@
-//! Relays and agents that play with large retries, and with what the querier learns from them.
+//! Relays and agents that manipulate large retries, and what the querier learns from those retries.
 
 use std::{cell::Cell, collections::BTreeMap, rc::Rc, sync::Arc};
 
@@ -13,7 +13,7 @@ use crate::{
     world::{World, assert_exactly, key, ms, port},
 };
 
-/// It tolerates enough dead hosts for the relays to take turns at asking them.
+/// A fleet whose tolerance of 12% is high enough that a large retry uses one relay at a time.
 fn fleet(hosts: usize, stores: usize, relays: usize, is_on_lans: bool, seed: u64) -> World {
     let mut world = World::with_stores(hosts, stores, relays, 3, seed);
     Arc::make_mut(&mut world.registry).settings.tolerated_offline = 0.12;
@@ -22,7 +22,8 @@ fn fleet(hosts: usize, stores: usize, relays: usize, is_on_lans: bool, seed: u64
         (0..hosts).for_each(|n| world.plug(n, (n % stores) as u32));
         world.wait(3);
     }
-    // Some host is always down. Otherwise every sweep would pass for a querier's first.
+    // Keep one host down. With no silent host on record, every sweep would be treated as the
+    // querier's first.
     world.unplug(move |n| n == hosts / 2 + stores - 1);
     world.warm_up();
     world
@@ -85,7 +86,8 @@ fn waits_and_limits(world: &mut World, questions: usize, count: u64) -> Vec<(u12
     (0..questions).map(ask).collect()
 }
 
-/// Some hosts have always just died. It sends a bad receipt for one of their parts after another.
+/// Some hosts have just died, as in any large fleet. The top relay sends a bad receipt for each of
+/// their parts in turn.
 #[test]
 fn a_top_relay_cannot_hold_a_query_open_by_spoiling_one_part_after_another() {
     for dead in [120, 480] {
@@ -142,7 +144,7 @@ fn an_answer_is_incomplete_if_its_time_runs_out_before_every_relay_has_had_its_t
     assert_eq!((answer.status, answer.exact), (Status::Incomplete, false), "{:?}", answer.count);
 }
 
-/// Its stores are under different top relays, and it leaves out nine hosts in ten.
+/// The hostile relay's stores are under different top relays, and it leaves out nine hosts in ten.
 #[test]
 fn one_store_relay_can_cut_the_rate_limit_only_once() {
     let mut world = fleet(6000, 60, 20, false, 83);
@@ -153,7 +155,7 @@ fn one_store_relay_can_cut_the_rate_limit_only_once() {
     assert!(seen.is_sorted_by_key(|&(_, limit)| limit), "{seen:?}");
 }
 
-/// That is too few for a route to count as failed, but it adds up to a large retry.
+/// Three hosts are too few for a route to count as failed, but together they cause a large retry.
 #[test]
 fn a_tenth_of_the_relays_that_leave_out_three_hosts_of_each_store_lose_those_stores() {
     let mut world = fleet(12_000, 1200, 300, false, 84);
@@ -164,8 +166,9 @@ fn a_tenth_of_the_relays_that_leave_out_three_hosts_of_each_store_lose_those_sto
     assert!(seen[5..].is_sorted_by_key(|&(_, limit)| limit), "{seen:?}");
 }
 
-/// They leave out most of the first trip. As the retry begins, they send one of those receipts
-/// over another route through themselves, so that it seems to be the one that came to the rescue.
+/// Two relays leave out most receipts of the first trip. As the retry begins, they send one of
+/// those receipts over another route through themselves, so that this route seems to be the better
+/// one.
 #[test]
 fn relays_cannot_keep_their_stores_by_posing_as_the_rescuers() {
     let mut world = fleet(6000, 60, 20, false, 85);
@@ -214,8 +217,8 @@ fn relays_cannot_keep_their_stores_by_posing_as_the_rescuers() {
     assert!(seen[0].0 >= 6 && seen[11].0 == 0, "{seen:?}");
 }
 
-/// It uses up every host's polls, or answers each poll in every seat's name. A dead top relay and
-/// dead hosts make the retries large.
+/// The stolen agent uses up every host's polls, or answers each poll in every seat's name. A dead
+/// top relay and dead hosts make the retries large.
 #[test]
 fn a_stolen_agent_on_a_lan_hides_nobody_from_a_large_retry() {
     for uses_up_polls in [true, false] {
@@ -262,7 +265,8 @@ fn a_stolen_agent_on_a_lan_hides_nobody_from_a_large_retry() {
     }
 }
 
-/// It drops only the witnesses from an eighth of the lowest relays, whose parents are honest.
+/// The top relay drops only the witnesses from an eighth of the lowest relays, whose parents are
+/// honest.
 #[test]
 #[ignore = "a measurement"]
 fn measure_how_often_one_top_relay_gets_an_honest_one_named() {

@@ -1,4 +1,5 @@
-//! Changing the fleet's keys under questions. Here the test does what check-ins and relay views do.
+//! Rotating the fleet's keys while questions are being asked. These tests hand out keys and relay
+//! views directly, in place of check-ins over HTTPS.
 
 use std::sync::Arc;
 

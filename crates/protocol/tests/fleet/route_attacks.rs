@@ -49,7 +49,7 @@ fn ask_agent(world: &mut World, relay: RelayId, n: usize, sweep: &SignedSweep) {
     world.inject(link.0, link.1, datagram(link, (Kind::ToAgent, n as u32), &ask, &sweep.bytes));
 }
 
-/// The first relay of `route` sends the second these orders, which no querier made.
+/// Makes the first relay of `route` send the second relay `count` orders that no querier made.
 fn invent(world: &mut World, route: &[RelayId], sweep: &SignedSweep, work: &Work, count: u64) {
     let (link, task) =
         ((port(route[0]), port(route[1])), Task { trip: 1, part: PART, work: work.clone() });
@@ -74,7 +74,8 @@ fn parents(world: &World, relay: RelayId) -> Vec<RelayId> {
     world.registry.relays[relay.index()].parents.clone()
 }
 
-/// Three layers in which `s0` has one honest route left. Also another parent of its middle relay.
+/// A fleet of three layers in which `s0` has one working route. Returns the fleet, that route, and
+/// another parent of the route's middle relay.
 fn one_route_left(seed: u64) -> (World, [RelayId; 3], RelayId) {
     let mut world = World::new(240, 150, 3, seed);
     let relays = world.store_relays(0);
@@ -104,7 +105,7 @@ fn old_sweeps_do_not_make_agents_forget_the_present_one() {
     assert_exactly(&answer, 100);
 }
 
-/// An agent that took that news back would call off its fetch of the list.
+/// An agent that went back to the older hint would cancel its fetch of the list.
 #[test]
 fn an_old_sweep_does_not_make_an_agent_forget_that_there_are_new_indicators() {
     let (mut world, hint) =
@@ -163,7 +164,7 @@ fn a_child_cannot_spend_the_quota_that_one_parent_gave_it_on_another() {
     assert_exactly(&answer, 20);
 }
 
-/// The order comes without the sweep, which a relay appends.
+/// The order arrives without the sweep, and the relay appends the sweep when it forwards the order.
 #[test]
 fn a_parent_cannot_make_a_relay_send_a_datagram_that_is_too_long() {
     let (mut world, [_, middle, last], hostile) = one_route_left(64);
@@ -203,7 +204,8 @@ fn a_report_about_a_host_that_has_just_enrolled_does_not_discredit_the_relays_ab
     (0..3).for_each(|_| assert_exactly(&world.ask("n < 30"), 30));
 }
 
-/// It asks every store unbidden, and sends the receipts singly while the others are still folding.
+/// The hostile relay asks every store without an order, and sends the receipts singly while the
+/// other relays are still aggregating.
 #[test]
 fn a_relay_does_not_win_the_routes_of_others_by_answering_ahead_of_them() {
     let (mut world, hostile) = (World::new(1200, 3, 3, 66), RelayId(0));
@@ -240,9 +242,9 @@ fn a_relay_does_not_win_the_routes_of_others_by_answering_ahead_of_them() {
     assert_eq!(BTreeSet::from_iter(routed.try_iter()).difference(&before).count(), 0);
 }
 
-/// It takes no key: only to have overheard the querier once.
+/// The attacker needs no key, only one overheard datagram from the querier.
 #[test]
-fn replays_of_an_old_datagram_do_not_use_up_a_relays_allowance_of_new_sweeps() {
+fn replays_of_an_old_datagram_do_not_use_up_a_relays_rate_limit_on_new_sweeps() {
     let mut world = World::new(120, 12, 3, 67);
     let overheard =
         world.tap(|sent| (sent.from == 0).then(|| (sent.to(), sent.datagram.bytes.to_vec())));
@@ -251,7 +253,7 @@ fn replays_of_an_old_datagram_do_not_use_up_a_relays_allowance_of_new_sweeps() {
     world.wait(7);
     world.time("n < 30", 30);
     let replay = |world: &mut World| {
-        // Ahead of whatever the next tick brings, as most would be at a higher rate.
+        // The replay arrives ahead of the next tick's datagrams, as most would in a faster flood.
         for (top, bytes) in &old {
             world.relays[top - 1].receive(
                 world.now + ms(1),

@@ -50,7 +50,8 @@ fn a_store_that_is_hidden_from_every_first_trip_is_still_counted() {
     (0..3).for_each(|_| assert_exactly(&world.ask("n % 2000 == 5"), 3));
 }
 
-/// A store behind a satellite link, in a fleet that would be within its tolerance without it.
+/// The store is behind a satellite link, and is small enough that losing it would be within the
+/// fleet's tolerance.
 #[test]
 fn a_slow_store_is_counted() {
     for delay_ms in [150, 600] {
@@ -65,9 +66,9 @@ fn a_slow_store_is_counted() {
     }
 }
 
-/// Waiting for it would let one stolen agent slow every answer.
+/// Waiting for a single slow host would let one stolen agent slow every answer.
 #[test]
-fn limit_a_slow_host_in_a_store_that_is_not_is_listed_as_unheard() {
+fn limit_a_slow_host_in_a_fast_store_is_listed_as_unheard() {
     let mut world = World::new(1200, 40, 3, 4);
     world.warm_up();
     let slow = world.agent_port(5);

@@ -128,7 +128,7 @@ fn idle_sweeps_come_at_random_about_four_times_a_minute_and_look_like_short_ques
     let mut world = World::new(24, 3, 3, 27);
     world.watch();
     world.ask("n < 3");
-    // In 25ths of the period of 14 s.
+    // Gaps are measured in 25ths of the 14 s period.
     let gaps = [(); 100].map(|()| {
         let (sweeps, since) = (world.sweeps.len(), world.now);
         while world.sweeps.len() == sweeps {

@@ -1,5 +1,6 @@
-//! Relays see who testifies, and could make those hosts look crashed in later queries. So the
-//! querier remembers them too, and notices when they fall silent together, whatever it is asking.
+//! Relays see which hosts testify, and could silence those hosts in later queries so that they look
+//! crashed. So the querier also remembers earlier matches, and checks in every query whether they
+//! have fallen silent together.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -14,24 +15,24 @@ use crate::querier::batch::{OpenQuery, Presence, Receipts};
 
 const MAX_QUESTIONS: usize = 1024;
 
-/// Hiding more hosts than this is noticed without remembering them.
+/// The most matches remembered for one question. Hiding more hosts than this is noticed anyway.
 const MAX_MATCHES: usize = 8192;
 
-/// Those of the last few askings.
+/// Enough for the decoys of a question's last few queries.
 const MAX_DECOYS: usize = 256;
 
 const REMEMBERED_MS: u64 = 24 * 3600 * 1000;
 
-/// How rarely hosts that fail on their own may be taken for hidden, in one query.
+/// The accepted probability, per query, that ordinary failures are mistaken for hiding.
 const FALSE_ALARMS: f64 = 0.001;
 
-/// However well the fleet is doing, hosts are taken to be missing at least this often.
+/// A floor on the assumed share of missing hosts, however healthy the fleet is.
 const LEAST_RATE: f64 = 0.002;
 
-/// If fewer of a question's matches are heard, they say nothing about the others.
-const FEWEST_TO_GO_BY: usize = 5;
+/// With fewer earlier matches heard than this, the overlap of two questions is not estimated.
+const MIN_HEARD_FOR_OVERLAP: usize = 5;
 
-/// By question, least recently asked first. It is cheap to clone.
+/// The matches of recent questions, least recently asked first. Cloning is cheap.
 #[derive(Clone, Default)]
 pub struct EarlierMatches(VecDeque<Arc<Asked>>);
 
@@ -39,18 +40,19 @@ pub struct EarlierMatches(VecDeque<Arc<Asked>>);
 struct Asked {
     expression: String,
     unix_ms: u64,
-    /// The latest first, in both.
+    /// `matches` and `decoys` both list the most recent hosts first.
     matches: Vec<AgentId>,
     decoys: Vec<AgentId>,
     /// How many hosts matched, of which `matches` may be only a sample.
     matched: u32,
-    /// Matches whose witnesses were withheld in such numbers as to spoil an asking.
+    /// Matches whose witnesses were withheld in a *spoiled* query, meaning a query that lacked the
+    /// witnesses of more than a tenth of its sample.
     spoiled: Vec<AgentId>,
 }
 
-/// What one asking showed the relays.
+/// The hosts that one query revealed to the relays, by requesting their witnesses.
 pub struct Exposure {
-    /// Those in the sample, with the `withheld`.
+    /// The sampled matches, including those in `withheld`.
     pub matches: Vec<AgentId>,
     pub withheld: Vec<AgentId>,
     pub decoys: Vec<AgentId>,
@@ -60,15 +62,16 @@ pub struct Exposure {
 /// Earlier matches that one query did not hear.
 #[derive(Default)]
 pub struct Missing {
-    /// Those of its own question, and those of any question that are missing far more often than
-    /// other hosts.
+    /// The missing earlier matches of this question, and those of other questions when chance does
+    /// not explain their absence.
     pub listed: BTreeSet<AgentId>,
-    /// For each of the latter, how many matches of the present question it probably stands for.
+    /// For each host whose absence chance does not explain, an estimate of how many matches of the
+    /// present question it represents.
     pub unexplained: BTreeMap<AgentId, f64>,
 }
 
 impl EarlierMatches {
-    /// Adds one asking's matches, and forgets the earlier ones that no longer `may_match`.
+    /// Adds one query's matches, and forgets earlier matches for which `may_match` is false.
     pub fn remember(
         &mut self,
         expression: &str,
@@ -97,7 +100,7 @@ impl EarlierMatches {
         self.0.drain(..self.0.len().saturating_sub(MAX_QUESTIONS));
     }
 
-    /// The same for one of this querier's own queries, as far as it has come.
+    /// Calls [`Self::remember`] with what one of this querier's own queries has revealed so far.
     pub fn remember_open(
         &mut self,
         query: &mut OpenQuery,
@@ -114,19 +117,21 @@ impl EarlierMatches {
         self.remember(&query.request.expression, query.request.unix_ms, exposure, may_match);
     }
 
-    /// The hosts whose silence, even alone, can make an answer suspect. The latest come first.
+    /// The withheld matches of spoiled queries, most recent first. The silence of even one such
+    /// host can make an answer suspect.
     pub fn spoiled(&self) -> impl Iterator<Item = AgentId> {
         self.0.iter().rev().flat_map(|asked| asked.spoiled.iter().copied())
     }
 
-    /// How many of a question's own earlier matches are still in the fleet, and said neither yes nor no.
+    /// How many of a question's earlier matches are still in the fleet, but failed or sent no
+    /// receipt.
     pub fn unconfirmed(&self, (expression, query): (&str, usize), receipts: &Receipts) -> usize {
-        let is_in_doubt = |&&agent: &&AgentId| match receipts.verdicts(agent) {
+        let is_unconfirmed = |&&agent: &&AgentId| match receipts.verdicts(agent) {
             Some(verdicts) => verdicts.get(query) == Verdict::Error,
             None => receipts.presence(agent).is_some(),
         };
         let asked = self.0.iter().rfind(|asked| asked.expression == expression);
-        asked.map_or(0, |asked| asked.matches.iter().filter(is_in_doubt).count())
+        asked.map_or(0, |asked| asked.matches.iter().filter(is_unconfirmed).count())
     }
 
     /// The earlier matches that are unheard, and those that are switched off. Only hosts that
@@ -159,7 +164,8 @@ impl EarlierMatches {
                 if is_same {
                     missing.listed.extend(asked.matches.iter().copied().filter(is_missing));
                 }
-                // Relays have shown an interest in the hosts of a spoiled asking, however few.
+                // Relays have already withheld the witnesses of the `spoiled` hosts, so their
+                // silence is suspicious however few they are.
                 let suspects = if is_unexplained { &asked.matches } else { &asked.spoiled };
                 let mut weight = None;
                 for host in suspects.iter().copied().filter(is_missing) {
@@ -176,8 +182,9 @@ impl EarlierMatches {
 }
 
 impl Asked {
-    /// How many matches of this query one of its own stands for. Those that are still heard show how
-    /// far the two questions overlap, so a dark store does not put every other question in doubt.
+    /// How many matches of the present query each of this question's remembered matches represents.
+    /// The matches that were heard show how far the two questions overlap, so an unheard store does
+    /// not make unrelated questions suspect.
     fn weight(
         &self,
         query: usize,
@@ -191,13 +198,17 @@ impl Asked {
             .filter_map(|&it| receipts.verdicts(it));
         let heard: Vec<_> = heard.map(|verdicts| verdicts.get(query)).collect();
         let matching = heard.iter().filter(|&&verdict| verdict == Verdict::Match).count();
-        let overlap =
-            if heard.len() < FEWEST_TO_GO_BY { 1.0 } else { matching as f64 / heard.len() as f64 };
+        let overlap = if heard.len() < MIN_HEARD_FOR_OVERLAP {
+            1.0
+        } else {
+            matching as f64 / heard.len() as f64
+        };
         overlap * (f64::from(self.matched) / self.matches.len() as f64).max(1.0)
     }
 }
 
-/// The chance that so many of `some` hosts have this presence, at the rate of the whole fleet.
+/// The probability that at least this many of `some` hosts have this presence, if each host has it
+/// independently at the fleet-wide rate.
 fn chance(some: HostCounts, fleet: HostCounts, presence: Presence) -> f64 {
     let share = |counts: HostCounts| match presence {
         Presence::SwitchedOff => (u64::from(counts.switched_off), counts.total()),

@@ -1,4 +1,4 @@
-//! What the querier remembers in order to notice hiding, and to say where to look.
+//! What the querier remembers in order to detect hidden hosts and to name suspected relays.
 
 mod earlier_matches;
 mod relays;

@@ -1,7 +1,7 @@
 //! Names relays that drop witnesses, even while other routes make up for them.
 //!
-//! A witness that arrives over one route shows that its agent sent it, so each other route that
-//! requested it has lost it. Dropping cannot be proven, and a dead relay looks the same.
+//! A witness that arrives over one route proves that its agent replied, so every other route that
+//! requested the witness has lost it. Dropping cannot be proven, and a dead relay looks the same.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,16 +17,17 @@ use crate::{
     wire::Route,
 };
 
-/// A relay is named once chance would explain its losses less often than this.
+/// A relay is named once the probability that its losses are random falls below this.
 const FALSE_NAMINGS: f64 = 1e-7;
 
-/// Even on good links, a route is taken to lose this share.
+/// A floor on a route's assumed loss rate, even on good links.
 const LEAST_LOSS: f64 = 0.03;
 
 /// Routes share links, so no more than this many that fail in one batch count as independent.
 const LOSSES_PER_SWEEP: usize = 4;
 
-/// No relay is named for fewer hosts than this. They may be down, or stolen, or lack a link to it.
+/// A relay is named only for losing at least this many hosts. One or two hosts may be down, be
+/// compromised, or have no link to the relay.
 const HOSTS_TO_NAME_RELAYS: usize = 3;
 
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
@@ -37,16 +38,18 @@ pub struct Droppers(BTreeMap<RelayId, Suspicion>);
 /// A relay's losses since it last delivered a witness.
 struct Suspicion {
     chance: f64,
-    /// The relays that were above it on all those routes. Any of them could be the real dropper.
+    /// The relays above this relay on every route that lost a witness. Any could be the real
+    /// dropper.
     above: Vec<RelayId>,
-    /// The first few hosts whose witnesses those were.
+    /// The first few hosts whose witnesses were lost.
     hosts: BTreeSet<AgentId>,
     updated_at: Time,
 }
 
 impl Droppers {
-    /// `requests` has the host and route of each request for a witness that arrived by some route, and
-    /// `delivered` has the routes that brought any. At most the share `late` came too late to be seen.
+    /// `requests` has the host and route of each request whose witness arrived over some route.
+    /// `delivered` has the routes that brought any witness. `late` is an upper bound on the share
+    /// of replies that came too late to be seen.
     pub fn update(
         &mut self,
         now: Time,
@@ -69,7 +72,8 @@ impl Droppers {
         let mut routes = BTreeMap::<_, BTreeSet<_>>::new();
         for &&(host, route) in &lost {
             let Some(at) = failed_at(route) else { continue };
-            // On bad links, or in overload, a loss says less. A relay's own losses are no excuse.
+            // A loss is weaker evidence on bad links or in overload. The background loss rate
+            // leaves out this relay's own losses, so that dropping more does not excuse it.
             let own = own_losses[&route[at]];
             let loss = (lost.len() - own + 1) as f64 / (requests.len() - own + 2) as f64;
             let loss = loss.max(late).clamp(LEAST_LOSS, 1.0);
@@ -107,8 +111,8 @@ impl Droppers {
     }
 }
 
-/// The stores whose receipts came, and from which no route brought the witnesses, and how many of
-/// those each lacks. Decoys come from the whole fleet, so they show how often that is chance.
+/// The stores that sent receipts but lack more witnesses than chance explains, each with the number
+/// that it lacks. Decoys come from the whole fleet, so they give the background loss rate.
 pub fn withheld_stores(topology: &Topology, query: &OpenQuery) -> Vec<(StoreId, u32)> {
     let lacking = query.decoys.iter().filter(|&&it| !query.has_answered(it)).count();
     let loss = (lacking + 1) as f64 / (query.decoys.len() + 2) as f64;
@@ -124,8 +128,8 @@ pub fn withheld_stores(topology: &Topology, query: &OpenQuery) -> Vec<(StoreId, 
     stores.into_iter().map(|(store, (lost, _))| (store, lost)).collect()
 }
 
-/// One proof for each relay that is in quarantine or in `fresh`, and the names of the others that
-/// are suspected: those that drop witnesses, and those above a store that is unheard or `withheld`.
+/// One proof for each relay that is quarantined or convicted in `fresh`, and the names of relays
+/// that are only suspected: droppers, and relays above an unheard or `withheld` store.
 pub fn accusations(
     topology: &Topology,
     fleet: &FleetState,
@@ -144,10 +148,10 @@ pub fn accusations(
     (proofs.into_values().cloned().collect(), names)
 }
 
-/// For each route to an unheard store, the highest relay below which no store was heard, or else the
-/// last. `unheard` is in order, and has each store's number of hosts.
+/// For each route to an unheard store, the highest relay below which no store was heard, or else
+/// the route's last relay. `unheard` is sorted by store, and gives each store's number of hosts.
 fn above_unheard_stores(topology: &Topology, unheard: &[(StoreId, u32)]) -> Vec<RelayId> {
-    // If no store was heard, the trouble is more likely this querier's own.
+    // If no store was heard, the fault is more likely in this querier's own link.
     if unheard.is_empty() || unheard.len() >= topology.stores().count() {
         return Vec::new();
     }
