@@ -5,7 +5,8 @@ use tallyproof_registry::AgentId;
 
 /// A set of agents that stays small in evidence, whether it is scattered hosts or whole stores.
 ///
-/// In JSON it is a list of numbers: how many agents to skip, how many to include, and so on in turn.
+/// In JSON it is run-length encoded: alternately, how many agent IDs to skip and how many to
+/// include.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct AgentSet(Vec<u32>);
@@ -19,7 +20,8 @@ impl AgentSet {
         self.len() == 0
     }
 
-    /// In order of ID. A set from outside may name billions, so stop at the first unknown agent.
+    /// The agents in order of ID. An untrusted set may name billions, so callers must stop at the
+    /// first unknown agent.
     pub fn iter(&self) -> impl Iterator<Item = AgentId> {
         self.runs().flatten().map(AgentId)
     }

@@ -4,13 +4,15 @@ use serde::{Deserialize, Serialize};
 use statrs::distribution::{Binomial, DiscreteCDF};
 use tallyproof_registry::Settings;
 
-/// How rarely hosts that fail at the tolerated rate may raise an alarm.
+/// The accepted probability of an alarm when hosts fail at exactly the tolerated rate.
 const FALSE_ALARMS: f64 = 0.001;
 
-/// In a handful of hosts no silence is unlikely, so this share is too much in any case.
+/// An unheard share this large always raises the alarm. Among a handful of hosts, the statistical
+/// test would never do so.
 const NEVER_TOLERATED: f64 = 0.2;
 
-/// How rarely chance may make one store look short of hosts. A fleet has thousands.
+/// The accepted probability that one store looks short of hosts by chance. It is low because a
+/// fleet has thousands of stores.
 const FALSE_SHORTFALLS: f64 = 1e-6;
 
 /// What the receipts of one query show. Only a querier can check a receipt, so in evidence these
@@ -18,7 +20,7 @@ const FALSE_SHORTFALLS: f64 = 1e-6;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Coverage {
     pub fleet: HostCounts,
-    /// The same for the hosts that could match, going by their labels.
+    /// The counts for only those hosts that could match, going by their labels.
     pub scope: HostCounts,
     pub matched: u32,
     pub failed: u32,
@@ -27,7 +29,7 @@ pub struct Coverage {
     /// How many of the unheard hosts probably match: earlier matches that fell silent together,
     /// or [`Missed::hidden`](crate::Missed::hidden).
     pub probably_hidden: u32,
-    /// See [`Missed::at_most`](crate::Missed::at_most). Evidence from before it was added lacks it.
+    /// See [`Missed::at_most`](crate::Missed::at_most). Older evidence lacks this field.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub possibly_missed: u32,
 }
@@ -43,7 +45,8 @@ pub struct HostCounts {
     pub switched_off: u32,
 }
 
-/// The fleet's settings when the question was asked. Evidence has no fractions.
+/// The fleet's tolerances when the question was asked, in parts per million, because evidence holds
+/// only integers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tolerance {
     /// The share of the running hosts that may be unheard.
@@ -67,19 +70,22 @@ impl HostCounts {
         f64::from(self.unheard) / self.running().max(1) as f64
     }
 
-    /// Whether this store lacks more hosts than it would if they were missing at the fleet's rate.
+    /// Whether this store is *short*: it has significantly more unheard hosts than the fleet-wide
+    /// rate explains.
     pub fn is_short_for(self, fleet: Self) -> bool {
         let rate = fleet.unheard_share();
         self.unheard_share() > rate
             && chance_of_at_least(self.unheard.into(), self.running(), rate) < FALSE_SHORTFALLS
     }
 
-    /// Whether this store counts as unheard. Relays cannot prevent that by letting a few hosts through.
+    /// Whether this store counts as unheard: no host was heard, or the store is short and most
+    /// hosts were not heard. So relays cannot keep it off the list by letting a few hosts through.
     pub fn is_dark_for(self, fleet: Self) -> bool {
         self.unheard > self.heard && (self.heard == 0 || self.is_short_for(fleet))
     }
 
-    /// Whether more are unheard than hosts that fail on their own, at the tolerated rate, explain.
+    /// Whether more hosts are unheard than independent failures at the tolerated rate would
+    /// explain.
     pub fn exceeds(self, tolerance: Tolerance) -> bool {
         let rate = f64::from(tolerance.unheard_ppm) / 1e6;
         self.unheard_share() >= NEVER_TOLERATED
@@ -103,7 +109,8 @@ impl From<Settings> for Tolerance {
     }
 }
 
-/// The chance that `some` or more of `hosts` are missing, if each is so on its own at this `rate`.
+/// The binomial tail: the probability that at least `some` of `hosts` are missing, if each is
+/// missing independently with probability `rate`.
 pub fn chance_of_at_least(some: u64, hosts: u64, rate: f64) -> f64 {
     match (some.checked_sub(1), Binomial::new(rate, hosts)) {
         (Some(fewer), Ok(missing)) => missing.sf(fewer),
@@ -128,7 +135,7 @@ mod tests {
     }
 
     #[test]
-    fn a_store_is_dark_if_most_of_it_is_missing_and_the_fleet_is_not() {
+    fn a_store_is_unheard_if_most_of_it_is_missing_while_the_fleet_is_healthy() {
         let hosts = |heard, unheard| HostCounts { heard, unheard, switched_off: 0 };
         let fleet = hosts(397_000, 3000);
         assert!(hosts(2, 188).is_dark_for(fleet) && hosts(0, 1).is_dark_for(fleet));

@@ -1,16 +1,17 @@
 //! How many matches are among the hosts that were not heard.
 //!
-//! Matches come store by store, and so can silence. So a host that was not heard is taken to match
-//! as often as the hosts that were heard in its own store.
+//! Both matches and failures cluster by store. So an unheard host is assumed to match at the same
+//! rate as the heard hosts of its own store.
 
 use statrs::function::beta::beta_reg;
 
 use crate::{HostCounts, tally::STANDARD_ERRORS};
 
-/// How rarely hosts that fail on their own may be taken for hidden, in one query.
+/// The accepted probability, per query, that ordinary failures are mistaken for hiding.
 const FALSE_ALARMS: f64 = 0.003;
 
-/// Neighbours fail together, so fewer than this can have crashed however well the fleet is doing.
+/// Neighbouring hosts fail together, so fewer missing matches than this never count as hidden,
+/// however healthy the fleet is.
 const FEWEST_HIDDEN: f64 = 2.5;
 
 /// One store's hosts that could match, and how many of them said that they do.
@@ -22,7 +23,7 @@ pub struct StoreMatches {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Missed {
-    /// How many unheard hosts probably match. It is 0 if the fleet's silence explains so many.
+    /// How many unheard hosts probably match, or 0 if the fleet-wide failure rate explains them.
     pub hidden: u32,
     /// An upper bound on the matches that are unheard or switched off in stores with a match.
     pub at_most: u32,
@@ -39,8 +40,9 @@ impl Missed {
         };
         let likely = sum(|hosts, rate| f64::from(hosts.unheard) * rate);
 
-        // If hosts fail on their own, `likely` is a weighted sum of binomials. One binomial, in
-        // steps of `unit`, has the same mean and variance, and is exact where the rates are equal.
+        // If hosts fail independently, `likely` is a weighted sum of binomials. It is approximated
+        // by one binomial, scaled by `unit`, with the same mean and variance. That is exact when
+        // all stores have the same match rate.
         let matches = sum(|hosts, rate| hosts.running() as f64 * rate);
         let unit = sum(|hosts, rate| hosts.running() as f64 * rate * rate) / matches;
         let is_hidden = likely >= 1.0
@@ -48,7 +50,7 @@ impl Missed {
             && beta_reg(likely / unit, (matches - likely) / unit + 1.0, silence) < FALSE_ALARMS;
 
         let (hidden, at_most) = if is_hidden {
-            // Something chose these hosts, so their neighbours may be no guide to them.
+            // These hosts were not silenced at random, so assume that all of them may match.
             (likely, sum(|hosts, _| absent(hosts)))
         } else {
             // The second term is the error in the store's rate.

@@ -5,10 +5,10 @@ use tallyproof_registry::{Bytes, QuerierId};
 /// Unpredictable, and never used twice.
 pub type QueryId = Bytes<16>;
 
-/// Stands for a whole query in everything that is signed about it.
+/// The hash that identifies a query in everything that is signed about it.
 pub type Digest = Bytes<32>;
 
-/// One asking of one question. A witness is valid for one query only.
+/// One run of a question. A witness is valid for one query only.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
     pub id: QueryId,
@@ -16,7 +16,7 @@ pub struct Query {
     pub registry_version: u32,
 }
 
-/// Orders a querier's sweeps without a clock, so that an old one cannot pass for new.
+/// Orders a querier's sweeps without a clock, so that a replayed sweep can be detected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Serial {
     pub querier: QuerierId,

@@ -8,7 +8,7 @@ pub type RankKey = Bytes<16>;
 
 const RANKS: f64 = u64::MAX as f64;
 
-/// An agent's place in one query's random order. It does not depend on the agent's
+/// An agent's place in one query's random order. It is a keyed hash of the agent's ID, and not of a
 /// signature, which the agent could vary until it ranked low.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank(pub u64);

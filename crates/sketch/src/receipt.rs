@@ -26,7 +26,7 @@ impl Verdicts {
         }
     }
 
-    /// Those of `count` queries, starting with `first`.
+    /// The verdicts on `count` queries, starting with query `first`.
     pub fn slice(self, first: usize, count: usize) -> Self {
         Self(self.0.unbounded_shr(2 * first as u32) & used_bits(count))
     }
@@ -58,7 +58,7 @@ pub type Token = Bytes<8>;
 #[derive(Clone, Copy)]
 pub struct ReceiptKey([u8; 16]);
 
-/// Keeps the three uses of the key apart.
+/// Domain separation for the three uses of the key.
 enum Purpose {
     Keystream,
     Tag,
@@ -86,7 +86,7 @@ impl ReceiptKey {
         self.hash(sweep, agent, Purpose::Tag, ciphertext)
     }
 
-    /// Check the tag first.
+    /// This does not authenticate `text`, so check the tag first.
     pub fn decrypt(&self, sweep: &Digest, agent: AgentId, queries: usize, text: u32) -> Verdicts {
         Verdicts(self.apply_keystream(sweep, agent, queries, text))
     }

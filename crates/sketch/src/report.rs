@@ -14,7 +14,7 @@ pub struct Report {
 
 impl Report {
     /// `agent_key` gives the keys that the relay checked the witnesses against, and the signature
-    /// covers them. `None` if it lacks one.
+    /// covers those keys. Returns `None` if a key is unknown.
     pub fn sign(
         key: &SecretKey,
         query: &Digest,
@@ -26,7 +26,8 @@ impl Report {
         Some(Self { signature: key.sign(&unsigned.signed_bytes(query, agent_key)?), ..unsigned })
     }
 
-    /// False, too, if the relay had another key for one of the agents, as it may after a restore.
+    /// Also false if the relay used another key for one of the agents, which can happen after the
+    /// registry is restored from a backup.
     pub fn is_signed_by(
         &self,
         key: &PublicKey,
@@ -61,8 +62,8 @@ impl Report {
 
 /// A relay's signature on a witness that is not valid for the query that it was reported for.
 ///
-/// An honest relay never makes one. It signs only what it has verified, and the digest and
-/// the agents' keys are part of what it signs.
+/// An honest relay never produces a proof. It signs only witnesses that it has verified, and its
+/// signature covers the query's digest and the agents' keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proof {
@@ -75,14 +76,15 @@ impl Proof {
         self.report.relay
     }
 
-    /// An agent that `registry` does not know proves nothing: it may have enrolled since.
+    /// Whether the proof convicts its relay. A witness of an agent that `registry` does not know
+    /// proves nothing, because the agent may have enrolled in a later version.
     pub fn holds(&self, registry: &Registry) -> bool {
         let Self { query_digest, report } = self;
         let agent_key = |agent| registry.agent_key(agent);
         let is_forged = |witness: &Witness| {
             agent_key(witness.agent).is_some_and(|key| witness.check(query_digest, &key).is_none())
         };
-        // Relays of the first release signed no keys, and proofs against them still stand.
+        // Reports of the first release did not cover the agents' keys. Such proofs remain valid.
         let first_release = report.bytes_without_keys(b"tallyproof report v1", query_digest);
         let is_signed = registry.relays.get(report.relay.index()).is_some_and(|relay| {
             report.is_signed_by(&relay.key, query_digest, agent_key)

@@ -10,14 +10,15 @@ use crate::{Digest, GroupValue, Verdict, Witness, Wording};
 
 type Ciphertext = Bytes<{ GroupValue::BYTES }>;
 
-/// Begins a seal that has a value, so that an ordinary one spends no byte on saying that it has none.
-/// One hash in 2^64 begins the same way, and that witness is lost.
+/// The prefix of a seal that has a group value, so that an ordinary seal needs no flag byte. An
+/// ordinary hash begins with these bytes once in 2^64 times, and that witness is lost.
 const MARK: Bytes<8> = Bytes([0xff; 8]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Seal {
     pub hash: Bytes<16>,
-    /// If the question has groups, whatever the verdict.
+    /// The encrypted group value. It is present whenever the question has groups, whatever the
+    /// verdict.
     pub value: Option<Ciphertext>,
 }
 
@@ -36,7 +37,7 @@ impl Opening {
         Self { salt, verdict, value: GroupValue::EMPTY }
     }
 
-    /// Tries each verdict. `None` means that the agent sealed nonsense.
+    /// Opens a seal by trying each verdict. `None` means that the agent's seal is invalid.
     pub fn of(
         witness: &Witness,
         agent_secret: &Secret,
@@ -54,8 +55,8 @@ impl Opening {
             .find(|opening| opening.seal(wording) == witness.seal)
     }
 
-    /// The seal covers the question in the clear, so that evidence shows what was asked without
-    /// giving away the key that it travelled under.
+    /// The seal covers the question's plaintext, so that evidence can show what was asked without
+    /// revealing the key that encrypted the sweep.
     pub fn seal<'a>(&self, wording: impl Into<Wording<'a>>) -> Seal {
         let Wording { expression, group_by } = wording.into();
         let begin = |domain| {
@@ -91,8 +92,8 @@ impl Opening {
 }
 
 impl Seal {
-    /// As it travels and is signed. The bytes show where it ends, so a list of witnesses can be read
-    /// in only one way.
+    /// The seal as it is sent and signed. The encoding is self-delimiting, so a signed list of
+    /// witnesses can be parsed in only one way.
     pub fn to_bytes(&self) -> Vec<u8> {
         match &self.value {
             None => self.hash.0.into(),

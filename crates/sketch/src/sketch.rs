@@ -4,7 +4,8 @@ use tallyproof_registry::AgentId;
 
 use crate::{Cutoff, Rank, RankKey};
 
-/// The lowest-ranked matches of one query, which are a uniform sample of them all.
+/// A bottom-k sketch: the lowest-ranked matches of one query, which are a uniform sample of all its
+/// matches.
 ///
 /// It depends only on the set of agents that it was given, so order, duplicates and retries cannot
 /// change it.

@@ -2,13 +2,14 @@
 
 use crate::{Coverage, Tolerance};
 
-/// A little over the 1.96 of a 95% interval, since the counts that it is used on are small.
+/// A little over the usual 1.96 for a 95% interval, because the counts involved are small.
 pub(crate) const STANDARD_ERRORS: f64 = 2.1;
 
 /// The share of the matches that may be withheld or probably hidden.
 const TOLERATED_LOSS: f64 = 0.1;
 
-/// Such a loss is not tolerated if, with the error of sampling, it leaves the count lower than this.
+/// Even a smaller loss raises the alarm if, together with sampling error, it leaves the count below
+/// this share of the matches.
 const LOWEST_COUNT: f64 = 0.85;
 
 /// A question that fails on this share of the hosts has not been answered.
@@ -23,7 +24,7 @@ pub struct Sample {
     pub covered: u32,
     /// How many of those signed that they match.
     pub witnessed: u32,
-    /// How many more said so in their receipt.
+    /// How many more matched in their receipt, but have no witness.
     pub withheld: u32,
     /// Earlier matches that are now unheard or switched off.
     pub missing_matches: u32,
@@ -74,10 +75,10 @@ impl Sample {
         }
     }
 
-    /// How many more hosts there may be like `matched` that were heard.
+    /// An upper bound on the matches among absent hosts, given that `matched` heard hosts match.
     ///
-    /// Hosts that were not heard are taken to match as often as the fleet, or as their own stores.
-    /// In a store of which nothing is known, every host may.
+    /// Absent hosts are assumed to match at the fleet's rate or at their own store's, whichever
+    /// gives more. In an unheard store, every host may match.
     pub(crate) fn most_not_heard(&self, matched: u64) -> u64 {
         let Coverage { scope, in_unheard_stores, probably_hidden, .. } = self.coverage;
         let absent = scope.total() - u64::from(scope.heard);
@@ -108,7 +109,8 @@ impl Sample {
         }
     }
 
-    /// Withheld and hidden matches share one allowance, so that a relay cannot take a tenth of each.
+    /// Withheld and hidden matches share one 10% limit, so that a relay cannot remove a tenth in
+    /// each way.
     fn loss_alarm(&self, count: u64) -> Option<Alarm> {
         let Self { coverage: Coverage { matched, probably_hidden, .. }, withheld, .. } = *self;
         let sampled = u64::from(self.witnessed) + u64::from(withheld);

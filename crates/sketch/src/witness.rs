@@ -42,7 +42,7 @@ impl Witness {
     }
 }
 
-/// A witness whose signature has been verified. Only these can enter a sketch.
+/// A witness whose signature has been verified. Only these are reported or put into evidence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Checked(Witness);
 

@@ -1,5 +1,5 @@
-//! Evidence of version 2 is accepted only as a querier signed it, and even a querier cannot sign
-//! for its agents.
+//! Evidence of version 2 is accepted only exactly as a querier signed it, and even a querier cannot
+//! forge its agents' verdicts.
 
 use std::sync::LazyLock;
 
@@ -90,7 +90,8 @@ fn check(evidence: &Value) -> Result<Answer, Rejection> {
     verify(format!("{evidence:#}").as_bytes(), &REGISTRY)
 }
 
-/// Why evidence is rejected that a dishonest querier has altered and signed.
+/// Alters the evidence and signs it again, as a dishonest querier could. Returns why it is
+/// rejected.
 #[track_caller]
 fn rejection_of_signed(alter: impl FnOnce(&mut Value)) -> Rejection {
     let mut evidence = GENUINE.clone();
@@ -141,7 +142,7 @@ fn no_value_can_be_changed_added_or_removed() {
 }
 
 #[test]
-fn a_querier_cannot_put_words_in_a_hosts_mouth() {
+fn a_querier_cannot_change_what_a_host_signed() {
     let decoy = GENUINE["witnesses"].as_array().unwrap().len() - 1;
     for rejection in [
         rejection_of_signed(|it| it["where"] = json!("true")),

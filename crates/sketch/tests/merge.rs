@@ -21,7 +21,7 @@ proptest! {
     }
 
     #[test]
-    fn it_holds_exactly_the_matches_under_its_cutoff(mut agents in agents()) {
+    fn a_sketch_holds_exactly_the_matches_under_its_cutoff(mut agents in agents()) {
         let sketch = sketch(&agents);
         let rank = |&agent: &u32| Rank::of(&sketch.key, AgentId(agent));
         agents.sort_by_key(rank);

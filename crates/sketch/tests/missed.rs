@@ -5,8 +5,9 @@ use tallyproof_sketch::{HostCounts, Missed, StoreMatches};
 
 const TRIALS: usize = 4000;
 
-/// Each store has `matches` among its `hosts`, and `dead` others that are sure to be dead. Returns
-/// how often some matches were taken for hidden, and how often the bound was too low.
+/// Each store has `matches` among its `hosts`, and `dead` non-matching hosts that are always dead.
+/// Returns the share of trials with a false alarm, and the share in which the upper bound was too
+/// low.
 fn trials(stores: usize, [hosts, matches, dead]: [u32; 3], silence: f64) -> [f64; 2] {
     let (mut rng, mut counts) = (StdRng::seed_from_u64(1), [0, 0]);
     for _ in 0..TRIALS {

@@ -6,8 +6,9 @@ use tallyproof_registry::{AgentId, Registry};
 use super::{Checker, Rejection, Statement};
 use crate::{AgentSet, Rank, Tally, Verdict, groups::Breakdown};
 
-/// What the receipts said, on the querier's word. A member that is in none of these, and is not
-/// unheard, did not match. Agents keep their numbers for ever, so any later registry can name them.
+/// The verdicts in the receipts, which only the querier could check. A member that is in none of
+/// these sets, and is not unheard, did not match. Agent IDs are permanent, so any later registry
+/// can supply the host names.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Census {
     pub matched: AgentSet,
@@ -22,7 +23,7 @@ enum Entry {
 }
 
 impl Census {
-    /// Holds the lists to the totals, and to the witnesses wherever there are any.
+    /// Checks that the lists agree with the totals and with the witnesses.
     pub(super) fn check(
         &self,
         statement: &Statement,

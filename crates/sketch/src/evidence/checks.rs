@@ -123,7 +123,8 @@ impl<'a> Checker<'a> {
     }
 }
 
-/// A field that the signature would not cover is refused, lest a reader take it for verified.
+/// Refuses any field that the signature would not cover, so that no reader mistakes it for
+/// verified.
 pub fn parse_strictly<T: Serialize + DeserializeOwned>(json: &[u8]) -> Result<T, Rejection> {
     let evidence: T = serde_json::from_slice(json)?;
     if serde_json::to_value(&evidence)? != serde_json::from_slice::<serde_json::Value>(json)? {
@@ -140,7 +141,8 @@ pub fn signed_bytes(evidence: &impl Serialize) -> Vec<u8> {
     [b"tallyproof evidence v1".as_slice(), &Sha256::digest(value.to_string())].concat()
 }
 
-/// Only the key of the evidence's own `version` will do, so a retired one signs for nothing later.
+/// Accepts only the key in force at the evidence's registry `version`, so that a retired key cannot
+/// sign evidence for later versions.
 pub fn querier_signed(
     registry: &Registry,
     version: u32,

@@ -36,13 +36,13 @@ pub struct HostList {
 /// [`verify`](super::verify).
 pub struct HostLists(AnyEvidence);
 
-/// The hosts in one state, by number.
+/// The hosts in one state, by agent ID.
 pub struct AgentList {
     pub state: HostState,
     /// In order of name.
     pub agents: Vec<AgentId>,
     pub sampled: bool,
-    /// Those that signed their verdict. The others are listed on the querier's word.
+    /// The hosts that signed their verdict. The others are listed only on the querier's authority.
     pub witnessed: HashSet<AgentId>,
 }
 
@@ -66,7 +66,7 @@ impl HostLists {
         AnyEvidence::from_json(json).map(Self)
     }
 
-    /// The states that between them have each host that it knows of, once.
+    /// The states whose lists, taken together, hold each host in this evidence exactly once.
     pub fn states(&self) -> &'static [HostState] {
         use HostState::*;
         match &self.0 {
@@ -77,7 +77,7 @@ impl HostLists {
         }
     }
 
-    /// `None` if only a census has that list, and this is not one.
+    /// `None` if only a census has a list for `state`, and this evidence is not from a census.
     pub fn get(
         &self,
         registry: &Registry,
@@ -95,7 +95,7 @@ impl HostLists {
 }
 
 impl AgentList {
-    /// `registry` is the one that it was read with.
+    /// `registry` must be the one that was passed to [`HostLists::get`].
     pub fn named(&self, registry: &Registry) -> HostList {
         let name = |agent: &AgentId| registry.agents[agent.index()].host.clone();
         HostList { hosts: self.agents.iter().map(name).collect(), sampled: self.sampled }

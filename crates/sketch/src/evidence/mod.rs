@@ -19,10 +19,11 @@ use crate::{
     RankKey, Sample, Status, Tally, Tolerance, Verdict, Wording, groups::Breakdown,
 };
 
-/// The longest of the lists in an answer that are only examples.
+/// The most hosts in an answer's lists of examples, such as `unheard_hosts`.
 pub const MAX_LISTED_HOSTS: usize = 100;
 
-/// A querier's [`Statement`], what it made of it, and its signature on both.
+/// A querier's [`Statement`], the count and status that follow from it, and the querier's signature
+/// on all three.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
     #[serde(flatten)]
@@ -32,8 +33,8 @@ pub struct Evidence {
     pub signature: Signature,
 }
 
-/// What a querier collected. The witnesses and proofs speak for themselves. The rest comes from
-/// receipts, and rests on the querier's word.
+/// What a querier collected. Anyone can verify the witnesses and proofs. The other fields come from
+/// receipts, which only the querier could check.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Statement {
     pub version: u8,

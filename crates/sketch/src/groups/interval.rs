@@ -2,25 +2,26 @@
 
 use statrs::distribution::{DiscreteCDF, Hypergeometric};
 
-/// The chance of being wrong that each end of a 95% interval is allowed.
+/// The error probability allowed at each end of a 95% interval.
 const TAIL: f64 = 0.025;
 
 /// A uniform sample of the matches, drawn without replacement.
 #[derive(Clone, Copy)]
 pub struct Draw {
     pub matches: u64,
-    /// How many were drawn, with the `withheld`.
+    /// How many matches were sampled, including the `withheld`.
     pub drawn: u64,
-    /// Their values are unknown, so any of them may be in any group.
+    /// Sampled matches without a witness. Their values are unknown, so they may be in any group.
     pub withheld: u64,
 }
 
 impl Draw {
-    /// The sizes that a group with `seen` witnesses may have, by inverting the exact test.
+    /// The 95% interval for the size of a group with `seen` witnesses, found by inverting the
+    /// hypergeometric test.
     ///
-    /// An answer shows the groups that look largest, and among thousands some look large by luck.
-    /// So groups share the lower end's allowance in proportion to their size, and all lower ends
-    /// hold together, whichever are shown.
+    /// An answer shows the groups that look largest, and among thousands some look large by chance.
+    /// So the lower end's error probability is divided among the groups in proportion to their size
+    /// (a weighted Bonferroni correction). All lower ends then hold at once, whichever are shown.
     pub fn interval(self, seen: u64) -> [u64; 2] {
         let Self { matches, drawn, withheld } = self;
         let at_most = |some, size| {
@@ -35,7 +36,8 @@ impl Draw {
     }
 }
 
-/// The first number from `low` that passes `test`, or else `high`. All later ones must pass too.
+/// Binary search for the first number from `low` that passes `test`, or else `high`. `test` must be
+/// monotonic.
 fn first(mut low: u64, mut high: u64, test: impl Fn(u64) -> bool) -> u64 {
     while low < high {
         let middle = low.midpoint(high);

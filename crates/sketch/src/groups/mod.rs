@@ -51,7 +51,7 @@ pub(crate) struct Breakdown {
 }
 
 impl Breakdown {
-    /// Shares `count` out among the values of the matches that testified.
+    /// Divides `count` among the group values, in proportion to their witnesses.
     pub fn of_witnesses(
         values: impl Iterator<Item = GroupValue>,
         sample: &Sample,
@@ -90,8 +90,8 @@ impl Breakdown {
         Self { groups, others, exact: draw.matches == witnessed }
     }
 
-    /// From the label of every match, and of every host that was not heard. No group can lack more
-    /// than `most_missing` hosts.
+    /// Exact groups, from the label of every match and of every absent host. A group's interval
+    /// allows for at most `most_missing` absent hosts.
     pub fn of_labels<'a>(
         matches: impl Iterator<Item = &'a str>,
         absent: impl Iterator<Item = &'a str>,

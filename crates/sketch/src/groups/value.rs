@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-/// What `group_by` came to on one host: the start of its JSON, or nothing if it failed.
+/// The value of `group_by` on one host: up to 64 bytes of its JSON, or empty if evaluation failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct GroupValue([u8; GroupValue::BYTES]);
@@ -42,7 +42,7 @@ impl GroupValue {
         str::from_utf8(&self.0).expect("it is made only from text").trim_end_matches('\0')
     }
 
-    /// Only a string, list or map can be too long, and what is left of one is not JSON.
+    /// Decodes the value. Text that is not valid JSON is a string, list or map that was truncated.
     pub(super) fn shown(&self) -> Shown {
         let text = self.text();
         if let Ok(value) = serde_json::from_str(text) {

@@ -1,5 +1,6 @@
-//! Verifies evidence of version 1, which nothing writes any more. It had no receipts. A secret
-//! sample of the hosts, the roll call, had to testify, and their silence stood for the fleet's.
+//! Verifies evidence of version 1, which is no longer written. Version 1 had no receipts. A secret
+//! sample of the hosts, the *roll call*, had to testify, and the share of them that stayed silent
+//! was the estimate for the whole fleet.
 
 mod roll_call;
 mod tally;
@@ -17,7 +18,7 @@ use crate::{Answer, Cutoff, NamedRelay, OpenedWitness, Proof, QueryId, Rank, Sta
 
 #[derive(Serialize, Deserialize)]
 pub struct Evidence {
-    /// Also the key of the ranks.
+    /// The query's ID, which version 1 also used as the rank key.
     id: QueryId,
     #[serde(rename = "where")]
     expression: String,
@@ -71,7 +72,8 @@ impl Evidence {
         checks::same_result(self.answer(registry), self.count, self.status)
     }
 
-    /// Only the roll call's silence was known, and nothing was known to be withheld.
+    /// Version 1 knew only the unheard hosts on the roll call, and could not detect withheld
+    /// witnesses.
     pub fn hosts(
         &self,
         registry: &Registry,

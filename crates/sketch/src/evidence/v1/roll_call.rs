@@ -1,5 +1,5 @@
-//! The complement check: are more of the agents that had to testify silent than offline hosts
-//! explain? Three tests share a budget of 0.8% for false alarms.
+//! Tests whether more of the agents that had to testify are silent than offline hosts explain. The
+//! three tests together have a false-alarm rate of at most 0.8%.
 
 use super::tally::{Line, Sample};
 use crate::Rank;
@@ -38,8 +38,8 @@ impl RollCall {
             chance_of_such_silence(lines, weight, sample.tolerated_offline)
         };
 
-        // Calls are thinnest just under the cutoff, so a relay would hide agents there. Weighing
-        // each call by the number of agents that it stands for takes that advantage away.
+        // Agents just under the cutoff are the least likely to be called, so a relay would hide
+        // those. Weighting each call by the inverse of its probability removes that advantage.
         let thinnest = call_chance(Rank(sample.cutoff.0), sample.registered);
         let stands_for = |line: &Line| {
             (WEIGHT_STEPS * thinnest / call_chance(line.rank, sample.registered) + 0.5) as usize
@@ -73,7 +73,8 @@ fn none_heard(called: &[&Line]) -> bool {
     !called.is_empty() && called.iter().all(|line| line.verdict.is_none())
 }
 
-/// The chance that at least this much weight is silent, if each agent is so with chance `offline`.
+/// The probability that at least the observed weight is silent, if each agent is silent
+/// independently with probability `offline`.
 fn chance_of_such_silence(lines: &[&Line], weight: &dyn Fn(&Line) -> usize, offline: f64) -> f64 {
     let seen = lines.iter().filter(|line| line.verdict.is_none()).map(|line| weight(line)).sum();
     // `less[w]` is the chance that exactly `w` is silent among the agents so far.
@@ -94,7 +95,8 @@ mod tests {
     use super::*;
     use crate::{Cutoff, Verdict};
 
-    /// 400 calls spread over the scales of rank, lowest first, of which `silent` says nothing.
+    /// The alarm for 400 called agents, with ranks on a log scale, lowest first. Those that
+    /// `silent` picks do not answer.
     fn alarm(recalled: bool, silent: impl Fn(usize) -> bool) -> Option<Alarm> {
         let line = |n: usize| Line {
             rank: Rank((((n as f64 - 400.0) / 40.0).exp() * u64::MAX as f64) as u64),
@@ -119,7 +121,7 @@ mod tests {
     }
 
     #[test]
-    fn an_eighth_of_the_fleet_is_missed() {
+    fn an_eighth_of_the_fleet_falling_silent_raises_the_alarm() {
         assert_eq!(
             alarm(false, |n| n % 8 == 0),
             Some(Alarm::ManyCalls { silent: 50, called: 400 })
@@ -127,13 +129,13 @@ mod tests {
     }
 
     #[test]
-    fn a_few_silent_calls_raise_the_alarm_only_where_calls_are_thin() {
+    fn a_few_silent_calls_raise_the_alarm_only_at_ranks_that_are_seldom_called() {
         assert_eq!(alarm(false, |n| n >= 394), Some(Alarm::WeightyCalls));
         assert_eq!(alarm(false, |n| n < 6), None);
     }
 
     #[test]
-    fn a_sixth_of_the_earlier_matches_is_missed() {
+    fn a_sixth_of_the_earlier_matches_falling_silent_raises_the_alarm() {
         let expected = Alarm::EarlierMatches { silent: 4, recalled: 24 };
         assert_eq!(alarm(true, |n| n < 4), Some(expected));
         assert_eq!(alarm(true, |n| n < 3), None);

@@ -6,7 +6,8 @@ use crate::{Cutoff, Rank, Verdict};
 /// A little over the 1.96 of a 95% interval, because the cutoff is itself drawn from the sample.
 const STANDARD_ERRORS: f64 = 2.1;
 
-/// A sample that time cut short is scaled up only from this many matches, which is good to a fifth.
+/// A sample that ran out of time is scaled up only if it has this many matches, which gives an
+/// error of about 20%.
 const FEWEST_MATCHES_TO_SCALE: f64 = 100.0;
 
 /// All that is known about the agents under a cutoff. Those without a line do not match.
