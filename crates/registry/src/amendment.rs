@@ -10,7 +10,7 @@ use crate::{
     Rotation, RotationStep, Settings, StoreEntry, StoreId,
 };
 
-/// Something that an operator or a new node asks for. Whoever takes it checks names and keys.
+/// A change that an operator or a new node asks for. The caller must validate its names and keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Edit {
@@ -39,12 +39,14 @@ pub enum Edit {
     Renew,
 }
 
-/// The entries that differ from the version before. It records the outcome of edits and not the
-/// edits, so that a release which lays paths in a new way still rebuilds the same history.
+/// The entries that differ from the previous version. It records the outcome of the edits and not
+/// the edits themselves, so that a release with a new layout algorithm still rebuilds the same
+/// history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Amendment {
     pub version: u32,
-    /// The version that it applies to. In round 1 that was always one less.
+    /// The version that this amendment applies to. The first release left it out, and meant the
+    /// previous version.
     after: Option<u32>,
     queriers: Vec<(usize, QuerierEntry)>,
     relays: Vec<(usize, RelayEntry)>,
@@ -72,7 +74,7 @@ impl Registry {
         self.amendment_from(0, edits)
     }
 
-    /// The same, with a version of at least `least`.
+    /// Like [`Self::amendment`], but the new version is at least `least`.
     pub fn amendment_from<'a>(
         &self,
         least: u32,
@@ -81,7 +83,7 @@ impl Registry {
         let mut next = self.clone();
         next.version = least.max(self.version + 1);
         edits.into_iter().for_each(|edit| next.edit(edit));
-        // Hosts come and go all day, and no path should move for that.
+        // Hosts enrol and leave all day, so paths are laid again only when relays or stores change.
         if next.relays != self.relays || next.stores.len() != self.stores.len() {
             next.lay_paths();
         }

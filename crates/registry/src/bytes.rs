@@ -45,7 +45,7 @@ impl<const N: usize> FromStr for Bytes<N> {
 impl<const N: usize> Serialize for Bytes<N> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
-            // Several times faster than `hex::encode`, and evidence is mostly this.
+            // This is several times faster than `hex::encode`, and evidence is mostly hex.
             let mut digits = [[0; 2]; N];
             let digits = digits.as_flattened_mut();
             hex::encode_to_slice(self.0, digits).expect("there are two digits for each byte");

@@ -7,13 +7,13 @@ use crate::{AgentId, Bytes, Neighbour, PublicKey, Registry, Secret, SecretKey, S
 pub struct Credentials {
     pub agent: AgentId,
     pub seat: u32,
-    /// The oldest keys that it accepts.
+    /// The oldest keys that the agent accepts.
     #[serde(flatten)]
     pub keys: AgentKeys,
-    /// Those that a rotation under way is bringing in.
+    /// The new keys, while a rotation is under way.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newer_keys: Option<AgentKeys>,
-    /// The fleet's first key, once `keys` no longer has it.
+    /// The fleet's first key, if `keys` holds a later one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_key: Option<PublicKey>,
     #[serde(rename = "card")]
@@ -31,7 +31,7 @@ pub struct AgentKeys {
 }
 
 impl Credentials {
-    /// The key that names the fleet, whatever has been rotated since.
+    /// The fleet's first key, which identifies the fleet across rotations.
     pub fn fleet(&self) -> PublicKey {
         self.first_key.unwrap_or(self.keys.fleet_key)
     }
@@ -60,7 +60,8 @@ fn lan_by_default() -> bool {
 }
 
 impl Registry {
-    /// Under the one key `fleet`. While a rotation is under way, add [`Credentials::newer_keys`].
+    /// An agent's credentials under the key `fleet` alone. During a rotation, the caller adds
+    /// [`Credentials::newer_keys`].
     pub fn credentials(&self, fleet: &SecretKey, agent: AgentId) -> Credentials {
         let (entry, keys) = (&self.agents[agent.index()], self.agent_keys(fleet, agent));
         Credentials {
@@ -81,8 +82,9 @@ impl Registry {
         }
     }
 
-    /// A restore may forget an agent and give its number to another, so the secret depends on the
-    /// agent's key too. Those of the first registry are in a file that no restore touches.
+    /// A restore from a backup may forget an agent and give its ID to another, so the secret also
+    /// depends on the agent's public key. Agents of registry version 1 are exempt, because that
+    /// version is kept in a file that no restore changes.
     pub fn agent_secret(&self, fleet: &SecretKey, agent: AgentId) -> Secret {
         let (entry, secret) = (&self.agents[agent.index()], fleet.number_secret(agent));
         match entry.since {
@@ -106,7 +108,7 @@ impl Registry {
 
 /// The secrets are derived from the fleet key, so a querier has none of them to store or lose.
 impl SecretKey {
-    /// What [`Registry::agent_secret`] starts from. Agents hold that, and not this.
+    /// The secret for an agent ID, from which [`Registry::agent_secret`] is derived.
     pub fn number_secret(&self, agent: AgentId) -> Secret {
         let root = self.derive("tallyproof agent secrets v1");
         Bytes(blake3::keyed_hash(&root.0, &agent.0.to_be_bytes()).into())

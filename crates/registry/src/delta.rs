@@ -8,9 +8,9 @@ use crate::{AgentId, Registry, RelayId, RelayView, SecretKey, Signature, Topolog
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RelayViewDelta {
-    /// The version that it applies to, or `None` if it stands alone.
+    /// The version that this delta applies to, or `None` if it holds a whole view.
     from: Option<u32>,
-    /// The new relay view, with only the newcomers in `agents_below`.
+    /// The new relay view, with only the added agents in `agents_below`.
     view: RelayView,
     /// The agents that are no longer below, in order of ID.
     gone: Vec<AgentId>,
@@ -49,13 +49,14 @@ impl RelayViewDelta {
 }
 
 impl RelayView {
-    /// The relay view that a signed delta makes of this one.
+    /// Verifies a signed delta, and returns this view with the delta applied.
     pub fn updated(&self, signed_delta: &[u8]) -> Result<Self, DeltaError> {
         let (signature, body) = signed_delta.split_first_chunk().ok_or(DeltaError::Malformed)?;
         let signature: Signature = crate::Bytes(*signature);
         let RelayViewDelta { from, mut view, gone } =
             postcard::from_bytes(body).map_err(|_| DeltaError::Malformed)?;
-        // The relay may have missed any number of rotations, so it follows them from the first key.
+        // The relay may have missed any number of rotations, so it checks the chain of endorsements
+        // from the first key.
         let keys = view.keys();
         let is_this_fleet = keys.first == self.fleet_key
             && (keys.rotations == self.rotations || keys.are_endorsed());
@@ -136,7 +137,7 @@ mod tests {
     }
 
     #[test]
-    fn a_delta_gives_the_same_view_as_drawing_it_afresh() {
+    fn a_delta_gives_the_same_view_as_building_it_from_the_registry() {
         for versions in history().windows(3) {
             let (old_registry, old) = &versions[0];
             for (registry, new) in &versions[1..] {

@@ -1,7 +1,8 @@
 //! The registry's bytes, which are what a querier stores and what the fleet key signs.
 //!
-//! They are round 1's fields in postcard, followed by one [`Extension`] for each later field that
-//! differs from its default. So a registry from round 1 still has the bytes that were signed then.
+//! They are the first release's fields in postcard, followed by one [`Extension`] for each later
+//! field that differs from its default. So a registry from the first release still encodes to the
+//! bytes that were signed then.
 
 use serde::{Deserialize, Serialize};
 

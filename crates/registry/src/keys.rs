@@ -72,8 +72,8 @@ impl PublicKey {
             .is_ok_and(|key| key.verify(&signature.0.into(), message).is_ok())
     }
 
-    /// False for bytes that are no key, and for the small-order keys that anyone can sign for.
-    /// Enrolment must refuse both.
+    /// False for bytes that are not a curve point, and for small-order keys, for which anyone can
+    /// sign. Enrolment must refuse both.
     pub fn is_sound(&self) -> bool {
         self.point().is_some()
     }
@@ -83,7 +83,8 @@ impl PublicKey {
     }
 }
 
-/// True if every signature is valid. For more than a few, about twice as fast as one by one.
+/// Batch verification: true if every signature is valid. For more than a few signatures it is about
+/// twice as fast as checking each.
 pub fn verify_all<M: AsRef<[u8]>>(
     items: &[(PublicKey, M, Signature)],
     rng: &mut impl CryptoRng,

@@ -1,4 +1,4 @@
-//! The mesh: every store, and every relay, reports to any `paths` relays of the layer above.
+//! Lays out the mesh, in which every store and relay reports to `paths` relays of the layer above.
 
 use std::{cmp::Reverse, collections::BinaryHeap, hash::Hasher};
 
@@ -35,13 +35,14 @@ impl Registry {
         }
     }
 
-    /// Fills the layers from the top, with the relays that are already there first.
+    /// Assigns relays to layers, from the top. Relays stay in their present layer where possible.
     fn place_relays(&mut self, paths: usize) -> Vec<Vec<RelayId>> {
         let mut waiting: Vec<_> = self.serving().map(|(id, relay)| (id, relay.layer)).collect();
         let mut layers = Vec::new();
         let widths = widths(waiting.len(), paths, self.settings.max_children.into());
         for (layer, width) in (0..).zip(widths) {
-            // Taking a new relay moves no path, and taking one from below moves several.
+            // Fill a gap with a new relay if there is one: that changes no path, while promoting a
+            // relay from below changes several.
             waiting.sort_by_key(|&(id, was)| (was != layer, Reverse(was), id));
             let mut chosen: Vec<_> = waiting.drain(..width).map(|(id, _)| id).collect();
             chosen.sort_unstable();
@@ -53,7 +54,7 @@ impl Registry {
 }
 
 /// Layer widths from the top: 24 and 2,976 for 3,000 relays and three paths. Each layer adds a
-/// round trip to every wave, so there are as few as will do.
+/// round trip to every trip, so a third layer is used only if the top would have too many children.
 fn widths(relays: usize, paths: usize, max_children: usize) -> Vec<usize> {
     let per_path = ((relays as f64).sqrt() * 0.146).round() as usize;
     let top = per_path.clamp(1, 8) * paths;
@@ -85,7 +86,8 @@ fn spread(
         chosen.iter().filter_map(slot).for_each(|slot| loads[slot] += weight);
     }
 
-    // A relay that joins a laid fleet would stay idle, so the busiest hands it one child.
+    // A relay that joins an existing layout would stay idle, so take one child from the busiest
+    // relay for each idle one.
     for _ in 0..loads.iter().filter(|&&load| load == 0).count() {
         let busiest = (0..above.len()).max_by_key(|&slot| loads[slot]).expect("one is idle");
         let served = (0..parents.len()).filter(|&child| parents[child].contains(&above[busiest]));

@@ -15,10 +15,10 @@ pub const MAX_PATHS: usize = 6;
 /// the newest registry can check the evidence of any earlier version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Registry {
-    /// Grows with every change, and not always by one.
+    /// Increases with every change, sometimes by more than one.
     pub version: u32,
-    /// The first key, which names the fleet for good. [`Self::keys`] says which key signs queries,
-    /// evidence and this registry.
+    /// The first key, which identifies the fleet permanently. [`Self::keys`] says which key signs
+    /// queries, evidence and this registry.
     pub fleet_key: PublicKey,
     pub settings: Settings,
     pub queriers: Vec<QuerierEntry>,
@@ -28,7 +28,8 @@ pub struct Registry {
     /// The stores whose LAN an operator has turned off.
     #[serde(default)]
     pub without_lan: BTreeSet<StoreId>,
-    /// The relays that an operator has moved each store away from. No new layout puts it back.
+    /// The relays that an operator has moved each store away from. Later layouts avoid these pairs
+    /// unless there are too few other relays.
     #[serde(default)]
     pub shunned: BTreeSet<(StoreId, RelayId)>,
     /// Every later key, oldest first.
@@ -48,7 +49,7 @@ pub struct RelayEntry {
     pub name: String,
     pub key: PublicKey,
     pub address: SocketAddr,
-    /// 0 reports to the queriers. The highest layer serves stores.
+    /// Layer 0 reports to the queriers. The highest-numbered layer serves stores.
     pub layer: u8,
     pub parents: Vec<RelayId>,
     pub removed: bool,
@@ -176,7 +177,8 @@ impl Registry {
         self.serving().filter(|(_, relay)| Some(relay.layer) == lowest).map(|(id, _)| id).collect()
     }
 
-    /// Whether the store's agents may talk to each other. Either switch can turn that off.
+    /// Whether the store's agents may talk to each other. Both the fleet's setting and the store's
+    /// must allow it.
     pub fn uses_lan(&self, store: StoreId) -> bool {
         self.settings.lan && !self.without_lan.contains(&store)
     }
@@ -231,7 +233,7 @@ impl Registry {
         [b"tallyproof registry v1".as_slice(), &Sha256::digest(self.to_bytes())].concat()
     }
 
-    /// Lets the rest of the code index by ID without checking.
+    /// Validates every ID and path, so that other code can index by ID without checking.
     fn checked(self) -> Result<Self, RegistryError> {
         let paths = (self.stores.iter().map(|store| &store.relays))
             .chain(self.relays.iter().map(|relay| &relay.parents));

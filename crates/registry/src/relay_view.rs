@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AgentId, FleetKeys, PublicKey, Registry, RelayId, Rotation, StoreId};
 
-/// Starts a relay view's file. Those of round 1 have no header.
+/// The header of a relay view's file. Files of the first release have no header.
 const HEADER: &[u8] = b"tallyproof chart 2\n";
 
 /// The part of the registry that one relay needs. It holds no secret and no host name.
@@ -41,7 +41,8 @@ pub struct ServedStore {
     pub store: StoreId,
     /// All of the store's relays, this one included.
     pub relays: Vec<RelayId>,
-    /// Its agents and their seats, in order of both. Agents that have left leave gaps in the seats.
+    /// The store's agents and their seats, sorted by both. Agents that have left leave gaps in the
+    /// seats.
     pub agents: Vec<(AgentId, u32)>,
     /// Whether its agents may talk to each other. A relay learns of a change within seconds, and an
     /// agent only at its next check-in.
@@ -61,8 +62,8 @@ impl RelayView {
         look_up(&self.relays_below, relay)
     }
 
-    /// Whether some ID or seat means one thing here and another in `other`, as it can only after
-    /// a restore. Nothing that a relay has worked out from one of them holds under the other.
+    /// Whether some ID or seat has a different owner in `other`, which happens only after a
+    /// restore. The relay must then discard everything that it derived from the old view.
     pub fn contradicts(&self, other: &Self) -> bool {
         fn differ<K: Ord + Copy, V: PartialEq + Copy>(these: &[(K, V)], those: &[(K, V)]) -> bool {
             these.iter().any(|&(id, this)| look_up(those, id).is_some_and(|that| this != that))
@@ -91,8 +92,8 @@ impl RelayView {
         postcard::to_extend(self, HEADER.to_vec()).expect("a relay view always encodes")
     }
 
-    /// A relay view from round 1 has no seats. It is read as an empty one of version 0, which says who
-    /// the relay is, so that it can fetch a whole one.
+    /// A view from the first release has no seats. It is read as an empty view of version 0, which
+    /// still identifies the relay, so that the relay can fetch a whole view.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, postcard::Error> {
         if let Some(view) = bytes.strip_prefix(HEADER) {
             return postcard::from_bytes(view);
@@ -123,7 +124,7 @@ fn look_up<K: Ord + Copy, V: Copy>(sorted: &[(K, V)], id: K) -> Option<V> {
     sorted.binary_search_by_key(&id, |&(id, _)| id).ok().map(|at| sorted[at].1)
 }
 
-/// Draws the relay view of any relay in one registry.
+/// Builds the view of any relay in one registry.
 pub struct RelayViews<'a> {
     registry: &'a Registry,
     topology_index: TopologyIndex,
@@ -139,8 +140,8 @@ impl<'a> RelayViews<'a> {
     }
 }
 
-/// One version's paths turned to point downward, from which any relay's view is quick to draw.
-/// It takes four bytes an agent, so a querier can keep those of recent versions.
+/// One version's paths indexed from parent to child, so that any relay's view is quick to build. It
+/// takes four bytes per agent, so a querier can keep an index for each recent version.
 pub struct TopologyIndex {
     pub version: u32,
     children: Vec<Vec<RelayId>>,

@@ -11,20 +11,21 @@ use crate::{PublicKey, Registry, SecretKey, Signature};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rotation {
     pub key: PublicKey,
-    /// By the key before it, so that whoever knows the first key can check all the others.
+    /// The previous key's signature on this key, so that anyone who knows the first key can check
+    /// all the others.
     pub endorsement: Signature,
-    /// The version that staged it. Agents that left after this version may have its secrets.
+    /// The version that staged this key. Agents that left after that version may have its secrets.
     pub staged: u32,
     /// The first version that uses it.
     pub since: Option<u32>,
-    /// The first version in which nodes refuse the key before it.
+    /// The first version in which nodes refuse the previous key.
     pub finished: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RotationStep {
-    /// Takes the place of any key that is staged already.
+    /// Replaces any key that is already staged.
     Stage(PublicKey, Signature),
     Switch(PublicKey),
     Retire(PublicKey),
@@ -112,7 +113,7 @@ impl Registry {
         FleetKeys { first: self.fleet_key, rotations: &self.rotations }
     }
 
-    /// Does nothing unless the step is the next one.
+    /// Applies `step`, or does nothing if it is out of order.
     pub(crate) fn rotate(&mut self, step: RotationStep) {
         if !self.keys().allow(step) {
             return;

@@ -10,10 +10,10 @@ pub const MAX_TOLERATED_OFFLINE: f64 = 0.12;
 pub struct Settings {
     /// How many relays each store, and each relay, reports to.
     pub paths: u8,
-    /// If the top relays would each have more children than this, a third layer goes between.
+    /// If the top relays would each have more children than this, a middle layer is added.
     pub max_children: u16,
     /// The share of hosts that may be silent before an answer is suspect. Judge answers by
-    /// [`Self::tolerance`], since a registry from round 1 may hold any share here.
+    /// [`Self::tolerance`], since a registry from the first release may hold any share here.
     pub tolerated_offline: f64,
     /// How often an agent refreshes its links. Keep it below the stores' NAT timeout, which
     /// RFC 4787 says is at least two minutes.
@@ -24,8 +24,8 @@ pub struct Settings {
     pub lan: bool,
 }
 
-/// Signed registries leave out the fields that round 1 lacked while those have their defaults.
-/// So the defaults of `tolerated_absent` and `lan` can never change.
+/// Signed registries omit `tolerated_absent` and `lan` when they have their default values, so
+/// those two defaults can never change.
 impl Default for Settings {
     fn default() -> Self {
         Self {
@@ -59,7 +59,7 @@ impl Settings {
         self.tolerated_offline.min(MAX_TOLERATED_OFFLINE)
     }
 
-    /// Whoever takes settings from an operator calls this.
+    /// Validates settings that come from an operator.
     pub fn check(&self) -> Result<(), SettingsError> {
         let (least, given) = (self.tolerated_offline, self.tolerated_absent);
         if !(0.0..=MAX_TOLERATED_OFFLINE).contains(&least) {
