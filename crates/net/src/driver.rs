@@ -33,12 +33,13 @@ impl<L: Link> Driver<L> {
         &mut self.link
     }
 
-    /// Waits for datagrams, the node's timer or a [`Waker`](crate::Waker), and does one round.
+    /// Waits for datagrams, the node's timer or a [`Waker`](crate::Waker). Then delivers what
+    /// arrived, wakes the node if it is due, and sends its outbox.
     pub fn run_once(&mut self, node: &mut impl Node) -> io::Result<()> {
         self.run_once_until(node, None)
     }
 
-    /// Like [`run_once`](Self::turn), but waits no longer than `until`.
+    /// Like [`Self::run_once`], but waits no longer than `until`.
     pub fn run_once_until(
         &mut self,
         node: &mut impl Node,
@@ -57,7 +58,7 @@ impl<L: Link> Driver<L> {
         Ok(())
     }
 
-    /// Runs something other than a round, such as asking a question, and sends what it wrote.
+    /// Runs `action`, such as asking a question, and sends what it put in the outbox.
     pub fn act<T>(&mut self, action: impl FnOnce(Time, &mut Outbox) -> T) -> T {
         let result = action(self.clock.now(), &mut self.outbox);
         if !self.outbox.is_empty() {

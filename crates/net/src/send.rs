@@ -1,4 +1,5 @@
-//! Handing the kernel many datagrams in one system call. Each stays a message of its own.
+//! Passes many datagrams to the kernel in one system call, with `sendmmsg` and UDP segmentation
+//! offload (GSO).
 
 use std::{
     io::{self, IoSlice},
@@ -26,10 +27,10 @@ fn one(socket: &UdpSocket, Datagram { to, bytes, copies }: Datagram<'_>) -> io::
     Ok(())
 }
 
-/// Sends some of `batch`, from the front, and returns how many. An error is about the first.
+/// Sends a prefix of `batch`, and returns its length. An error refers to the first entry.
 ///
-/// All copies in one entry go as a single packet, which the kernel splits. It takes one size to
-/// split at for each call, so a call stops where the size changes.
+/// All copies in one entry go as a single packet, which the kernel splits. Each call takes only one
+/// segment size, so the prefix ends where the datagram size changes.
 pub(crate) fn some(socket: &UdpSocket, batch: &[Datagram<'_>]) -> io::Result<usize> {
     if let [only] = batch {
         return one(socket, *only).map(|()| 1);

@@ -18,12 +18,14 @@ use crate::{
     waker::{self, WakeReceiver, Waker},
 };
 
-/// A question arrives as a burst, which must fit while we are busy. The kernel may grant less.
+/// A sweep's datagrams arrive in a burst, which must fit while the thread is busy. The kernel may
+/// grant less.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
-/// The kernel may join datagrams up to this size. Pages that it never writes cost no memory.
+/// With receive offload (GRO), the kernel may join datagrams up to this size. Pages that it never
+/// writes cost no memory.
 const SLOT_BYTES: usize = 64 << 10;
 const SLOTS: usize = 16;
-/// Ends a round even under a flood, so that timers still fire.
+/// Bounds one drain even under a flood, so that timers still fire.
 const MAX_BATCHES_PER_DRAIN: usize = 64;
 const MAX_PACKETS_PER_SEND: usize = 64;
 /// How long one outbox may wait in all for room in the kernel's send buffer.
@@ -47,7 +49,7 @@ pub struct UdpLink {
 pub struct Arrival<'a> {
     pub from: SocketAddr,
     pub bytes: &'a [u8],
-    /// How many of it came in one packet. It is at least 1.
+    /// How many identical copies came in one packet: at least 1.
     pub copies: u8,
     /// When it reached the socket, if [`UdpLink::record_arrival_times`] was called.
     pub at: Option<SystemTime>,
@@ -57,11 +59,12 @@ impl UdpLink {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = UdpSocket::bind(address)?;
         let state = UdpSocketState::new((&socket).into())?;
-        // These are on for QUIC's sake. We would never read them, and they cost on every datagram.
+        // `quinn-udp` enables these options for QUIC. We never read their data, and they cost time
+        // on every datagram.
         let _ = setsockopt(&socket, sockopt::Ipv4PacketInfo, &false);
         let _ = setsockopt(&socket, sockopt::IpRecvTos, &false);
         setsockopt(&socket, sockopt::ReceiveTimestampns, &false)?;
-        // Only a privileged process may pass the system's limit. Others are trimmed to it.
+        // Only a privileged process may exceed `net.core.rmem_max`. Others get at most that much.
         if setsockopt(&socket, sockopt::RcvBufForce, &SOCKET_BUFFER_BYTES).is_err() {
             state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
         }
@@ -78,9 +81,10 @@ impl UdpLink {
         Ok(setsockopt(&self.socket, sockopt::ReceiveTimestampns, &true)?)
     }
 
-    /// Hands the kernel all copies of a datagram as one packet, to be split as late as it can. That
-    /// saves CPU, but a firewall or queue that drops the packet first drops every copy, and on
-    /// virtual interfaces it is never split. It goes off for good if the kernel refuses it.
+    /// With offload (GSO), all copies of a datagram go to the kernel as one packet, which is split
+    /// as late as possible. That saves CPU, but a firewall or queue that drops the unsplit packet
+    /// drops every copy, and virtual interfaces never split it. Offload turns itself off if the
+    /// kernel refuses it.
     pub fn set_offload(&mut self, offload: bool) {
         let possible = self.state.max_gso_segments() > 1;
         self.copies_per_packet = if offload && possible { send::MAX_COPIES_PER_PACKET } else { 1 };
@@ -108,8 +112,8 @@ impl UdpLink {
         self.unsent
     }
 
-    /// Every datagram's first packet leaves before any second, since a full queue drops neighbours
-    /// together.
+    /// Sends the first packet of every datagram before any second packet, because a full queue
+    /// drops consecutive packets together.
     pub fn send_all<'a>(&mut self, datagrams: impl IntoIterator<Item = Datagram<'a>>) {
         let mut datagrams = datagrams.into_iter().filter(|it| it.copies > 0).peekable();
         let Some(first) = datagrams.next() else { return };
@@ -138,8 +142,9 @@ impl UdpLink {
         self.send_batch(&batch, &mut deadline);
     }
 
-    /// Waits for a wake-up, for `until`, or for one of `sources` to have something to read, and
-    /// says which have. The link's own socket counts only if it is among them.
+    /// Waits for a wake-up, for `until`, or for one of `sources` to become readable. Returns
+    /// whether each source is readable. The link's own socket is watched only if it is in
+    /// `sources`.
     pub fn wait<'a>(
         &'a self,
         sources: impl IntoIterator<Item = BorrowedFd<'a>>,
@@ -156,7 +161,7 @@ impl UdpLink {
         Ok(readable)
     }
 
-    /// Hands over what has arrived, without waiting. Returns false if it had to leave some.
+    /// Delivers what has arrived, without waiting. Returns false if more may be waiting.
     pub fn drain(&mut self, mut each: impl FnMut(Arrival<'_>)) -> io::Result<bool> {
         let mut chunks = self.slots.chunks_mut(SLOT_BYTES);
         let mut slots: [_; SLOTS] =
@@ -205,11 +210,12 @@ impl UdpLink {
         }
     }
 
-    /// Sends the copies one by one, after `error` met them together.
+    /// Sends the copies one by one, after sending them as one packet failed with `error`.
     fn send_apart(&mut self, Datagram { to, bytes, copies }: Datagram<'_>, error: &io::Error) {
         let failed = (0..copies).filter(|_| self.socket.send_to(bytes, to).is_err()).count();
         self.unsent += failed as u64;
-        // If they fail apart too, the address is at fault, and a peer must not be able to cause this.
+        // If single copies fail too, the address is at fault and offload stays on. Otherwise a peer
+        // with a bad address could turn it off.
         if self.offloads() && copies > 1 && failed == 0 && may_refuse_offload(error) {
             tracing::warn!(%error, "the kernel refused UDP offload, so it is off until a restart");
             self.set_offload(false);
@@ -254,12 +260,12 @@ fn poll_until(watched: &mut [PollFd<'_>], until: Option<Instant>) -> io::Result<
     }
 }
 
-/// What Linux says when a route or an interface cannot checksum or split a packet.
+/// The errors that Linux returns when a route or an interface cannot checksum or split a packet.
 fn may_refuse_offload(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::INVAL | Errno::MSGSIZE))
 }
 
-/// Some systems report a bounced datagram on the next read. The socket itself is fine.
+/// Some systems report an ICMP error from an earlier send on the next read. The socket is fine.
 fn is_about_a_peer(error: &io::Error) -> bool {
     use ErrorKind::{ConnectionRefused, ConnectionReset, HostUnreachable, NetworkUnreachable};
     matches!(

@@ -4,7 +4,7 @@ use std::{
     sync::Arc,
 };
 
-/// Ends a link's present or next wait, from any thread.
+/// Interrupts a link's current or next wait, from any thread.
 #[derive(Clone, Debug)]
 pub struct Waker(Arc<UnixStream>);
 
