@@ -1,4 +1,5 @@
-//! The backup file: a line that names it, then the head and the pieces of a copy, each with its hash.
+//! The backup file: a header line, then the store's [`Head`] and each [`Piece`] of a copy, each
+//! with its length and hash.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -31,8 +32,9 @@ pub enum BackupError {
 
 /// Fills a stopped querier's empty `data_dir` from a backup, and says how many answers it holds.
 ///
-/// The result is just an old disk. If the other queriers hold more, it catches up from them; if their
-/// disks are empty, they fill from it. `peers` may differ from before only in that second case.
+/// The restored store is treated like any old disk. If the other queriers hold more, it catches up
+/// from them. If their disks are empty, they copy from it, and only then may `peers` differ from
+/// the peers in the backup.
 pub fn restore(
     backup: &Path,
     data_dir: &Path,
@@ -78,7 +80,8 @@ fn fill(
     Ok(answers)
 }
 
-/// A replacement recorded in the backup would shut out the machine that now has that number.
+/// Deletes recorded replacement addresses that differ from `peers`. They would shut out the machine
+/// that now has that querier's number.
 fn forget_old_machines(store: &Store, peers: &BTreeMap<NodeId, String>) -> Result<(), Fault> {
     let address_book = AddressBook::from_rows(store.view()?.scan(ADDRESSES, &Scan::default())?);
     let mut moved =
@@ -86,7 +89,7 @@ fn forget_old_machines(store: &Store, peers: &BTreeMap<NodeId, String>) -> Resul
     moved.try_for_each(|(id, _)| store.forget_row(ADDRESSES, &id.to_string()))
 }
 
-/// The file gets its name only when it is whole.
+/// Writes to a temporary file, which is renamed only once the backup is complete.
 pub(crate) struct BackupWriter {
     path: PathBuf,
     partial: PathBuf,

@@ -1,8 +1,8 @@
 //! Calls from a querier to the leader, for work that is not the ledger's own.
 //!
 //! A caller can always ask the next leader, or do the work itself. So a call is sent at most once,
-//! and fails as soon as there is reason to think that no reply will come. No call's safety rests on
-//! who leads, so an election alone neither ends one nor has it refused.
+//! and fails as soon as a reply seems unlikely. Correctness never depends on which querier runs a
+//! call, so an election alone neither ends a call nor causes it to be refused.
 
 use std::io;
 use std::sync::Arc;
@@ -22,11 +22,13 @@ use crate::{NodeId, Unavailable};
 
 /// How often the leader tells a caller that its call is still running.
 const KEEPALIVE: Duration = Duration::from_millis(100);
-/// Ends a call whose connection has gone silent, once the leader's heartbeats have stopped too.
+/// A call fails after this much silence on its connection, if the leader's heartbeats have also
+/// stopped.
 const LOST_LEADER_TIMEOUT: Duration = KEEPALIVE.saturating_mul(2);
-/// Ends a call whose own connection has gone silent, though the leader's heartbeats still arrive.
+/// A call fails after this much silence on its connection, even if heartbeats still arrive.
 const SILENCE: Duration = LEASE.saturating_mul(2);
-/// Calls queue behind each other at a busy leader. Giving them up would only add to the load.
+/// Extra time for each other open call. Calls queue at a busy leader, and abandoning them would
+/// only add load.
 const SILENCE_PER_OTHER_CALL: Duration = Duration::from_millis(100);
 
 /// After `Lost` or `TimedOut`, the leader may have done all of the work, some of it, or none.
@@ -72,7 +74,7 @@ pub async fn call(node: &Node, request: Bytes, deadline: Instant) -> Result<Byte
     }
 }
 
-/// Counts among the node's open calls for as long as it lives.
+/// A guard that keeps a call counted in `Node::open_calls`.
 struct OpenCall<'a> {
     node: &'a Node,
     leader: NodeId,
@@ -94,7 +96,7 @@ impl<'a> OpenCall<'a> {
         self.within(limit, connection.send(&Request::Call(request))).await?;
         loop {
             self.within(SILENCE, connection.readable()).await?;
-            // A long reply takes as long as it takes, while the leader is heard.
+            // A long reply has no time limit, as long as the leader's heartbeats arrive.
             let reply = tokio::select! {
                 biased;
                 reply = connection.receive() => reply?,
@@ -124,7 +126,8 @@ impl<'a> OpenCall<'a> {
         }
     }
 
-    /// To be started afresh whenever the call hears from the leader.
+    /// Resolves once the leader is considered lost. Start it again whenever the call hears from the
+    /// leader.
     async fn leader_falls_silent(&self) -> io::Error {
         sleep(LOST_LEADER_TIMEOUT).await;
         _ = self.node.leader.subscribe().wait_for(|now| *now != Some(self.leader)).await;
@@ -153,7 +156,7 @@ pub async fn serve(
         Ok(handler) => handler,
         Err(reason) => return connection.send(&Reply::Refused(reason)).await.map(|()| connection),
     };
-    // A set of one, because dropping it cancels the task.
+    // A `JoinSet` is used for the single task because dropping the set cancels the task.
     let mut task = JoinSet::new();
     let runtime = handler.runtime.clone();
     task.spawn_on(run(handler, connection, request), &runtime);
@@ -173,7 +176,8 @@ async fn run(
     let reply = loop {
         tokio::select! {
             reply = &mut work => break reply,
-            // A caller sends nothing while it waits, so it has hung up.
+            // A caller sends nothing while it waits, so a readable connection means that it has
+            // hung up.
             _ = connection.readable() => return Err(io::ErrorKind::ConnectionAborted.into()),
             () = sleep(KEEPALIVE) => connection.send(&Reply::Running).await?,
         }

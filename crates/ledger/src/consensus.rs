@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::record::{Packed, Serial};
 use crate::{Change, Changed, NodeId, Unavailable};
 
-/// How long a leader may go unheard before the others replace it.
-/// It is twice the time for which a question can keep every core of a test machine busy.
+/// How long a leader may go unheard before the others replace it. This is twice the longest that a
+/// question keeps every core of a test machine busy.
 pub const LEASE: Duration = Duration::from_millis(600);
 
 openraft::declare_raft_types!(pub Types: D = Command, R = Outcome, Node = EmptyNode);
@@ -26,7 +26,8 @@ pub type Membership = StoredMembershipOf<Types>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Save(Arc<Packed>),
-    /// The receipt is random, and tells a retry from a new change.
+    /// `receipt` is a random ID that tells a retry from a new change. It is unrelated to a host's
+    /// receipt.
     Change {
         receipt: u128,
         change: Arc<Change>,
@@ -91,9 +92,11 @@ pub fn raft_config(kept_log_entries: u64) -> Arc<openraft::Config> {
         election_timeout_min: lease_ms / 2,
         election_timeout_max: lease_ms,
         enable_pre_vote: Some(true),
-        // A leader that can send but not hear must fall silent, or nobody would replace it.
+        // A leader that can send but not receive must stop its heartbeats, or nobody would replace
+        // it.
         quorum_loss_probe_interval: Some(2 * lease_ms),
-        // Recovery decides when this querier may stand, and makes it safe for its log to go back.
+        // Recovery decides when this querier may stand for election, and makes it safe for a
+        // follower's log to be shorter than it once was.
         enable_elect: false,
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(true),

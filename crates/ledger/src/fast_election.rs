@@ -1,9 +1,10 @@
 //! Elects a new leader as soon as the old one is known to be gone.
 //!
-//! `openraft` waits out the lease and then a random 300 to 600 ms. Here, a leader whose port refuses
-//! connections loses its lease at once, and when a lease ends the followers stand in a fixed order.
-//! Each starts with a pre-vote, so a majority must agree that the leader is gone. No read or write
-//! relies on a lease, so a mistake costs at most an election. `openraft`'s timers remain the fallback.
+//! `openraft` waits out the lease and then a random 300 to 600 ms. Here, a leader whose port
+//! refuses connections loses its lease at once, and when a lease ends the followers stand for
+//! election in a fixed order, one per time slot. Each starts with a pre-vote, so a majority must
+//! agree that the leader is gone. No read or write relies on a lease, so a mistake costs at most an
+//! election. `openraft`'s timers remain the fallback.
 
 use std::convert::Infallible;
 use std::io;
@@ -18,13 +19,13 @@ use crate::consensus::{LEASE, Vote};
 use crate::node::{Node, Raft};
 use crate::peers::within;
 
-/// For the other followers to notice the loss too, before the first asks for their votes.
+/// The wait before the first follower stands, so that the other followers notice the loss too.
 const FIRST_SLOT: Duration = Duration::from_millis(10);
-/// Between one follower's turn to stand and the next one's. Turns that overlap depose each other, so
-/// each is longer by the time that a dial takes, which is three round trips, up to the limit.
+/// The time between one follower's slot and the next. Overlapping elections cancel each other, so a
+/// slot is extended by the measured time to connect (three round trips), up to `LONGEST_SLOT`.
 const SLOT: Duration = Duration::from_millis(50);
 const LONGEST_SLOT: Duration = Duration::from_millis(300);
-const TURNS_EACH: usize = 2;
+const SLOTS_EACH: usize = 2;
 /// A dying process may close a connection a moment before it closes its port.
 const REDIALS: usize = 3;
 const REDIAL_PAUSE: Duration = Duration::from_millis(5);
@@ -59,21 +60,24 @@ async fn port_closed(node: &Node, peer: NodeId, dial_time: &mut Duration) {
         match within(2 * LEASE, node.peers.connect(peer)).await {
             Ok(mut connection) => {
                 *dial_time = began.elapsed();
-                // Nothing is ever sent on it, so this waits for its end.
+                // The peer never sends on this connection, so this waits until the connection
+                // breaks.
                 _ = connection.receive::<()>().await;
                 redials = REDIALS;
             }
             Err(error) if redials > 0 && error.kind() == io::ErrorKind::ConnectionRefused => return,
             Err(_) if redials > 0 => redials -= 1,
-            // A refusal alone proves nothing: a firewall may reject us while the heartbeats get in.
+            // A refusal without a broken connection proves nothing: a firewall may reject our
+            // connections while the leader's heartbeats still arrive.
             Err(_) => sleep(LEASE / 4).await,
         }
         sleep(REDIAL_PAUSE).await;
     }
 }
 
-/// Takes turns at standing, unless an election begins or the leader is heard again.
-async fn replace(node: &Node, raft: &Raft, vote: Vote, dead: bool, turn: Duration) {
+/// Stands for election in this querier's slots, until an election begins or the leader is heard
+/// again.
+async fn replace(node: &Node, raft: &Raft, vote: Vote, dead: bool, slot: Duration) {
     let leader = vote.leader_id.node_id;
     if dead {
         // A transfer to the leader itself only ends the lease, for the rest of this term.
@@ -81,8 +85,8 @@ async fn replace(node: &Node, raft: &Raft, vote: Vote, dead: bool, turn: Duratio
     }
     let followers: Vec<_> = node.config.peers.keys().copied().filter(|id| *id != leader).collect();
     let mut pause = FIRST_SLOT;
-    for follower in followers.repeat(TURNS_EACH) {
-        sleep(std::mem::replace(&mut pause, turn)).await;
+    for follower in followers.repeat(SLOTS_EACH) {
+        sleep(std::mem::replace(&mut pause, slot)).await;
         let heard_again = !dead && node.leader.borrow().is_some();
         if heard_again || raft.metrics().borrow_watched().vote != vote {
             return;

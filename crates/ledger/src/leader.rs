@@ -1,4 +1,5 @@
-//! Work that only the leader can do, and how any querier gets it done across elections and cuts.
+//! Work that only the leader can do, and how any querier gets that work done despite elections and
+//! partitions.
 
 use std::time::{Duration, Instant};
 
@@ -13,10 +14,10 @@ use crate::peers::{Reply, Request, timeout_for};
 use crate::store::{Found, Lookup};
 use crate::{NodeId, Unavailable};
 
-/// What `saved` means.
+/// An answer counts as saved once it is on this many disks.
 pub const COPIES: usize = 3;
 
-/// Doubled whenever it runs out, so that a slow disk gets its time.
+/// The first attempt's timeout. It doubles after each timeout, so that a slow disk can finish.
 const FIRST_ATTEMPT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How long a peer's task is worked on. No caller waits longer for one attempt.
@@ -40,7 +41,8 @@ pub enum Done {
 /// Why an attempt failed.
 struct Failure {
     reason: Unavailable,
-    /// The querier that was tried is in reach, so there is no need to look for a way round.
+    /// Whether the querier replied. If so it is reachable, and need not be tried through another
+    /// peer.
     replied: bool,
 }
 
@@ -99,7 +101,8 @@ impl Node {
         }
     }
 
-    /// Tries the leader. When none is in reach, or after it did not reply, tries through each peer in turn.
+    /// Sends the task to the leader, retrying until `deadline`. If no leader is known, or the
+    /// leader did not reply, each peer in turn is asked to forward the task.
     async fn delegate(&self, task: Task, deadline: Instant) -> Result<Done, Unavailable> {
         let mut failure = Unavailable::new("the leader did not reply in time");
         if deadline <= Instant::now() {
@@ -154,7 +157,7 @@ impl Node {
                 }
             }
         };
-        // A frozen leader never fails a call, so stop waiting as soon as there is another.
+        // A frozen leader never fails a call, so stop waiting as soon as there is a new leader.
         let mut leaders = self.leader.subscribe();
         tokio::select! {
             result = work => result,
@@ -164,7 +167,7 @@ impl Node {
         }
     }
 
-    /// False when `target` is only being tried as a way round to a leader that is known.
+    /// False if another querier is known to be the leader, so that `target` is only forwarding.
     fn follows(&self, target: NodeId) -> bool {
         self.leader.borrow().is_none_or(|leader| leader == target)
     }
@@ -195,7 +198,7 @@ impl Node {
                     (true, Some(_), Some(applied)) => {
                         self.await_copies(&raft, applied.index).await?;
                     }
-                    // A free key is of no use while nothing can be saved under it.
+                    // Do not report the key as unused while no answer could be saved under it.
                     (true, None, _) => self.check_copies_are_possible(&raft)?,
                     _ => {}
                 }
@@ -205,18 +208,20 @@ impl Node {
         }
     }
 
-    /// Asks a quorum each time, and trusts no lease, so that no clock can cause a false "absent".
+    /// Confirms leadership with a quorum on every read (Raft's ReadIndex). No lease is trusted, so
+    /// no clock error can cause a false "absent".
     async fn barrier(&self, raft: &Raft) -> Result<u64, Unavailable> {
         let read = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
         Ok(read.map_err(|_| self.no_leader())?.index())
     }
 
-    /// Whether a commit is already enough disks. With three queriers it is only two.
+    /// Whether a Raft commit implies [`COPIES`] disks. With three queriers it implies only two.
     pub fn commit_is_saved(&self) -> bool {
         self.config.majority() >= COPIES
     }
 
-    /// Keeps answers that say `saved` out of the log while they plainly cannot be.
+    /// Refuses a save while too few queriers are reachable, so that the log does not gain answers
+    /// that claim to be `saved` and are not.
     fn check_copies_are_possible(&self, raft: &Raft) -> Result<(), Unavailable> {
         if self.commit_is_saved() {
             return Ok(());
@@ -224,7 +229,8 @@ impl Node {
         let metrics = raft.metrics().borrow_watched().clone();
         let in_touch = |id: &NodeId| {
             let heard = metrics.heartbeat.as_ref().and_then(|all| *all.get(id)?);
-            // One that is being refilled answers heartbeats, but has matched nothing yet.
+            // A querier that is receiving a copy answers heartbeats, but has no matched log entry
+            // yet.
             let matched = metrics.replication.as_ref().and_then(|all| *all.get(id)?);
             matched.is_some() && heard.is_some_and(|at| at.elapsed() < LEASE)
         };

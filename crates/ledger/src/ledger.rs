@@ -21,7 +21,7 @@ use crate::{
 };
 
 const HISTORY_SYNC: Duration = Duration::from_millis(300);
-/// What a look at the local disk is given even if the deadline has passed.
+/// The time allowed for a local read, even if the deadline has passed.
 const LOCAL_READ: Duration = Duration::from_millis(100);
 const MAX_RECORD_BYTES: usize = 32 << 20;
 
@@ -86,24 +86,25 @@ impl Ledger {
         self.node.config.id
     }
 
-    /// Local. Two queriers may both believe it for a moment, so it must not guard anything's safety.
+    /// Local. Two queriers may briefly both return true, so correctness must not depend on it.
     pub fn is_leader(&self) -> bool {
         *self.node.leader.borrow() == Some(self.id())
     }
 
-    /// Local. The leader while it is being heard from, which is [`Ledger::id`] while this querier leads.
+    /// Local. The current leader, or `None` while no leader is heard. It may be this querier.
     pub fn watch_leader(&self) -> watch::Receiver<Option<NodeId>> {
         self.node.leader.subscribe()
     }
 
-    /// If this querier leads, it stops, and has that one stand for election. Another may win.
+    /// If this querier leads, it steps down and asks `to` to stand for election. Another querier
+    /// may win.
     pub async fn hand_over(&self, to: NodeId) {
         if let Ok(raft) = self.node.raft() {
             _ = raft.trigger().transfer_leader(to).await;
         }
     }
 
-    /// Sets what replies to [`Ledger::call_leader`] whenever a caller takes this querier for the leader.
+    /// Sets the handler for other queriers' [`Ledger::call_leader`] calls.
     ///
     /// Each call is a task on the runtime from which this is called. The handler's future is dropped
     /// if its caller gives up.
@@ -117,9 +118,10 @@ impl Ledger {
         }));
     }
 
-    /// Runs the leader's handler at most once. It waits for no election, and fails as soon as the
-    /// connection breaks or the leader falls silent. One that is deposed may still finish the call.
-    /// A silent leader may only be busy, so it gets a little longer for each other call that is open.
+    /// Runs the leader's handler at most once. The call waits for no election, and fails as soon as
+    /// the connection breaks or the leader falls silent. A deposed leader may still finish the
+    /// call. A silent leader may only be busy, so each other open call extends the timeout by 100
+    /// ms.
     pub async fn call_leader(&self, request: Bytes, deadline: Instant) -> Result<Bytes, CallError> {
         calls::call(&self.node, request, deadline).await
     }
@@ -143,7 +145,8 @@ impl Ledger {
             ) {
                 (Outcome::KeyConflict, _) => return Ok(Saved::Conflict),
                 (Outcome::Repeat, Some(key)) => {
-                    // It is absent only if it has just expired, which frees the key.
+                    // The earlier answer is absent only if it has just expired. Then the key is
+                    // free, so try again.
                     if let Some(Keyed { summary, answer }) = self.by_key(key, deadline).await? {
                         return Ok(Saved::Earlier { id: summary.id, answer });
                     }
@@ -188,7 +191,8 @@ impl Ledger {
             Outcome::Changed(changed) => changed,
             other => return Err(Unavailable::new(format!("a change cannot end in {other:?}"))),
         };
-        // So that the caller's next local read shows it. The change stands either way.
+        // Wait until the change is applied locally, so that the caller's next local read shows it.
+        // The change is committed even if this wait times out.
         if let Ok(raft) = self.node.raft()
             && let Changed::Done(revision) = changed
         {
@@ -224,7 +228,8 @@ impl Ledger {
         self.node.watches.subscribe(table)
     }
 
-    /// While a damaged store is rebuilt, the tables would seem to go back in time.
+    /// A local read that is refused while a damaged store is being rebuilt, because the tables
+    /// would seem to go back in time.
     fn peek_tables<T>(
         &self,
         read: impl FnOnce(&View) -> Result<T, Fault>,
@@ -237,11 +242,13 @@ impl Ledger {
         self.node.peek(read)
     }
 
-    /// An answer never changes, so a local hit is right on any disk. Only the leader can vouch for a miss.
+    /// An answer never changes, so a local hit is correct even on an old disk. Only the leader can
+    /// confirm a miss.
     async fn find(&self, lookup: Lookup, deadline: Instant) -> Result<Option<Keyed>, Unavailable> {
         self.node.store()?;
         let mut found = None;
-        // A hit by key is passed on as `saved`, which needs more than a commit among three queriers.
+        // A hit by key is reported as `saved`. With three queriers a commit does not imply three
+        // disks, so the leader must confirm the copies.
         if self.node.commit_is_saved() || !matches!(lookup, Lookup::AnswerByKey { .. }) {
             let lookup = lookup.clone();
             let local = self.node.read(move |store| store.view()?.look_up(&lookup));

@@ -25,7 +25,7 @@ pub(crate) async fn travel(link_filter: Option<&Arc<dyn LinkFilter>>, trips: u32
     }
 }
 
-/// One connection's way through a link filter.
+/// Applies a link filter to one connection.
 pub(crate) struct FilteredConnection {
     link_filter: Arc<dyn LinkFilter>,
     here: NodeId,

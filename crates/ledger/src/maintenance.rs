@@ -1,4 +1,4 @@
-//! Chores that a querier does once it has caught up.
+//! Background work of a querier that has caught up: expiry, scrubbing and surveys of its peers.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use crate::store::{Fault, Store, Sweeper, View};
 use crate::{Scan, Unavailable, recovery};
 
 const ROUND: Duration = Duration::from_secs(1);
-/// How rarely a querier that has a leader, and nothing to expire, calls on all the others.
+/// A querier that has a leader and no answers to expire surveys its peers once in this many rounds.
 const ROUNDS_PER_SURVEY: u64 = 10;
 /// A pause after each answer keeps the scrub to about 1 MB/s: a year's answers in two weeks.
 const SCRUB_PAUSE: Duration = Duration::from_millis(50);
@@ -52,7 +52,8 @@ async fn tidy(node: &Node, store: &Arc<Store>) -> Result<Infallible, Fault> {
     }
 }
 
-/// Followers have no other reason to talk, and this spreads the address book among them.
+/// Surveys the peers, which spreads the address book among followers, who otherwise never talk. The
+/// leader also uses the peers' clocks to expire answers.
 async fn keep_in_touch(node: &Node) -> Infallible {
     let mut round = 0u64;
     loop {
@@ -76,7 +77,8 @@ async fn keep_in_touch(node: &Node) -> Infallible {
     }
 }
 
-/// A time that a majority's clocks have all passed, so that one clock that jumps deletes nothing.
+/// The latest time that a majority of the clocks have passed, so that one clock that jumps forward
+/// deletes nothing.
 fn agreed_time_ms(mut clocks_ms: Vec<u64>, majority: usize) -> Option<u64> {
     clocks_ms.sort_unstable();
     clocks_ms.into_iter().nth_back(majority - 1)
@@ -99,7 +101,7 @@ async fn expire(node: &Node, now_ms: u64) -> Result<(), Unavailable> {
 async fn scrub_answers(node: &Node) -> Infallible {
     loop {
         let serials = node.peek(|view| Ok(view.head.serials.clone())).unwrap_or_default();
-        // A random start, or a querier that restarts often would never reach the end.
+        // Start at random, or a querier that restarts often would never check the last answers.
         let start = rand::random_range(serials.start..=serials.end);
         for serial in (start..serials.end).chain(serials.start..start) {
             sleep(SCRUB_PAUSE).await;
@@ -119,7 +121,8 @@ async fn scrub_answers(node: &Node) -> Infallible {
     }
 }
 
-/// Damage here would otherwise wait for a compaction, or pile up until several queriers restart at once.
+/// Reads indexes and tables for damage. Otherwise damage would go unnoticed until a compaction, or
+/// accumulate until several queriers restart at once.
 async fn scrub_indexes(store: &Arc<Store>) -> Result<Infallible, Fault> {
     let mut after = vec![0];
     loop {

@@ -27,7 +27,7 @@ pub struct Node {
     pub peers: Peers,
     pub watches: Arc<Watches>,
     pub lifecycle: watch::Sender<Lifecycle>,
-    /// The leader, while it is being heard from. If it is this querier, while it has its quorum.
+    /// The leader while its heartbeats arrive, or this querier while it leads and hears a quorum.
     pub leader: watch::Sender<Option<NodeId>>,
     /// The vote of a leader whose process has ended, although its lease has not.
     pub dead_leader: watch::Sender<Option<Vote>>,
@@ -36,21 +36,22 @@ pub struct Node {
     pub open_calls: AtomicU32,
 }
 
-/// How far this querier has come since it opened its store. A disk fault starts it all again.
+/// This querier's progress since it opened its store. A disk fault resets it.
 #[derive(Default)]
 pub struct Lifecycle {
     pub store: Option<Arc<Store>>,
     /// Started once a survey has found the watermarks.
     pub raft: Option<Raft>,
-    /// Set until this querier's log has reached it.
+    /// The log position that this querier must reach to have recovered. `None` once it has.
     pub log_watermark: Option<LogId>,
     pub caught_up: bool,
-    /// A damaged store was set aside, and this one has not been refilled yet.
+    /// A damaged store was set aside, and the new store has not caught up yet.
     pub rebuilding: bool,
     pub answers_to_copy: u64,
-    /// Where it stood when its disk failed. Telling surveys so lets the others restart meanwhile.
+    /// This querier's status when its disk failed. Surveys get this status, so that other queriers
+    /// can restart while the disk is out of service.
     pub last_peer_status: Option<PeerStatus>,
-    /// What stands in the way of the next step.
+    /// Why this querier cannot proceed to the next step of starting.
     pub obstacle: Option<Unavailable>,
 }
 
@@ -94,17 +95,18 @@ impl Node {
         Ok(store.view().and_then(|view| read(&view)).inspect_err(|fault| store.report(fault))?)
     }
 
-    /// A read that mends, from a peer, any damaged answer that it runs into.
+    /// Runs a read off the async threads. A damaged answer is repaired from a peer, and the read
+    /// retried.
     pub async fn read<T: Send + 'static>(
         &self,
         read: impl Fn(&Store) -> Result<T, Fault> + Send + Sync + 'static,
     ) -> Result<T, Unavailable> {
         let (store, read) = (self.store()?, Arc::new(read));
-        let mut mended = None;
+        let mut repaired = None;
         loop {
             let read = read.clone();
             match store.run(move |store| read(store)).await {
-                Err(Fault::Answer { serial, detail }) if mended == Some(serial) => {
+                Err(Fault::Answer { serial, detail }) if repaired == Some(serial) => {
                     let fault = Fault::Damaged(detail);
                     store.report(&fault);
                     return Err(fault.into());
@@ -115,7 +117,7 @@ impl Node {
                         self.config.data_dir.display()
                     );
                     self.repair(&store, serial).await?;
-                    mended = Some(serial);
+                    repaired = Some(serial);
                 }
                 result => return Ok(result?),
             }

@@ -88,7 +88,7 @@ impl Operator {
         self.change(Change::new().put(ADDRESSES, &id.to_string(), address.to_string())).await
     }
 
-    /// It does not say whether the change's expectations held.
+    /// Applies a change. `Ok` does not mean that the change's expectations held.
     pub async fn change(&self, change: Change) -> Result<(), Unavailable> {
         let request = Request::Lead { task: Task::Write(Command::change(change)?), pass_on: true };
         let mut failure = Unavailable::new("no querier is ready");
@@ -103,7 +103,8 @@ impl Operator {
         Err(failure)
     }
 
-    /// A follower if there is one, to spare the leader. It waits out an election.
+    /// Picks a ready querier, preferring a follower to spare the leader. It retries for about as
+    /// long as an election takes.
     async fn ready_querier(&self) -> Result<(&str, Status), Unavailable> {
         let mut reasons = Vec::new();
         for _ in 0..5 {

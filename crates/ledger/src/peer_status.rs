@@ -12,11 +12,14 @@ pub struct PeerStatus {
     pub origin: Option<u128>,
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
-    /// It has reached its own watermarks, so it holds all that it ever promised to hold.
+    /// Whether its log has reached its watermark, and so holds everything that it ever
+    /// acknowledged.
     pub recovered: bool,
     pub leading: bool,
-    /// It has set a damaged store aside, so its empty disk does not mean that there was nothing.
+    /// Whether it has set a damaged store aside, in which case an empty disk does not mean a first
+    /// boot.
     pub damaged: bool,
-    /// For retention, which no single clock may decide.
+    /// Its wall clock. Expiry uses a majority of the clocks, so that one wrong clock deletes
+    /// nothing.
     pub unix_ms: u64,
 }

@@ -47,7 +47,7 @@ pub struct Keyed {
 
 #[derive(Clone, Debug, Default)]
 pub struct HistoryFilter {
-    /// Part of the expression in either case, or the whole id.
+    /// Part of the expression, ignoring case, or the whole ID.
     pub text: Option<String>,
     /// Exactly this expression.
     pub expression: Option<String>,

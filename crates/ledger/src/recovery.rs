@@ -1,9 +1,10 @@
 //! How a querier that has just started learns what it may have forgotten.
 //!
-//! Raft assumes that a disk never goes back, and a querier cannot tell whether its own has. So every
-//! start begins with a survey of the others. It yields *watermarks*: a vote and a log position at least
-//! as high as anything that this querier could have promised before. With them it behaves, towards
-//! candidates and leaders, like one that forgot nothing. `journal/recovery.md` has the argument.
+//! Raft assumes that a disk never loses what was written, but a querier cannot tell whether its
+//! disk was wiped or rolled back. So every start begins with a survey of the other queriers. The
+//! survey yields *watermarks*: a vote and a log position at least as high as any that this querier
+//! could have acknowledged before. By honouring them, it behaves towards candidates and leaders as
+//! if it had lost nothing. `journal/recovery.md` has the argument.
 
 use std::time::{Duration, Instant};
 
@@ -25,9 +26,9 @@ pub struct Watermarks {
     pub log: Option<LogId>,
 }
 
-/// One round of asking. The error says what is missing.
+/// Asks every peer for its status once, and derives the watermarks. The error says what is missing.
 pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavailable> {
-    // A tenth more, for clocks that run at different rates.
+    // Allow 10% extra for clocks that run at different rates.
     let old_votes_expired = started.elapsed() > VOTE_WINDOW + VOTE_WINDOW / 10;
     let own = node.peer_status()?;
     let mut replies = ask_everyone(node);
@@ -64,14 +65,15 @@ fn judge(
     let highest =
         heard().filter_map(|peer_status| peer_status.vote).map(|vote| vote.leader_id).max();
     let watermarks = Watermarks {
-        // Not marked as won, or a querier could take itself for the leader that it once was.
+        // Not marked as committed, or a former leader could resume leading without an election.
         vote: highest.map(|leader_id| Vote { leader_id, committed: false }),
         log: heard().filter_map(|peer_status| peer_status.last_log_id).max(),
     };
     let majority = own.members.len() / 2 + 1;
 
-    // A majority without us overlaps every majority that we were part of. The leader must be among
-    // them, since it may yet commit an entry on the strength of an acknowledgement that we forgot.
+    // A majority that excludes this querier overlaps every majority that included it. That majority
+    // must contain the leader, which may still commit an entry on an acknowledgement that this
+    // querier has forgotten.
     let recovered = others.iter().filter(|other| other.recovered);
     let is_leader =
         |other: &PeerStatus| other.leading && other.vote.map(|vote| vote.leader_id) == highest;
@@ -82,7 +84,8 @@ fn judge(
         return Ok(watermarks);
     }
 
-    // Failing that, any one disk may hold the last copy of something, so we need to hear from all.
+    // Without such a majority, any one disk may hold the last copy of an entry, so every querier
+    // must reply.
     let silent: Vec<_> =
         own.members.iter().filter(|id| heard().all(|peer_status| peer_status.id != **id)).collect();
     if !silent.is_empty() {
@@ -144,7 +147,7 @@ mod tests {
     }
 
     #[test]
-    fn three_sure_queriers_with_their_leader_are_enough_once_old_votes_have_expired() {
+    fn three_recovered_queriers_with_their_leader_are_enough_once_old_votes_have_expired() {
         let others = [recovered(2, 7, 90), recovered(3, 7, 88), recovered(4, 7, 89)];
         assert!(judge(&empty(1), &others, false).is_err());
         let watermarks = judge(&empty(1), &others, true).unwrap();
@@ -155,7 +158,7 @@ mod tests {
     }
 
     #[test]
-    fn three_sure_queriers_without_their_leader_are_not_enough() {
+    fn three_recovered_queriers_without_their_leader_are_not_enough() {
         assert!(
             judge(
                 &empty(1),
@@ -179,7 +182,7 @@ mod tests {
     }
 
     #[test]
-    fn a_querier_that_has_itself_restarted_vouches_for_nobody() {
+    fn a_querier_that_has_not_recovered_does_not_count_towards_the_majority() {
         assert!(
             judge(
                 &empty(1),

@@ -1,4 +1,4 @@
-//! How a ledger says that it is well, or why it is not.
+//! The ledger's health report and errors.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -25,7 +25,8 @@ pub struct Status {
     pub retention_ms: Option<u64>,
 }
 
-/// The ledger cannot tell. A write that ends like this may still take effect later.
+/// The ledger cannot give a certain result. A write that fails with this may still take effect
+/// later.
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 #[error("{reason}")]
 pub struct Unavailable {

@@ -1,6 +1,8 @@
-//! A querier's life: open the disk, survey the others, run Raft. A disk fault starts it all again.
+//! Runs a querier's ledger: opens the store, surveys the peers, and runs Raft. After a disk fault
+//! it starts again from the first step.
 //!
-//! Reopening after a fault needs no reasoning of its own, because every start distrusts the disk.
+//! Reopening after a fault needs no separate safety argument, because every start distrusts the
+//! disk.
 
 use std::convert::Infallible;
 use std::io::Read;
@@ -26,9 +28,10 @@ use crate::{NodeId, Unavailable, fast_election, maintenance};
 
 const POLL: Duration = Duration::from_millis(50);
 const DISK_RETRY: Duration = Duration::from_secs(1);
-/// Room for the store to flush what it holds in memory. It doubles with each strike.
+/// The free space required before reopening, so that the store can flush its memtables. It doubles
+/// with each *strike*, which is a background write that fails within a minute of opening.
 const PROBE_MIB: u32 = 16;
-/// So many failures in quick succession, on a disk with half a gigabyte to spare, can only be damage.
+/// After more strikes than this, on a disk with 512 MiB free, the store is treated as damaged.
 const MAX_STRIKES: u32 = 5;
 
 pub async fn open_store(node: &Node) -> Result<Arc<Store>, Fault> {
@@ -55,21 +58,21 @@ pub async fn supervise(
     listener: TcpListener,
     mut stop: watch::Receiver<bool>,
 ) {
-    tokio::select! { _ = stop.wait_for(|stop| *stop) => {} () = lives(&node, opened) => {} () = peers::serve(node.clone(), listener) => {} }
+    tokio::select! { _ = stop.wait_for(|stop| *stop) => {} () = run_with_reopening(&node, opened) => {} () = peers::serve(node.clone(), listener) => {} }
     withdraw(&node, "this querier has stopped".into()).await;
-    // It may well hold a handle on this ledger.
+    // The handler may hold a clone of this ledger, which would be a reference cycle.
     node.handler.send_replace(None);
 }
 
-/// Never returns.
-async fn lives(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fault>) {
+/// Runs the ledger, and reopens the store after each fault. Never returns.
+async fn run_with_reopening(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fault>) {
     let dir = &node.config.data_dir;
     let mut strikes = 0u32;
     loop {
         let began = Instant::now();
         let fault = match opened {
             Ok(store) => tokio::select! {
-                fault = live(node, store) => fault,
+                fault = run_until_fault(node, store) => fault,
                 address = replaced(node) => {
                     let reason = format!("this querier was replaced by the one at {address}; turn it off");
                     tracing::error!("{reason}");
@@ -112,8 +115,8 @@ async fn reopen(node: &Node) -> Result<Arc<Store>, Fault> {
     Ok(store)
 }
 
-/// One life, which ends only in a fault.
-async fn live(node: &Arc<Node>, store: Arc<Store>) -> Fault {
+/// Runs the ledger on an open store until there is a fault.
+async fn run_until_fault(node: &Arc<Node>, store: Arc<Store>) -> Fault {
     let mut failure = store.failure();
     let reported =
         async { failure.wait_for(Option::is_some).await.ok().and_then(|fault| fault.clone()) };
@@ -121,7 +124,7 @@ async fn live(node: &Arc<Node>, store: Arc<Store>) -> Fault {
         Some(fault) = reported => fault,
         Err(fault) = take_part(node, &store) => fault,
     };
-    // Raft's complaint is often only the echo of the store's.
+    // Raft's error is often only a consequence of the store's, so prefer the store's.
     store.failure().borrow().clone().unwrap_or(fault)
 }
 
@@ -189,7 +192,8 @@ async fn reach_watermark(node: &Node, store: &Store, started: Instant) {
             sleep(POLL / 5).await;
         }
     };
-    // The one disk that reached the watermark may since have been lost. Any later survey is as sound.
+    // The only disk that had reached the watermark may since have been lost. A later survey is
+    // equally valid, so keep surveying and take the lowest watermark.
     let lower = async {
         loop {
             sleep(LEASE).await;
@@ -208,7 +212,7 @@ async fn catch_up(node: &Node) {
     while node.sync(Instant::now() + 10 * LEASE).await.is_err() {
         sleep(POLL).await;
     }
-    // Only now is everything that the damaged store held known to be here again.
+    // Only now is the new store known to hold everything that the damaged store held.
     if let Err(error) = tokio::fs::remove_dir_all(node.config.data_dir.join(DAMAGED)).await
         && error.kind() != io::ErrorKind::NotFound
     {
@@ -219,7 +223,8 @@ async fn catch_up(node: &Node) {
     tracing::info!("the ledger has caught up");
 }
 
-/// Returns when Raft has stopped, which it does only if the log or the state makes no sense.
+/// Publishes the current leader. Returns when Raft has stopped, which happens only if the log or
+/// the state is inconsistent.
 async fn track_leader(node: &Node, raft: &Raft) -> Fault {
     let (mut changes, mut deaths) = (raft.metrics(), node.dead_leader.subscribe());
     loop {
@@ -261,7 +266,8 @@ async fn replaced(node: &Node) -> String {
     }
 }
 
-/// From here on this querier claims nothing. Returns where it stood, which can no longer change.
+/// Takes this querier out of service and closes its store. Returns its final status, which can no
+/// longer change.
 async fn withdraw(node: &Node, reason: String) -> Option<PeerStatus> {
     let mut peer_status = node.peer_status().ok();
     let out_of_service =
@@ -314,7 +320,8 @@ fn probe(dir: &Path, mib: u32) -> io::Result<()> {
 /// The damaged store is kept until its replacement is full, in case it holds the last copy of anything.
 fn set_aside(dir: &Path) -> io::Result<()> {
     if dir.join(DAMAGED).exists() {
-        // This one was a partial copy of what the others hold.
+        // An earlier damaged store is already set aside, so this store was only a partial copy of
+        // the peers' data.
         fs::remove_dir_all(dir.join(STORE))?;
     } else {
         fs::rename(dir.join(STORE), dir.join(DAMAGED))?;

@@ -79,7 +79,8 @@ impl Change {
         values.map(Bytes::len).chain(self.keys().map(String::len)).sum()
     }
 
-    /// Once in the log, a change that the store cannot take would stop every querier.
+    /// Checks sizes before a change is proposed. A logged change that the store rejects would stop
+    /// every querier.
     pub(crate) fn check_bounds(&self) -> Result<(), Unavailable> {
         self.keys().try_for_each(|key| check_key(key))?;
         if self.size_bytes() > MAX_CHANGE_BYTES {

@@ -1,10 +1,10 @@
-//! Ways in for tests, the lab and the fuzzer.
+//! Entry points for tests, the lab and the fuzzer.
 
 pub use crate::link_filter::LinkFilter;
 use crate::peers::{Hello, Reply, Request};
 use crate::store::Piece;
 
-/// Decodes a frame as everything that it could be.
+/// Decodes a frame as each type of message that a peer could send.
 pub fn decode_peer_frame(frame: &[u8]) {
     _ = postcard::from_bytes::<Option<Hello>>(frame);
     _ = postcard::from_bytes::<Request>(frame);

@@ -30,7 +30,7 @@ impl AddressBook {
         }
     }
 
-    /// The querier's address, if it is no longer `from`.
+    /// The querier's replacement address, if one is recorded and differs from `from`.
     pub fn moved(&self, id: NodeId, from: &str) -> Option<String> {
         self.0.get(&id).map(|(_, address)| address).filter(|address| *address != from).cloned()
     }

@@ -17,7 +17,7 @@ use crate::record::Packed;
 use crate::store::{Head, Serial};
 use crate::{NodeId, Status, Unavailable};
 
-/// Opens a connection, from each side. An operator sends `None` in its place.
+/// The first message on a connection, from each side. An operator sends `None` in its place.
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
     pub id: NodeId,
@@ -46,7 +46,7 @@ pub enum Request {
         task: Task,
         pass_on: bool,
     },
-    /// An answer that is damaged at the caller.
+    /// Asks for a good copy of an answer that is damaged on the caller's disk.
     Fetch(Serial),
     /// For the leader's handler. Any number of `Running` come before the reply.
     Call(Bytes),
@@ -72,7 +72,7 @@ pub enum Reply {
 }
 
 impl Reply {
-    /// The error for a reply that is not the one that was hoped for.
+    /// The error to return for a refusal or an unexpected reply.
     pub fn unwanted(self) -> io::Error {
         match self {
             Reply::Refused(reason) => io::Error::other(reason),

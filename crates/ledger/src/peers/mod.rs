@@ -25,7 +25,7 @@ pub use transfer::PIECE_TIMEOUT;
 
 use crate::{Config, NodeId};
 
-/// Idle connections are kept apart by use, so that a crowd of calls takes none from Raft.
+/// Idle connections are pooled by use, so that a burst of calls takes none from Raft.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Lane {
     Ledger,
@@ -43,7 +43,7 @@ impl Lane {
 
 type Idle = HashMap<(NodeId, Lane), Vec<Connection>>;
 
-/// The calling side. Each call has a connection to itself, so a large one delays no other.
+/// The client side. Each request has a connection to itself, so a large one delays no other.
 pub struct Peers {
     config: Config,
     address_book: Mutex<AddressBook>,
@@ -55,7 +55,8 @@ impl Peers {
         Peers { config, address_book: Mutex::default(), idle: Mutex::default() }
     }
 
-    /// Every request is safe to send twice.
+    /// Sends a request. If a pooled connection fails, the request is sent again on a new one, so
+    /// every request must be idempotent.
     pub async fn call(
         &self,
         to: NodeId,
@@ -77,7 +78,8 @@ impl Peers {
         result
     }
 
-    /// Passes over those that the other end has closed, or that lead to a replaced querier.
+    /// Takes a pooled connection, skipping any that the peer has closed or that leads to a replaced
+    /// querier.
     pub fn take_idle(&self, to: NodeId, lane: Lane) -> Option<Connection> {
         loop {
             let mut connection = self.idle().get_mut(&(to, lane))?.pop()?;
@@ -104,7 +106,7 @@ impl Peers {
         self.address_book.lock().expect("no panic under this lock")
     }
 
-    /// Where this querier's number has gone, if an operator gave it to another machine.
+    /// The address of the machine that an operator has replaced this querier with, if any.
     pub fn replaced_by(&self) -> Option<String> {
         self.address_book().moved(self.config.id, &self.config.peers[&self.config.id])
     }
@@ -161,7 +163,7 @@ impl Peers {
         self.check(connection)
     }
 
-    /// Two machines with one number could vote twice, so a replaced one is not spoken to.
+    /// Refuses a querier that was replaced, because two machines with one number could vote twice.
     fn check(&self, connection: &Connection) -> io::Result<()> {
         let Some((id, address)) = connection.peer() else { return Ok(()) };
         if !self.config.peers.contains_key(&id) {

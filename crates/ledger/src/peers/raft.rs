@@ -60,7 +60,8 @@ impl RaftNetworkFactory<Types> for Network {
 impl Client {
     async fn call(&self, request: Request, timeout: Duration) -> Result<Reply, Unreachable<Types>> {
         let node = &self.network.node;
-        // A leader whose disk hangs finishes nothing. Falling silent lets the others replace it.
+        // A leader whose disk hangs cannot finish any write. Stopping its messages lets the others
+        // replace it.
         if node.store().is_ok_and(|store| store.is_stalled()) {
             return Err(Unreachable::from_string("this querier's disk has stalled"));
         }

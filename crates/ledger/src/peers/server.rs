@@ -1,4 +1,4 @@
-//! The answering side.
+//! The server side of connections between queriers.
 
 use std::io;
 use std::net::SocketAddr;
@@ -29,12 +29,12 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Runs until it is dropped, which ends every connection too.
 pub async fn serve(node: Arc<Node>, listener: TcpListener) {
-    let mut conversations = JoinSet::new();
+    let mut connections = JoinSet::new();
     loop {
         tokio::select! {
-            Some(_) = conversations.join_next() => {}
-            accepted = listener.accept(), if conversations.len() < MAX_CONNECTIONS => match accepted {
-                Ok((socket, _)) => _ = conversations.spawn(serve_connection(node.clone(), socket)),
+            Some(_) = connections.join_next() => {}
+            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+                Ok((socket, _)) => _ = connections.spawn(serve_connection(node.clone(), socket)),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection from another querier");
                     tokio::time::sleep(Duration::from_millis(100)).await;
@@ -70,7 +70,8 @@ async fn handshake(node: &Node, socket: TcpStream) -> io::Result<Connection> {
     met.map(|()| connection)
 }
 
-/// `None` hangs up, because a stream was in progress that a reply would be mistaken for.
+/// `None` means hang up. It follows a stream of pieces, where a reply could be mistaken for a
+/// piece.
 async fn respond(
     node: &Node,
     connection: &mut Connection,
@@ -111,7 +112,7 @@ async fn respond(
     }))
 }
 
-/// A querier that may have forgotten entries votes as if it still held them.
+/// A querier that may have lost log entries votes as if its log reached its watermark.
 async fn vote(
     node: &Node,
     request: VoteRequest<Types>,

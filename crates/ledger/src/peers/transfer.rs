@@ -13,7 +13,8 @@ use crate::node::Node;
 use crate::store::{CopyReceiver, Head, Piece, Pieces, Serial, SnapshotData, View};
 use crate::{NodeId, Unavailable};
 
-/// A copy that makes no progress for this long is given up. The next one resumes it.
+/// A copy that makes no progress for this long is abandoned. The next copy resumes where it
+/// stopped.
 pub const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn send_copy(
@@ -22,7 +23,7 @@ pub async fn send_copy(
     vote: Vote,
     view: Arc<View>,
 ) -> io::Result<SnapshotResponse<Types>> {
-    // The long timeouts below are only for a querier that is known to be there.
+    // Check quickly that the peer is up, before relying on the long timeouts below.
     node.peers.call(to, &Request::PeerStatus, LEASE).await?;
     let mut connection = within(2 * LEASE, node.peers.connect(to)).await?;
     connection.send(&Request::Copy { vote, head: view.head.clone() }).await?;

@@ -68,7 +68,8 @@ impl View {
         Ok(HistoryPage { items, next: (next > oldest).then_some(next) })
     }
 
-    /// Where the unbroken run of answers asked before this time ends.
+    /// The serial of the first answer that was asked at or after `than_ms`, looking at no more than
+    /// `MAX_SCANNED` answers.
     pub fn end_of_older(&self, than_ms: u64) -> Result<Serial, Fault> {
         let mut end = self.head.serials.start;
         for serial in self.head.serials.clone().take(MAX_SCANNED) {
@@ -93,7 +94,8 @@ impl View {
         Ok(next)
     }
 
-    /// `fjall` silently cuts a journal short at damage, which leaves a hole if a newer one follows.
+    /// Checks that the newest 10,000 answers are present. `fjall` silently truncates a damaged
+    /// journal, which leaves a hole if a newer journal follows.
     pub(super) fn check_newest_answers(&self) -> Result<(), Fault> {
         let serials = &self.head.serials;
         match self.first_missing(serials.end.saturating_sub(10_000).max(serials.start))? {

@@ -1,8 +1,8 @@
 //! Copying the state in bounded pieces: to a querier that is behind, or to and from a backup.
 //!
-//! Answers never change, so they go straight to their places, only the missing ones are sent, and a
-//! copy that breaks off is resumed. Table rows do change, so they fill a new generation. Neither is
-//! visible until one last write puts the new head in place.
+//! Answers never change, so they are written in place, only the missing ones are sent, and an
+//! interrupted copy is resumed. Table rows do change, so they are written to a new generation. None
+//! of this is visible until a final write installs the new head.
 
 use std::ops::{Bound, Range};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use super::{Fault, Head, Serial, Store, View, encode};
 use crate::record::Packed;
 
 const PIECE_BYTES: usize = 1 << 20;
-/// Little enough that its fsync does not hold up a save for long.
+/// Syncing every 4 MiB keeps each fsync short, so that it does not hold up a save for long.
 const PIECES_PER_SYNC: u64 = 4;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ pub struct Pieces {
     rows_from: Bound<Vec<u8>>,
 }
 
-/// The receiving side. A store has one at a time.
+/// The receiving side of a copy. A store has at most one at a time.
 pub struct CopyReceiver {
     head: Head,
     next: Serial,
@@ -92,7 +92,8 @@ impl Pieces {
 }
 
 impl CopyReceiver {
-    /// Prepares to become the state under `head`. `None` if another copy is still coming in.
+    /// Starts to receive the state that `head` describes. `None` if another copy is still coming
+    /// in.
     pub fn begin(store: &Store, mut head: Head) -> Result<Option<CopyReceiver>, Fault> {
         let Ok(only_one) = store.copy_receiver.clone().try_lock_owned() else { return Ok(None) };
         let view = store.view()?;

@@ -1,4 +1,4 @@
-//! The ways in which a disk lets us down, sorted by what cures them.
+//! Disk faults, classified by how they are repaired.
 
 use std::error::Error;
 use std::io;
@@ -17,7 +17,8 @@ pub enum Fault {
     /// Cured by an operator, or by time: the disk is full, or refuses to write.
     #[error("the disk failed ({0})")]
     Disk(String),
-    /// `fjall` does not say why its flush or compaction failed. It could be either of the last two.
+    /// `fjall` does not say why a flush or compaction failed, so the cause is either `Damaged` or
+    /// `Disk`.
     #[error("a background write failed")]
     Background,
     #[error("another process has it open")]
@@ -30,14 +31,15 @@ impl From<fjall::Error> for Fault {
         match (&error, causes.find_map(|cause| cause.downcast_ref::<io::Error>())) {
             (fjall::Error::Locked, _) => Fault::Locked,
             (fjall::Error::Poisoned, _) => Fault::Background,
-            (_, Some(cause)) if is_the_disks(cause) => Fault::Disk(cause.to_string()),
+            (_, Some(cause)) if is_disk_failure(cause) => Fault::Disk(cause.to_string()),
             _ => Fault::Damaged(format!("{error:?}")),
         }
     }
 }
 
-/// A missing file, a short one, or a seek to a nonsensical offset is damage.
-fn is_the_disks(error: &io::Error) -> bool {
+/// Whether the error is a failure of the disk. A missing file, a short file, or a seek to an
+/// invalid offset counts as damaged data instead.
+fn is_disk_failure(error: &io::Error) -> bool {
     use io::ErrorKind::{AlreadyExists, InvalidInput, NotFound};
     error.raw_os_error().is_some()
         && !matches!(error.kind(), NotFound | InvalidInput | AlreadyExists)

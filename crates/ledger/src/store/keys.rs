@@ -5,9 +5,9 @@ use super::{Fault, Serial};
 // In the log keyspace.
 pub const VOTE: &[u8] = b"v";
 pub const PURGED: &[u8] = b"p";
-/// Written only for the sake of writing.
+/// Written only to advance `fjall`'s sequence number. See `sweeper.rs`.
 pub const DUMMY_WRITE: &[u8] = b"n";
-/// Then the log index.
+/// Followed by the log index.
 pub const ENTRY: u8 = b'l';
 
 // In the state keyspace.
@@ -20,7 +20,7 @@ pub const EVIDENCE: u8 = b'e';
 /// ahead of the log cannot overwrite anything that applying the log depends on.
 pub const BY_ID: u8 = b'i';
 pub const BY_KEY: u8 = b'k';
-/// Then the generation, a hash of the table's name, and the row's key.
+/// Followed by the generation, a hash of the table's name, and the row's key.
 pub const ROW: u8 = b't';
 
 pub fn numbered(kind: u8, number: u64) -> Vec<u8> {

@@ -29,8 +29,8 @@ pub enum SnapshotData {
 type Snapshot = SnapshotOf<Types, SnapshotData>;
 
 impl Machine {
-    /// Entries are applied on one thread. On a pool, the allocator came to keep a memtable's worth
-    /// of freed memory for each of its threads.
+    /// Applies entries on one dedicated thread. On a thread pool, the allocator kept a memtable's
+    /// worth of freed memory for each thread.
     pub fn start(store: Arc<Store>) -> Machine {
         let (applier, mut queue) = mpsc::channel(1);
         let machine = Machine { store: store.clone(), applier };

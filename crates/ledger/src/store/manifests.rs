@@ -10,7 +10,7 @@ use std::path::Path;
 use super::Fault;
 
 pub fn check(store: &Path) -> Result<(), Fault> {
-    // The lists of a store that is open change under our feet.
+    // Another process that has the store open may change the lists while they are being read.
     let lock = File::open(store.join("lock"));
     if let Ok(Err(TryLockError::WouldBlock)) = lock.as_ref().map(File::try_lock) {
         return Err(Fault::Locked);

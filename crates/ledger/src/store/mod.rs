@@ -52,7 +52,7 @@ pub struct Store {
     state: Keyspace,
     tail: Mutex<log::Tail>,
     copy_receiver: Arc<tokio::sync::Mutex<()>>,
-    /// Each view holds a clone.
+    /// Each view holds a clone, so that [`Store::close`] can wait for all views to be dropped.
     views: Arc<()>,
     watches: Arc<Watches>,
     failure: watch::Sender<Option<Fault>>,
@@ -88,11 +88,11 @@ impl Store {
             .max_journaling_size(JOURNAL_BYTES)
             .journal_compression(CompressionType::None)
             .max_cached_files(Some(256))
-            // With more, one of them spins for as long as another compacts.
+            // With more workers, one spins for as long as another compacts.
             .worker_threads(1)
             .open()?;
         // A large table's whole filter or index does not stay in the cache, and would be read again
-        // for every lookup. In small parts, they do.
+        // for every lookup. Partitioned filters and indexes stay cached.
         let options = || {
             KeyspaceCreateOptions::default()
                 .max_memtable_size(MEMTABLE_BYTES)
@@ -154,24 +154,26 @@ impl Store {
         self.failure.subscribe()
     }
 
-    /// Without the journal, since asking for its size would wait for any fsync that is under way.
+    /// Excludes the journal, since asking for its size would wait for any fsync that is under way.
     pub fn disk_bytes(&self) -> u64 {
         self.log.disk_space() + self.state.disk_space() + self.database.write_buffer_size()
     }
 
-    /// Writes everything that is only in the journal to new files. After a failed fsync the kernel
-    /// may call pages clean that never reached the disk, so syncing the journal again proves nothing.
+    /// Writes everything that is only in the journal to new files. After a failed fsync, the kernel
+    /// may mark pages clean that never reached the disk, so syncing the journal again proves
+    /// nothing.
     pub fn rewrite_journal(&self) -> Result<(), Fault> {
         self.start_flush()?;
         while self.log.sealed_memtable_count() + self.state.sealed_memtable_count() > 0 {
             std::thread::sleep(POLL);
-            // This fails once a flush has.
+            // This returns an error if a flush has failed, which ends the loop.
             self.sync()?;
         }
         Ok(())
     }
 
-    /// Flushes what keeps a full journal alive. Damage there would leave a hole, not just an older disk.
+    /// Flushes the memtables that keep an old journal file in use. Damage to an old journal would
+    /// leave a hole in the data, whereas damage to the newest only rolls the disk back.
     pub fn retire_journals(&self) -> Result<(), Fault> {
         if self.database.journal_count() > 1 { self.start_flush() } else { Ok(()) }
     }
@@ -196,7 +198,8 @@ impl Store {
 }
 
 impl View {
-    /// Reads some index entries and table rows, only for their checksums. Returns where to go on.
+    /// Reads some index entries and table rows to verify their checksums. Returns the key to
+    /// continue after, or `None` at the end.
     pub fn check_some(&self, after: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
         let mut last = None;
         let range = (Bound::Excluded(after), Bound::Unbounded);

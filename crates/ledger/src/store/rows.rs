@@ -10,7 +10,8 @@ use crate::{Change, Changed, Revision, Row, Scan};
 
 /// A row for each table, whose revision is that of the table's last change.
 const REVISIONS: &str = "ledger.revisions";
-/// The results of the latest changes by receipt, and a ring that says which receipt to forget next.
+/// The results of the latest changes by their random ID, which makes retries idempotent, and a ring
+/// buffer that says which ID to forget next.
 const RECEIPTS: &str = "ledger.receipts";
 const RECEIPT_RING: &str = "ledger.receipt-ring";
 const KEPT_RECEIPTS: u64 = 16_384;
@@ -61,7 +62,7 @@ impl View {
 }
 
 impl Store {
-    /// Deletes a row behind Raft's back, so it is only for a store that is being restored.
+    /// Deletes a row without going through Raft, so it is only for a store that is being restored.
     pub fn forget_row(&self, table: &str, key: &str) -> Result<(), Fault> {
         self.state.remove(keys::row(self.view()?.head.generation, table, key))?;
         self.sync()

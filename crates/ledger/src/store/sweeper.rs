@@ -7,7 +7,7 @@ use super::keys::{self, ANSWER, EVIDENCE, LABEL};
 use super::{Fault, Serial, Store, decode};
 
 const ANSWERS_PER_STEP: usize = 2000;
-/// Space is given back once the deleted answers are a twentieth of those that are left.
+/// Compact once the deleted answers exceed a twentieth of the remaining ones.
 const WASTE_RATIO: u64 = 20;
 
 #[derive(Clone, Copy, Default)]
@@ -50,9 +50,10 @@ impl Sweeper {
     }
 }
 
-/// Evidence is freed only when a compaction meets its small index entry, which could take months.
+/// Forces compaction. A blob of evidence is freed only when a compaction reaches its small index
+/// entry, which could otherwise take months.
 fn reclaim(store: &Store) -> Result<(), Fault> {
-    // `fjall` lets go of old versions at a flush, and only of those before its latest write.
+    // `fjall` releases old versions only at a flush, and only those older than its latest write.
     let let_go = || {
         store.log.insert(keys::DUMMY_WRITE, [])?;
         store.rewrite_journal()

@@ -114,13 +114,13 @@ fn sweeping_gives_the_space_of_expired_answers_back() {
 }
 
 #[test]
-fn the_patrol_finds_damage_in_an_index_that_nobody_reads() {
+fn the_scrub_finds_damage_in_an_index_that_nobody_reads() {
     let (dir, store) = fresh();
     for number in 0..200 {
         apply(&store, &save(number, &number.to_string()));
     }
     store.rewrite_journal().unwrap();
-    let patrol = || {
+    let scrub = || {
         let mut after = vec![0];
         while let Some(next) = store.view()?.check_some(&after)? {
             after = next;
@@ -130,10 +130,11 @@ fn the_patrol_finds_damage_in_an_index_that_nobody_reads() {
     let table = files_in(&dir.path().join("keyspaces/2/tables")).pop().unwrap();
     let middle = table.metadata().unwrap().len() / 2;
     fs::File::options().write(true).open(table).unwrap().write_all_at(b"rot", middle).unwrap();
-    assert!(matches!(patrol(), Err(Fault::Damaged(_))));
+    assert!(matches!(scrub(), Err(Fault::Damaged(_))));
 }
 
-/// A damaged store may fail, or seem older than it was. It may not be wrong, or lack what it claims.
+/// A damaged store may fail to open, or seem older than it was. It must never return wrong data, or
+/// lack an answer that its head lists.
 #[test]
 fn no_damage_to_any_file_goes_unnoticed() {
     let (original, store) = fresh();

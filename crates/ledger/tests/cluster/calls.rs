@@ -68,7 +68,7 @@ impl Endless {
 async fn a_call_runs_at_the_leader_and_the_leader_is_told_to_do_its_own_work() {
     let cluster = Cluster::new(5).await;
     let (leader, follower) = roles(&cluster).await;
-    let call = |id| cluster.at(id).call_leader(Bytes::from_static(b"?"), with_retries());
+    let call = |id| cluster.at(id).call_leader(Bytes::from_static(b"?"), long_deadline());
     assert!(matches!(call(follower).await, Err(CallError::Refused(_))), "there is no handler yet");
     serve_own_id(&cluster);
     for id in cluster.all_but(&[leader]) {
@@ -84,7 +84,7 @@ async fn a_call_does_not_wait_for_a_leader_to_be_elected() {
     let mut cluster = Cluster::stopped(5);
     cluster.start(&[1]).await;
     assert_eq!(
-        cluster.at(1).call_leader(Bytes::new(), with_retries()).await,
+        cluster.at(1).call_leader(Bytes::new(), long_deadline()).await,
         Err(CallError::NoLeader)
     );
 }
@@ -93,7 +93,7 @@ async fn a_call_does_not_wait_for_a_leader_to_be_elected() {
 async fn a_call_fails_when_the_leader_dies_and_the_next_reaches_its_successor() {
     let mut cluster = Cluster::new(5).await;
     let (leader, follower) = roles(&cluster).await;
-    let endless = Endless::start(&cluster, leader, follower, with_retries()).await;
+    let endless = Endless::start(&cluster, leader, follower, long_deadline()).await;
     cluster.stop(&[leader]).await;
     assert!(matches!(endless.error().await, CallError::Lost(_)));
 
@@ -101,7 +101,7 @@ async fn a_call_fails_when_the_leader_dies_and_the_next_reaches_its_successor() 
     seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
     let (successor, follower) = roles(&cluster).await;
     serve_own_id(&cluster);
-    let reply = cluster.at(follower).call_leader(Bytes::new(), with_retries()).await;
+    let reply = cluster.at(follower).call_leader(Bytes::new(), long_deadline()).await;
     assert_eq!(reply.unwrap(), [successor as u8][..]);
 }
 
@@ -120,7 +120,7 @@ async fn a_call_outlasts_a_handover_if_the_old_leader_still_works_at_it() {
             request
         }
     });
-    assert_eq!(cluster.at(follower).call_leader("?".into(), with_retries()).await.unwrap(), "?");
+    assert_eq!(cluster.at(follower).call_leader("?".into(), long_deadline()).await.unwrap(), "?");
     cluster.save(leader, 0..3).await;
     cluster.assert_all_hold(0..3).await;
 }
@@ -132,7 +132,7 @@ async fn a_leader_that_has_not_heard_its_quorum_lately_refuses_no_call() {
     serve_own_id(&cluster);
     cluster.cuts.cut(&cluster.all_but(&[leader, follower]), &[leader]);
     cluster.at(leader).watch_leader().wait_for(|now| *now != Some(leader)).await.unwrap();
-    let reply = cluster.at(follower).call_leader(Bytes::new(), with_retries()).await;
+    let reply = cluster.at(follower).call_leader(Bytes::new(), long_deadline()).await;
     assert!(!matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
 }
 
@@ -149,7 +149,7 @@ async fn a_handover_to_a_querier_that_is_down_ends_in_an_election() {
 async fn a_call_fails_when_the_leader_falls_silent_with_its_connections_open() {
     let cluster = Cluster::new(5).await;
     let (leader, follower) = roles(&cluster).await;
-    let endless = Endless::start(&cluster, leader, follower, with_retries()).await;
+    let endless = Endless::start(&cluster, leader, follower, long_deadline()).await;
     cluster.cuts.separate(&[leader], &cluster.all_but(&[leader]));
     let error = endless.error().await;
     assert!(matches!(&error, CallError::Lost(why) if why.contains("no longer heard")), "{error}");
@@ -161,7 +161,7 @@ async fn a_call_fails_when_its_caller_cannot_be_heard() {
     let cluster = Cluster::new(5).await;
     let (leader, follower) = roles(&cluster).await;
     serve_own_id(&cluster);
-    let call = || cluster.at(follower).call_leader(Bytes::new(), with_retries());
+    let call = || cluster.at(follower).call_leader(Bytes::new(), long_deadline());
     call().await.unwrap();
     // Only the request is lost, so the leader's heartbeats go on.
     cluster.cuts.cut(&[follower], &[leader]);
@@ -182,7 +182,7 @@ async fn dropping_a_call_cancels_its_handler() {
     let cluster = Cluster::new(3).await;
     let (leader, follower) = roles(&cluster).await;
     let Endless { call, running } =
-        Endless::start(&cluster, leader, follower, with_retries()).await;
+        Endless::start(&cluster, leader, follower, long_deadline()).await;
     call.abort();
     eventually("the handler is dropped", || (running.strong_count() == 0).then_some(())).await;
 }
@@ -207,7 +207,7 @@ async fn saves_go_on_while_two_hundred_calls_run_and_each_gets_its_own_megabyte(
     let followers = cluster.all_but(&[leader]);
     let calls = join_all((0..CALLS).map(async |number| {
         let caller = cluster.at(followers[number % followers.len()]);
-        let reply = caller.call_leader(vec![number as u8].into(), with_retries()).await.unwrap();
+        let reply = caller.call_leader(vec![number as u8].into(), long_deadline()).await.unwrap();
         assert!(reply == vec![number as u8; 1 << 20]);
     }));
     let saves = async {
@@ -243,7 +243,7 @@ async fn a_handler_that_blocks_its_runtime_holds_up_no_save() {
         thread
     };
     let (_, thread) =
-        tokio::join!(cluster.at(follower).call_leader(Bytes::new(), with_retries()), saves);
+        tokio::join!(cluster.at(follower).call_leader(Bytes::new(), long_deadline()), saves);
     own.shutdown_background();
     assert_eq!(thread.as_deref(), Some("handler"));
 }
@@ -257,7 +257,7 @@ async fn a_delay_between_queriers_applies_to_calls_and_saves() {
     cluster.cuts.set_delay(delay);
     for _ in 0..2 {
         let began = Instant::now();
-        cluster.at(follower).call_leader(Bytes::new(), with_retries()).await.unwrap();
+        cluster.at(follower).call_leader(Bytes::new(), long_deadline()).await.unwrap();
         assert!(began.elapsed() >= 2 * delay);
     }
     let began = Instant::now();

@@ -40,7 +40,7 @@ async fn nothing_saved_is_ever_lost_or_called_absent() {
     println!("{} of {} were saved", saved.len(), numbers.start);
     for ledger in cluster.running().values() {
         for expected in saved.iter().copied().map(record) {
-            let found = ledger.evidence(&expected.summary.id, with_retries()).await.unwrap();
+            let found = ledger.evidence(&expected.summary.id, long_deadline()).await.unwrap();
             assert!(found == Some(expected.evidence), "{} was lost", expected.summary.id);
         }
     }
@@ -57,7 +57,8 @@ async fn save_and_read(ledger: Ledger, number: u64, saved: Arc<Mutex<Vec<u64>>>)
     }
 }
 
-/// At most two disks are `forgetful` at a time, which is all that three copies can survive.
+/// Injects one random fault. `forgetful` has the queriers whose disks were wiped or rolled back and
+/// have not caught up. There are at most two, which is all that three copies can survive.
 async fn fault(cluster: &mut Cluster, forgetful: &mut BTreeSet<NodeId>, random: &mut StdRng) {
     let running = cluster.running();
     let leader = running.values().find_map(|ledger| ledger.status().leader);

@@ -13,14 +13,14 @@ use crate::rig::*;
 async fn an_empty_and_an_old_disk_refill_together_after_the_log_was_compacted() {
     let mut cluster = Cluster::new(5).await;
     cluster.save(1, 0..10).await;
-    cluster.at(1).change(Change::new().put("t", "gone", "1"), with_retries()).await.unwrap();
+    cluster.at(1).change(Change::new().put("t", "gone", "1"), long_deadline()).await.unwrap();
     cluster.assert_all_hold(0..10).await;
     cluster.stop(&[2]).await;
     cluster.keep_disk(2);
     cluster.start(&[2]).await;
     cluster
         .at(1)
-        .change(Change::new().delete("t", "gone").put("t", "kept", "2"), with_retries())
+        .change(Change::new().delete("t", "gone").put("t", "kept", "2"), long_deadline())
         .await
         .unwrap();
     cluster.save(1, 10..100).await;
@@ -39,7 +39,8 @@ async fn an_empty_and_an_old_disk_refill_together_after_the_log_was_compacted() 
     }
 }
 
-/// Saves an answer on 1, 2 and 3 alone, then stops 1 and 2 and takes it from them.
+/// Saves an answer on queriers 1, 2 and 3 alone. Then stops 1 and 2, wipes the disk of 1, and rolls
+/// back the disk of 2.
 async fn cluster_with_last_copy_on_3() -> Cluster {
     let mut cluster = Cluster::new(5).await;
     cluster.save(1, 0..1).await;
@@ -121,12 +122,13 @@ async fn a_querier_rejoins_while_another_stays_down() {
     cluster.assert_all_hold(0..5).await;
 }
 
-/// Three queriers with enough evidence to have left the journal for files of its own. The third is stopped.
+/// Three queriers with enough evidence that it was flushed from the journal to blob files. Querier
+/// 3 is stopped.
 async fn cluster_with_files() -> (Cluster, Vec<Record>) {
     let mut cluster = Cluster::new(3).await;
     let records: Vec<_> = (0..12).map(|number| record_with_evidence(number, 1 << 20)).collect();
     for record in &records {
-        cluster.at(1).save(record.clone(), with_retries()).await.unwrap();
+        cluster.at(1).save(record.clone(), long_deadline()).await.unwrap();
     }
     eventually("evidence is flushed", || files_under(&cluster, "blobs").pop()).await;
     cluster.stop(&[3]).await;
@@ -149,7 +151,7 @@ async fn assert_3_heals(cluster: &mut Cluster, records: &[Record]) {
     cluster.start(&[3]).await;
     for _ in 0..2 {
         for Record { summary, evidence, .. } in records {
-            if let Ok(found) = cluster.at(3).evidence(&summary.id, with_retries()).await {
+            if let Ok(found) = cluster.at(3).evidence(&summary.id, long_deadline()).await {
                 assert!(found.as_ref() == Some(evidence), "wrong evidence for {}", summary.id);
             }
         }
@@ -166,14 +168,14 @@ async fn assert_3_heals(cluster: &mut Cluster, records: &[Record]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn damaged_evidence_is_mended_from_a_peer() {
+async fn damaged_evidence_is_repaired_from_a_peer() {
     let (mut cluster, records) = cluster_with_files().await;
     files_under(&cluster, "blobs").iter().for_each(|file| scribble(file, 3 << 19));
     // Only a rebuild would remove this.
-    let witness = cluster.data_dir(3).join("ledger/untouched");
-    fs::write(&witness, "").unwrap();
+    let marker = cluster.data_dir(3).join("ledger/untouched");
+    fs::write(&marker, "").unwrap();
     assert_3_heals(&mut cluster, &records).await;
-    assert!(witness.exists());
+    assert!(marker.exists());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -195,8 +197,8 @@ async fn a_querier_whose_disk_refuses_writes_claims_nothing_and_rejoins_when_it_
         cluster.at(5).status().reason.filter(|why| why.contains("out of service"))
     })
     .await;
-    assert!(cluster.at(5).save(record(3), with_retries()).await.is_err());
-    assert!(cluster.at(5).answer("absent", with_retries()).await.is_err());
+    assert!(cluster.at(5).save(record(3), long_deadline()).await.is_err());
+    assert!(cluster.at(5).answer("absent", long_deadline()).await.is_err());
     fs::remove_file(cluster.data_dir(5)).unwrap();
     cluster.assert_all_hold(0..3).await;
 }

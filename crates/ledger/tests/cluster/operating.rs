@@ -11,8 +11,11 @@ use crate::rig::*;
 async fn a_backup_restores_into_a_new_cluster_of_another_size() {
     let old = Cluster::new(3).await;
     old.save(1, 0..30).await;
-    let changed =
-        old.at(1).change(Change::new().put("tokens", "ann", "hash"), with_retries()).await.unwrap();
+    let changed = old
+        .at(1)
+        .change(Change::new().put("tokens", "ann", "hash"), long_deadline())
+        .await
+        .unwrap();
     old.operator().replace(2, &old.addresses[&2]).await.unwrap();
     let backup = old.dir.path().join("backup");
     assert_eq!(old.operator().backup(&backup).await.unwrap(), 30);
@@ -99,13 +102,13 @@ async fn only_a_retention_period_deletes_answers_and_only_the_old_ones() {
     cluster.save(1, 0..30).await;
     let mut young = record(30);
     young.summary.asked_at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    cluster.at(1).save(young, with_retries()).await.unwrap();
+    cluster.at(1).save(young, long_deadline()).await.unwrap();
     tokio::time::sleep(Duration::from_secs(2)).await;
     cluster.assert_all_hold(0..31).await;
 
     cluster.operator().set_retention(Some(Duration::from_secs(3600))).await.unwrap();
     eventually("old answers expire", || (cluster.at(2).status().answers == 1).then_some(())).await;
-    assert_eq!(cluster.at(2).answer("id-0", with_retries()).await.unwrap(), None);
+    assert_eq!(cluster.at(2).answer("id-0", long_deadline()).await.unwrap(), None);
     cluster.stop(&[3]).await;
     cluster.wipe(&[3]);
     cluster.start(&[3]).await;

@@ -12,14 +12,14 @@ use bytes::Bytes;
 use tallyproof_ledger::*;
 use tempfile::TempDir;
 
-/// For what must happen. It is far longer than needed, since the machine may be busy.
+/// The timeout for events that must happen. It is generous, since the machine may be busy.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-pub fn with_retries() -> Instant {
+pub fn long_deadline() -> Instant {
     Instant::now() + TIMEOUT
 }
 
-/// For what must not happen: time enough for a survey and an election.
+/// The deadline for events that must not happen. It leaves time for a survey and an election.
 pub fn briefly() -> Instant {
     Instant::now() + Duration::from_secs(4)
 }
@@ -141,7 +141,10 @@ impl Cluster {
 
     pub async fn save(&self, at: NodeId, numbers: impl IntoIterator<Item = u64>) {
         for number in numbers {
-            assert_eq!(self.at(at).save(record(number), with_retries()).await.unwrap(), Saved::New);
+            assert_eq!(
+                self.at(at).save(record(number), long_deadline()).await.unwrap(),
+                Saved::New
+            );
         }
     }
 
@@ -149,12 +152,15 @@ impl Cluster {
     pub async fn assert_all_hold(&self, numbers: std::ops::Range<u64>) {
         self.ready().await;
         for ledger in self.running.values() {
-            ledger.sync(with_retries()).await.unwrap();
+            ledger.sync(long_deadline()).await.unwrap();
             assert_eq!(ledger.status().answers, numbers.end - numbers.start);
             for Record { summary, answer, evidence, .. } in numbers.clone().map(record) {
-                assert_eq!(ledger.answer(&summary.id, with_retries()).await.unwrap(), Some(answer));
                 assert_eq!(
-                    ledger.evidence(&summary.id, with_retries()).await.unwrap(),
+                    ledger.answer(&summary.id, long_deadline()).await.unwrap(),
+                    Some(answer)
+                );
+                assert_eq!(
+                    ledger.evidence(&summary.id, long_deadline()).await.unwrap(),
                     Some(evidence)
                 );
             }
@@ -176,7 +182,7 @@ impl Cluster {
 }
 
 pub async fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
-    let deadline = with_retries();
+    let deadline = long_deadline();
     loop {
         if let Some(found) = check() {
             return found;
@@ -212,7 +218,7 @@ pub fn tls() -> PeerTls {
     PeerTls::from_secrets(&[7; 32], &[])
 }
 
-/// Below the ports that the system hands out, so that nothing takes it while its querier is stopped.
+/// A free port below the ephemeral range, so that nothing takes it while its querier is stopped.
 pub fn free_address() -> String {
     static NEXT: LazyLock<AtomicU16> =
         LazyLock::new(|| AtomicU16::new(rand::random_range(10_000..30_000)));

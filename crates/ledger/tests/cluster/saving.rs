@@ -12,24 +12,24 @@ async fn saved_answers_read_back_from_all_five_after_all_five_restart() {
     cluster.stop(&cluster.ids()).await;
     cluster.start(&cluster.ids()).await;
     cluster.assert_all_hold(0..50).await;
-    assert_eq!(cluster.at(2).answer("never-saved", with_retries()).await.unwrap(), None);
+    assert_eq!(cluster.at(2).answer("never-saved", long_deadline()).await.unwrap(), None);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn racing_repeats_save_one_answer_and_another_expression_conflicts() {
     let cluster = Cluster::new(5).await;
     let racer = |number: u64| Record { key: Some("race".into()), ..record(3 * number) };
-    let results = join_all((1..=5).map(|id| cluster.at(id).save(racer(id), with_retries()))).await;
+    let results = join_all((1..=5).map(|id| cluster.at(id).save(racer(id), long_deadline()))).await;
     let results: Vec<_> = results.into_iter().map(Result::unwrap).collect();
     let winner = racer(results.iter().position(|saved| *saved == Saved::New).unwrap() as u64 + 1);
     let earlier = Saved::Earlier { id: winner.summary.id.clone(), answer: winner.answer.clone() };
     assert_eq!(results.iter().filter(|saved| **saved == earlier).count(), 4);
 
-    assert_eq!(cluster.at(1).save(winner.clone(), with_retries()).await.unwrap(), Saved::New);
+    assert_eq!(cluster.at(1).save(winner.clone(), long_deadline()).await.unwrap(), Saved::New);
     let other = Record { key: Some("race".into()), ..record(1) };
-    assert_eq!(cluster.at(1).save(other, with_retries()).await.unwrap(), Saved::Conflict);
+    assert_eq!(cluster.at(1).save(other, long_deadline()).await.unwrap(), Saved::Conflict);
     assert_eq!(
-        cluster.at(4).by_key("race", with_retries()).await.unwrap().unwrap().answer,
+        cluster.at(4).by_key("race", long_deadline()).await.unwrap().unwrap().answer,
         winner.answer
     );
     assert_eq!(cluster.at(4).status().answers, 1);
@@ -58,7 +58,7 @@ async fn a_minority_neither_saves_nor_says_absent_even_if_it_has_the_leader() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_leader_that_can_speak_but_not_hear_is_replaced() {
+async fn a_leader_that_can_send_but_not_receive_is_replaced() {
     let cluster = Cluster::new(5).await;
     let leader = cluster.leader().await;
     let others = cluster.all_but(&[leader]);
@@ -73,7 +73,7 @@ async fn a_querier_that_cannot_reach_the_leader_saves_through_another() {
     let cut_off = leader % 5 + 1;
     cluster.cuts.separate(&[cut_off], &[leader]);
     cluster.save(cut_off, 0..3).await;
-    assert!(cluster.at(cut_off).answer("id-2", with_retries()).await.unwrap().is_some());
+    assert!(cluster.at(cut_off).answer("id-2", long_deadline()).await.unwrap().is_some());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -82,7 +82,7 @@ async fn three_queriers_save_only_while_all_three_are_up() {
     cluster.save(1, 0..2).await;
     cluster.stop(&[3]).await;
     assert!(cluster.at(1).save(record(2), briefly()).await.is_err());
-    assert!(cluster.at(1).change(Change::new().put("t", "k", "v"), with_retries()).await.is_ok());
+    assert!(cluster.at(1).change(Change::new().put("t", "k", "v"), long_deadline()).await.is_ok());
     cluster.start(&[3]).await;
     cluster.save(1, 2..3).await;
     cluster.assert_all_hold(0..3).await;
@@ -92,7 +92,7 @@ async fn three_queriers_save_only_while_all_three_are_up() {
 async fn fewer_than_three_queriers_never_save() {
     for size in [1, 2] {
         let cluster = Cluster::new(size).await;
-        let refusal = cluster.at(1).save(record(0), with_retries()).await.unwrap_err();
+        let refusal = cluster.at(1).save(record(0), long_deadline()).await.unwrap_err();
         assert!(refusal.reason.contains("needs 3 queriers"), "{refusal}");
     }
 }
@@ -128,7 +128,7 @@ async fn history_is_newest_first_and_can_be_searched_and_paged() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stranger_without_the_secret_is_not_spoken_to() {
+async fn a_client_without_the_secret_is_refused() {
     let cluster = Cluster::new(1).await;
     assert!(cluster.operator().statuses().await[&1].is_ok());
     let stranger = Operator::new(cluster.addresses.clone(), PeerTls::from_secrets(&[8; 32], &[]));

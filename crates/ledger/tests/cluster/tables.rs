@@ -10,7 +10,7 @@ async fn one_of_several_racing_changes_wins_and_every_watch_wakes() {
     let claim =
         |id: u64| Change::new().expect("tokens", "ann", None).put("tokens", "ann", id.to_string());
     let results = join_all(
-        (1..=3).map(|id| cluster.at(id).change(claim(id).append("audit", "x"), with_retries())),
+        (1..=3).map(|id| cluster.at(id).change(claim(id).append("audit", "x"), long_deadline())),
     )
     .await;
     let won: Vec<_> = results
@@ -32,7 +32,7 @@ async fn scans_keep_to_their_table_prefix_and_direction() {
     let change = ["a", "b1", "b2", "b3", "b4", "c"]
         .iter()
         .fold(Change::new(), |change, key| change.put("t", key, ""));
-    ledger.change(change.put("other", "b5", "").delete("t", "b4"), with_retries()).await.unwrap();
+    ledger.change(change.put("other", "b5", "").delete("t", "b4"), long_deadline()).await.unwrap();
     let keys = |after: Option<&str>, reverse, limit| {
         let scan = Scan { prefix: "b".into(), after: after.map(Into::into), reverse, limit };
         ledger.scan("t", scan).unwrap().into_iter().map(|row| row.key).collect::<Vec<_>>()
@@ -49,15 +49,15 @@ async fn a_large_value_is_replicated_and_an_overlong_key_is_refused() {
     let value = record_with_evidence(0, 30 << 20).evidence;
     cluster
         .at(1)
-        .change(Change::new().put("registry", "all", value.clone()), with_retries())
+        .change(Change::new().put("registry", "all", value.clone()), long_deadline())
         .await
         .unwrap();
-    cluster.at(2).sync(with_retries()).await.unwrap();
+    cluster.at(2).sync(long_deadline()).await.unwrap();
     assert!(cluster.at(2).get("registry", "all").unwrap().unwrap().value == value);
     assert!(
         cluster
             .at(1)
-            .change(Change::new().put("t", &"k".repeat(70_000), ""), with_retries())
+            .change(Change::new().put("t", &"k".repeat(70_000), ""), long_deadline())
             .await
             .is_err()
     );
