@@ -22,7 +22,8 @@ fn main() {
     let before_bytes = resident_bytes();
     let mut hosts: Vec<Arc<Host>> = (0..HOSTS).map(|index| Arc::new(host(index))).collect();
     println!("{} bytes a host", (resident_bytes() - before_bytes) / HOSTS);
-    // Queries reach agents in the order of their ranks, which defeats the prefetcher.
+    // Visit the hosts in a scattered order, as a simulated fleet does, which defeats the
+    // prefetcher.
     hosts.sort_by_cached_key(|host| {
         (Arc::as_ptr(host) as usize).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     });

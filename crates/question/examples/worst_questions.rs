@@ -44,7 +44,8 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
 
 fn measure(expression: &str) -> Result<(), Box<dyn Error>> {
     let host = hostile::large_host();
-    // Occupy what building the host freed, or the question could use it without being seen.
+    // Fill the memory that building the host freed. Otherwise the question could reuse it without
+    // raising the measured peak.
     let ballast: Vec<_> = (0..100_000).map(|_| vec![1_u8; 200]).collect();
     let before_kb = peak_memory_kb()?;
     let start = Instant::now();

@@ -1,7 +1,8 @@
 //! Refuses, before any host is asked, a question that would be costly even on a small host.
 //!
 //! Only the meter can bound the cost on a real host, whose facts may be of any size. But a question
-//! that explodes by itself would use up the meter on every host and tell the analyst nothing.
+//! that is costly whatever the facts would exhaust the meter on every host, and tell the analyst
+//! nothing.
 
 use crate::functions::Body;
 use crate::library;
@@ -25,14 +26,14 @@ pub fn check(plan: &Node) -> Result<(), String> {
     Ok(())
 }
 
-/// Counts in floats, which cannot overflow on an explosive question.
+/// Counts in floats, which cannot overflow on a question of exponential cost.
 struct Estimate {
     steps: f64,
     variables: [Size; MAX_NESTED_LOOPS],
 }
 
 impl Estimate {
-    /// Adds the cost of evaluating `node` so many `times`.
+    /// Adds the cost of evaluating `node` `times` times, and returns a bound on its result's size.
     fn visit(&mut self, node: &Node, times: f64) -> Size {
         self.steps += times;
         match node {
@@ -67,7 +68,7 @@ impl Estimate {
             }
             Node::Loop(body) => {
                 let range = self.visit(&body.range, times);
-                // An empty range must not hide a body that another branch could run.
+                // Count the body at least once, even for a range that is estimated to be empty.
                 let times = times * range.length.max(1.0);
                 self.variables[body.variable] = range.item();
                 self.visit(&body.condition, times);

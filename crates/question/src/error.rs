@@ -17,7 +17,8 @@ impl QuestionError {
     /// The offending line of `expression`, and under it a second line with a caret at the mistake.
     pub fn caret(&self, expression: &str) -> String {
         let line = expression.split('\n').nth(self.line.saturating_sub(1)).unwrap_or_default();
-        // Tabs would move the caret, and escape sequences would drive the terminal.
+        // Replace control characters: tabs would misalign the caret, and escape sequences would be
+        // interpreted by the terminal.
         let line = line.replace(char::is_control, " ");
         format!("{line}\n{:>width$}", "^", width = self.column.min(line.len() + 1))
     }
@@ -25,7 +26,7 @@ impl QuestionError {
     pub(crate) fn at(expression: &str, offset_bytes: usize, message: String) -> Self {
         let before = &expression[..expression.floor_char_boundary(offset_bytes)];
         let line = before.matches('\n').count() + 1;
-        let column = before.chars().rev().take_while(|&packet| packet != '\n').count() + 1;
+        let column = before.chars().rev().take_while(|&letter| letter != '\n').count() + 1;
         Self { message, line, column }
     }
 }
@@ -48,7 +49,7 @@ pub enum EvalError {
     OverBudget,
 }
 
-/// An [`EvalError`] that costs nothing to make, since `||`, `&&` and loops discard most of them.
+/// An [`EvalError`] that needs no allocation, since `||`, `&&` and loops discard most errors.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Failure<'a> {
     MissingFact(&'a [u8]),

@@ -31,7 +31,7 @@ pub fn value<'a>(
 pub trait Scope<'a>: Copy {
     fn fact(self, name: &'a [u8], meter: &Meter) -> Outcome<'a, Value<'a>>;
 
-    /// Fails for the variable of a loop that lies around the node being evaluated.
+    /// Fails if the loop variable's value is unknown, which happens only in partial evaluation.
     fn check_variable(self, _variable: usize) -> Outcome<'a, ()> {
         Ok(())
     }
@@ -52,7 +52,7 @@ struct Evaluation<'a, S> {
 }
 
 impl<'a, S: Scope<'a>> Evaluation<'a, S> {
-    /// Most nodes are leaves, and this spares them a call.
+    /// Evaluates leaves inline, because most nodes are leaves.
     #[inline(always)]
     fn value(&mut self, node: &'a Node) -> Outcome<'a, Value<'a>> {
         self.meter.spend(1)?;
@@ -172,7 +172,8 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
     }
 }
 
-/// CEL's logic: one `decisive` operand settles the result, whichever others fail.
+/// CEL's commutative `&&` and `||`: an operand equal to `decisive` decides the result, even if
+/// other operands fail.
 fn settle<'a>(
     decisive: bool,
     operands: impl Iterator<Item = Outcome<'a, bool>>,

@@ -1,4 +1,4 @@
-//! Every function that a question may call. Each pays the meter for its work.
+//! Every function that a question may call. Each charges its work to the meter.
 
 use cel::common::ast::operators::NEGATE;
 use memchr::memmem;
@@ -9,7 +9,7 @@ use crate::value::Value::{Bool, Bytes, Double, Int, Text};
 use crate::value::{List, Value};
 use crate::{library, nearest, version};
 
-/// For work that looks at each byte by itself.
+/// The rate for work that examines each byte separately.
 const SCANNED_BYTES_PER_STEP: usize = 4;
 const SEARCH_SETUP_STEPS: usize = 4;
 
@@ -17,7 +17,7 @@ const SEARCH_SETUP_STEPS: usize = 4;
 pub struct Function {
     name: &'static str,
     is_method: bool,
-    /// A method's receiver is one of them.
+    /// The number of arguments, counting a method's receiver.
     arguments: usize,
     pub body: Body,
 }
@@ -65,7 +65,7 @@ static CALENDAR: [[Function; 2]; 10] = [
     calendar("getMilliseconds"),
 ];
 
-/// What never reaches [`find`] when it is called in the right way.
+/// Macros and special forms, with their usage. They reach [`find`] only when they are misused.
 const SPECIAL_FORMS: [(&str, &str); 8] = [
     ("all", "LIST.all(x, CONDITION)"),
     ("exists", "LIST.exists(x, CONDITION)"),
@@ -77,7 +77,7 @@ const SPECIAL_FORMS: [(&str, &str); 8] = [
     ("dyn", "dyn(VALUE)"),
 ];
 
-/// The function that is called in this way, or advice on what to call instead.
+/// The function with this name and signature, or advice on what to call instead.
 pub fn find(name: &str, is_method: bool, arguments: usize) -> Result<&'static Function, String> {
     let all = || FUNCTIONS.iter().chain(CALENDAR.as_flattened());
     let wanted = (name, is_method, arguments);

@@ -1,4 +1,4 @@
-//! What a question is asked of.
+//! A host's labels and facts, on which a question is evaluated.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::Fact;
 use crate::packed::{self, PackedMap};
 
-/// A dozen small facts fit in the host itself, which saves an evaluation one cache miss.
+/// About a dozen small facts are stored inline, which saves a cache miss in each evaluation.
 const INLINE_BYTES: usize = 592;
 
 /// One host's labels and facts, fixed at one moment.

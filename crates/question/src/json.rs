@@ -8,7 +8,7 @@ use crate::value::Value;
 pub fn start_of(value: Value<'_>, limit: usize) -> String {
     let mut bytes = vec![0; limit];
     let mut room = &mut bytes[..];
-    // It fails when the room runs out.
+    // Writing fails once `limit` is reached, which is the intended truncation.
     serde_json::to_writer(&mut room, &Json { value, limit }).ok();
     let written = limit - room.len();
     whole_characters(&bytes[..written]).into()
@@ -23,7 +23,8 @@ impl Serialize for Json<'_> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let Self { value, limit } = *self;
         let json = |value| Json { value, limit };
-        // Enough to fill the room even if a character is split, so that the string stays unclosed.
+        // Keep a few bytes more than `limit`, so that a truncated string never gets a closing
+        // quote.
         let enough = |length: usize| length.min(limit + char::MAX_LEN_UTF8);
         match value {
             Value::Null => to.serialize_unit(),

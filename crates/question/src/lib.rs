@@ -71,8 +71,8 @@ impl Question {
         evaluate::verdict(&self.plan, host)
     }
 
-    /// What the expression comes to on the host, whatever its type: the first `limit` bytes of that
-    /// in JSON. Versions, times and bytes are written as strings.
+    /// The first `limit` bytes of the JSON of the expression's value on the host, whatever its
+    /// type. Versions, times and bytes are written as strings.
     pub fn value_as_json(&self, host: &Host, limit: usize) -> Result<String, EvalError> {
         let meter = meter::Meter::new();
         Ok(json::start_of(evaluate::value(&self.plan, host.facts(), &meter)?, limit))
@@ -83,7 +83,7 @@ impl Question {
         &self.names
     }
 
-    /// The names that it reads, without the labels.
+    /// The facts that the question reads, without the labels.
     pub fn facts(&self) -> impl Iterator<Item = &str> {
         self.names.iter().map(String::as_str).filter(|name| !Host::LABELS.contains(name))
     }

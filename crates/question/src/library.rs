@@ -11,14 +11,14 @@ use crate::error::{Failure, Outcome};
 use crate::meter::Meter;
 use crate::value::Value;
 
-/// Of any function, here or in `functions.rs`.
+/// The most arguments that any function takes, here or in `functions.rs`.
 pub const MAX_ARGUMENTS: usize = 2;
 pub const CALL_STEPS: usize = 100;
 const STEPS_PER_BYTE: usize = 4;
 
 static ENVIRONMENT: LazyLock<Arc<Env>> = LazyLock::new(|| Arc::new(Env::stdlib()));
 
-/// Calls the function or operator `name`, which errors will call `written`.
+/// Calls the function or operator `name`. Error messages refer to it as `written`.
 pub fn call<'a>(
     name: &str,
     written: &'static str,

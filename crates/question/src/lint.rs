@@ -29,7 +29,8 @@ pub fn lint(expression: &str) -> Lint {
     let spans: BTreeSet<_> = found.into_iter().filter_map(span_of).collect();
     let Some(&(start, end)) = spans.first() else { return Lint::default() };
 
-    // Text beside a version is read as one, so it is enough to wrap the literal.
+    // A string that is compared with a version is read as a version, so wrapping the literal is
+    // enough.
     let mut fixed = expression.to_owned();
     for &(start, end) in spans.iter().rev() {
         fixed.insert(end, ')');
@@ -52,11 +53,11 @@ fn find_versions_as_text(tree: &IdedExpr, versions: &[&str], found: &mut Vec<u64
                 Operator::named(&call.func_name)
                 && let [left, right] = call.args.as_slice()
             {
-                let is_slip = |(literal, other): &(&IdedExpr, &IdedExpr)| {
+                let is_mistake = |(literal, other): &(&IdedExpr, &IdedExpr)| {
                     looks_like_version(literal) && !may_be_version(other, &versions)
                 };
                 found.extend(
-                    [(right, left), (left, right)].into_iter().find(is_slip).map(|it| it.0.id),
+                    [(right, left), (left, right)].into_iter().find(is_mistake).map(|it| it.0.id),
                 );
             }
             call.target.as_deref().into_iter().chain(&call.args).collect()

@@ -1,4 +1,4 @@
-//! From a syntax tree to a plan. Whatever has no known cost is refused here.
+//! Turns a syntax tree into a plan, and refuses any construct whose cost cannot be bounded.
 
 use cel::IdedExpr;
 use cel::common::ast::{
@@ -14,7 +14,7 @@ use crate::value::Literal;
 
 pub const TOO_DEEP: &str = "the question is nested too deeply; flatten it";
 
-/// Bounds the stack of everything that walks a plan.
+/// Bounds the recursion depth of every function that walks a plan.
 const MAX_DEPTH: usize = 100;
 
 /// What is wrong with one node of the syntax tree.
@@ -33,7 +33,8 @@ pub fn lower(tree: &IdedExpr) -> Result<(Node, Vec<String>), Mistake> {
 #[derive(Default)]
 struct Lowering<'a> {
     depth: usize,
-    /// `list` or `type` is a fine name for a fact, so it names a type only next to `type(...)`.
+    /// Whether the question calls `type(...)`. Only then do names such as `list` mean types, since
+    /// they are also plausible names for facts.
     calls_type: bool,
     variables: Vec<&'a str>,
     facts: Vec<String>,

@@ -30,7 +30,7 @@ impl Meter {
         }
     }
 
-    /// Pays for work before it is done.
+    /// Charges for work. Call it before doing the work.
     pub fn spend(&self, steps: usize) -> Outcome<'static, ()> {
         let left = self.steps_left.get().saturating_sub(steps);
         self.steps_left.set(left);

@@ -128,7 +128,7 @@ pub fn write_entries<'a, V: 'a>(
     write: impl Fn(&V, &mut Vec<u8>),
     out: &mut Vec<u8>,
 ) {
-    // Any crate in the build can turn on serde_json's `preserve_order`.
+    // Sort explicitly, because any crate in the build can turn on serde_json's `preserve_order`.
     let mut entries: Vec<_> = entries.into_iter().collect();
     entries.sort_unstable_by_key(|&(key, _)| key);
     let start = out.len();
@@ -193,7 +193,8 @@ fn read_array<const N: usize>(bytes: &[u8]) -> [u8; N] {
     *bytes.first_chunk().expect("values are written whole")
 }
 
-/// Orders as the keys do, so most steps of a search need not fetch the key itself.
+/// A key's first four bytes, which sort as the keys do. Most steps of a binary search then need not
+/// fetch the key itself.
 fn prefix(key: &[u8]) -> u32 {
     u32::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)))
 }

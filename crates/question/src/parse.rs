@@ -23,8 +23,8 @@ pub fn parse(expression: &str) -> Result<IdedExpr, QuestionError> {
 
 /// Gives the first and past-the-end bytes of the token behind a node of the tree, by its ID.
 pub fn spans(expression: &str) -> impl Fn(u64) -> Option<(usize, usize)> {
-    // The parser gives out its table of positions only along with an error, so provoke one
-    // after the end. Everything before it is numbered as it was the first time.
+    // The parser exposes its table of positions only with an error, so append a syntax error. The
+    // nodes before it keep the same IDs.
     let errors = run_parser(&format!("{expression}\n)")).err().map(|errors| errors.errors);
     let positions = errors.into_iter().flatten().find_map(|error| error.source_info);
     move |id| {
@@ -38,7 +38,7 @@ pub fn spans(expression: &str) -> impl Fn(u64) -> Option<(usize, usize)> {
 pub fn locate(expression: &str, mistake: Mistake) -> QuestionError {
     let start = spans(expression)(mistake.id).map_or(0, |(start, _)| start);
     let (before, after) = expression.split_at(start);
-    // A call is placed at its bracket, but a reader looks for its name.
+    // The parser locates a call at its opening bracket, but a reader looks for its name.
     let before = if after.starts_with('(') { before.trim_end_matches(is_in_name) } else { before };
     QuestionError::at(expression, before.len(), mistake.message)
 }
@@ -49,7 +49,7 @@ fn run_parser(expression: &str) -> Result<IdedExpr, ParseErrors> {
 }
 
 fn explain(expression: &str, errors: &[ParseError]) -> QuestionError {
-    // The only error without a place that can come first is the parser's depth limit.
+    // An error without a position can come first only if the parser hit its depth limit.
     let too_deep = errors.iter().any(|error| error.msg.contains("recursion limit"));
     let Some(error) = errors.iter().find(|error| error.pos.0 > 0).filter(|_| !too_deep) else {
         return QuestionError::at(expression, 0, crate::lower::TOO_DEEP.into());
@@ -62,7 +62,7 @@ fn explain(expression: &str, errors: &[ParseError]) -> QuestionError {
 
 /// Says what to do about the mistakes that people bring from SQL and the shell.
 fn reword(message: &str, rest: &str) -> String {
-    let word = rest.split(|packet| !is_in_name(packet)).next().unwrap_or_default();
+    let word = rest.split(|letter| !is_in_name(letter)).next().unwrap_or_default();
     let advice = match (word.to_ascii_lowercase().as_str(), rest.chars().next()) {
         _ if message.contains("has()") => {
             "has() tests a field, as in has(packages.curl); a missing fact is always an error"
@@ -85,6 +85,6 @@ fn reword(message: &str, rest: &str) -> String {
     advice.into()
 }
 
-fn is_in_name(packet: char) -> bool {
-    packet.is_ascii_alphanumeric() || packet == '_'
+fn is_in_name(letter: char) -> bool {
+    letter.is_ascii_alphanumeric() || letter == '_'
 }

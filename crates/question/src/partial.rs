@@ -18,7 +18,7 @@ pub fn could_match(plan: &Node, labels: [&str; 3]) -> bool {
     Labels { labels: &labels, unknown_variables: 0, met_unknown }.possible(plan, &Meter::new()).yes
 }
 
-/// What a node may come to. With neither, it fails or is not a boolean.
+/// Which boolean values a node may have. If neither, the node fails or is not a boolean.
 #[derive(Clone, Copy)]
 struct Possible {
     yes: bool,
@@ -41,7 +41,7 @@ impl Possible {
 #[derive(Clone, Copy)]
 struct Labels<'a> {
     labels: &'a [&'a str; 3],
-    /// How many loops lie around the node, each over items that are not known.
+    /// How many enclosing loops run over unknown items.
     unknown_variables: usize,
     met_unknown: &'a Cell<bool>,
 }
@@ -67,12 +67,12 @@ impl<'a> Labels<'a> {
         }
     }
 
-    /// What the node comes to, if the facts have no say in that.
+    /// The node's result, if it does not depend on any fact.
     fn known(self, node: &'a Node, meter: &'a Meter) -> Option<Possible> {
         self.met_unknown.set(false);
         match evaluate::value(node, self, meter) {
             Ok(Value::Bool(truth)) => Some(Possible { yes: truth, no: !truth }),
-            // The budget may have gone on branches that the real facts would have skipped.
+            // The budget may have been spent on branches that the real facts would have skipped.
             Err(Failure::OverBudget) => None,
             Err(_) if self.met_unknown.get() => None,
             Ok(_) | Err(_) => Some(Possible::NEITHER),

@@ -1,7 +1,7 @@
 //! Regular expressions whose cost, to compile and to run, is known beforehand.
 //!
-//! They match bytes, with ASCII classes and ASCII case folding: one Unicode class can take
-//! milliseconds to fold, and no size limit sees that coming.
+//! Patterns match bytes, with ASCII classes and ASCII case folding. Case-folding one Unicode class
+//! can take milliseconds, and no size limit prevents that.
 
 use regex_automata::Input;
 use regex_automata::dfa::{Automaton, StartKind, dense};
@@ -14,18 +14,19 @@ use crate::error::{Failure, Outcome};
 use crate::meter::Meter;
 
 const MAX_NESTING: u32 = 32;
-/// This and the next are for all of one question's patterns together.
+/// This limit and the next apply to all of a question's patterns together.
 const MAX_NFA_BYTES: usize = 64 << 10;
-/// Filling one cell of a table may visit every state of the NFA.
+/// Bounds the work of building DFAs. Filling one cell of a DFA's table may visit every NFA state.
 const MAX_TABLE_STATE_VISITS: usize = 250_000;
 const TABLE_CELL_BYTES: usize = 4;
 const TABLE_BYTES_PER_STEP: usize = 4;
 
 #[derive(Debug)]
 pub enum Pattern {
-    /// One lookup for each byte of text.
+    /// A DFA, which takes one lookup for each byte of text.
     Table(Box<dense::DFA<Vec<u32>>>),
-    /// For when the table would be too large. Each byte of text may visit every state.
+    /// An NFA simulation, for when the DFA would be too large. Each byte of text may visit every
+    /// state.
     Simulation(PikeVM),
 }
 
@@ -83,7 +84,8 @@ impl PatternBudget {
     }
 }
 
-/// A state with many ranges or branches is slower to visit, and is larger in proportion.
+/// The NFA's number of states, weighted by size, because a state with many ranges or branches is
+/// slower to visit.
 fn weighted_states(nfa: &NFA) -> usize {
     nfa.memory_usage() / size_of::<thompson::State>()
 }

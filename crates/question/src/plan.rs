@@ -5,7 +5,7 @@ use crate::operators::Operator;
 use crate::pattern::Pattern;
 use crate::value::Literal;
 
-/// Loops within loops, which is also how many loop variables can be live at once.
+/// The deepest nesting of loops, which is also how many loop variables can be live at once.
 pub const MAX_NESTED_LOOPS: usize = 8;
 
 #[derive(Debug)]
@@ -17,7 +17,7 @@ pub enum Node {
     /// All the keys, then all the values.
     Map(Box<[Node]>),
     Fact(Box<[u8]>),
-    /// A loop's variable, by the number of loops around that loop.
+    /// A loop's variable, identified by that loop's nesting depth.
     Variable(usize),
     Field(Box<Node>, Box<[u8]>),
     Has(Box<Node>, Box<[u8]>),

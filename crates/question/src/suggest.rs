@@ -1,6 +1,6 @@
 //! "Did you mean ...?"
 
-/// The known name that `name` is most likely a slip for, if any is close enough.
+/// The known name of which `name` is most likely a typo, if any is close enough.
 pub fn nearest<'a>(name: &str, known: impl IntoIterator<Item = &'a str>) -> Option<&'a str> {
     let name = name.to_lowercase();
     let max_edits = name.len().div_ceil(4).min(3);

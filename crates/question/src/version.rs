@@ -34,7 +34,8 @@ fn text_of<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, &'a str> {
     }
 }
 
-/// "unknown" must not pass for a very new version, and `deb_version` panics beyond ASCII.
+/// A version must start with a digit, so that "unknown" does not sort as a very new version. It
+/// must be ASCII, because `deb_version` panics on other text.
 fn as_version(text: &[u8]) -> Option<&str> {
     let is_version = text.first()?.is_ascii_digit() && text.iter().all(u8::is_ascii_graphic);
     str::from_utf8(text).ok().filter(|_| is_version)

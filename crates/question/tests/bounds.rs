@@ -1,11 +1,12 @@
-//! No question is costly. The `worst_questions` example puts times and sizes to the same cases.
+//! No question can be costly. The `worst_questions` example measures time and memory for the same
+//! cases.
 
 mod hostile;
 
 use tallyproof_question::{EvalError, Question};
 
 #[test]
-fn a_question_that_explodes_by_itself_is_refused_within_a_small_stack() {
+fn a_question_that_is_costly_on_any_host_is_refused_within_a_small_stack() {
     let compile_all = || {
         for expression in hostile::refused() {
             assert!(Question::compile(&expression).is_err(), "{expression}");

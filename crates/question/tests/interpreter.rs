@@ -38,8 +38,8 @@ const FORMS: &[&str] = &[
 fn expression() -> impl Strategy<Value = String> {
     select(LEAVES).prop_map(String::from).prop_recursive(4, 16, 3, |inner| {
         (select(FORMS), [inner.clone(), inner.clone(), inner]).prop_map(|(form, operands)| {
-            let fill = |packet| match packet {
-                'A'..='C' => operands[packet as usize - 'A' as usize].clone(),
+            let fill = |letter| match letter {
+                'A'..='C' => operands[letter as usize - 'A' as usize].clone(),
                 other => other.to_string(),
             };
             form.chars().map(fill).collect()
@@ -96,12 +96,12 @@ proptest! {
         whole in expression(),
         edits in prop::collection::vec((any::<usize>(), 0..4usize, DAMAGE), 1..4),
     ) {
-        let mut packets: Vec<char> = whole.chars().collect();
+        let mut letters: Vec<char> = whole.chars().collect();
         for (place, removed, inserted) in edits {
-            let start = place % (packets.len() + 1);
-            packets.splice(start..packets.len().min(start + removed), inserted.chars());
+            let start = place % (letters.len() + 1);
+            letters.splice(start..letters.len().min(start + removed), inserted.chars());
         }
-        let damaged = String::from_iter(packets);
+        let damaged = String::from_iter(letters);
         if let Err(error) = Question::compile(&damaged) {
             prop_assert!(error.caret(&damaged).ends_with('^'));
         }

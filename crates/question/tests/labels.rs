@@ -86,8 +86,8 @@ fn expression() -> impl Strategy<Value = String> {
     select(LEAVES).prop_map(String::from).prop_recursive(4, 16, 3, |inner| {
         let operands = [inner.clone(), inner.clone(), inner];
         (select(FORMS), operands).prop_map(|(form, operands)| {
-            let fill = |packet| match packet {
-                'A'..='C' => operands[packet as usize - 'A' as usize].clone(),
+            let fill = |letter| match letter {
+                'A'..='C' => operands[letter as usize - 'A' as usize].clone(),
                 other => other.to_string(),
             };
             form.chars().map(fill).collect()
@@ -128,7 +128,7 @@ fn no_facts_make_a_host_match_once_it_is_ruled_out() {
             let could_match = question.could_match("h", "s1", "west");
             let matches = || hosts.iter().any(|host| question.evaluate(host) == Ok(true));
             prop_assert!(could_match || !matches(), "{}", expression);
-            // Without facts there is nothing to be unsure of.
+            // A question that reads no facts must be predicted exactly.
             prop_assert!(question.reads_facts() || could_match == matches(), "{}", expression);
         }
     });
