@@ -1,18 +1,20 @@
 //! How old each fact can be. The bounds are the same for the whole fleet: an agent drops a fact that
 //! has reached its bound, so a querier can state them without hearing any agent's clock.
 //!
-//! Queriers state what agents enforce. So lower a bound in agents first, and raise it in queriers first.
+//! Queriers report the bounds that agents enforce. So in an upgrade, lower a bound in agents first,
+//! and raise it in queriers first.
 
 use std::time::Duration;
 
-/// For a fact from a dropped file, this is the age of the agent's copy of that file.
+/// The bound for facts from JSON files in the drop directory. It limits the age of the agent's copy
+/// of the file, and not of the file's contents.
 pub const DROPPED_S: u32 = 10;
 pub const SIGNATURES_S: u32 = 3600;
 pub const INDICATORS_S: u32 = 3600;
 pub const OSQUERY_S: u32 = 2 * 3600 + 60;
 
-/// Facts are dropped this much early. It covers the time from that check to the end of an
-/// evaluation, and the scheduler tick by which a process's CPU clock may lag.
+/// Facts expire this much before their bound. The margin covers the time from that check to the end
+/// of an evaluation, and the scheduler tick by which a process's CPU clock may lag.
 pub const MARGIN: Duration = Duration::from_millis(100);
 
 /// The greatest age that any of these facts can have when an agent uses it, or 0 for none.

@@ -11,7 +11,7 @@ use crate::age::{INDICATORS_S, OSQUERY_S, SIGNATURES_S};
 
 /// Leaves a minute for reading the log.
 const MAX_OSQUERY_AGE_S: u32 = OSQUERY_S - 60;
-/// Leaves as long again for two scans.
+/// Half of the age bound, which leaves the other half for two scans.
 const MAX_PAUSE_S: u32 = SIGNATURES_S / 2;
 const MAX_SCAN_S: u32 = INDICATORS_S / 4;
 
@@ -70,7 +70,7 @@ pub struct YaraConfig {
 }
 
 impl Config {
-    /// Refuses settings under which a fact would outlive the age that answers give for it.
+    /// Refuses settings under which a fact could be older than the age that answers state.
     pub fn check(&self) -> Result<()> {
         let (osquery, suricata, yara) = (&self.osquery, &self.suricata, &self.yara);
         self.indicators.check().context("fix `facts.indicators`")?;

@@ -1,7 +1,7 @@
 //! What an agent knows about its host.
 //!
 //! Each source of facts is read on its own thread and at its own pace, so a question never waits
-//! for a scan. When a source fails, or its facts reach the age that `age` allows them, they are
+//! for a scan. When a source fails, or its facts reach their bound in `age.rs`, those facts are
 //! left out. A question about them is then an error on this host, and is not mistaken for "no".
 
 mod age;

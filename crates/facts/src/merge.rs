@@ -7,9 +7,10 @@ use tallyproof_question::Fact;
 
 use crate::Facts;
 
-/// What one source has to say.
+/// The latest facts from one source.
 pub struct Part {
-    /// Names that no dropped file may take, even while this source has nothing under them.
+    /// The fact names reserved for this source. Files in the drop directory cannot supply them,
+    /// even while this source has failed.
     pub owns: &'static [&'static str],
     /// `None` when the source has failed or gone stale.
     pub facts: Option<Facts>,
@@ -24,7 +25,8 @@ pub fn merge(parts: &[Part]) -> Facts {
         for (name, fact) in part.facts.iter().flat_map(|facts| facts.iter()) {
             let owners = owners(name);
             let may_give = owners.is_empty() || part.owns.contains(&name.as_str());
-            // YARA and Suricata share `signatures`. Half of that list would pass for all of it.
+            // YARA and Suricata share `signatures`. If either has failed, omit the fact, because a
+            // partial list would look complete.
             let is_whole = owners.iter().all(|owner| owner.facts.is_some());
             if !may_give || !is_whole {
                 continue;

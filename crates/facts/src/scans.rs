@@ -19,18 +19,20 @@ use crate::{Config, Facts};
 
 pub const NAMES: &[&str] = &["indicators", "indicator_scans"];
 
-/// A thread's timeout stands still while the host sleeps, so a long pause is taken in steps.
+/// A thread's timeout does not advance while the host is suspended, so long waits are split into
+/// steps of this length.
 const MAX_PAUSE: Duration = Duration::from_secs(5);
 const LIFETIME: Duration = Duration::from_secs(INDICATORS_S as u64).saturating_sub(MARGIN);
 const UNPOISONED: &str = "nothing panics while holding the scans";
 
-/// Has no thread until there is something to scan for, and stops scanning when it is dropped.
+/// Runs the indicator scans. Its thread starts when there is something to scan for, and stops when
+/// this is dropped.
 pub struct Scans(Arc<Shared>);
 
 struct Shared {
     limits: Limits,
     root: PathBuf,
-    /// Holds the scanner's file of cleared files for each indicator.
+    /// Holds one file per indicator, in which the scanner records the files that did not match.
     directory: PathBuf,
     state: Mutex<State>,
     wake: Condvar,
@@ -64,7 +66,7 @@ impl Scans {
         Self(Arc::new(Shared { limits, root, directory, state, wake }))
     }
 
-    /// Scans for these from now on. It keeps what it knows of those that it had already.
+    /// Replaces the list of indicators. Results are kept for the indicators that have not changed.
     pub fn set(&self, list: &List) -> Result<()> {
         // Without the directory, every scan reads every file.
         fs::create_dir_all(&self.0.directory).ok();
@@ -120,7 +122,7 @@ impl Shared {
             let outcome = scanner::scan(Scan { definition, limits, root, cleared }, &is_wanted)
                 .inspect_err(|error| tracing::warn!(name, "cannot scan: {error:#}"))
                 .ok();
-            // A scan that gave way says nothing, and carries on when its turn comes again.
+            // A scan that was preempted gives no result, and resumes when it is next scheduled.
             if !matches!(outcome, Some(Outcome::Found(_) | Outcome::Clean)) && !is_wanted() {
                 continue;
             }
@@ -129,7 +131,7 @@ impl Shared {
         }
     }
 
-    /// `None` once there is nothing to scan for.
+    /// Waits until a scan is due. `None` once there is nothing to scan for.
     fn await_turn(&self) -> Option<Arc<Indicator>> {
         let mut state = self.state();
         while let Some(next) = state.next() {
@@ -156,12 +158,14 @@ impl State {
         self.has_changed = true;
     }
 
-    /// Somebody is waiting for the newest indicator, so that goes before those that are due again.
+    /// The next indicator to scan for. Unscanned indicators come first, newest first, because an
+    /// analyst is probably waiting for them.
     fn next(&self) -> Option<&Entry> {
         self.entries.iter().rev().min_by_key(|entry| entry.due)
     }
 
-    /// A scan gives way to an indicator that has just come, and ends if its own is withdrawn.
+    /// Whether a running scan should continue. It stops if a newer indicator has arrived, or if its
+    /// own was withdrawn.
     fn is_wanted(&self, indicator: &Arc<Indicator>) -> bool {
         self.next().is_some_and(|next| Arc::ptr_eq(&next.indicator, indicator))
     }
@@ -239,7 +243,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_whole_scan_says_no_and_only_until_it_is_stale() {
+    fn only_a_complete_scan_reports_clean_and_only_until_it_is_stale() {
         let mut state = State::default();
         state.set(&list(&[("a", "/a")]));
         assert_eq!(verdicts(&state), json!({}));
@@ -267,7 +271,7 @@ mod tests {
     }
 
     #[test]
-    fn a_scan_gives_way_to_a_newer_indicator_and_then_has_its_turn() {
+    fn a_scan_is_preempted_by_a_newer_indicator_and_then_resumes() {
         let mut state = State::default();
         state.set(&list(&[("old", "/a")]));
         let old = state.next().unwrap().indicator.clone();

@@ -25,7 +25,8 @@ impl Tail {
 
     /// Passes on each whole line written since the last call.
     pub fn read(&mut self, mut each: impl FnMut(&[u8])) -> io::Result<()> {
-        // Looked at first, so that the last lines of a log rotated meanwhile are not missed.
+        // Check the path before reading, so that the last lines of a log that is rotated meanwhile
+        // are not missed.
         let current = fs::metadata(&self.path);
         if let Some(open) = &mut self.open {
             open.read(&mut each)?;

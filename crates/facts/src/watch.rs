@@ -1,7 +1,7 @@
 //! Keeps the facts fresh in the background.
 //!
-//! Whether a reading is too old is decided when the facts are about to be used, and not by a timer.
-//! After a host has slept, a waiting question could beat any timer.
+//! A reading's age is checked when the facts are about to be used, and not by a timer. When a host
+//! resumes from suspend, a waiting question could be evaluated before any timer fires.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
@@ -15,11 +15,13 @@ use crate::merge::{Part, merge};
 use crate::sources::{self, Source};
 use crate::{Config, Facts, Scans, scans};
 
-/// Long enough for every source but a scan, so an agent does not start out failing every question.
+/// How long [`watch`] waits for first readings. It is enough for every source but a scan, so that a
+/// new agent does not fail every question.
 const MAX_FIRST_WAIT: Duration = Duration::from_secs(2);
-/// How late a busy machine may make a reading before its source counts as stuck.
+/// How late a reading may be, on a busy machine, before its source counts as stuck.
 const GRACE: Duration = Duration::from_secs(30);
-/// A thread's timeout stands still while the host sleeps, so a long pause is taken in steps.
+/// A thread's timeout does not advance while the host is suspended, so long waits are split into
+/// steps of this length.
 const MAX_PAUSE: Duration = Duration::from_secs(5);
 const UNPOISONED: &str = "nothing panics while holding the facts";
 
@@ -53,15 +55,16 @@ pub fn watch(config: &Config, scans: Option<Arc<Scans>>) -> Result<Watcher> {
 }
 
 impl Watcher {
-    /// All the facts that are fresh enough to use now, unless the last call gave the same.
-    /// Call it just before each use.
+    /// All the facts that are fresh enough to use now, or `None` if they are unchanged since the
+    /// last call. Call it just before each use.
     pub fn changed(&self) -> Option<Facts> {
         let (mut latest, now) = (self.shared.latest(), (self.shared.clock)());
         latest.drop_stale(now);
         latest.has_changed |= self.scans.as_ref().is_some_and(|scans| scans.take_change(now));
         std::mem::take(&mut latest.has_changed).then(|| {
             let mut facts = merge(&latest.parts);
-            // A dropped file must not be able to call the host clean.
+            // Only the scanner may supply these facts, so that a file in the drop directory cannot
+            // declare the host clean.
             facts.retain(|name, _| !scans::NAMES.contains(&name.as_str()));
             facts.extend(self.scans.iter().flat_map(|scans| scans.facts()));
             facts
@@ -69,7 +72,7 @@ impl Watcher {
     }
 }
 
-/// Unlike `Instant`, this goes on while the host is suspended.
+/// The time since boot. Unlike `Instant`, it includes time during which the host was suspended.
 pub fn since_boot() -> Duration {
     ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2.6.39").into()
 }
@@ -176,7 +179,7 @@ mod tests {
 
     const HOUR: Duration = Duration::from_secs(3600);
 
-    /// Hangs until the test feeds it.
+    /// A source that blocks until the test sends it a value.
     struct Fed(&'static str, Receiver<Result<i32>>);
 
     impl Reader for Fed {
@@ -249,7 +252,7 @@ mod tests {
     }
 
     #[test]
-    fn a_reading_is_as_old_as_its_start() {
+    fn a_readings_age_counts_from_when_it_began() {
         struct Slow<F>(F);
 
         impl<F: Fn(u64) + Send> Reader for Slow<F> {

@@ -11,7 +11,8 @@ use super::Reader;
 use super::sockets::{Socket, Sockets};
 use crate::Facts;
 
-/// A question cannot get through many more, and part of the list would pass for all of it.
+/// With more connections than this the source fails. A question could not loop over many more, and
+/// a truncated list would look complete.
 const MAX_CONNECTIONS: usize = 10_000;
 
 pub struct Connections(Sockets);

@@ -11,7 +11,7 @@ use super::{Reader, cannot_read};
 use crate::Facts;
 use crate::stamp::Stamp;
 
-/// For all the files together.
+/// The size limit for all the files together.
 const MAX_BYTES: usize = 1 << 20;
 /// The member with which a file says when its facts go stale.
 const EXPIRY: &str = "expires_at";
@@ -49,13 +49,13 @@ fn json_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
         entries => entries?,
     };
     let mut files = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    // Opening a pipe would wait for ever.
+    // Take regular files only, because opening a named pipe would block forever.
     files.retain(|path| path.extension().is_some_and(|it| it == "json") && path.is_file());
     files.sort();
     Ok(files)
 }
 
-/// A bad file costs only its own facts. Where two files give one name, the later file wins.
+/// An invalid file loses only its own facts. If two files give the same name, the later file wins.
 fn load(files: &[PathBuf], stamp: Stamp, now: Timestamp) -> Loaded {
     let (mut facts, mut next_expiry, mut bytes_left) = (Facts::new(), Timestamp::MAX, MAX_BYTES);
     for path in files {

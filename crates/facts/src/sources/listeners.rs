@@ -13,7 +13,8 @@ use crate::Facts;
 
 pub const NAMES: &[&str] = &["ports", "listeners"];
 
-/// Each protocol, its number, and the kernel's code for the state in which it takes all comers.
+/// Each protocol's name and number, and the kernel's state code for a listening socket. An
+/// unconnected UDP socket is in state `TCP_CLOSE`.
 const PROTOCOLS: [(&str, u8, u8); 2] =
     [("tcp", IPPROTO_TCP, TCP_LISTEN), ("udp", IPPROTO_UDP, TCP_CLOSE)];
 

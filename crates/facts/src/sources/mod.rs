@@ -65,9 +65,10 @@ pub fn configured(config: &Config) -> Vec<Source> {
 }
 
 impl Source {
-    /// For a log, whose newest line may be this old already when it is read.
+    /// Shortens the lifetime for a log whose newest line may already be `lag_s` old when it is
+    /// read.
     fn lagging(self, lag_s: u32) -> Self {
-        // The readers compare whole seconds, which can hide one more.
+        // The readers compare whole seconds, so the real lag can be up to a second more.
         let lag = Duration::from_secs(u64::from(lag_s) + 1);
         Self { lifetime: self.lifetime.saturating_sub(lag), ..self }
     }

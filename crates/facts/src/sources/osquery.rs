@@ -16,13 +16,13 @@ use crate::tail::Tail;
 use crate::{Facts, OsqueryConfig};
 
 const MAX_QUERIES: usize = 256;
-const MAX_ROWS_A_QUERY: usize = 5_000;
+const MAX_ROWS_PER_QUERY: usize = 5_000;
 
 pub struct Osquery {
     logs: Vec<Tail>,
     max_age_s: i64,
     tables: Tables,
-    /// The facts last given and the queries in them, until another line is read.
+    /// The last result and the names of the queries in it, cached until another line is read.
     last: Option<(Vec<String>, Facts)>,
 }
 
@@ -53,7 +53,8 @@ impl Reader for Osquery {
             "it has logged no results in {} s",
             self.max_age_s
         );
-        // A differential query is silent while nothing changes, so any recent line vouches for it.
+        // A differential query logs nothing while nothing changes, so it counts as fresh as long as
+        // osquery has logged any recent line.
         let fresh = self.tables.by_name.iter().filter_map(|(name, table)| {
             let is_fresh = !table.run.is_snapshot || table.run.time_s >= oldest_s;
             Some((name, table.rows.as_ref().filter(|_| is_fresh)?))
@@ -103,7 +104,7 @@ struct Tables {
 #[derive(Default)]
 struct Table {
     run: Run,
-    /// `None` while they are not known in full.
+    /// `None` while the rows are not known in full.
     rows: Option<Vec<Value>>,
 }
 
@@ -124,7 +125,8 @@ impl Tables {
         }
         let run = Run { is_snapshot: action == "snapshot", time_s, epoch, counter };
         let table = self.by_name.entry(name.clone()).or_default();
-        // A query that changed its kind still has its old lines in the other log.
+        // A query that switched between snapshot and differential still has old lines in the other
+        // log.
         if run.is_snapshot != table.run.is_snapshot && run.time_s < table.run.time_s {
             return;
         }
@@ -163,8 +165,8 @@ impl Table {
             }
         }
         rows.extend(changes.added);
-        if rows.len() > MAX_ROWS_A_QUERY {
-            tracing::warn!("no osquery.{name}: it has over {MAX_ROWS_A_QUERY} rows; narrow it");
+        if rows.len() > MAX_ROWS_PER_QUERY {
+            tracing::warn!("no osquery.{name}: it has over {MAX_ROWS_PER_QUERY} rows; narrow it");
             self.rows = None;
         }
     }

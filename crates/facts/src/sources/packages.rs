@@ -80,7 +80,7 @@ fn read_dpkg(status: &Path, packages: &mut Versions) -> io::Result<()> {
     Ok(())
 }
 
-/// rpm has had three binary formats, so it is left to read its own.
+/// rpm has had three database formats, so run `rpm` instead of parsing them.
 fn read_rpm(directory: &Path, packages: &mut Versions) -> Result<()> {
     let mut rpm = Command::new("rpm");
     rpm.arg("--dbpath").arg(path::absolute(directory)?);
@@ -94,13 +94,15 @@ fn read_rpm(directory: &Path, packages: &mut Versions) -> Result<()> {
     Ok(())
 }
 
-/// Even a query touches SQLite's empty log, which must not look like a change.
+/// The non-empty database files. Even a read touches SQLite's empty write-ahead log, which must not
+/// look like a change.
 fn rpm_files(directory: &Path) -> impl Iterator<Item = PathBuf> {
     let paths = RPM_FILES.iter().map(|file| directory.join(file));
     paths.filter(|path| fs::metadata(path).is_ok_and(|file| file.len() > 0))
 }
 
-/// Of two versions installed at once the older is kept, since questions hunt for what is unpatched.
+/// If two versions are installed at once, keeps the older, because questions look for unpatched
+/// software.
 fn add(packages: &mut Versions, name: &str, version: &str) {
     let kept = packages.get(name).and_then(|kept| kept.as_str());
     if kept.is_none_or(|kept| compare_versions(version, kept).is_some_and(|order| order.is_lt())) {

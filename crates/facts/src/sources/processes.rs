@@ -31,14 +31,14 @@ pub struct Processes {
     /// Whether a pid in `proc` means the same process to our own system calls.
     shares_pids: bool,
     known: BTreeMap<u32, Process>,
-    /// `known` as a fact, until that changes.
+    /// `known` as a fact, cached until `known` changes.
     list: Option<Fact>,
 }
 
 struct Process {
-    /// Of its directory. A later process with the same pid gets another.
+    /// The inode of its `/proc` directory, which differs for a later process with the same pid.
     inode: u64,
-    /// Its CPU clock, and what that showed just before it was described.
+    /// Its CPU clock, and the clock's reading just before the process was described.
     cpu: Option<(ClockId, TimeSpec)>,
     parent: Option<u32>,
     is_zombie: bool,
@@ -103,7 +103,8 @@ impl Processes {
                 None => new.push((pid, inode)),
             }
         }
-        // The new ones come last, so that none passes for a parent whose pid it has taken.
+        // Add new processes last, so that one that reuses a dead parent's pid is not taken for that
+        // parent.
         let is_orphan = |parent: Option<u32>| {
             let is_alive = |pid| self.known.get(&pid).is_some_and(|it| !it.is_zombie);
             parent.is_some_and(|pid| pid != 0 && !is_alive(pid))
@@ -144,7 +145,7 @@ fn describe(
     let number = |name| field(name)?.split_whitespace().next()?.parse::<u32>().ok();
     let command = read_start::<MAX_COMMAND_BYTES>(&directory.join("cmdline"))?;
     let parent = number("PPid:");
-    // Told by descent from the kernel's thread spawner, which a process cannot fake.
+    // Kernel threads are `kthreadd` (pid 2) and its children, which a user process cannot fake.
     let is_kernel_thread = command.is_empty() && (pid == 2 || parent == Some(2));
     let description = (!is_kernel_thread).then(|| {
         Fact::from(json!({
@@ -159,7 +160,8 @@ fn describe(
     Ok(Process { inode, cpu, parent, is_zombie, description })
 }
 
-/// Lossy, so that a process cannot hide behind a name that is not UTF-8.
+/// Reads the start of a file. Invalid UTF-8 is replaced, so that a process cannot hide behind such
+/// a name.
 fn read_start<const BYTES: usize>(path: &Path) -> io::Result<String> {
     let mut buffer = [0; BYTES];
     // The kernel gives all it has in one read, and a second would double the cost of a listing.
@@ -196,7 +198,7 @@ mod tests {
         list.as_array().unwrap().iter().find(|it| it["pid"] == pid).cloned().unwrap_or_default()
     }
 
-    /// What is said of a process once it has stopped running.
+    /// A process's description, once the process has gone to sleep.
     fn settled(processes: &mut Processes, pid: u32) -> Value {
         loop {
             let description = look(processes, pid);

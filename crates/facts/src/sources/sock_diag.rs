@@ -18,7 +18,7 @@ const REPLY_BYTES: usize = 32 << 10;
 /// Over IPv4 and IPv6.
 pub fn sockets(protocol: u8, state: u8) -> Result<Vec<sockets::Socket>> {
     let socket = Socket::new(NETLINK_SOCK_DIAG)?;
-    // Once connected to the kernel, it takes no message from anyone else.
+    // A socket that is connected to the kernel accepts no message from any other sender.
     socket.connect(&SocketAddr::new(0, 0))?;
     let mut found = Vec::new();
     for (family, socket_id) in [(AF_INET, SocketId::new_v4()), (AF_INET6, SocketId::new_v6())] {
@@ -58,7 +58,7 @@ fn receive(socket: &Socket, found: &mut Vec<sockets::Socket>) -> Result<()> {
                     });
                 }
                 NetlinkPayload::Done(done) if done.code == 0 => return Ok(()),
-                // A kernel without the protocol's module says so only here.
+                // A kernel that lacks the protocol's module reports the error only in this message.
                 NetlinkPayload::Done(done) => bail!(io::Error::from_raw_os_error(-done.code)),
                 NetlinkPayload::Error(error) => bail!(error.to_io()),
                 other => bail!("unexpected reply: {other:?}"),

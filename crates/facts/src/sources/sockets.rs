@@ -27,9 +27,10 @@ impl Sockets {
         Self { tables: root.join("proc/net"), has_warned: false }
     }
 
-    /// `number` is the protocol's, and `state` is the kernel's code.
+    /// `number` is the IP protocol number, and `state` is the kernel's TCP state code.
     pub fn list(&mut self, protocol: &str, number: u8, state: u8) -> Result<Vec<Socket>> {
-        // With a wrong `root`, our sockets would be a container's, and must not pass for the host's.
+        // Fail if `root` has no `/proc/net`. With a wrong `root`, `sock_diag` would list a
+        // container's sockets as if they were the host's.
         fs::metadata(&self.tables).with_context(cannot_read(&self.tables))?;
         // A sandbox may forbid netlink, and a kernel may lack the protocol's module.
         sock_diag::sockets(number, state).or_else(|error| {

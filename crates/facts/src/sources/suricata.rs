@@ -18,7 +18,7 @@ pub struct Suricata {
     window: SignedDuration,
     max_silence_s: u64,
     last_seen: BTreeMap<String, Timestamp>,
-    /// The latest alert that there was no room for.
+    /// The time of the latest alert that was dropped because `MAX_SIGNATURES` was reached.
     last_lost: Timestamp,
 }
 
@@ -91,10 +91,10 @@ fn alert_in(line: &[u8]) -> Option<Event> {
 }
 
 impl Alert {
-    /// An analyst may know an alert by its text, its number or the flaw that it is about.
+    /// The names by which an analyst may ask for an alert: its text, its signature ID and its CVEs.
     fn names(self) -> impl Iterator<Item = String> {
         let cves = self.metadata.cve.into_iter().map(|cve| {
-            let number = cve.trim_start_matches(|packet: char| !packet.is_ascii_digit());
+            let number = cve.trim_start_matches(|letter: char| !letter.is_ascii_digit());
             format!("CVE-{}", number.replace('_', "-"))
         });
         [self.signature, format!("sid:{}", self.signature_id)].into_iter().chain(cves)
