@@ -28,7 +28,7 @@ pub struct Definition {
 }
 
 impl Definition {
-    /// Checks all but the YARA rules, which only the scanner compiles.
+    /// Validates everything except the YARA rules, which only the scanner compiles.
     pub fn check(&self) -> Result<()> {
         ensure!(
             self.reads_contents() || !self.paths.is_empty(),
@@ -69,7 +69,7 @@ impl Definition {
     }
 }
 
-/// A pattern for each name along the path.
+/// A glob pattern for each component of the path.
 pub(crate) fn name_patterns(path: &str) -> Result<Vec<glob::Pattern>> {
     let (shown, names) = (start_of(path), path.split('/').filter(|name| !name.is_empty()));
     let is_plain = |name| !matches!(name, "." | "..");

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Indicator;
 
-/// Each costs every host a walk over its files in every interval.
+/// Each indicator costs every host one walk over its files in every scan interval.
 pub const MAX_INDICATORS: usize = 64;
 /// Every agent holds the list in memory.
 pub const MAX_LIST_BYTES: usize = 1 << 20;
@@ -23,7 +23,7 @@ pub struct List {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delta {
     pub version: u32,
-    /// Whether it starts from nothing, whatever the agent has.
+    /// If true, the delta replaces the agent's list instead of changing it.
     pub is_whole: bool,
     /// Names from the older list that are no longer in force.
     pub withdrawn: Vec<String>,

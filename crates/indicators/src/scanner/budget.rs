@@ -1,4 +1,4 @@
-//! Holds the scanner to its share of a core, and tells it when its time is up.
+//! Limits the scanner to its share of a core, and tells it when to stop.
 
 use std::io::{self, Read};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// A scanner whose parent has died has nobody to kill it, so it ends itself after this long.
+/// The scanner exits this long after its input closes, because its parent may have died and be
+/// unable to kill it.
 const EXIT_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Budget {
@@ -35,7 +36,7 @@ impl Budget {
         let used = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         let earned_at = used * 100 / self.cpu_percent.into();
         let pause = earned_at.saturating_sub(self.started.elapsed());
-        // Waking up costs CPU too, so short pauses are saved up.
+        // Waking up costs CPU too, so pauses under 20 ms are deferred until they add up.
         let pause = if pause < Duration::from_millis(20) { Duration::ZERO } else { pause };
         self.stop.recv_timeout(pause) == Err(RecvTimeoutError::Timeout)
     }

@@ -10,7 +10,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 /// A write through a memory map can leave a file's times as they were. So each scan also reads this
 /// share of the unchanged files.
 const READ_ANYWAY: f64 = 0.02;
-/// Times are coarse, so a file this new could change again and keep its stamp.
+/// File timestamps are coarse, so a file that changed less than this long ago could change again
+/// and keep its stamp. Such a file is not recorded.
 const SETTLED_S: i64 = 2;
 /// 16 MB on disk. Files beyond this many are read in every scan.
 const MAX_FILES: usize = 1_000_000;
@@ -25,7 +26,7 @@ pub struct Cleared {
 }
 
 impl Cleared {
-    /// Losing the file costs only time.
+    /// Loads the saved stamps. If the file is missing, every file is simply scanned again.
     pub fn load(path: &Path) -> Self {
         let earlier = fs::read(path).unwrap_or_default().as_chunks().0.iter().copied().collect();
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -40,14 +41,15 @@ impl Cleared {
         may_skip
     }
 
-    /// `file` must be from before the file was read.
+    /// Records a file that did not match. Its metadata must have been taken before it was read.
     pub fn add(&mut self, file: &Metadata) {
         if file.ctime() < self.started_s - SETTLED_S && self.seen.len() < MAX_FILES {
             self.seen.insert(stamp(file));
         }
     }
 
-    /// After a whole walk, the stamps that it did not come across are of files that are gone.
+    /// Saves the stamps. After a complete walk, stamps that were not seen belong to deleted or
+    /// changed files, and are dropped.
     pub fn save(self, path: &Path, is_whole_walk: bool) {
         let unseen = self.earlier.iter().filter(|_| !is_whole_walk);
         let stamps: Vec<u8> =

@@ -12,15 +12,16 @@ use super::files::{self, Scope};
 use super::rules::Rules;
 use super::{Outcome, Scan};
 
-/// The scanner rests only between files, so this is the longest that it takes a whole core.
-const MAX_TIME_A_FILE: Duration = Duration::from_secs(10);
+/// The time limit for one file. The scanner pauses only between files, so this is also the longest
+/// that it uses a whole core.
+const MAX_TIME_PER_FILE: Duration = Duration::from_secs(10);
 
 struct Search<'a> {
     scope: &'a Scope,
     max_file_bytes: u64,
     rules: Option<Rules>,
     hashes: BTreeSet<Vec<u8>>,
-    /// The lengths of those, which say which functions made them.
+    /// The lengths of `hashes`, which identify the hash functions to compute.
     hash_lengths: BTreeSet<usize>,
     cleared: Cleared,
 }
@@ -33,7 +34,7 @@ pub fn search(scan: &Scan, scope: &Scope, budget: &Budget) -> Result<Outcome> {
     let mut search = Search {
         scope,
         max_file_bytes: limits.max_file_bytes,
-        rules: rules.map(|rules| rules.within(MAX_TIME_A_FILE)),
+        rules: rules.map(|rules| rules.within(MAX_TIME_PER_FILE)),
         hash_lengths: hashes.iter().map(Vec::len).collect(),
         hashes,
         cleared: Cleared::load(&scan.cleared),
@@ -58,7 +59,7 @@ pub fn search(scan: &Scan, scope: &Scope, budget: &Budget) -> Result<Outcome> {
         }
     }
     search.cleared.save(&scan.cleared, is_whole_walk);
-    // A host that lets us look nowhere is not clean.
+    // If none of the configured paths could be visited, the host must not be reported clean.
     Ok(if has_looked { outcome } else { outcome.then(Outcome::OutsideLimits("/".into())) })
 }
 

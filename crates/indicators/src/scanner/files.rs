@@ -1,4 +1,4 @@
-//! Reaching files whose owner may be hostile.
+//! Safe access to files whose owner may be hostile.
 
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read};
@@ -25,7 +25,7 @@ impl Scope {
         Ok(Self { root, exclusions: limits.exclusions()? })
     }
 
-    /// Where we find the path that the host calls `path`.
+    /// The path at which this process sees the host's `path`. The two differ in a container.
     pub fn locate(&self, path: &Path) -> PathBuf {
         self.root.join(path.strip_prefix("/").unwrap_or(path))
     }
@@ -48,15 +48,16 @@ impl Scope {
     }
 }
 
-/// A link counts only if the config itself names it.
+/// Whether the entry is a regular file. A symbolic link is followed only if the config itself names
+/// it.
 pub fn is_file(entry: &DirEntry) -> bool {
     entry.file_type().is_file() || (entry.depth() == 0 && entry.path().is_file())
 }
 
-/// `None` if it is too large, or no longer a file.
+/// Reads a file. `None` if it is too large, or no longer a regular file.
 ///
-/// Its owner may swap it for a pipe or a link, or cut it short. So it is opened without waiting or
-/// following, and copied instead of mapped.
+/// The owner may replace the file with a pipe or a link, or truncate it. So it is opened with
+/// `O_NONBLOCK` and `O_NOFOLLOW`, and is copied instead of memory-mapped.
 pub fn read(entry: &DirEntry, max_bytes: u64) -> io::Result<Option<(Metadata, Vec<u8>)>> {
     let mut flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY;
     flags.set(OFlags::NOFOLLOW, entry.depth() > 0);

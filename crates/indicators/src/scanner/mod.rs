@@ -1,8 +1,8 @@
 //! The scanner: this same program, run again as a child with one job.
 //!
-//! It parses hostile files and runs rules that nobody has tried, and needs far more memory than an
-//! idle agent. In a process of its own it has no key in memory and gives all its memory back, and a
-//! crash or a rule that never ends costs one job.
+//! The scanner parses hostile files, runs untested rules, and needs far more memory than an idle
+//! agent. As a separate process it has no key in memory and returns all its memory on exit, and a
+//! crash or an endless rule costs only one job.
 //!
 //! The child reads its job as a line of JSON, and prints its result as another. It stops early when
 //! its input closes, which also happens when its parent dies.
@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use self::budget::Budget;
 use crate::{Definition, Limits};
 
-/// The child is told from any other run of the program by this name.
+/// The `argv[0]` that marks a run of the program as the scanner.
 const NAME: &str = "tallyproof-scanner";
 const LOWEST_PRIORITY: i32 = 19;
 const COMPILE_MEMORY_BYTES: u64 = 256 << 20;
@@ -79,7 +79,7 @@ enum Job {
     Signatures(Signatures),
 }
 
-/// The scanner's own verdict on a job, as opposed to a failure to run it.
+/// An error in the job itself, as opposed to a failure to run the scanner.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct JobError(pub String);
 
@@ -125,7 +125,8 @@ fn run<T: DeserializeOwned>(
     let output = exchange(&mut child, job, Instant::now() + within, is_wanted);
     if !matches!(output, Ok(Some(_))) {
         child.kill().ok();
-        // It may be stuck in the kernel on a dead file system, and other jobs must not wait for that.
+        // Reap the child on another thread. It may be stuck in the kernel on a dead file system,
+        // and other jobs must not wait for that.
         thread::Builder::new().spawn(move || child.wait()).ok();
         return output.map(|_| None);
     }
@@ -166,8 +167,8 @@ fn work() -> Result<serde_json::Value> {
     let mut line = String::new();
     io::stdin().read_line(&mut line)?;
     let job = serde_json::from_str(&line)?;
-    // The host has its own work to do. Failing to yield to it is no reason not to scan. A compile
-    // has a client waiting for it.
+    // Scans run at the lowest priority, and go ahead even if that cannot be set. Compiling keeps
+    // its priority, because a client is waiting for it.
     if !matches!(job, Job::Compile(_)) {
         rustix::process::nice(LOWEST_PRIORITY).ok();
     }
@@ -189,7 +190,8 @@ fn limit_memory(bytes: u64) -> Result<()> {
     setrlimit(Resource::Data, limit).context("cannot limit the scanner's memory")
 }
 
-/// A match anywhere settles it. Otherwise the first gap in the search does.
+/// Searches by name and then by contents. The outcome is any match, or else the first gap in the
+/// search, or else `Clean`.
 fn look_for(scan: &Scan, budget: &Budget) -> Result<Outcome> {
     let scope = files::Scope::new(&scan.root, &scan.limits)?;
     let by_name = names::search(scan, &scope, budget)?;
@@ -200,7 +202,7 @@ fn look_for(scan: &Scan, budget: &Budget) -> Result<Outcome> {
 }
 
 impl Outcome {
-    /// The outcome of one search and then another.
+    /// Combines two searches' outcomes: a match wins, then the first gap, then `Clean`.
     fn then(self, next: Self) -> Self {
         match (&self, &next) {
             (Self::Found(_), _) => self,

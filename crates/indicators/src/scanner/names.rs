@@ -1,7 +1,7 @@
 //! Looks for a path that an indicator names. It opens no file.
 //!
-//! The `glob` crate's own walk takes a directory that it may not search for an empty one, which
-//! would make the host look clean. So only its patterns are used.
+//! The `glob` crate's own walk treats an unreadable directory as empty, which would make the host
+//! look clean. So only its pattern matching is used.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -35,7 +35,8 @@ pub fn search(scan: &Scan, scope: &Scope, budget: &Budget) -> Result<Outcome> {
 }
 
 impl Search<'_> {
-    /// `directory` has no links in it, so where it seems to be is where it is.
+    /// `directory` must be canonical, so that a symbolic link cannot lead outside the allowed
+    /// paths.
     fn under(&self, directory: &Path, patterns: &[Pattern]) -> Outcome {
         let Some((pattern, rest)) = patterns.split_first() else { return Outcome::Clean };
         let name = pattern.as_str();
@@ -64,7 +65,8 @@ impl Search<'_> {
     fn at(&self, path: &Path, rest: &[Pattern]) -> Outcome {
         let outside = || Outcome::OutsideLimits(self.scope.shown(path));
         if !rest.is_empty() {
-            // Whether a directory exists is also more than the limits may let us say.
+            // Outside the allowed paths, the outcome must not even reveal whether a directory
+            // exists.
             let leads_inside = self.allowed.iter().any(|allowed| allowed.starts_with(path));
             return match path.canonicalize() {
                 _ if !self.allows(path) && !leads_inside => outside(),

@@ -10,12 +10,13 @@ use boreal::{Compiler, MetadataValue, Scanner};
 use walkdir::WalkDir;
 
 /// As in YARA itself. Rules count matches, so a lower limit would change what they mean.
-const MAX_MATCHES_A_STRING: u32 = 1_000_000;
+const MAX_MATCHES_PER_STRING: u32 = 1_000_000;
 
 pub struct Rules(Scanner);
 
 impl Rules {
-    /// These may not include files, which would be the querier's or the host's.
+    /// Compiles published rules. `include` is disabled, since it would read the querier's or the
+    /// host's files.
     pub fn published(source: &str) -> Result<Self> {
         let mut compiler = Compiler::new();
         compiler.set_params(CompilerParams::default().disable_includes(true));
@@ -49,13 +50,13 @@ impl Rules {
         Ok(rules)
     }
 
-    pub fn within(mut self, time_a_file: Duration) -> Self {
-        let params = ScanParams::default().string_max_nb_matches(MAX_MATCHES_A_STRING);
-        self.0.set_scan_params(params.match_max_length(0).timeout_duration(Some(time_a_file)));
+    pub fn within(mut self, time_per_file: Duration) -> Self {
+        let params = ScanParams::default().string_max_nb_matches(MAX_MATCHES_PER_STRING);
+        self.0.set_scan_params(params.match_max_length(0).timeout_duration(Some(time_per_file)));
         self
     }
 
-    /// Those of the rules that can match.
+    /// The names of the rules that are not `private`.
     pub fn names(&self) -> impl Iterator<Item = &str> {
         self.0.rules().filter(|rule| !rule.is_private).map(|rule| rule.name)
     }

@@ -11,10 +11,10 @@ use super::budget::Budget;
 use super::files::{self, is_gone};
 use super::rules::Rules;
 
-const MAX_TIME_A_FILE: Duration = Duration::from_secs(60);
+const MAX_TIME_PER_FILE: Duration = Duration::from_secs(60);
 
 pub fn scan(job: &Signatures, budget: &Budget) -> Result<BTreeSet<String>> {
-    let rules = Rules::in_files(&job.rules)?.within(MAX_TIME_A_FILE);
+    let rules = Rules::in_files(&job.rules)?.within(MAX_TIME_PER_FILE);
     let mut signatures = BTreeSet::new();
     for entry in job.paths.iter().flat_map(|path| WalkDir::new(path).same_file_system(true)) {
         ensure!(budget.rest(), "the scan took too long");
