@@ -1,4 +1,4 @@
-//! One agent's luck in one query.
+//! The random draws for one agent in one query.
 
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::Rank;
@@ -10,8 +10,8 @@ pub struct Agent {
     /// How many agents rank lower.
     pub position: u32,
     pub called: bool,
-    /// From 0 to 1. The agents with the least are the first to be offline.
+    /// Uniform from 0 to 1. An agent is offline if this is below the case's offline share.
     pub uptime: f32,
-    /// From 0 to 1. Hostile relays own the agents up to some point.
+    /// Uniform from 0 to 1. Hostile relays own the agents for which this is below some threshold.
     pub place: f32,
 }

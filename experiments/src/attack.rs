@@ -8,11 +8,12 @@ pub enum Attack {
     None,
     /// Drops this share of the fleet, whatever their ranks, as the relay above a subtree can.
     Subtree(f64),
-    /// Drops this share of the ranks under the cutoff, at the top, where calls are thinnest.
+    /// Drops this share of the ranks under the cutoff, at the top, where agents are least likely to
+    /// be called.
     TopRanks(f64),
-    /// The same at the bottom, where a witness is surest to count.
+    /// Drops this share of the ranks at the bottom, where a witness is surest to be in the sample.
     LowRanks(f64),
-    /// Drops this share of the ranks under the cutoff, the higher the likelier.
+    /// Drops this share of the ranks under the cutoff, with a probability that grows with the rank.
     Graded(f64),
     /// Owns half of the fleet. Where verdicts are open it drops just the matches there. Where they
     /// are sealed it drops all above `from` times the honest cutoff, the likeliest to be matches.
@@ -33,7 +34,7 @@ pub enum Owned {
 #[derive(Clone, Copy)]
 pub struct View {
     pub registered: u32,
-    /// Where the sketch would end if they dropped nothing.
+    /// The cutoff that the sketch would have if the relays dropped nothing.
     pub honest_cutoff: f64,
 }
 

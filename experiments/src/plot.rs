@@ -27,14 +27,14 @@ impl Plot<'_> {
     {
         let canvas = SVGBackend::new(file, (760, 420)).into_drawing_area();
         canvas.fill(&WHITE)?;
-        let mut view = ChartBuilder::on(&canvas)
+        let mut chart = ChartBuilder::on(&canvas)
             .caption(self.title, ("sans-serif", 21))
             .margin(16)
             .x_label_area_size(46)
             .y_label_area_size(54)
             .build_cartesian_2d(x_range, self.y_range)?;
         let whole = |value: &f64| format!("{value:.0}");
-        (view.configure_mesh().max_light_lines(0).bold_line_style(BLACK.mix(0.1)))
+        (chart.configure_mesh().max_light_lines(0).bold_line_style(BLACK.mix(0.1)))
             .label_style(("sans-serif", 16))
             .x_desc(self.x_label)
             .y_desc(self.y_label)
@@ -45,9 +45,9 @@ impl Plot<'_> {
         for ((name, points), colour) in self.series.into_iter().zip(&COLOURS[unused..]) {
             let style = colour.stroke_width(if Some(colour) == COLOURS.last() { 3 } else { 2 });
             let key = move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style);
-            view.draw_series(LineSeries::new(points, style))?.label(name).legend(key);
+            chart.draw_series(LineSeries::new(points, style))?.label(name).legend(key);
         }
-        (view.configure_series_labels().position(self.legend))
+        (chart.configure_series_labels().position(self.legend))
             .label_font(("sans-serif", 16))
             .background_style(WHITE.mix(0.85))
             .draw()?;

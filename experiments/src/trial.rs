@@ -19,7 +19,7 @@ pub struct Bench {
     call_keys: Vec<CallKey>,
 }
 
-/// One query's luck, whatever it asks.
+/// The random draws for one query, which do not depend on the question.
 pub struct Trial {
     pub registered: u32,
     /// In order of rank.
@@ -27,7 +27,7 @@ pub struct Trial {
     notable: Vec<Agent>,
 }
 
-/// What is asked, and what stands in the way.
+/// How many agents match, how many are offline, and how relays attack.
 #[derive(Clone, Copy)]
 pub struct Case {
     /// The agents with the lowest IDs match.
@@ -64,7 +64,8 @@ impl Bench {
 }
 
 impl Trial {
-    /// Small enough to keep thousands of, and good only for the sealed sketch and rare questions.
+    /// Drops the full list of agents, so that thousands of trials fit in memory. The result suits
+    /// only the sealed sketch, with up to `RARE` matches.
     pub fn abridged(self) -> Self {
         Self { agents: Vec::new(), ..self }
     }

@@ -22,7 +22,7 @@ use crate::{
 
 const MAX_MOVES: usize = 64;
 
-/// An honest fleet answers all that a script can ask in far fewer.
+/// An honest fleet answers everything that a script can ask in far fewer steps.
 const MAX_STEPS: usize = 200_000;
 
 pub const AGENT: Target = Target { name: "agent", run: |i| attack(AGENTS, i), seeds: scripts };
@@ -70,7 +70,7 @@ pub const FRAME: Target = Target {
 
 #[derive(Arbitrary, Debug)]
 struct Move {
-    /// Of the honest fleet, beforehand.
+    /// How many steps the honest fleet runs before the action.
     steps: u8,
     action: Action,
 }
@@ -82,7 +82,7 @@ enum Action {
         back: u8,
         how: Tampering,
     },
-    /// The next datagram for a victim is replaced, not just followed, by a forgery.
+    /// Replaces the next datagram for a victim with a forgery, so that the original never arrives.
     Intercept(Tampering),
     Misdirect {
         back: u8,

@@ -44,7 +44,8 @@ pub const EXPRESSION: Target = Target {
         match Question::compile(expression) {
             Ok(question) => {
                 assert_eq!(question.evaluate(&HOST), question.evaluate(&HOST));
-                // What is not cut off must be JSON, or it would be shown as if it were.
+                // A value that was not truncated must be valid JSON, or it would be shown as
+                // truncated.
                 let json = question.value_as_json(&HOST, 64).ok().filter(|json| json.len() < 60);
                 assert!(json.is_none_or(|json| serde_json::from_str::<Value>(&json).is_ok()));
             }
@@ -67,7 +68,7 @@ pub const EXPRESSION: Target = Target {
     },
 };
 
-/// Evidence of version 1, which nothing can make any more, and the registry that goes with it.
+/// Evidence of version 1, which is no longer written, and the registry that goes with it.
 const ROUND_1: [&[u8]; 3] = [
     include_bytes!("../../crates/sketch/tests/round-1/verified.json"),
     include_bytes!("../../crates/sketch/tests/round-1/suspect.json"),
@@ -169,7 +170,7 @@ pub const RELAY_VIEW: Target = Target {
     },
 };
 
-/// What a querier hears from new and old members, and what an agent hears back.
+/// What a querier receives from enrolling and enrolled nodes, and what an agent receives back.
 pub const ENROLMENT: Target = Target {
     name: "enrolment",
     run: |input| {
@@ -200,7 +201,8 @@ pub const ENROLMENT: Target = Target {
     },
 };
 
-/// Decoding only. Raft trusts whoever holds the queriers' secret, so what a frame says is believed.
+/// Decoding only. Raft trusts anyone who holds the queriers' secret, so a frame's meaning is not
+/// fuzzed.
 pub const LEDGER: Target = Target {
     name: "ledger",
     run: tallyproof_ledger::test_hooks::decode_peer_frame,

@@ -5,7 +5,7 @@ use arbitrary::Arbitrary;
 pub enum Edit {
     Set(u16, u8),
     Add(u16, i8),
-    /// Makes a varint as large as one of this many bytes can be.
+    /// Replaces a byte with the varint of `u16::MAX`, `u32::MAX` or `u64::MAX`.
     Widen(u16, u8),
     Insert(u16, [u8; 4]),
     Remove(u16, u8),

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 use crate::Target;
 
-/// Each file that an agent reads, and something sound to find there. `NOW` is Unix time.
+/// Each file that an agent reads, with valid contents. `NOW` stands for the Unix time.
 const HOST_FILES: [(&str, &str); 11] = [
     ("facts.d/a.json", r#"{"a": [1, 2.5, {"b": null}], "expires_at": "2999-01-01T00:00:00Z"}"#),
     (
@@ -67,7 +67,7 @@ pub const CONFIG: Target = Target {
     },
 };
 
-/// The first byte says which of the host's files the rest is.
+/// The first byte picks one of the host's files, and the rest of the input is its contents.
 pub const FACTS: Target = Target {
     name: "facts",
     run: |input| {

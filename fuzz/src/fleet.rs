@@ -19,7 +19,7 @@ use tallyproof_registry::{
 };
 use tallyproof_sketch::AskOptions;
 
-/// A node is known by its port. So many relays make two layers.
+/// A node is identified by its port. Six relays are enough for two layers.
 pub const QUERIERS: Range<usize> = 0..2;
 pub const RELAYS: Range<usize> = 2..8;
 pub const AGENTS: Range<usize> = 8..16;
@@ -86,7 +86,7 @@ pub fn address(port: usize) -> SocketAddr {
 }
 
 impl Fleet {
-    /// Linked, with one question just asked.
+    /// A fleet whose agents are linked, and in which one question has just been asked.
     pub fn with_open_query() -> Self {
         static TOPOLOGY: LazyLock<Arc<Topology>> =
             LazyLock::new(|| Topology::new(key(0), REGISTRY.clone(), None).into());
@@ -125,7 +125,7 @@ impl Fleet {
         fleet
     }
 
-    /// From a limit of 7 up, it is a census with groups.
+    /// Asks `question(limit)`. With a limit of 7 or more, the question is a census with groups.
     pub fn ask(&mut self, port: usize, limit: u8) {
         let census = limit >= 7;
         let options = AskOptions { census, group_by: census.then(|| "[6 / n, host]".into()) };
@@ -139,7 +139,7 @@ impl Fleet {
         self.post(0, &out);
     }
 
-    /// Refusals count too.
+    /// How many questions have been answered or refused.
     pub fn answers(&self) -> usize {
         self.events
             .iter()

@@ -1,5 +1,5 @@
-//! Edits a real datagram, and then mends whatever MACs, tags and signatures the edit broke. The
-//! attacker holds every key, and notes which agents and relays it has made to lie.
+//! Edits a real datagram, and then recomputes the MACs, tags and signatures that the edit broke.
+//! The attacker holds every key, and records which agents' and relays' keys it has used.
 
 use std::collections::HashSet;
 
@@ -26,8 +26,9 @@ const HEADER_BYTES: usize = 8;
 pub struct Tampering {
     edit: Edit,
     more: [Option<Edit>; 2],
-    /// 0 mends nothing, and anything else the link's MAC. Over 63 also mends what is inside the
-    /// message. Over 223 edits the sweep instead, and signs that.
+    /// 0 recomputes nothing, and any other value recomputes the link's MAC. From 64, the tags and
+    /// signatures inside the message are recomputed too. From 224, the sweep is edited and signed
+    /// instead.
     effort: u8,
 }
 
@@ -87,7 +88,8 @@ impl Forger<'_> {
         forged
     }
 
-    /// Authenticates all that is in a message. With `new`, the message is made to be about that sweep.
+    /// Recomputes every MAC, tag and signature inside a message. With `new`, the message is also
+    /// changed to refer to that sweep.
     fn reauthenticate(
         &mut self,
         &Packet { from, to, .. }: &Packet,
@@ -100,8 +102,8 @@ impl Forger<'_> {
         match kind {
             Kind::FromQuerier | Kind::FromParent => match decode(body)? {
                 ping @ Down::Ping(_) => encode(ping),
-                Down::Announcement(news) => {
-                    encode(Down::Announcement(Announcement::new(key(0), news.registry_version)))
+                Down::Announcement(old) => {
+                    encode(Down::Announcement(Announcement::new(key(0), old.registry_version)))
                 }
                 Down::Orders { sweep, orders } => {
                     let sweep = find(sweep)?;

@@ -22,6 +22,6 @@ pub const TARGETS: [Target; 13] = [
 pub struct Target {
     pub name: &'static str,
     pub run: fn(&[u8]),
-    /// Sound inputs to start from. They are made afresh, so they follow any change of format.
+    /// Valid inputs to start from. They are generated, so they follow any change of format.
     pub seeds: fn() -> Vec<Vec<u8>>,
 }

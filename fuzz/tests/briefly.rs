@@ -1,4 +1,4 @@
-//! Every target, on its seeds, on the inputs that once broke it, and on blind edits of both.
+//! Runs every target on its seeds, on the inputs that once broke it, and on random edits of both.
 
 use std::{fs, panic, path::Path};
 

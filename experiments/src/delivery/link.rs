@@ -5,7 +5,7 @@ use tallyproof_registry::RelayId;
 
 pub const LOSS: f64 = 0.2;
 const BURST_MS: f64 = 100.0;
-/// IP, UDP and our own head.
+/// The IP and UDP headers, and our own.
 const HEADER_BYTES: usize = 42;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -52,7 +52,7 @@ impl Links {
         Self { cost: Cost::default(), loss, seed, rng: SmallRng::seed_from_u64(seed) }
     }
 
-    /// Sends `count` datagrams together, and says when each arrives.
+    /// Sends `count` datagrams together, and returns when each arrives, or `None` if it is lost.
     pub fn send(&mut self, link: Link, at: f64, count: usize, bytes: usize) -> Vec<Option<f64>> {
         self.cost.sends += count.min(1) as f64;
         self.cost.datagrams += count as f64;
@@ -67,7 +67,7 @@ impl Links {
         (0..count).map(arrival).collect()
     }
 
-    /// From 0 to 1, and the same whenever it is drawn.
+    /// A pseudorandom number from 0 to 1 that is always the same for the same `of`.
     fn lot(&self, of: impl Hash) -> f64 {
         let mut hasher = DefaultHasher::new();
         (self.seed, of).hash(&mut hasher);

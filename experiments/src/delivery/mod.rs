@@ -1,5 +1,6 @@
-//! One wave to the whole fleet and its witnesses back, over the shipped mesh, by several ways of
-//! beating loss. It is a model: time is virtual, nothing queues, and no wave is ever repeated.
+//! Models one *wave* (the first release's request to the whole fleet) and the witnesses that come
+//! back, under several ways of overcoming loss. Time is virtual, nothing queues, and no wave is
+//! repeated.
 
 mod link;
 mod scheme;
@@ -32,7 +33,7 @@ const COPIES_FROM_QUERIER: usize = 8;
 const COPIES_TO_QUERIER: usize = 12;
 
 pub struct Trip {
-    /// When the last witness that arrived at all did so.
+    /// When the last of the witnesses that were not lost arrived.
     pub last_ms: f64,
     pub missed: usize,
     pub has_every_match: bool,

@@ -5,7 +5,7 @@ const RETRY_MS: f64 = 65.0;
 const MAX_TRIES: u32 = 12;
 const ACK_BYTES: usize = 24;
 
-/// A coded wave is cut in this many pieces, of which any as many rebuild it.
+/// An erasure-coded wave is split into this many pieces, and any this many coded pieces rebuild it.
 const PIECES: usize = 2;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -89,7 +89,8 @@ fn nth_arrival(mut arrivals: Vec<f64>, n: usize) -> Option<f64> {
     arrivals.get(n - 1).copied()
 }
 
-/// The fewest pieces of which `needed` arrive as surely as one of `copies` does.
+/// The fewest pieces to send so that `needed` of them arrive with the same probability as at least
+/// one of `copies` copies.
 fn pieces_as_safe_as(copies: usize, needed: usize) -> usize {
     // `arrived[n]` is the chance that just `n` of the pieces so far arrive.
     let mut arrived = vec![0.0; needed];

@@ -1,5 +1,6 @@
-//! Who must testify even without a match. A relay cannot tell these agents from the matches, so
-//! it cannot drop matches without dropping some of them, and the querier knows who they are.
+//! The roll call: agents that are *called* must testify even without a match. A relay cannot tell
+//! them from the matches, so it cannot drop matches without dropping some called agents, and the
+//! querier knows who was called.
 
 use siphasher::sip128::SipHasher24;
 use tallyproof_registry::{Bytes, Secret};
@@ -17,7 +18,8 @@ const ROOM_FOR_MATCHES: usize = 184;
 /// The size at 400,000 agents. A smaller fleet needs as many witnesses for the same precision.
 const SMALLEST_SKETCH: usize = 592;
 
-/// How many of the `agents` of lowest rank are called, on average, but for the few extra at the top.
+/// The expected number of called agents among the `agents` of lowest rank. It ignores the floor on
+/// the call probability, which adds a few at the highest ranks.
 fn expected_calls(agents: f64) -> f64 {
     if agents <= CALLS_PER_SCALE {
         return agents;

@@ -1,4 +1,4 @@
-//! The sealed sketch of the first release, less the signing.
+//! The sealed sketch of the first release, without signatures.
 
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Cutoff, Rank, Verdict};

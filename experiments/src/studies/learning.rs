@@ -1,6 +1,6 @@
-//! The same question asked again and again, past relays that learn who keeps testifying. Which
-//! earlier matches are recalled is modelled here, after the querier's rule. Judging their silence
-//! is the code of the first release.
+//! The same question is asked repeatedly, through relays that learn who keeps testifying. The
+//! querier *recalls* some earlier matches, which must testify again. Their choice is modelled here,
+//! and their silence is judged by the first release's code.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -32,7 +32,8 @@ const SILENCED_OF_40: [u32; 7] = [8, 10, 11, 12, 13, 15, 20];
 
 struct Round {
     outcome: Outcome,
-    /// `None` unless a tenth of the earlier matches under the cutoff are missing.
+    /// Whether the answer names any silent earlier match. `None` unless over a tenth of the earlier
+    /// matches under the cutoff are missing.
     names_any: Option<bool>,
 }
 
@@ -83,7 +84,8 @@ fn series(
         let recallable = recallable.map(|agent| agent.id).filter(|id| earlier_matches.contains(id));
         let recalled = recallable.sample(rng, recalls);
 
-        // Being called twice is rare, so whoever has testified twice matches.
+        // Being called twice is rare, so relays assume that a host that has testified twice
+        // matches.
         let hidden = |agent: &Agent| {
             agent.id.0 % 40 < silenced_of_40 && sightings.get(&agent.id) >= Some(&2)
         };

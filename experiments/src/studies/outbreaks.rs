@@ -9,7 +9,7 @@ use tallyproof_sketch::{
 
 use crate::table;
 
-/// From the stores, the fleet's silence and the tolerance.
+/// Estimates the missed matches from the stores, the fleet's unheard share and the tolerance.
 type Rule = fn(&[StoreMatches], f64, f64) -> Missed;
 
 const RULES: [(&str, Rule); 4] = [
@@ -19,7 +19,7 @@ const RULES: [(&str, Rule); 4] = [
     ("All, if unlikely (shipped)", |stores, silence, _| Missed::estimate(stores, silence)),
 ];
 
-/// `matches` of the `hosts` match, in each of so many stores.
+/// In each of `stores` stores, `matches` of the `hosts` hosts match.
 #[derive(Clone, Copy)]
 struct Outbreak {
     stores: u32,

@@ -32,14 +32,14 @@ pub struct World {
     pub duplication: f64,
     /// How long each port holds back what it sends.
     pub delay: Box<dyn Fn(usize) -> Duration>,
-    /// Each in turn sees every datagram that is sent, and may change it.
+    /// Each meddler in turn sees every datagram that is sent, and may change it.
     pub meddlers: Vec<Meddler>,
     pub now: Time,
     /// Every sweep so far.
     pub sweeps: Vec<SignedSweep>,
     pub proofs: Vec<Proof>,
     pub back_on: Vec<AgentId>,
-    /// That of the last answer.
+    /// The evidence of the last answer.
     pub evidence: Option<Evidence>,
     /// `None` stands for a refusal.
     pub replies: BTreeMap<Ticket, Option<Answer>>,
@@ -73,14 +73,14 @@ pub fn assert_exactly(answer: &Answer, count: u64) {
 }
 
 impl World {
-    /// The seed decides the network's luck, and not the first query's ID.
+    /// The seed determines the network's losses and delays, but not the first query's ID.
     pub fn new(agents: usize, relays: usize, paths: u8, seed: u64) -> Self {
         Self::with_stores(agents, STORES, relays, paths, seed)
     }
 
     /// Agent `n` is host `h{n}` in store `s{n % stores}`, and its one fact is `n`. None is on a LAN.
     pub fn with_stores(agents: usize, stores: usize, relays: usize, paths: u8, seed: u64) -> Self {
-        // As many layers as there are relays for.
+        // `max_children: 0` gives three layers whenever there are enough relays.
         let settings = Settings { paths, max_children: 0, ..Settings::default() };
         let mut registry = Registry::new(key(0).public(), settings);
         registry.queriers.push(QuerierEntry { name: "q1".into(), address: address(0) });
@@ -184,7 +184,7 @@ impl World {
         self.querier.set_watching(self.now, self.now.micros / 1000, true);
     }
 
-    /// Asks, and returns an answer that came in time and that its evidence bears out.
+    /// Asks, and checks that the answer came in time and that its evidence verifies.
     pub fn ask(&mut self, expression: &str) -> Answer {
         self.ask_while(expression, |_| {})
     }
@@ -210,7 +210,7 @@ impl World {
         self.replies.remove(&ticket).flatten().expect("the question was refused")
     }
 
-    /// How long an answer takes that has this exact count.
+    /// Asks, checks that the count is exactly `count`, and returns how long the answer took.
     #[track_caller]
     pub fn time(&mut self, expression: &str, count: u64) -> Duration {
         let asked_at = self.now;
@@ -239,7 +239,7 @@ impl World {
         (0..time.as_millis()).for_each(|_| self.tick());
     }
 
-    /// Hands `bytes` to the node at port `to` on the next tick, whatever the network's luck.
+    /// Delivers `bytes` to the node at port `to` on the next tick, with no loss.
     pub fn inject(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
         self.in_flight.entry(self.now + TICK).or_default().push((from, to, bytes));
     }
@@ -328,7 +328,7 @@ impl World {
             };
             for to in receivers.repeat(datagram.copies.into()) {
                 let copy = (!self.rng.random_bool(self.loss)).then(|| delay_ms.clone());
-                // Late enough, sometimes, to land in the next query.
+                // A duplicate can be up to 3 s late, so that some arrive during the next query.
                 let duplicate = self.rng.random_bool(self.duplication).then_some(1..3000);
                 for delay_ms in copy.into_iter().chain(duplicate) {
                     let due = self.now + (self.delay)(from) + ms(self.rng.random_range(delay_ms));
