@@ -41,7 +41,7 @@ Revoking a name that has been changed is refused with the new name, or an admin 
 | `relays_follow_a_restored_registry_even_if_nobody_changes_it` | After 90 s, the hosts were still not all heard. |
 | `hosts_and_relays_that_a_restore_forgot_come_back_by_themselves` | It gave up waiting for the hosts. It renames one first, which round 1 cannot do, so this says nothing about relays. |
 | `a_host_that_enrols_in_another_store_moves_there_and_takes_its_region` | Enrolling with another store and a wrong region succeeded. |
-| `a_host_that_enrols_under_another_name_leaves_no_ghost_and_cannot_escape_revocation` | One host too many was registered. |
+| `a_renamed_host_is_registered_once_and_cannot_escape_revocation` | One host too many was registered. |
 
 **What failed.** We first derived every agent's secret from its key. That changed who is called in round 1's simulated fleets, and
 `sweeps_slow_down_until_the_network_carries_them` then had fewer than nine exact answers in ten, both times that we ran it. We did not look for a

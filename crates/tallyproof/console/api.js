@@ -2,15 +2,18 @@
 
 import { sleep } from "./dom.js";
 
-/** A querier promises a reply within 5 s, and a long one still has to travel. */
+/** A querier promises to reply within 5 s, and a large reply then takes time to arrive. */
 const REPLY_WITHIN_MS = 10_000;
-/** While a reply is awaited, the querier must show this often that it has not frozen. */
+/** While waiting for a reply, probe the querier this often to check that it has not frozen. */
 const PROBE_EVERY_MS = 1000;
-/** Generous, since leaving a querier that is only busy makes the fleet answer twice. */
+/**
+ * The probe's timeout is long, since abandoning a querier that is only busy makes the fleet answer
+ * twice.
+ */
 const PROBE_WITHIN_MS = 3000;
 const SESSION_PREFIX = "tps_";
 
-/** The API said no, or no querier said anything, in which case `code` is 0. */
+/** An error from the API. `code` is the HTTP status, or 0 if no querier replied. */
 export class Refusal extends Error {
   constructor(code, { reason, line, column }) {
     super(reason);
@@ -24,7 +27,7 @@ export const session = Object.assign(new EventTarget(), {
   /** Why the last user was signed out, if it was not simply by choice. */
   problem: null,
   registered: 0,
-  /** Origins, of which the first is tried first. */
+  /** The queriers' origins, in the order in which they are tried. */
   queriers: [location.origin],
   /** Origins as the fleet's config gives them, in its order. */
   configured: [],
@@ -49,7 +52,7 @@ export async function resume() {
   change({ user, registered: status.registered, queriers, configured });
 }
 
-/** A session is ended at every querier. A token is only forgotten. */
+/** Ends a session at every querier. A token stays valid, and is only removed from this browser. */
 export async function signOut() {
   try {
     if (token?.startsWith(SESSION_PREFIX)) await trigger("/v1/sign-out");
@@ -61,7 +64,7 @@ export async function signOut() {
 }
 
 function forget(problem = null) {
-  // Another tab may have signed in anew.
+  // Remove only this token, since another tab may have signed in with a new one.
   for (const store of [sessionStorage, localStorage]) {
     if (store.token === token) store.removeItem("token");
   }
@@ -106,7 +109,7 @@ export async function exchange(origin, method, path, { body, headers, signal }) 
   }
 }
 
-/** Throws the refusal in a reply, or says that there was none. */
+/** Throws the reply as a `Refusal`, with code 0 if there was no reply. */
 export function refuse(reply) {
   if (!reply) throw new Refusal(0, { reason: "no querier can be reached from this browser" });
   const refusal = refusalIn(reply);

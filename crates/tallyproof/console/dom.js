@@ -1,6 +1,6 @@
 // The only way that anything gets onto the page. Strings become text nodes and never markup.
 
-/** Controls and invisible formatting, with which a name could pose as another. */
+/** Control and invisible formatting characters, with which one name could pose as another. */
 const DECEPTIVE = /[^\P{C}\n\t]/gu;
 
 export function harmless(hostile) {
@@ -45,7 +45,7 @@ export function form(selector, submit, ...children) {
   return h(`form${selector}`, { onsubmit }, children);
 }
 
-/** A button that runs `action` once at a time, and shows beside itself why that failed. */
+/** A button that ignores clicks while `action` runs, and shows any error beside itself. */
 export function button(selector, label, action) {
   const failure = h("span.problem", { role: "alert" });
   const onclick = async () => {

@@ -2,13 +2,13 @@
 
 import { number, percent, plural, roughly } from "./format.js";
 
-/** From this share of failures up, the question is more likely at fault than the hosts. */
+/** If at least this share of hosts fail, the question is more likely at fault than the hosts. */
 const NEARLY_ALL = 0.9;
 
-/** A smaller share of the fleet reads better as a number of hosts. */
+/** A share of the fleet below this is shown as a number of hosts instead of a percentage. */
 const NOTABLE_SHARE = 0.01;
 
-/** The longest of the lists in an answer that are only examples. */
+/** An answer's lists of example hosts are cut off at this length. */
 const MAX_LISTED_HOSTS = 100;
 
 export const OFFENCES = {
@@ -64,7 +64,10 @@ export function count(answer) {
   return `${number(answer.count)}${answer.exact ? "" : "+"}`;
 }
 
-/** Says "no host matches" only when the fleet said so. Any other zero leads with what is unknown. */
+/**
+ * Says "No host matches" only if every host answered no. For any other count of zero, the headline
+ * starts with what is unknown.
+ */
 export function headline(answer) {
   const { status, count } = answer;
   if (count == null) return "No answer from the fleet";
@@ -105,14 +108,14 @@ export function advice(answer) {
 }
 
 /**
- * Compares the latest that is known with the first. Every match is proven, so any answer can show
+ * Compares the latest reliable answer with the first. Every match is proven, so any answer can show
  * growth. Only a verified one can show a fall, since hosts that go silent were not cured.
  */
 export function trend(answers) {
   const counted = answers.filter((answer) => answer.count != null && answer.interval);
   const isVerified = (answer) => answer.status === "verified";
   const low = (answer) => answer.interval[0];
-  // Silence stretches the upper end, which would mask a rise among the hosts that are heard.
+  // Unheard hosts raise the upper end, which would mask a rise among the hosts that are heard.
   const heard = (answer) =>
     Math.max(answer.count, answer.matching_receipts ?? 2 * answer.count - low(answer));
   const high = (answer) => (isVerified(answer) ? answer.interval[1] : heard(answer));
@@ -150,9 +153,10 @@ function gaps(answer) {
     return (count || detail) && `${hosts(count)} ${what}${detail && ` (${detail})`}`;
   };
   const stores = answer.unheard_stores.length;
-  // A census counts them.
+  // A census includes withheld matches in its count.
   const withheld = !answer.census && answer.withheld_hosts?.length;
-  // The first release's split does not always add up, so its remainder alone is not silence.
+  // In answers from the first release the estimated parts may not add up, so a remainder counts as
+  // unheard only if the answer reports silence.
   const silent = answer.silent_share > 0 || answer.count == null ? unheard : 0;
   return [
     withheld &&

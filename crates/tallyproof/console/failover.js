@@ -5,16 +5,22 @@ import { exchange, prefer, readiness, refuse, session } from "./api.js";
 import { sleep } from "./dom.js";
 
 const GIVE_UP_AFTER_MS = 4900;
-/** Left for a request and its reply to travel, with a handshake and a preflight before them. */
+/**
+ * The time allowed for a request and its reply to travel, including a TLS handshake and a CORS
+ * preflight.
+ */
 const TRAVEL_MS = 300;
-/** With less time than this, a new attempt could give only a poor answer. */
+/** No attempt starts with less time left than this, since its answer would be incomplete. */
 const LEAST_USEFUL_MS = 1000;
 const PROBE_EVERY_MS = 300;
 const PROBE_WITHIN_MS = 500;
 /** A querier that still cannot save after this long is not just waiting for an election. */
 const ELECTION_MS = 1750;
 
-/** Attempts share a key, so one answer is saved. If none can be, it gives an unsaved count. */
+/**
+ * All attempts share an idempotency key, so one answer is saved. If none can be, returns an unsaved
+ * count.
+ */
 export async function ask(where, options = {}) {
   const began = performance.now();
   const left = () => GIVE_UP_AFTER_MS - (performance.now() - began);
@@ -73,7 +79,7 @@ export async function ask(where, options = {}) {
   return best?.ok ? JSON.parse(best.text) : refuse(best);
 }
 
-/** Replies, from the one that we would least like to be left with. */
+/** Replies, from worst to best. */
 const [NO_REPLY, NOT_READY, OVERLOADED, UNSAVED, UNSAVED_BUT_VERIFIED, FINAL] = Array(6).keys();
 
 function worth(reply) {

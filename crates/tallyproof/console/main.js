@@ -1,6 +1,7 @@
 // The frame around the pages, and which page is shown.
 //
-// A page is a function from the link's parameters, and a signal that the user has left, to elements.
+// A page is a function that returns elements. It takes the link's parameters, and an abort signal
+// that fires when the user leaves.
 
 import { resume, session, signOut } from "./api.js";
 import { button, fill, h, link } from "./dom.js";

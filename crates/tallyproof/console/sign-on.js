@@ -9,14 +9,14 @@ export async function beginSignOn() {
   location.assign(url);
 }
 
-/** Gives a promise if this tab is back from the provider, and otherwise null. */
+/** Returns a promise if this tab has just come back from the provider, and otherwise null. */
 export function finishSignOn() {
   const { code, state, error } = Object.fromEntries(new URLSearchParams(location.search));
   if (!code && !error) return null;
   const begun = JSON.parse(sessionStorage.signOn ?? "null");
   sessionStorage.removeItem("signOn");
   history.replaceState(null, "", `/${begun?.page ?? ""}`);
-  // Anyone can make such a link, so it signs nobody in or out.
+  // This tab did not begin a sign-on. Anyone can craft such a link, so ignore it.
   if (!begun) return null;
   return (async () => {
     if (error) throw new Error(`the identity provider did not sign you on (${error})`);

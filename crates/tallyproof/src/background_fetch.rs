@@ -22,7 +22,7 @@ pub struct BackgroundFetch<T> {
     waker: Waker,
     running: Option<Receiver<Result<T>>>,
     due: Instant,
-    /// No haste brings the next request before this.
+    /// [`Self::expedite`] cannot move the next request earlier than this.
     not_before: Instant,
     pause: Duration,
 }
@@ -35,13 +35,14 @@ impl<T: Send + 'static> BackgroundFetch<T> {
         Self { config, waker, running: None, due, not_before: now, pause: FIRST_PAUSE }
     }
 
-    /// When [`Self::poll`] next has something to do, unless the waker rings first.
+    /// When [`Self::poll`] should next be called. `None` while a request is running, since the
+    /// waker signals its end.
     pub fn due(&self) -> Option<Instant> {
         self.running.is_none().then_some(self.due)
     }
 
-    /// Brings the next request forward, as far as the pause after a fruitless one allows. That
-    /// pause is cut to `pause_at_most`.
+    /// Moves the next request to a random time `within` from now, or from the end of the current
+    /// backoff. That backoff is first shortened to `pause_at_most`.
     pub fn expedite(&mut self, within: Duration, pause_at_most: Duration) {
         self.not_before = self.not_before.min(Instant::now() + pause_at_most);
         let latest = self.not_before.max(Instant::now()) + within;
@@ -79,14 +80,15 @@ impl<T: Send + 'static> BackgroundFetch<T> {
         Some(outcome)
     }
 
-    /// The request got what was wanted, so the next can wait about this long.
+    /// Records a success: resets the backoff, and schedules the next request `about` from now.
     pub fn rest(&mut self, about: Duration) {
         self.pause = FIRST_PAUSE;
         self.not_before = Instant::now();
         self.due = self.not_before + jittered(about);
     }
 
-    /// It did not. The pause doubles each time, so that a whole fleet that is failing is no storm.
+    /// Records a failure. The pause doubles each time, so that a failing fleet does not overload
+    /// the queriers.
     pub fn back_off(&mut self) {
         self.back_off_up_to(LONGEST_PAUSE);
     }
@@ -121,7 +123,8 @@ fn jittered(about: Duration) -> Duration {
     about.mul_f64(rand::random_range(0.75..1.25))
 }
 
-/// GETs `path`. If the queriers do not know the node token, it POSTs the readmission to its route.
+/// GETs `path`. On a 401, the queriers have forgotten this node, so it POSTs the readmission to the
+/// given route.
 pub fn get_or_ask_back_in(
     client: &Client,
     path: &str,

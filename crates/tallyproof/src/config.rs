@@ -19,7 +19,7 @@ use crate::files;
 pub struct QuerierConfig {
     /// Which of the registry's queriers this is.
     pub name: String,
-    /// Holds saved answers and nothing else. If it is lost, the other queriers refill it.
+    /// Holds this querier's copy of the ledger. If it is lost, the other queriers refill it.
     pub data_dir: PathBuf,
     pub listen_https: SocketAddr,
     pub listen_udp: SocketAddr,
@@ -30,8 +30,9 @@ pub struct QuerierConfig {
     pub listen_ledger: SocketAddr,
     /// The fleet's first key.
     pub key_file: PathBuf,
-    /// The key by which queriers know each other, and from which later fleet keys are derived. Any
-    /// on further lines are accepted too. Without this file, it is the key in `key_file`.
+    /// The key by which queriers know each other, and from which later fleet keys are derived. Keys
+    /// on further lines of the file are accepted too. Without this file, the key in `key_file` is
+    /// used.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub querier_key_file: Option<PathBuf>,
     /// The fleet's first registry. Every later version is in the ledger.
@@ -40,7 +41,7 @@ pub struct QuerierConfig {
     pub tls_key: PathBuf,
     /// The hash of the token named `admin`, which works until it is revoked.
     pub first_token_hash: String,
-    /// Questions in flight here at once. One token can take half of them at most.
+    /// The most questions in flight at this querier. One token can take at most half.
     #[serde(default = "default_max_in_flight")]
     pub max_in_flight: usize,
     /// How long a host counts as switched off once it has given notice here.
@@ -48,9 +49,9 @@ pub struct QuerierConfig {
     pub off_lease_s: u32,
     /// Where people open the console, if that is not at a querier's own `url`.
     pub console_url: Option<String>,
-    /// The authorities to trust when calling out of the fleet. Without it, the public ones.
+    /// The certificate authorities to trust for webhooks and sign-on. Defaults to the public ones.
     pub outbound_ca_cert: Option<PathBuf>,
-    /// Without it, there are only tokens.
+    /// Single sign-on for the console. Without it, people sign in with tokens.
     pub sign_on: Option<SignOnConfig>,
     /// Every querier, this one included.
     pub peers: Vec<Peer>,
@@ -64,12 +65,12 @@ pub struct QuerierConfig {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct SignOnConfig {
-    /// Exactly as the provider writes it.
+    /// The provider's issuer URL, exactly as the provider writes it.
     pub issuer: String,
     pub client_id: String,
     /// Without it, the queriers are a public client.
     pub client_secret_file: Option<PathBuf>,
-    /// Asked for along with `openid`.
+    /// The scopes to request in addition to `openid`.
     #[serde(default = "default_scopes")]
     pub scopes: Vec<String>,
     #[serde(default = "default_name_claim")]
@@ -99,12 +100,12 @@ pub struct Peer {
 #[serde(deny_unknown_fields)]
 pub struct RelayConfig {
     pub key_file: PathBuf,
-    /// The relay view that it was given when it enrolled. Newer ones go to `data_dir`.
+    /// The relay view from enrolment. Newer views are saved in `data_dir`.
     pub chart_file: PathBuf,
-    /// Holds only what makes a restart quicker.
+    /// Holds only cached data, which makes a restart quicker.
     pub data_dir: PathBuf,
     pub listen_udp: SocketAddr,
-    /// As for a querier.
+    /// See [`QuerierConfig::udp_offload`].
     #[serde(default = "default_udp_offload")]
     pub udp_offload: bool,
     /// The queriers' URLs, used only when the registry changes.
@@ -116,22 +117,23 @@ pub struct RelayConfig {
 #[serde(deny_unknown_fields)]
 pub struct AgentConfig {
     pub key_file: PathBuf,
-    /// What it was given when it enrolled. It holds secrets.
+    /// The credentials from enrolment. The file holds secrets.
     pub credentials_file: PathBuf,
-    /// Holds what it was last told when it checked in, and which sweeps it has answered.
+    /// Holds the identity from the last check-in, the replay window and the indicators.
     pub data_dir: PathBuf,
     /// Any port will do, since the agent opens every link itself.
     pub listen_udp: SocketAddr,
-    /// As for a querier.
+    /// See [`QuerierConfig::udp_offload`].
     #[serde(default = "default_udp_offload")]
     pub udp_offload: bool,
-    /// When false, it stays off its store's LAN whatever the fleet's settings say.
+    /// When false, the agent stays off its store's LAN whatever the fleet's settings say.
     #[serde(default = "default_lan")]
     pub lan: bool,
-    /// The UDP port for polls and their replies. Hosts share a segment only if they share this.
+    /// The UDP port for polls and their replies. Hosts share a segment only if they use the same
+    /// port.
     #[serde(default = "default_lan_port")]
     pub lan_port: u16,
-    /// The queriers' URLs, where it checks in now and then.
+    /// The queriers' URLs, for check-ins, notices and indicators.
     pub queriers: Vec<String>,
     pub ca_cert: PathBuf,
     #[serde(default)]
@@ -168,7 +170,7 @@ impl QuerierConfig {
         Ok(config)
     }
 
-    /// With no slash at the end.
+    /// The console's URL, without a trailing slash.
     pub fn console_url(&self) -> &str {
         let own = self.peers.iter().find(|peer| peer.name == self.name).map(|peer| &*peer.url);
         self.console_url.as_deref().or(own).unwrap_or_default().trim_end_matches('/')

@@ -17,12 +17,13 @@ use crate::agent::Identity;
 pub struct AgentApplication {
     pub host: String,
     pub store: String,
-    /// Leave it empty to take the store's.
+    /// Leave this empty to use the store's region.
     pub region: String,
-    /// Ed25519, in hex.
+    /// The agent's Ed25519 public key, in hex.
     #[schema(value_type = String, pattern = "^[0-9a-f]{64}$")]
     pub key: PublicKey,
-    /// By `key`, over the lines `tallyproof enrol agent v1`, `host`, `store` and `region`.
+    /// A signature by `key` over the lines `tallyproof enrol agent v1`, `host`, `store` and
+    /// `region`.
     #[schema(value_type = String, pattern = "^[0-9a-f]{128}$")]
     pub signature: Signature,
 }
@@ -30,13 +31,14 @@ pub struct AgentApplication {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RelayApplication {
     pub name: String,
-    /// Where agents, relays and queriers can send it datagrams. The queriers follow a DNS name.
+    /// Where agents, relays and queriers can send the relay datagrams. The queriers resolve a DNS
+    /// name again from time to time.
     #[schema(example = "r0042.example.net:7442")]
     pub address: String,
-    /// Ed25519, in hex.
+    /// The relay's Ed25519 public key, in hex.
     #[schema(value_type = String, pattern = "^[0-9a-f]{64}$")]
     pub key: PublicKey,
-    /// By `key`, over the lines `tallyproof enrol relay v1`, `name` and `address`.
+    /// A signature by `key` over the lines `tallyproof enrol relay v1`, `name` and `address`.
     #[schema(value_type = String, pattern = "^[0-9a-f]{128}$")]
     pub signature: Signature,
 }
@@ -45,7 +47,7 @@ pub struct RelayApplication {
 /// is the token that lets it back in.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Certificate {
-    /// A registry version that had this enrolment. For an agent, it is the first.
+    /// A registry version that contains this enrolment. For an agent, the first such version.
     pub version: u32,
     signature: Signature,
 }
@@ -63,23 +65,24 @@ pub struct RelayIdentity {
     #[serde(flatten)]
     pub view: RelayView,
     pub certificate: Certificate,
-    /// Where the fleet will send to it.
+    /// The address to which the fleet will send the relay's datagrams.
     pub address: SocketAddr,
 }
 
 /// The reply to an agent's check-in.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct CheckIn {
-    /// As at enrolment. It differs if the host was moved or renamed, or the registry restored.
+    /// The same form as at enrolment. It changes if the host was moved or renamed, or the registry
+    /// restored.
     #[schema(value_type = Object)]
     pub identity: Identity,
-    /// When to come again. It grows with the fleet, so that the queriers' load does not, and is
-    /// short for an agent that says it is unlinked.
+    /// Seconds until the next check-in. The period grows with the fleet, to keep the queriers' load
+    /// constant, and is short for an unlinked agent.
     pub again_in_s: u32,
 }
 
-/// The time over which agents fetch staged keys, if they usually check in this often. That makes
-/// 2,000 a second in a large fleet.
+/// The time over which agents spread their fetches of staged keys, given the usual check-in period.
+/// In a large fleet this comes to 2,000 fetches a second.
 pub fn key_spread(check_in_period_s: u32) -> Duration {
     Duration::from_secs(check_in_period_s.into()) / 40
 }
@@ -88,7 +91,8 @@ pub fn key_spread(check_in_period_s: u32) -> Duration {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelayViewUpdate {
     pub signed_delta: Option<Vec<u8>>,
-    /// When to ask again unprompted, in case no word of a new version can reach it.
+    /// Seconds until the relay should ask again, in case it misses the announcement of a new
+    /// version.
     pub again_in_s: u32,
 }
 

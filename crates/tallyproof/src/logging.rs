@@ -5,7 +5,7 @@ use std::io::{IsTerminal, stderr};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-/// Raft narrates every election, and `/readyz` already says what matters about them.
+/// `openraft` logs every election at length, and `/readyz` already reports the outcome.
 const DEFAULT_FILTER: &str = "warn,tallyproof=info,openraft=off";
 
 /// Starts logging. `TALLYPROOF_LOG` chooses what, as in `debug` or `warn,tallyproof=debug`.

@@ -5,28 +5,28 @@ use serde::{Deserialize, Serialize};
 use tallyproof_sketch::Status;
 use utoipa::ToSchema;
 
-/// What is left out takes its default, except for `secret`.
+/// A field that is left out takes its default, except for `secret`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewMonitor {
     #[serde(rename = "where")]
     #[schema(example = r#""till-skimmer" in signatures"#)]
     pub expression: String,
-    /// How often to ask. 60 if not given.
+    /// How often to ask, in seconds. 60 if not given.
     #[serde(default = "default_every_s")]
     #[schema(minimum = 1, maximum = 604800)]
     pub every_s: u32,
-    /// It fires when more hosts than this match. 0 if not given.
+    /// The monitor fires when more hosts than this match. 0 if not given.
     #[serde(default)]
     #[schema(maximum = 4294967295u32)]
     pub above: u32,
-    /// Where to POST its events. Only an admin may set it.
+    /// The URL to POST the monitor's events to. Only an admin may set it.
     #[schema(example = "https://hooks.example.com/tallyproof")]
     pub webhook: Option<String>,
     #[serde(default)]
     pub format: Format,
-    /// What signs the calls: `whsec_`, and 24 to 64 bytes in base64. Without it, the monitor keeps
-    /// the one that it has, or is given a new one.
+    /// The secret that signs webhook calls: `whsec_`, then 24 to 64 bytes in base64. If it is left
+    /// out, the monitor keeps its current secret, or is given a new one.
     pub secret: Option<String>,
 }
 
@@ -56,14 +56,14 @@ pub struct Monitor {
     pub set_by: String,
     #[schema(value_type = String, format = DateTime)]
     pub set_at: Timestamp,
-    /// Null unless it is firing.
+    /// When the monitor began firing. Null unless it is firing.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub firing_since: Option<Timestamp>,
     pub health: Health,
     pub last_check: Option<Check>,
     /// How many events the webhook has yet to accept.
     pub pending_calls: usize,
-    /// Why the oldest of those has not been accepted.
+    /// Why the webhook has not accepted the oldest pending event.
     pub webhook_error: Option<String>,
 }
 
@@ -78,7 +78,7 @@ pub enum Health {
     Stopped,
 }
 
-/// What is kept of one asking.
+/// The result of asking a monitor's question once.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Check {
     #[schema(value_type = String, format = DateTime)]
@@ -88,7 +88,8 @@ pub struct Check {
     pub reason: Option<String>,
     /// How many hosts' receipts say that they match. This has no sampling error.
     pub count: Option<u64>,
-    /// `count`, and as many of the hosts that said neither yes nor no as could plausibly match.
+    /// An upper bound: `count`, plus as many of the hosts that said neither yes nor no as could
+    /// plausibly match.
     pub at_most: Option<u64>,
     /// The saved answer. Only a check that causes an event is saved with its evidence.
     pub answer_id: Option<String>,
@@ -107,7 +108,7 @@ pub enum EventType {
     /// Answers are verified again.
     #[serde(rename = "monitor.resumed")]
     Resumed,
-    /// An admin asked for it.
+    /// An admin asked for a test call.
     #[serde(rename = "monitor.test")]
     Test,
 }
@@ -128,7 +129,7 @@ pub struct EventData {
     #[serde(rename = "where")]
     pub expression: String,
     pub above: u32,
-    /// As in a check.
+    /// The count from the check that caused the event.
     pub count: Option<u64>,
     pub status: Option<Status>,
     pub answer_id: Option<String>,
@@ -142,7 +143,7 @@ pub struct EventData {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Event {
-    /// The `webhook-id` header of every call about it.
+    /// The `webhook-id` header of every call about this event.
     pub id: String,
     #[serde(flatten)]
     pub payload: Payload,
@@ -164,7 +165,7 @@ pub enum DeliveryState {
     #[default]
     Pending,
     Delivered,
-    /// It will not be tried again.
+    /// The call will not be tried again.
     Failed,
 }
 

@@ -1,7 +1,8 @@
 //! How an agent tells the queriers that it is switching off, or is on again.
 //!
 //! A host's notices are numbered, and the queriers take only the next number, so none can be used
-//! twice. They tell an agent that has the wrong number, so it needs neither a clock nor a disk.
+//! twice. They reply to a wrong number with the right one, so an agent needs neither a clock nor a
+//! disk.
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -13,7 +14,7 @@ use utoipa::ToSchema;
 use crate::client::{Client, Reply};
 use crate::enrolment::{Member, NodeToken};
 
-/// One to learn the number, one to use it, and two in case the agent's own requests cross.
+/// One try to learn the serial, one to use it, and two more in case the agent's own requests race.
 const MAX_TRIES: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -26,11 +27,11 @@ pub enum Power {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Notice {
     pub power: Power,
-    /// One more than that of this host's last notice. The first is 1.
+    /// One more than the serial of this host's last notice. The first is 1.
     #[schema(maximum = 4294967295u32)]
     pub serial: u32,
-    /// By the agent's key, over the lines `tallyproof notice v1`, the fleet's key in hex, the
-    /// agent's ID, `serial` and `power`.
+    /// A signature by the agent's key over the lines `tallyproof notice v1`, the fleet's key in
+    /// hex, the agent's ID, `serial` and `power`.
     #[schema(value_type = String, pattern = "^[0-9a-f]{128}$")]
     pub signature: Signature,
 }
@@ -38,7 +39,7 @@ pub struct Notice {
 /// The part of a reply that an agent needs, whether its notice was taken or had the wrong number.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct NextSerial {
-    /// What this host's next notice must carry.
+    /// The serial that this host's next notice must carry.
     pub next_serial: u32,
 }
 
@@ -78,7 +79,7 @@ impl Notifier {
         Self { agent, key, fleet_key, next: Mutex::new((Power::On, 1)) }
     }
 
-    /// Every notice signed from now on says this, even by a thread that is already sending. So a
+    /// Every notice signed from now on says `power`, even by a thread that is already sending. So a
     /// slow "on" cannot overtake the "off" that followed it.
     pub fn set(&self, power: Power) {
         self.next().0 = power;

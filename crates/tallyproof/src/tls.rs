@@ -7,7 +7,8 @@ use rustls::crypto::ring::kx_group::{SECP256R1, X25519};
 
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but is far lighter to build")]
 pub fn provider() -> Arc<CryptoProvider> {
-    // rustls picks P-384 whenever it may, and that was most of what relay view fetches cost a querier.
+    // Leave out P-384. rustls prefers it when it is offered, and it was most of a querier's cost
+    // for relay view fetches.
     let kx_groups = vec![X25519, SECP256R1];
     Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
 }

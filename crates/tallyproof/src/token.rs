@@ -26,7 +26,7 @@ pub enum Role {
     Relay,
 }
 
-/// All that is kept of a token or a session, apart from its hash.
+/// A token or a session. Its secret is stored only as a hash.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Token {
     pub name: String,
@@ -39,7 +39,7 @@ pub struct Token {
     pub expires_at: Option<Timestamp>,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub revoked_at: Option<Timestamp>,
-    /// When it was last given a new secret.
+    /// When the token was last given a new secret.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub rotated_at: Option<Timestamp>,
 }

@@ -24,7 +24,8 @@ tallyproof enrol agent --host h1 --store s1 --dir h1
 tallyproof agent --config h1/agent.toml &
 header="Authorization: Bearer $(tallyproof token create schemathesis --role admin)"
 
-# Most random strings are not CEL, nor signed, so valid-looking input is rightly refused.
+# Most random strings are neither CEL nor signed, so the API rightly refuses input that fits the
+# schema.
 schemathesis run $url/openapi.json --tls-verify fleet/ca.pem --header "$header" \
   --checks all --exclude-checks positive_data_acceptance --max-examples "${EXAMPLES:-50}"
 

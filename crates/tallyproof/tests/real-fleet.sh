@@ -8,7 +8,7 @@
 set -euo pipefail
 
 if [ $$ != 1 ]; then
-  # As process 1 of new namespaces, it takes every process and link with it when it ends.
+  # Run as process 1 of new namespaces, so that every process and link ends with this script.
   PATH="$(realpath "${1:?give the directory that holds the programs}"):$PATH:/usr/sbin" \
     exec unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc "$0"
 fi
@@ -99,7 +99,7 @@ soon tallyproof token list >/dev/null 2>&1
 relay_token=$(tallyproof token create carrier --role relay --expires-in 1h)
 agent_token=$(tallyproof token create rollout --role agent --expires-in 1h)
 
-# enrol MACHINE TOKEN ARGUMENTS...: with nothing from the admin but a token, the URLs and ca.pem.
+# enrol MACHINE TOKEN ARGUMENTS...: enrols with only a token, the URLs and ca.pem from the admin.
 enrol() {
   on "$1" env -u TALLYPROOF_CONFIG TALLYPROOF_TOKEN="$2" TALLYPROOF_CA_CERT=fleet/ca.pem \
     TALLYPROOF_URL="https://${address[q1]}:7441,https://${address[q2]}:7441,https://${address[q3]}:7441" \

@@ -100,7 +100,7 @@ fn a_path_outside_the_limits_is_not_scanned_whether_or_not_it_exists() {
 #[test]
 fn a_host_with_a_place_that_cannot_be_read_is_never_clean_but_can_still_match() {
     let host = Host::new("");
-    // Permissions would not stop root. A path that is longer than the kernel takes stops anyone.
+    // Permissions would not stop root, so use a path that is too long for the kernel.
     let name = "d".repeat(200);
     host.plant(&format!("tmp/{name}/hidden"), "track2=");
     for _ in 0..25 {

@@ -27,7 +27,7 @@ export function askPage({ where, by, census, answer: id }, left) {
 
   async function show(doing, pending) {
     submit.ariaBusy = "true";
-    // An old answer under a new question would be read as its answer.
+    // Clear the old answer, or it would be read as the answer to the new question.
     fill(result, h("p.card.waiting", doing));
     try {
       const answer = await pending;

@@ -43,8 +43,8 @@ export function fleetPage(chosen, left) {
     const lists = await Promise.all([get("/v1/relays"), get("/v1/stores")]);
     const queriers = await Promise.all(session.configured.map(querier));
     fill(freshness, `As of ${clock(Date.now())}`);
-    // Drawing again would take the keyboard's focus away, so it is done only for news.
-    // How many hosts a LAN carried changes with every sweep, and is news only if it was none.
+    // Redraw only when the data has changed, because redrawing takes away the keyboard focus.
+    // `lan_hosts` changes with every sweep, so it counts as changed only to or from 0.
     const coarse = (key, value) => (key === "lan_hosts" ? value > 0 : value);
     const latest = JSON.stringify([lists, queriers], coarse);
     const current = linked(lists[0].relays, lists[1].stores);

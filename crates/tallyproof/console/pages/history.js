@@ -66,7 +66,7 @@ export function historyPage({ text = "", asked_by = "", status = "" }) {
   return [h("h1.unseen", "History"), questionsView(), saved];
 }
 
-/** Searching for the same again is how one looks for newer answers, so it must not be ignored. */
+/** Fires `hashchange` by hand, so that repeating the same search loads newer answers. */
 function search(fields) {
   history.pushState(null, "", link("history", fields));
   dispatchEvent(new HashChangeEvent("hashchange"));

@@ -10,7 +10,7 @@ const isAdmin = () => session.user.role === "admin";
 
 export function indicatorsPage(_, left) {
   const list = h("div.stack");
-  /** Ends the asking of the cards that are about to be replaced. */
+  /** Aborted to stop the current cards from asking, just before they are replaced. */
   let shown = new AbortController();
 
   async function load(justPublished) {

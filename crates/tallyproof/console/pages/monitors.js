@@ -96,7 +96,7 @@ function listView({ monitors }) {
   );
 }
 
-/** They are made once, so that what a test of the webhook says outlasts the next check. */
+/** The buttons are made once, so that the result of a webhook test survives the next redraw. */
 function actionsFor(name) {
   const outcome = h("span", { role: "status" });
   const test = async () => {

@@ -1,4 +1,5 @@
-// Ask again on a timer. Every point is a saved answer, so earlier watches of a question show too.
+// Asks a question on a timer. Every point is a saved answer, so earlier watches of the question are
+// shown too.
 
 import { get, mayAsk } from "../api.js";
 import { button, fill, h, link, sleep, table } from "../dom.js";
@@ -49,7 +50,7 @@ export function watchPage({ where }, left) {
     [start.hidden, stop.hidden] = [running, !running];
   }
 
-  /** Ends any run before, and shows what is already saved. */
+  /** Stops any earlier run, and shows the answers that are already saved. */
   async function begin(where) {
     run.abort();
     run = new AbortController();
@@ -90,7 +91,7 @@ async function earlierAnswers(where) {
     .sort((a, b) => new Date(a.asked_at) - new Date(b.asked_at));
 }
 
-/** A time at which there was no answer. It is drawn as such, and not as zero. */
+/** A point for a time at which there was no answer. It is drawn as a gap, and not as zero. */
 function gap(asked, refusal) {
   return { asked_at: asked, status: "refused", count: null, reason: refusal.message, refusal };
 }

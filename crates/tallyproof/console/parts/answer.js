@@ -1,4 +1,4 @@
-// One answer. It leads with what is known, and never lets silence pass for "no".
+// Shows one answer. It leads with what is known, and never presents an unheard host as a "no".
 
 import { file, get, mayAsk, post, session } from "../api.js";
 import { button, download, fill, h, link, withCode } from "../dom.js";
@@ -68,7 +68,7 @@ export function refusalView(refusal) {
   );
 }
 
-/** Answers that were saved before there were warnings have none. */
+/** Answers saved by older releases have no `warnings` field. */
 export function warningsView({ warnings = [], where }, reword) {
   if (warnings.length === 0) return false;
   const lines = warnings.map((warning) => h("p", h("strong", "Warning: "), withCode(warning)));
@@ -125,7 +125,10 @@ function breakdown(answer) {
   ];
 }
 
-/** The interval assumes that scattered silent hosts are like the rest, which suspicion puts in doubt. */
+/**
+ * The interval assumes that unheard hosts match as often as the rest. That may be false for a
+ * suspect answer, so the interval is left out.
+ */
 function certainty(answer) {
   const { status, count, interval, exact, matching_receipts: receipts } = answer;
   if (count == null || !interval) return "no count";
@@ -203,7 +206,10 @@ function actions(answer) {
   );
 }
 
-/** Each row says how far to trust it, since a file is soon parted from this page. */
+/**
+ * Each row carries the answer's status and the kind of list, because the file is often read without
+ * this page.
+ */
 async function downloadCsv(answer) {
   const about = [
     explain.listsOnlySome(answer)

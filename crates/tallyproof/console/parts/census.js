@@ -1,4 +1,5 @@
-// The full lists of a saved census. One may have the whole fleet, so each is fetched when it is chosen.
+// The full lists of a saved census. A list may hold the whole fleet, so each is fetched only when
+// it is chosen.
 
 import { file, get } from "../api.js";
 import { button, download, fill, h } from "../dom.js";

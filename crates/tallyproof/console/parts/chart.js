@@ -6,7 +6,7 @@ import { headline } from "../explain.js";
 
 const [MAX_WIDTH, HEIGHT] = [1100, 300];
 const [LEFT, TOP, BOTTOM] = [64, 12, HEIGHT - 28];
-/** What the margins of the page and of a card take from the window. */
+/** The pixels that the page's and the card's margins take from the window's width. */
 const MARGINS = 80;
 const WIDTH_PER_TICK = 220;
 const WIDTH_PER_MARKER = 10;

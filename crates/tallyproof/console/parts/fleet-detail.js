@@ -40,7 +40,7 @@ export function troubleView(fleet, choose) {
   );
 }
 
-/** `changed` is called once a quarantine has been lifted. */
+/** `changed` is called after a quarantine has been lifted. */
 export function detailView(node, choose, changed) {
   const parents = node.above.length ? chips(node.above, choose) : "the queriers";
   const stores = [...reach(node, "below")].filter(({ kind }) => kind === "store");

@@ -10,7 +10,7 @@ export function groupsView(answer) {
   const { groups = [], other_groups: others, group_by, status } = answer;
   if (groups.length === 0) return false;
   const estimated = !answer.groups_exact && listsOnlySome(answer);
-  // Suspicion puts the upper end in doubt, as it does for the whole count.
+  // Show the interval only for a verified answer, since otherwise its upper end is unreliable.
   const hasRange = ({ interval: [low, high] }) => status === "verified" && low < high;
   const reach = (group) => (hasRange(group) ? group.interval[1] : group.count);
   const scale = Math.max(1, ...groups.map(reach));
@@ -37,7 +37,8 @@ export function groupsView(answer) {
     fill(
       chart,
       shown.map((group) => row(group, label(group), bar(group))),
-      // They are not one group, and a bar for them could dwarf the rest.
+      // The remaining values get no bar, since they are not one group and their total could dwarf
+      // the rest.
       others && shown.length === groups.length && row(others, h("em", "all others"), false),
     );
   const showAll = (element) => {
@@ -65,7 +66,7 @@ function label({ value, cut, failed }) {
   return h("code", text({ value, cut }));
 }
 
-/** In quotes only if it could be taken for something else. */
+/** A value is shown as JSON unless it is a string that starts with a letter or digit. */
 function text({ value, cut }) {
   if (cut) return `${value}…`;
   return typeof value === "string" && /^[\p{L}\p{N}]/u.test(value) ? value : JSON.stringify(value);

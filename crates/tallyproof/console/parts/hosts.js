@@ -8,7 +8,7 @@ import { listsOnlySome } from "../explain.js";
 const STORES_SHOWN = 5;
 const HOSTS_SHOWN = 3;
 
-/** If no querier says where hosts are, they are still listed. */
+/** Looks up the hosts' stores and regions. If that fails, the hosts are listed as "unknown". */
 export async function placesOf(hosts) {
   const { places } = await post("/v1/places", { hosts }).catch(() => ({ places: [] }));
   const found = new Map(places.map((place) => [place.host, place]));
@@ -62,7 +62,10 @@ export function hostsView(answer) {
   );
 }
 
-/** The first few of `names`, and a button for the rest unless it would save only one. */
+/**
+ * The first `few` of `names`, and a button for the rest. If only one would be hidden, all are
+ * shown.
+ */
 export function nameList(names, few, rest = "more") {
   const list = h("ul.names");
   const item = (name) => h("li", name);
@@ -72,7 +75,10 @@ export function nameList(names, few, rest = "more") {
   return fill(list, [...names.slice(0, few), more].map(item));
 }
 
-/** `sampled` is the size of the sample, if it is one. Its numbers would be misread as counts. */
+/**
+ * `sampled` is the sample's size, or false for a full list. A sample shows shares, since its
+ * numbers would be misread as counts.
+ */
 function regionView([region, places], sampled) {
   const stores = largestFirst(places, "store");
   const list = h("dl");

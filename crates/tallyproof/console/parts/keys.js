@@ -7,7 +7,7 @@ import { moment, number, plural, sentence } from "../format.js";
 const REFRESH_MS = { settled: 10_000, distributing: 1000, switching: 1000 };
 const STATES = { settled: "In force", distributing: "Handing out", switching: "Switching" };
 
-/** Keeps itself up to date until the user has `left`. */
+/** Refreshes itself until the `left` signal is aborted. */
 export function keysView(left) {
   const [body, problem] = [h("div.stack"), h("p.problem", { hidden: true })];
   let shown, pause;
@@ -25,7 +25,7 @@ export function keysView(left) {
       pause = new AbortController();
       try {
         const keys = await get("/v1/keys");
-        // Drawing again would take the keyboard's focus away, so it is done only for news.
+        // Redraw only when the data has changed, because redrawing takes away the keyboard focus.
         if (JSON.stringify(keys) !== shown) fill(body, describe(keys, rotate));
         [shown, state, problem.hidden] = [JSON.stringify(keys), keys.state, true];
       } catch (error) {

@@ -15,7 +15,7 @@ const FORMATS = { json: "JSON", slack: "A Slack message" };
 
 export const monitorPath = (name) => `/v1/monitors/${encodeURIComponent(name)}`;
 
-/** What follows "every". */
+/** A period in words, such as "minute" or "5 minutes", to follow "every". */
 export function period(seconds) {
   const [size, unit] = UNITS.find(([size]) => seconds % size === 0);
   return seconds === size ? unit : plural(seconds / size, unit);

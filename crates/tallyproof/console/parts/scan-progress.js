@@ -1,5 +1,6 @@
-// How far the fleet has got with one indicator. That is the answer to an ordinary question, so it is
-// as hard for a relay to fake as any other. Opening the page shows a saved answer, and asks nothing.
+// How far the fleet has got with one indicator. That is the answer to an ordinary question, so it
+// is as hard for a relay to fake as any other. Opening the page shows a saved answer, and does not
+// ask the fleet.
 
 import { get } from "../api.js";
 import { fill, h, link, sleep } from "../dom.js";
@@ -84,7 +85,8 @@ function view(answer, isFollowing) {
     h(
       "p.row.small",
       h("strong", `${scanned} of the fleet scanned`),
-      // While nine hosts in ten are still scanning, "incomplete" would only repeat that.
+      // Only "suspect" gets a badge. "Incomplete" would just repeat that most hosts are still
+      // scanning.
       answer.status === "suspect" && statusBadge(answer),
       h("span.quiet", isFollowing ? "Following…" : `as of ${moment(answer.asked_at)}`),
       answer.saved && h("a", { href: link("ask", { answer: answer.id }) }, "Open the answer"),

@@ -1,4 +1,4 @@
-//! What must happen around anything that could make an agent evaluate a question.
+//! Wraps the agent with the steps that must run before and after it evaluates a question.
 
 use std::net::SocketAddr;
 
@@ -8,7 +8,8 @@ use super::window::WindowFile;
 
 /// Brings the agent's facts up to date first, and saves its replay window before a reply leaves.
 ///
-/// It checks at each datagram, since the host may have been asleep while the driver waited for it.
+/// Facts are refreshed for every datagram, because the host may have been asleep while the driver
+/// waited.
 pub struct Guarded<'a, F> {
     pub agent: &'a mut Agent,
     pub refresh: F,
@@ -19,7 +20,9 @@ impl<F: FnMut(&mut Agent)> Guarded<'_, F> {
     fn step(&mut self, out: &mut Outbox, step: impl FnOnce(&mut Agent, &mut Outbox)) {
         (self.refresh)(self.agent);
         step(self.agent, out);
-        // A silent host is reported as unheard. A second verdict would give the first away unseen.
+        // If the window cannot be saved, send nothing, and the host is reported as unheard.
+        // Otherwise a replay after a restart could get a second verdict, and comparing the two
+        // receipts would reveal the first.
         if !out.is_empty() && !self.window.save(self.agent.replay_window()) {
             out.clear();
         }

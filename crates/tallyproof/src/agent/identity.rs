@@ -17,7 +17,7 @@ pub struct Identity {
     pub store: String,
     pub region: String,
     pub credentials: Credentials,
-    /// An agent that enrolled in round 1 has none until it checks in.
+    /// An agent enrolled by the first release has no certificate until it checks in.
     pub certificate: Option<Certificate>,
     /// The agent's own key. Earlier releases left it out.
     pub key: Option<PublicKey>,
@@ -36,7 +36,8 @@ impl Identity {
         Self { host, store, region, credentials, certificate, key: Some(entry.key) }
     }
 
-    /// The one from enrolment, unless `data_dir` has a newer one for the same key and fleet.
+    /// Loads the identity from enrolment, or a newer one from `data_dir` if that is for the same
+    /// key and fleet.
     pub(super) fn load(config: &AgentConfig, key: &SecretKey) -> Result<Self> {
         let enrolled: Self = serde_json::from_slice(&files::read(&config.credentials_file)?)
             .with_context(|| {
@@ -67,7 +68,8 @@ impl Identity {
         self.credentials.store_config.version
     }
 
-    /// Whether they differ in no more than what a running agent can take from a new store config and new keys.
+    /// Whether the two identities differ only in what a running agent can adopt: its store config
+    /// and its keys.
     pub(super) fn is_same_agent(&self, other: &Self) -> bool {
         let essence = |Self { host, store, region, credentials: it, .. }: &Self| {
             ([host, store, region].map(String::clone), it.agent, it.store_config.store, it.seat)

@@ -20,14 +20,14 @@ use crate::client::Client;
 use crate::config::{AgentConfig, ClientConfig};
 use crate::files;
 
-/// Retries are at least this far apart in the end, and in a large fleet as far as the first tries.
+/// The retry backoff grows to this, or to the sweep's spread time if that is longer.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 /// The reply to an agent that is behind. It travels as postcard.
 #[derive(Serialize, Deserialize)]
 pub struct SignedDelta {
     pub delta: Delta,
-    /// By the fleet key, over the list that the delta leads to.
+    /// The fleet key's signature on the list that results from applying the delta.
     pub signature: Signature,
 }
 
@@ -39,7 +39,7 @@ struct SignedList {
 
 pub struct IndicatorUpdater {
     scans: Arc<Scans>,
-    /// Holds the list, which is read only to bring it up to date.
+    /// The saved list. After start-up, it is read only to apply a delta to it.
     path: PathBuf,
     version: u32,
     hint: IndicatorHint,
@@ -120,7 +120,7 @@ impl SignedList {
     }
 }
 
-/// The keys that it accepts sweeps under. A saved list that a retired one signed is fetched again.
+/// The fleet keys that the agent accepts. A saved list signed by a retired key is fetched again.
 fn fleet_keys(credentials: &Credentials) -> Vec<PublicKey> {
     credentials.all_keys().map(|keys| keys.fleet_key).collect()
 }
@@ -135,13 +135,14 @@ fn fetch(client: &Client, path: PathBuf, want: u32, keys: &[PublicKey]) -> Resul
         let reply = client.get(&format!("/v1/indicator-list?have={have}&want={want}"))?;
         Ok(postcard::from_bytes(&reply.success()?.body)?)
     })?;
-    // Without the file, the next change costs the whole list.
+    // If saving fails, the next change downloads the whole list instead of a delta.
     files::write_secret(&path, &postcard::to_stdvec(&signed)?)
         .unwrap_or_else(|error| tracing::warn!("{error:#}"));
     Ok(signed.list)
 }
 
-/// Our copy may be damaged, or from before the queriers were restored. Then we start from nothing.
+/// Applies the queriers' delta to `held`. If the result fails its signature, `held` is damaged or
+/// predates a restore, so the whole list is fetched instead.
 fn update(
     held: &List,
     want: u32,
@@ -178,7 +179,7 @@ mod tests {
         List { version, indicators: names.iter().map(indicator).collect() }
     }
 
-    /// Adds `sent`, and claims that this leads to `signed`.
+    /// A delta that adds the indicators in `sent`, with a signature on the list `signed`.
     fn reply(sent: List, signed: &List, key: &SecretKey) -> Result<SignedDelta> {
         let delta = Delta { version: sent.version, added: sent.indicators, ..Delta::default() };
         Ok(SignedDelta { delta, signature: key.sign(&signed.signed_bytes()) })

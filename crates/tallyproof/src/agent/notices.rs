@@ -1,4 +1,5 @@
-//! Giving notice when the agent starts, for as long as that takes, and when it stops, in a hurry.
+//! Sends the agent's notices: "on" at start, retried until it succeeds, and "off" at shutdown, for
+//! at most 3 s.
 
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -13,7 +14,8 @@ use crate::notice::{Notifier, Power};
 
 /// The longest that a shutdown is held up.
 const STOP_WITHIN: Duration = Duration::from_secs(3);
-/// A querier that is frozen or has lost power refuses nothing, so the next is tried alongside.
+/// A querier that is frozen or has lost power does not refuse connections, so after this long the
+/// next querier is tried in parallel.
 const NEXT_QUERIER_AFTER: Duration = Duration::from_millis(600);
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
@@ -39,7 +41,8 @@ impl Notices {
         let notices = self.clone();
         spawn(move || {
             let mut pause = FIRST_PAUSE;
-            // Ours is the last handle if the agent has since taken another identity.
+            // Stop if this thread holds the last reference, which means that the agent has since
+            // taken another identity.
             while Arc::strong_count(&notices.notifier) > 1
                 && let Err(error) = notices.send(rand::random::<u8>().into())
             {
@@ -50,7 +53,8 @@ impl Notices {
         });
     }
 
-    /// Call it only once the agent has stopped answering, since a later receipt ends the lease.
+    /// Call this only after the agent has stopped answering, because a later receipt would mark the
+    /// host as on again.
     pub fn switch_off(&self) -> Result<()> {
         self.notifier.set(Power::Off);
         let deadline = Instant::now() + STOP_WITHIN;

@@ -14,25 +14,29 @@ use crate::config::{AgentConfig, ClientConfig};
 use crate::enrolment::{CheckIn, Member, NodeToken, key_spread};
 use crate::files;
 
-/// On a lossy link a relay may take a few tries to answer. After this, it may have been replaced.
+/// On a lossy link a relay may take a few tries to answer. After this long without a link, the
+/// agent checks in, in case its relays have been replaced.
 const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_CHECK_IN_WITHIN: Duration = Duration::from_secs(60);
-/// An unlinked agent follows the pause that it was last given, and this one if that was longer.
+/// An unlinked agent waits between check-ins as long as the querier last said, up to this limit.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
-/// For an agent that can answer nothing until it has the keys. Its hellos have spread it out already.
+/// How soon an agent checks in when it lacks the keys in force, and so can answer nothing. Agents
+/// learn this from their hellos, which are already spread out in time.
 const AT_ONCE: Duration = Duration::from_millis(100);
-/// Relays may lie about new keys, so an agent that has looked in vain waits at least this long.
+/// Relays may lie about new keys, so after a check-in that brought none, the agent ignores such
+/// claims for at least this long.
 const MISSING_KEYS_BACKOFF: Duration = Duration::from_secs(10);
 
 pub struct StoreConfigUpdater {
-    /// Also says whether the request was that of an unlinked agent, and of one that lacked keys.
+    /// The two flags say whether the agent was unlinked, and whether it lacked keys, when the
+    /// request began.
     fetcher: BackgroundFetch<(CheckIn, bool, bool)>,
     key: SecretKey,
     path: PathBuf,
     identity: Identity,
-    /// Since when its relays have been failing it.
+    /// When the agent lost its last working relay.
     unlinked_since: Option<Instant>,
-    /// What relays have said that it lacks, until a request that began afterwards has succeeded.
+    /// The keys that relays say the agent lacks. Cleared when a later check-in succeeds.
     missing_keys: Option<MissingKeys>,
     missing_keys_after: Instant,
     /// The time over which the fleet's agents fetch staged keys.
@@ -74,7 +78,8 @@ impl StoreConfigUpdater {
         self.fetcher.due()
     }
 
-    /// Returns the agent's new identity, if it has one. This updater and `agent` are then spent.
+    /// Returns the agent's new identity, if it has one. The caller must then replace both this
+    /// updater and `agent`.
     pub fn update(&mut self, agent: &mut Agent) -> Option<Identity> {
         let has_relays = !self.identity.credentials.store_config.relays.is_empty();
         // Relays that answer hellos and pass on no sweeps are of no more use than dead ones.
@@ -127,13 +132,15 @@ impl StoreConfigUpdater {
                     Instant::now() + self.key_spread.max(MISSING_KEYS_BACKOFF);
             }
         }
-        // An older one is from a querier that lags, or has been restored and is about to renew.
+        // Ignore an older identity: it comes from a querier that lags, or that was restored from a
+        // backup and is about to publish a newer version.
         (identity.version() >= self.identity.version()).then(|| self.adopt(identity, agent))?
     }
 
     fn adopt(&mut self, mut new: Identity, agent: &mut Agent) -> Option<Identity> {
         let is_rekeyed = new.credentials.all_keys().ne(self.identity.credentials.all_keys());
-        // A backup from before it enrolled knows no later key, so it keeps its first certificate.
+        // Keep the first certificate for this enrolment. A backup from before the agent enrolled
+        // could not verify one signed by a later fleet key.
         if let (Some(old), Some(fresh)) = (self.identity.certificate, &mut new.certificate)
             && old.version == fresh.version
         {

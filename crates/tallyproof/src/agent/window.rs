@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
-/// More than the largest window takes. Whatever follows a window is ignored when it is restored.
+/// Larger than any replay window. Bytes after the window are ignored when it is restored.
 const FILE_BYTES: usize = 4096;
 
-/// One page, which is overwritten in place. So a process that is killed leaves the old window or
-/// the new one, a disk that fills up later is no obstacle, and nothing waits for the disk.
+/// The file is one page, overwritten in place without fsync. So a killed process leaves either the
+/// old window or the new one, a full disk does not block the write, and replies do not wait for the
+/// disk.
 pub struct WindowFile {
     path: PathBuf,
     file: File,

@@ -25,15 +25,15 @@ pub struct Token {
 enum TokenAction {
     /// Print a new token. It cannot be shown again
     Create {
-        /// What answers and the audit log will call it
+        /// The token's name, as shown in answers and the audit log
         name: String,
         #[arg(long)]
         role: Role,
-        /// Such as 12h or 90d [default: never]
+        /// How long the token is valid, such as 12h or 90d [default: forever]
         #[arg(long, value_parser = seconds, value_name = "TIME")]
         expires_in: Option<u32>,
     },
-    /// List every token that there has been
+    /// List all tokens, including revoked and expired ones
     List {
         #[arg(long)]
         json: bool,
@@ -44,7 +44,7 @@ enum TokenAction {
         /// How long the old secret still works [default: not at all, or 5m if it is your own]
         #[arg(long, value_parser = seconds, value_name = "TIME")]
         overlap: Option<u32>,
-        /// Such as 12h or 90d [default: when it would have]
+        /// How long the token is valid from now, such as 12h or 90d [default: unchanged]
         #[arg(long, value_parser = seconds, value_name = "TIME")]
         expires_in: Option<u32>,
     },
@@ -66,7 +66,7 @@ pub struct Session {
 
 #[derive(Subcommand)]
 enum SessionAction {
-    /// List those that have not ended, newest first
+    /// List active sessions, newest first
     List {
         #[arg(long)]
         json: bool,

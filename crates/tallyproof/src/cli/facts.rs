@@ -22,7 +22,7 @@ type Facts = serde_json::Map<String, Value>;
   tallyproof facts --json
   tallyproof facts --test '"curl" in packages && version(packages.curl) < "8.4"'"#)]
 pub struct ShowFacts {
-    /// Print them in full, as one JSON object
+    /// Print the facts in full, as one JSON object
     #[arg(long)]
     json: bool,
     /// Print `true` or `false`. If the question fails on this host, say why and exit with 1
@@ -33,7 +33,7 @@ pub struct ShowFacts {
     config: Option<PathBuf>,
 }
 
-/// The part of an agent's config that says what it knows.
+/// The part of an agent's config that determines its facts and labels.
 #[derive(Default, Deserialize, Serialize)]
 #[serde(default)]
 pub struct Settings {

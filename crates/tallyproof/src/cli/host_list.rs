@@ -28,7 +28,7 @@ pub struct HostList {
 impl HostList {
     pub fn run(self, client: &Client) -> Result<()> {
         match self.print(client, &mut BufWriter::new(io::stdout().lock())) {
-            // Whoever was reading, such as `head`, has had enough.
+            // The reader, such as `head`, closed the pipe.
             Err(error) if is_broken_pipe(&error) => Ok(()),
             outcome => outcome,
         }

@@ -13,7 +13,7 @@ use crate::client::Client;
 use crate::querier::{KeyState, KeyStatus, RotationBegun};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// For the queriers to come back, or for an earlier rotation to finish its last steps.
+/// How long to wait for the queriers to come back, or for an earlier rotation to finish.
 const TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Show or rotate the fleet key and the question secret
@@ -33,12 +33,13 @@ pub struct Keys {
 
 #[derive(Subcommand)]
 enum Action {
-    /// Replace both, while questions continue. Returns once the old ones count for nothing
+    /// Replace the fleet key and the question secret, while questions continue. Returns once the
+    /// old keys are refused
     Rotate {
-        /// Return at once. The queriers finish it in any case
+        /// Return at once. The queriers finish the rotation either way
         #[arg(long)]
         no_wait: bool,
-        /// Once hosts have had their time, switch however many still lack the new keys
+        /// Switch when the time for fetching the new keys is up, even if some hosts still lack them
         #[arg(long)]
         force: bool,
     },

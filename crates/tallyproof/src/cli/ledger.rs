@@ -12,12 +12,12 @@ use crate::querier;
 
 const DAY_S: u64 = 24 * 3600;
 
-/// Look after the saved answers. It needs a querier's config and key, not a token
+/// Back up, restore and manage the saved answers. Needs a querier's config and key, not a token
 #[derive(Args)]
 pub struct Ledger {
     #[command(subcommand)]
     action: Action,
-    /// Any querier's config, or for `restore`, that of the querier to fill
+    /// Any querier's config. For `restore`, the config of the querier to restore
     #[arg(
         long,
         global = true,
@@ -29,13 +29,14 @@ pub struct Ledger {
 
 #[derive(Subcommand)]
 enum Action {
-    /// Show how each querier's copy is doing. Fails unless all are ready
+    /// Show the state of each querier's ledger. Fails unless all are ready
     Status,
     /// Write everything saved so far to a new file, while the queriers keep running
     Backup { file: PathBuf },
-    /// Fill a stopped querier's empty data_dir from a backup. The others then fill from it
+    /// Restore a backup into a stopped querier's empty data_dir. The other queriers then copy from
+    /// that one
     Restore { file: PathBuf },
-    /// Hand a querier's place to a new machine, and shut the old one out
+    /// Replace a querier with a new machine, and lock the old machine out
     Replace {
         querier: String,
         /// HOST:PORT of the new machine's listen_ledger, exactly as its own config will list it
@@ -125,7 +126,8 @@ async fn print_status(config: &QuerierConfig, operator: &Operator) -> Result<()>
     Ok(())
 }
 
-/// Minutes are left out on purpose: `6m` meant as months would delete nearly everything.
+/// Minutes are not accepted, because someone who meant `6m` as six months would delete nearly
+/// everything.
 fn parse_period(text: &str) -> Result<Period> {
     if text == "forever" {
         return Ok(Period(None));

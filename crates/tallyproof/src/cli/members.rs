@@ -29,17 +29,17 @@ enum HostAction {
     List(HostList),
     /// Print a host's enrolment, state and last check-in, as JSON
     Show { host: String },
-    /// Take hosts out of the fleet. Returns once their keys count for nothing
+    /// Remove hosts from the fleet. Returns once their keys are refused
     Revoke {
         #[arg(required = true)]
         hosts: Vec<String>,
     },
-    /// Take out the hosts that have stopped checking in, and print their names
+    /// Remove the hosts that have stopped checking in, and print their names
     Expire {
-        /// Such as 30d
+        /// How long a host must have gone without checking in, such as 30d
         #[arg(long, value_parser = seconds, value_name = "TIME")]
         unseen_for: u32,
-        /// Only print them
+        /// Print the hosts' names without removing them
         #[arg(long)]
         dry_run: bool,
     },
@@ -67,7 +67,7 @@ pub struct MoveQuerier {
 pub struct Lift {
     #[arg(required_unless_present = "all")]
     relay: Option<String>,
-    /// Every quarantined relay
+    /// Lift the quarantine of every relay
     #[arg(long, conflicts_with = "relay")]
     all: bool,
     #[command(flatten)]
@@ -90,7 +90,7 @@ impl Host {
                 println!("{:#}", client.get(&path(&host))?.success()?.json::<Value>()?);
             }
             HostAction::Revoke { hosts } => {
-                // Sent all at once first, so that they share a registry version.
+                // Submit every revocation before waiting for any, so that they share one registry version.
                 for host in &hosts {
                     client.delete(&path(host))?;
                 }

@@ -71,7 +71,7 @@ struct Connection {
 
 #[derive(Args)]
 struct Service {
-    /// Its config [default: /etc/tallyproof/ROLE/ROLE.toml]
+    /// The service's config file [default: /etc/tallyproof/ROLE/ROLE.toml]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Log one JSON object a line. TALLYPROOF_LOG sets the level

@@ -17,7 +17,7 @@ pub struct Settings {
     /// The share of hosts that may be silent before an answer is suspect, at most 0.12
     #[arg(long, value_name = "SHARE", value_parser = share)]
     tolerated_offline: Option<f64>,
-    /// The share that may be switched off or silent, together, before an answer is suspect
+    /// The share of hosts that may be either switched off or silent before an answer is suspect
     #[arg(long, value_name = "SHARE", value_parser = share)]
     tolerated_absent: Option<f64>,
     /// Whether agents may talk to each other on their stores' LANs. Off overrides every store
@@ -45,7 +45,8 @@ enum StoreAction {
     /// Give a store other relays. Its agents follow by themselves
     Move {
         store: String,
-        /// As many as it has now [default: chosen from those that are not its own or quarantined]
+        /// The new relays, as many as the store has now [default: other relays that are not
+        /// quarantined]
         #[arg(long, value_delimiter = ',', value_name = "RELAYS")]
         to: Vec<String>,
     },
@@ -113,7 +114,7 @@ fn fetch(client: &Client) -> Result<tallyproof_registry::Settings> {
     client.get("/v1/settings")?.success()?.json()
 }
 
-/// JSON has no NaN, and would send it as "no change".
+/// Rejects NaN, which JSON would send as null, meaning "no change".
 fn share(text: &str) -> Result<f64, String> {
     let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
     share.ok_or_else(|| "give a share from 0 to 1, such as 0.05".into())

@@ -21,7 +21,7 @@ const LEDGER_PORT_OFFSET: u16 = 100;
     after_help = "Example:\n  tallyproof init fleet q1.example.com q2.example.com q3.example.com"
 )]
 pub struct Init {
-    /// Where to put them. It will hold the fleet's secrets
+    /// The directory to create them in. It will hold the fleet's secrets
     dir: PathBuf,
     /// Each querier, as HOST or HOST:PORT. It takes HTTPS and UDP on the port, 7441 by default,
     /// and talks to the other queriers on the port 100 above
@@ -34,13 +34,13 @@ pub struct Init {
     #[arg(long, default_value_t = Settings::default().paths,
         value_parser = clap::value_parser!(u8).range(1..=MAX_PATHS as i64))]
     paths: u8,
-    /// If the top relays would each have more children than this, a third layer goes between
+    /// Add a third layer of relays if each top relay would have more children than this
     #[arg(long, default_value_t = Settings::default().max_children, value_name = "N")]
     max_children: u16,
     /// The share of hosts that may be silent before an answer is suspect, at most 0.12
     #[arg(long, default_value_t = Settings::default().tolerated_offline, value_name = "SHARE")]
     tolerated_offline: f64,
-    /// The share that may be switched off or silent, together, before an answer is suspect
+    /// The share of hosts that may be either switched off or silent before an answer is suspect
     #[arg(long, default_value_t = Settings::default().tolerated_absent, value_name = "SHARE")]
     tolerated_absent: f64,
     /// Keep agents from talking to each other on their stores' LANs
@@ -59,7 +59,7 @@ pub struct Certify {
     /// The directory that `init` made
     dir: PathBuf,
     querier: String,
-    /// The name or address by which clients reach it
+    /// The name or address by which clients reach the querier
     host: String,
 }
 
@@ -71,10 +71,11 @@ pub struct Certify {
 pub struct Enrol {
     #[command(subcommand)]
     role: NodeKind,
-    /// For the key and config [default: /etc/tallyproof/ROLE]
+    /// The directory for the key and config [default: /etc/tallyproof/ROLE]
     #[arg(long, global = true)]
     dir: Option<PathBuf>,
-    /// For what the service writes [default: /var/lib/tallyproof/ROLE, or DIR/data with --dir]
+    /// The directory for the service's data [default: /var/lib/tallyproof/ROLE, or DIR/data with
+    /// --dir]
     #[arg(long, global = true, value_name = "DIR")]
     data_dir: Option<PathBuf>,
     #[command(flatten)]
@@ -85,10 +86,10 @@ pub struct Enrol {
 enum NodeKind {
     /// Enrol this host, or move or rename it. Needs a token with the agent role
     Agent {
-        /// [default: this machine's host name]
+        /// The host's name in the fleet [default: this machine's host name]
         #[arg(long)]
         host: Option<String>,
-        /// The site that it is in. Hosts of one store share their relays
+        /// The site that the host is in. Hosts of one store share their relays
         #[arg(long)]
         store: String,
         /// Needed only for the first host of a store [default: the store's, or else "default"]
@@ -98,8 +99,8 @@ enum NodeKind {
     /// Enrol a relay. Needs a token with the relay role
     Relay {
         name: String,
-        /// The IP address or DNS name, and the UDP port, at which everyone can reach it. Enrol again
-        /// with another to move it
+        /// The IP address or DNS name, and the UDP port, at which the fleet can reach the relay. To
+        /// move a relay, enrol it again with the new address
         #[arg(value_name = "HOST:PORT")]
         address: String,
     },

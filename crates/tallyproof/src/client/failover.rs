@@ -1,12 +1,14 @@
 //! Getting one answer in time from queriers that may die, freeze or be cut off at any moment.
 //!
-//! A second query costs the whole fleet as much as the first, so slowness alone is no reason to
-//! send one. While we wait we probe the querier instead, and bring in the next only when it fails
-//! to show that it could save an answer. All attempts share an idempotency key, so one is saved.
-//! When it is too late for another, we make a last call: has anyone saved an answer under that key?
+//! A second query costs the whole fleet as much as the first, so a slow reply alone does not cause
+//! a retry. While it waits, the client probes the querier's `/readyz`, and asks the next querier
+//! only if a probe fails. All attempts share an idempotency key, so only one answer is saved. When
+//! it is too late for another attempt, the client makes a *last call*: it asks the idle queriers
+//! whether an answer has been saved under that key.
 //!
-//! A querier that cannot save refuses the key. When that has lasted longer than an election, and no
-//! querier that can save is at work, we also ask without the key, for a count that is not saved.
+//! A querier that cannot save refuses any request with a key. If the refusals last longer than an
+//! election, and no ready querier is working on the question, the client also asks without the key,
+//! and gets a count that is not saved.
 
 use std::sync::mpsc::{self, Sender};
 use std::thread;
@@ -19,11 +21,12 @@ use ureq::http::Method;
 
 use super::{Client, QUERIES, Reply, question_json};
 
-/// The promise is 5 s, and starting and printing take a little.
+/// A reply is promised within 5 s, and 150 ms of that is left for starting up and printing.
 const GIVE_UP_AFTER: Duration = Duration::from_millis(4850);
-/// Left for a reply to travel back.
+/// The time allowed for a reply to travel back from the querier.
 const TRAVEL: Duration = Duration::from_millis(150);
-/// With less time than this a new attempt could only save a poor answer under our key.
+/// No attempt starts with less time left than this, since it could only save an incomplete answer
+/// under the key.
 const LEAST_USEFUL: Duration = Duration::from_millis(1000);
 /// The last call is made with this much left. By then every query has stopped collecting.
 const LAST_CALL: Duration = Duration::from_millis(700);
@@ -31,9 +34,11 @@ const LAST_CALL: Duration = Duration::from_millis(700);
 const PROBE_EVERY: Duration = Duration::from_millis(350);
 /// The pause after an attempt fails, once every querier has been tried.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// A burst fills the fleet only for a moment, and refusing is cheap, so we try about this often.
+/// The mean pause before retrying after a 429. It is short, because bursts pass quickly and a
+/// refusal costs little.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(100);
-/// With less time than this, an overloaded fleet would give only a poor answer.
+/// Stop retrying an overloaded fleet with less time left than this, since the answer would be
+/// incomplete.
 const WORTH_QUEUEING: Duration = Duration::from_millis(2500);
 /// A querier that still cannot save after this long is not just waiting for an election.
 const ELECTION: Duration = Duration::from_millis(1750);
@@ -122,7 +127,7 @@ pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Re
                 unkeyed.open -= 1;
                 match preference(&outcome) {
                     Preference::Final => return outcome,
-                    // It counted nothing, so it may be asked again.
+                    // The querier refused without running a query, so it may be asked again.
                     refused if refused < Preference::Unsaved => {
                         unkeyed.asked.retain(|q| *q != querier)
                     }
@@ -136,7 +141,7 @@ pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Re
                 last_calls_open = last_calls_open.map(|open| open - 1);
                 match preference(&outcome) {
                     Preference::Final => return outcome,
-                    // Why the question itself was refused says more.
+                    // Keep any earlier reply, since its reason says more than the last call's.
                     _ if outcome.is_ok() && best.is_err() => best = outcome,
                     _ => {}
                 }
@@ -186,7 +191,7 @@ impl Unkeyed {
     }
 }
 
-/// What we think of the newest attempt.
+/// The state of the newest attempt.
 #[derive(Clone, Copy)]
 enum Watch {
     Trusted { querier: usize, probe_at: Instant },
@@ -220,7 +225,7 @@ enum Event {
 }
 
 impl Event {
-    /// The querier that has just said so.
+    /// The querier that this event shows to be unable to save, if any.
     fn cannot_save(&self) -> Option<usize> {
         match self {
             Self::NotReady(querier) | Self::Ended(querier, Ok(Reply { status: 503, .. })) => {
@@ -231,7 +236,7 @@ impl Event {
     }
 }
 
-/// Outcomes, from the one we would least like to be left with.
+/// Outcomes, from worst to best.
 #[derive(PartialEq, PartialOrd)]
 enum Preference {
     NoReply,

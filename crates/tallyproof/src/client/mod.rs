@@ -21,9 +21,9 @@ use crate::files;
 
 /// Twice what a querier promises, so that a late reply is seen as late and not as lost.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The registry of a large fleet is tens of megabytes, as is an export, and a relay view several. Nothing
-/// else may take this long, since a querier that loses power in mid-reply never closes the
-/// connection.
+/// The registry of a large fleet is tens of megabytes, as is an export, and a relay view several.
+/// Other requests get the shorter timeout, since a querier that loses power in mid-reply never
+/// closes the connection.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 const DOWNLOADS: [&str; 3] = ["/v1/fleet", "/v1/chart", "/v1/indicator-list"];
 const QUERIES: &str = "/v1/queries";
@@ -36,7 +36,7 @@ pub struct Client {
     http: ureq::Agent,
     urls: Arc<[String]>,
     authorization: Arc<str>,
-    /// The querier that last served us well, and is tried first.
+    /// The querier that last gave a usable reply, which is tried first.
     preferred: Arc<AtomicUsize>,
 }
 
@@ -90,7 +90,7 @@ impl Client {
         self.ask_with(expression, &AskOptions::default())
     }
 
-    /// The same for a census, or a question with groups.
+    /// Like [`Self::ask`], for a census or a question with groups.
     pub fn ask_with(&self, expression: &str, options: &AskOptions) -> Result<Reply> {
         failover::ask(self, expression, options)
     }
@@ -148,7 +148,8 @@ impl Client {
             match &outcome {
                 Ok(reply) if reply.status == 202 => accepted = true,
                 Ok(reply) if matches!(reply.status, 429 | 503) => {}
-                // Before any reply, a failure is more likely a mistake in the settings.
+                // Retry a connection failure only once the change is accepted. Before that, the
+                // likelier cause is a mistake in the client's config.
                 Err(_) if accepted => {}
                 _ => return outcome?.success(),
             }
@@ -157,7 +158,8 @@ impl Client {
                 bail!("the change is saved but has not taken effect yet: run this again to check");
             }
             std::thread::sleep(pause.mul_f64(rand::random_range(0.75..1.25)));
-            // Thousands may be waiting, and a querier in trouble must not be hurried by them.
+            // Back off further from a querier in trouble, since thousands of clients may be
+            // waiting.
             let healthy = outcome.is_ok_and(|reply| reply.status == 202);
             pause = pause.mul_f64(1.5).min(Duration::from_secs(if healthy { 2 } else { 15 }));
         }
@@ -223,8 +225,8 @@ impl Client {
             let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
             Ok(Reply { status: response.status().as_u16(), body })
         };
-        // A machine that lost power closed nothing, and resets its old connections once it is back.
-        // Reading and asking change nothing in the fleet, so they can be sent again on a new one.
+        // A querier that lost power resets its old connections once it is back. Reads and questions
+        // change nothing in the fleet, so they are safe to repeat on a new connection.
         let may_repeat = request.method() == Method::GET || path == QUERIES;
         match exchange(self.http.config().max_idle_age()) {
             Err(ureq::Error::Io(error)) if may_repeat && was_reset(&error) => {
@@ -263,7 +265,7 @@ fn was_reset(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe)
 }
 
-/// Without a file, the public certificate authorities.
+/// The certificates in `ca_cert`, or the public certificate authorities if there is no file.
 pub(crate) fn root_certs(ca_cert: Option<&Path>) -> Result<RootCerts> {
     let Some(path) = ca_cert else { return Ok(RootCerts::WebPki) };
     let certs: Vec<_> = ureq::tls::parse_pem(&files::read(path)?)

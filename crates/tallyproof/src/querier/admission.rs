@@ -1,14 +1,15 @@
-//! Who may have another question in flight.
+//! Admission control: which tokens may have another question in flight.
 //!
-//! A token is let in while it holds fewer places than are free. Alone it can fill half of them;
-//! two greedy tokens get a third each, and so on. So there is always room for a newcomer, nothing
-//! queues, and a place is free again the moment its question ends.
+//! Each question in flight holds a *place*. A token is admitted while it holds fewer places than
+//! are free. So one token can fill half of the places, two busy tokens get a third each, and so on.
+//! There is always room for another token, nothing queues, and a place is freed as soon as its
+//! question ends.
 //!
 //! A large or struggling fleet has time for fewer questions than there are places. The protocol
 //! measures that, and [`is_fair_share`] divides it in the same way.
 //!
-//! A census gives way to ordinary questions. Few run at once, whoever asks, and they leave the last of
-//! the fleet's room alone.
+//! The most censuses that run at once, across all tokens, so that they do not crowd out ordinary
+//! questions.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -18,7 +19,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const MAX_CENSUSES: usize = 2;
 
-/// A census counts as if its token had this many questions in flight, so it needs room for ten.
+/// A census counts as if its token had this many questions in flight, so it starts only if the
+/// fleet has room for ten more.
 const CENSUS_WEIGHT: usize = 32;
 
 #[derive(Clone)]
@@ -31,7 +33,7 @@ pub struct Admission {
 pub struct Permit {
     admission: Admission,
     token: String,
-    /// How many places its token held already.
+    /// How many places the token already held.
     pub others_held: usize,
     census: Option<OwnedSemaphorePermit>,
 }
@@ -58,7 +60,7 @@ impl Admission {
         Some(Permit { admission: self.clone(), token: token.to_owned(), others_held, census: None })
     }
 
-    /// Waits for a turn, no later than `until`. It holds no place meanwhile.
+    /// Waits until `until` for one of the census slots, and holds no place while it waits.
     pub async fn admit_census(&self, token: &str, until: Instant) -> Option<Permit> {
         let turn = self.censuses.clone().acquire_owned();
         let turn = tokio::time::timeout_at(until.into(), turn).await.ok()?.ok()?;
@@ -76,8 +78,9 @@ impl Admission {
     }
 }
 
-/// Whether a token with `held` questions in flight may take some of the fleet's `room`. That is
-/// scarce, so a token may hold four times what is left, but the last of it is for those with none.
+/// Whether a token with `held` questions in flight may start another, when the fleet has `room` for
+/// that many more. A token may hold up to four times the remaining room. The last unit of room is
+/// kept for tokens with nothing in flight.
 pub fn is_fair_share(held: usize, room: usize) -> bool {
     held == 0 || held < 4 * room.saturating_sub(1)
 }

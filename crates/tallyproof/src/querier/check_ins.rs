@@ -1,4 +1,4 @@
-//! When each agent last came for its store config, which is how hosts that are gone for good get expired.
+//! Records when each agent last checked in, so that hosts that are gone for good can be expired.
 //!
 //! Check-ins come over HTTPS and not through relays, so no relay can get a host expired.
 
@@ -14,24 +14,25 @@ use super::tables::{self, CHECK_INS};
 use super::{Refusal, Service, ledger_deadline};
 
 const SAVE_EVERY: Duration = Duration::from_secs(10);
-/// All agents together check in about this often, whatever the size of the fleet.
+/// The rate at which all agents together check in, whatever the size of the fleet.
 const CHECK_INS_PER_S: u32 = 50;
 const AT_MOST_EVERY_S: u32 = 60;
 
-/// An agent whose relays are failing it comes this often, to see whether its store has been moved.
+/// An agent with no working relay checks in this often, to see whether its store has been moved.
 const UNLINKED_EVERY_S: u32 = 30;
-/// When there are many such agents they come less often, so that one querier gets about this many.
+/// When many agents are unlinked they check in less often, so that one querier gets about this
+/// rate.
 const UNLINKED_PER_S: u32 = 100;
 
-/// Only enrolled agents get in, which bounds it.
+/// Check-ins waiting to be saved. Only enrolled agents are recorded, which bounds the size.
 #[derive(Default)]
 pub struct CheckIns {
     unsaved: Mutex<BTreeSet<AgentId>>,
     unlinked: Mutex<Unlinked>,
 }
 
-/// The agents that have lately said that their relays are failing them. Each counts once, however
-/// often it says so.
+/// The agents that have recently reported having no working relay. Each counts once, however often
+/// it reports.
 #[derive(Default)]
 struct Unlinked {
     agents: BTreeSet<AgentId>,
@@ -100,8 +101,8 @@ pub fn last(service: &Service, agent: AgentId) -> Result<Option<Timestamp>, Refu
     tables::get(&service.ledger, CHECK_INS, &agent.0.to_string())
 }
 
-/// The agents whose last check-in, or else whose enrolment, was before `cutoff`, as was their last
-/// notice. Those that are switched off are not expected to check in, and are left out.
+/// The agents whose last check-in (or enrolment, if they never checked in) and last notice were
+/// both before `cutoff`. Switched-off hosts are not expected to check in, and are left out.
 pub fn unseen_since(service: &Service, cutoff: Timestamp) -> Result<Vec<AgentId>, Refusal> {
     let mut unseen = Vec::new();
     for row in service.ledger.scan(CHECK_INS, Scan::default())? {

@@ -1,6 +1,6 @@
-//! A relay view can be megabytes, and any relay may ask for its own. One that asked on many connections
-//! and read none of the replies could otherwise fill the querier's memory, and take all its turns
-//! at chores.
+//! Limits how many views a relay may download at once. A view can be megabytes, so a relay that
+//! asked on many connections and read no reply could otherwise fill the querier's memory, and
+//! occupy its blocking threads.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -15,11 +15,12 @@ use super::Refusal;
 /// An honest relay needs one, and a spare for when its last connection has died unnoticed.
 const MAX_PER_RELAY: usize = 2;
 
-/// Only enrolled relays get in, which bounds it.
+/// Each relay's download slots. Only enrolled relays get an entry, which bounds the size.
 #[derive(Default)]
 pub struct Downloads(Mutex<HashMap<RelayId, Arc<Semaphore>>>);
 
-/// Lasts until the last byte of its body has been sent, or the connection has closed.
+/// Holds a download slot until the last byte of the body has been sent, or the connection has
+/// closed.
 pub struct Download {
     body: Vec<u8>,
     _place: OwnedSemaphorePermit,

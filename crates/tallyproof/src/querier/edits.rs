@@ -23,16 +23,18 @@ use super::{
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The time between versions, for each relay that must fetch them.
 const PACE_PER_RELAY: Duration = Duration::from_micros(3300);
-/// And for each agent, since every querier copies the registry to make a version.
+/// The time between versions, for each agent, since every querier copies the registry to make a
+/// version.
 const PACE_PER_AGENT: Duration = Duration::from_micros(20);
-/// And at least this, so that versions do not run ahead of the clock that numbers them.
+/// The least time between versions. Version numbers are Unix seconds, and must not run ahead of the
+/// clock.
 const LEAST_PACE: Duration = Duration::from_secs(1);
 const MAX_EDITS_PER_VERSION: usize = 10_000;
 
 #[derive(Serialize, Deserialize)]
 pub struct Pending {
     pub edit: Edit,
-    /// These three go to the audit log when the edit is made.
+    /// `by`, `action` and `subject` go to the audit log when the edit is applied.
     pub by: String,
     pub action: String,
     pub subject: String,
@@ -42,11 +44,12 @@ pub struct Pending {
 #[derive(Default)]
 pub struct Backlog(AtomicBool);
 
-/// What is known of one host, relay, store or the like. Only one edit to it can wait at a time.
+/// What is known of one host, relay, store or other subject of edits. A subject can have only one
+/// pending edit.
 pub struct Subject {
     key: String,
     pub pending: Option<Edit>,
-    /// Has every edit to the subject that is no longer pending.
+    /// A registry that includes every edit to the subject that is no longer pending.
     pub registry: Arc<Registry>,
     /// If the subject is a host, every agent that has had its name, oldest first.
     pub agents: Vec<AgentId>,
@@ -55,11 +58,13 @@ pub struct Subject {
 impl Subject {
     pub async fn look_up(service: &Arc<Service>, kind: &str, name: &str) -> Result<Self, Refusal> {
         let key = pending_key(kind, name);
-        // Most requests are repeats, and "still waiting" need not be checked with the leader.
+        // Most requests are repeats of a pending edit. Those are answered from the local copy,
+        // without syncing with the leader.
         if !service.ledger.status().ready || service.ledger.get(PENDING, &key)?.is_none() {
             service.ledger.sync(ledger_deadline()).await?;
         }
-        // In this order, an edit that is being made at this moment is seen in one or both.
+        // Read the pending edit before the registry, so that an edit being applied right now
+        // appears in at least one of them.
         let pending = tables::get(&service.ledger, PENDING, &key)?.map(|row: Pending| row.edit);
         let registry = current(service).await;
         let agents = match kind {
@@ -79,7 +84,8 @@ impl Subject {
         if self.pending.is_some() {
             return Ok(());
         }
-        // A flood of newcomers must not keep an admin from throwing anyone out.
+        // Refuse only enrolments during a backlog, so that a flood of them cannot block a
+        // revocation.
         let joins = matches!(pending.edit, Edit::AddAgent { .. } | Edit::AddRelay { .. });
         if joins && service.backlog.0.load(Ordering::Relaxed) {
             let reason = "many hosts are waiting to enrol: try again in a few seconds";
@@ -89,7 +95,8 @@ impl Subject {
         Ok(())
     }
 
-    /// Saves the edit if no other is waiting, and is a conflict otherwise.
+    /// A ledger change that saves the edit, and conflicts if the subject already has a pending
+    /// edit.
     pub fn change(&self, pending: &Pending) -> Change {
         let change = Change::new().expect(PENDING, &self.key, None);
         change.put(PENDING, &self.key, tables::encode(pending))
@@ -106,7 +113,8 @@ pub async fn current(service: &Service) -> Arc<Registry> {
     service.fleet.reflecting(revision).await
 }
 
-/// Any querier could do this safely. Leaving it to the leader only saves wasted work.
+/// Turns pending edits into registry versions. Any querier could do this safely, but only the
+/// leader does, to avoid wasted work.
 pub async fn publish(service: Arc<Service>) {
     service.fleet.settled().await;
     let revisions = service.ledger.watch(PENDING);
@@ -185,9 +193,9 @@ fn plan(service: &Service, loaded: &LoadedRegistry, rows: &[Row]) -> Result<Chan
 #[derive(Default)]
 struct Batch {
     edits: Vec<Edit>,
-    /// The agents' keys that they touch.
+    /// The keys of the agents that these edits add or remove.
     keys: HashSet<PublicKey>,
-    /// The region of each store that they add a host to.
+    /// The region of each store to which these edits add a host.
     regions: HashMap<String, String>,
 }
 
@@ -220,7 +228,7 @@ impl Batch {
     }
 }
 
-/// An edit was checked when it was submitted, but another may have been made in between.
+/// Checks an edit again, since another edit may have been applied after it was submitted.
 fn still_applies(registry: &Registry, edit: &Edit) -> bool {
     match edit {
         Edit::AddAgent { .. } | Edit::Renew => true,

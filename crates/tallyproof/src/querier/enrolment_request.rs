@@ -1,5 +1,6 @@
-//! What enrolling a host would do. An agent's number names one key, one name and one seat for good,
-//! so a host that moves or is renamed keeps its key, and is given a new entry in place of the old.
+//! Works out what enrolling a host would do. An agent's ID stands for one key, name and seat for
+//! ever. So a host that moves or is renamed keeps its key, but gets a new registry entry in place
+//! of the old one.
 
 use tallyproof_registry::{AgentId, PublicKey};
 
@@ -12,13 +13,13 @@ const DEFAULT_REGION: &str = "default";
 pub struct EnrolmentRequest {
     pub host: String,
     pub store: String,
-    /// `None` takes the store's.
+    /// `None` means the store's region.
     pub region: Option<String>,
     pub key: PublicKey,
 }
 
 pub enum EnrolmentState {
-    /// The registry already says all that is asked.
+    /// The host is already enrolled exactly as requested.
     Enrolled(AgentId),
     New {
         region: String,
@@ -40,7 +41,7 @@ impl EnrolmentRequest {
         let holder =
             fleet.agents_named(registry, host).pop().filter(|&id| entry(id).until.is_none());
         if let Some(id) = holder {
-            // Or else whoever has an enrolment token could take over any host's name.
+            // Otherwise anyone with an enrolment token could take over any host's name.
             if entry(id).key != *key {
                 let reason = format!("{host} is enrolled with another key: revoke that one first");
                 return Err(Refusal::conflict(reason));

@@ -37,16 +37,17 @@ pub struct LoadedRegistry {
     /// Newest first.
     pub topology_indexes: VecDeque<Arc<TopologyIndex>>,
     pub arrived: Instant,
-    /// How much of the ledger's table of amendments it reflects.
+    /// The revision of the ledger's amendments table that this registry includes.
     pub revision: Revision,
 }
 
-/// Filled only when first needed. Agents are only ever appended, so it never goes stale.
+/// Finds agents by host name or key. It is filled when first needed, and never goes stale, because
+/// agents are only appended.
 #[derive(Default)]
 struct HostIndex {
     indexed: usize,
     agents: HashMap<String, Vec<AgentId>>,
-    /// By the start of the key, which takes a fifth of the memory that whole keys would.
+    /// Indexed by the key's first 8 bytes, which takes a fifth of the memory that whole keys would.
     keys: BTreeSet<([u8; 8], AgentId)>,
 }
 
@@ -89,14 +90,14 @@ impl Fleet {
         self.in_force.subscribe().wait_for(Option::is_some).await.ok();
     }
 
-    /// Every agent that has enrolled as `host`, oldest first. Only the last can still count.
+    /// Every agent that has enrolled as `host`, oldest first. Only the last can still be enrolled.
     pub fn agents_named(&self, registry: &Registry, host: &str) -> Vec<AgentId> {
         let index = self.index(registry);
         let named = index.agents.get(host).into_iter().flatten().copied();
         named.filter(|agent| agent.index() < registry.agents.len()).collect()
     }
 
-    /// The last agent to have enrolled with `key`. If it no longer counts, the key was revoked.
+    /// The last agent to have enrolled with `key`. If that entry has ended, the key was revoked.
     pub fn latest_with_key(&self, registry: &Registry, key: &PublicKey) -> Option<AgentId> {
         let (start, end) = (key_start(key), AgentId(registry.agents.len() as u32));
         let index = self.index(registry);
@@ -132,15 +133,16 @@ fn key_start(key: &PublicKey) -> [u8; 8] {
 }
 
 impl LoadedRegistry {
-    /// That of the store's longest-standing host, other than `except`.
+    /// The region of the store's longest-enrolled host, ignoring `except`.
     pub fn region_of(&self, store: StoreId, except: Option<AgentId>) -> Option<&str> {
         let first =
             self.topology_indexes[0].agents_in(store).iter().find(|&&id| Some(id) != except)?;
         Some(&self.registry.agents[first.index()].region)
     }
 
-    /// Membership is checked against the very version whose secrets it gives out. Otherwise a host
-    /// could get the keys that were staged together with its revocation.
+    /// The agent's identity and secrets. Membership is checked against the same version that the
+    /// secrets come from. Otherwise a host could get the keys that were staged together with its
+    /// revocation.
     pub fn identity(&self, agent: AgentId) -> Result<Identity, Refusal> {
         if self.registry.agents[agent.index()].until.is_some() {
             return Err(Refusal::unauthorized("this host has just been taken out of the fleet"));

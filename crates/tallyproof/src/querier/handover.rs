@@ -1,7 +1,8 @@
 //! The leader gives way to a querier that reaches more of the fleet.
 //!
-//! Every querier pings the top relays, and tells the leader how many stores it has a route to. Relays
-//! that lie can at worst move the sweeping every few seconds. They cannot multiply it.
+//! Every querier pings the top relays, and tells the leader how many stores it has a route to.
+//! Lying relays can at worst make the leadership move every few seconds. They cannot make several
+//! queriers sweep at once.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -18,7 +19,7 @@ const PING_EVERY: Duration = Duration::from_millis(100);
 const REPORTS_AHEAD: u32 = 4;
 /// An older report is forgotten.
 const REPORT_LASTS: Duration = Duration::from_millis(500);
-/// A querier that has given or taken the lead in this way does not give it away for this long.
+/// A querier that has given or taken the lead by a handover does not hand over again for this long.
 const REST: Duration = Duration::from_secs(3);
 /// The longest that questions wait for the next leader. Electing one takes about ten trips between queriers.
 pub const ELECTION_WAIT: Duration = Duration::from_millis(600);
@@ -44,7 +45,7 @@ struct Report {
 }
 
 impl Handover {
-    /// Whether this querier has given up the lead since then, or was in the middle of doing so.
+    /// Whether this querier has handed over the lead since `then`, or was doing so at that time.
     pub fn has_given_way_since(&self, then: Instant) -> bool {
         self.state().gave_at.is_some_and(|at| then < at + ELECTION_WAIT)
     }
@@ -90,7 +91,8 @@ pub async fn ping(service: Arc<Service>) {
     }
 }
 
-/// Apart from [`ping`], so that a leader that hangs holds up no ping.
+/// Reports this querier's reach to the leader. It is a separate task from [`ping`], so that a hung
+/// leader delays no ping.
 pub async fn report(service: Arc<Service>) {
     service.fleet.settled().await;
     loop {
@@ -102,7 +104,7 @@ pub async fn report(service: Arc<Service>) {
     }
 }
 
-/// Returns whether the querier that reports is to lead.
+/// Handles a reach report at the leader. Returns whether the lead is handed to the querier `from`.
 pub async fn take_report(service: &Service, from: NodeId, stores: usize) -> bool {
     let gives_way = service.ledger.is_leader()
         && service.handover.state().take_report(Instant::now(), from, stores);
@@ -140,7 +142,7 @@ mod tests {
     }
 
     #[test]
-    fn being_level_or_ahead_for_a_moment_is_not_enough() {
+    fn a_querier_that_is_ahead_only_briefly_is_not_given_the_lead() {
         assert_eq!(handovers(100, |tick, _| if tick % 4 == 0 { 5 } else { 9 }), []);
     }
 

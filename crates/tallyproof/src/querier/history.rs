@@ -16,15 +16,17 @@ use super::{Refusal, Service, edits, run_blocking};
 
 /// A snapshot is due after this many amendments: 43 minutes' worth with 3,000 relays.
 const MAX_AMENDMENTS: usize = 256;
-/// Or once they take more bytes than the last snapshot did, and more than this.
+/// A snapshot is also due once the amendments take more bytes than both the last snapshot and this.
 const TOLERATED_BYTES: usize = 4 << 20;
-/// Each piece is a change of its own, so that an answer never waits behind more than this.
+/// A snapshot is written in pieces of this size, each a separate change, so that saving an answer
+/// never waits behind more than one piece.
 const PIECE_BYTES: usize = 512 << 10;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Bounds the memory that amendments take while they are read.
 const AMENDMENTS_AT_ONCE: usize = 16;
 
-/// The snapshot's entry among the amendments, so that whoever watches those sees it change.
+/// The key of the snapshot's head row. It is in the amendments table, so that watchers of that
+/// table see a new snapshot.
 const HEAD: &str = "0000000000";
 
 #[derive(Serialize, Deserialize)]
@@ -38,7 +40,7 @@ struct Head {
 pub fn replay(ledger: &Ledger, mut registry: Arc<Registry>) -> Result<Arc<Registry>, Refusal> {
     loop {
         let rows = amendments_after(ledger, registry.version)?;
-        // Read second, so that a snapshot which has just deleted some of the rows is noticed.
+        // Read the head after the rows, to notice a snapshot that has just deleted some of them.
         if let Some((head, _)) = head(ledger)?.filter(|(head, _)| head.version > registry.version) {
             let snapshot = read_snapshot(ledger, &head)?;
             (snapshot.fleet_key == registry.fleet_key).then_some(()).ok_or_else(mismatch)?;
@@ -58,7 +60,8 @@ pub fn replay(ledger: &Ledger, mut registry: Arc<Registry>) -> Result<Arc<Regist
 
 /// A change that can be made only while `registry` is the newest version.
 pub fn expect_newest(ledger: &Ledger, registry: &Registry) -> Result<Change, Refusal> {
-    // The next amendment is also absent once a snapshot has replaced it.
+    // Check the head too, because the next amendment's row is also absent once a snapshot has
+    // replaced it.
     let head = head(ledger)?;
     if head.as_ref().is_some_and(|(head, _)| head.version > registry.version) {
         return Err(Refusal::unavailable("the registry has just changed"));
@@ -72,7 +75,8 @@ pub fn append(change: Change, registry: &Registry, amendment: &Amendment) -> Cha
     change.put(AMENDMENTS, &key(registry.version + 1), tables::encode(amendment))
 }
 
-/// Made in order, these give `registry` to a ledger that has no snapshot, and do nothing otherwise.
+/// Changes that, applied in order, write `registry` as the ledger's first snapshot. They do nothing
+/// if it already has one.
 pub fn first_snapshot(registry: &Registry) -> Vec<Change> {
     let (mut changes, last) = snapshot(registry, None);
     changes.push(last);
@@ -111,7 +115,7 @@ struct Tail {
 }
 
 impl Tail {
-    /// Takes in those up to `version`, and returns whether a snapshot is due.
+    /// Adds the amendments up to `version` to the tally, and returns whether a snapshot is due.
     fn measure(&mut self, ledger: &Ledger, version: u32) -> Result<bool, Refusal> {
         let (head, revision) = head(ledger)?.unzip();
         if revision != self.head {
@@ -141,7 +145,7 @@ async fn compact_if_due(service: &Arc<Service>, mut tail: Tail) -> Result<Tail, 
         }
         let (mut changes, last) = snapshot(&registry, tail.head);
         let last = tail.keys.iter().fold(last, |last, key| last.delete(AMENDMENTS, key));
-        // This also takes the pieces of any snapshot that was begun and never finished.
+        // This also deletes the pieces of any snapshot that was begun and never finished.
         let pieces = ledger.scan(SNAPSHOTS, Scan::default())?;
         let older = pieces.iter().filter(|piece| piece.key < key(version));
         changes.push(older.fold(last, |last, piece| last.delete(SNAPSHOTS, &piece.key)));
@@ -157,8 +161,8 @@ async fn compact_if_due(service: &Arc<Service>, mut tail: Tail) -> Result<Tail, 
     Ok(tail)
 }
 
-/// The changes that write the pieces, and the one that then makes them the snapshot. One version
-/// always has the same bytes, so two queriers that write it at once do no harm.
+/// Returns the changes that write the pieces, and the change that then makes them the snapshot. A
+/// version always encodes to the same bytes, so two queriers that write it at once do no harm.
 fn snapshot(registry: &Registry, replaces: Option<Revision>) -> (Vec<Change>, Change) {
     let (version, bytes) = (registry.version, registry.to_bytes());
     let pieces = bytes.chunks(PIECE_BYTES).enumerate().map(|(number, piece)| {

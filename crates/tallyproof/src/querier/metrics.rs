@@ -37,7 +37,8 @@ impl Metrics {
             register(&registry, Histogram::with_opts(options))
         };
         let answers = counter("answers_total", "Questions answered here.", &["status", "saved"]);
-        // A series that first appears at 1 would not show as an increase.
+        // Create each series at 0, since Prometheus sees no increase in a series that first appears
+        // at 1.
         for status in ["verified", "suspect", "incomplete"] {
             answers.with_label_values(&[status, "true"]).reset();
             answers.with_label_values(&[status, "false"]).reset();
@@ -71,7 +72,7 @@ impl Metrics {
     }
 }
 
-/// The counters, and gauges read on the spot.
+/// Renders the counters, and gauges that are read at the time of the call.
 pub async fn render(service: &Service) -> String {
     let gauges = new_registry();
     let gauge = |name: &str, help: &str, value: u64| {
@@ -142,7 +143,7 @@ pub async fn render(service: &Service) -> String {
     TextEncoder::new().encode_to_string(&families).expect("every family has a name and a sample")
 }
 
-/// They are read from the ledger, so every querier has them.
+/// Monitors are read from the ledger, so every querier reports these gauges.
 fn monitor_gauges(gauges: &Registry, monitors: &[Monitor]) {
     let gauge = |name: &str, help: &str, read: fn(&Monitor) -> Option<i64>| {
         let options = Opts::new(format!("monitor_{name}"), help);

@@ -67,7 +67,7 @@ use self::sign_on::SignOn;
 use crate::config::QuerierConfig;
 use crate::files;
 
-/// Every reply is promised within 5 s, and it still has to travel.
+/// A reply is promised within 5 s, and 400 ms of that is left for it to reach the client.
 const REPLY_WITHIN: Duration = Duration::from_millis(4600);
 /// How long a request may wait for the other queriers, other than to save an answer.
 const LEDGER_WAIT: Duration = Duration::from_millis(2000);
@@ -84,7 +84,8 @@ pub fn run<L: Link>(
     let runtime = |name: &str, threads| {
         Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
     };
-    // Apart, so that a crowd of TLS handshakes cannot delay a heartbeat and cause an election.
+    // Separate runtimes, so that a burst of TLS handshakes cannot delay a Raft heartbeat and cause
+    // an election.
     let (api, ledger) = (runtime("api", API_THREADS)?, runtime("ledger", LEDGER_THREADS)?);
     let outcome = api.block_on(serve(config, wrap_link, adjust_ledger, ledger.handle()));
     api.shutdown_timeout(Duration::from_secs(1));
@@ -119,8 +120,8 @@ impl Service {
         (1..).zip(&self.config.peers).find(|(id, _)| *id == leader).map(|(_, peer)| &*peer.name)
     }
 
-    /// Waits a little for this querier to learn what it has missed. Until then its disk may be an
-    /// old one, on which a revoked token or host still counts.
+    /// Waits up to 500 ms for this querier to catch up after starting. Until then its disk may be
+    /// stale, and may still accept a revoked token or host.
     async fn caught_up(&self) -> Result<(), Refusal> {
         tokio::time::timeout(Duration::from_millis(500), self.fleet.settled())
             .await
@@ -138,8 +139,8 @@ async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
     }
 }
 
-/// Like [`run_blocking`], for work that thousands of nodes may ask for at once. They take turns, so that
-/// questions always find a free thread and a free core.
+/// Like [`run_blocking`], for work that thousands of nodes may ask for at once. At most two such
+/// jobs run at once, so that questions always find a free thread and a free core.
 async fn run_queued<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     static TURNS: Semaphore = Semaphore::const_new(2);
     let turn = TURNS.acquire().await;
@@ -231,7 +232,7 @@ fn first_registry(config: &QuerierConfig, key: &SecretKey) -> Result<(QuerierId,
         "{} is not the key of the fleet in {path}",
         config.key_file.display()
     );
-    // Round 1 took any tolerance, and such a fleet must still start.
+    // The first release accepted any tolerance, and a fleet that it created must still start.
     if registry.settings.tolerance() < registry.settings.tolerated_offline {
         registry.settings.tolerated_offline = registry.settings.tolerance();
         tracing::warn!("{path} tolerates too many silent hosts: using {MAX_TOLERATED_OFFLINE}");

@@ -25,15 +25,15 @@ impl Outbound {
             .tls_config(tls)
             .http_status_as_error(false)
             .max_redirects(0)
-            // Calls are rare, and a connection that was kept would often be dead.
+            // Calls are rare, so an idle connection would often be dead by the next one.
             .max_idle_connections(0)
             .user_agent(concat!("tallyproof/", env!("CARGO_PKG_VERSION")))
             .build();
         Ok(Self(http.new_agent()))
     }
 
-    /// Blocks for up to `timeout`, which also covers reading the body. An error finishes a sentence
-    /// about the other end, and never holds the URL, which may be a secret.
+    /// Blocks for up to `timeout`, which also covers reading the body. An error is a phrase such as
+    /// "refused the connection", and never holds the URL, which may be a secret.
     pub fn send(
         &self,
         request: Request<Vec<u8>>,

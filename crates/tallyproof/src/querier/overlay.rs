@@ -27,7 +27,8 @@ pub struct Overlay {
 /// What sweeps find out that belongs in the ledger.
 pub struct Findings {
     pub proofs: mpsc::Receiver<Proof>,
-    /// Hosts that were heard in spite of their notice, and when that sweep began.
+    /// Hosts that were heard although they had given notice of being off, and when that sweep
+    /// began.
     pub back_on: mpsc::Receiver<(Vec<AgentId>, Instant)>,
 }
 
@@ -59,8 +60,8 @@ impl Overlay {
         Ok((Self { commands, waker }, Findings { proofs, back_on }))
     }
 
-    /// Puts a question to the fleet, and collects no later than `until`. Whoever asks has `held`
-    /// others in flight.
+    /// Puts a question to the fleet, and collects replies until `until` at the latest. `held` is
+    /// how many other questions the asker has in flight.
     pub async fn ask(
         &self,
         expression: String,

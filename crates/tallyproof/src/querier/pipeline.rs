@@ -17,7 +17,8 @@ use tokio::time::timeout_at;
 use super::sweeper::{self, Counted};
 use super::{Refusal, Service, indicators};
 
-/// The end of the time allowed is kept for saving: this much, or a fifth if that is less.
+/// The time kept at the end of a request for saving: this much, or a fifth of the request's time if
+/// that is less.
 const KEPT_FOR_SAVING: Duration = Duration::from_millis(600);
 
 const KEY_UNCHECKED: &str = "this querier is in touch with too few others to check the \
@@ -41,8 +42,8 @@ pub struct Request {
 
 /// Runs in a task of its own, so that a query whose client has gone is still saved under its key.
 pub async fn answer(service: Arc<Service>, request: Request) -> Result<Bytes, Refusal> {
-    // A repeat of something on our own disk costs the fleet nothing. Finding out for certain takes
-    // a round trip that the first asking should not wait for, so that runs beside the query.
+    // If the key's answer is on our own disk, replay it without asking the fleet. A conclusive
+    // check takes a round trip to the leader, so it runs in parallel with the query.
     if let Key::Used(earlier) = look_up(&service, &request, Instant::now()).await {
         return replay(&request, earlier);
     }
@@ -60,7 +61,7 @@ pub async fn answer(service: Arc<Service>, request: Request) -> Result<Bytes, Re
     let reply = tokio::select! {
         biased;
         reply = &mut answering => match reply {
-            // A repeat needs no room in the fleet, so the key may still have an answer for it.
+            // Even if the query was refused, an answer may already be saved under the key.
             Err(refusal) if refusal.is_temporary() => checking.await.unwrap_or(Err(refusal)),
             reply => reply,
         },
@@ -70,7 +71,8 @@ pub async fn answer(service: Arc<Service>, request: Request) -> Result<Bytes, Re
         },
     };
     match reply {
-        // 429 tells a client to wait, when another querier could answer it now.
+        // A querier that is cut off replies 503, because 429 would tell the client to wait when
+        // another querier could answer now.
         Err(refusal) if refusal.is_overload() && is_cut_off(&service, &request).await => {
             Err(Refusal::unavailable(CUT_OFF))
         }
@@ -83,7 +85,8 @@ enum Key {
     Used(Keyed),
     /// Nothing was saved under it when the request came, or the request has none.
     Free,
-    /// It is not on our disk, and too few queriers were in reach to be sure.
+    /// The key is not on our disk, and too few queriers were reachable to be sure that it is
+    /// unused.
     Unchecked,
 }
 
@@ -146,7 +149,8 @@ pub async fn save(
         Ok(Saved::Earlier { answer, .. }) => return if_same_options(request, answer),
         Ok(Saved::Conflict) => return Err(key_taken()),
         Err(error) => {
-            // Our disk may have been sent the key's answer since we first looked.
+            // An answer under this key may have been replicated to our disk since the first
+            // look-up.
             if let Key::Used(earlier) = look_up(service, request, Instant::now()).await {
                 return replay(request, earlier);
             }
@@ -181,8 +185,9 @@ async fn look_up(service: &Service, request: &Request, until: Instant) -> Key {
     }
 }
 
-/// The ledger's status takes a moment to show a cut, so a querier that seems ready proves it. One
-/// that has checked a key has just done so.
+/// Whether this querier has lost its majority. The ledger's status is slow to show a partition, so
+/// a querier that seems ready confirms it with a sync. A request with a key has just synced, to
+/// check the key.
 async fn is_cut_off(service: &Service, request: &Request) -> bool {
     let is_unproven = request.idempotency_key.is_none();
     !service.ledger.status().ready
@@ -194,7 +199,7 @@ fn replay(request: &Request, earlier: Keyed) -> Result<Bytes, Refusal> {
     if_same_options(request, earlier.answer)
 }
 
-/// The ledger compares only expressions, but a count is no reply to a request for a census.
+/// The ledger compares only expressions, so this also checks that `census` and `group_by` match.
 fn if_same_options(request: &Request, saved: Bytes) -> Result<Bytes, Refusal> {
     let answer = serde_json::from_slice::<Answer>(&saved);
     let is_same = answer.is_ok_and(|answer| answer.options() == request.options);
@@ -207,7 +212,7 @@ fn key_taken() -> Refusal {
 }
 
 impl Request {
-    /// The expression, and then any `group_by`.
+    /// Compiles the expression, and then any `group_by`.
     fn compile(&self) -> Result<Vec<Question>, Refusal> {
         let expression = Question::compile(&self.expression)?;
         let Some(group_by) = &self.options.group_by else { return Ok(vec![expression]) };
@@ -216,18 +221,18 @@ impl Request {
                 "`where` and `group_by` may have {MAX_EXPRESSION_BYTES} bytes together: shorten one"
             )));
         }
-        // Without a line and column, which clients would look for in `where`.
+        // Leave out the line and column, since clients would apply them to `where`.
         let in_group_by = |error| Refusal::bad_request(format!("in `group_by`: {error}"));
         Ok(vec![expression, Question::compile(group_by).map_err(in_group_by)?])
     }
 
-    /// When to stop waiting for word from the other queriers. Half of the usual time outlasts an
-    /// election, and leaves the client enough to ask elsewhere, or without a key.
+    /// When to stop waiting for word from the other queriers. Half of the request's time normally
+    /// outlasts an election, and leaves the client enough to ask elsewhere, or without a key.
     fn halfway(&self) -> Instant {
         self.received + (self.deadline - self.received) / 2
     }
 
-    /// Each token has its own keys, so that nobody can take another's first.
+    /// Prefixes the key with the token's name, so that one token cannot claim another's keys.
     fn scoped_key(&self) -> Option<String> {
         self.idempotency_key.as_ref().map(|key| format!("{}/{key}", self.asker))
     }

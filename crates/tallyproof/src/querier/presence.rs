@@ -15,23 +15,23 @@ const MISSED_CHECK_INS: i64 = 3;
 #[serde(rename_all = "snake_case")]
 #[value(rename_all = "snake_case")]
 pub enum HostState {
-    /// The latest sweep heard it, or it has started since
+    /// The latest sweep heard the host, or it has started since
     On,
-    /// It gave notice that it was going off, and that lease is in force
+    /// The host gave notice that it was switching off, and the notice has not expired
     SwitchedOff,
-    /// It is silent, and has no lease
+    /// The host is silent, and has no notice of switching off in force
     Unheard,
-    /// It was revoked, or expired
+    /// The host was revoked, or expired
     Revoked,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Presence {
     pub state: HostState,
-    /// Its latest receipt, notice or check-in, or else its enrolment.
+    /// The time of the host's latest receipt, notice or check-in, or else of its enrolment.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub last_heard_at: Option<Timestamp>,
-    /// When its lease expires, if it is switched off.
+    /// When the host's notice expires, if it is switched off.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub off_until: Option<Timestamp>,
 }
@@ -82,7 +82,7 @@ impl Snapshot {
             Some(Swept { asked_at, .. }) => (Some(asked_at), None),
             None => (Some(self.check_in_due), check_ins::last(service, id)?),
         };
-        // What was heard before the host said that it was going off says nothing about now.
+        // A receipt or check-in from before the host's last notice does not show that it is on now.
         let is_on = started_at.max(heard_at.filter(|at| Some(*at) > noticed_at)) > silent_since;
         Ok(if is_on { HostState::On } else { HostState::Unheard })
     }

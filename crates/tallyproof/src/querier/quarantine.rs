@@ -20,7 +20,7 @@ pub struct Quarantined {
     pub relay: String,
     #[schema(value_type = String, format = DateTime)]
     pub since: Timestamp,
-    /// The querier that came by the proof.
+    /// The querier that obtained the proof.
     pub found_by: String,
     /// The relay's own signed bytes.
     #[schema(value_type = Object)]
@@ -33,7 +33,7 @@ pub struct Named {
     pub relay: String,
 }
 
-/// Saves each proof that this querier comes by.
+/// Saves each proof that this querier obtains, which quarantines the relay.
 pub async fn record(service: Arc<Service>, mut proofs: mpsc::Receiver<Proof>) {
     while let Some(proof) = proofs.recv().await {
         let registry = service.fleet.registry();
@@ -47,7 +47,7 @@ pub async fn record(service: Arc<Service>, mut proofs: mpsc::Receiver<Proof>) {
     }
 }
 
-/// Keeps the protocol in step with the ledger.
+/// Passes the ledger's quarantine list to the protocol whenever it changes.
 pub async fn enforce(service: Arc<Service>) {
     let mut revisions = service.ledger.watch(QUARANTINE);
     loop {

@@ -1,4 +1,4 @@
-//! The one shape in which the API says no.
+//! The JSON body of every error that the API returns.
 
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};

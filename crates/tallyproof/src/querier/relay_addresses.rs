@@ -18,19 +18,20 @@ use super::tables::{self, DNS_NAMES};
 use super::{Refusal, Service};
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);
-/// Between one name and the next, which makes 30 s for 3,000 relays.
+/// The pause between two look-ups, so a pass over 3,000 relays takes 30 s.
 const PACE: Duration = Duration::from_millis(10);
 const LOOKUP_WITHIN: Duration = Duration::from_secs(2);
-/// Each takes a thread for as long as the resolver does.
+/// Each look-up occupies a thread until the resolver replies.
 const LOOKUPS_AT_ONCE: usize = 16;
 
-/// The address that `HOST:PORT` stands for. A name with several keeps the `current` one.
+/// Resolves `HOST:PORT`. If the name has several addresses, `current` is preferred.
 pub async fn resolve(given: &str, current: Option<SocketAddr>) -> Result<SocketAddr, Refusal> {
     let slow = |_| Refusal::unavailable(format!("looking up {given:?} takes too long"));
     timeout(LOOKUP_WITHIN, look_up(given, current)).await.map_err(slow)?
 }
 
-/// Has the leader follow `given` from now on if it is a name, and stop if it is an address.
+/// Records `given` if it is a DNS name, so that the leader keeps resolving it. If it is an IP
+/// address, forgets any earlier name.
 pub async fn record(
     service: &Service,
     (relay, key): (&str, &PublicKey),
@@ -97,12 +98,13 @@ async fn move_if_needed(
     if new == old {
         return Ok(());
     }
-    // Whoever runs a relay controls its name, and must not aim every host at its own loopback.
+    // A relay's operator controls its DNS name, and must not be able to point every host at the
+    // host's own loopback.
     if new.is_ipv6() != old.is_ipv6() || new.ip().is_loopback() != old.ip().is_loopback() {
         return Err(Refusal::conflict(format!("{name} is now {new}, another kind of address")));
     }
     let known = Subject::look_up(service, "relay", &relay.name).await?;
-    // It may have been enrolled again meanwhile.
+    // The relay may have enrolled again, with another address, during the look-up.
     let given =
         tables::get::<String>(&service.ledger, DNS_NAMES, &row_key(&relay.name, &relay.key))?;
     let id = known.registry.relay_named(&relay.name).filter(|_| given.as_deref() == Some(name));
@@ -131,7 +133,8 @@ fn choose(
         .min_by_key(|&it| (Some(it) != current, it.is_ipv6() != is_ipv6, it))
 }
 
-/// With the key, so that an enrolment request that loses the race for a relay's name cannot move the winner.
+/// Includes the relay's key, so that an enrolment that loses the race for a name cannot change the
+/// winner's address.
 fn row_key(relay: &str, key: &PublicKey) -> String {
     format!("{relay}/{}", key.0)
 }

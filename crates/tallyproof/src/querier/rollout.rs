@@ -14,25 +14,26 @@ use super::fleet::LoadedRegistry;
 use super::tables::AMENDMENTS;
 use super::{Refusal, Service, history, leases, run_blocking};
 
-/// From announcing a version to using it.
+/// The time from announcing a version to using it.
 const GRACE: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
-/// `first` is what the protocol started with.
+/// Keeps the protocol on the newest registry. `first` is the topology that it started with.
 pub async fn follow(service: Arc<Service>, first: Arc<Topology>) {
-    // What is on the disk is replayed while the ledger finds out what is not.
+    // Replay the amendments on the local disk while the ledger catches up with the others.
     advance(&service).await;
     while !service.ledger.status().caught_up {
         tokio::time::timeout(RETRY_AFTER, service.ledger.ready()).await.ok();
     }
-    // Whatever came while this querier was away is in force elsewhere already.
+    // Versions made while this querier was down are already in force elsewhere, so they get no
+    // grace period.
     let mut revisions = service.ledger.watch(AMENDMENTS);
     advance(&service).await;
     leases::catch_up(&service).await;
     let mut in_force = put_in_force(&service, service.fleet.newest(), &first).await;
     drop(first);
 
-    // The pace of versions keeps this short.
+    // Versions come at most once a second, so this queue stays short.
     let mut announced: VecDeque<(Instant, LoadedRegistry)> = VecDeque::new();
     loop {
         let due = announced.front().map_or_else(Instant::now, |(due, _)| *due);
@@ -72,7 +73,7 @@ async fn put_in_force(
     topology
 }
 
-/// Outlives the queries that use it, so that freeing it does not fall to the protocol's thread.
+/// Holds an old topology until its queries have ended, and then frees it off the protocol's thread.
 async fn retire(topology: Arc<Topology>) {
     sleep(Duration::from_secs(8)).await;
     run_blocking(move || drop(topology)).await;

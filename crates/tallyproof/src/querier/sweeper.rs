@@ -28,8 +28,8 @@ const REPLY_TRAVEL: Duration = Duration::from_millis(100);
 const TIME_TO_ASK_AGAIN: Duration = Duration::from_millis(1000);
 const MAX_LEADERS_TRIED: usize = 3;
 
-/// How often a querier that does not sweep reads the answers that were saved meanwhile, how many
-/// it reads when it starts, and how many after that.
+/// A querier that is not the leader reads newly saved answers this often. It reads up to
+/// `ANSWERS_AT_START` the first time, and up to `ANSWERS_AT_ONCE` after that.
 const LEARN_EVERY: Duration = Duration::from_millis(500);
 const ANSWERS_AT_START: usize = 1000;
 const ANSWERS_AT_ONCE: usize = 64;
@@ -39,13 +39,13 @@ const ANSWERS_AT_ONCE: usize = 64;
 pub struct Counted {
     #[serde(with = "as_json")]
     pub answer: Answer,
-    /// In JSON.
+    /// The evidence, encoded as JSON.
     pub evidence: Bytes,
     /// How many hosts matched this question before, and have now said neither yes nor no.
     pub unconfirmed_matches: u64,
 }
 
-/// The reply to each is an `Option`, which is `None` if the leader cannot help.
+/// A call to the leader. Each reply is an `Option`, which is `None` if the leader cannot serve it.
 #[derive(Serialize, Deserialize)]
 enum Call {
     Count(CountRequest),
@@ -60,8 +60,9 @@ struct CountRequest {
     options: AskOptions,
     held: usize,
     within: Duration,
-    /// The evidence of an asking that was cut short. Relays may have seen who testified in it, and it
-    /// will not be saved, so this is how the next sweeper learns whom they might hide.
+    /// The evidence of an earlier attempt that a handover cut short. Relays may have seen who
+    /// testified in it, and it will not be saved. So it is passed on, to tell the next leader which
+    /// hosts the relays might hide.
     cut_short: Option<Bytes>,
 }
 
@@ -69,11 +70,12 @@ struct CountRequest {
 enum Outcome {
     Counted(Counted),
     Overloaded,
-    /// The leader gave way to another. This is what it had by then.
+    /// The leader handed over to another querier. This holds any partial answer that it had.
     CutShort(Option<Counted>),
 }
 
-/// Counts no later than `until`. Whoever asks has `held` other questions in flight.
+/// Gets an answer by `until`, from the leader if there is one. `held` is how many other questions
+/// the asker has in flight.
 pub async fn count(
     service: &Service,
     expression: &str,
@@ -132,7 +134,7 @@ pub async fn last_heard(service: &Service) -> Result<LastHeard, Refusal> {
     }
 }
 
-/// Takes the other queriers' calls, whenever this one leads.
+/// Serves the calls that other queriers forward to this one while it is the leader.
 pub fn serve(service: &Arc<Service>) {
     // Weak, since the ledger keeps the handler and the service keeps the ledger.
     let weak = Arc::downgrade(service);
@@ -167,7 +169,7 @@ pub async fn follow(service: Arc<Service>) {
     }
 }
 
-/// Tells the protocol which hosts are switched off, and ends the leases of those that it hears.
+/// Tells the protocol which hosts are switched off, and ends the leases of any that a sweep hears.
 pub async fn follow_leases(
     service: Arc<Service>,
     mut back_on: mpsc::Receiver<(Vec<AgentId>, Instant)>,
@@ -237,7 +239,7 @@ async fn count_here(
     Ok(run_blocking(conclude).await)
 }
 
-/// `None` if the leader did not help.
+/// Calls the leader. Returns `None` if the call failed, or the leader could not serve it.
 async fn forward<T: DeserializeOwned>(
     service: &Service,
     call: &Call,
@@ -258,13 +260,14 @@ async fn reply(service: &Service, call: Call) -> Bytes {
     }
 }
 
-/// Reads the answers that were saved after the one whose ID is `newest`, and updates that.
+/// Passes the answers saved after `newest` to the protocol, and advances `newest`.
 async fn learn(service: &Service, newest: &mut Option<String>) -> Result<(), Refusal> {
     let limit = if newest.is_some() { ANSWERS_AT_ONCE } else { ANSWERS_AT_START };
     let page = service.ledger.history(HistoryFilter { limit, ..HistoryFilter::default() }).await?;
     let summaries = page.items.into_iter().map(|item| item.summary);
     let mut unread: Vec<_> = summaries.take_while(|it| Some(&it.id) != newest.as_ref()).collect();
-    // A question's latest answer may be the one from which its matches were hidden.
+    // Keep one answer for each expression and count, not just the latest, since relays may have
+    // hidden matches from the latest.
     let mut seen = HashSet::new();
     unread.retain(|summary| seen.insert((summary.expression.clone(), summary.count)));
     for summary in unread.into_iter().rev() {
@@ -286,7 +289,8 @@ fn encode(value: impl Serialize) -> Bytes {
     postcard::to_stdvec(&value).expect("calls and replies always encode").into()
 }
 
-/// An answer has optional fields, which postcard cannot tell apart.
+/// Encodes an answer as a JSON string, because postcard cannot encode fields that are sometimes
+/// left out.
 mod as_json {
     use serde::{Deserialize, Deserializer, Serializer, de, ser};
     use tallyproof_sketch::Answer;

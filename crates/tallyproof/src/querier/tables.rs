@@ -1,4 +1,4 @@
-//! The ledger's small tables with JSON in them, and the audit log that every change to them joins.
+//! The ledger's small tables, mostly of JSON rows, and the audit log that records changes to them.
 
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
@@ -20,7 +20,7 @@ pub const QUARANTINE: &str = "quarantine";
 pub const QUESTIONS: &str = "questions";
 /// The registry's changes since its last snapshot. See [`super::history`].
 pub const AMENDMENTS: &str = "amendments";
-/// That snapshot, in pieces.
+/// The registry's last snapshot, in pieces.
 pub const SNAPSHOTS: &str = "registry-snapshots";
 /// Edits that are waiting for the next version, by what they are about.
 pub const PENDING: &str = "pending-edits";
@@ -32,10 +32,11 @@ pub const DNS_NAMES: &str = "relay-dns-names";
 pub const CHECK_INS: &str = "check-ins";
 /// Batches of notices of switching off and on, in the order of writing. These rows are postcard.
 pub const NOTICES: &str = "notices";
-/// These two are by the indicator's name.
+/// Indicators and their definitions, both by the indicator's name.
 pub const INDICATORS: &str = "indicators";
 pub const INDICATOR_DEFINITIONS: &str = "indicator-definitions";
-/// One row, which every change to those two expects and replaces.
+/// One row, which every change to an indicator expects and replaces, so that such changes are
+/// serialised.
 pub const INDICATOR_VERSION: &str = "indicator-version";
 pub const AUDIT: &str = "audit";
 
@@ -50,7 +51,8 @@ pub struct AuditEntry {
     pub subject: String,
 }
 
-/// A change that so far holds only its own entry in the audit log, so that both happen or neither.
+/// Starts a change with its audit log entry, so that the change and the entry are saved together or
+/// not at all.
 pub fn audited(by: &str, action: &str, subject: &str) -> Change {
     also_audited(Change::new(), by, action, subject)
 }

@@ -12,8 +12,8 @@ use super::tables::{self, SESSIONS, TOKEN_NAMES, TOKENS};
 use super::{Refusal, Service, ledger_deadline};
 use crate::token::{self, FIRST_NAME, Role, Token};
 
-/// A token that we do not know may have been made a moment ago at another querier. Finding out
-/// bothers the leader, so strangers may do only a little of that at once.
+/// An unknown token may have just been created at another querier, so we sync with the leader and
+/// look again. This limits how many such syncs unauthenticated clients can cause at once.
 static SECOND_LOOKS: Semaphore = Semaphore::const_new(64);
 const SECOND_LOOK: Duration = Duration::from_millis(1000);
 /// A token that rotates itself keeps its old secret this long at least, in case the reply is lost.
@@ -33,7 +33,7 @@ struct Stored {
     token: Token,
 }
 
-/// Takes a token or a session.
+/// Looks up the secret of a token or a session, and checks that it is still valid.
 pub async fn authenticate(service: &Service, secret: &str) -> Result<Token, Refusal> {
     let (hash, is_session) = (token::hash(secret), token::is_session(secret));
     let look = || match is_session {
@@ -42,7 +42,8 @@ pub async fn authenticate(service: &Service, secret: &str) -> Result<Token, Refu
     };
     let mut found = look()?;
     if found.is_none() && token::is_well_formed(secret) {
-        // Not being sure is a 503, so that the client turns to a querier that can be.
+        // If the token cannot be checked, reply 503 and not 401, so that the client tries another
+        // querier.
         let unsure =
             || Refusal::unavailable("this querier cannot check that token now: ask another");
         let _turn = SECOND_LOOKS.try_acquire().map_err(|_| unsure())?;
@@ -101,7 +102,8 @@ pub async fn rotate(
     }
 
     let overlap_s = if name == by { overlap_s.max(LEAST_OWN_OVERLAP_S) } else { overlap_s };
-    // With no overlap it ends at the epoch, so that a querier with a slow clock refuses it too.
+    // With no overlap, the old secret expires at the epoch, so that a querier with a slow clock
+    // refuses it too.
     let end = match overlap_s {
         0 => Timestamp::UNIX_EPOCH,
         _ => now + SignedDuration::from_secs(overlap_s.into()),
@@ -144,7 +146,7 @@ pub fn list(service: &Service) -> Result<Vec<Token>, Refusal> {
     Ok(tokens)
 }
 
-/// All that this token has had, as of now.
+/// Syncs the ledger, and returns every secret that this token has had.
 async fn secrets(service: &Service, name: &str) -> Result<Vec<Stored>, Refusal> {
     service.ledger.sync(ledger_deadline()).await?;
     let mut secrets = stored(service)?;
@@ -155,7 +157,8 @@ async fn secrets(service: &Service, name: &str) -> Result<Vec<Stored>, Refusal> 
     Ok(secrets)
 }
 
-/// It expects each row as it was read, so a rotation and a revocation cannot undo each other.
+/// Applies `edit` to each secret. The change expects each row as it was read, so a rotation and a
+/// revocation cannot undo each other.
 fn edited(change: Change, secrets: Vec<Stored>, edit: impl Fn(&mut Token)) -> Change {
     secrets.into_iter().fold(change, |change, Stored { hash, revision, mut token }| {
         edit(&mut token);

@@ -16,7 +16,7 @@ use crate::config::RelayConfig;
 use crate::files;
 use crate::stop::Stop;
 
-/// Agents' addresses go to the disk when they have changed. The pause between looks is short
+/// Agents' addresses are saved to disk when they have changed. The pause between checks is short
 /// while agents are arriving, and doubles once they stop.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
@@ -49,7 +49,8 @@ pub fn run<L: Link, N: RelayNode>(
 
     let mut relay = Relay::new(key.clone(), view.clone(), driver.now());
     let addresses = config.data_dir.join("contacts.bin");
-    // Without them, agents are out of reach until they notice the silence and say hello.
+    // Without the saved addresses, agents are unreachable until they notice the silence and send a
+    // hello.
     if let Some(known) = files::read(&addresses).ok().and_then(|b| postcard::from_bytes(&b).ok()) {
         relay.restore(known);
     }
@@ -75,7 +76,7 @@ pub fn run<L: Link, N: RelayNode>(
     Ok(())
 }
 
-/// Returns whether they had changed.
+/// Saves the agents' addresses if they have changed, and returns whether they had.
 fn save_addresses(relay: &Relay, path: &Path, saved: &mut Vec<u8>) -> bool {
     let bytes = postcard::to_stdvec(&relay.contacts()).expect("addresses always encode");
     let changed = bytes != *saved;

@@ -18,20 +18,22 @@ use crate::files;
 
 /// Spreads out the requests of relays that all start, or all hear of a new version, at once.
 const SPREAD: Duration = Duration::from_secs(1);
-/// Questions may be going unheard while the relay view is stale, so the pause stays short.
+/// The longest retry pause. It is short, because hosts may go unheard while the relay view is
+/// stale.
 const RETRY_AT_MOST: Duration = Duration::from_secs(10);
-/// Anyone can send a datagram under an unknown key, so those prompt a look no more often than this.
+/// Anyone can send a datagram under an unknown key, so such datagrams trigger a fetch at most this
+/// often.
 const UNKNOWN_KEY_BACKOFF: Duration = Duration::from_secs(15);
 /// A large relay view is megabytes, and an old copy only means a longer delta after a restart.
 const SAVE_AT_MOST_EVERY: Duration = Duration::from_secs(60);
 
-/// Beside `chart_file`.
+/// The relay's certificate, which is kept in the same directory as `chart_file`.
 pub const CERTIFICATE_FILE: &str = "certificate.json";
 
 pub struct RelayViewUpdater {
     fetcher: BackgroundFetch<Fetched>,
     key: SecretKey,
-    /// Relays that enrolled in round 1 have none.
+    /// `None` for a relay that was enrolled by the first release.
     readmission: Option<Readmission<RelayApplication>>,
     path: PathBuf,
     saved_version: u32,
@@ -89,7 +91,7 @@ impl RelayViewUpdater {
         match fetched.and_then(|fetched| self.apply(relay, fetched, now)) {
             Ok((_, again)) if relay.wanted_version().is_none() => self.fetcher.rest(again),
             Ok((true, _)) => self.fetcher.rest(SPREAD),
-            // That querier has not heard of the version yet.
+            // The querier that replied does not have the wanted version yet.
             Ok((false, _)) => self.fetcher.back_off(),
             Err(error) => {
                 tracing::info!("cannot check for a newer relay view: {error:#}");
@@ -147,7 +149,8 @@ impl RelayViewUpdater {
     }
 }
 
-/// A key that the disk has damaged would be carried forward by every delta, hence the hash.
+/// Checks the saved view against its hash. Otherwise a key corrupted on disk would survive every
+/// later delta.
 fn intact(file: &[u8]) -> Option<RelayView> {
     let (hash, bytes) = file.split_first_chunk::<32>()?;
     (blake3::hash(bytes) == *hash).then(|| RelayView::from_bytes(bytes).ok())?

@@ -23,7 +23,8 @@ impl Authority {
         Self::with_key(new_key()?)
     }
 
-    /// Its name never changes, so the key is all that it takes to issue under the first `ca.pem`.
+    /// Reopens the authority from its key. The authority's name is fixed, so new certificates still
+    /// verify under the original `ca.pem`.
     pub fn open(key_pem: &[u8]) -> Result<Self> {
         let key = KeyPair::from_pem(&String::from_utf8_lossy(key_pem));
         Self::with_key(key.context("ca.key is not a PEM private key")?)

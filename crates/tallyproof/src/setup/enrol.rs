@@ -85,7 +85,8 @@ pub fn any_address(ipv6: bool, port: u16) -> SocketAddr {
     if ipv6 { (Ipv6Addr::UNSPECIFIED, port).into() } else { (Ipv4Addr::UNSPECIFIED, port).into() }
 }
 
-/// The key is on the disk before anyone hears of it, so that an enrolment cut short can go on.
+/// Reads or creates the node's key. It is saved before it is enrolled, so that an interrupted
+/// enrolment can be repeated.
 fn own_key(path: &Path) -> Result<SecretKey> {
     if !path.exists() {
         files::write_key(path, &SecretKey::generate())?;

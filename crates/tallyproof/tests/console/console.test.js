@@ -1,7 +1,7 @@
 // The console in a real browser, against real queriers, relays and agents.
 //
 // The tests share one fleet and run in order, with those that break it last. Any script error,
-// breach of the content security policy or request to a stranger fails the test that caused it.
+// breach of the content security policy or request to another origin fails the test that caused it.
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
@@ -9,7 +9,7 @@ import { after, afterEach, before, beforeEach, test } from "node:test";
 import { photograph, startBrowser, startLab } from "./lab.js";
 
 /** Twice the longest wait, which is the minute that it can take to notice a silent store. */
-const PATIENCE_MS = 120_000;
+const TIMEOUT_MS = 120_000;
 const HOSTILE = ["<script>alert(1)</script>", '"><img src=x onerror=alert(2)>', "=1+1", "a\u202eb"];
 const HOSTS = Array.from({ length: 1200 }, (_, n) => ({
   host: HOSTILE[n] ?? `till-${n}`,
@@ -28,7 +28,7 @@ after(() => Promise.all([browser?.close(), lab?.stop()]));
 
 beforeEach(async () => {
   context = await browser.newContext({ ignoreHTTPSErrors: true });
-  context.setDefaultTimeout(PATIENCE_MS);
+  context.setDefaultTimeout(TIMEOUT_MS);
   page = await context.newPage();
   mishaps = [];
   page.on("pageerror", (error) => mishaps.push(error.message));
@@ -75,7 +75,7 @@ test("a verified answer names its hosts, has a link, and has evidence that verif
 test("a common answer has an interval, and its hosts are labelled as a sample", async () => {
   assert.match(await ask("n >= 100"), /^About 1,\d\d\d hosts match$/);
   assert.deepEqual(await figures(), ["1,100", "100", "0", "0", "0"]);
-  // Now and then the sample gives the receipts' very figure, and the interval has no width.
+  // Now and then the sample gives exactly the receipt count, and the interval has no width.
   const isSpotOn = (await page.locator(".headline").textContent()).includes("1,100");
   await see("[data-part=matched]", isSpotOn ? "by their receipts" : /\d to 1,\d\d\d, 95% sure/);
   await see(".hosts h2", "sample");
@@ -380,7 +380,7 @@ test("a forger is named, its proof is a click away, and an admin can lift its qu
   await page.getByRole("link", { name: forger }).click();
   await see(".detail pre", /"signature": "[0-9a-f]{128}"/);
   assert.equal(await page.locator(".map .quarantined").count(), 1);
-  // It would only be shut out again while it is still lying.
+  // Pause the forger first, or it would be quarantined again at once.
   await lab.fault("pause", forger);
   await press("Lift quarantine");
   await see(".detail .badge", /^(ok|accused)$/);
@@ -505,6 +505,6 @@ async function heal() {
 }
 
 async function until(holds) {
-  const deadline = Date.now() + PATIENCE_MS;
+  const deadline = Date.now() + TIMEOUT_MS;
   while (!(await holds())) assert.ok(Date.now() < deadline, `gave up waiting for ${holds}`);
 }

@@ -23,7 +23,7 @@ export async function startLab(hosts) {
     return join(dir, name);
   };
   const flags = ["--dir", dir, "--inventory", inventory("hosts.jsonl", hosts), "--relays", "24"];
-  // Loss leaves a host unheard now and then, and pages could not be checked to the digit.
+  // Use no loss, since loss leaves a host unheard now and then, and the tests check exact figures.
   const up = spawn(program, ["up", ...flags, "--loss", "0"], {
     stdio: ["ignore", "ignore", "inherit"],
   });
@@ -66,7 +66,10 @@ export function startBrowser() {
   return chromium.launch({ executablePath, args: ["--no-proxy-server"] });
 }
 
-/** A page for the length of a test, which a script error or a breach of the policy fails. */
+/**
+ * Opens a page for one test. A script error or a breach of the content security policy fails that
+ * test.
+ */
 export async function openPage(t, browser) {
   const context = await browser.newContext({ ignoreHTTPSErrors: true });
   context.setDefaultTimeout(120_000);
@@ -83,11 +86,14 @@ export async function openPage(t, browser) {
   return page;
 }
 
-/** Checks that the page fits a phone and a desk, and saves both if SCREENSHOTS is a directory. */
+/**
+ * Checks that the page fits a phone's and a desktop's width, and saves screenshots if SCREENSHOTS
+ * names a directory.
+ */
 export async function photograph(page, name) {
   for (const width of [390, 1280]) {
     await page.setViewportSize({ width, height: 720 });
-    // A chart is drawn again for the new width.
+    // Give charts time to redraw at the new width.
     if (process.env.SCREENSHOTS) await sleep(500);
     const path = process.env.SCREENSHOTS && join(process.env.SCREENSHOTS, `${name}-${width}.png`);
     if (path) await page.screenshot({ path, fullPage: true });

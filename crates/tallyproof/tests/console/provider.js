@@ -1,4 +1,5 @@
-// A real OpenID Connect provider, `oidc-provider`, with a page on which anyone can be anyone.
+// A real OpenID Connect provider, `oidc-provider`, with a login page that accepts any name without
+// a password.
 
 import { generateKeyPairSync, sign } from "node:crypto";
 import { once } from "node:events";

@@ -72,7 +72,7 @@ test("a person signs on, asks under their own name, and signs out everywhere", a
   const { stdout } = await lab.tallyproof("history", "--json");
   assert.match(stdout, /"asked_by": ?"person:ann@example.com"/);
 
-  // What another site's request would carry is the browser's cookies.
+  // A cross-site request would carry only the browser's cookies, which must not be enough.
   const cookiesAlone = await page.context().request.post(`${urls[0]}/v1/sign-out`);
   assert.equal(cookiesAlone.status(), 401);
 
@@ -120,7 +120,8 @@ test("an ID token that is forged, expired or meant for another gives no session"
     provider.tampering = tampering;
     await refused(t, "ann", why);
   }
-  // With the right key the same tampering is believed, so each refusal was for its own reason.
+  // Control: a tampered token with valid claims and the right key is accepted. So each refusal
+  // above was for its stated reason.
   provider.tampering = { claims: { email: "eve@example.com", groups: ["audit"] } };
   await signedOn(t, "eve");
 });
@@ -201,7 +202,7 @@ test("a session outlives the querier that made it, and so does its end", async (
   await press(page, "Sign out");
   await see(page, "h1", "Sign in");
 
-  // Its disk still has the session.
+  // The restarted querier's disk still has the session, and it must never accept it.
   await lab.fault("start", "q1");
   const seen = await everywhere(secret, 401, "/v1/whoami", [urls[0]]);
   assert.ok(!seen.has(200));

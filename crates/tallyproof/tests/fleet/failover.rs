@@ -100,7 +100,7 @@ fn ask_waits_out_a_burst_that_fills_every_querier() {
         rig.launch(querier);
     }
     (0..3).for_each(|querier| rig.await_ready(querier));
-    // With nobody to hear from, each question holds its place for all of its time.
+    // With the agents frozen, each question holds its admission place until it times out.
     ["h0", "h1"].iter().for_each(|host| rig.signal(host, Signal::STOP));
     thread::scope(|scope| {
         for querier in 0..3 {

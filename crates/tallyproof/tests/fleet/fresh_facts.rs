@@ -1,6 +1,7 @@
 //! An answer never says "no" from facts that are older than it admits.
 //!
-//! None of this needs a fast machine: an agent that has fallen behind may fail, or not be heard.
+//! These tests do not need a fast machine: an agent that has fallen behind is allowed to fail, or
+//! to go unheard.
 
 use std::net::TcpListener;
 use std::process::{Command, Stdio};

@@ -122,7 +122,7 @@ fn a_file_that_changes_after_it_was_cleared_is_read_again() {
         let files = fs::read_dir(data_dir.join("cleared-files")).into_iter().flatten().flatten();
         files.flat_map(|file| file.metadata()).any(|file| file.len() > 0)
     });
-    // The same length and the same time of modification, as an intruder would leave them.
+    // Keep the file's length and modification time, as an intruder would.
     let modified = fs::metadata(&path).unwrap().modified().unwrap();
     fs::write(&path, "track2=4").unwrap();
     fs::File::open(&path).unwrap().set_modified(modified).unwrap();

@@ -92,7 +92,7 @@ fn reads(identity: &Identity, signed: &SignedSweep) -> bool {
 #[test]
 fn a_revoked_host_reads_questions_until_the_next_rotation_and_then_none() {
     let mut rig = Rig::start(3, 1, 3);
-    // It also gets the keys of a rotation that is still waiting for another host.
+    // The host that will be revoked also holds the staged keys of an unfinished rotation.
     rig.signal("h1", Signal::STOP);
     rig.run(&["keys", "rotate", "--no-wait"]);
     eventually("h2 has the staged keys", || {
@@ -154,7 +154,7 @@ fn nodes_that_were_away_for_two_rotations_catch_up_by_themselves() {
     ["h0", "r0", "q4", "q5"].iter().for_each(|node| rig.launch(node));
     ["h1", "r1"].iter().for_each(|node| rig.signal(node, Signal::CONT));
     (0..5).for_each(|querier| rig.await_ready(querier));
-    // Each of those queriers sweeps for itself, through each of those relays alone.
+    // Check each returned querier, through each returned relay alone.
     for node in ["r2", "q1", "q2"] {
         rig.stop(node, Signal::KILL);
     }
@@ -237,7 +237,7 @@ fn the_queriers_own_key_is_replaced_one_querier_at_a_time_and_the_old_one_is_the
     };
     let old = fs::read_to_string(rig.path("stolen/fleet.key")).unwrap();
     let new = rig.run(&["keys", "generate"]);
-    // A thief would show the old key, and would not mind which one the queriers show.
+    // A thief would present the old key, and would accept either key from the queriers.
     let config = fs::read_to_string(rig.path("stolen/querier.toml")).unwrap();
     fs::write(rig.path("stolen/querier.toml"), format!("querier_key_file = 'both'\n{config}"))
         .unwrap();

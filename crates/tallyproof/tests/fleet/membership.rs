@@ -41,7 +41,8 @@ fn agents_follow_their_stores_when_every_relay_is_replaced() {
     }
     rig.await_hosts(0, 2);
 
-    // All that they have left is the relay view from before their stores came to them.
+    // Wipe the relays' data, leaving only their enrolment view, which predates the stores' move to
+    // them.
     for relay in ["r2", "r3"] {
         rig.stop(relay, Signal::KILL);
         fs::remove_dir_all(rig.path(relay).join("data")).unwrap();
@@ -88,7 +89,7 @@ fn a_host_that_enrols_in_another_store_moves_there_and_takes_its_region() {
 }
 
 #[test]
-fn a_host_that_enrols_under_another_name_leaves_no_ghost_and_cannot_escape_revocation() {
+fn a_renamed_host_is_registered_once_and_cannot_escape_revocation() {
     let rig = Rig::start(3, 3, 2);
     rig.run(&again("till", &["--store", "s0"]));
     assert_eq!(rig.get("/v1/status")["registered"], 2);

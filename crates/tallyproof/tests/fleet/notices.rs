@@ -23,7 +23,8 @@ fn in_state(rig: &Rig, state: &str) -> Vec<String> {
     listed(rig, &["--state", state])
 }
 
-/// How many leases a querier has in force. Unlike a listing, asking does not refresh them.
+/// How many leases a querier has in force. Unlike a host listing, reading the metrics does not
+/// refresh them.
 fn leases_at(rig: &Rig, querier: usize) -> Option<usize> {
     let metrics = String::from_utf8(rig.client.get_at(querier, "/metrics").ok()?.body).ok()?;
     metrics
@@ -58,7 +59,7 @@ fn an_agent_that_is_stopped_is_switched_off_and_one_that_is_killed_is_not() {
     let shown: Value = serde_json::from_str(&rig.run(&["host", "show", "h0"])).unwrap();
     assert!(shown["off_until"].as_str() > shown["last_heard_at"].as_str(), "{shown}");
 
-    // It needs nothing from its disk to find its serial again.
+    // The agent needs nothing from its disk to find its serial again.
     fs::remove_dir_all(rig.path("h0/data")).ok();
     rig.launch("h0");
     rig.run(&["host", "revoke", "h1"]);
@@ -146,7 +147,7 @@ fn leases_outlast_the_queriers_and_a_frozen_querier_costs_no_notice() {
     ["q1", "q2", "q3"].iter().for_each(|name| _ = rig.stop(name, Signal::KILL));
     ["q1", "q2", "q3"].iter().for_each(|name| rig.launch(name));
     for querier in 0..3 {
-        // The first reply that it gives to anyone with a token must already be right.
+        // The querier's first authenticated reply must already be right.
         let mut leases = None;
         eventually("it serves", || {
             leases = leases_at(&rig, querier);

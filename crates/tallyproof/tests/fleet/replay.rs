@@ -102,7 +102,7 @@ fn an_agent_that_is_killed_never_gives_a_second_verdict() {
     let agent = relay.greeted(Some(agent));
     assert_eq!(relay.first_answered(agent, &[&first, &second]), 1);
 
-    // It is the file that stops it, and not some flaw in the replay.
+    // Control: without the window file the replay succeeds, so the file is what stopped it.
     rig.stop("h0", Signal::KILL);
     fs::remove_file(rig.path("h0/data/replay-window")).unwrap();
     rig.launch("h0");

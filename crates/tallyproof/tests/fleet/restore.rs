@@ -41,14 +41,14 @@ fn await_honestly(rig: &Rig, hosts: &[&str]) {
     assert_eq!(rig.get("/v1/quarantine")["relays"], json!([]));
 }
 
-/// Returns the fleet just after `h4` has been given the number and seat of the forgotten `h2`.
-fn with_a_number_given_twice() -> Rig {
+/// Returns the fleet just after `h4` has been given the agent ID and seat of the forgotten `h2`.
+fn with_an_agent_id_given_twice() -> Rig {
     let mut rig = Rig::start(3, 3, 2);
     ledger(&rig, "backup");
     rig.add(&["h2".into()]);
     rig.await_hosts(0, 3);
 
-    // Paused, or it might take its own number back first.
+    // Pause `h2`, or it might be readmitted under its old ID first.
     rig.signal("h2", Signal::STOP);
     restore(&mut rig);
     rig.add(&["h4".into()]);
@@ -59,13 +59,13 @@ fn with_a_number_given_twice() -> Rig {
 
 #[test]
 fn a_restore_never_gives_one_secret_to_two_hosts() {
-    let rig = with_a_number_given_twice();
+    let rig = with_an_agent_id_given_twice();
     assert_ne!(credentials(&rig, "h2")["agent_secret"], credentials(&rig, "h4")["agent_secret"]);
 }
 
 #[test]
 fn enrolling_after_a_restore_convicts_no_relay_and_loses_no_host() {
-    await_honestly(&with_a_number_given_twice(), &["h0", "h1", "h2", "h4"]);
+    await_honestly(&with_an_agent_id_given_twice(), &["h0", "h1", "h2", "h4"]);
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn hosts_and_relays_that_a_restore_forgot_come_back_by_themselves() {
     rig.run(&["enrol", "agent", "--dir", "h0", "--host", "till", "--store", "s1"]);
     await_honestly(&rig, &["h1", "h2", "till"]);
 
-    // While it is away, another relay is given its number.
+    // While these relays are frozen, a new relay is given one of their IDs.
     rig.signal("r1", Signal::STOP);
     rig.signal("r2", Signal::STOP);
     restore(&mut rig);

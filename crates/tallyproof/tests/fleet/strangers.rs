@@ -1,4 +1,4 @@
-//! What someone without a token can make a querier hold.
+//! Limits on the connections and memory that a client without a token can make a querier hold.
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
@@ -91,7 +91,7 @@ fn headers_over_16_kib_are_refused() {
     let mut stream = caller.connect(1);
     stream.write_all(request(100_000).as_bytes()).ok();
     stream.sock.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
-    // The refusal can be overtaken by the reset that the unread rest causes.
+    // The unread bytes cause a TCP reset, which can overtake the 431.
     let mut reply = Vec::new();
     stream.read_to_end(&mut reply).ok();
     let reply = String::from_utf8_lossy(&reply);
@@ -118,7 +118,8 @@ fn strangers_hold_few_connections_and_crowd_out_neither_an_analyst_nor_a_store()
     assert_eq!(caller.whoami(&mut caller.connect(1)), "200");
     let mut strangers: Vec<_> = (1000..3000).map(|source| caller.stall(source)).collect();
 
-    // A store's hosts all call at once from one address, and more strangers come before they speak.
+    // A store's hosts all call at once from one address, and more strangers connect before the
+    // hosts send a request.
     let mut store: Vec<_> = (0..1200).map(|_| caller.connect(1)).collect();
     strangers.extend((3000..4100).map(|source| caller.connect(source)));
     store.iter_mut().for_each(|host| _ = host.conn.write_tls(&mut host.sock).unwrap());

@@ -71,8 +71,9 @@ class Test:
         waiting = [it for it in self.tap.since(start, POLL, self.flat.hosts) if it.attempt == LAST_POLL]
         sweeps = len({it.sweep for it in waiting})
         assert waiting, "no sweep waited for the LAN"
-        # Each of three relays learns it from three collectors, or four if they include one of the two
-        # agents that share a host. One more sweep may start before the last has reported.
+        # Each of three relays learns that the LAN is broken from three collectors, or from four if
+        # they include one of the two agents that share a host. One more sweep may start before the
+        # last has reported.
         begun = {it.sweep for it in self.tap.since(isolated_at, POLL, self.flat.hosts) if it.attempt == 1}
         late = len(begun & {it.sweep for it in waiting})
         assert late <= 3 * (4 + 1), f"{late} sweeps waited for a LAN that does not work"
@@ -82,7 +83,7 @@ class Test:
         say(f"ports joined again: on the LAN after {self.until_on_lan('flat'):.2f} s")
 
     def a_collector_that_is_unplugged_costs_only_itself(self):
-        # A collector may report before the cable is out, and then this takes another.
+        # A collector may report before its cable is pulled. In that case, try again with another.
         for _ in range(20):
             caught = []
 
@@ -132,7 +133,7 @@ class Test:
             replies = self.tap.since(start, TO_COLLECTOR, segment.hosts)
             return sent, [it for it in replies if it.to == source]
 
-        # The best that an attacker can have is a poll that the other hosts have not seen.
+        # The attacker's best case is a genuine poll that the other hosts have not seen.
         segment.set_isolated(True)
         start = time.monotonic()
         self.analyst.ask()
@@ -148,7 +149,8 @@ class Test:
         drawn = sum(28 + len(it.payload) for it in replies)
         say(f"a poll that was held back, 50 times: {sent} bytes drew {drawn}, in {len(replies)} replies")
 
-        # Now hosts have answered these, and each copy would push the others out of a short memory.
+        # Hosts have already answered these polls. Replaying them in turn would defeat a replay
+        # cache that was too small.
         answered = []
         while len(answered) < 6:
             start = time.monotonic()

@@ -15,14 +15,14 @@ from network import on, run
 
 QUERIERS = ["q1", "q2", "q3"]
 RELAYS = [f"r{n}" for n in range(1, 7)]
-PATIENCE_S = 90
+TIMEOUT_S = 90
 
 
 def wait_until(what, holds):
     """Returns how many seconds it took."""
     start = time.monotonic()
     while not holds():
-        assert time.monotonic() - start < PATIENCE_S, f"gave up waiting until {what}"
+        assert time.monotonic() - start < TIMEOUT_S, f"gave up waiting until {what}"
         time.sleep(0.05)
     return time.monotonic() - start
 

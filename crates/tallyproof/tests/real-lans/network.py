@@ -96,7 +96,8 @@ class Network:
         ip(None, f"link add name {bridge} up type bridge")
         cable(router, bridge, f"{bridge}-gw", bridge)
         ip(router, f"address add {prefix}.1/24 dev {bridge}")
-        # This router would pass on even a broadcast, so only the agents keep theirs from leaving.
+        # This router forwards even broadcasts, so only the agents' own settings keep polls on the
+        # subnet.
         switches = "ip_forward conf/*/bc_forwarding"
         on(router, "sh", "-c", f"cd /proc/sys/net/ipv4 && echo 1 | tee {switches}")
 

@@ -7,7 +7,7 @@ use ipnet::Ipv4Net;
 use nix::ifaddrs::getifaddrs;
 use nix::net::if_::InterfaceFlags;
 
-/// Where a host is plugged in.
+/// The network that a host is attached to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Attachment {
     pub interface: String,
@@ -82,7 +82,7 @@ fn gateway(routes: &str, interface: &str, relay: Ipv4Addr) -> Option<Ipv4Addr> {
     routes.max().map(|(_, via)| via).filter(|via| !via.is_unspecified())
 }
 
-/// Going by `/proc/net/arp`, in which an entry that is not resolved has no flags.
+/// Looks up `ip` in `/proc/net/arp`, where an unresolved entry has flags of 0.
 fn hardware_address(neighbours: &str, interface: &str, ip: Ipv4Addr) -> Option<String> {
     rows(neighbours).find_map(|row| {
         let [of, _, flags, address, _, name] = row[..] else { return None };

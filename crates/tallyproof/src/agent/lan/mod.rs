@@ -19,11 +19,11 @@ use self::discover::{Attachment, NoLan, discover};
 use self::sockets::Sockets;
 use crate::config::AgentConfig;
 
-/// Changes to the network come in bursts, so it looks this long after the first.
+/// Network changes come in bursts, so discovery runs this long after the first change.
 const SETTLE: Duration = Duration::from_millis(300);
-/// The kernel's notices leave out a gateway that is swapped, so it also looks this often.
+/// Netlink does not report a replaced gateway, so discovery also runs this often.
 const LOOK_EVERY: Duration = Duration::from_secs(60);
-/// Ends a round even under a flood, so that the relays are still answered.
+/// The most reads from one socket in a row, so that a LAN flood cannot starve the relay link.
 const MAX_READS: usize = 1024;
 
 pub struct LanLink {
@@ -33,9 +33,9 @@ pub struct LanLink {
     /// Becomes readable when an interface, an address or a route changes.
     changes: Option<netlink_sys::Socket>,
     look_at: Option<Instant>,
-    /// The pause after the next look that finds no gateway.
+    /// The delay before discovery runs again, if it finds no gateway.
     retry: Duration,
-    /// The version of the store config at the last look, and what that look found.
+    /// The store config version at the last discovery, and that discovery's result.
     found: Option<(u32, Result<Attachment, NoLan>)>,
     sockets: Option<Sockets>,
 }
@@ -51,12 +51,13 @@ impl LanLink {
         Self { uplink, port, changes: changes.flatten(), look_at, retry: SETTLE, found, sockets }
     }
 
-    /// Starts afresh, for a new [`Agent`].
+    /// Forgets the segment and closes its sockets, for use with a new [`Agent`].
     pub fn reset(&mut self) {
         (self.found, self.sockets) = (None, None);
     }
 
-    /// Keeps `agent` on the segment that the host is on. It does nothing unless there is news.
+    /// Keeps `agent` on the segment that the host is on. Does nothing unless the store config has
+    /// changed or discovery is due.
     pub fn update(&mut self, agent: &mut Agent, credentials: &Credentials, now: Time) {
         let store_config = &credentials.store_config;
         let is_current =
@@ -72,7 +73,7 @@ impl LanLink {
                 &store_config.relays.iter().map(|it| it.address).collect::<Vec<_>>(),
             )
         });
-        // The next hello makes the kernel ask for the gateway's address.
+        // The agent's next hello makes the kernel resolve the gateway's hardware address.
         let awaits_gateway = found == Err(NoLan::NoGateway);
         self.look_at =
             port.map(|_| Instant::now() + if awaits_gateway { self.retry } else { LOOK_EVERY });
@@ -80,7 +81,8 @@ impl LanLink {
 
         let is_new = self.found.as_ref().is_none_or(|(_, before)| *before != found);
         if is_new || (found.is_ok() && self.sockets.is_none()) {
-            // Leaving first has the agent say hello, from what may be a new address.
+            // Leaving the old subnet first makes the agent send a hello, since its address may have
+            // changed.
             self.sockets = None;
             agent.set_subnet(now, None);
             match (&found, port) {
@@ -104,8 +106,8 @@ impl LanLink {
     }
 }
 
-/// Its ID is keyed, so that relays learn nothing of the store's network from it. The newest secret is
-/// the one that all hosts share, whenever each last checked in.
+/// The subnet's ID is a keyed hash, so that relays learn nothing of the store's network from it.
+/// The key comes from the newest secret, which is the one that hosts share during a rotation.
 fn subnet(at: &Attachment, port: u16, credentials: &Credentials) -> Subnet {
     let (network, broadcast) = (at.address.trunc(), (at.address.broadcast(), port).into());
     let secret = credentials.newer_keys.unwrap_or(credentials.keys).question_secret;
@@ -146,7 +148,7 @@ impl Link for LanLink {
         let lan = self.sockets.iter().flat_map(Sockets::both);
         lan.filter(|_| readable.next() == Some(true)).for_each(|socket| drain(socket, each));
         if let Some(changes) = self.changes.as_ref().filter(|_| readable.next() == Some(true)) {
-            // What changed does not matter, and nor does an overflow.
+            // Discard the messages: any change, or an overflow, just triggers discovery.
             (0..MAX_READS).find(|_| changes.recv(&mut &mut [0; 64][..], 0).is_err());
             self.look_at = self.look_at.map(|due| due.min(Instant::now() + SETTLE));
             self.retry = SETTLE;

@@ -12,9 +12,9 @@ use super::discover::Attachment;
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
 
 pub struct Sockets {
-    /// On the broadcast address. The agents of one host share it, and each gets every poll.
+    /// Bound to the broadcast address. All agents on a host share it, and each gets every poll.
     pub polls: UdpSocket,
-    /// On the host's own address. It sends everything, and takes the replies to its polls.
+    /// Bound to the host's own address. Sends everything, and receives the replies to polls.
     pub own: UdpSocket,
 }
 
@@ -28,12 +28,14 @@ impl Sockets {
             socket.set_ttl_v4(1)?;
             setsockopt(&socket, sockopt::DontRoute, &true)?;
             socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-            // Before Linux 5.7 this needs a privilege. The address alone nearly always suffices.
+            // Before Linux 5.7 this needs a privilege. Binding to the address nearly always
+            // suffices, so a failure is ignored.
             socket.bind_device(Some(at.interface.as_bytes())).ok();
             socket.bind(&SocketAddr::from((ip, port)).into())?;
             Ok(socket.into())
         };
-        // The fixed port lets a firewall name it. Only a host's first agent can have it.
+        // Prefer the fixed port, so that a firewall rule can name it. Further agents on the same
+        // host fall back to an ephemeral port.
         let own = match bind(at.address.addr(), port, false) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => bind(at.address.addr(), 0, false),
             bound => bound,

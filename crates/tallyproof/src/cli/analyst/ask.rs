@@ -36,7 +36,7 @@ pub struct Ask {
     /// Break the matches down by the value of this CEL expression
     #[arg(long, value_name = "EXPR")]
     by: Option<String>,
-    /// Write the hosts that the answer knows of to a .csv or .jsonl file
+    /// Write the answer's hosts to a .csv or .jsonl file
     #[arg(long, value_name = "FILE", value_parser = Export::parse)]
     export: Option<Export>,
     /// List every host, store and relay that the answer names
@@ -55,7 +55,7 @@ pub struct Ask {
 pub struct Wording {
     /// A CEL expression over one host's facts and labels
     expression: Option<String>,
-    /// A question that was given a name in the console
+    /// Ask the question that was saved under this name in the console
     #[arg(long, value_name = "NAME")]
     named: Option<String>,
 }
@@ -102,7 +102,7 @@ impl Wording {
     }
 }
 
-/// Silence from every querier becomes a refusal too, so that scripts have one shape to read.
+/// If no querier replies, returns a 503 refusal, so that scripts always get the same JSON shape.
 pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Reply {
     with_progress("Asking the fleet", || client.ask_with(expression, options)).unwrap_or_else(
         |error| {

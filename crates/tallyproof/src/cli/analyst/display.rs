@@ -23,10 +23,11 @@ pub const UNHEARD_STORES: &str = "Any of their hosts may match. If a store's lin
 const UNPROVEN_RELAYS: &str = "Unproven: a dead relay or a store's outage looks the same. \
     `tallyproof stores` shows which unheard stores use them.";
 
-/// Prints all of an answer. A client adds where its hosts are, and what may be misspelt.
+/// Prints a whole answer. With a client, it also looks up the hosts' stores and regions, and any
+/// misspelt fact names.
 pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Result<()> {
     let limit = if in_full { usize::MAX } else { NAMES_SHOWN };
-    // The count must not wait for the lookups below it.
+    // Print the count first, so that it does not wait for the API lookups below.
     print(summary(answer))?;
     print(warnings(answer))?;
     print(client.into_iter().flat_map(|client| likely_mistakes(client, answer)))?;
@@ -63,7 +64,7 @@ fn census_lists(answer: &Answer) -> [String; 3] {
     [String::new(), paint(DIM, lists), paint(DIM, show)]
 }
 
-/// For a script that might take a census's `hosts` for all of them.
+/// A warning that a census's `hosts` field lists only some of the matches.
 pub fn partial_hosts(answer: &Answer) -> Option<String> {
     let all = format!("For every match: tallyproof show {} --hosts matched", answer.id);
     (answer.census && answer.saved && explain::lists_only_some(answer))
@@ -104,7 +105,7 @@ pub fn warnings(answer: &Answer) -> Vec<String> {
     answer.warnings.iter().map(line).collect()
 }
 
-/// Names the likely culprits, when the question or its `group_by` failed nearly everywhere.
+/// Lists unknown fact names, if the question or its `group_by` failed on nearly every host.
 pub fn likely_mistakes(client: &Client, answer: &Answer) -> Vec<String> {
     let has_no_value = matches!(answer.groups.as_deref(), Some([only]) if only.failed);
     let question = explain::fails_nearly_everywhere(answer).then_some(&answer.expression);
@@ -137,7 +138,8 @@ fn summary(answer: &Answer) -> Vec<String> {
     let mut lines = vec![format!("{status}  {}", paint(BOLD, explain::headline(answer)))];
     lines.extend(wrap("", explain::account(answer).split(' ')));
     let mut text = String::new();
-    // The interval assumes that scattered silent hosts are like the rest, which suspicion puts in doubt.
+    // The interval assumes that unheard hosts match as often as the rest. That may be false for a
+    // suspect answer, so the interval is left out.
     let interval = answer.interval.filter(|_| answer.status != Status::Suspect);
     if let Some([low, high]) = interval.filter(|[low, high]| low < high) {
         text += &format!("95% interval: {} to {}. ", number(low), number(high));
@@ -174,7 +176,7 @@ fn bar(answer: &Answer) -> Vec<String> {
         ("?", YELLOW, "unheard", unheard),
         ("-", DIM, "switched off", switched_off),
     ];
-    // The first release knew nothing of switching off.
+    // Answers from the first release have no count of switched-off hosts.
     let parts = &parts[..if has_receipts { 5 } else { 4 }];
     let registered = answer.registered.max(1);
     let (mut bar, mut legend) = (String::from("  "), Vec::new());
@@ -211,7 +213,7 @@ fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> 
         true => "Hosts that match",
         false => "Hosts that are proven to match",
     };
-    // Names are sorted, so the first few would all be from one store.
+    // Pick names at even steps. They are sorted, so the first few would all be from one store.
     let (total, few) = (answer.hosts.len(), answer.hosts.len().min(limit));
     let shown: Vec<_> = (0..few).map(|n| &answer.hosts[n * total / few]).collect();
     let places = client.filter(|_| !shown.is_empty()).and_then(|client| {
@@ -273,7 +275,7 @@ fn unheard(answer: &Answer, can_fetch: bool, limit: usize) -> Vec<String> {
     lines
 }
 
-/// Adds what to do next to a section, unless that is empty.
+/// Appends advice on what to do next to a section, unless the section is empty.
 fn with_step(mut section: Vec<String>, step: &str) -> Vec<String> {
     if !section.is_empty() {
         section.extend(wrap("  ", step.split(' ')).into_iter().map(|line| paint(DIM, line)));

@@ -4,10 +4,10 @@ use tallyproof_sketch::{Answer, MAX_LISTED_HOSTS, NamedRelay, Offence, Status};
 
 use super::terminal::{number, percent, plural, roughly};
 
-/// From this share of failures up, the question is more likely at fault than the hosts.
+/// If at least this share of hosts fail, the question is more likely at fault than the hosts.
 const NEARLY_ALL: f64 = 0.9;
 
-/// A smaller share of the fleet reads better as a number of hosts.
+/// A share of the fleet below this is shown as a number of hosts instead of a percentage.
 const NOTABLE_SHARE: f64 = 0.01;
 
 /// The registered hosts, by what their receipts said.
@@ -44,7 +44,7 @@ pub fn lists_only_some(answer: &Answer) -> bool {
     answer.count.is_some_and(|count| count > answer.hosts.len() as u64)
 }
 
-/// As it would be asked again.
+/// The question with its options, as they would be given to `ask`.
 pub fn question(answer: &Answer) -> String {
     let census = if answer.census { "  --census" } else { "" };
     let by = answer.group_by.as_ref().map(|by| format!("  --by {by}")).unwrap_or_default();
@@ -82,7 +82,8 @@ pub fn status(answer: &Answer) -> &'static str {
     }
 }
 
-/// Says "no host matches" only when the fleet said so. Any other zero leads with what is unknown.
+/// Says "No host matches" only if every host answered no. For any other count of zero, the headline
+/// starts with what is unknown.
 pub fn headline(answer: &Answer) -> String {
     let Some(count) = answer.count else { return "No answer from the fleet".into() };
     let matches = match count {
@@ -138,9 +139,10 @@ fn gaps(answer: &Answer) -> Vec<String> {
             (_, false) => Some(format!("{} {what} ({details})", hosts(count))),
         }
     };
-    // The first release's split does not always add up, so its remainder alone is not silence.
+    // In answers from the first release the estimated parts may not add up, so a remainder counts
+    // as unheard only if the answer reports silence.
     let unheard = if answer.silent_share > 0.0 || answer.count.is_none() { unheard } else { 0 };
-    // A census counts them.
+    // A census includes withheld matches in its count.
     let withheld = if answer.census { 0 } else { answer.withheld_hosts.len() as u64 };
     let withheld = (withheld > 0).then(|| match is_sample(answer) {
         true => format!("{} of the matches withheld", percent(withheld_share(answer))),
@@ -160,7 +162,7 @@ fn withheld_share(answer: &Answer) -> f64 {
     withheld as f64 / (withheld + answer.hosts.len()).max(1) as f64
 }
 
-/// Whether withholding says more about a suspect answer than silence does.
+/// Whether a suspect answer is better explained by withheld witnesses than by unheard hosts.
 fn is_much_withheld(answer: &Answer) -> bool {
     withheld_share(answer) > answer.silent_share.min(0.1)
 }

@@ -17,8 +17,8 @@ use crate::client::Client;
 
 /// List relays that are accused or quarantined
 ///
-/// A relay is quarantined on proof that it lied. One that is only accused may just be down, or
-/// serve a store that is.
+/// A relay is quarantined on proof that it lied. An accused relay may just be down, or serve a
+/// store that is down.
 #[derive(Args)]
 #[command(after_help = "Examples:
   tallyproof relays
@@ -45,7 +45,7 @@ pub struct Stores {
 
 #[derive(Args)]
 struct Listing {
-    /// List just these, whatever their state
+    /// List only these names, whatever their state
     names: Vec<String>,
     /// List the healthy ones too
     #[arg(long)]
@@ -138,7 +138,7 @@ impl Stores {
 }
 
 impl Listing {
-    /// Returns whether it printed a table with anything in it that is not well.
+    /// Returns whether it printed a table in which some row's state is not `ok`.
     fn run<T: DeserializeOwned, const N: usize>(
         &self,
         client: &Client,

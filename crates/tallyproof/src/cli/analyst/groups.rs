@@ -17,7 +17,8 @@ pub fn chart(answer: &Answer, in_full: bool) -> Vec<String> {
     let mark = if is_estimated(answer) { "~" } else { "" };
     let row = |label: String, count: u64, [low, high]: [u64; 2]| {
         let cells = (count * BAR_CELLS).div_ceil(largest.count.max(1)).min(BAR_CELLS);
-        // Suspicion puts the upper end in doubt, as it does for the whole count.
+        // Show the interval only for a verified answer, since otherwise its upper end is
+        // unreliable.
         let range = match answer.status == Status::Verified && low < high {
             true => format!("{} to {}", number(low), number(high)),
             false => String::new(),
@@ -53,7 +54,8 @@ fn label(Group { value, cut, failed, .. }: &Group) -> String {
     match value {
         _ if *failed => "(failed)".into(),
         Value::String(text) if *cut => format!("{text}…"),
-        // In quotes only if it could be taken for something else.
+        // Other strings are shown in quotes, so that they cannot be mistaken for a label such as
+        // "(failed)".
         Value::String(text) if text.starts_with(|c: char| c.is_alphanumeric()) => text.clone(),
         other => other.to_string(),
     }

@@ -48,32 +48,32 @@ enum Action {
         #[arg(long, value_name = "FILE")]
         agent_config: Option<PathBuf>,
     },
-    /// Publish one. A host matches if it has a file that matches any rule, hash or path
+    /// Publish an indicator. A host matches if it has a file that matches any rule, hash or path
     Publish(Publish),
-    /// Ask which hosts have it, which are clean, and how many are not scanned yet
+    /// Ask which hosts match an indicator, which are clean, and how many are not scanned yet
     Progress {
         name: String,
         #[command(flatten)]
         following: Following,
     },
-    /// List every indicator that there has been, newest first
+    /// List all indicators, including withdrawn ones, newest first
     List {
         #[arg(long)]
         json: bool,
     },
-    /// Print what one looks for
+    /// Print an indicator's rules, hashes and paths
     Show {
         name: String,
         #[arg(long)]
         json: bool,
     },
-    /// Have hosts stop scanning for one
+    /// Have hosts stop scanning for an indicator
     Withdraw { name: String },
 }
 
 #[derive(Args)]
 struct Publish {
-    /// What questions will call it. A name is used only once
+    /// The indicator's name in questions. A name cannot be reused
     name: String,
     #[command(flatten)]
     wanted: Wanted,

@@ -48,7 +48,7 @@ impl Command {
             Self::Relays(relays) => relays.run().map(succeeded),
             Self::Stores(stores) => stores.run().map(succeeded),
         };
-        // `| head` has all that it wants. Leave quietly, with the code that SIGPIPE would give.
+        // The reader, such as `head`, closed the pipe. Exit quietly, with the code for SIGPIPE.
         outcome.or_else(|error| match error.downcast_ref().map(io::Error::kind) {
             Some(ErrorKind::BrokenPipe) => Ok(ExitCode::from(141)),
             _ => Err(error),

@@ -37,7 +37,7 @@ pub struct Monitor {
 enum Action {
     /// Create a monitor, or replace all of its settings
     Set {
-        /// What to call it in alerts and gauges
+        /// The monitor's name, as shown in alerts and metrics
         name: String,
         /// A CEL expression, as for `ask`
         expression: String,
@@ -47,13 +47,13 @@ enum Action {
         /// Fire when more hosts than this match
         #[arg(long, value_name = "N", default_value_t = 0)]
         above: u32,
-        /// Where to POST its events. Needs the admin role
+        /// The URL to POST the monitor's events to. Needs the admin role
         #[arg(long, value_name = "URL")]
         webhook: Option<String>,
-        /// What to POST
+        /// The format of the webhook's request body
         #[arg(long, requires = "webhook", default_value = "json")]
         format: Format,
-        /// Sign the calls with this whsec_ secret [default: the one that it has, or a new one]
+        /// Sign the calls with this whsec_ secret [default: the current secret, or a new one]
         #[arg(long, env = "TALLYPROOF_WEBHOOK_SECRET", hide_env_values = true)]
         secret: Option<String>,
     },
@@ -62,7 +62,7 @@ enum Action {
     /// Show a monitor's latest checks and events
     Show {
         name: String,
-        /// How many of each
+        /// The most checks, and the most events, to show
         #[arg(long, short = 'n', value_name = "N", default_value_t = 10)]
         limit: usize,
     },
@@ -79,7 +79,8 @@ impl Monitor {
             Action::Set { name, expression, every, above, webhook, format, secret } => {
                 let new = NewMonitor { expression, every_s: every, above, webhook, format, secret };
                 let reply = client.put(&path(&name), &new)?.success()?;
-                // Nobody is watching when its first answer fails.
+                // Warn of unknown fact names now, since nobody will be watching when the first
+                // check fails.
                 let likely_mistakes = display::unknown_facts(&client, &new.expression);
                 likely_mistakes.iter().for_each(|line| anstream::eprintln!("{line}"));
                 if self.json {

@@ -24,9 +24,9 @@ use crate::files;
   tallyproof history
   tallyproof history CVE-2026 --by ann --status suspect")]
 pub struct History {
-    /// Part of the expression, in any case
+    /// Text to find in the expression, ignoring case
     text: Option<String>,
-    /// Only what this token asked
+    /// Only questions asked with the token of this name
     #[arg(long, value_name = "NAME")]
     by: Option<String>,
     /// Only answers with this status
@@ -49,15 +49,16 @@ pub struct History {
   tallyproof show ID --hosts unheard > to-chase.txt
   tallyproof show ID --export hosts.csv")]
 pub struct Show {
-    /// From `ask` or `history`
+    /// The answer's ID, from `ask` or `history`
     id: String,
     /// List every host, store and relay that the answer names
     #[arg(long)]
     all: bool,
-    /// Print only the names of these hosts, all of them, one to a line
+    /// Print only the names of all hosts in this state, one to a line
     #[arg(long, value_name = "STATE", conflicts_with = "all")]
     hosts: Option<Hosts>,
-    /// Write those hosts, or all that the answer knows of, to a .csv or .jsonl file
+    /// Write the hosts chosen by --hosts, or else all of the answer's hosts, to a .csv or .jsonl
+    /// file
     #[arg(long, value_name = "FILE", value_parser = Export::parse, conflicts_with_all = ["all", "json"])]
     export: Option<Export>,
     /// Print the answer as it was saved, or the list of hosts as JSON
@@ -87,9 +88,9 @@ enum Hosts {
   tallyproof evidence ID --output evidence.json --fleet fleet.json
   tallyproof verify evidence.json --fleet fleet.json")]
 pub struct Evidence {
-    /// From `ask` or `history`
+    /// The answer's ID, from `ask` or `history`
     id: String,
-    /// Write it here instead of printing it
+    /// Write the evidence to this file instead of printing it
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
     /// Also download the signed registry, which `verify` needs, to this file

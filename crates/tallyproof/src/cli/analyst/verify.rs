@@ -19,7 +19,7 @@ use crate::files;
   tallyproof evidence ID --output evidence.json --fleet fleet.json
   tallyproof verify evidence.json --fleet fleet.json")]
 pub struct Verify {
-    /// From `tallyproof evidence` or the console
+    /// The evidence file, from `tallyproof evidence` or the console
     evidence: PathBuf,
     /// The signed registry, from `tallyproof evidence --fleet` or /v1/fleet
     #[arg(long, value_name = "FILE")]

@@ -14,10 +14,10 @@ use crate::cli::{Connection, seconds};
 
 /// Ask again and again, to see whether a count is growing
 ///
-/// Prints a line for each answer, and says "up" or "down" when its interval has moved clear of
-/// where it was. A suspect or incomplete count may be low, so it can show a rise but never a fall.
-/// What the count leaves out is spelt out whenever it changes in kind.
-/// Carries on through outages. With --times, exits as `ask` would for the last answer.
+/// Prints a line for each answer, and says "up" or "down" when the interval no longer overlaps the
+/// one at the last change. A suspect or incomplete count may be low, so it can show a rise but
+/// never a fall. Prints what the count leaves out whenever a kind of missing host appears or
+/// disappears. Carries on through outages. With --times, exits as `ask` would for the last answer.
 #[derive(Args)]
 #[command(after_help = r#"Examples:
   tallyproof watch '"CVE-2026-31337" in signatures'
@@ -77,7 +77,7 @@ impl Watch {
 
 const HEADING: &str = "TIME      STATUS       MATCHED        95% INTERVAL  UNHEARD     OFF  FAILED";
 
-/// Which of the lists that the columns cannot show have anything in them.
+/// Which of the lists that have no column in the output are non-empty.
 fn lists(answer: &Answer) -> [bool; 4] {
     let Answer { withheld_hosts, silent_hosts, switched_off_hosts, unheard_stores, .. } = answer;
     [withheld_hosts, silent_hosts, switched_off_hosts, unheard_stores].map(|it| !it.is_empty())
@@ -100,7 +100,8 @@ fn line(answer: &Answer, change: &str) -> String {
     format!("{}{unsaved}", line.trim_end())
 }
 
-/// The level at the last clear change. Comparing neighbours instead would miss slow growth.
+/// The level at the last clear change. Comparing consecutive answers instead would miss slow
+/// growth.
 #[derive(Default)]
 struct Trend(Option<Level>);
 
@@ -115,7 +116,8 @@ impl Level {
     fn of(answer: &Answer) -> Option<Self> {
         let (count, [low, high]) = (answer.count?, answer.interval?);
         let is_verified = answer.status == Status::Verified;
-        // Silence stretches the upper end, which would mask a rise among the hosts that are heard.
+        // Unheard hosts raise the upper end, which would mask a rise among the hosts that are
+        // heard.
         let heard = answer.matching_receipts.unwrap_or(count + count.saturating_sub(low));
         let high = if is_verified { high } else { heard.max(count) };
         Some(Self { low, high, is_verified })
@@ -183,7 +185,7 @@ mod tests {
     }
 
     #[test]
-    fn silence_is_no_fall_and_its_end_is_no_rise() {
+    fn hosts_that_go_unheard_and_come_back_show_neither_a_fall_nor_a_rise() {
         let (whole, cured) = (("verified", 40, [40, 40]), ("verified", 2, [2, 2]));
         assert_eq!(changes([whole, ("suspect", 2, [2, 5]), whole, cured]), ["", "", "", "down"]);
     }

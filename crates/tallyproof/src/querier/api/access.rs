@@ -19,7 +19,7 @@ pub struct NewToken {
     #[schema(example = "ann")]
     name: String,
     role: Role,
-    /// Without it, the token works until it is revoked.
+    /// Seconds until the token expires. Without it, the token works until it is revoked.
     #[schema(maximum = 4294967295u32)]
     expires_in_s: Option<u32>,
 }
@@ -38,7 +38,7 @@ pub struct TokenRotation {
     #[serde(default)]
     #[schema(maximum = 4294967295u32)]
     overlap_s: u32,
-    /// Without it, the token expires when it would have.
+    /// Seconds from now until the token expires. Without it, the expiry is unchanged.
     #[schema(maximum = 4294967295u32)]
     expires_in_s: Option<u32>,
 }

@@ -16,7 +16,7 @@ use super::queries::no_answer;
 use super::{App, json_bytes};
 use crate::querier::{Refusal, ledger_deadline, run_queued};
 
-/// An export of the whole fleet is tens of megabytes, so it is written only as fast as it is read.
+/// The export is streamed in chunks of this many rows, since a whole fleet's is tens of megabytes.
 const ROWS_PER_CHUNK: usize = 512;
 
 const COLUMNS: &str = "host,store,region,state,signed,sampled,answer\r\n";
@@ -33,7 +33,7 @@ pub struct WhichHosts {
 pub struct WhichExport {
     #[param(inline)]
     format: Format,
-    /// Without it, every host that the answer knows of.
+    /// Export only the hosts in this state. Without it, all of the answer's hosts.
     #[param(inline)]
     state: Option<HostState>,
 }
@@ -45,7 +45,8 @@ enum Format {
     Jsonl,
 }
 
-/// Each row says how far to trust it, since a file is soon parted from its answer.
+/// Each row carries `signed` and `sampled`, because an exported file is often read without its
+/// answer.
 #[derive(Serialize)]
 struct Row<'a> {
     host: &'a str,

@@ -13,10 +13,11 @@ use super::extract::{Enrolled, Query};
 use crate::enrolment::{CheckIn, Member, RelayViewUpdate};
 use crate::querier::{Refusal, check_ins, edits, restore, run_queued};
 
-/// All relays together look for a new relay view unprompted about this often.
+/// The rate at which all relays together poll for a new relay view.
 const VIEW_CHECKS_PER_S: u32 = 3;
 const LOOK_AT_MOST_EVERY_S: u32 = 30;
-/// For a node whose version is newer than ours, which lasts only until we catch up or renew.
+/// The retry delay for a node whose registry version is newer than ours. That lasts only until this
+/// querier catches up or, after a restore, publishes a newer version.
 const WHEN_AHEAD_S: u32 = 5;
 
 #[derive(Deserialize, IntoParams)]
@@ -32,7 +33,7 @@ pub struct AgentState {
     /// The version of the agent's store config.
     #[serde(default)]
     have: u32,
-    /// Whether its relays are failing it.
+    /// Whether the agent has no working relay.
     #[serde(default)]
     unlinked: bool,
 }

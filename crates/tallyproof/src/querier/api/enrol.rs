@@ -56,7 +56,8 @@ pub async fn readmit_agent(
     let known = Subject::look_up(&service, "host", &enrolment_request.host).await?;
     let newest = service.fleet.newest();
 
-    // A certificate that is no newer than the key's entry is a stale one, and undoes nothing.
+    // If the key's current entry is at least as new as the certificate, keep the entry, so that a
+    // stale certificate cannot undo a move.
     let id = service.fleet.latest_with_key(&newest.registry, &enrolment_request.key).filter(|id| {
         let entry = &newest.registry.agents[id.index()];
         entry.until.is_none() && entry.since >= certificate.version
@@ -121,7 +122,8 @@ fn enrolment_request(application: AgentApplication) -> Result<EnrolmentRequest, 
     Ok(EnrolmentRequest { host, store, region, key })
 }
 
-/// Returns the enrolment request's number if it has one, and otherwise sees to it that it will.
+/// Returns the agent's ID if it is already enrolled as requested. Otherwise queues the registry
+/// edit and returns `None`.
 async fn admit(
     service: &Service,
     known: &Subject,
@@ -161,13 +163,14 @@ async fn admit_relay(
     let known = Subject::look_up(service, "relay", &name).await?;
     let entry = |id: RelayId| &known.registry.relays[id.index()];
     let own = known.registry.relay_named(&name).filter(|&id| entry(id).key == key);
-    // Saved answers and the quarantine blame relays by name.
+    // A relay's name cannot be reused, because saved answers and the quarantine blame relays by
+    // name.
     if own.is_none() && known.registry.relays.iter().any(|relay| relay.name == name) {
         let reason = format!("there has already been a relay named {name}: choose another name");
         return Err(Refusal::conflict(reason));
     }
     let address = match own.map(|id| entry(id).address) {
-        // A certificate may be from before a move, and undoes none.
+        // Keep the current address, since the certificate may predate a move.
         Some(current) if action == READMIT_RELAY => current,
         current => {
             let address = relay_addresses::resolve(&given, current).await?;
@@ -201,7 +204,7 @@ async fn admit_relay(
     Ok(pending())
 }
 
-/// Which of the keys that the fleet has ever had signed the certificate.
+/// Finds which fleet key, current or past, signed the certificate.
 async fn signer(
     service: &Service,
     certificate: &Certificate,
@@ -217,7 +220,8 @@ async fn signer(
     run_queued(find).await.ok_or_else(|| Refusal::unauthorized(reason))
 }
 
-/// Or else whoever had stolen a retired key could enrol a host, and be given the new secrets.
+/// Refuses a certificate signed by a retired key. Otherwise a thief of that key could enrol a host
+/// and be given the new secrets.
 fn check_accepted(service: &Service, signer: PublicKey) -> Result<(), Refusal> {
     let is_accepted = service.fleet.registry().keys().accepted().any(|it| it.key == signer);
     let reason = "the key that signed this has been retired: use `tallyproof enrol`";

@@ -63,7 +63,8 @@ pub fn bearer(headers: &HeaderMap) -> Result<&str, Refusal> {
     }
 }
 
-/// Moves the request's connection out of the strangers' pools.
+/// Marks the request's connection as authenticated, so that it no longer counts against the limits
+/// for anonymous connections.
 fn vouch(parts: &Parts, owner: Owner) {
     if let Some(connection) = parts.extensions.get::<Arc<Connection>>() {
         connection.authenticated(owner);

@@ -29,7 +29,7 @@ pub struct Relay {
     address: String,
     /// The `HOST:PORT` that `address` follows, if it was given by name.
     dns_name: Option<String>,
-    /// 0 reports to the queriers, and the highest serves stores.
+    /// Layer 0 reports to the queriers, and the highest layer serves stores.
     layer: u8,
     parents: Vec<String>,
     state: RelayState,
@@ -43,7 +43,7 @@ pub enum RelayState {
     Ok,
     /// Named without proof: replies do not come through it, or it serves an unheard store.
     Accused,
-    /// Shut out on proof, which `/v1/quarantine/{relay}` has.
+    /// Shut out of the fleet on proof that it lied. `/v1/quarantine/{relay}` has the proof.
     Quarantined,
 }
 
@@ -55,13 +55,13 @@ pub struct Stores {
 #[derive(Serialize, ToSchema)]
 pub struct Store {
     name: String,
-    /// That of its first host.
+    /// The region of the store's first host.
     region: Option<String>,
     agents: u32,
     relays: Vec<String>,
     /// Whether its hosts are allowed to talk to each other.
     lan_allowed: bool,
-    /// How many of its hosts the latest sweep heard over its LAN, on its relay's word.
+    /// How many of its hosts the latest sweep heard over its LAN, as reported by its relay.
     lan_hosts: u32,
     state: StoreState,
 }
@@ -170,7 +170,9 @@ pub async fn proof(
     Path(relay): Path,
 ) -> Result<Json<Quarantined>, Refusal> {
     service.ledger.sync(ledger_deadline()).await?;
-    tables::get(&service.ledger, QUARANTINE, &relay)?.map(Json).ok_or_else(|| at_large(&relay))
+    tables::get(&service.ledger, QUARANTINE, &relay)?
+        .map(Json)
+        .ok_or_else(|| not_quarantined(&relay))
 }
 
 /// Lift one relay's quarantine
@@ -184,7 +186,7 @@ pub async fn lift(
     Path(relay): Path,
 ) -> Result<Json<Lifted>, Refusal> {
     let lifted = quarantine::lift(&service, &admin.name, Some(&relay)).await?;
-    if lifted.is_empty() { Err(at_large(&relay)) } else { Ok(Json(Lifted { lifted })) }
+    if lifted.is_empty() { Err(not_quarantined(&relay)) } else { Ok(Json(Lifted { lifted })) }
 }
 
 /// Lift every quarantine
@@ -196,7 +198,7 @@ pub async fn lift_all(State(service): App, Admin(admin): Admin) -> Result<Json<L
     Ok(Json(Lifted { lifted: quarantine::lift(&service, &admin.name, None).await? }))
 }
 
-fn at_large(relay: &str) -> Refusal {
+fn not_quarantined(relay: &str) -> Refusal {
     Refusal::not_found(format!("no relay named {relay:?} is in quarantine"))
 }
 

@@ -14,16 +14,17 @@ use crate::querier::{Refusal, metrics};
 #[derive(Serialize, ToSchema)]
 pub struct QuerierStatus {
     querier: String,
-    /// Of the program.
+    /// The program's version.
     version: &'static str,
-    /// Whether it can save answers.
+    /// Whether this querier can save answers.
     ready: bool,
     reason: Option<String>,
     leader: Option<String>,
     /// Every querier's URL.
     queriers: Vec<String>,
     registry_version: u32,
-    /// The version that its questions use, which lags a few seconds while relays fetch the newest.
+    /// The registry version that questions use. It lags a few seconds while relays fetch the
+    /// newest.
     registry_version_in_force: Option<u32>,
     registered: u32,
     saved_answers: u64,

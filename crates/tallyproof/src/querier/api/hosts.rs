@@ -19,7 +19,8 @@ use crate::querier::presence::{HostState, Presence, Snapshot};
 use crate::querier::{Refusal, run_queued};
 
 const MAX_PAGE: usize = 10_000;
-/// Judging a host may take a read from the disk, so this bounds the time that a page takes.
+/// The most hosts examined for one page. Finding a host's state may take a disk read, so this
+/// bounds the page's time.
 const MAX_JUDGED: usize = 50_000;
 
 #[derive(Deserialize, IntoParams)]

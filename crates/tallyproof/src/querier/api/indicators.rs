@@ -53,15 +53,16 @@ pub struct IndicatorInFull {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Versions {
-    /// The version of the agent's list.
+    /// The version of the list that the agent has.
     have: u32,
-    /// The version that a sweep told it of.
+    /// The version that the latest sweep announced.
     want: u32,
 }
 
 /// List indicators
 ///
-/// To see how far the fleet has got with one, ask its `where`.
+/// To see how far the fleet has got with scanning for an indicator, ask the question in its `where`
+/// field.
 #[utoipa::path(get, path = "/v1/indicators", tag = "indicators", operation_id = "list_indicators",
     responses((status = 200, description = "Every one that there has been.", body = IndicatorListing)))]
 pub async fn list(State(service): App, _: Reader) -> Result<Json<IndicatorListing>, Refusal> {

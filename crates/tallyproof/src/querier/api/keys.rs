@@ -20,7 +20,7 @@ use crate::querier::{Refusal, run_queued};
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct KeyStatus {
     pub state: KeyState,
-    /// The key in force. The question secret, and every agent's, change with it.
+    /// The key in force. The question secret and every agent's secret change with it.
     #[schema(value_type = String)]
     pub fleet_key: PublicKey,
     /// When it came into force. Null for the fleet's first key.
@@ -49,7 +49,7 @@ pub enum KeyState {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RotationRequest {
-    /// Switch once hosts have had their time, however many still lack the keys.
+    /// Switch when the time for fetching the new keys is up, even if some hosts still lack them.
     #[serde(default)]
     force: bool,
 }
@@ -66,7 +66,8 @@ pub struct RotationBegun {
     responses((status = 200, description = "It holds no secret.", body = KeyStatus)))]
 pub async fn show(State(service): App, _: Reader) -> Result<Json<KeyStatus>, Refusal> {
     super::catch_up(&service).await;
-    // In this order, a step that is being taken at this moment is seen in one or both.
+    // Read the pending edit before the registry, so that a step being applied right now appears in
+    // at least one of them.
     let pending: Option<edits::Pending> =
         tables::get(&service.ledger, PENDING, &pending_key(SUBJECT.0, SUBJECT.1))?;
     let registry = edits::current(&service).await;
@@ -97,8 +98,8 @@ pub async fn show(State(service): App, _: Reader) -> Result<Json<KeyStatus>, Ref
 
 /// Rotate the fleet key and the question secret
 ///
-/// Needs the admin role. The queriers finish it by themselves. Keys that are still being handed out
-/// are given up, so no host that was revoked before this call gets the new ones.
+/// Needs the admin role. The queriers finish the rotation by themselves. Keys that are still being
+/// handed out are discarded, so no host that was revoked before this call gets the new ones.
 #[utoipa::path(post, path = "/v1/keys/rotations", tag = "fleet", operation_id = "rotate_keys",
     request_body = RotationRequest,
     responses((status = 202, description = "Begun.", body = RotationBegun)))]
@@ -111,7 +112,8 @@ pub async fn rotate(
     Ok((StatusCode::ACCEPTED, Json(RotationBegun { staged_key })))
 }
 
-/// A host that was moved or renamed has an entry that ended too, but its key still counts.
+/// Counts the removed hosts that may hold the current secret. A moved or renamed host also has an
+/// ended entry, but its key is still enrolled, so it is left out.
 fn revoked_with_secret(registry: &Registry) -> usize {
     let staged = registry.keys().in_force().staged;
     let left = registry.agents.iter().filter(|agent| agent.until > Some(staged));

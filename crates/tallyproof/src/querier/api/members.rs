@@ -26,9 +26,9 @@ pub struct Host {
     store: String,
     region: String,
     key: String,
-    /// The first registry version that counts it.
+    /// The first registry version that includes the host.
     since: u32,
-    /// The first that no longer does.
+    /// The first registry version that no longer includes the host.
     until: Option<u32>,
     #[schema(value_type = Option<String>, format = DateTime)]
     checked_in_at: Option<Timestamp>,
@@ -38,10 +38,10 @@ pub struct Host {
 
 #[derive(Deserialize, ToSchema)]
 pub struct Expiry {
-    /// At least three times the period of the fleet's check-ins.
+    /// Seconds without a check-in. It must be at least three times the fleet's check-in period.
     #[schema(maximum = 4294967295u32)]
     unseen_for_s: u32,
-    /// Only list them.
+    /// List the hosts without removing them.
     #[serde(default)]
     dry_run: bool,
 }
@@ -110,8 +110,8 @@ pub async fn revoke_host(
 
 /// Expire the hosts that have stopped checking in
 ///
-/// Needs the admin role. They leave with the next registry version. A host that is switched off
-/// stays until its lease has ended.
+/// Needs the admin role. The hosts leave with the next registry version. A host that is switched
+/// off stays until its lease has ended.
 #[utoipa::path(post, path = "/v1/expiries", tag = "enrolment", request_body = Expiry,
     responses((status = 200, description = "The hosts.", body = Expired)))]
 pub async fn expire_hosts(

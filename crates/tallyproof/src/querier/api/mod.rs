@@ -39,7 +39,7 @@ use utoipa_axum::routes;
 use super::{REPLY_WITHIN, Refusal, Service};
 
 const MAX_BODY_BYTES: usize = 16 << 10;
-/// Handlers keep their own deadlines. This one is for a client that stalls in mid-request.
+/// Handlers enforce their own deadlines. This timeout catches a client that stalls in mid-request.
 const LAST_RESORT: Duration = REPLY_WITHIN.saturating_add(Duration::from_millis(200));
 /// How long a listing waits to hear of recent changes before it settles for this querier's copy.
 const LISTING_WAIT: Duration = Duration::from_millis(300);

@@ -1,4 +1,4 @@
-//! Where hosts are. An answer names them and no more, so that it stays small.
+//! Looks up hosts' stores and regions. An answer has only the hosts' names, to keep it small.
 
 use std::collections::HashSet;
 
@@ -43,7 +43,7 @@ pub async fn places(
     Body(Hosts { mut hosts }): Body<Hosts>,
 ) -> Json<Places> {
     let registry = service.fleet.registry();
-    // A pass over the whole registry would hold up the answers that share this thread.
+    // Search on a blocking thread, since a pass over the whole registry would delay other requests.
     let search = move || {
         let agents = registry.agents.iter().rev().filter(|agent| hosts.remove(&agent.host));
         let mut places: Vec<_> = agents

@@ -33,9 +33,10 @@ pub struct Ask {
     /// A CEL expression of any type, by whose value the matches are broken down.
     #[schema(example = "patch")]
     group_by: Option<String>,
-    /// Reply within this long. It is held between 500 ms and the usual limit.
+    /// Reply within this many milliseconds. The value is clamped to between 500 and 4,600.
     timeout_ms: Option<u64>,
-    /// Do not ask the fleet: give the answer saved under the Idempotency-Key, or else refuse.
+    /// Do not ask the fleet. Return the answer saved under the Idempotency-Key, or refuse if there
+    /// is none.
     #[serde(default)]
     only_if_saved: bool,
 }
@@ -43,9 +44,9 @@ pub struct Ask {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Search {
-    /// Part of the expression, in any case, or a whole ID.
+    /// Text to find in the expression, ignoring case, or a whole answer ID.
     text: Option<String>,
-    /// Exactly this expression.
+    /// Only answers to exactly this expression.
     #[serde(rename = "where")]
     expression: Option<String>,
     asked_by: Option<String>,
@@ -97,7 +98,8 @@ pub async fn ask(
 
 /// Read a saved answer
 ///
-/// Byte for byte what the asker got. 404 only when it is certain that there is none.
+/// Returns the same bytes that the asker got. The reply is 404 only when it is certain that no such
+/// answer exists.
 #[utoipa::path(get, path = "/v1/queries/{id}", tag = "queries", params(("id" = String, Path)),
     responses((status = 200, description = "The answer.", body = Answer)))]
 pub async fn answer(State(service): App, _: Reader, Path(id): Path) -> Result<Response, Refusal> {

@@ -1,7 +1,7 @@
 //! Help with writing a question: which facts there are, and whether an expression would run.
 //!
-//! Agents never tell a querier what facts they have. It knows those in its config, and learns
-//! more from questions that worked.
+//! How many recent answers are searched for fact names. Agents never tell a querier which facts
+//! they have, so it knows only those in its config and those in questions that worked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,7 +42,7 @@ pub struct Draft {
 pub struct Checked {
     /// The names in the expression that are not in `/v1/facts`.
     unknown: Vec<Unknown>,
-    /// Those that its answer would have.
+    /// The warnings that an answer to this expression would carry.
     warnings: Vec<String>,
     /// The expression as it was probably meant, if there are warnings.
     fixed: Option<String>,
@@ -51,7 +51,7 @@ pub struct Checked {
 #[derive(Serialize, ToSchema)]
 pub struct Unknown {
     name: String,
-    /// The known name that it may be a slip for.
+    /// The closest known name, in case this one is misspelt.
     nearest: Option<String>,
 }
 
@@ -65,7 +65,8 @@ pub async fn facts(State(service): App, _: Reader) -> Json<Facts> {
 
 /// Check an expression without asking it
 ///
-/// A mistake is refused just as `POST /v1/queries` would, with its `line` and `column`.
+/// An invalid expression is refused just as by `POST /v1/queries`, with the mistake's `line` and
+/// `column`.
 #[utoipa::path(post, path = "/v1/check", tag = "questions", request_body = Draft,
     responses((status = 200, description = "It would run.", body = Checked)))]
 pub async fn check(
@@ -114,7 +115,8 @@ async fn learned(service: &Service) -> Vec<String> {
     tokio::task::spawn_blocking(read_names).await.unwrap_or_default()
 }
 
-/// `false && typo` and `true || typo` never fail, so hosts must have gone both ways.
+/// Whether the answer shows that every name in its expression exists. `false && typo` and `true ||
+/// typo` never fail, so some hosts must have matched and some not.
 fn proves_its_names(answer: &Answer) -> bool {
     answer.error_share == 0.0 && answer.count > Some(0) && answer.complement > Some(0)
 }

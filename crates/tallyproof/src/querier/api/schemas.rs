@@ -1,4 +1,4 @@
-//! The parts of the OpenAPI document that no handler says.
+//! The parts of the OpenAPI document that are not generated from handlers.
 
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, ResponseBuilder};

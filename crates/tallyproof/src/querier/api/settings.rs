@@ -12,14 +12,15 @@ use super::{App, done_from, pending};
 use crate::querier::Refusal;
 use crate::querier::edits::{Pending, Subject};
 
-/// What is left out stays as it is.
+/// A setting that is left out stays as it is.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SettingsChange {
     /// The share of hosts that may be silent before an answer is suspect.
     #[schema(minimum = 0.0, maximum = 0.12)]
     tolerated_offline: Option<f64>,
-    /// The share that may be switched off or silent, together. At least `tolerated_offline`.
+    /// The share of hosts that may be either switched off or silent before an answer is suspect. At
+    /// least `tolerated_offline`.
     #[schema(minimum = 0.0, maximum = 1.0)]
     tolerated_absent: Option<f64>,
     /// When false, no store uses its LAN.

@@ -21,16 +21,16 @@ pub struct SignOnOffer {
 
 #[derive(Deserialize, ToSchema)]
 pub struct BeginSignOn {
-    /// Where the console is open, which is where the provider will send the browser back to.
+    /// The console's origin, to which the provider will send the browser back.
     #[schema(example = "https://q1.example.com:7441")]
     origin: String,
 }
 
 #[derive(Serialize, ToSchema)]
 pub struct SignOnBegun {
-    /// The provider's page.
+    /// The provider's sign-on page, to send the browser to.
     url: String,
-    /// For the browser's tab to keep until it comes back.
+    /// The browser tab keeps this secret, and sends it to `/v1/sign-on/finish`.
     secret: String,
 }
 
@@ -38,9 +38,9 @@ pub struct SignOnBegun {
 pub struct FinishSignOn {
     origin: String,
     secret: String,
-    /// As the provider sent it back.
+    /// The `state` parameter that the provider sent back.
     state: String,
-    /// Likewise.
+    /// The `code` parameter that the provider sent back.
     code: String,
 }
 
@@ -70,7 +70,8 @@ pub async fn begin(
 
 /// Finish signing on
 ///
-/// Any querier can do this. The session is used like a token, at any querier.
+/// Any querier can finish a sign-on. The session's secret is then used like a token, at any
+/// querier.
 #[utoipa::path(post, path = "/v1/sign-on/finish", tag = "access", security(()),
     request_body = FinishSignOn,
     responses((status = 201, description = "The session and its secret.", body = CreatedToken)))]
@@ -107,7 +108,7 @@ pub async fn list_sessions(State(service): App, _: Admin) -> Result<Json<Session
 
 /// End all of a person's sessions
 ///
-/// They can sign on again for as long as the provider lets them. Needs the admin role.
+/// The person can sign on again unless the provider refuses. Needs the admin role.
 #[utoipa::path(delete, path = "/v1/sessions/{name}", tag = "access",
     params(("name" = String, Path)), responses((status = 204, description = "Ended.")))]
 pub async fn end_sessions(
@@ -119,7 +120,8 @@ pub async fn end_sessions(
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Not to the audit log, which strangers must not be able to fill.
+/// Logs a failed sign-on. It stays out of the audit log, which anonymous clients must not be able
+/// to fill.
 fn log(refusal: &Refusal) {
     if matches!(refusal.code.as_u16(), 401 | 403 | 503) {
         tracing::warn!(reason = refusal.reason, "a sign-on failed");

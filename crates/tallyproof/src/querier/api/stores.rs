@@ -16,7 +16,7 @@ use crate::querier::{Refusal, quarantine};
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct StoreRelays {
-    /// As many as the store has now.
+    /// Relay names, as many as the store has now.
     relays: Vec<String>,
 }
 
@@ -28,9 +28,10 @@ pub struct Lan {
 
 /// Choose other relays for a store
 ///
-/// Needs the admin role, and changes nothing. They are drawn at random, and are neither the store's
-/// present relays nor quarantined. If possible they are not accused, have never been left by this
-/// store, have no quarantined parent, and are among the less busy half.
+/// Needs the admin role, and changes nothing. The relays are drawn at random from those that are
+/// neither the store's present relays nor quarantined. Where possible, they are relays that this
+/// store has never been moved away from, are not accused, have no quarantined parent, and are in
+/// the less busy half.
 #[utoipa::path(get, path = "/v1/stores/{store}/spare-relays", tag = "fleet",
     params(("store" = String, Path)),
     responses((status = 200, description = "Relays to move it to.", body = StoreRelays)))]
@@ -134,8 +135,8 @@ fn find(registry: &Registry, name: &str) -> Result<StoreId, Refusal> {
         .ok_or_else(|| Refusal::not_found(format!("no store is named {name:?}")))
 }
 
-/// Every relay that could take the store, best first. Equals are in random order, so that whoever
-/// holds some relays cannot know that the store will come to them.
+/// Every relay that could take the store, best first. Ties are in random order, so that an attacker
+/// who controls some relays cannot predict that the store will move to them.
 fn choose(
     registry: &Registry,
     store: StoreId,

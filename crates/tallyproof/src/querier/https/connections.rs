@@ -1,8 +1,9 @@
 //! Which connections may stay open.
 //!
-//! Every connection is in one of four pools, by what it has shown. A full pool takes a newcomer and
-//! closes another of its own, so nobody waits to be accepted, and a flood can crowd out only its
-//! own kind. No address has a fixed quota, since a whole store may be behind one.
+//! Every connection is in one of four pools, according to the credentials that it has shown. A full
+//! pool accepts a new connection and closes one of its others, so no client waits to be accepted,
+//! and a flood can displace only connections in its own pool. No address has a fixed quota, since a
+//! whole store may be behind one NAT.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -15,16 +16,17 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::enrolment::Member;
 
-/// For the handshake and the first request's headers together.
+/// The time allowed for the TLS handshake and the first request's headers together.
 const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(10);
-/// From one request to the next, without credentials. Our client reuses a connection for 15 s.
+/// The idle timeout for a connection that has shown no credentials. Our client reuses a connection
+/// for 15 s.
 const STRANGER_IDLE: Duration = Duration::from_secs(20);
-/// The same with credentials. It must cover the longest download.
+/// The idle timeout for an authenticated connection. It must cover the longest download.
 const AUTHENTICATED_IDLE: Duration = Duration::from_secs(600);
-/// Owners with no more than this are treated alike. Otherwise a flood with one connection from
-/// each of many addresses would make a team with five look like the offender.
+/// Eviction treats all owners with at most this many connections alike. Otherwise, in a flood of
+/// one connection from each of many addresses, a team with five would be evicted first.
 const MODEST: usize = 32;
-/// How many addresses are remembered for certain. Up to as many again may be.
+/// At least this many authenticated addresses are remembered, and at most twice as many.
 const KNOWN_ADDRESSES: usize = 32_768;
 
 /// Each pool's name in `/metrics`, and its size. A connection can hold about 50 KiB. The second
@@ -35,9 +37,9 @@ const POOLS: [(&str, usize); 4] =
 /// Who a connection is counted against.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Owner {
-    /// It has shown no credentials, and neither has any other from its address.
+    /// No connection from this address has shown credentials.
     NewAddress(IpAddr),
-    /// It has shown none yet, but another from its address has.
+    /// This connection has shown no credentials yet, but another from its address has.
     KnownAddress(IpAddr),
     Member(Member),
     Token(String),
@@ -69,9 +71,9 @@ struct State {
 #[derive(Default)]
 struct Table {
     pools: [Pool; POOLS.len()],
-    /// The addresses that have shown credentials: lately, and before that.
+    /// The addresses that have shown credentials, in two generations, the newer first.
     known: [HashSet<IpAddr>; 2],
-    /// Tickets rise, so the lowest is the oldest.
+    /// Connections get increasing tickets, so the lowest ticket is the oldest connection.
     last_ticket: u64,
 }
 
@@ -106,13 +108,14 @@ impl Connections {
 }
 
 impl Connection {
-    /// A request's headers have all come.
+    /// Extends the idle timeout, once a request's headers have arrived.
     pub fn requested(&self) {
         let mut state = lock(&self.state);
         state.close_at = state.close_at.max(Instant::now() + STRANGER_IDLE);
     }
 
-    /// A request had valid credentials. Each such request makes this its pool's newest connection.
+    /// Records a request with valid credentials, which makes this the newest connection in
+    /// `owner`'s pool.
     pub fn authenticated(&self, owner: Owner) {
         let (mut state, mut table) = (lock(&self.state), lock(&self.connections.0));
         if table.known[0].len() == KNOWN_ADDRESSES {
@@ -124,7 +127,7 @@ impl Connection {
         *state = State { owner, ticket, close_at: Instant::now() + AUTHENTICATED_IDLE };
     }
 
-    /// Resolves when it has been idle for too long, or its place was needed.
+    /// Resolves when the connection has been idle for too long, or has been evicted.
     pub async fn must_close(&self) {
         let close_at = || lock(&self.state).close_at;
         while Instant::now() < close_at() {
@@ -194,7 +197,8 @@ impl Pool {
     }
 }
 
-/// One IPv6 host can use any address in its /64.
+/// The address that a connection is counted under. For IPv6 that is the /64, since one host can use
+/// any address in it.
 fn source(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
@@ -244,7 +248,7 @@ mod tests {
     }
 
     #[test]
-    fn in_a_flood_from_everywhere_a_new_team_waits_its_turn_like_the_rest() {
+    fn a_flood_from_many_addresses_evicts_older_connections_before_a_new_teams() {
         let table = Connections::default();
         let _before = open(&table, 2000, anywhere);
         let team = open(&table, 20, |_| OFFICE);

@@ -27,7 +27,7 @@ use super::REPLY_WITHIN;
 use crate::config::QuerierConfig;
 use crate::files;
 
-/// A request's line and headers together. More gets a 431.
+/// The limit on a request's line and headers together. A larger request gets a 431.
 const MAX_HEADER_BYTES: usize = 16 << 10;
 /// All that a client may send before the TLS handshake is done. A browser's is about 2 KiB.
 const MAX_HANDSHAKE_BYTES: u64 = 16 << 10;
@@ -43,7 +43,8 @@ pub struct Server {
 
 impl Server {
     pub fn bind(config: &QuerierConfig) -> Result<Self> {
-        // With the usual 1,024 files, connections would leave none for the ledger.
+        // Raise the open-file limit. At the usual 1,024, connections would leave no files for the
+        // ledger.
         let mut files = getrlimit(Resource::Nofile);
         files.current = files.maximum;
         setrlimit(Resource::Nofile, files).ok();
@@ -90,7 +91,8 @@ impl Server {
     }
 }
 
-/// Each request carries its [`Connection`], for whatever checks its credentials to vouch for.
+/// Serves one connection. Each request carries its [`Connection`], so that the credential check can
+/// mark it as authenticated.
 async fn serve_requests(
     socket: TcpStream,
     tls: TlsAcceptor,

@@ -14,7 +14,8 @@ use crate::agent::SignedDelta;
 use crate::querier::Refusal;
 use crate::querier::tables::{self, INDICATOR_DEFINITIONS, INDICATORS};
 
-/// What all the queriers together are asked to serve after a change. Each fetch is a TLS handshake.
+/// The load that agents' fetches may put on all the queriers together after a change. Each fetch
+/// costs a TLS handshake.
 const FETCHES_PER_S: u64 = 10_000;
 const BYTES_PER_S: u64 = 100 << 20;
 /// Agents may still be fetching what was published this long before the latest change.
@@ -29,8 +30,8 @@ pub struct Catalogue {
     list: List,
     /// The latest few versions, newest first.
     versions: Vec<u32>,
-    /// By signer and the version that they start from. Agents share them, so no number of slow
-    /// readers can fill our memory.
+    /// Encoded replies, by signing key and starting version. Agents share them, so slow readers
+    /// cannot fill the querier's memory.
     replies: Mutex<HashMap<(PublicKey, u32), Bytes>>,
 }
 
@@ -64,7 +65,7 @@ impl Catalogue {
         IndicatorHint { version: self.version(), spread_s: spread_s.try_into().unwrap_or(u16::MAX) }
     }
 
-    /// For an agent whose list is of version `have`.
+    /// The signed delta for an agent whose list is at version `have`.
     pub fn reply(&self, have: u32, key: &SecretKey) -> Bytes {
         let since = if self.versions.contains(&have) { have } else { 0 };
         let mut replies = self.replies.lock().expect("nothing panics while holding the replies");

@@ -21,22 +21,24 @@ pub use self::questions::{check, warning};
 use super::tables::{self, INDICATOR_DEFINITIONS, INDICATOR_VERSION, INDICATORS};
 use super::{Refusal, Service, ledger_deadline, run_blocking};
 
-/// The scanner is killed 2 s after this, which leaves time to save and to reply within 5 s.
+/// The time allowed for compiling rules. The scanner is killed 2 s later, which leaves time to save
+/// and to reply within 5 s.
 const COMPILE_WITHIN: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const VERSION_KEY: &str = "version";
 const RACED: &str = "another indicator changed at the same moment: try again";
 
-/// This querier's copy.
+/// This querier's copy of the catalogue.
 pub type Indicators = watch::Sender<Arc<Catalogue>>;
 
-/// All but its definition, which is long.
+/// An indicator without its definition, which can be long.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[schema(as = Indicator)]
 pub struct Published {
     pub name: String,
     pub description: String,
-    /// Matches the hosts that have it, and fails on those that have not been scanned yet.
+    /// A question that matches the hosts on which the indicator was found, and fails on those not
+    /// yet scanned.
     #[serde(rename = "where")]
     pub expression: String,
     /// The names of its YARA rules.
@@ -55,7 +57,7 @@ pub struct Act {
     pub by: String,
     #[schema(value_type = String, format = DateTime)]
     pub at: Timestamp,
-    /// The version of the list that it made.
+    /// The version of the indicator list that this action created.
     pub version: u32,
 }
 
@@ -87,7 +89,7 @@ pub async fn follow(service: Arc<Service>) {
     }
 }
 
-/// Returns it, and whether it is new. A repeat with the same definition changes nothing.
+/// Returns the indicator, and whether it is new. A repeat with the same definition changes nothing.
 pub async fn publish(
     service: &Service,
     by: &str,
@@ -151,14 +153,14 @@ pub async fn withdraw(service: &Service, by: &str, name: &str) -> Result<(), Ref
     tables::commit(&service.ledger, change.put(INDICATORS, name, tables::encode(&row)), RACED).await
 }
 
-/// Sync the ledger first.
+/// Reads the local copy, so the caller should sync the ledger first.
 pub fn named(service: &Service, name: &str) -> Result<Published, Refusal> {
     tables::get(&service.ledger, INDICATORS, name)?
         .ok_or_else(|| Refusal::not_found(format!("no indicator is named {name}")))
 }
 
-/// Starts a change that fails if any other has come between. Versions follow the clock, so that one
-/// made after a restore is still newer than any that agents hold.
+/// Starts a change that conflicts with any concurrent change to the indicators. Versions follow the
+/// clock, so that a version made after a restore is still newer than any that agents hold.
 async fn next_version(service: &Service, by: &str) -> Result<(Change, Act), Refusal> {
     service.ledger.sync(ledger_deadline()).await?;
     let (row, at) = (service.ledger.get(INDICATOR_VERSION, VERSION_KEY)?, tables::now());
@@ -170,7 +172,8 @@ async fn next_version(service: &Service, by: &str) -> Result<(Change, Act), Refu
     Ok((change, Act { by: by.into(), at, version }))
 }
 
-/// With the engine that agents use, and in a process of its own, which a rule cannot take us down with.
+/// Compiles the YARA rules and returns their names. It uses the agents' engine, in a separate
+/// process, so that a bad rule cannot crash the querier.
 async fn compile(definition: &Definition) -> Result<Vec<String>, Refusal> {
     static TURN: Semaphore = Semaphore::const_new(1);
     if !definition.has_rules() {

@@ -1,7 +1,8 @@
 //! Keeps a host that has not been scanned from reading as a clean one.
 //!
-//! Such a host lacks the indicator's key, so a question that names it fails there. One that searches
-//! the map instead, with `in`, `has` or a loop, would say "no".
+//! An unscanned host has no entry for the indicator, so `indicators["NAME"]` fails there. A
+//! question that searches the map instead, with `in`, `has` or a loop, would get "no", so it is
+//! refused.
 
 use std::time::{Duration, Instant};
 
@@ -16,7 +17,8 @@ pub const VERDICTS: &str = "indicators";
 /// How long a question waits to hear whether an indicator has only just been published.
 const SYNC_WAIT: Duration = Duration::from_millis(300);
 
-/// Until something is published, `indicators` is a name like any other.
+/// Refuses a question that searches `indicators`, or names an unknown or withdrawn indicator.
+/// Nothing is refused until the first indicator is published.
 pub async fn check(service: &Service, question: &Question) -> Result<(), Refusal> {
     if !question.names().iter().any(|name| name == VERDICTS) {
         return Ok(());

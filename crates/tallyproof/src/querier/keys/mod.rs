@@ -1,7 +1,8 @@
 //! The secret halves of the fleet's keys.
 //!
-//! The first is in `key_file`. Each later one is derived from the queriers' own key and a random salt
-//! in the ledger. So a querier with an empty disk recovers them all, and a backup holds none.
+//! The first key is in `key_file`. Each later key is derived from the queriers' own key and a
+//! random salt in the ledger. So a querier with an empty disk recovers them all, and a backup holds
+//! none.
 
 mod rotation;
 
@@ -21,7 +22,8 @@ use crate::files;
 /// The keys in a querier's files.
 pub struct KeyFiles {
     pub first_fleet_key: SecretKey,
-    /// Never empty. The first is used, and the rest are accepted while it is being replaced.
+    /// Never empty. The first key is used, and the others are also accepted, so that it can be
+    /// replaced.
     pub querier_keys: Vec<SecretKey>,
 }
 
@@ -38,7 +40,7 @@ pub struct Secrets {
 #[derive(Serialize, Deserialize)]
 struct Salted {
     salt: Secret,
-    /// Whether its rotation goes ahead however many hosts fail to fetch it.
+    /// Whether the rotation to this key goes ahead even if many hosts fail to fetch it.
     force: bool,
 }
 
@@ -57,7 +59,7 @@ impl KeyFiles {
         Ok(Self { first_fleet_key, querier_keys })
     }
 
-    /// What the queriers prove to each other that they hold.
+    /// The secrets with which queriers authenticate to each other on ledger connections.
     pub fn peer_secrets(&self) -> Vec<[u8; 32]> {
         self.querier_keys.iter().map(|key| key.derive("tallyproof ledger peers v1").0).collect()
     }
@@ -89,7 +91,8 @@ impl Secrets {
     }
 }
 
-/// Also deletes the salt of a key that `step` leaves unused, so that it cannot be made again.
+/// Adds to `change` the deletion of the salt of any key that `step` leaves unused, so that the key
+/// cannot be derived again.
 pub fn discard_unused(change: Change, registry: &Registry, step: RotationStep) -> Change {
     let unused = match step {
         RotationStep::Stage(..) => registry.keys().under_way().map(|replaced| replaced.key),

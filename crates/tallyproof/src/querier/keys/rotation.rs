@@ -1,7 +1,7 @@
 //! Taking a rotation through its steps. All of its state is in the ledger, so any leader carries on.
 //!
-//! The leader learns who has fetched the staged keys by asking the fleet. The receipts count exactly
-//! the hosts that a switch would silence, and nothing has to be stored for each.
+//! The leader learns who has fetched the staged keys by asking the fleet. The receipts count
+//! exactly the hosts that a switch would silence, and nothing has to be stored for each host.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,14 +20,15 @@ use crate::querier::edits::{Pending, Subject};
 use crate::querier::tables::{self, KEYS};
 use crate::querier::{REPLY_WITHIN, Refusal, Service, check_ins, ledger_deadline, run_blocking};
 
-/// Only one step can wait at a time.
+/// All rotation steps share this edit subject, so only one can be pending at a time.
 pub const SUBJECT: (&str, &str) = ("registry", "keys");
 const PROGRESS: &str = "progress";
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// From the switch to retiring the old key. It outlasts every sweep that began before the switch.
+/// The time from the switch until the old key is retired. It outlasts every sweep that began before
+/// the switch.
 const OVERLAP: Duration = Duration::from_secs(10);
-/// The fleet is asked this often in the time over which its agents fetch the keys.
+/// How many times the leader asks the fleet during the period over which agents fetch the keys.
 const CHECKS_PER_SPREAD: u32 = 20;
 const CHECK_AT_MOST_EVERY: Duration = Duration::from_secs(2);
 /// Added to the time in which every running agent should have fetched the keys.
@@ -43,20 +44,21 @@ pub struct Progress {
     pub at: Timestamp,
     /// Hosts that were heard, and hold the keys.
     pub ready: u32,
-    /// Hosts that were heard, and do not.
+    /// Hosts that were heard, and lack the keys.
     pub lacking: u32,
-    /// Up to 20 of those.
+    /// The names of up to 20 hosts that lack the keys.
     pub lacking_hosts: Vec<String>,
-    /// These two fetch the keys when they come back.
+    /// Unheard and switched-off hosts fetch the keys when they come back.
     pub unheard: u32,
     pub switched_off: u32,
-    /// Whether every running host has had time to fetch them.
+    /// Whether every running host has had time to fetch the keys.
     pub overdue: bool,
 }
 
 impl Progress {
-    /// Hosts that lack the keys are unheard after a switch. So it waits for all of them, and in the
-    /// end settles for few enough to leave half of the fleet's tolerance.
+    /// Hosts that lack the keys are unheard after a switch, so the switch first waits for every
+    /// heard host to have them. Once overdue, it goes ahead if those lacking are at most half of
+    /// the fleet's tolerance for silent hosts.
     fn allows_switch(&self, tolerance: f64, force: bool) -> bool {
         let tolerated = f64::from(self.ready + self.lacking + self.unheard) * tolerance;
         match self.overdue {
@@ -93,7 +95,7 @@ pub fn progress(service: &Service, registry: &Registry) -> Result<Option<Progres
 
 pub async fn advance(service: Arc<Service>) {
     service.fleet.settled().await;
-    // The step that questions use, and since when. Each querier times that by its own clock.
+    // The rotation step that is in force, and when this querier first saw it, by its own clock.
     let mut seen: Option<(Rotation, Instant)> = None;
     let mut next_check = Instant::now();
     loop {
@@ -191,14 +193,14 @@ mod tests {
     }
 
     #[test]
-    fn a_switch_waits_for_every_running_host_until_they_have_had_their_time() {
+    fn a_switch_waits_for_every_running_host_until_it_is_overdue() {
         assert!(allows(0, 20, false, false));
         assert!(!allows(1, 0, false, false) && !allows(1, 0, false, true));
         assert!(!allows(0, 21, false, false), "the leader may be the one that is cut off");
     }
 
     #[test]
-    fn a_few_hosts_cannot_hold_a_switch_up_for_ever_and_many_can_unless_it_is_forced() {
+    fn an_overdue_switch_goes_ahead_if_few_hosts_lack_the_keys_or_it_is_forced() {
         assert!(allows(10, 500, true, false));
         assert!(!allows(11, 0, true, false) && allows(1000, 0, true, true));
     }

@@ -10,7 +10,7 @@ use crate::querier::tables::NOTICES;
 /// A row this old is rewritten without its superseded entries. So the log holds one entry for each
 /// host, and an hour's notices.
 const COMPACT_AFTER_S: i64 = 3600;
-/// About 200 KB, which holds up no answer that is being saved behind it.
+/// About 200 KB, which is small enough not to delay an answer that is saved behind it.
 pub const MAX_ENTRIES_PER_ROW: usize = 16_384;
 
 #[derive(Serialize, Deserialize)]
@@ -44,7 +44,8 @@ impl Compaction {
             let Batch { written_s, mut entries } = decode(row)?;
             entries.retain(|entry| !table.is_superseded(entry));
             let is_full = plan.kept.len() + entries.len() > MAX_ENTRIES_PER_ROW;
-            // Either way, so that a row from a querier whose clock was ahead blocks nothing.
+            // The age is an absolute value, so that a row from a querier whose clock was ahead does
+            // not block compaction.
             if (now_s - written_s).abs() < COMPACT_AFTER_S || (is_full && !plan.keys.is_empty()) {
                 break;
             }
@@ -89,7 +90,7 @@ mod tests {
             row("b", 1, vec![entry(2, 1)]),
             row("c", 4000, vec![entry(0, 2)]),
         ];
-        // It has not read about agent 2, and must keep that all the same.
+        // The table has no entry for agent 2, and compaction must keep that agent's entry anyway.
         let mut table = Table::default();
         [entry(1, 1), entry(0, 2)].into_iter().for_each(|e| table.merge(e, Instant::now()));
 

@@ -21,7 +21,8 @@ use super::tables::NOTICES;
 use super::{Refusal, Service, run_blocking};
 use crate::notice::Notice;
 
-/// The list of hosts that are off is made afresh at most this often, since that visits every host.
+/// The list of switched-off hosts is rebuilt at most this often, since rebuilding visits every
+/// host.
 const PUBLISH_EVERY: Duration = Duration::from_millis(250);
 const ROWS_AT_ONCE: usize = 256;
 
@@ -34,7 +35,7 @@ pub struct Leases {
 
 /// What became of a notice.
 pub struct Outcome {
-    /// If not, it had the wrong serial.
+    /// Whether the notice was accepted. It is refused only for having the wrong serial.
     pub taken: bool,
     pub next_serial: u32,
 }
@@ -64,8 +65,9 @@ impl Leases {
     }
 
     /// Ends the leases of `agents`, whose receipts came in a sweep that began at `sweep_began`. A
-    /// notice that reached this querier after that stays. It never waits, so any thread may call
-    /// it. If the ledger is out of reach nothing happens, and a later sweep has to say it again.
+    /// notice that reached this querier after that time stays in force. This never blocks, so any
+    /// thread may call it. If the ledger is unreachable nothing happens, and a later sweep reports
+    /// the hosts again.
     pub fn heard(&self, agents: Vec<AgentId>, sweep_began: Instant) {
         if !agents.is_empty() {
             self.requests.try_send(Request::Heard { agents, sweep_began }).ok();
@@ -75,7 +77,7 @@ impl Leases {
     /// Saves a notice whose signature has been checked, if it has the next serial.
     pub async fn submit(&self, agent: AgentId, notice: Notice) -> Result<Outcome, Refusal> {
         let next_serial = self.table().next_serial(agent);
-        // Serials only grow, so even an old copy of the log is enough to refuse this one.
+        // Serials only grow, so even a stale copy of the log is enough to refuse a lower one.
         if notice.serial < next_serial {
             return Ok(Outcome { taken: false, next_serial });
         }
@@ -106,7 +108,7 @@ pub async fn follow(service: Arc<Service>) {
     }
 }
 
-/// Publishes what this querier's copy of the ledger says, waiting until that can be read.
+/// Like [`refresh`], but retries until the log can be read.
 pub async fn catch_up(service: &Arc<Service>) {
     while let Err(refusal) = refresh(service).await {
         tracing::warn!(refusal.reason, "cannot read the notices");
@@ -114,7 +116,7 @@ pub async fn catch_up(service: &Arc<Service>) {
     }
 }
 
-/// Publishes what this querier's copy of the ledger says.
+/// Updates the list of switched-off hosts from this querier's copy of the ledger.
 pub async fn refresh(service: &Arc<Service>) -> Result<(), Refusal> {
     // Leases must expire even while the log cannot be read.
     let read = read_new(service).await;
@@ -143,8 +145,8 @@ pub async fn refresh(service: &Arc<Service>) -> Result<(), Refusal> {
     read
 }
 
-/// Merges into the table the rows that it has not seen. Compaction writes whatever it keeps under a
-/// new key, so a querier that missed the deleted rows misses nothing.
+/// Merges unread rows into the table. Compaction rewrites the entries that it keeps under a new
+/// key, so a querier that never read the deleted rows misses nothing.
 async fn read_new(service: &Arc<Service>) -> Result<(), Refusal> {
     let mut reader = service.leases.reader.lock().await;
     let revision = *service.ledger.watch(NOTICES).borrow();

@@ -6,19 +6,19 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::AgentId;
 
-/// What a notice, or the end of its lease, made true of a host. The ledger holds it as postcard.
+/// A host's power state, from a notice or from the end of a lease. The ledger holds it as postcard.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
     pub agent: AgentId,
     pub serial: u32,
-    /// In Unix seconds, by the clock of the querier that wrote it.
+    /// When the entry was made, in Unix seconds, by the clock of the querier that wrote it.
     pub at_s: i64,
-    /// How long the host counts as switched off from then. 0 means that it is on.
+    /// How long the host counts as switched off from `at_s`. 0 means that the host is on.
     pub lease_s: u32,
 }
 
-/// Keeps the greatest entry of each host, so the order in which entries are merged, and how often,
-/// makes no difference. That lets queriers write without a lock, and old rows be rewritten.
+/// Keeps each host's entry of highest precedence, so neither the order of merging nor duplicates
+/// make a difference. That lets queriers write without a lock, and lets old rows be rewritten.
 #[derive(Default)]
 pub struct Table {
     /// By agent ID, with when this querier first saw the entry.
@@ -34,8 +34,9 @@ impl Entry {
         self.at_s + i64::from(self.lease_s)
     }
 
-    /// Under one serial, "on" wins, which is how a receipt ends a lease and spares a later one.
-    /// Then the earlier wins, so that a copy sent to a second querier extends nothing.
+    /// The higher serial wins. Within one serial "on" wins, so a receipt can end a lease without
+    /// affecting a later one. After that the earlier entry wins, so that a copy sent to a second
+    /// querier does not extend the lease.
     fn precedence(&self) -> impl Ord + use<> {
         (self.serial, self.lease_s == 0, Reverse((self.at_s, self.lease_s)))
     }
@@ -70,7 +71,8 @@ impl Table {
     }
 
     /// The entry that ends the lease of an agent that answered a sweep. An agent stops answering
-    /// before it gives notice, so if the notice was here when the sweep began, it has started again.
+    /// before it gives notice, so an answer to a sweep that began after the notice arrived shows
+    /// that it has restarted.
     pub fn ending(&self, agent: AgentId, sweep_began: Instant, now_s: i64) -> Option<Entry> {
         let (held, seen) = self.hosts.get(agent.index()).copied()??;
         (held.lease_s > 0 && seen < sweep_began).then_some(Entry {

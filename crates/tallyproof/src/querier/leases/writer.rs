@@ -19,7 +19,7 @@ use crate::querier::{Refusal, Service, ledger_deadline, run_blocking};
 const BETWEEN_BATCHES: Duration = Duration::from_millis(100);
 pub const MAX_WAITING: usize = 4096;
 const COMPACT_EVERY: Duration = Duration::from_secs(10);
-/// Twice what five queriers can write between two steps.
+/// Twice the rows that five queriers can write between two compactions.
 const ROWS_PER_COMPACTION: usize = 1000;
 
 pub enum Request {
@@ -54,7 +54,7 @@ async fn save(
     service: &Arc<Service>,
     requests: &[Request],
 ) -> Result<BTreeMap<AgentId, Entry>, Refusal> {
-    // Serials are checked against the leader's log, since this querier's copy may be old.
+    // Sync first, so that serials are checked against the leader's log and not a stale copy.
     let deadline = ledger_deadline();
     service.ledger.sync(deadline).await?;
     read_new(service).await?;
@@ -67,7 +67,8 @@ async fn save(
     Ok(entries)
 }
 
-/// At most one for each host. A notice goes before the end of an earlier lease.
+/// The entries to write, at most one for each host. A notice takes priority over the end of an
+/// earlier lease.
 fn entries(service: &Service, requests: &[Request]) -> BTreeMap<AgentId, Entry> {
     let (table, at_s) = (service.leases.table(), now_s());
     let mut entries = BTreeMap::new();
@@ -89,7 +90,8 @@ fn entries(service: &Service, requests: &[Request]) -> BTreeMap<AgentId, Entry> 
     entries
 }
 
-/// Any querier could do this safely. Leaving it to the leader only saves wasted work.
+/// Compacts the log. Any querier could do this safely, but only the leader does, to avoid wasted
+/// work.
 pub async fn compact(service: Arc<Service>) {
     loop {
         tokio::time::sleep(COMPACT_EVERY).await;

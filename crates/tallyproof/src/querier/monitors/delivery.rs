@@ -1,7 +1,8 @@
 //! The leader calls each monitor's webhook about its events, in order, until they are accepted.
 //!
-//! An event leaves the outbox only after its call. So a leader that dies in between has it repeated,
-//! under the same ID. Each monitor has a task of its own, so a dead webhook holds up no other.
+//! An event leaves the outbox only after its call. If the leader dies in between, the next leader
+//! repeats the call under the same ID. Each monitor has a task of its own, so a dead webhook holds
+//! up no other.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use super::{DEFINITIONS, EVENTS, OUTBOX, read, rows_of, webhook};
 use crate::monitor::{Delivery, DeliveryState, Event};
 use crate::querier::{Refusal, Service, ledger_deadline, tables};
 
-/// The wait after a failed call doubles from the first of these to the second.
+/// The wait after a failed call starts at `FIRST_RETRY`, and doubles up to `SLOWEST_RETRY`.
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const SLOWEST_RETRY: Duration = Duration::from_secs(300);
 const GIVE_UP_AFTER: SignedDuration = SignedDuration::from_hours(24);
@@ -24,7 +25,7 @@ const GIVE_UP_AFTER: SignedDuration = SignedDuration::from_hours(24);
 enum Attempt {
     NothingToSend,
     Settled,
-    /// With the monitor at this revision.
+    /// The call failed, with the monitor's definition at this revision.
     Failed(Revision),
 }
 
@@ -70,7 +71,8 @@ async fn drain(service: Arc<Service>, name: String) {
 /// Makes one call about the monitor's oldest pending event, and records how it went.
 async fn attempt(service: &Service, name: &str) -> Result<Attempt, Refusal> {
     let ledger = &service.ledger;
-    // A leader that was paused must not send what its successor has already followed up.
+    // Sync first, so that a leader that was paused does not send an event that its successor has
+    // already delivered.
     ledger.sync(ledger_deadline()).await?;
     let Some(oldest) = ledger.scan(OUTBOX, Scan { limit: 1, ..rows_of(name) })?.pop() else {
         return Ok(Attempt::NothingToSend);

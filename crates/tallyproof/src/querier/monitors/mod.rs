@@ -1,8 +1,9 @@
 //! Monitors: questions that the ledger's leader asks on a schedule, and webhooks that it calls.
 //!
 //! All that a monitor knows is in the ledger. A check, the state that follows from it and the
-//! events that it causes are one change, which expects the state before. So whoever leads carries
-//! on from there, and two queriers that both think they lead cannot make the same event twice.
+//! events that it causes are one change, which is conditional on the previous state. So any new
+//! leader carries on from there, and two queriers that both think they lead cannot make the same
+//! event twice.
 
 mod delivery;
 mod outage;
@@ -29,7 +30,7 @@ use crate::token::{Role, Token};
 const DEFINITIONS: &str = "monitors";
 /// A [`State`] by name.
 const STATES: &str = "monitor-states";
-/// These two are by [`numbered`] key.
+/// Checks and events are keyed by [`numbered`].
 const CHECKS: &str = "monitor-checks";
 const EVENTS: &str = "monitor-events";
 /// An empty row under the key of each event that has yet to be delivered.
@@ -37,17 +38,18 @@ const OUTBOX: &str = "monitor-outbox";
 
 const MAX_MONITORS: usize = 200;
 const MAX_EVERY_S: u32 = 7 * 24 * 3600;
-/// For each monitor. At one check a minute that is a day.
+/// The checks kept for each monitor. At one check a minute that is a day.
 pub const KEPT_CHECKS: u64 = 1440;
 const KEPT_EVENTS: u64 = 100;
 
-/// A check can get in between reading a monitor and changing it.
+/// How often a change is tried, since a check can be recorded between reading a monitor and
+/// changing it.
 const TRIES: usize = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Definition {
     name: String,
-    /// Random, so that a later monitor of the same name gives its outages other IDs.
+    /// Random, so that a later monitor of the same name uses different IDs for its outage events.
     id: String,
     expression: String,
     every_s: u32,
@@ -79,7 +81,8 @@ pub fn start(service: &Arc<Service>) {
     tokio::spawn(outage::run(service.clone()));
 }
 
-/// Creates or replaces a monitor. One that was firing goes on until a check shows it recovered.
+/// Creates or replaces a monitor. A monitor that was firing keeps firing until checks show that it
+/// has recovered.
 pub async fn set(
     service: &Service,
     by: &Token,
@@ -113,7 +116,7 @@ pub async fn set(
         let change = tables::audited(&by.name, "monitor.set", &subject);
         let definition = Definition::new(name, &new, by, old.map(|old| &old.definition));
         let change = change.put(DEFINITIONS, name, tables::encode(&definition));
-        // The counts of another question would only mislead.
+        // If the question changed, drop the old checks, whose counts would mislead.
         match old.filter(|old| old.definition.expression != new.expression) {
             Some(old) => {
                 let state = State { last_check: None, ..old.state.clone() };
@@ -140,7 +143,7 @@ pub async fn delete(service: &Service, by: &Token, name: &str) -> Result<(), Ref
     .await
 }
 
-/// This querier's copy, as a caller with this role may see it.
+/// Every monitor in this querier's copy, with the details that `role` may see.
 pub fn list(service: &Service, role: Role) -> Result<Vec<Monitor>, Refusal> {
     read_all(&service.ledger)?.iter().map(|stored| stored.view(&service.ledger, role)).collect()
 }
@@ -162,7 +165,7 @@ pub async fn history(
     })
 }
 
-/// Commits what `make` builds from the monitor as it stands, if `by` may change that one.
+/// Commits what `make` builds from the monitor as it stands, if `by` may change that monitor.
 async fn change(
     service: &Service,
     by: &Token,
@@ -193,7 +196,7 @@ async fn change(
     }
 }
 
-/// Says that there is none only when that is certain.
+/// Syncs with the leader before reporting that the monitor does not exist.
 async fn find(service: &Service, name: &str) -> Result<Stored, Refusal> {
     if let Some(stored) = read(&service.ledger, name)? {
         return Ok(stored);

@@ -1,5 +1,6 @@
 //! Without a majority there is no leader, so no check is made and no event can be recorded. Each
-//! querier that is left then tells the webhooks by itself. They all use the same ID.
+//! remaining querier then calls the webhooks by itself. They all use the same event ID, so that a
+//! receiver can drop the duplicates.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,21 +14,23 @@ use super::{Stored, read, read_all, state, webhook};
 use crate::monitor::{Check, EventType, Health};
 use crate::querier::Service;
 
-/// Far longer than an election or a restart takes.
+/// An outage is reported after this long without a majority, which is far longer than an election
+/// or a restart takes.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const RETRY_EVERY: Duration = Duration::from_secs(30);
 const RESUMED_TRIES: usize = 10;
 
 pub async fn run(service: Arc<Service>) {
-    // Before that, its disk may hold monitors that were deleted long ago.
+    // Wait to catch up, since a stale disk may hold monitors that were deleted long ago.
     service.fleet.settled().await;
     let mut in_touch_at = Instant::now();
     let mut tasks: HashMap<String, JoinHandle<()>> = HashMap::new();
     let mut looked_at = Instant::now();
     loop {
         sleep(LOOK_EVERY).await;
-        // A querier that was paused has had no chance to get back in touch.
+        // After this process was paused, restart the timer, since it has had no chance to
+        // reconnect.
         let was_paused =
             std::mem::replace(&mut looked_at, Instant::now()).elapsed() > 5 * LOOK_EVERY;
         if service.ledger.status().ready || was_paused {
@@ -49,7 +52,7 @@ pub async fn run(service: Arc<Service>) {
     }
 }
 
-/// Says that the monitor has stopped, and later that it has resumed.
+/// Tells the webhook that the monitor has stopped, and later that it has resumed.
 async fn report(service: Arc<Service>, monitor: Stored) {
     let reason = format!(
         "{} is in touch with too few other queriers, so checks have stopped unless those are \
@@ -70,7 +73,7 @@ async fn report(service: Arc<Service>, monitor: Stored) {
         sleep(LOOK_EVERY).await;
         let now = match read(&service.ledger, &monitor.definition.name) {
             Ok(Some(now)) if now.state.checks == monitor.state.checks => continue,
-            // In any other health, the monitor's own events will say when it is verified again.
+            // If the monitor is not verified, its ordinary events will report when it is again.
             Ok(Some(now)) if now.state.health == Health::Verified => now,
             Ok(_) => return,
             Err(_) => continue,
@@ -88,7 +91,7 @@ async fn report(service: Arc<Service>, monitor: Stored) {
     }
 }
 
-/// Returns false if it should be tried again.
+/// Calls the webhook once. Returns false if the call should be retried.
 async fn tell(
     service: &Service,
     monitor: &Stored,

@@ -43,7 +43,8 @@ pub async fn run(service: Arc<Service>) {
         {
             tracing::warn!(refusal.reason, "a monitor's check was not recorded");
         }
-        // However many monitors there are, the fleet is free of them for half of the time.
+        // Rest for as long as the checks took, so that monitors use the fleet at most half of the
+        // time.
         tokio::time::sleep(began.elapsed().max(Duration::from_millis(50))).await;
     }
 }
@@ -53,7 +54,7 @@ fn most_overdue(mut monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
         state.checked_revision != *revision
             || state.is_due(definition.every_s, definition.above, now)
     });
-    // By revision, which is the order of their last checks by any clock.
+    // Sort by ledger revision, which orders the last checks without depending on any clock.
     monitors.sort_by_key(|monitor| monitor.state_revision.unwrap_or(monitor.revision));
     let sizes = monitors.iter().scan(0, |bytes, monitor| {
         *bytes += monitor.definition.expression.len();
@@ -86,7 +87,7 @@ async fn check(service: Arc<Service>, monitor: Stored, at: Timestamp) -> Result<
         change = change.delete(CHECKS, &numbered(name, oldest));
     }
     for &kind in &events {
-        // Not the event's number, which a restored backup would give to another event.
+        // The ID is random and not the event's number, which would be reused after a restore.
         let id = webhook::new_id();
         let payload = webhook::payload(&service, definition, kind, Some(&check), &hosts);
         let delivery = definition.webhook.as_ref().map(|_| Delivery::default());

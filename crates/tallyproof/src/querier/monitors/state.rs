@@ -1,8 +1,8 @@
 //! When a monitor is due, fires and recovers.
 //!
-//! It goes by receipts and not by the sampled count, so the only noise is in who was not heard.
-//! It fires as soon as more than `above` hosts are known to match. It recovers when no more than
-//! that could match, with the missing hosts allowed for. In between, it stays as it is.
+//! A monitor uses the receipt count and not the sampled count, so the only noise comes from unheard
+//! hosts. It fires as soon as more than `above` hosts are known to match. It recovers when at most
+//! `above` could match, allowing for the missing hosts. In between, its state does not change.
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -11,11 +11,13 @@ use tallyproof_sketch::{Answer, Status};
 
 use crate::monitor::{Check, EventType, Health};
 
-/// Any change but firing takes two checks in a row. The second comes within this long.
+/// Every state change except firing needs two checks in a row. The second check comes within this
+/// long.
 const CONFIRM_WITHIN_S: u32 = 30;
 
-/// Far more than the 2 of an answer's interval, since a monitor looks thousands of times a day, and
-/// small counts are skewed. With 3, a count just above the threshold flapped within a week.
+/// The margin allowed for missing hosts. It is far more than the 2 standard errors of an answer's
+/// interval, since a monitor checks thousands of times a day, and small counts are skewed. With 3,
+/// a count just above the threshold flapped within a week.
 const STANDARD_ERRORS: f64 = 5.0;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -23,16 +25,17 @@ pub struct State {
     pub firing_since: Option<Timestamp>,
     pub health: Health,
     pub last_check: Option<Check>,
-    /// Of the definition under which that check was made.
+    /// The revision of the definition that the last check used.
     pub checked_revision: Revision,
-    /// How many there have been, which is the number of the next.
+    /// How many checks there have been, which is also the next check's number.
     pub checks: u64,
     pub events: u64,
 }
 
 impl State {
-    /// Periods are counted from the epoch, so that monitors fall due together and share sweeps.
-    /// A last check that is in the future, by another querier's clock, holds nothing up.
+    /// Periods are counted from the epoch, so that monitors fall due together and share sweeps. A
+    /// last check stamped in a later period, by a querier whose clock was ahead, does not delay the
+    /// next.
     pub fn is_due(&self, every_s: u32, above: u32, now: Timestamp) -> bool {
         let Some(last) = &self.last_check else { return true };
         let is_unconfirmed =
@@ -58,7 +61,8 @@ impl State {
             events.push(EventType::Recovered);
         }
 
-        // Answers that are suspect and refused by turns are no longer verified either.
+        // Alternating suspect and refused answers also confirm that the monitor is no longer
+        // verified.
         let is_confirmed = before.is_some_and(|before| match self.health {
             Health::Verified => before.health() != Health::Verified,
             _ => before.health() == check.health(),
@@ -76,9 +80,11 @@ impl State {
     }
 }
 
-/// A match that is `in_doubt` has not been shown to be gone. One whose scanner was stopped fails the question.
+/// Makes a check from an answer. `in_doubt` counts earlier matches that have now said neither yes
+/// nor no, such as a host whose scanner was stopped. They may still match, so `at_most` includes
+/// them.
 pub fn answered(at: Timestamp, answer: &Answer, in_doubt: u64) -> Check {
-    // The 0 of a question that failed everywhere, or ran out of time, would read as good news.
+    // An incomplete answer's count of 0 is treated as unknown, since it would read as good news.
     let is_known = |&count: &u64| count > 0 || answer.status != Status::Incomplete;
     let count = answer.count.and(answer.matching_receipts).filter(is_known);
     Check {
@@ -100,9 +106,10 @@ fn is_clear(check: &Check, above: u32) -> bool {
     check.status == Status::Verified && check.at_most.is_some_and(|most| most <= above.into())
 }
 
-/// Missing hosts are taken to match as often as the others, and those that matched before still
-/// to. An answer's interval also takes every host of a dark store to match. With that, one dark
-/// store anywhere would keep every monitor firing, and so deaf to the next outbreak.
+/// An upper bound on the matches among missing hosts. They are assumed to match as often as the
+/// heard hosts, and earlier matches to match still. Unlike an answer's interval, it does not assume
+/// that every host of an unheard store matches. Otherwise one such store would keep every monitor
+/// firing, and the next outbreak would raise no event.
 fn most_matches_missing(count: u64, answer: &Answer) -> u64 {
     let missing = answer.unheard_count + answer.switched_off;
     let heard = answer.registered.saturating_sub(missing).max(1);
@@ -142,7 +149,7 @@ mod tests {
     }
 
     #[test]
-    fn it_fires_once_at_the_first_count_above_and_recovers_at_the_second_clear_check() {
+    fn a_monitor_fires_at_the_first_count_above_and_recovers_at_the_second_clear_check() {
         let counts = [0, 10, 11, 40, 10, 12, 3, 3, 0, 11];
         assert_eq!(events(10, counts.map(verified)), [(2, Firing), (7, Recovered), (9, Firing)]);
     }
@@ -181,20 +188,20 @@ mod tests {
     }
 
     #[test]
-    fn a_dark_store_without_matches_does_not_keep_it_firing() {
+    fn an_unheard_store_without_earlier_matches_does_not_keep_a_monitor_firing() {
         let dark = Answer { interval: Some([0, 190]), ..answer(Status::Verified, 0, 190) };
         assert_eq!(events(0, [verified(5), dark.clone(), dark]), [(0, Firing), (2, Recovered)]);
     }
 
     #[test]
-    fn one_bad_answer_is_no_event_and_two_in_a_row_are_one() {
+    fn a_change_of_health_needs_two_answers_in_a_row() {
         use Status::{Incomplete as I, Suspect as S, Verified as V};
         let answers = [V, S, V, S, S, S, V, S, I, I, V, V, S, I].map(|it| answer(it, 0, 0));
         assert_eq!(events(0, answers), [(4, Suspect), (9, Stopped), (11, Resumed), (13, Stopped)]);
     }
 
     #[test]
-    fn it_is_due_once_a_period_and_sooner_when_a_change_needs_confirming() {
+    fn a_monitor_is_due_once_a_period_and_sooner_when_a_change_needs_confirming() {
         let at = |second| Timestamp::from_second(second).unwrap();
         let mut state = State::default();
         state.update(answered(at(7300), &verified(0), 0), 0);

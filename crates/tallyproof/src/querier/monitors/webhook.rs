@@ -14,7 +14,7 @@ use super::{Definition, Webhook, find};
 use crate::monitor::{Check, EventData, EventType, Format, Payload};
 use crate::querier::{Refusal, Service, run_blocking, tables};
 
-/// The least that the standard advises.
+/// The shortest timeout that the standard advises.
 pub const TIMEOUT: Duration = Duration::from_secs(15);
 /// An admin is waiting for the outcome, which is due within 5 s.
 const TEST_TIMEOUT: Duration = Duration::from_secs(4);
@@ -36,7 +36,7 @@ pub async fn test(service: &Service, by: &str, name: &str) -> Result<(), Refusal
     outcome.map_err(|error| Refusal::new(StatusCode::FAILED_DEPENDENCY, error))
 }
 
-/// The error is for anyone to read. It holds neither the URL nor anything that the receiver sent.
+/// Any reader may see the error, so it holds neither the URL nor anything that the receiver sent.
 pub(super) async fn call(
     service: &Service,
     webhook: &Webhook,
@@ -140,7 +140,8 @@ fn signed(webhook: &Webhook, id: &str, payload: &Payload) -> anyhow::Result<Requ
         .body(body)?)
 }
 
-/// A reason can hold the name of a host, which must not become a link or a mention.
+/// Formats an event for Slack. The text is escaped, since it can hold a host's name, which must not
+/// become a link or a mention.
 fn slack(event: &EventData) -> String {
     let escape = |text: &str| text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
     let [text, expression] = [&event.text, &event.expression].map(|text| escape(text));

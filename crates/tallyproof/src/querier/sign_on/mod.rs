@@ -1,7 +1,8 @@
 //! Signing on with OpenID Connect: the authorization code flow, with PKCE.
 //!
-//! A querier remembers nothing between the two halves. The browser's tab keeps one secret, from which
-//! the `state`, the `nonce` and the PKCE verifier are all derived, so any querier can finish.
+//! A querier keeps no state between beginning and finishing a sign-on. The browser's tab keeps one
+//! secret, from which the `state`, the `nonce` and the PKCE verifier are all derived, so any
+//! querier can finish.
 
 mod person;
 mod provider;
@@ -25,7 +26,8 @@ use crate::token::Token;
 /// Anyone may start to sign on, so only this many calls to the provider run at once.
 const TURNS: usize = 8;
 const PERMIT_WAIT: Duration = Duration::from_millis(500);
-/// For all that comes before the session is saved, out of a request's 4.8 s.
+/// The time allowed for calls to the provider, out of a request's 4.8 s. The rest is for saving the
+/// session.
 const PROVIDER_WAIT: Duration = Duration::from_millis(3500);
 
 pub struct SignOn {
@@ -34,7 +36,7 @@ pub struct SignOn {
 }
 
 impl SignOn {
-    /// Does not call the provider, so a querier starts without it.
+    /// Does not call the provider, so a querier can start while the provider is down.
     pub fn new(config: &QuerierConfig, outbound: &Outbound) -> Result<Option<Self>> {
         let Some(settings) = &config.sign_on else { return Ok(None) };
         let provider = Arc::new(Provider::new(settings, outbound.clone())?);
@@ -76,7 +78,8 @@ pub async fn finish(
         return Err(Refusal::unauthorized("this sign-on was not begun in this tab: sign on again"));
     }
     let (permit, provider) = (sign_on.permit().await?, sign_on.provider.clone());
-    // A code works once, so a querier that could not save the session must leave it for another.
+    // A code works only once, so check that the session can be saved before redeeming it. The
+    // browser can then retry at another querier.
     service.ledger.sync(Instant::now() + Duration::from_secs(1)).await?;
     let claims = run_blocking(move || (provider.redeem(attempt, code, deadline), permit).0).await?;
     let settings = &sign_on.provider.settings;

@@ -58,7 +58,7 @@ pub struct Provider {
     outbound: Outbound,
 }
 
-/// What ties one visit to the provider to the tab that began it.
+/// The values that bind one visit to the provider to the browser tab that began it.
 pub struct Attempt {
     state: CsrfToken,
     nonce: Nonce,
@@ -103,7 +103,8 @@ impl Provider {
         is_secure(&url).then_some(url).ok_or_else(|| unusable(io::Error::other(NOT_HTTPS)))
     }
 
-    /// The verified claims of the ID token, and then of UserInfo if the first lack some. It blocks.
+    /// Redeems the code. Returns the ID token's verified claims, and UserInfo's too if the token
+    /// lacks the name or groups. It blocks.
     pub fn redeem(
         &self,
         attempt: Attempt,

@@ -13,10 +13,10 @@ use crate::token::{self, Token};
 
 /// No token's name has a colon, so a token cannot pass for a person.
 const NAME_PREFIX: &str = "person:";
-/// One more ends that person's oldest.
+/// A session beyond this many ends that person's oldest.
 const MAX_PER_PERSON: usize = 16;
 
-/// Also deletes every session that has expired.
+/// Creates a session, and deletes every session that has expired.
 pub(super) async fn begin(
     service: &Service,
     person: Person,
@@ -49,7 +49,7 @@ pub async fn end(service: &Service, name: &str, secret: &str) -> Result<(), Refu
     tables::commit(&service.ledger, change, "try again").await
 }
 
-/// `person` may leave out the prefix.
+/// Ends all of a person's sessions. The `person:` prefix is optional.
 pub async fn end_all(service: &Service, by: &str, person: &str) -> Result<(), Refusal> {
     let name = format!("{NAME_PREFIX}{}", person.strip_prefix(NAME_PREFIX).unwrap_or(person));
     service.ledger.sync(ledger_deadline()).await?;
