@@ -24,7 +24,7 @@ fn main() {
     let inventory = fleet.inventory();
     let hosts = inventory.iter().map(|entry| Arc::new(entry.to_host().expect("valid facts")));
     let mut hosts: Vec<_> = hosts.collect();
-    // In the lab a host's facts are out of the cache, and the prefetcher cannot guess the next.
+    // Shuffle, because in the lab a host's facts are not in the CPU cache, and are not prefetched.
     hosts.shuffle(&mut Seed(1).rng("order", 0));
 
     time("compile", 1000, |question, _| drop(black_box(compile(&texts[question]))));
@@ -39,7 +39,7 @@ fn main() {
     });
 }
 
-/// Prints the mean over the questions of each one's fastest pass.
+/// Times each question's fastest pass, and prints the mean over the questions.
 fn time(what: &str, calls: usize, call: impl Fn(usize, usize)) {
     let pass_ns = |question| {
         let start = Instant::now();

@@ -1,7 +1,8 @@
 //! `--churn`: hosts that vanish without notice for ten minutes.
 //!
-//! Who is away follows from the seed and the wall clock alone. So a fleet starts in the steady state,
-//! and a benchmark on any of its machines knows who was away when, without asking.
+//! Which hosts are away is a function of the seed and the wall clock alone. So a fleet starts in
+//! the steady state, and a benchmark on any of its machines knows who was away when, without
+//! asking.
 
 use std::{
     cmp::Reverse,
@@ -16,7 +17,8 @@ use siphasher::sip::SipHasher13;
 
 use crate::Seed;
 
-/// Each host's time is cut into slots of this length, from an offset of its own. It is away for whole slots.
+/// Each host's time is cut into slots of this length, with a different offset for each host. A host
+/// is away for whole slots.
 const SLOT_MS: u64 = 600_000;
 pub(crate) const SLOTS_PER_DAY: f64 = 144.0;
 

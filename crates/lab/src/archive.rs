@@ -26,7 +26,8 @@ pub struct Settings {
     /// How many answers to save. Each takes about 50 KB on every querier's disk
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(10..))]
     answers: u64,
-    /// The evidence to save with each [default: that of a question to this fleet]
+    /// The evidence to save with each answer [default: the evidence of a real question to this
+    /// fleet]
     #[arg(long, value_name = "FILE")]
     evidence: Option<PathBuf>,
     #[command(flatten)]
@@ -89,7 +90,8 @@ impl Archive {
         Ok(Self { lab, client, names, template })
     }
 
-    /// This process stands in for the last querier, since no fleet could answer so many so soon.
+    /// Writes answers straight to the ledger, in place of the last querier, since real questions
+    /// would take too long.
     fn fill(&self, numbers: std::ops::Range<u64>) -> Result<()> {
         let last = self.names.len() - 1;
         let fleet =
@@ -208,7 +210,7 @@ impl Archive {
         Ok((self.lab.leader()? + 1) % self.names.len())
     }
 
-    /// How long these queriers took to be ready.
+    /// Starts these queriers, and returns how long they took to be ready.
     fn start(&self, queriers: std::ops::Range<usize>) -> Result<Duration> {
         let began = Instant::now();
         self.lab.fault(Fault::Start { nodes: self.names[queriers.clone()].to_vec() })?;

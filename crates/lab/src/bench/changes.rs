@@ -24,9 +24,11 @@ use crate::{
 
 const STEP: Duration = Duration::from_secs(3);
 const MAX_QUESTIONS_PER_STEP: usize = 32;
-/// No change of facts can flip a question about labels alone, so the search must end.
+/// The most attempts to find a change. No change of facts can flip a question that reads only
+/// labels.
 const TRIES: usize = 100;
-/// In the lab's directory. It has the first facts of the hosts that are changed at the moment.
+/// A file in the lab's directory, with the original facts of the hosts that are changed at the
+/// moment.
 const UNDO_FILE: &str = "bench-undo.jsonl";
 const CHANGE_FILE: &str = "bench-change.jsonl";
 
@@ -35,7 +37,8 @@ pub(super) type Changed = BTreeMap<usize, Profile>;
 
 pub(super) struct Step {
     pub changed: Changed,
-    /// From when it was ordered until it was confirmed, counted from the start of the run.
+    /// From when the change was requested until it was confirmed, measured from the start of the
+    /// run.
     pub applied: Range<Duration>,
 }
 
@@ -96,7 +99,7 @@ pub(super) fn apply(
     Ok(steps)
 }
 
-/// Gives hosts their first facts back, after this run or one that was interrupted.
+/// Restores the hosts' original facts, after this run or an interrupted one.
 pub(super) fn undo(lab: &Lab) -> Result<()> {
     let file = lab.dir().join(UNDO_FILE);
     if file.exists() {

@@ -1,4 +1,5 @@
-//! What the questions cost. Figures for one question include its share of the fleet's upkeep.
+//! What the questions cost. Figures for one question include its share of the fleet's background
+//! traffic and CPU.
 
 use std::{collections::HashMap, time::Instant};
 
@@ -24,9 +25,10 @@ pub(super) struct Costs {
     /// The same, less what the fleet would have used while idle.
     pub cpu_s_per_question_above_idle: f64,
     pub floor: Floor,
-    /// Sent, before loss.
+    /// Datagrams sent, counted before loss.
     pub datagrams_per_question: ByRole,
-    /// Sent and never delivered, for any reason. Unknown if some went to other machines.
+    /// The share of datagrams sent and never delivered, for any reason. Unknown if some went to
+    /// other machines.
     pub dropped_share: Option<f64>,
     /// Datagrams that a full buffer dropped, the kernel's or the lab's.
     pub overflowed: u64,
@@ -35,7 +37,7 @@ pub(super) struct Costs {
     pub busiest_agent_link_bytes_per_question: f64,
     pub busiest_relay_cpu_ms_per_question: Busiest,
     pub busiest_relay_bytes_per_question: Busiest,
-    /// Of the relays that report to the queriers.
+    /// Among the relays that report directly to the queriers.
     pub busiest_top_relay_bytes_per_question: Busiest,
     /// Datagrams only: not HTTPS, and not the ledger.
     pub busiest_querier_bytes_per_question: Busiest,
@@ -58,7 +60,7 @@ pub(super) struct ByRole {
     pub agents: f64,
 }
 
-/// What passed between all stores and their relays.
+/// The traffic between all stores and their relays.
 #[derive(Serialize)]
 pub(super) struct Uplinks {
     pub bytes: u64,
@@ -73,7 +75,8 @@ pub(super) struct Busiest {
 }
 
 pub(super) fn during<T>(lab: &Lab, work: impl FnOnce() -> T) -> Result<(Spent, T)> {
-    // A reading is taken at the start of the call, so this spans the time between the two.
+    // `meter` takes its reading as the call starts, so this times the span between the two
+    // readings.
     let start = Instant::now();
     let before = lab.meter()?;
     let result = work();

@@ -1,7 +1,7 @@
-//! When a count is wrong.
+//! The rules for deciding that a count is wrong.
 //!
-//! An exact count has no excuse. A sampled one is promised to be close 95 times in 100, so one miss
-//! proves nothing, and a run is wrong only if it has more than chance can explain.
+//! An exact count must always be right. A sampled count is promised to be close 95 times in 100, so
+//! one miss proves nothing, and a run is wrong only if it has more misses than chance can explain.
 
 use std::collections::HashSet;
 
@@ -9,7 +9,7 @@ use super::truth::{Held, Truth};
 
 /// How often a sampled count may be off by over 15%, and its interval miss the truth.
 const PROMISED_MISS_RATE: f64 = 0.05;
-/// The chance that a run is called wrong by one rule, if misses come at just the promised rate.
+/// The chance that one rule wrongly fails a run whose misses come at exactly the promised rate.
 const FALSE_ALARM: f64 = 1e-4;
 
 /// What an answer says. Hosts are agent IDs.
@@ -22,23 +22,27 @@ pub(super) struct Claim {
     pub listed: HashSet<usize>,
     /// Listed as unheard, withheld or switched off.
     pub excused: HashSet<usize>,
-    /// How many more it counts as unheard, in a list that was not saved.
+    /// How many more hosts the answer counts as unheard, but does not name because its list was not
+    /// saved.
     pub unnamed: u64,
-    /// Whether it names the hosts that it did not hear. If not, only running hosts are expected.
+    /// Whether the answer names the hosts that it did not hear. If not, only running hosts are
+    /// expected in it.
     pub accounts_for_every_host: bool,
 }
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Flaw {
-    /// It lists a host that did not match, or was not running.
+    /// The answer lists a host that did not match, or was not running.
     Lists(usize),
-    /// It is exact, and lacks these matches without saying so.
+    /// The answer claims to be exact, but lacks these matches without saying so.
     Lacks(Vec<usize>),
-    /// It is off by a factor of two, which sampling does not explain: 15% is two standard errors at worst.
+    /// The count is off by a factor of two. Sampling cannot explain that, since two standard errors
+    /// are at most 15%.
     FarFrom([u64; 2]),
 }
 
-/// How a verified, sampled count compares with the matches that it does not itself excuse.
+/// How a verified, sampled count compares with the true matches, less those that the answer reports
+/// as missing.
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
     pub within_15_percent: bool,
@@ -74,7 +78,7 @@ impl Claim {
         })
     }
 
-    /// Whether it lists every running match, with no excuse needed.
+    /// Whether the answer lists every running match, and reports none of them as missing.
     pub fn is_exactly_right(&self, truth: &Truth) -> bool {
         let mut running = truth.0.iter().filter(|it| it.countable() == Held::Throughout);
         self.exact && self.flaw(truth).is_none() && running.all(|it| self.listed.contains(&it.host))

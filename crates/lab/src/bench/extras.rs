@@ -14,7 +14,8 @@ use crate::larkspur::{Catalogue, Grouping};
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
 pub(super) struct Extras {
-    /// Also take a census this often, and check it host by host. Its waits are reported apart
+    /// Also take a census this often, and check it host by host. Census waits are reported
+    /// separately
     #[arg(long, value_name = "S", value_parser = positive)]
     census_every_s: Option<f64>,
     /// The share of the fleet that each census matches, in turn
@@ -28,22 +29,22 @@ pub(super) struct Extras {
 /// The censuses of one question.
 #[derive(Default, Serialize)]
 pub(super) struct Censuses {
-    /// The fewest running hosts that matched any of them.
+    /// The fewest running hosts that matched in any of these censuses.
     matches: u64,
     asked: usize,
     /// Verified, saved and exact, with lists that no host contradicts.
     right: usize,
-    /// Those of them that also heard every running match.
+    /// How many of the right ones also heard every running match.
     heard_every_match: usize,
     p50_s: f64,
     worst_s: f64,
     most_evidence_bytes: usize,
 }
 
-/// Of the groups in verified answers.
+/// Totals over the groups in verified answers.
 #[derive(Clone, Copy, Default, Serialize)]
 pub(super) struct GroupTally {
-    /// One of these that is off makes its answer wrong.
+    /// Groups with an exact count. Any error in one makes its answer wrong.
     pub counted: usize,
     pub estimated: usize,
     pub intervals_that_hold: usize,

@@ -21,7 +21,7 @@ pub(super) struct FaultOptions {
     /// Turn this share of the relays hostile, chosen at random
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     corrupt_relays: f64,
-    /// The modes of those relays, dealt out in turn
+    /// The hostile modes, assigned to those relays in turn
     #[arg(long, value_name = "MODE,...", value_delimiter = ',', default_value = "drop")]
     modes: Vec<Mode>,
     /// Take whole stores offline, up to this share of the hosts
@@ -30,7 +30,7 @@ pub(super) struct FaultOptions {
     /// Kill the querier that leads the ledger. Implies --failover
     #[arg(long)]
     pub kill_querier: bool,
-    /// When the faults strike, as a share of the run. 0 is just before the first question
+    /// When the faults are injected, as a share of the run. 0 is just before the first question
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     faults_at: f64,
 }
@@ -95,7 +95,7 @@ impl FaultPlan {
         if self.at.is_zero() {
             return Ok(Duration::ZERO..Duration::ZERO);
         }
-        // A killed process cannot tell what it has used, so ask it shortly before.
+        // A killed process cannot report its resource use, so read the meters shortly before.
         let warning = self.at.min(Duration::from_secs(1));
         thread::sleep(self.at - warning);
         lab.meter()?;

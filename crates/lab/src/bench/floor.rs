@@ -18,7 +18,7 @@ const BATCH: usize = 50;
 #[derive(Clone, Copy, serde::Serialize)]
 pub(super) struct Floor {
     pub datagram_us: f64,
-    /// For enough datagrams that, after loss, as many arrive as there are agents.
+    /// The CPU time to send enough datagrams that, after loss, one arrives for each agent.
     pub cpu_s: f64,
 }
 

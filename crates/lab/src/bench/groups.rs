@@ -1,4 +1,4 @@
-//! Holding an answer's groups up against the truth.
+//! Checks an answer's groups against the truth.
 
 use std::{collections::HashMap, ops::Range, time::Duration};
 
@@ -18,7 +18,7 @@ struct Sizes {
     /// Among those that the answer lists.
     listed: [u64; 2],
     running: [u64; 2],
-    /// With those that are off, for which an interval allows too.
+    /// Including hosts that are off, since an interval must allow for those too.
     all: [u64; 2],
 }
 

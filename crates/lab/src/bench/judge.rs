@@ -1,4 +1,4 @@
-//! Holding each reply up against the truth.
+//! Checks each reply against the truth.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -37,7 +37,7 @@ pub(super) struct Outcome {
     pub expression: String,
     /// Hosts that matched and ran from the question until its reply.
     pub truth: u64,
-    /// With those that did for part of that time.
+    /// `truth`, plus the hosts that matched and ran for only part of that time.
     pub truth_at_most: u64,
     /// An answer's status, or `unsaved` if it is verified but not saved, or `no_reply`.
     pub status: String,
@@ -45,14 +45,14 @@ pub(super) struct Outcome {
     pub count: Option<u64>,
     pub interval: Option<[u64; 2]>,
     pub exact: bool,
-    /// It lists every running match, and nothing else.
+    /// Whether the answer lists every running match, and nothing else.
     pub exactly_right: bool,
     pub unheard_count: Option<u64>,
     pub witnesses: usize,
     pub evidence_bytes: usize,
     pub groups: GroupTally,
     pub named_relays: Vec<NamedRelay>,
-    /// A promise that this answer broke. Sampling error is not one.
+    /// The promise that this answer broke, if any. Sampling error does not count as one.
     pub wrong: Option<String>,
     #[serde(skip)]
     pub sample: Option<Sample>,
@@ -95,7 +95,7 @@ pub(super) fn judge_all(
     let registry = Registry::from_signed_json(&client.get("/v1/fleet")?.success()?.body)?;
     let ids = history.fleet.hosts.iter().map(|host| host.name()).zip(0..).collect();
     let judge = Judge { client, registry, history, ids, hostile, switched_off: OnceLock::new() };
-    // Few threads, so that no querier mistakes this for overload.
+    // Use few threads, so that these reads do not overload a querier.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build()?;
     Ok(pool.install(|| asked.into_par_iter().map(|asked| judge.judge(asked)).collect()))
 }
@@ -106,7 +106,7 @@ struct Judge<'a> {
     history: &'a History<'a>,
     ids: HashMap<String, usize>,
     hostile: &'a HashSet<String>,
-    /// Fetched when an answer first says that there are some.
+    /// The switched-off hosts, fetched when an answer first reports any.
     switched_off: OnceLock<Result<Vec<String>, String>>,
 }
 
@@ -141,7 +141,7 @@ impl Judge<'_> {
         outcome
     }
 
-    /// Fills in `outcome` as far as it gets.
+    /// Fills in `outcome`, and stops with an error at the first thing that is wrong.
     fn check(
         &self,
         (due, in_flight): (&Due, &Range<Duration>),
@@ -163,7 +163,7 @@ impl Judge<'_> {
         for NamedRelay { relay, proven, .. } in &answer.named_relays {
             ensure!(!proven || self.hostile.contains(relay), "it convicts honest {relay}");
         }
-        // Its lists cannot be read, so there is nothing to check its count by.
+        // An unsaved census has no lists to read, so its count cannot be checked.
         if answer.census && !answer.saved {
             return Ok(());
         }
@@ -246,7 +246,8 @@ impl Judge<'_> {
         })
     }
 
-    /// An answer only counts them. We switch no host off or on, so the list at the end will do.
+    /// Lists the switched-off hosts, which an answer only counts. The benchmark switches no host
+    /// off or on, so the list at the end of the run is valid for every answer.
     fn switched_off(&self) -> Result<&[String]> {
         let fetch = || -> Result<_> {
             let (mut hosts, mut next) = (Vec::new(), Some(0));

@@ -1,5 +1,6 @@
 //! Asking on schedule. A slow answer delays no later question, and a wait is counted from when its
-//! question was due, so a struggling fleet cannot flatter itself by slowing the client down.
+//! question was due, so a slow fleet cannot improve its figures by slowing the client down
+//! (coordinated omission).
 
 use std::{
     iter,
@@ -30,7 +31,7 @@ pub(super) struct Load {
     /// Ask this many questions in the same instant, again and again, on top of any --rate
     #[arg(long, value_name = "N")]
     pub burst: Option<usize>,
-    /// From one burst to the next
+    /// Seconds from one burst to the next
     #[arg(long, value_name = "S", default_value_t = 10.0, requires = "burst", value_parser = positive)]
     pub burst_every_s: f64,
     /// How long to ask for
@@ -62,7 +63,7 @@ pub(super) struct Asked {
     pub reply: Result<Reply>,
 }
 
-/// An analyst at each querier.
+/// One client for each querier.
 pub(super) struct Askers {
     clients: Vec<Client>,
     failover: bool,
@@ -92,8 +93,8 @@ impl Load {
         Ok((count, Duration::from_secs_f64(span_s)))
     }
 
-    /// Bursts come on the beat. The rest come at independent uniform times: a Poisson process, given
-    /// how many arrivals it has.
+    /// Bursts come at fixed intervals. The other questions come at independent uniform times, which
+    /// is a Poisson process with a given number of arrivals.
     pub fn schedule(&self, probes: Vec<Probe>, span: Duration, seed: Seed) -> Vec<Due> {
         let mut rng = seed.rng("arrivals", 0);
         let bursts = (0..self.bursts_in(span.as_secs_f64())).flat_map(|beat| {

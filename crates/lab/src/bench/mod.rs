@@ -49,7 +49,7 @@ pub struct Settings {
     /// Ask as `tallyproof ask` does, turning to another querier when one fails
     #[arg(long)]
     failover: bool,
-    /// How long to watch the idle fleet afterwards. Its upkeep repeats every 100 s
+    /// How long to measure the idle fleet afterwards. Its background work repeats every 100 s
     #[arg(long, value_name = "S", default_value_t = 10)]
     idle_s: u64,
     /// Write every figure and every answer's outcome to FILE, or with no FILE to standard output

@@ -42,7 +42,7 @@ pub(super) struct Checked {
 }
 
 impl Monitors {
-    /// Returns once each has had its first check.
+    /// Creates the monitors, and returns once each has had its first check.
     pub fn start(&self, lab: &Lab, probes: &[Probe]) -> Result<Running> {
         let (count, every_s) = (self.count, self.monitor_every_s);
         let running = Running { client: lab.client()?, count, every_s };

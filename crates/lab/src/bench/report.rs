@@ -18,7 +18,7 @@ use super::{
 };
 use crate::Plan;
 
-/// A reply that is not verified and saved is charged at least this, however fast it came.
+/// A reply that is not verified and saved counts as a wait of at least this, however fast it came.
 const MISS_S: f64 = 5.0;
 const SMALL_COUNT: u64 = 300;
 
@@ -36,27 +36,27 @@ pub(super) struct Report {
     statuses: BTreeMap<String, usize>,
     misses: usize,
     wrong: usize,
-    /// About sampled counts, which only a whole run can break.
+    /// Broken promises about sampled counts, which can only be judged over a whole run.
     broken_promises: Vec<String>,
     p50_s: f64,
     p90_s: f64,
     p99_s: f64,
     worst_s: f64,
-    /// Whatever its status.
+    /// The longest real wait for a reply, whatever its status.
     slowest_reply_s: f64,
-    /// Of all questions, so a miss is not within 15%.
+    /// Out of all questions. A reply that is not verified and saved counts as not within 15%.
     within_15_percent: Tally,
-    /// Of the verified answers that are not exact.
+    /// Out of the verified answers that are not exact.
     beyond_15_percent: Tally,
-    /// Likewise.
+    /// Out of the verified answers that are not exact.
     interval_holds_truth: Tally,
-    /// Of the questions that at most 300 running hosts match.
+    /// Out of the questions that at most 300 running hosts match.
     exactly_right: Tally,
     most_witnesses: usize,
     relays_proven: usize,
     relays_named_unproven: usize,
     groups: GroupTally,
-    /// These are in no other figure but `wrong`, `groups` and the costs.
+    /// Censuses are left out of every other figure except `wrong`, `groups` and the costs.
     censuses: Vec<Censuses>,
     pub monitors: Option<Checked>,
     costs: Costs,
@@ -68,7 +68,7 @@ pub(super) struct Report {
 struct Burst {
     questions: usize,
     every_s: f64,
-    /// Of the questions in bursts alone.
+    /// Percentiles over the questions in bursts only.
     p50_s: f64,
     p99_s: f64,
 }
@@ -300,7 +300,7 @@ fn is_within_15_percent(outcome: &Outcome) -> bool {
     outcome.count.is_some_and(|count| counts::is_within_15_percent(count, outcome.bounds()))
 }
 
-/// By nearest rank.
+/// Percentiles of the waits, by the nearest-rank method.
 fn percentiles_s<'a, const N: usize>(
     outcomes: impl IntoIterator<Item = &'a Outcome>,
     percents: [usize; N],
