@@ -80,10 +80,10 @@ impl State {
     }
 }
 
-/// Makes a check from an answer. `in_doubt` counts earlier matches that have now said neither yes
+/// Makes a check from an answer. `unconfirmed` counts earlier matches that have now said neither yes
 /// nor no, such as a host whose scanner was stopped. They may still match, so `at_most` includes
 /// them.
-pub fn answered(at: Timestamp, answer: &Answer, in_doubt: u64) -> Check {
+pub fn answered(at: Timestamp, answer: &Answer, unconfirmed: u64) -> Check {
     // An incomplete answer's count of 0 is treated as unknown, since it would read as good news.
     let is_known = |&count: &u64| count > 0 || answer.status != Status::Incomplete;
     let count = answer.count.and(answer.matching_receipts).filter(is_known);
@@ -92,7 +92,7 @@ pub fn answered(at: Timestamp, answer: &Answer, in_doubt: u64) -> Check {
         status: answer.status,
         reason: answer.reason.clone(),
         count,
-        at_most: count.map(|count| count + most_matches_missing(count, answer).max(in_doubt)),
+        at_most: count.map(|count| count + most_matches_missing(count, answer).max(unconfirmed)),
         answer_id: None,
     }
 }
