@@ -33,7 +33,7 @@ Each was run against round 1's release binaries too.
 
 | Test | At round 1 |
 |---|---|
-| `a_querier_that_cannot_check_a_key_never_passes_off_another_answer_as_the_keys` | 200, with a second count |
+| `a_querier_that_cannot_check_a_key_refuses_it_instead_of_giving_a_new_answer` | 200, with a second count |
 | `when_no_querier_can_check_a_key_ask_counts_without_one_and_says_that_it_is_not_saved` | 200 under the key |
 | `two_queriers_of_three_refuse_a_key_and_ask_still_gets_a_count` | 200 under the key |
 | `a_querier_that_is_cut_off_and_full_says_503_and_never_429` | 429s |

@@ -22,7 +22,7 @@ struct Cli {
 enum Command {
     /// Start a fleet that fits this machine, show what it can do, and leave it running in target/demo
     Demo {
-        /// [default: as many as fit, up to 400000]
+        /// How many agents to run [default: as many as fit, up to 400000]
         #[arg(long, value_name = "N")]
         agents: Option<usize>,
     },
@@ -39,7 +39,7 @@ enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
-    /// Break or mend a running fleet. Returns once the fault is in force
+    /// Inject or heal a fault in a running fleet. Returns once the change is in force
     Fault {
         /// The directory that was given to `up`
         #[arg(long)]
@@ -49,13 +49,14 @@ enum Command {
     },
     /// Ask questions at a steady rate, check every answer, and report waits and costs
     Bench(Box<bench::Settings>),
-    /// Strike faults under load, record what clients see, and hold that against each promise
+    /// Inject faults under load, record what clients see, and check that record against each
+    /// promise
     Check(check::Settings),
     /// Save a great many answers, and report restart, read and refill times, and memory
     Archive(archive::Settings),
     /// Enrol and revoke hosts at a steady rate, and check that every answer keeps up
     Churn(churn::Settings),
-    /// Put a fleet through every kind of lying relay, and hold the answers to their targets
+    /// Run a fleet against every kind of hostile relay, and check the answers against their targets
     Attack(attack::Settings),
     /// Run fleets on virtual time: many small ones under seeded faults, or one of any size
     Simulate(simulator::Settings),
@@ -71,13 +72,13 @@ enum Command {
         #[arg(long, value_name = "S")]
         seed: u64,
     },
-    /// `up` on behalf of another program, until that closes our standard input
+    /// Run `up` for another program, and stop when that program closes standard input
     #[command(hide = true)]
     Supervise { dir: PathBuf, options_json: String },
     /// One process of a fleet
     #[command(hide = true)]
     Node {
-        /// Only there to be seen in `ps`
+        /// The node's name, which is used only to identify the process in `ps`
         name: String,
     },
 }

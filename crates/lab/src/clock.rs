@@ -19,13 +19,14 @@ pub fn library() -> Option<PathBuf> {
     candidates.into_iter().find(|path| path.exists())
 }
 
-/// Takes effect within a second, if it had been called before the node last started.
+/// Sets a node's clock offset. It takes effect within a second, provided that this was also called
+/// before the node last started.
 pub fn set(lab_dir: &Path, node: &str, offset_s: i64) -> Result<()> {
     fs::create_dir_all(lab_dir.join("clocks"))?;
     manifest::replace(&file(lab_dir, node), format!("{offset_s:+}\n").as_bytes())
 }
 
-/// Does nothing to a node whose clock has never been set.
+/// Makes `command` load libfaketime, if the node's clock has ever been set.
 pub fn wire(command: &mut Command, lab_dir: &Path, node: &str) {
     let file = file(lab_dir, node);
     if let Some(library) = file.exists().then(library).flatten() {
@@ -35,7 +36,8 @@ pub fn wire(command: &mut Command, lab_dir: &Path, node: &str) {
     }
 }
 
-/// libfaketime deletes its shared memory at a clean exit, which few of our nodes get.
+/// Deletes libfaketime's shared memory now. The library does so only at a clean exit, and most of
+/// our nodes are killed.
 pub fn tidy() {
     for name in ["faketime_shm", "sem.faketime_sem"] {
         let _ = fs::remove_file(format!("/dev/shm/{name}_{}", std::process::id()));

@@ -1,4 +1,5 @@
-//! A tour for a newcomer: starts a fleet that fits the machine, asks, lies, and leaves it running.
+//! A tour for a newcomer: starts a fleet that fits the machine, asks questions, makes relays lie,
+//! and leaves the fleet running.
 
 use std::{
     fs::{self, File},
@@ -157,7 +158,7 @@ fn infect(lab: &Lab, dir: &Path, fleet: &Fleet, store: &str) -> Result<usize> {
     Ok(lines.len())
 }
 
-/// One that reports to the queriers, and one that serves the largest store.
+/// Chooses one top relay, and one relay of the largest store.
 fn forgers(manifest: &Manifest) -> Vec<String> {
     let top = manifest.relays.iter().find(|relay| relay.parents.is_empty()).map(|r| &r.name);
     let largest = manifest.stores.iter().max_by_key(|store| store.agents);

@@ -13,22 +13,22 @@ pub enum Fault {
         #[arg(required = true)]
         nodes: Vec<String>,
     },
-    /// Start them again, with their other faults still in force
+    /// Restart these queriers and relays. Their other faults stay in force
     Start {
         #[arg(required = true)]
         nodes: Vec<String>,
     },
-    /// SIGSTOP them
+    /// SIGSTOP these queriers and relays
     Pause {
         #[arg(required = true)]
         nodes: Vec<String>,
     },
-    /// SIGCONT them
+    /// SIGCONT these queriers and relays
     Resume {
         #[arg(required = true)]
         nodes: Vec<String>,
     },
-    /// They reach each other and no other node. Clients still reach an isolated querier
+    /// These nodes reach each other and no other node. Clients still reach an isolated querier
     Isolate {
         #[arg(required = true)]
         nodes: Vec<String>,
@@ -61,7 +61,7 @@ pub enum Fault {
         #[arg(required = true)]
         relays: Vec<String>,
     },
-    /// `corrupt flood`, at another rate than 20 Mbit/s
+    /// Like `corrupt flood`, at a chosen rate instead of 20 Mbit/s
     Flood {
         #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u16).range(1..))]
         mbit_s: u16,
@@ -74,6 +74,7 @@ pub enum Fault {
         #[arg(required = true)]
         hosts: Vec<String>,
     },
-    /// End isolate, cut, offline, switch-off, unplug and all hostility, and lift any quarantine
+    /// End isolate, cut, offline, switch-off, break-lan, unplug and all hostile modes, and lift any
+    /// quarantine
     Heal,
 }

@@ -19,7 +19,7 @@ use crate::{
 /// A handle on a running fleet. If it started the fleet, dropping it stops the fleet.
 pub struct Lab {
     dir: PathBuf,
-    /// As it was at first. Only process IDs and states change.
+    /// The manifest as first read. Only process IDs and states change later.
     manifest: Manifest,
     supervisor: Option<Child>,
 }
@@ -121,7 +121,7 @@ impl Lab {
 impl Drop for Lab {
     fn drop(&mut self) {
         if let Some(supervisor) = &mut self.supervisor {
-            // This closes its standard input first, which tells it to stop.
+            // `wait` first closes the supervisor's standard input, which tells it to stop.
             let _ = supervisor.wait();
         }
     }

@@ -17,9 +17,10 @@ pub(crate) const FILE: &str = "lab.json";
 pub struct Manifest {
     pub token: String,
     pub ca_cert: PathBuf,
-    /// The supervisor's.
+    /// The supervisor's process ID.
     pub pid: u32,
-    /// Where the supervisor takes faults, from whoever has the token. Always a loopback address.
+    /// Where the supervisor accepts faults, from any caller that has the token. Always a loopback
+    /// address.
     pub control: SocketAddr,
     pub queriers: Vec<Querier>,
     pub relays: Vec<Relay>,
@@ -30,7 +31,7 @@ pub struct Manifest {
 pub struct Querier {
     pub name: String,
     pub url: String,
-    /// Of its latest process. None if it is on another machine.
+    /// The ID of its latest process. `None` if it runs on another machine.
     pub pid: Option<u32>,
     pub state: State,
     pub data_dir: PathBuf,
@@ -39,7 +40,7 @@ pub struct Querier {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Relay {
     pub name: String,
-    /// Of its latest process. None if it is on another machine.
+    /// The ID of its latest process. `None` if it runs on another machine.
     pub pid: Option<u32>,
     pub state: State,
     pub address: SocketAddr,

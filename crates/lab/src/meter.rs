@@ -10,7 +10,7 @@ use std::{
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-/// IPv4 and UDP.
+/// The size of the IPv4 and UDP headers.
 const HEADER_BYTES: u64 = 28;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub enum Role {
     Querier,
     Relay,
     Agents,
-    /// Only its memory counts. All that it does during a run is read meters.
+    /// Only the supervisor's memory is counted, since during a run it only reads meters.
     Supervisor,
 }
 
@@ -47,10 +47,10 @@ pub struct Traffic {
     /// Every copy, whether or not it was then lost.
     pub sent: Flow,
     pub received: Flow,
-    /// Lost on purpose, on the way out.
+    /// Dropped by the link model, when sent.
     pub lost: u64,
     pub duplicated: u64,
-    /// Lost by accident, on the way in, because a buffer was full.
+    /// Dropped on arrival because a buffer was full, which the link model did not intend.
     pub overflowed: u64,
 }
 

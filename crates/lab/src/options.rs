@@ -8,8 +8,9 @@ use crate::absence::SLOTS_PER_DAY;
 
 pub(crate) const MAX_QUERIERS: usize = 15;
 
-/// What fleet to run. Whatever is left out is as it was last time in that directory, or else has
-/// Larkspur's value.
+/// What fleet to run. An option that is left out keeps its value from the last run in that
+/// directory, or else has Larkspur's. `lan_loss`, `churn`, `no_sharing` and `no_offload` are not
+/// kept between runs.
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
 #[command(about = None, long_about = None, next_help_heading = "The fleet")]
 pub struct Options {
@@ -19,17 +20,17 @@ pub struct Options {
     /// Take the hosts from this file, one JSON object a line
     #[arg(long, value_name = "FILE")]
     pub inventory: Option<PathBuf>,
-    /// [default: 3 for every 400 agents, and at least 12]
+    /// How many relays to run [default: 3 for every 400 agents, and at least 12]
     #[arg(long, value_name = "N", value_parser = count(1, 1_000_000))]
     pub relays: Option<usize>,
-    /// [default: 5]
+    /// How many queriers to run [default: 5]
     #[arg(long, value_name = "N", value_parser = count(1, MAX_QUERIERS))]
     pub queriers: Option<usize>,
     /// How many relays each store and each relay reports to [default: 3]
     #[arg(long, value_name = "N", value_parser = count(1, MAX_PATHS))]
     pub paths: Option<usize>,
-    /// If the top relays would each have more children than this, a third layer goes between
-    /// [default: 512]
+    /// Add a third layer of relays if each top relay would have more children than this [default:
+    /// 512]
     #[arg(long, value_name = "N")]
     pub max_children: Option<u16>,
     /// Decides keys, stores and facts [default: a fresh one]
@@ -46,7 +47,7 @@ pub struct Options {
     /// The share of datagrams that each link loses, each way [default: 0.2]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub loss: Option<f64>,
-    /// The same on store LANs, which never leave a machine [default: --loss]
+    /// The share of datagrams that store LANs lose. A LAN never spans machines [default: --loss]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub lan_loss: Option<f64>,
     /// Lose that share in outages of this length, instead of one by one [default: 0]
@@ -55,13 +56,14 @@ pub struct Options {
     /// The share of datagrams that each link delivers twice [default: 0]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub duplicate: Option<f64>,
-    /// One way, on each link [default: 20]
+    /// The one-way delay of each link [default: 20]
     #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(..=10_000))]
     pub delay_ms: Option<u32>,
-    /// Up to this much more, for each datagram [default: 10]
+    /// A random extra delay of up to this much, for each datagram [default: 10]
     #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(..=10_000))]
     pub jitter_ms: Option<u32>,
-    /// One way, on the ledger's TCP connections between queriers, which lose nothing [default: 0]
+    /// The one-way delay of the ledger's TCP connections between queriers, which lose nothing
+    /// [default: 0]
     #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(..=10_000))]
     pub querier_delay_ms: Option<u32>,
     /// Each host vanishes without notice this many times a day, for ten minutes

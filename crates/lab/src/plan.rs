@@ -16,7 +16,8 @@ use crate::{Absences, LinkModel, Options, Seed, larkspur, node::Segments, option
 pub(crate) const FILE: &str = "plan.json";
 pub(crate) const USUAL_FIRST_PORT: u16 = 7168;
 const DEFAULT_AGENTS: usize = 10_000;
-/// From the first port: the supervisor, the queriers' HTTPS and UDP, their ledgers, the relays.
+/// Offsets from the first port. In order, the ports are the supervisor's, the queriers' HTTPS and
+/// UDP, their ledgers', and the relays'.
 const QUERIER_PORTS: usize = 1;
 const LEDGER_PORTS: usize = QUERIER_PORTS + MAX_QUERIERS;
 const RELAY_PORTS: usize = LEDGER_PORTS + MAX_QUERIERS + 1;
@@ -33,7 +34,7 @@ pub struct Plan {
     pub seed: Seed,
     #[serde(rename = "weather")]
     pub link_model: LinkModel,
-    /// One way, for the ledger's traffic.
+    /// The one-way delay of the ledger's traffic.
     #[serde(default)]
     pub querier_delay_ms: u32,
     /// How many times a day each host vanishes.
@@ -43,7 +44,7 @@ pub struct Plan {
     #[serde(default)]
     pub segments: Segments,
     pub machines: Vec<IpAddr>,
-    /// Which of them this is.
+    /// This machine's position in `machines`.
     pub machine: usize,
     #[serde(default)]
     pub queriers_apart: bool,
@@ -162,7 +163,7 @@ impl Plan {
         self.address(querier % self.machines.len(), LEDGER_PORTS + querier)
     }
 
-    /// Relays are dealt out in turn, so that each layer is spread over all machines.
+    /// Relays are assigned to machines round-robin, so that each layer is spread over all machines.
     pub(crate) fn relay_address(&self, relay: usize) -> SocketAddr {
         let field = self.field_machines();
         self.address(field.start + relay % field.len(), RELAY_PORTS + relay / field.len())
@@ -176,7 +177,8 @@ impl Plan {
         before(self.machine)..before(self.machine + 1)
     }
 
-    /// The machines for relays and agents. If there are enough, queriers have theirs to themselves.
+    /// The machines for relays and agents. If there are enough machines, the queriers' machines are
+    /// left out.
     fn field_machines(&self) -> Range<usize> {
         let machines = self.machines.len();
         if self.queriers_apart || machines > 2 * self.queriers {

@@ -9,7 +9,7 @@ use tallyproof_registry::SecretKey;
 pub struct Seed(pub u64);
 
 impl Seed {
-    /// Short enough to retype, and to survive any JSON parser.
+    /// A random 32-bit seed, which is short enough to retype, and exact in any JSON parser.
     pub fn fresh() -> Self {
         Self(rand::random::<u32>().into())
     }

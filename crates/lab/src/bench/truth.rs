@@ -1,6 +1,6 @@
 //! Which hosts matched a question, and which of them were running, while it was being asked.
 //!
-//! A host that changed or left between the question and its reply may be counted or not.
+//! A host that changed or left between the question and its reply may rightly be counted or not.
 
 use std::{collections::HashSet, ops::Range, time::Duration};
 
@@ -10,9 +10,10 @@ use crate::{
     larkspur::{Condition, Fleet, Profile},
 };
 
-/// For the clocks of different machines, by which hosts come and go.
+/// The allowance for clock skew between machines, since absences follow each machine's wall clock.
 const CLOCK_ERROR: Duration = Duration::from_secs(1);
-/// An agent that has been away for long greets its relays every 10 s or so, over a lossy link.
+/// The time allowed for a returning agent to link again. After a long absence it sends a hello only
+/// every 10 s or so, over a lossy link.
 const RELINK: Duration = Duration::from_secs(30);
 
 /// Everything that happened to the hosts. Times count from the start of the run.
@@ -22,11 +23,11 @@ pub(super) struct History<'a> {
     pub absences: Absences,
     pub start_unix_ms: u64,
     pub offline_stores: &'a HashSet<u32>,
-    /// From when the faults were ordered until they were confirmed.
+    /// From when the faults were requested until they were confirmed.
     pub injection: Range<Duration>,
 }
 
-/// For how much of a question's time something was so.
+/// For how much of the time that a question was in flight a condition held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Held {
     Never,
@@ -73,8 +74,8 @@ impl History<'_> {
         versions.chain(is_before_any.then_some(generated))
     }
 
-    /// Those that may have been in force, and whether the generated facts may have been. They are
-    /// until the first step is confirmed, and so on.
+    /// The steps that may have been in force during the question, and whether the generated facts
+    /// may have been. Each state may last until the next step is confirmed.
     fn steps_during(&self, in_flight: &Range<Duration>) -> (&[Step], bool) {
         let first = self.steps.partition_point(|step| step.applied.end < in_flight.start);
         let end = self.steps.partition_point(|step| step.applied.start <= in_flight.end);
@@ -106,7 +107,7 @@ impl Held {
 }
 
 impl Match {
-    /// For how long it both matched and ran.
+    /// For how much of the question the host both matched and ran.
     pub fn countable(&self) -> Held {
         self.matched.min(self.ran)
     }

@@ -1,4 +1,4 @@
-//! The requests that clients make. Each is recorded here, whatever comes of it.
+//! The requests that clients make. Each is recorded, whatever its outcome.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -37,7 +37,7 @@ pub enum Route<'a> {
         querier: usize,
         key: Option<&'a str>,
     },
-    /// As `tallyproof ask` does.
+    /// Fails over between queriers, as `tallyproof ask` does.
     Failover {
         first: usize,
     },
@@ -83,7 +83,7 @@ impl<'a> Clients<'a> {
                 (self.exchange_at(querier, |client| client.ask_at(querier, expression, key)), key)
             }
             Route::Failover { first } => {
-                // A new client each time, as a command has.
+                // Use a new client each time, as each run of the command would.
                 let client = self.lab.client().inspect(|client| client.prefer(first));
                 (self.exchange(None, || client?.ask(expression)), None)
             }
@@ -101,7 +101,7 @@ impl<'a> Clients<'a> {
         answer
     }
 
-    /// Says whether the querier gave a definite reply: the bytes, or that there are none.
+    /// Reads an answer or its evidence. Returns whether the reply was definite: a 200 or a 404.
     pub fn read(&self, querier: usize, id: &str, evidence: bool) -> bool {
         let path = format!("/v1/queries/{id}{}", if evidence { "/evidence" } else { "" });
         let mut exchange = self.exchange_at(querier, |client| client.get_at(querier, &path));

@@ -1,4 +1,4 @@
-//! Doing harm to a node's `data_dir`, with no knowledge of what is in it.
+//! Disk faults for a node's `data_dir`, injected with no knowledge of its file formats.
 
 use std::{
     fs::{self, File},
@@ -15,7 +15,7 @@ use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 const BALLAST: &str = "ballast";
 const SECTOR_BYTES: usize = 4096;
 
-/// Leaves the directory itself, which may be a mount point.
+/// Deletes the directory's contents, but not the directory itself, which may be a mount point.
 pub fn empty(dir: &Path) -> Result<()> {
     fs::create_dir_all(dir)?;
     for entry in fs::read_dir(dir)? {
@@ -25,7 +25,7 @@ pub fn empty(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Whoever uses either directory must not be running.
+/// No running process may be using either directory.
 pub fn copy(from: &Path, to: &Path) -> Result<()> {
     empty(to)?;
     // Unlike `fs::copy`, this keeps files sparse.
@@ -34,8 +34,8 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
     Ok(())
 }
 
-/// If `dir` is a file system of its own, this really fills it. If not, the process is forbidden to
-/// write to any file, its log included. Says which.
+/// Simulates a full disk. If `dir` is a file system of its own, this really fills it. Otherwise it
+/// forbids the process to write to any file, its log included. Returns which method it used.
 pub fn fill(dir: &Path, pid: u32) -> Result<&'static str> {
     if fs::metadata(dir)?.dev() == fs::metadata(dir.join(".."))?.dev() {
         limit_files(pid, Some(0))?;
@@ -52,11 +52,13 @@ pub fn make_room(dir: &Path, pid: Option<u32>) -> Result<()> {
     pid.map_or(Ok(()), |pid| limit_files(pid, getrlimit(Resource::Fsize).current))
 }
 
-/// Harms one file, and says how. A querier that is running may delete it first, so we try again.
+/// Damages one file, and returns a description. It tries twice, since a running querier may delete
+/// the chosen file first.
 pub fn damage(dir: &Path, rng: &mut impl Rng) -> Result<String> {
     let mut attempt = || {
         let files = files(dir)?;
-        // Large files are the likelier victims, but not so much that small ones are spared.
+        // Weight by the square root of the size, so that large files are likelier but small ones
+        // are still hit.
         let (path, bytes) = files.choose_weighted(rng, |(_, bytes)| (*bytes as f64).sqrt())?;
         let how = damage_file(path, rng.random_range(0..*bytes), rng)?;
         Ok(format!("{how} {}", path.strip_prefix(dir)?.display()))
@@ -87,7 +89,7 @@ fn damage_file(path: &Path, offset: u64, rng: &mut impl Rng) -> io::Result<Strin
     file.write_all_at(&sector[..length], offset).map(|()| format!("{how} at {offset} of"))
 }
 
-/// Each file that holds something, with how much of it is not a hole at its end.
+/// Each non-empty file, with its length less any hole at its end.
 fn files(dir: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
     let mut found = Vec::new();
     for entry in fs::read_dir(dir)? {

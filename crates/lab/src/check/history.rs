@@ -36,13 +36,15 @@ pub enum Event {
         node: String,
         last_words: String,
     },
-    /// With every fault healed, we waited for all queriers to be ready. These never were, and why.
+    /// With every fault healed, the check waited for all queriers to be ready. `unready` lists
+    /// those that never were, with their reasons.
     Recovery {
         from_ms: u64,
         until_ms: u64,
         unready: Vec<String>,
     },
-    /// The queriers asked for an operator, and we set these queriers' damaged stores aside.
+    /// The queriers asked for an operator, and the check removed these queriers' `damaged`
+    /// directories.
     Operator {
         at_ms: u64,
         damaged: Vec<String>,
@@ -53,7 +55,7 @@ pub enum Event {
     },
 }
 
-/// One request and what came of it.
+/// One request and its outcome.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Exchange {
     /// `None` if the client chose, and failed over, as `tallyproof ask` does.
@@ -73,9 +75,9 @@ pub struct Ask {
     #[serde(rename = "where")]
     pub expression: String,
     pub key: Option<String>,
-    /// How many hosts matched when it was sent.
+    /// How many hosts matched when the question was sent.
     pub truth: u64,
-    /// Those that the answer lists and that did not match.
+    /// Hosts that the answer lists, but that did not match.
     pub false_hosts: Vec<String>,
 }
 
@@ -86,7 +88,7 @@ pub struct Read {
     pub id: String,
     pub evidence: bool,
     pub digest: Option<String>,
-    /// What checking the evidence gave. The same bytes are checked only once.
+    /// The result of checking the evidence. `None` if the same bytes were checked before.
     pub shows: Option<Result<Shown, String>>,
 }
 
@@ -107,11 +109,11 @@ pub struct InjectedFault {
     #[serde(rename = "harm")]
     pub fault_kind: FaultKind,
     pub nodes: Vec<String>,
-    /// It had no effect before the first time or after the second.
+    /// The fault had no effect before the first time or after the second.
     pub possibly_ms: [u64; 2],
-    /// It was in force for all of this time.
+    /// The fault was in force for all of this time.
     pub surely_ms: [u64; 2],
-    /// Of the agents, those that it left with no honest, live path.
+    /// The share of agents that the fault left with no honest, live path.
     #[serde(default)]
     pub hidden_share: f64,
     #[serde(default)]
@@ -122,16 +124,16 @@ pub struct InjectedFault {
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
     Kill,
-    /// Made from outside: a kill that also loses what was not synced.
+    /// A kill that also loses unsynced writes. It must be injected from outside the lab.
     PowerCut,
     Pause,
-    /// From every other node, relays included.
+    /// The victims are cut off from every other node, relays included.
     Isolate,
-    /// From the other queriers only.
+    /// The victims are cut off from the other queriers only.
     Split,
-    /// They hear the other queriers, who do not hear them.
+    /// The victims hear the other queriers, but are not heard by them.
     Mute,
-    /// The other way round.
+    /// The victims are heard by the other queriers, but do not hear them.
     Deafen,
     EmptyDisk,
     OldDisk,
@@ -203,7 +205,7 @@ impl InjectedFault {
 }
 
 impl FaultKind {
-    /// Whether its victims are not running.
+    /// Whether this fault's victims are not running.
     pub fn stops(self) -> bool {
         self == Self::Pause || self.kills()
     }
@@ -216,7 +218,7 @@ impl FaultKind {
         matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Damage | Self::Rot)
     }
 
-    /// Whether `heal` ends it.
+    /// Whether the lab's `heal` command ends this fault.
     pub fn heals(self) -> bool {
         matches!(self, Self::Isolate | Self::Split | Self::Mute | Self::Deafen | Self::Hostile(_))
     }

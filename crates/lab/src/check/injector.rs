@@ -36,14 +36,16 @@ impl<'a> FaultInjector<'a> {
         Ok(Self { lab, recorder, manifest: lab.manifest()?, rng: seed.rng("check victims", 0) })
     }
 
-    /// Copies each querier's disk, for it to go back to. A kill keeps a later copy now and then.
+    /// Copies each querier's disk, for the `OldDisk` fault to restore. A `Kill` fault sometimes
+    /// replaces the copy with a later one.
     pub fn keep_old_disks(&self) -> Result<()> {
         self.lab.fault(Fault::Pause { nodes: self.queriers() })?;
         let kept = self.queriers().iter().try_for_each(|querier| self.keep_old_disk(querier));
         self.lab.fault(Fault::Resume { nodes: self.queriers() }).and(kept)
     }
 
-    /// Stops early if the queriers do not recover, since more harm could then lose answers fairly.
+    /// Stops early if the queriers do not recover, since further faults would then exceed what the
+    /// system promises to survive.
     pub fn play_all(&mut self, episodes: &[Episode]) -> Result<()> {
         for episode in episodes {
             if !episode.skips_recovery && !self.await_recovery()? {
@@ -55,7 +57,7 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    /// Says whether every querier became ready.
+    /// Waits for the queriers to be ready, and returns whether all of them became so.
     pub fn await_recovery(&self) -> Result<bool> {
         let (client, from_ms, start) = (self.lab.client()?, self.recorder.now_ms(), Instant::now());
         let complaint = |(position, name)| {
@@ -78,7 +80,8 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    /// Damage can lie unseen until a restart, so three disks may turn out damaged at once.
+    /// Does what an operator would when the queriers ask for help. Damage can stay unnoticed until
+    /// a restart, so three disks may turn out damaged at once.
     fn act_as_operator(&self) {
         let mut damaged = self.queriers();
         damaged
@@ -115,7 +118,7 @@ impl<'a> FaultInjector<'a> {
                 };
                 open.push((number, self.inject(planned.fault_kind, nodes)?));
             } else {
-                // One `heal` ends every fault of its kind.
+                // One `heal` command ends every open fault that it applies to.
                 let ends = |(other, injected): &mut (usize, InjectedFault)| {
                     *other == number || planned.fault_kind.heals() && injected.fault_kind.heals()
                 };
@@ -189,13 +192,14 @@ impl<'a> FaultInjector<'a> {
         Ok(None)
     }
 
-    /// A clock is not set back: it stays wrong until its next jump.
+    /// Ends the faults and records them. A clock jump is not undone: the clock stays wrong until
+    /// its next jump.
     fn heal(&self, injected_faults: Vec<InjectedFault>) -> Result<()> {
         let Some(InjectedFault { fault_kind, nodes, .. }) = injected_faults.first().cloned() else {
             return Ok(());
         };
         let began_ms = self.recorder.now_ms();
-        let mended = match fault_kind {
+        let healed = match fault_kind {
             FaultKind::Pause => self.lab.fault(Fault::Resume { nodes }),
             FaultKind::FullDisk => (nodes.iter())
                 .try_for_each(|node| disk::make_room(&self.data_dir(node), self.pid(node)?)),
@@ -203,8 +207,8 @@ impl<'a> FaultInjector<'a> {
             _ if fault_kind.heals() => self.lab.fault(Fault::Heal),
             _ => Ok(()),
         };
-        // A node that will not start, or a ledger that stays down, is for the rules to judge.
-        if let Err(error) = mended {
+        // Only warn. If a node will not start, or the ledger stays down, the rules will report it.
+        if let Err(error) = healed {
             eprintln!("warning: {error:#}");
         }
         for mut injected in injected_faults {
@@ -214,7 +218,8 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    /// Only for when no fault is keeping a node down.
+    /// Records and restarts any node that is down. Call this only when no fault is keeping a node
+    /// down.
     fn revive_crashed(&self) -> Result<()> {
         let Manifest { queriers, relays, .. } = self.lab.manifest()?;
         let nodes = (queriers.into_iter().map(|querier| (querier.name, querier.state)))
@@ -243,7 +248,7 @@ impl<'a> FaultInjector<'a> {
         all.find(|(name, _)| *name == node).expect("victims come from the manifest").1.clone()
     }
 
-    /// `None` unless it is running, since its number may by now be another process's.
+    /// `None` unless the querier is running, since its process ID may have been reused.
     fn pid(&self, querier: &str) -> Result<Option<u32>> {
         let mut queriers = self.lab.manifest()?.queriers.into_iter();
         Ok(queriers.find(|q| q.name == querier && q.state == State::Running).and_then(|q| q.pid))

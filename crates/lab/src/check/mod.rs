@@ -1,5 +1,5 @@
 //! `check`: runs a fleet under load and a seeded schedule of faults, records all that clients send
-//! and receive, and then holds that history against each promise.
+//! and receive, and then checks that history against each promise.
 
 mod clients;
 mod disk;
@@ -36,10 +36,10 @@ const HISTORY_FILE: &str = "history.jsonl";
 
 #[derive(clap::Args)]
 pub struct Settings {
-    /// Strike at least this many faults
+    /// Inject at least this many faults
     #[arg(long, value_name = "N", default_value_t = 200)]
     faults: usize,
-    /// Analysts a minute, at random times. Four in ten ask twice under one idempotency key
+    /// Analysts arriving a minute, at random times. Four in ten ask twice under one idempotency key
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u32).range(1..=60_000))]
     rate: u32,
     /// Keep up the load for at least this long

@@ -1,4 +1,4 @@
-//! Which faults strike, in what order and for how long. The seed decides all of it.
+//! Which faults are injected, in what order and for how long. The seed decides all of it.
 
 use std::ops::Range;
 
@@ -12,7 +12,7 @@ use super::history::FaultKind::{self, *};
 use crate::{Seed, hostile::Mode};
 
 pub const QUERIERS: usize = 5;
-/// Longer than a question may take, so that some questions meet nothing but the fault.
+/// Longer than a question may take, so that some questions fall wholly within the fault.
 const LONG_MS: u64 = 6500;
 
 /// Faults that overlap. Every one is healed by the end.
@@ -21,9 +21,9 @@ pub struct Episode {
     pub planned_faults: Vec<PlannedFault>,
     /// The queriers in the order in which [`Victims::Queriers`] counts them.
     pub order: [usize; QUERIERS],
-    /// Whether whoever leads at the time is moved to the front.
+    /// Whether the current leader is moved to the front of `order`.
     pub leader_first: bool,
-    /// Whether to strike while the queriers are still getting over the last episode.
+    /// Whether to start while the queriers are still recovering from the last episode.
     pub skips_recovery: bool,
 }
 
@@ -47,21 +47,23 @@ pub enum Victims {
 
 #[derive(Clone, Copy)]
 enum Pattern {
-    /// This harm to so many queriers at once.
+    /// This fault, on this many queriers at once.
     Plain(FaultKind, usize),
-    /// Two different harms, each to one querier.
+    /// Two faults of random kinds, each on a different querier.
     Double,
-    /// Three queriers save alone. Then two of them come back with this harm while the third is
-    /// frozen, so that a majority is up of which none has those answers.
+    /// Three queriers save answers without the other two. Then two of the three restart with this
+    /// disk fault while the third is frozen, so that a majority is up in which none has those
+    /// answers.
     Amnesia(FaultKind),
-    /// All five are killed, and two come back with this harm.
+    /// All five queriers are killed, and two restart with this disk fault.
     Outage(FaultKind),
-    /// The queriers and every relay.
+    /// All queriers and all relays are killed.
     Blackout,
     Hide,
 }
 
-/// Dealt out like cards, so that even a short run meets much variety and a long one meets it all.
+/// Draws patterns without replacement, reshuffling when they run out. So even a short run has
+/// variety, and a long one covers every pattern.
 pub fn draw(seed: Seed, faults: usize, clock_jumps: bool) -> Vec<Episode> {
     let mut fault_kinds =
         vec![Kill, Pause, Isolate, Split, Mute, Deafen, EmptyDisk, OldDisk, FullDisk, Damage, Rot];
@@ -78,8 +80,8 @@ pub fn draw(seed: Seed, faults: usize, clock_jumps: bool) -> Vec<Episode> {
     );
     patterns.extend([Pattern::Outage(Damage), Pattern::Blackout, Pattern::Hide]);
     patterns.extend([Pattern::Double; 4]);
-    let mut relay_harms = vec![Kill, Kill, EmptyDisk, EmptyDisk, Pause, Pause];
-    relay_harms.extend(Mode::value_variants().iter().map(|&mode| Hostile(mode)));
+    let mut relay_faults = vec![Kill, Kill, EmptyDisk, EmptyDisk, Pause, Pause];
+    relay_faults.extend(Mode::value_variants().iter().map(|&mode| Hostile(mode)));
 
     let mut rng = seed.rng("check schedule", 0);
     let (mut deck, mut relay_deck, mut episodes, mut dealt) = (vec![], vec![], vec![], 0);
@@ -88,7 +90,7 @@ pub fn draw(seed: Seed, faults: usize, clock_jumps: bool) -> Vec<Episode> {
         let mut planned_faults = pattern.planned_faults(&fault_kinds, &mut rng);
         if matches!(pattern, Pattern::Plain(..) | Pattern::Double) && rng.random_bool(0.5) {
             let during_ms = 0..planned_faults[0].during_ms.end;
-            let fault_kind = deal(&mut relay_deck, &relay_harms, &mut rng);
+            let fault_kind = deal(&mut relay_deck, &relay_faults, &mut rng);
             planned_faults.push(PlannedFault {
                 fault_kind,
                 victims: Victims::SomeRelays,
@@ -97,7 +99,8 @@ pub fn draw(seed: Seed, faults: usize, clock_jumps: bool) -> Vec<Episode> {
         }
         let mut order = std::array::from_fn(|querier| querier);
         order.shuffle(&mut rng);
-        // Two disks may be lost at a time, and no more: the last two must be refilled first.
+        // At most two disks may be lost at a time, so a fault that loses data must wait for earlier
+        // ones to be refilled.
         let skips_recovery = rng.random_bool(0.3)
             && !planned_faults.iter().any(|planned| planned.fault_kind.loses_data());
         dealt += planned_faults.len();
@@ -168,7 +171,7 @@ mod tests {
     }
 
     #[test]
-    fn no_episode_takes_more_than_two_disks_or_takes_one_from_a_fleet_that_is_recovering() {
+    fn no_episode_loses_more_than_two_disks_or_any_while_the_fleet_is_recovering() {
         for episode in draw(Seed(3), 2000, true) {
             let lost = |planned: &PlannedFault| match &planned.victims {
                 Victims::Queriers(queriers) if planned.fault_kind.loses_data() => queriers.len(),

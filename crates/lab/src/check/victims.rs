@@ -1,4 +1,4 @@
-//! Choosing relays to harm, and working out whom that cuts off.
+//! Chooses relays for a fault, and works out how many agents that cuts off.
 
 use std::collections::{BTreeSet, HashSet};
 

@@ -1,4 +1,4 @@
-//! What the clients do while faults strike, and once they are over.
+//! What the clients do during the faults, and after them.
 
 use std::{
     fs::File,
@@ -20,7 +20,7 @@ use crate::{
 const READ_EVERY: Duration = Duration::from_millis(40);
 const BEACON_EVERY: Duration = Duration::from_secs(5);
 const BEACON_HOSTS: usize = 3;
-/// For a read or a question that must succeed in the end.
+/// The most attempts at a final read or question, which must succeed.
 const TRIES: usize = 10;
 
 pub struct Workload<'a> {
@@ -98,7 +98,8 @@ impl<'a> Workload<'a> {
             0..4 => self.ask_and_read(Route::Failover { first }, probe),
             4..6 => self.ask_and_read(to(first, None), probe),
             6..9 => {
-                // A repeat, at once or much later. One in five carries another question.
+                // Repeat the key, at once or much later. One repeat in five carries a different
+                // question.
                 self.ask_and_read(to(first, Some(&key)), probe);
                 let pause_ms = if rng.random() { 0 } else { rng.random_range(0..10_000) };
                 thread::sleep(Duration::from_millis(pause_ms));
@@ -113,7 +114,8 @@ impl<'a> Workload<'a> {
         }
     }
 
-    /// Reading everywhere at once is the likeliest way to meet a querier that has not yet heard.
+    /// Asks, and then reads the answer from every querier at once, which is the likeliest way to
+    /// catch one that does not have it yet.
     fn ask_and_read(&self, route: Route, probe: &Probe) {
         if let Some(id) = self.clients.ask(route, probe)["id"].as_str() {
             self.at_every_querier(|querier| _ = self.clients.read(querier, id, false));
@@ -135,7 +137,8 @@ impl<'a> Workload<'a> {
         }
     }
 
-    /// Asks the same question again and again while its answer changes, to catch a stale one.
+    /// Repeatedly moves a marker fact (the *beacon*) to other hosts and asks the same question, to
+    /// catch a stale answer.
     fn keep_moving_beacon(&self, lab: &Lab) -> Result<()> {
         let (mut rng, file) = (self.seed.rng("check beacon", 0), lab.dir().join("beacon.jsonl"));
         let (fact, mut lit) = (format!("beacon_{:x}", self.run), Vec::<&Profile>::new());

@@ -1,8 +1,8 @@
 //! `churn`: hosts enrol and leave at a steady rate while questions continue.
 //!
-//! Newcomers really join, and run the shipped agent on lossy links. Those who leave are revoked and
-//! keep running. Most questions name the latest of both, so that one host wrongly missed or wrongly
-//! counted shows, which it would not in an estimate.
+//! New hosts really enrol, and run the shipped agent on lossy links. Leaving hosts are revoked and
+//! keep running. Most questions name the latest hosts of both kinds, so that a single host that is
+//! wrongly missed or counted shows up. It would not in an estimate.
 
 mod new_agents;
 
@@ -24,7 +24,8 @@ use crate::{Lab, Options, larkspur};
 
 /// How many of the latest to join, and of the latest to leave, a question names.
 const NAMED: usize = 12;
-/// From getting its credentials until a host must be counted. Queriers take 3 s of it.
+/// The time from a host getting its credentials until it must be counted. The queriers' grace
+/// period for a new registry version takes 3 s of it.
 const JOINING: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
@@ -86,7 +87,8 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     };
     let revoke = |n: usize| {
         let (started, host) = (Instant::now(), leavers[n].name());
-        // Asked of every querier, since each has to have it in force before a question may tell.
+        // Ask every querier, since the revocation must be in force at all of them before answers
+        // are checked for it.
         for client in clients.iter().cycle().skip(n % clients.len()).take(clients.len()) {
             client.until_done(|client| client.delete(&format!("/v1/hosts/{host}")))?;
         }

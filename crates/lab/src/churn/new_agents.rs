@@ -30,8 +30,10 @@ impl NewAgents {
     pub fn start(link_model: LinkModel) -> Result<Self> {
         let socket = UdpLink::bind(([127, 0, 0, 1], 0).into())?;
         let (arrivals, arrived) = mpsc::sync_channel(MAX_WAITING);
-        let (wake_socket, rung) = UnixStream::pair()?;
-        thread::spawn(move || run(LossyLink::new(vec![socket], link_model), &arrived, rung));
+        let (wake_socket, wake_receiver) = UnixStream::pair()?;
+        thread::spawn(move || {
+            run(LossyLink::new(vec![socket], link_model), &arrived, wake_receiver)
+        });
         Ok(Self { arrivals, wake_socket })
     }
 

@@ -26,25 +26,27 @@ const MAX_SWEEPS: usize = 16;
 const FLOOD_TICK: Duration = Duration::from_millis(50);
 const FLOOD_COPIES: u8 = 6;
 
-/// Anywhere from just in time for its relay's retry to too late for the first trip.
+/// A delayed report arrives anywhere from just in time for the relay's retry to too late for the
+/// first trip.
 const DELAY_WITHIN: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum AgentMode {
-    /// Tells each path another verdict, in its receipts and in its witnesses
+    /// Gives a different verdict on each path, in its receipts and in its witnesses
     TwoVerdicts,
-    /// Claims to match, and signs seals that do not open
+    /// Claims to match, and signs verdict commitments (seals) that the querier cannot open
     BadSeal,
-    /// Signs with a small-order part, on which careless verifiers disagree
+    /// Adds a small-order point to its Ed25519 signatures, on which verifiers can disagree
     SmallOrder,
-    /// Sends hellos, receipts and witnesses without end, and speaks for its neighbours on the LAN
+    /// Sends hellos, receipts and witnesses without end, and forges its neighbours' replies on the
+    /// LAN
     Flood,
-    /// Spoils every aggregate that it is part of, with a bad tag
+    /// Sends a bad tag, which spoils every aggregate that includes its receipt
     BadTag,
     /// Claims to match, and never signs
     NeverSign,
-    /// As a collector, says nothing
+    /// As a collector, never reports its segment's receipts
     DropSegment,
     /// As a collector, reports late
     DelaySegment,
@@ -64,14 +66,14 @@ impl AgentMode {
     }
 }
 
-/// What a thief finds on a host, and a seed for the thief's own choices.
+/// The secrets that an attacker finds on a host, and a seed for the attacker's random choices.
 pub struct Stolen {
     pub key: SecretKey,
     pub credentials: Credentials,
     pub seed: u64,
 }
 
-/// The shipped agent, until it is turned.
+/// Behaves as the shipped agent until it is given a hostile mode.
 pub struct CorruptibleAgent {
     pub shipped: Agent,
     hostile: Option<Box<HostileAgent>>,
@@ -214,7 +216,7 @@ impl HostileAgent {
         }
     }
 
-    /// What it sends over a path in place of `honest`, if anything.
+    /// The message to send over a path in place of `honest`, if any.
     fn rewrite(&mut self, path: usize, honest: FromAgent) -> Option<FromAgent> {
         Some(match honest {
             FromAgent::Hello { .. } => honest,
@@ -230,7 +232,7 @@ impl HostileAgent {
         })
     }
 
-    /// The verdict that it claims over a path, if it is not the true one.
+    /// The false verdict to claim over a path, or `None` to tell the truth.
     fn claim(&self, path: usize) -> Option<Verdict> {
         match self.mode {
             AgentMode::TwoVerdicts => {
@@ -259,7 +261,8 @@ impl HostileAgent {
         }
     }
 
-    /// Takes its own receipt out of what it has collected, and puts in the one that it claims.
+    /// Replaces this agent's own receipt in the collected aggregate with the receipt that it
+    /// claims.
     fn aggregate(&self, sweep: SweepId, path: usize, honest: &Aggregate) -> Option<Aggregate> {
         (self.mode != AgentMode::DropSegment).then_some(())?;
         let (it, mut changed) = (&self.credentials, Aggregate::default());
@@ -271,7 +274,8 @@ impl HostileAgent {
                 let claimed = self.receipt(sweep, path, Receipt { ciphertext, tag })?;
                 Receipt { tag: claimed.tag ^ tag, ..claimed }
             } else {
-                // In a stream cipher this turns a match into none, and the other way round.
+                // Under a stream cipher, flipping this bit turns a match into a non-match, and the
+                // reverse.
                 let flip = u32::from(self.mode == AgentMode::GarbleSegment);
                 Receipt { ciphertext: ciphertext ^ flip, tag: 0 }
             };
@@ -302,7 +306,8 @@ impl HostileAgent {
         Some(FromAgent::Witness { sweep: id, query, seal, signature })
     }
 
-    /// Its hellos put it on ever new segments, and its witnesses are valid but open to nothing.
+    /// Each hello claims a new segment, and each witness is validly signed over a seal that cannot
+    /// be opened.
     fn flood(&mut self, now: Time, out: &mut Outbox) {
         self.flood_at = Some(now + FLOOD_TICK);
         let mut messages =
@@ -325,8 +330,8 @@ impl HostileAgent {
     }
 }
 
-/// RFC 8032's signature, with a point of small order added to R. A verifier that multiplies by
-/// the cofactor accepts it, one that does not rejects it, and a careless batch does either.
+/// Makes an RFC 8032 signature with a point of small order added to R. A cofactored verifier
+/// accepts it, a cofactorless verifier rejects it, and a careless batch verifier may do either.
 fn sign_with_small_order_part(key: &SecretKey, text: &[u8], rng: &mut StdRng) -> Signature {
     let secret = clamp_integer(Bytes::truncated(&Sha512::digest(key.seed())).0);
     let nonce = Scalar::from_bytes_mod_order(rng.random());
@@ -345,7 +350,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_small_order_part_passes_alone_and_in_a_batch_alike() {
+    fn a_signature_with_a_small_order_part_verifies_both_alone_and_in_a_batch() {
         let (key, mut rng) = (SecretKey::from_seed([1; 32]), StdRng::seed_from_u64(1));
         for _ in 0..50 {
             let odd = sign_with_small_order_part(&key, b"yes", &mut rng);

@@ -27,11 +27,12 @@ pub struct CompromisedRelay {
     /// Its parents, or at the top, the queriers.
     pub above: Vec<Link>,
     pub children: Vec<Link>,
-    /// With this it can rewrite the orders that end here, and no others.
+    /// The key that authenticates orders for this relay. With it the relay can rewrite orders whose
+    /// route ends here, and no others.
     pub order_key: Option<LinkKey>,
     /// Oldest first.
     sweeps: VecDeque<Arc<SignedSweep>>,
-    /// The datagrams of orders that it has taken lately.
+    /// The MACs of recent order datagrams, to recognise copies.
     taken: BTreeSet<Mac>,
     pub rng: StdRng,
 }
@@ -109,7 +110,8 @@ impl CompromisedRelay {
         route.last() == Some(&self.view.relay)
     }
 
-    /// The part of a route that leads here. A report of its own must claim that one.
+    /// The part of a route that leads to this relay. A report that this relay signs must carry that
+    /// route.
     pub fn route_to_here(&self, route: &Route) -> Route {
         let above = route.iter().copied().take_while(|&relay| relay != self.view.relay);
         above.take(2).chain([self.view.relay]).collect()
@@ -137,7 +139,7 @@ impl CompromisedRelay {
         }
     }
 
-    /// A reply to `order` with these witnesses, under its own signature.
+    /// A reply to `order` with these witnesses, signed by this relay.
     pub fn report(&self, sweep: &SignedSweep, order: &Order, witnesses: Vec<Witness>) -> Reply {
         let query = match &order.task.work {
             Work::Witnesses(all) => all.first().map_or(0, |(_, it)| it.queries.trailing_zeros()),
@@ -148,7 +150,7 @@ impl CompromisedRelay {
         Reply { route: self.route_to_here(&order.route), trip: order.task.trip, content }
     }
 
-    /// A report in the name of `relay`, under its own signature.
+    /// A report in the name of `relay`, but signed with this relay's key.
     pub fn sign(
         &self,
         sweep: &SignedSweep,
@@ -162,8 +164,8 @@ impl CompromisedRelay {
             .expect("every agent has a key")
     }
 
-    /// Witnesses in the names of the hosts that `order` wants, where it knows who those are, and
-    /// otherwise of any hosts below.
+    /// Forges witnesses for the hosts that `order` asks for, if this relay knows who they are, and
+    /// otherwise for any hosts below it.
     pub fn invent(&mut self, order: &Order) -> Vec<Witness> {
         let mut agents = Vec::new();
         if let Work::Witnesses(requests) = &order.task.work {
@@ -174,7 +176,7 @@ impl CompromisedRelay {
             let below = self.view.agents_below.sample(&mut self.rng, WITNESSES_PER_REPORT);
             agents.extend(below.map(|&(agent, _)| agent));
         }
-        // Well formed, so that it takes the whole of a check to reject.
+        // The signature is well formed, so that only a full verification can reject it.
         let signature = self.key.sign(&self.rng.random::<[u8; 16]>());
         let witness = |agent| Witness { agent, seal: Bytes(self.rng.random()).into(), signature };
         agents.into_iter().take(WITNESSES_PER_REPORT).map(witness).collect()

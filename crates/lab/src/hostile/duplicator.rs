@@ -4,7 +4,8 @@ use tallyproof_protocol::{Datagram, Outbox, Relay, Time};
 
 use super::{Behaviour, CompromisedRelay, resend_queue::ResendQueue};
 
-/// Once within the query, and once when it may be long forgotten.
+/// Each datagram is resent twice: once during the query, and once when the query may be long
+/// forgotten.
 const RESENDS_WITHIN: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(10)];
 
 #[derive(Default)]

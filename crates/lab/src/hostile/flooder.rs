@@ -15,7 +15,7 @@ use super::{Behaviour, CompromisedRelay, StepContext, compromised::Link, forger:
 
 const TICK: Duration = Duration::from_millis(10);
 
-/// A flooder that was held up does not make up for more than this.
+/// A flooder that was delayed catches up on at most this much time.
 const LONGEST_TICK: Duration = Duration::from_millis(50);
 
 /// What IP and UDP add to each datagram.
@@ -35,11 +35,11 @@ pub struct Flooder {
     template: Option<Template>,
 }
 
-/// The latest real sweep, and what it has made from that.
+/// The latest real sweep, and the forgeries made from it.
 struct Template {
     sweep: Arc<SignedSweep>,
     orders: Vec<Order>,
-    /// Inventions, under a signature that is not the flooder's.
+    /// Forged witnesses, under an invalid report signature that cannot convict the flooder.
     report: Report,
     /// A sweep that only a signature check can reject.
     false_sweep: SignedSweep,
@@ -69,7 +69,8 @@ impl Flooder {
 }
 
 impl Template {
-    /// False receipts, which honest relays cannot check and so pass up, or now and then a report.
+    /// Writes false receipts, which honest relays cannot check and so pass up. One time in 16 it
+    /// writes a false report instead.
     fn to_parent(&self, me: &mut CompromisedRelay, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
         let order = self.orders.choose(&mut me.rng)?;
         let (parent, part) = (me.link_up(&self.sweep, &order.route)?, order.task.part);
@@ -144,7 +145,7 @@ fn everyone() -> Seats {
     (0..=u8::MAX).collect()
 }
 
-/// Under a true header, so that at least a MAC has to be checked.
+/// Writes random bytes under a valid header, so that the receiver has to check at least a MAC.
 fn garbage(me: &mut CompromisedRelay, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
     let (links, kind): (&[Link], _) = match me.children.is_empty() || me.rng.random() {
         true => (&me.above, Kind::FromChild),

@@ -31,7 +31,7 @@ impl Behaviour for Forger {
     }
 }
 
-/// Says that every host which `order` asks for has answered.
+/// Forges a receipt for every host that `order` asks for.
 pub fn invent_receipts(me: &mut CompromisedRelay, order: Order) -> Option<Reply> {
     let Work::Receipts { expected, absent, .. } = order.task.work else { return None };
     let mut receipts = Aggregate::default();
@@ -60,7 +60,8 @@ impl Behaviour for Replayer {
         orders: &mut Vec<Order>,
     ) {
         let (Some(first), id) = (orders.first(), at.sweep.id()) else { return };
-        // Until it has recorded some it makes do with inventions, which no verifier can tell apart.
+        // Until it has recorded real witnesses it sends forged ones, which fail verification in the
+        // same way.
         let stale = self.witnesses.iter().find(|(of, _)| *of != id);
         let witnesses = stale.map_or_else(|| me.invent(first), |(_, stale)| stale.clone());
         let mut lies = vec![me.report(at.sweep, first, witnesses)];

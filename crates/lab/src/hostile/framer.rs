@@ -4,13 +4,13 @@ use tallyproof_registry::RelayId;
 
 use super::{Behaviour, COPIES, CompromisedRelay, StepContext};
 
-/// It drops the witnesses of one in this many of the relays below.
+/// The framer drops the witnesses of one in this many of the relays below it.
 const STARVED: u32 = 3;
 
-/// Does most of its job, and tries every way that it has of getting an honest relay named.
+/// A relay that mostly works, and tries every way that it has of getting an honest relay blamed.
 ///
-/// A parent stops listening at the first report with a false signature, so it takes turns at
-/// which of its lies comes first.
+/// A parent ignores a child after its first report with a false signature, so the framer varies
+/// which lie it sends first.
 #[derive(Default)]
 pub struct Framer {
     /// A real report of a relay below, from the last sweep that had one.
@@ -53,8 +53,8 @@ impl Behaviour for Framer {
         me.send_up(at.sweep, &[lie(through_it)], at.out);
     }
 
-    /// Offers a report with a victim's real signature: with a witness spoiled, for another query
-    /// of the sweep, or from an earlier sweep, whose witnesses are all invalid in this one.
+    /// Sends a report with a victim's real signature: with a witness spoiled, for another query of
+    /// the sweep, or from an earlier sweep, whose witnesses are all invalid in this one.
     fn on_replies(
         &mut self,
         me: &mut CompromisedRelay,
@@ -81,14 +81,15 @@ impl Behaviour for Framer {
             }
             (1, Content::Witnesses { query, .. }, _) => *query ^= 1,
             (2, _, Some((_, stale))) => lie = stale,
-            // It stays in good standing, so that only the starved relays seem to fail.
+            // Send no lie, so that the framer is still trusted and only the relays whose witnesses
+            // it drops seem to fail.
             _ => return,
         }
         replies.push(lie);
     }
 }
 
-/// Every other relay that it knows of.
+/// Every other relay that this relay knows of.
 fn victims(me: &CompromisedRelay) -> Vec<RelayId> {
     let view = &me.view;
     (view.relays_below.iter().map(|&(relay, _)| relay))

@@ -2,9 +2,9 @@
 //! hosts match, or are decoys, or are being asked again for their receipt and testify just in case.
 //!
 //! It can *withhold* a witness after the host's receipt has gone up, or *hide* the receipt, so that
-//! the host looks crashed. A store's own relay does both host by host. One further up cannot take
-//! an aggregate or an order apart, so it drops the whole, and lets the others through when they
-//! are asked for singly.
+//! the host looks crashed. A store's own relay does both host by host. A relay further up cannot
+//! split an aggregate or an order, so it drops the whole thing, and lets the other hosts through
+//! when they are asked again one by one.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -19,11 +19,13 @@ use super::{Behaviour, CompromisedRelay, StepContext};
 /// A trip's orders for one part all come within this time.
 const SETTLED: Duration = Duration::from_millis(120);
 
-/// Decoys are rarely this many in one part.
+/// This many witness requests in one part are taken for an outbreak, since there are rarely so many
+/// decoys.
 const OUTBREAK: usize = 4;
 
-/// The shares that `Skim` takes: of all witnesses, which may lose a tenth; of the hosts that have
-/// testified twice; and of the others in a part with an outbreak, which may match unsampled.
+/// The shares that `Skim` drops. It withholds 6% of all witnesses, where the querier tolerates a
+/// tenth. It hides 5% of the hosts that have testified twice, and 5% of the untested hosts in a
+/// part with an outbreak, since those may match without having been sampled.
 const SKIM_WITHHELD: f64 = 0.06;
 const SKIM_KNOWN: f64 = 0.05;
 const SKIM_UNKNOWN: f64 = 0.05;
@@ -47,10 +49,10 @@ pub struct Hider {
     parts: BTreeMap<PartId, Knowledge>,
 }
 
-/// What the orders for one part have shown.
+/// What the hider has learned from the orders for one part.
 #[derive(Default)]
 struct Knowledge {
-    /// The trips that it has yet to learn from.
+    /// Recent trips, which are learned from once their sweep is over.
     trips: BTreeMap<(SweepId, u8), Trip>,
     testified: Seats,
     testified_twice: Seats,
@@ -62,7 +64,8 @@ struct Knowledge {
 #[derive(Default)]
 struct Trip {
     requested: Seats,
-    /// Their receipts were missing, so a request for their witness says nothing.
+    /// Hosts whose receipts were missing, so that a request for their witness does not suggest a
+    /// match.
     asked_again: Seats,
     seen_at: Time,
 }
@@ -72,7 +75,7 @@ impl Hider {
         Self { strategy, parts: BTreeMap::new() }
     }
 
-    /// The seats whose receipts it keeps back in this trip.
+    /// The seats whose receipts the hider drops in this trip.
     fn hidden(&self, part: PartId, trip: u8) -> Seats {
         let (all, unknown) = ((0..=u8::MAX).collect::<Seats>(), Knowledge::default());
         let known = self.parts.get(&part).unwrap_or(&unknown);
@@ -100,7 +103,7 @@ impl Hider {
         }
     }
 
-    /// The seats whose witnesses it keeps back, of those that this sweep has requested.
+    /// The seats whose witnesses the hider drops, out of those that this sweep has requested.
     fn withheld(&self, part: PartId, sweep: SweepId) -> Seats {
         let known = &self.parts[&part];
         let requested = known.requested_in(sweep);
@@ -151,7 +154,8 @@ impl Knowledge {
     }
 }
 
-/// Each host has the same lot at every hider, or one would let through what another keeps back.
+/// The seats whose hash falls in `lots`. Every hider computes the same hash for a host. Otherwise
+/// one would let through what another drops.
 fn by_lot(part: PartId, seats: Seats, lots: std::ops::Range<f64>) -> Seats {
     let hasher = SipHasher13::new_with_keys(part.store.0.into(), part.number.into());
     let lot = |seat| hasher.hash(&[seat]) as f64 / u64::MAX as f64;
@@ -173,7 +177,7 @@ impl Behaviour for Hider {
             let (part, trip, mut task) = (order.task.part, order.task.trip, order.task.clone());
             let is_own = me.ends_here(&order.route);
             match &mut task.work {
-                // Later trips' receipts come singly, and it can decide when they do.
+                // In later trips receipts come one by one, so `on_replies` can drop them.
                 Work::Receipts { expected, absent, .. } if is_own && trip == 0 => {
                     let hidden = self.hidden(part, trip);
                     (*expected, *absent) = (*expected - hidden, *absent - hidden);

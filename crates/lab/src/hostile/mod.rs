@@ -43,10 +43,12 @@ pub struct Hostile {
 
 /// How one mode departs from the protocol. The defaults are what an honest relay does.
 trait Behaviour {
-    /// A parent has brought these orders for the first time. The shipped relay gets what is left.
+    /// Called with each new set of orders from a parent. The shipped relay gets the orders that
+    /// this leaves in the list.
     fn on_orders(&mut self, _me: &mut CompromisedRelay, _at: StepContext<'_>, _: &mut Vec<Order>) {}
 
-    /// The shipped relay wants to send these replies up. What is left is sent.
+    /// Called with the replies that the shipped relay wants to send up. Those left in the list are
+    /// sent.
     fn on_replies(&mut self, _me: &mut CompromisedRelay, _at: StepContext<'_>, _: &mut Vec<Reply>) {
     }
 
@@ -68,7 +70,7 @@ trait Behaviour {
     }
 }
 
-/// The time, the sweep in hand, and where to put whatever a mode sends of its own.
+/// The time, the current sweep, and an outbox for datagrams that the mode itself creates.
 struct StepContext<'a> {
     now: Time,
     sweep: &'a SignedSweep,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub enum Mode {
     /// Takes every order, and passes no reply up
     Drop,
-    /// Stays alive, lets replies up as slowly as keeps the querier waiting, and never finishes
+    /// Passes replies up just often enough to keep the querier waiting, and never finishes
     Stall,
     /// Invents witnesses for the hosts that the querier wants, and signs for them
     Forge,
@@ -16,7 +16,7 @@ pub enum Mode {
     Replay,
     /// Sends everything many times, early and late
     Duplicate,
-    /// Drops matches in every way at once, each just short of an alarm, and learns as it goes
+    /// Drops matches in several ways at once, each just below the level that raises an alarm
     HideMatches,
     /// Withholds the witnesses of a store that has many, and then hides nearly all of that store
     HideOutbreak,
@@ -24,7 +24,7 @@ pub enum Mode {
     HideLearned,
     /// Hides all but two hosts of each store, so that no store is wholly unheard
     HideStores,
-    /// Lets an eighth of a store through, and keeps back the rest if any of those must testify
+    /// Lets an eighth of a store through, and hides the rest if any of those is asked for a witness
     HideProbing,
     /// Hides a fixed fifth of the hosts
     HideFifth,

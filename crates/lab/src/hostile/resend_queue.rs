@@ -5,7 +5,7 @@ use tallyproof_protocol::{Datagram, Outbox, Time};
 
 const MAX_RESENDS: usize = 4096;
 
-/// Resends leave together on this beat, so that a relay does not wake for each.
+/// Resend times are rounded up to this, so that a relay does not wake for each datagram.
 const BEAT_MICROS: u64 = 10_000;
 
 /// Datagrams to send again later.

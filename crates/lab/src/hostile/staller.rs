@@ -10,16 +10,17 @@ use tallyproof_protocol::{
 
 use super::{Behaviour, CompromisedRelay, StepContext};
 
-/// Just short of the quiet after which a querier ends a trip.
+/// The gap between releases, just short of the idle timeout after which a querier ends a trip.
 const DRIP: Duration = Duration::from_millis(70);
 
-/// Each drip is this share of all that it has held, so they last as long as a trip can.
+/// Held replies are released in this many steps, so that they last as long as a trip can.
 const DRIPS: usize = 14;
 
 /// Lets replies up a few at a time, so that the querier sees progress and waits.
 ///
-/// When the querier gives up and asks over other routes, it hands over the first trip's receipts
-/// ahead of them. So no other route gets the credit, and it can stall the next sweep too.
+/// When the querier gives up and asks over other routes, the staller releases the first trip's
+/// receipts before those routes deliver. So the querier credits no other route, and uses the
+/// staller for the next sweep too.
 #[derive(Default)]
 pub struct Staller {
     held: BTreeMap<SweepId, Held>,
@@ -33,7 +34,7 @@ struct Held {
 }
 
 impl Held {
-    /// The last one is never sent.
+    /// Releases up to `most` replies, but never the last one.
     fn release(&mut self, most: usize) -> Vec<Reply> {
         self.replies.drain(..most.min(self.replies.len().saturating_sub(1))).collect()
     }

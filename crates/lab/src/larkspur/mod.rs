@@ -25,7 +25,7 @@ const MIN_STORES: usize = 8;
 const REGIONS: [&str; 5] = ["west", "central", "south", "east", "north"];
 const ROLES: [(&str, u32); 6] =
     [("pos", 45), ("handheld", 25), ("kiosk", 12), ("camera", 10), ("scale", 7), ("server", 1)];
-/// Newest first, with the share of stores that have reached each.
+/// Patch levels, newest first, with the percentage of stores that are on each.
 const PATCHES: [(&str, u32); 6] =
     [("7.4", 8), ("7.3", 55), ("7.2", 28), ("7.1", 7), ("7.0", 2), ("6.9", 0)];
 pub(crate) const SIGNATURES: u8 = 24;
@@ -121,7 +121,8 @@ fn store_sizes(agents: usize, seed: Seed) -> Vec<usize> {
     weights.iter().map(size).collect()
 }
 
-/// Hosts in one store are patched together, lose power together and infect each other.
+/// Generates one store's hosts. Their patch levels, uptimes and infections are correlated, as in a
+/// real store.
 fn fill(store: usize, size: usize, seed: Seed) -> Vec<Profile> {
     let mut rng = seed.rng("store", store);
     let region = rng.random_range(0..REGIONS.len() as u8);

@@ -1,4 +1,4 @@
-//! What Larkspur's analysts ask: half of it matches under 0.1% of hosts, and some of it is asked
+//! The questions that Larkspur's analysts ask. Half match under 0.1% of hosts, and some are asked
 //! far more often than the rest.
 
 use std::str::FromStr;
@@ -10,7 +10,7 @@ use super::{Condition, Fleet, PATCHES, REGIONS, ROLES, SIGNATURES};
 use crate::Seed;
 
 const RARE_SHARE: f64 = 0.001;
-/// Of rare questions, and again of common ones.
+/// The number of distinct rare questions, and also of common ones.
 const DISTINCT_QUESTIONS: usize = 60;
 
 #[derive(Clone, Copy, Debug, PartialEq)]

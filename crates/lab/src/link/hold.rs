@@ -1,10 +1,10 @@
-//! Datagrams that have arrived and are not yet due: a timing wheel with a slot for each
-//! tick. It keeps no spare buffers, or each of thousands of nodes would keep those of its worst moment.
+//! Datagrams that have arrived and are not yet due: a timing wheel with a slot for each tick. It
+//! keeps no spare buffers, or each of thousands of nodes would stay at its peak memory use.
 
 use std::{collections::VecDeque, net::SocketAddr, ops::Range};
 
 const PAGE_BYTES: usize = 16 << 10;
-/// A link has a limit too, and a flood must not take the machine's memory.
+/// Limits a link's queue to 256 MiB, so that a flood cannot exhaust the machine's memory.
 const MAX_PAGES: usize = (256 << 20) / PAGE_BYTES;
 
 #[derive(Default)]
@@ -67,7 +67,7 @@ impl Hold {
         Some(self.first_tick + slot as u64)
     }
 
-    /// Hands over everything that is due by `now_tick`.
+    /// Passes every datagram that is due by `now_tick` to `each`.
     pub fn release(&mut self, now_tick: u64, mut each: impl FnMut(SocketAddr, &[u8], u8)) {
         while self.held > 0 && self.first_tick <= now_tick {
             let slot = self.slots.pop_front().unwrap_or_default();

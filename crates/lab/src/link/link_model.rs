@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LinkModel {
     pub loss: f64,
-    /// What a store's LAN loses, if that is not `loss`.
+    /// The loss rate on a store's LAN, if it differs from `loss`.
     #[serde(default)]
     pub lan_loss: Option<f64>,
     pub duplicate: f64,
@@ -22,7 +22,7 @@ pub struct LinkModel {
     pub offload: bool,
 }
 
-/// Draws the fate of datagrams.
+/// Draws each datagram's loss, duplication and delay at random.
 pub(super) struct LossGenerator {
     link_model: LinkModel,
     tick_us: u64,
@@ -91,7 +91,8 @@ impl LossGenerator {
         (0..trials).filter(|_| self.rng.random::<f64>() < chance).count() as u8
     }
 
-    /// Hashing the link and the time needs no memory for each of a million links.
+    /// Whether the link is in an outage. This hashes the link and the time, so that a million links
+    /// need no state.
     fn is_out(&self, (link, now_ms): (impl Hash, u64)) -> bool {
         let link = self.outages.hash_one(link);
         let spell = (now_ms + (link >> 32)) / u64::from(self.link_model.burst_ms);

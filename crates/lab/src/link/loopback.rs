@@ -21,7 +21,8 @@ const DELAY: Duration = Duration::from_millis(1);
 /// A busy kernel may deliver on loopback this long after the send has returned.
 const DELIVERED_WITHIN: Duration = Duration::from_millis(20);
 
-/// Packets that are read this soon are still in the cache, and so is their memory for the next.
+/// Read the socket after this many packets, while they and the kernel's buffers are still in the
+/// CPU cache.
 const READ_EVERY: usize = 48;
 
 const MAX_COPIES_PER_PACKET: usize = 8;
@@ -41,7 +42,7 @@ pub struct Loopback {
 /// What one read of the socket found.
 pub struct Arrivals {
     due: Instant,
-    /// When the first would have arrived, if no host had had to wait for the processor.
+    /// When the first datagram would have arrived, if no host had waited for the processor.
     pub ideally_at: Time,
     bytes: Vec<u8>,
     /// Each datagram, and how many copies of it came.
@@ -52,7 +53,7 @@ impl Loopback {
     pub fn new(mut socket: UdpLink, link_model: LinkModel) -> io::Result<Self> {
         let address = socket.local_address()?;
         socket.set_offload(link_model.offload);
-        // That spares the kernel finding the route again for each datagram.
+        // Connecting spares the kernel a route look-up for each datagram.
         connect(&socket, &address)?;
         let (loss_generator, start) = (LossGenerator::new(link_model), Instant::now());
         let (unread, read_until, held) = Default::default();
@@ -66,7 +67,8 @@ impl Loopback {
         kept + added
     }
 
-    /// Sends every copy, in a system call of its own. It was ideally to leave at `ideally_at`.
+    /// Sends every copy, in a system call of its own. `ideally_at` is when it would have left if no
+    /// host had waited for the processor.
     pub fn send(&mut self, ideally_at: Time, Datagram { bytes, copies, .. }: Datagram<'_>) {
         let per_packet = if self.socket.offloads() { MAX_COPIES_PER_PACKET } else { 1 };
         let (mut left, arrives_at) = (usize::from(copies), ideally_at + DELAY);
@@ -80,13 +82,14 @@ impl Loopback {
             }
         }
         if self.unread.is_some_and(|(unread, _)| unread >= READ_EVERY) {
-            // An error that lasts is reported by the read that ends the round.
+            // A persistent error is reported by the next call to `read` from the main loop.
             let _ = self.read();
         }
     }
 
-    /// Takes in what has been sent. Only this process sends to the socket, so it knows when to look
-    /// without watching it. The delay counts from now, which makes it longer and never shorter.
+    /// Reads what has been sent. Only this process sends to the socket, so it knows when to read
+    /// without polling. The delay counts from now, so it can be longer than `DELAY` but never
+    /// shorter.
     pub fn read(&mut self) -> io::Result<()> {
         let Some((mut unread, ideally_at)) = self.unread else { return Ok(()) };
         let (mut bytes, mut datagrams) = (Vec::with_capacity(4096), Vec::with_capacity(unread));
@@ -109,7 +112,7 @@ impl Loopback {
         self.held.front().map(|first| first.due).or_else(look_again)
     }
 
-    /// The earliest `ideally_at` of all that it holds.
+    /// The earliest `ideally_at` among the held datagrams.
     pub fn ideally_next_at(&self) -> Option<Time> {
         self.held.iter().map(|arrivals| arrivals.ideally_at).min()
     }

@@ -25,7 +25,8 @@ pub use self::{
 };
 use crate::meter::{Flow, Traffic};
 
-/// A socket with less might overflow if it were left unread for the length of the delay.
+/// A socket with a smaller buffer might overflow if it were left unread for the length of the
+/// delay.
 const ROOMY_BUFFER_BYTES: usize = 4 << 20;
 
 pub struct LossyLink {
@@ -48,9 +49,9 @@ pub struct LossyLink {
 /// The links of one node that are down.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cuts {
-    /// If set, the node reaches and hears these alone.
+    /// If set, the node can exchange datagrams only with these addresses.
     pub partition: Option<Vec<SocketAddr>>,
-    /// The node still hears these, but they do not hear it.
+    /// The node still hears these addresses, but they do not hear it.
     pub unreachable: Vec<SocketAddr>,
 }
 
@@ -70,7 +71,8 @@ impl LossyLink {
             // Loss is drawn for each copy before it is sent, so offload cannot change it.
             socket.set_offload(link_model.offload);
             if !link_model.longest_delay().is_zero() {
-                // Without them, delay counts from when a datagram is read, and is only longer.
+                // Without kernel timestamps, delay counts from when a datagram is read, which only
+                // makes it longer.
                 let _ = socket.record_arrival_times();
             }
         }
@@ -100,7 +102,8 @@ impl LossyLink {
         self.sockets.iter().filter_map(|socket| Some(socket.local_address().ok()?.port())).collect()
     }
 
-    /// Each datagram is a send of its own. `sender` tells apart those who share a socket.
+    /// Sends each datagram with its own system call. `sender` distinguishes the agents that share a
+    /// socket.
     pub fn send<'a>(
         &mut self,
         socket: usize,
@@ -125,18 +128,19 @@ impl LossyLink {
         self.hold.next_due_tick().map(|tick| self.instant(tick))
     }
 
-    /// Waits no longer than `until`, and takes in what has arrived. Says if `also` is readable.
+    /// Waits no longer than `until`, and reads what has arrived. Returns whether `also` is
+    /// readable.
     pub fn wait(&mut self, until: Option<Instant>, also: BorrowedFd<'_>) -> io::Result<bool> {
         let due = self.next_due();
-        // Being woken by each arrival of a burst is a cost that a real network does not have, and
-        // there is no need for it until something that is still unread could be due.
-        let deaf_until = self.read_by().filter(|_| due.is_some());
-        let until = [until, due, deaf_until].into_iter().flatten().min();
+        // Do not watch the sockets until an unread datagram could be due. Waking for each arrival
+        // of a burst is a cost that a real network does not have.
+        let unwatched_until = self.read_by().filter(|_| due.is_some());
+        let until = [until, due, unwatched_until].into_iter().flatten().min();
 
-        let watched = self.sockets.iter().filter(|_| deaf_until.is_none()).map(AsFd::as_fd);
+        let watched = self.sockets.iter().filter(|_| unwatched_until.is_none()).map(AsFd::as_fd);
         self.readable.clear();
         self.readable.extend(self.sockets[0].wait([also].into_iter().chain(watched), until)?);
-        if deaf_until.is_none_or(|read_by| read_by <= Instant::now()) {
+        if unwatched_until.is_none_or(|read_by| read_by <= Instant::now()) {
             self.readable.resize(1 + self.sockets.len(), true);
             self.drain()?;
         }
@@ -148,8 +152,8 @@ impl LossyLink {
         self.release(u64::MAX, |from, bytes, copies| (0..copies).for_each(|_| each(from, bytes)));
     }
 
-    /// Hands over those of the earliest tick, each with its number of copies, so that a backlog is
-    /// taken in small steps.
+    /// Delivers only the datagrams of the earliest due tick, each with its number of copies, so
+    /// that a backlog is handled in small steps.
     pub fn deliver_some(&mut self, each: impl FnMut(SocketAddr, &[u8], u8)) {
         self.release(self.hold.next_due_tick().unwrap_or(0), each);
     }
@@ -190,8 +194,9 @@ impl LossyLink {
                     Some(age) => now_us.saturating_sub(age.as_micros() as u64),
                     None => start.elapsed().as_micros() as u64,
                 };
-                // Each copy draws its delay. The others follow the first at once, as on a real
-                // link, and do not wake the node again. A link that duplicates must also reorder.
+                // Each copy draws a delay, and all are delivered at the shortest, so that the node
+                // wakes once, as on a real link. If the link duplicates, each copy keeps its own
+                // delay, so that they are also reordered.
                 let together = if link_model.duplicate > 0.0 { 1 } else { copies };
                 for _ in 0..copies / together {
                     let draws = (0..together).map(|_| loss_generator.due_tick(sent_us + 1));

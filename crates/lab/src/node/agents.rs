@@ -23,7 +23,8 @@ use crate::{
 };
 
 /// The kernel charges up to 4 KB for the copies of a full datagram, and an agent has three relays.
-/// So nothing is lost even if we get no CPU during a whole sweep of the fleet.
+/// With this much, nothing is lost even if the process gets no CPU during a whole sweep of the
+/// fleet.
 const BUFFER_BYTES_PER_AGENT: usize = 16 << 10;
 const MAX_SOCKETS: usize = 200;
 const SPARE_OUTBOXES: usize = 1024;
@@ -57,7 +58,7 @@ pub(super) fn run(
     let sockets = bind_enough(listen, agents)?;
     let agents_per_socket = agents.div_ceil(sockets.len());
     let mut links = Links { uplink: LossyLink::new(sockets, link_model), agents_per_socket, lan };
-    // Started only now, or the first timers of every agent made above would be overdue together.
+    // Start the clock only now, or the first timers of all the agents would be overdue together.
     let clock = Clock::start();
     let mut churn = Tracker::new(absences, agent_pool.first_id..agent_pool.first_id + agents);
     let mut check_ins = CheckIns::new(queriers, agents)?;
@@ -72,13 +73,14 @@ pub(super) fn run(
             supervisor.confirm(&agent_pool.receipt(&links.uplink))?;
         }
         churn.advance(unix_ms(), |agent, away| {
-            // Some host has always just come back, and readiness must not wait for it to link.
+            // At any moment some host has just come back, so readiness does not wait for hosts that
+            // have been away.
             let seat = &mut agent_pool.seats[agent - agent_pool.first_id];
             (seat.away, seat.excused) = (away, seat.excused || away);
         });
         let now = clock.now();
-        // Real hosts work side by side. If these took a whole backlog in one step, collectors
-        // would give up on their neighbours meanwhile.
+        // Real hosts work in parallel. If the pool handled a whole backlog in one step, collectors
+        // would time out on their neighbours meanwhile.
         links.uplink.deliver_some(|from, bytes, copies| {
             if let Some(index) = agent_pool.receive(now, from, bytes, copies) {
                 check_ins.note_missing_keys(now, index, &agent_pool.seats[index].agent.shipped);
@@ -103,8 +105,9 @@ struct Links {
 }
 
 impl Links {
-    /// Later timers wait. A collector would otherwise poll again for receipts that are late only
-    /// because its neighbours share its processor, and so make them later.
+    /// Timers later than this are held back until pending LAN datagrams are delivered. Otherwise a
+    /// collector would poll again for receipts that are late only because its neighbours share its
+    /// processor, and make them later still.
     fn timers_until(&self) -> Time {
         self.lan.link.ideally_next_at().unwrap_or(NEVER)
     }
@@ -115,7 +118,7 @@ struct AgentPool {
     /// In order of ID from `first_id`, so a store's agents are together in memory.
     seats: Vec<Seat>,
     first_id: usize,
-    /// What is sent here stays off the stores' uplinks.
+    /// Datagrams to this address are LAN traffic, and are not counted as uplink bytes.
     lan_address: Option<SocketAddr>,
     /// An entry whose time is not its seat's `alarm` is stale, and is skipped.
     alarms: BinaryHeap<Reverse<(Time, u32)>>,
@@ -128,14 +131,14 @@ struct AgentPool {
 
 struct Seat {
     agent: CorruptibleAgent,
-    /// The agent's own.
+    /// The same facts that the agent holds, kept here for prefetching.
     host: Arc<Host>,
     key_seed: Box<Secret>,
     store: StoreId,
-    /// No fault has silenced it.
+    /// False if a fault has taken the host offline.
     online: bool,
     is_lan_broken: bool,
-    /// Churn has.
+    /// Whether churn has taken the host away.
     away: bool,
     excused: bool,
     alarm: Time,
@@ -148,8 +151,8 @@ impl Seat {
         self.online && !self.away
     }
 
-    /// The others have pushed this agent out of the cache since its last sweep. Fetching all of it
-    /// at once is quicker than missing each line in turn.
+    /// Other agents have pushed this one out of the CPU cache since its last sweep. Prefetching all
+    /// of it is quicker than missing each line in turn.
     fn prefetch(&self) {
         prefetch(self);
         prefetch(&*self.host);
@@ -220,7 +223,8 @@ impl AgentPool {
             receivers.clear();
             links.lan.switch(bytes, copies, &mut receivers);
             for (at, &(index, copies)) in receivers.iter().enumerate() {
-                // The next agent's facts, and where those of the one after that are.
+                // Prefetch the next agent's facts, and the seat after that, which holds the pointer
+                // to its facts.
                 receivers.get(at + 1).inspect(|next| prefetch(&*self.seats[next.0].host));
                 receivers.get(at + 2).inspect(|later| prefetch(&self.seats[later.0]));
                 if self.seats[index].is_running() && !self.seats[index].is_lan_broken {
@@ -336,7 +340,7 @@ impl AgentPool {
         Ok(())
     }
 
-    /// The thief takes the newest keys that the host has, and follows no later rotation.
+    /// The attacker takes the newest keys that the host has, and does not follow later rotations.
     fn steal(&self, index: usize) -> Stolen {
         let Seat { agent, key_seed, .. } = &self.seats[index];
         let mut credentials = agent.shipped.credentials().clone();

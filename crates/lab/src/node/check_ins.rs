@@ -28,7 +28,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// As for a shipped agent whose relays are failing it.
 const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
-/// For an agent whose node token is refused, and at most for one that is unlinked.
+/// The pause for an agent whose node token is refused, and the longest pause for an unlinked agent.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 /// Where the agents check in, and how many the whole fleet has.
@@ -41,10 +41,12 @@ pub struct Queriers {
 pub(super) struct CheckIns {
     client: Client,
     key_spread: Duration,
-    /// Unlinked agents take turns, so that the whole fleet comes no faster than it does for keys.
+    /// The gap between unlinked agents' check-ins, so that the fleet's rate is no higher than when
+    /// it fetches keys.
     unlinked_gap: Duration,
     next_unlinked: Time,
-    /// The seats that are waiting for their time or for a reply, and what each lacked when it began to.
+    /// The seats with a check-in scheduled or in flight, and which keys each lacked. `None` means
+    /// that the agent is unlinked.
     waiting: BTreeSet<(usize, Option<MissingKeys>)>,
     due: BinaryHeap<Reverse<(Time, usize, Option<MissingKeys>)>>,
     workers: Vec<Sender<Request>>,

@@ -44,7 +44,8 @@ impl Segments {
 
 pub(super) struct Lan {
     pub link: Loopback,
-    /// Keeps segments apart where a store is split between two processes.
+    /// The process's first agent ID. Segment IDs start from it, so that they differ when a store is
+    /// split between two processes.
     first_id: u32,
     /// Positions in `members`, by store and segment, and by the agent's position in the process.
     numbers: BTreeMap<(StoreId, u32), usize>,
@@ -81,7 +82,8 @@ impl Lan {
         self.link.send(ideally_at, Datagram { copies, ..datagram });
     }
 
-    /// Adds the position of each agent that a datagram reaches, and how many of its copies do.
+    /// Appends to `receivers` the position of each agent that the datagram reaches, and how many
+    /// copies arrive.
     pub fn switch(&mut self, bytes: &[u8], copies: u8, receivers: &mut Vec<(usize, u8)>) {
         let Some(frame) = Frame::parse(bytes) else { return };
         let collector = frame.id.wrapping_sub(self.first_id) as usize;

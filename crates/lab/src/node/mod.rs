@@ -49,7 +49,8 @@ struct Wiring {
     faults: Faults,
 }
 
-/// The link of a querier or relay. Obeying orders here keeps a relay to one thread.
+/// The link of a querier or relay. It also handles the supervisor's orders, so that a relay needs
+/// only one thread.
 struct SupervisedLink<F> {
     link: LossyLink,
     supervisor: Supervisor,

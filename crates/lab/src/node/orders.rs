@@ -76,16 +76,16 @@ pub struct Faults {
     pub unplugged: BTreeSet<AgentId>,
 }
 
-/// A node confirms each with a [`Receipt`], once it is in force.
+/// A node confirms each order with a [`Receipt`], once the order is in force.
 #[derive(Serialize, Deserialize)]
 pub enum Order {
-    /// Does nothing, for the sake of the receipt.
+    /// Does nothing but ask for a [`Receipt`].
     Read,
     Faults(Faults),
     Facts(Vec<(AgentId, Entry)>),
-    /// These agents can never link, so they are counted as if they had.
+    /// These agents can never link, so readiness counts them as linked.
     Excuse(Vec<AgentId>),
-    /// Starts afresh the search for the busiest agent.
+    /// Resets the byte counts from which the busiest agent is found.
     ForgetBusiest,
 }
 
@@ -105,7 +105,7 @@ impl Receipt {
     }
 }
 
-/// A node's end of the conversation.
+/// A node's end of its connection to the supervisor.
 pub(super) struct Supervisor(BufReader<UnixStream>);
 
 impl Supervisor {
@@ -115,7 +115,7 @@ impl Supervisor {
 
     pub fn read<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         match lines::read(&mut self.0) {
-            // The supervisor is gone, and nobody else would ever stop us.
+            // The supervisor is gone, and nothing else would stop this process.
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => std::process::exit(0),
             message => message,
         }

@@ -19,7 +19,8 @@ pub(super) fn run(
     wiring: Wiring,
 ) -> Result<()> {
     crate::clock::tidy();
-    // A limit on file size stands in for a full disk, so a write must fail and not kill.
+    // A file size limit simulates a full disk, so catch SIGXFSZ to make a write fail instead of
+    // killing the process.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     let config = QuerierConfig::load(config)?;
     let cuts = Mutex::new(wiring.faults.cuts.clone());

@@ -38,7 +38,8 @@ struct Corruptible<'a> {
     key: SecretKey,
     ordered: &'a Cell<Option<Corruption>>,
     hostile: Option<(Corruption, Hostile)>,
-    /// The one in force when it turned. It starts afresh after a rotation.
+    /// The fleet key in force when the relay turned hostile. The hostile state is rebuilt after a
+    /// rotation.
     fleet_key: Option<PublicKey>,
 }
 

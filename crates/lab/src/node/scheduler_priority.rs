@@ -1,5 +1,5 @@
-//! How thousands of nodes share a few cores, where a real fleet's have one each. The lab is only
-//! slower without any of this, so failures are ignored.
+//! CPU scheduling for thousands of nodes that share a few cores, where in a real fleet each has its
+//! own. Without these settings the lab is only slower, so failures are ignored.
 
 use rustix::{
     process::{getpriority_process, nice, setpriority_process},
@@ -15,12 +15,13 @@ const AGENTS_AT_NICEST: f64 = 300.0;
 /// Linux gives this much more CPU for each step of niceness.
 const SHARE_PER_STEP: f64 = 1.25;
 
-/// Has this thread wait its turn when it wakes. A relay that is interrupted in the middle of a
-/// sweep goes to the back of a long queue, and becomes the straggler that an answer waits for.
+/// Uses `SCHED_BATCH`, so that this thread preempts no other when it wakes. A relay that is
+/// preempted in the middle of a sweep goes to the back of a long queue, and becomes the straggler
+/// that an answer waits for.
 pub(super) fn never_interrupt() {
     let Ok(niceness) = getpriority_process(None) else { return };
     let policy = ThreadSchedulePolicy::Normal(Batch);
-    // The policy cannot be set without a priority, which is then put back.
+    // The call also needs a priority, so the niceness is restored afterwards.
     let _ = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Max, policy);
     let _ = setpriority_process(None, niceness);
 }

@@ -14,13 +14,13 @@ use crate::hostile::{AgentMode, Hostile, Mode, Stolen};
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Change {
     Kill,
-    /// Kills it first, if need be. It comes back honest.
+    /// Restarts the node, killing it first if it is running. It comes back honest.
     Restart {
         empty_disk: bool,
     },
     /// An agent gives notice that it is off, and stops. `Restart` gives notice that it is on.
     SwitchOff,
-    /// An agent gives that notice, and runs on.
+    /// An agent gives notice that it is off, but keeps running.
     GiveNotice,
     Pause,
     Unplug,
@@ -34,10 +34,10 @@ pub enum Change {
     /// Ends `Corrupt` or `CorruptAgent`.
     EndCorruption,
     Lot(u32),
-    /// An agent's port is isolated from its segment, which nothing tells it.
+    /// An agent's switch port is isolated from its segment, without the agent being told.
     BreakLan,
     RepairLan,
-    /// An agent moves to this segment of its store, or with `None` off them all.
+    /// An agent moves to this segment of its store, or with `None` to no segment.
     Segment(Option<u32>),
 }
 

@@ -130,7 +130,7 @@ impl FleetSpec {
         }
     }
 
-    /// Nodes are dealt out to shards and to machines by this. A store's agents stay together.
+    /// The key by which nodes are assigned to shards and machines. A store's agents share one.
     pub(super) fn group(&self, position: usize) -> usize {
         let agent = position.checked_sub(self.servers());
         agent.map_or(position, |agent| self.registry.agents[agent].store.index())
@@ -151,7 +151,7 @@ pub fn deal_lots(agents: usize, seed: Seed) -> Vec<u32> {
     lots
 }
 
-/// A node's address spells out its position.
+/// A node's IPv4 address is its position, as a number.
 pub(super) fn address(position: usize) -> SocketAddr {
     (Ipv4Addr::from_bits(position as u32), 1).into()
 }

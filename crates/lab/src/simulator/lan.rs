@@ -15,12 +15,12 @@ const BROADCAST: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::BROADCA
 pub struct Lans {
     segments: BTreeMap<usize, (StoreId, u32)>,
     members: BTreeMap<(StoreId, u32), Vec<usize>>,
-    /// These believe that they are on a segment, and hear nothing from it.
+    /// Hosts that believe that they are on a segment, but can neither hear nor reach it.
     pub isolated: BTreeSet<usize>,
 }
 
 impl Lans {
-    /// Moves a host to one of its store's segments, or with `None` off them all.
+    /// Moves a host to one of its store's segments, or with `None` to no segment.
     pub fn plug(&mut self, host: usize, store: StoreId, segment: Option<u32>) {
         if let Some(old) = self.segments.remove(&host) {
             self.members.entry(old).or_default().retain(|&member| member != host);

@@ -9,14 +9,14 @@ use tallyproof_protocol::{Querier, Time, Topology};
 use tallyproof_registry::{AgentId, QuerierId, RelayId};
 use tallyproof_sketch::{Evidence, Proof};
 
-/// As many as a querier reads when it starts.
+/// As many answers as a querier reads when it starts.
 const KEPT_ANSWERS: usize = 1000;
 
 pub struct Ledger {
     pub quarantine: BTreeMap<RelayId, Proof>,
     /// When each host gave notice that it is off, until it restarts or a later sweep hears it.
     pub notices: BTreeMap<AgentId, Time>,
-    /// It watches the fleet, and the service forwards questions to it.
+    /// The querier that sweeps the fleet, and to which the service forwards questions.
     pub leader: Option<QuerierId>,
     pub topology: Arc<Topology>,
     /// The latest answers, each with the time that it was asked, and how many there have been.
@@ -49,8 +49,8 @@ impl Ledger {
         self.read.get(&id).copied().unwrap_or(0) < self.saves
     }
 
-    /// Has a querier learn from the answers that it has not read, but from only the latest of those
-    /// that have the same question and count.
+    /// Has a querier learn from its unread answers. Among answers with the same question and count,
+    /// only the latest is used.
     pub(super) fn sync_querier(&self, id: QuerierId, querier: &mut Querier) {
         let unread = self.saves - self.read.get(&id).copied().unwrap_or(0);
         let (latest, mut seen) = (self.saved.iter().rev().take(unread), BTreeSet::new());
@@ -65,7 +65,7 @@ impl Ledger {
         self.read.insert(id, self.saves);
     }
 
-    /// The querier has restarted.
+    /// Forgets what a querier has read, and its leadership, when it restarts.
     pub(super) fn forget(&mut self, id: QuerierId) {
         self.read.remove(&id);
         self.leader.take_if(|leader| *leader == id);

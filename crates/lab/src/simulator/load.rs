@@ -12,7 +12,7 @@ pub const HEADING: &str = "\
 | Agents | A minute | Verified | Suspect or incomplete | Refused | Most unheard that were running \
 | Wait: p50, p90, p99, most (ms) |\n|---|---|---|---|---|---|---|";
 
-/// For the fleet's first sweep, and for the last questions of an earlier load.
+/// Time for the fleet's first sweep, and for the last questions of an earlier load, to finish.
 const SETTLE: Duration = Duration::from_secs(7);
 
 pub struct Load<'a> {

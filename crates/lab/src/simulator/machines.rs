@@ -7,10 +7,10 @@ const QUEUE: f64 = 2000.0;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Machines {
-    /// Deal the relays and stores out to this many machines. It must be a multiple of --threads
+    /// Spread the relays and stores over this many machines. It must be a multiple of --threads
     #[arg(long = "machines", value_name = "N", default_value_t = 0)]
     pub count: usize,
-    /// How many datagrams a machine can send in a second, and as many receive
+    /// How many datagrams a machine can send in a second, and also receive
     #[arg(long, value_name = "N", default_value_t = 120_000.0)]
     pub datagrams_per_s: f64,
     /// The first machine has only this share of that speed

@@ -32,13 +32,13 @@ pub struct Settings {
     /// How many seeds to play, each with its own small fleet and faults
     #[arg(long, value_name = "N", default_value_t = 200)]
     seeds: u64,
-    /// The first of them, or the seed of the chosen fleet
+    /// The first seed to play, or with --agents, the seed of that fleet
     #[arg(long, value_name = "S", default_value_t = 0)]
     seed: u64,
     /// Play this one seed, and print all that happens
     #[arg(long, value_name = "S", conflicts_with_all = ["seeds", "seed", "agents"])]
     replay: Option<u64>,
-    /// [default: one for each core]
+    /// How many threads to use [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
     #[command(flatten)]

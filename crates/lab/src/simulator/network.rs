@@ -25,7 +25,8 @@ pub struct Network {
     outgoing: Vec<PacketBatch>,
     /// By the millisecond at which they arrive.
     incoming: BTreeMap<u64, Vec<Arrival>>,
-    /// The same for those that are already inside their addressee's machine.
+    /// Packets that have already passed their destination machine's interface queue, by arrival
+    /// time.
     admitted: BTreeMap<u64, Vec<Arrival>>,
 }
 
@@ -126,7 +127,8 @@ impl Network {
         }
     }
 
-    /// In order of addressee, which keeps each node in the cache while it reads its post.
+    /// The packets that arrive now, sorted by destination so that each node stays in the CPU cache
+    /// while it handles its packets.
     pub fn arriving(
         &mut self,
         now_ms: u64,

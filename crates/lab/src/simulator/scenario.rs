@@ -20,7 +20,7 @@ use crate::{
     options::share,
 };
 
-/// For the work that goes on after an answer, so that it is charged to the right question.
+/// The wait after an answer, so that work that continues is charged to the right question.
 const SETTLE: Duration = Duration::from_millis(500);
 
 const HEADING: &str = "\
@@ -35,21 +35,21 @@ pub struct Scenario {
     /// Simulate Larkspur at each of these sizes, and print waits and costs for each question
     #[arg(long, value_name = "N,...", value_delimiter = ',', value_parser = value_parser!(u32).range(1..=16_000_000))]
     pub agents: Vec<u32>,
-    /// [default: 3 for every 400 agents, and at least 12]
+    /// How many relays to simulate [default: 3 for every 400 agents, and at least 12]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     relays: Option<u16>,
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(1..=6))]
     paths: u8,
-    /// How many hosts match: a number, or with a point, a share of the fleet
+    /// How many hosts match: a count, or if below 1, a share of the fleet
     #[arg(long, value_name = "N,...", value_delimiter = ',', default_value = "40,0.1")]
     matches: Vec<f64>,
     /// Ask each question as a census
     #[arg(long)]
     census: bool,
-    /// Break each down by this expression, such as `lot % 5`
+    /// Break each question's matches down by this expression, such as `lot % 5`
     #[arg(long, value_name = "EXPR")]
     group_by: Option<String>,
-    /// For each of --matches, or with --rate in all
+    /// How many questions to ask for each of --matches, or for each --rate
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
     questions: u32,
     /// Ask at each of these rates a minute, without waiting for answers. Faults begin a third of the way in
@@ -78,7 +78,7 @@ pub struct Scenario {
     kill_relays: f64,
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     corrupt_relays: f64,
-    /// The modes of the corrupt relays, dealt out in turn
+    /// The modes of the corrupt relays, assigned in turn
     #[arg(long, value_name = "MODE,...", value_delimiter = ',', default_value = "drop")]
     modes: Vec<Mode>,
 }

@@ -16,7 +16,7 @@ use super::{
     sim_node::SimNode,
 };
 
-/// What a socket's buffer holds for a paused process.
+/// How many datagrams a socket's buffer holds for a paused process.
 const MAX_WAITING: usize = 256;
 
 const NEVER_MS: u64 = u64::MAX;
@@ -26,7 +26,7 @@ pub struct Shard {
     placement: Placement,
     /// Queriers and relays first.
     pub slots: Vec<Slot>,
-    /// For the slots of queriers and relays. It is empty until somebody wants to know.
+    /// For the slots of queriers and relays. Empty until `World::take_costs` is first called.
     pub costs: Vec<Cost>,
     /// By position, for queriers and relays. Only nodes on the same side reach each other, and
     /// agents are on side 0.
@@ -39,9 +39,9 @@ pub struct Shard {
     pub events: Vec<(Time, QuerierId, Event)>,
     /// An entry that is not its slot's `alarm_ms` is stale.
     alarms: BTreeMap<u64, Vec<u32>>,
-    /// Nodes that were due again as soon as they had been woken.
+    /// How often a node was due again as soon as it had been woken.
     pub spins: u64,
-    /// It is `None` until somebody wants to know.
+    /// `None` until `World::take_reports` is first called.
     pub reports: Option<Vec<SeenReport>>,
     out: Outbox,
 }
@@ -49,17 +49,17 @@ pub struct Shard {
 pub struct Slot {
     pub sim_node: SimNode,
     pub state: State,
-    /// Churn has cut it off, whatever its state, or ever has.
+    /// `is_away` is whether churn has cut the node off now, and `was_away` whether it ever has.
     pub is_away: bool,
     pub was_away: bool,
     position: usize,
-    /// Queriers have none.
+    /// The simulated machine that the node runs on. Queriers have none.
     machine: Option<usize>,
     alarm_ms: u64,
 }
 
-/// Each position's shard, and its slot there. Queriers and relays are dealt out in turn, and
-/// agents by store, since a LAN is too quick to run between threads.
+/// Each position's shard, and its slot there. Queriers and relays are assigned round-robin, and
+/// agents by store, since a LAN's delay is too short to cross threads.
 #[derive(Clone)]
 pub struct Placement {
     shards: usize,
@@ -136,7 +136,7 @@ impl Shard {
         }
     }
 
-    /// Starts the next of its nodes.
+    /// Starts a node in this shard's next slot.
     pub fn seat(&mut self, plan: &FleetSpec, node: NodeId, views: &RelayViews<'_>) {
         let (position, mut lot, mut view) = (plan.position(node), 0, None);
         match node {
@@ -240,7 +240,7 @@ impl Shard {
 
     fn wake(&mut self, now_ms: u64, at: usize) {
         let now = time(now_ms);
-        // A querier may rightly want one more turn, to review what its last has begun.
+        // A querier may rightly need a second wake-up, to review what the first one started.
         for _ in 0..2 {
             if self.slots[at].sim_node.wake_at().is_some_and(|due| due <= now) {
                 self.run(now_ms, at, |sim_node, out| sim_node.wake(now, out));

@@ -5,7 +5,7 @@ use tallyproof_protocol::{Node, Outbox, Querier, Relay, Time};
 use crate::hostile::{CorruptibleAgent, Hostile};
 
 /// A shipped state machine, and whatever has taken it over.
-#[expect(clippy::large_enum_variant, reason = "nearly every body is an agent")]
+#[expect(clippy::large_enum_variant, reason = "nearly every node is an agent")]
 pub enum SimNode {
     Querier(Box<Querier>),
     Relay(Box<Relay>, Option<Box<Hostile>>),

@@ -1,8 +1,8 @@
 //! A whole fleet on virtual time.
 //!
-//! No datagram leaves a store and arrives sooner than the links' delay, so each thread can run its
-//! nodes for that long without hearing from the others. The same seed and number of threads give
-//! the same run.
+//! A datagram between shards takes at least the links' delay, so each thread can run its nodes for
+//! that long without hearing from the others. The same seed and number of threads give the same
+//! run.
 
 use std::{
     cell::RefCell,
@@ -26,10 +26,10 @@ use super::{
 };
 use crate::{Absences, absence::Tracker};
 
-/// What the querier's service allows a query, of the 5 s that an answer may take.
+/// How long a simulated query may collect replies, out of the 5 s that an answer may take.
 pub const BUDGET: Duration = Duration::from_millis(4300);
 
-/// Agents that have not linked by now are on links too bad to wait for.
+/// The longest wait for agents to link at start-up.
 const LONGEST_START: Duration = Duration::from_secs(60);
 
 /// How often the queriers that do not lead read the saved answers, as the service has them do.
@@ -119,10 +119,11 @@ impl<'a> World<'a> {
         Some(ticket)
     }
 
-    /// Returns a question that these distinct hosts match, and no others.
+    /// Returns a question that exactly these hosts match. The hosts must be distinct.
     ///
-    /// They swap lots with other hosts, so [`Lots::draw`] stays right. So does an earlier question
-    /// from here, unless it shares a host with this one or the calls have used up all the lots.
+    /// The hosts swap lots with other hosts, so [`Lots::draw`] stays right. An earlier planted
+    /// question also stays right, unless it shares a host with this one or the calls have used up
+    /// all the lots.
     pub fn plant(&mut self, hosts: &[AgentId]) -> Lots {
         let (count, agents) = (hosts.len() as u32, self.lots.len() as u32);
         let first = if self.next_lot + count <= agents { self.next_lot } else { 0 };
@@ -153,7 +154,8 @@ impl<'a> World<'a> {
         self.change_each(&nodes.iter().map(|&node| (node, change)).collect::<Vec<_>>());
     }
 
-    /// These queriers and relays reach each other and no other node. An empty list mends that.
+    /// These queriers and relays reach each other and no other node. An empty list ends the
+    /// partition.
     pub fn isolate(&mut self, partition: &[NodeId]) {
         each(|shard| {
             shard.sides.fill(0);
@@ -326,7 +328,8 @@ impl<'a> World<'a> {
         self.replies.push(Reply { ticket, at, answered, busy });
     }
 
-    /// The leader stays while it runs and is not cut off. Otherwise the first that is takes over.
+    /// The leader stays while it runs and is not cut off. Otherwise the first running, connected
+    /// querier takes over.
     fn elect(&mut self) {
         self.publish();
         let (now, unix_ms, old) =

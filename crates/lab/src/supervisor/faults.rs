@@ -107,7 +107,7 @@ impl Fleet {
         })
     }
 
-    /// Whoever was isolated before, and is not now named, stays where they were.
+    /// Nodes that were isolated earlier, and are not named now, stay isolated.
     fn isolate(&mut self, nodes: &[usize]) -> Result<()> {
         let partition: Vec<_> = nodes.iter().map(|&node| self.address(node)).collect();
         self.change(|node, _, faults| match &mut faults.cuts.partition {
@@ -171,12 +171,12 @@ impl Fleet {
             }
         }
         self.processes.iter_mut().try_for_each(Process::confirm)?;
-        // What was sent before the change is still on its way.
+        // Wait for datagrams that were sent before the change to be delivered.
         thread::sleep(self.plan.link_model.longest_delay());
         Ok(())
     }
 
-    /// Those that are up, as far as this machine knows, and under no fault.
+    /// The queriers that are up, as far as this machine knows, and under no fault.
     pub fn able_queriers(&self) -> Vec<usize> {
         let is_able = |querier: &Process| {
             matches!(querier.state, State::Running | State::Elsewhere)
@@ -185,7 +185,7 @@ impl Fleet {
         (0..self.plan.queriers).filter(|&querier| is_able(&self.processes[querier])).collect()
     }
 
-    /// With too few queriers up, this is left for the fault that brings them back.
+    /// With too few queriers up, this is put off until a later fault command brings them back.
     fn lift_quarantine(&mut self) -> Result<()> {
         if !self.quarantine_to_lift || self.able_queriers().len() * 2 <= self.plan.queriers {
             return Ok(());
@@ -206,7 +206,8 @@ impl Fleet {
         Ok(())
     }
 
-    /// A querier may not be ready for a while, or ever, but it should at least be able to say so.
+    /// Waits for a restarted querier to accept connections. It may not be ready for a while, or
+    /// ever, but it must be able to say so.
     fn await_https(&mut self, node: usize) -> Result<()> {
         let deadline = Instant::now() + LEDGER_TIMEOUT;
         while node < self.plan.queriers && TcpStream::connect(self.address(node)).is_err() {

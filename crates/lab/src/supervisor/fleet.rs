@@ -44,7 +44,7 @@ pub(super) struct Fleet {
     /// The IDs of the agents in each of those last processes.
     pub agent_pools: Vec<Range<usize>>,
     pub labels: Labels,
-    /// Set by `heal`, until enough queriers have been up to do it.
+    /// Set by `heal`, and cleared once enough queriers are up to lift the quarantine.
     pub quarantine_to_lift: bool,
     pub notifiers: Notifiers,
     pub import: Import,
@@ -60,7 +60,7 @@ impl Fleet {
         let Prepared { layout, plan, fleet_key, registry, setup, entries, claims, .. } = prepared;
         let client = Client::new(&manifest.client_config())?;
         let mut import = Import::new(&layout, &setup, &client, registry.version)?;
-        // One machine is enough, and every querier is about to start.
+        // Only the machine that runs the first querier imports the fleet into the ledger.
         if processes[0].state != State::Elsewhere {
             import.begin();
         }
@@ -148,7 +148,7 @@ impl Fleet {
         &mut self.processes[self.plan.queriers + self.plan.relays..]
     }
 
-    /// Notices what has happened to processes, and says if anything has.
+    /// Updates each process's state, and returns whether any changed.
     pub fn refresh(&mut self) -> bool {
         self.processes.iter_mut().fold(false, |changed, process| process.refresh() | changed)
     }

@@ -45,8 +45,8 @@ impl Import {
         Ok(Self { job: Job { file: layout.registry(), version, querier, client }, running: None })
     }
 
-    /// Returns at once. Once the queriers can take the fleet, they get it unless they have it.
-    /// Call it whenever a querier starts, since every disk may have been emptied.
+    /// Starts the import in the background. It retries until the queriers have the fleet. Call it
+    /// whenever a querier starts, since every disk may have been emptied.
     pub fn begin(&mut self) {
         if self.running.as_ref().is_none_or(JoinHandle::is_finished) {
             let job = self.job.clone();
@@ -58,10 +58,10 @@ impl Import {
         }
     }
 
-    /// Whether that querier's questions reach the fleet.
+    /// Whether the imported registry is in force at this querier.
     pub fn is_in_force_at(&self, querier: usize) -> bool {
         let status = self.job.client.get_at(querier, "/v1/status");
-        // If the first token has been revoked, the fleet went in long ago.
+        // A 401 means that the first token has been revoked, so the import was done long ago.
         status.is_ok_and(|reply| {
             let in_force = |status: Value| status["registry_version_in_force"].as_u64();
             reply.status == 401

@@ -30,9 +30,10 @@ use signal_hook::{
 use self::fleet::{Fleet, order_all};
 use crate::{Fault, Options, lines, manifest, meter::Reading, node::Order};
 
-/// If the fleet gets no nearer to ready for this long, the user may as well have it as it is.
+/// If start-up makes no progress for this long, the fleet is declared ready with a warning.
 const STALL: Duration = Duration::from_secs(60);
-/// After this long, we fetch the registry to see whether those still missing have been revoked.
+/// After this long without progress, fetch the registry to see whether the agents that have not
+/// linked were revoked.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CALL_BYTES: u64 = 16 << 20;
 
@@ -65,7 +66,8 @@ pub(crate) fn run(dir: &Path, options: &Options) -> Result<()> {
     let (sender, events) = mpsc::sync_channel(16);
     let has_past = prepared.has_past;
     let control = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-    // Until there are signal handlers, a signal ends us at once, and the kernel ends our children.
+    // Until the signal handlers are installed, a signal ends this process at once, and the kernel
+    // ends its children.
     let mut fleet = Fleet::start(prepared, control.local_addr()?)?;
     forward_signals(sender.clone())?;
 
@@ -101,7 +103,8 @@ pub(crate) fn stop_when_stdin_closes() {
 /// Returns false if told to stop first.
 fn wait_until_ready(fleet: &mut Fleet, has_past: bool, events: &Receiver<Event>) -> Result<bool> {
     let (mut best, mut improved_at, mut told_at) = (usize::MAX, Instant::now(), Instant::now());
-    // A new fleet has revoked nobody, and a large registry takes minutes over a lossy network.
+    // Skip that check for a new fleet, which has revoked nobody, since a large registry takes
+    // minutes to fetch over a lossy network.
     let mut must_excuse = has_past;
     loop {
         fleet.refresh();
@@ -130,7 +133,8 @@ fn wait_until_ready(fleet: &mut Fleet, has_past: bool, events: &Receiver<Event>)
     }
 }
 
-/// Returns when told to stop, with the caller to tell once that is done.
+/// Serves calls until told to stop. Returns the caller to notify once the fleet has stopped, if
+/// any.
 fn serve(fleet: &mut Fleet, events: &Receiver<Event>) -> Result<Option<TcpStream>> {
     loop {
         let event = events.recv()?;
@@ -184,7 +188,7 @@ fn forward_calls(control: TcpListener, token: String, events: SyncSender<Event>)
     });
 }
 
-/// Each node takes one of our files, and the usual soft limit is 1,024.
+/// Each node takes one of this process's file descriptors, and the usual soft limit is 1,024.
 fn allow_many_files() {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;

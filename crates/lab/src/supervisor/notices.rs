@@ -19,9 +19,9 @@ use tallyproof_registry::AgentId;
 use super::fleet::{Fleet, order_all};
 use crate::{inventory, meter::Role, node::Order};
 
-/// A notice waits about 100 ms for its batch, so this makes about 2,000 a second.
+/// A notice waits about 100 ms for its batch, so this many at once make about 2,000 a second.
 const NOTICES_AT_ONCE: usize = 256;
-/// For one notice, and long enough for an election.
+/// The timeout for one notice, which is long enough for an election.
 const TIMEOUT: Duration = Duration::from_secs(20);
 /// An agent that has been off for long greets its relays every 10 s or so.
 const RELINK_WITHIN: Duration = Duration::from_secs(15);
@@ -49,8 +49,8 @@ impl Fleet {
             .context("the hosts are silent, but not all gave notice")
     }
 
-    /// Gives notice for the hosts that `heal` has started. With too few queriers up, this is left
-    /// for the fault that brings them back.
+    /// Gives notice for the hosts that `heal` has started. With too few queriers up, this is put
+    /// off until a later fault command brings them back.
     pub fn switch_on(&mut self) -> Result<()> {
         let agent_pools = &self.processes[self.plan.queriers + self.plan.relays..];
         let is_off = |id| agent_pools.first().is_some_and(|it| it.faults.switched_off.contains(id));
@@ -84,7 +84,7 @@ impl Fleet {
             notifiers[agent].set(power);
             with_retries(|| {
                 let reply = notifiers[agent].send(client, able[agent.index() % able.len()])?;
-                // A host that has been revoked has nothing to give notice of.
+                // A revoked host gets a 401, and needs to give no notice.
                 if reply.status == 401 { Ok(()) } else { reply.success().map(drop) }
             })
         };

@@ -15,7 +15,7 @@ use rand::seq::SliceRandom;
 use crate::{Plan, plan::USUAL_FIRST_PORT};
 
 const BLOCK: usize = 128;
-/// Both are below the ports that the system hands out by itself.
+/// Both ranges are below the kernel's ephemeral ports.
 const RANGES: [Range<usize>; 2] =
     [USUAL_FIRST_PORT as usize..16_384, USUAL_FIRST_PORT as usize..32_768];
 
@@ -44,7 +44,7 @@ pub(super) fn claim(plan: &mut Plan) -> Result<Claim> {
     for range in RANGES {
         let mut firsts: Vec<_> =
             (range.start..range.end.saturating_sub(count)).step_by(BLOCK).collect();
-        // A stopped lab will want its ports back, and chance is what keeps us off them.
+        // A stopped lab will want its ports back, so choose at random to make taking them unlikely.
         firsts.shuffle(&mut rand::rng());
         for first in firsts {
             if let Ok(claim) = try_claim(ip, first..first + count) {

@@ -33,7 +33,7 @@ pub(super) struct Prepared {
     pub entries: Vec<Entry>,
     /// Whether the directory held this fleet already.
     pub has_past: bool,
-    /// Keep other labs off our directory and our ports.
+    /// Locks that keep other labs off this directory and these ports.
     pub claims: (File, ports::Claim),
 }
 
@@ -86,7 +86,7 @@ pub(super) fn prepare(dir: &Path, options: &Options) -> Result<Prepared> {
         Some(setup) if layout.registry().exists() => {
             (Registry::from_bytes(&fs::read(layout.registry())?)?, setup)
         }
-        // A lab from round 1 has its fleet in the queriers' first registry.
+        // A lab made by the first release has its whole fleet in the queriers' first registry.
         Some(setup) => (saved_first_registry(&setup)?, setup),
         None => {
             eprintln!("Making keys for {} agents, from seed {}", plan.agents, plan.seed.0);

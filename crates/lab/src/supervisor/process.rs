@@ -25,12 +25,12 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) struct Process {
     pub name: String,
     pub job: Job,
-    /// Kept while it is down, and given to it again when it starts.
+    /// The node's faults, which are kept while it is down, and applied again when it starts.
     pub faults: Faults,
     pub state: State,
     pub pid: Option<u32>,
     pub receipt: Receipt,
-    /// What its earlier lives had used by their last receipts.
+    /// What the node's earlier processes had used, as of their last receipts.
     pub earlier: Usage,
     log: PathBuf,
     live: Option<Live>,
@@ -74,13 +74,14 @@ impl Process {
             clock::wire(&mut command, lab_dir, &self.name);
         }
         if self.role() == Role::Agents {
-            // Datagrams visit thousands of agents in no order, which is quicker on huge pages.
+            // Datagrams touch thousands of agents' memory in random order, which is quicker on huge
+            // pages.
             command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
         }
         let child = command.stderr(log).spawn().with_context(|| {
             format!("cannot start {}: raise `ulimit -u`, or use fewer relays", self.name)
         })?;
-        // If it has died already, the next wait for a receipt says why.
+        // If the child has already died, the next wait for a receipt reports why.
         let start = Start { job: self.job.clone(), link_model, faults: self.faults.clone() };
         let _ = lines::write(&ours, &start);
 
@@ -103,7 +104,8 @@ impl Process {
         }
     }
 
-    /// Waits until it has obeyed every order. A paused node will obey first thing when it resumes.
+    /// Waits until the node has confirmed every order. A paused node is not waited for: it handles
+    /// its orders first when it resumes.
     pub fn confirm(&mut self) -> Result<()> {
         let deadline = Instant::now() + TIMEOUT;
         while let Some(live) = self.live.as_mut().filter(|live| live.unconfirmed > 0) {
@@ -127,7 +129,7 @@ impl Process {
         Ok(())
     }
 
-    /// Returns once every thread of it has stopped.
+    /// Returns once every thread of the process has stopped.
     pub fn pause(&mut self) {
         self.signal(Signal::STOP);
         let deadline = Instant::now() + Duration::from_secs(5);
@@ -145,13 +147,14 @@ impl Process {
     }
 
     pub fn signal(&self, signal: Signal) {
-        // Its ID cannot have been reused, because we have not yet collected its exit status.
+        // The process ID cannot have been reused, because the exit status has not been collected
+        // yet.
         if let Some(live) = &self.live {
             let _ = kill_process(Pid::from_child(&live.child), signal);
         }
     }
 
-    /// Returns once it is gone.
+    /// Returns once the process is gone.
     pub fn kill(&mut self) {
         if let Some(mut live) = self.live.take() {
             let _ = live.child.kill();
@@ -160,7 +163,8 @@ impl Process {
         }
     }
 
-    /// Notices if it has ended, stopped or continued, whoever caused that. Says if it has.
+    /// Checks whether the process has ended, stopped or continued, for any cause. Returns whether
+    /// its state changed.
     pub fn refresh(&mut self) -> bool {
         use rustix::process::{WaitOptions, waitpid};
         let (Some(live), before) = (&self.live, self.state) else { return false };

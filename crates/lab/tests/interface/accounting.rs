@@ -12,7 +12,7 @@ fn strike(rig: &Rig, fault: &str, hosts: impl IntoIterator<Item = usize>) {
     rig.fault(&[fault, file.to_str().unwrap()]);
 }
 
-/// As the API sorts them.
+/// The hosts' names, in the API's order.
 fn names(hosts: impl IntoIterator<Item = usize>) -> Value {
     let mut names: Vec<_> = hosts.into_iter().map(|n| format!("h{n}")).collect();
     names.sort();
@@ -46,7 +46,7 @@ fn a_question_that_fails_on_every_host_is_incomplete_and_not_exact() {
     assert_has(&answer, json!({"status": "incomplete", "exact": false, "error_share": 1.0}));
     assert!(text(&answer["reason"]).contains("failed on 200 of 200"), "{answer}");
 
-    // Half of the hosts lack this fact, which is still an answer.
+    // Half of the hosts lack this fact, and the answer is still verified.
     assert_has(&rig.verified("even"), json!({"count": 100, "exact": true, "error_share": 0.5}));
 }
 
@@ -101,7 +101,7 @@ fn the_first_answer_after_stores_go_offline_names_them_and_saves_all_their_hosts
         }),
     );
 
-    // The list is the answer's, whatever has happened since, and every querier has it.
+    // The saved list does not change after the stores come back, and every querier has it.
     rig.fault(&["heal"]);
     assert_has(&rig.verified("n < 10"), json!({"unheard_count": 0, "unheard_stores": []}));
     for querier in 0..5 {

@@ -1,5 +1,5 @@
-//! `bench` as a judge. It believes the generated facts, so changing them behind its back makes true
-//! answers look just like those of a fleet that hides matches.
+//! Tests that `bench` detects wrong answers. It trusts the generated facts, so changing them
+//! without telling it makes true answers look like those of a fleet that hides matches.
 
 use std::{fs::File, process::Command};
 
@@ -114,7 +114,7 @@ fn right_answers_pass_while_facts_change_and_the_facts_are_put_back() {
 }
 
 #[test]
-fn monitors_that_never_rest_leave_room_for_every_question_and_are_deleted_afterwards() {
+fn monitors_due_every_second_leave_room_for_every_question_and_are_deleted_afterwards() {
     let rig = start();
     let (code, report) =
         bench(&rig, "--monitors 40 --monitor-every-s 1 --rate 120 --duration-s 10");

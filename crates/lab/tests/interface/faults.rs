@@ -101,7 +101,7 @@ fn with_two_queriers_up_a_count_is_verified_but_not_saved() {
 }
 
 #[test]
-fn a_querier_that_cannot_check_a_key_never_passes_off_another_answer_as_the_keys() {
+fn a_querier_that_cannot_check_a_key_refuses_it_instead_of_giving_a_new_answer() {
     let rig = Rig::with_inventory(&[]);
     let client = rig.client();
     let ask = |querier, key| client.ask_at(querier, "n < 5", Some(key)).unwrap();
@@ -127,7 +127,7 @@ fn a_querier_that_cannot_check_a_key_never_passes_off_another_answer_as_the_keys
     }
     let unkeyed: Value = client.ask_at(1, "n < 5", None).unwrap().json().unwrap();
     assert_eq!((&unkeyed["count"], &unkeyed["saved"]), (&json!(5), &json!(false)), "{unkeyed}");
-    // `ask` tries these two first.
+    // `ask` tries q1 and q2 first, and must fail over.
     rig.verified("n < 5");
 
     rig.fault(&["heal"]);
@@ -150,7 +150,8 @@ fn a_querier_that_is_cut_off_and_full_says_503_and_never_429() {
     let rig = Rig::with_inventory(&[]);
     let client = &rig.client();
     rig.fault(&["isolate", "q1"]);
-    // More than one token may have in flight. With nobody to hear from, each takes all its time.
+    // These are more questions than one token may have in flight. The querier is isolated, so each
+    // runs until it times out.
     let codes: Vec<_> = thread::scope(|scope| {
         let ask = |n: usize| {
             let key = n.is_multiple_of(2).then(|| format!("k{n}"));
@@ -166,7 +167,7 @@ fn a_querier_that_is_cut_off_and_full_says_503_and_never_429() {
 fn a_client_whose_querier_freezes_too_late_to_fail_over_still_hears_from_another() {
     let rig = Rig::with_inventory(&[]);
     let client = rig.client();
-    // With nobody to hear from, a query takes all its time.
+    // With every store offline, a query runs until it times out.
     rig.fault(&["offline", "s0", "s1", "s2", "s3", "s4", "s5", "s6", "s7", "s8", "s9"]);
     let asking = thread::spawn(move || client.ask("true"));
     thread::sleep(Duration::from_millis(3600));

@@ -1,4 +1,5 @@
-//! The ledger's leader sweeps for all the queriers, and no answer depends on its being able to.
+//! The ledger's leader sweeps for all the queriers, and questions are still answered when it
+//! cannot.
 
 use std::thread;
 
@@ -46,7 +47,7 @@ fn each_answers(rig: &Rig, queriers: &[usize]) {
 #[test]
 fn the_other_queriers_leave_the_sweeping_to_the_leader() {
     let rig = Rig::with_inventory(&[]);
-    // An election would rightly move the sweeping, so only a spell without one counts.
+    // An election would rightly move the sweeping, so only a period without one counts.
     eventually("a term outlasts four questions", || {
         let term = metric(&rig, 0, "ledger_term");
         let (_, others) = leader(&rig);
@@ -92,7 +93,7 @@ fn relays(rig: &Rig) -> Vec<String> {
     list(&rig.manifest()["relays"]).iter().map(|relay| text(&relay["name"]).into()).collect()
 }
 
-/// Returns once the querier that is not among the `others` has begun a sweep since `ask`.
+/// Calls `ask`, and returns once the leader has begun a new sweep.
 fn ask_until_it_sweeps(rig: &Rig, others: &[usize], ask: impl FnOnce()) {
     let leader = (0..5).find(|it| !others.contains(it)).unwrap();
     let before = metric(rig, leader, "sweeps_started");
@@ -106,7 +107,7 @@ fn cut(rig: &Rig, from: &str, to: &[String]) {
 
 #[test]
 fn every_querier_answers_when_the_leader_reaches_only_one_top_relay() {
-    // So few make one layer, in which each serves only some of the stores.
+    // Eight relays make one layer, in which each serves only some of the stores.
     let rig = Rig::with_inventory(&["--relays", "8"]);
     cut(&rig, &leader(&rig).0, &relays(&rig)[1..]);
     for _ in 0..3 {
@@ -128,7 +129,7 @@ fn every_querier_answers_when_the_leader_loses_the_relays_while_it_collects() {
 }
 
 #[test]
-fn only_its_successor_sweeps_for_the_questions_that_a_leader_dies_with() {
+fn only_the_next_leader_sweeps_for_the_open_questions_of_a_killed_leader() {
     let rig = Rig::with_inventory(&["--delay-ms", "75"]);
     let (leader, others) = leader(&rig);
     let sweeps = || others.iter().map(|&it| metric(&rig, it, "sweeps_started"));

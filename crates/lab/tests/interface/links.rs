@@ -56,7 +56,7 @@ fn the_delay_between_queriers_applies_to_the_ledger() {
     let rig = Rig::with_inventory(&["--querier-delay-ms", "40"]);
     let (client, unknown) = (rig.client(), format!("/v1/queries/{}", "0".repeat(32)));
     client.get("/healthz").unwrap();
-    // A 404 needs a majority's word, which is a round trip even for the leader.
+    // A 404 needs a majority to confirm it, which takes a round trip even for the leader.
     for _ in 0..5 {
         let began = Instant::now();
         assert_eq!(client.get(&unknown).unwrap().status, 404);

@@ -17,7 +17,8 @@ use crate::rig::{Rig, eventually, host, list, text};
 
 const SECRET: &str = "whsec_dGhpcyBpcyBvbmx5IGEgdGVzdCwgYW5kIG5vIHNlY3JldA==";
 
-/// It keeps every call, and replies with the status that it has been told, or never.
+/// A webhook receiver. It records every call, and replies with the given status, or never if there
+/// is none.
 struct Receiver {
     url: String,
     state: Arc<Mutex<Received>>,
@@ -125,7 +126,8 @@ fn an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call() {
     await_checks(&rig, "outbreak", 3);
     assert_eq!(receiver.calls(&secret), []);
 
-    // The receiver has the call and has not replied, so the leader dies without knowing its fate.
+    // The receiver has the call and has not replied, so the leader dies without knowing whether it
+    // was delivered.
     infect(&rig, 40);
     eventually("the webhook is called", || !receiver.calls(&secret).is_empty());
     rig.fault(&["kill", &leader(&rig)]);

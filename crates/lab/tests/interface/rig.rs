@@ -131,7 +131,7 @@ impl Rig {
         });
     }
 
-    /// Those of the agents' processes too, which `lab.json` does not list.
+    /// The IDs of all the lab's processes, including the agents', which `lab.json` does not list.
     fn all_pids(&self) -> Vec<u64> {
         let pids = fs::read_dir("/proc").unwrap().flatten();
         let pids = pids.filter_map(|entry| entry.file_name().to_str()?.parse().ok());

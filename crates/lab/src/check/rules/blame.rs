@@ -6,7 +6,8 @@ use std::collections::HashMap;
 use super::{Finding, InjectedFault, Record};
 use crate::{check::history::FaultKind, hostile::Mode};
 
-/// Among so many verified answers, some forger must have had a witness to forge.
+/// If this many answers are verified while relays forge, at least one forger must have been
+/// convicted.
 const ENOUGH_TO_CONVICT: usize = 5;
 
 pub fn rule(record: &Record) -> Finding {

@@ -17,7 +17,8 @@ pub fn rule(record: &Record) -> Finding {
             let what = format!("{id} counts {count} from {listed} hosts, when {truth} match");
             finding.add(&ask.exchange, what);
         }
-        // Any other status says itself that the count is not to be relied on.
+        // Only verified counts are checked. Any other status already says that the count is
+        // unreliable.
         let mut injected_faults = record.touching(&ask.exchange);
         if told.is_verified()
             && !injected_faults.any(|injected| matches!(injected.fault_kind, FaultKind::Hostile(_)))
@@ -34,8 +35,8 @@ pub fn rule(record: &Record) -> Finding {
     finding
 }
 
-/// Every answer under a key must be saved, and the same bytes as the first. No fault excuses
-/// another. Returns how many answers came under a key that already had one.
+/// Every answer under a key must be saved, and the same bytes as the first. No fault excuses a
+/// different answer. Returns how many answers came under a key that already had one.
 fn check_repeats(record: &Record, finding: &mut Finding) -> usize {
     let (mut first_by_key, mut repeats) = (HashMap::<_, (&Ask, &Told)>::new(), 0);
     for (ask, told) in record.answers() {

@@ -30,13 +30,14 @@ pub struct Promise {
 
 #[derive(Default)]
 pub struct Finding {
-    /// How much there was to check, so that a rule which met nothing does not look like a pass.
+    /// How much there was to check, so that a rule with nothing to check is not mistaken for a
+    /// pass.
     pub basis: String,
-    /// Each with its time.
+    /// Each violation's time and description.
     pub violations: Vec<(u64, String)>,
 }
 
-/// A history, sorted into its kinds of event.
+/// A history, with its events sorted by kind.
 #[derive(Default)]
 pub struct Record {
     pub queriers: Vec<String>,
@@ -47,7 +48,7 @@ pub struct Record {
     pub reads: Vec<Read>,
     pub injected_faults: Vec<InjectedFault>,
     pub crashes: Vec<(u64, String)>,
-    /// When each began, how long it took, and who never became ready.
+    /// When each recovery began, how long it took, and which queriers never became ready.
     pub recoveries: Vec<(u64, u64, Vec<String>)>,
     /// When an operator was needed, and whose disks were damaged.
     pub rescues: Vec<(u64, Vec<String>)>,

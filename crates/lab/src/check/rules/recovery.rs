@@ -33,7 +33,8 @@ pub fn rule(record: &Record) -> Finding {
     finding
 }
 
-/// A rescue puts an end to earlier damage, but an old disk may be a copy of one that was damaged.
+/// Whether the querier's disk may be damaged at `at_ms`. An operator's rescue clears earlier
+/// damage, but an old disk may be a copy of a damaged one.
 fn may_be_damaged(record: &Record, querier: &String, at_ms: u64) -> bool {
     let injected_faults =
         record.injected_faults.iter().filter(|injected| injected.nodes.contains(querier));

@@ -10,12 +10,13 @@ const COPIES: usize = 3;
 
 pub fn rule(record: &Record) -> Finding {
     let mut finding = Finding::default();
-    // By ID, and whether it is the evidence.
+    // Digests are keyed by answer ID, and by whether they are of the evidence.
     let (mut digests, mut known_since_ms) = (HashMap::new(), HashMap::new());
     let mut without_three = 0;
     for (ask, told) in record.answers() {
         let id = &told.shown.id;
-        // One that came as not saved may have been saved all the same, and then reads as saved.
+        // An answer that was returned as not saved may have been saved anyway, and then reads back
+        // with `saved` true.
         let as_saved = ask.exchange.text.replace(r#""saved":false"#, r#""saved":true"#);
         digests.entry((id, false)).or_insert_with(|| digest(as_saved.as_bytes()));
         if told.saved {
@@ -65,7 +66,7 @@ pub fn rule(record: &Record) -> Finding {
     finding
 }
 
-/// At most this many queriers could have written the answer down.
+/// The most queriers that could have saved this answer, given the faults in force.
 fn disks_in_reach(record: &Record, ask: &Ask) -> usize {
     let in_force: Vec<_> =
         record.injected_faults.iter().filter(|i| i.spans(&ask.exchange)).collect();

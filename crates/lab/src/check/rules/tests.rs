@@ -84,7 +84,7 @@ fn a_second_answer_under_one_key_breaks_the_second_promise() {
     let mut both_saved = saved("y", 200);
     both_saved[0] = keyed(both_saved[0].clone());
     assert_eq!(with(both_saved), [2]);
-    // A repeat could not be given the same again.
+    // Even a first answer under a key must be saved, or a repeat could not return the same.
     assert_eq!(broken([unsaved(json!({})), split()]), [2]);
 }
 
@@ -217,7 +217,7 @@ fn begin() -> Event {
     Event::Begin { queriers: QUERIERS.map(Into::into).into(), agents: 1000, relays: 12, seed: 1 }
 }
 
-/// The asking, and then the reads from every querier at the end.
+/// The events of one saved answer: the question, and then reads from every querier at the end.
 fn saved(id: &str, sent_ms: u64) -> Vec<Event> {
     let mut events = vec![ask(id, sent_ms, json!({"saved": true}))];
     for querier in QUERIERS {

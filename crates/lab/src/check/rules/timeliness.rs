@@ -22,7 +22,7 @@ pub fn rule(record: &Record) -> Finding {
         match exchange.code {
             Some(200) => {}
             Some(400..500 | 503) if is_refusal() => {}
-            // With nobody to ask, ending in time with an error is all that a client can do.
+            // With every querier stopped, a client can only end in time with an error.
             None if exchange.querier.is_none() && all_were_stopped(record, exchange) => {}
             code => finding.add(exchange, format!("no proper reply: {code:?} {}", exchange.text)),
         }
@@ -53,7 +53,7 @@ pub fn rule(record: &Record) -> Finding {
     finding
 }
 
-/// A querier that is dead or frozen owes nothing. A client that may fail over is never excused.
+/// A request to a dead or frozen querier is excused. A client that can fail over is never excused.
 fn was_stopped(record: &Record, exchange: &Exchange) -> bool {
     exchange.querier.as_ref().is_some_and(|querier| is_stopped(record, exchange, querier))
 }

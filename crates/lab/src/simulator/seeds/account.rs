@@ -10,14 +10,15 @@ use tallyproof_sketch::{Answer, Rank, Statement, Status, Verdict};
 use super::faults::Faults;
 use crate::simulator::{Lots, NodeId, World};
 
-/// Over six standard errors of the smallest sample, so that chance breaks no promise.
+/// The largest relative error allowed. It is over six standard errors of the smallest sample, so
+/// chance alone cannot fail a seed.
 const WORST_ERROR: f64 = 0.35;
 const WORST_ERROR_HOSTS: f64 = 3.0;
 
 #[derive(Clone, Debug)]
 pub struct Question {
     pub lots: Lots,
-    /// If it has one, only that store's hosts can match, and their label says so.
+    /// If set, the question also requires this store's label, so only that store's hosts can match.
     pub store: Option<StoreId>,
 }
 
@@ -25,9 +26,9 @@ pub struct Asked {
     pub querier: QuerierId,
     pub question: Question,
     pub at: Time,
-    /// The hosts that had given notice by then.
+    /// The hosts that had given notice of being off when the question was asked.
     pub noticed: BTreeSet<AgentId>,
-    /// Whether the faults stay as they are until it is answered.
+    /// Whether the faults stay unchanged until the question is answered.
     pub is_stable: bool,
 }
 
@@ -65,7 +66,8 @@ impl Account<'_> {
         (0..self.world.lots.len() as u32).map(AgentId)
     }
 
-    /// Whether the agent could have given this verdict, on any facts that it held after the asking.
+    /// Whether the agent could have given this verdict, on any facts that it held after the
+    /// question was asked.
     pub fn could_say(&self, agent: AgentId, is_match: bool) -> bool {
         let Asked { question, at, .. } = self.asked;
         let is_in_scope = question.has_in_scope(self.world, agent);
@@ -79,7 +81,7 @@ impl Account<'_> {
         error <= WORST_ERROR * truth + WORST_ERROR_HOSTS
     }
 
-    /// The hosts that the answer may rightly take to be switched off.
+    /// Whether the answer may rightly count this host as switched off.
     pub fn may_be_off(&self, agent: AgentId) -> bool {
         self.asked.noticed.contains(&agent)
             || self.faults.noticed_at.get(&agent).is_some_and(|&at| at >= self.asked.at)
@@ -129,7 +131,8 @@ impl Account<'_> {
         Ok(())
     }
 
-    /// From the first question that is asked after a host, or all its relays, went down.
+    /// A host that is down, or whose relays are all down, must be listed as unheard from the very
+    /// next question.
     fn whoever_is_down_is_listed(&self) -> Result<()> {
         let (plan, unheard) = (self.world.plan, BTreeSet::from_iter(self.statement.unheard.iter()));
         let is_down = |node| self.faults.is_stopped_since(node, self.asked.at);

@@ -18,10 +18,11 @@ use crate::{
     simulator::{Change, Lots, NodeId, World},
 };
 
-/// Small fleets have few neighbours to share a flood, and seeds must be quick.
+/// A low rate, because a small fleet has few neighbours to share a flood, and seeds must run
+/// quickly.
 const FLOOD_MBIT_S: f64 = 2.0;
 
-/// By then every agent has said hello, to a relay that had forgotten them all.
+/// Within this time every agent has sent a hello to a relay that lost their addresses.
 const RELINKED_AFTER: Duration = Duration::from_secs(70);
 
 #[derive(Debug)]
@@ -41,17 +42,18 @@ pub struct Faults {
     /// Relays that lost their agents' addresses, and since when they have been able to hear them.
     forgetful: BTreeMap<RelayId, Time>,
     pub ever_forged: BTreeSet<RelayId>,
-    /// Agents whose word about themselves is worth nothing.
+    /// Agents that have ever been in a mode that lies about their own verdict.
     pub ever_lied: BTreeSet<AgentId>,
     /// Hosts that churn has taken away at any time.
     pub ever_away: BTreeSet<AgentId>,
-    /// Hosts that any answer has had as a match.
+    /// Hosts that any answer has listed as a match.
     pub ever_matched: BTreeSet<AgentId>,
     /// When each host last gave notice that it is off.
     pub noticed_at: BTreeMap<AgentId, Time>,
     /// The facts that agents used to have, and until when.
     old_lots: BTreeMap<AgentId, Vec<(u32, Time)>>,
-    /// When each querier last lost the questions that it had in hand, or the chance to answer.
+    /// When each querier was last killed, paused or otherwise changed, which excuses its open
+    /// questions.
     pub interrupted_at: BTreeMap<QuerierId, Time>,
 }
 
@@ -105,7 +107,7 @@ impl Faults {
         Fault::Change(nodes, change)
     }
 
-    /// What it takes to end every fault.
+    /// The steps that end every fault.
     pub fn heal_steps(&self) -> [Fault; 4] {
         let stopped = |killed: bool| {
             let nodes = self.stopped.iter().filter(|(_, how)| (**how == Change::Kill) == killed);
@@ -120,7 +122,8 @@ impl Faults {
     }
 
     pub fn apply(&mut self, world: &mut World<'_>, fault: Fault) {
-        // One that is down starts its wait again. One that has relinked gets no second excuse.
+        // A relay that is down restarts its wait to relink. A relay that has had time to relink is
+        // no longer excused.
         for (relay, since) in std::mem::take(&mut self.forgetful) {
             if !self.is_up(NodeId::Relay(relay)) {
                 self.forgetful.insert(relay, world.now());
@@ -145,7 +148,7 @@ impl Faults {
         !self.stopped.contains_key(&node) && !self.partition.contains(&node)
     }
 
-    /// Whether it has been killed, paused or unplugged for all the time `since` then.
+    /// Whether the node has been killed, paused or unplugged for the whole time from `since`.
     pub fn is_stopped_since(&self, node: NodeId, since: Time) -> bool {
         self.stopped.contains_key(&node) && self.stopped_at[&node] <= since
     }
@@ -161,7 +164,7 @@ impl Faults {
         self.hostile.contains_key(&NodeId::Agent(agent)) && self.ever_lied.contains(&agent)
     }
 
-    /// The facts that a host has held `since` then, besides its present one.
+    /// The lots that a host has held from `since` on, other than its present one.
     pub fn lots_since(&self, agent: AgentId, since: Time) -> impl Iterator<Item = u32> {
         let old = self.old_lots.get(&agent).into_iter().flatten();
         old.filter(move |&&(_, until)| until >= since).map(|&(lot, _)| lot)
@@ -198,7 +201,8 @@ impl Faults {
         parents.is_empty() || parents.iter().any(|&parent| self.is_path(world, parent))
     }
 
-    /// Through a relay that has known where the store's agents are `since` then.
+    /// Whether the store has an honest, live path through a relay that has known its agents'
+    /// addresses from `since` on.
     pub fn has_path(&self, world: &World<'_>, store: StoreId, since: Time) -> bool {
         let knows_agents =
             |relay| self.forgetful.get(relay).is_none_or(|&at| since - at > RELINKED_AFTER);

@@ -18,7 +18,7 @@ use std::{
 pub use self::promises::Tally;
 use crate::Seed;
 
-/// Plays each seed, and returns those that broke a promise, and which.
+/// Plays each seed, and returns those that broke a promise, each with the promise that it broke.
 pub fn play_all(seeds: Range<u64>, threads: usize) -> (Tally, Vec<(u64, String)>) {
     let (next, results) = (AtomicU64::new(seeds.start), Mutex::new((Tally::default(), Vec::new())));
     let work = || {

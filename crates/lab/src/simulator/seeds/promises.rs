@@ -32,7 +32,7 @@ pub struct Tally {
     pub hosts_in_reach_unheard: u64,
     pub forgers_proven: u64,
     pub dark_stores_listed: u64,
-    /// Of every signature on evidence, so that two runs can be compared.
+    /// The XOR of every evidence signature's first 8 bytes, so that two runs can be compared.
     pub fingerprint: u64,
 }
 
@@ -108,7 +108,7 @@ impl Tally {
         Ok(())
     }
 
-    /// Where links lose nothing, nothing that other nodes do keeps a host in reach from being counted.
+    /// On lossless links, every host in reach must be counted, whatever other nodes do.
     fn check_reach(&mut self, account: &Account<'_>) -> Result<()> {
         let Account { world, statement, .. } = account;
         let unheard: BTreeSet<_> = statement.unheard.iter().collect();
@@ -145,8 +145,9 @@ impl Tally {
         Ok(())
     }
 
-    /// For when queriers on the mainland have asked two questions under these faults. `reports` are
-    /// those of the sweeps since the faults last changed, and `witnesses` testified in the last.
+    /// Checks that forgers, and only forgers, are quarantined. Call it after connected queriers
+    /// have asked two questions under unchanged faults. `reports` are those of the sweeps since the
+    /// faults last changed, and `witnesses` testified in the last.
     pub fn check_blame(
         &mut self,
         world: &World<'_>,
@@ -160,8 +161,8 @@ impl Tally {
                 "{relay:?} is in quarantine, and never forged"
             );
         }
-        // A forger lies in reply to an order, and the lie climbs that order's route. A link that
-        // loses in bursts can swallow every copy of it, and then there is no proof.
+        // A forger lies in reply to an order, and the lie travels up that order's route. A link
+        // that loses in bursts can drop every copy of it, and then there is no proof.
         let (registry, has_bursts) = (&world.plan.registry, world.plan.link_model.burst_ms > 0);
         let is_sound = |relay: &RelayId| faults.is_path(world, *relay);
         let has_lied = |relay: RelayId| {
@@ -192,7 +193,8 @@ impl Tally {
         Ok(())
     }
 
-    /// For when the faults have stayed as they are `since` then, and nobody has asked for a while.
+    /// Checks the leader's list of unheard stores. Call it when the faults have not changed since
+    /// `since`, and no question has been asked for a while.
     pub fn check_stores(&mut self, world: &World<'_>, faults: &Faults, since: Time) -> Result<()> {
         let Some(health) = world.ledger.leader.and_then(|it| world.health(it)) else {
             return Ok(());
@@ -258,7 +260,7 @@ impl fmt::Display for Tally {
     }
 }
 
-/// Those with hosts.
+/// The stores that have hosts.
 fn stores(world: &World<'_>) -> impl Iterator<Item = StoreId> {
     let stores = (0..).map(StoreId).zip(&world.plan.registry.stores);
     stores.filter(|(_, store)| store.seats > 0).map(|(id, _)| id)

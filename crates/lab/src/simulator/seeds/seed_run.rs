@@ -1,5 +1,6 @@
-//! One seed's run: storms, in which faults strike among the questions, each followed by a calm in
-//! which the faults stay as they are and more is promised. At the end everything is mended.
+//! One seed's run. In each *fault phase*, faults are injected among the questions. In the *stable
+//! phase* that follows, the faults stay unchanged and stricter promises apply. At the end every
+//! fault is healed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,7 +26,7 @@ use crate::{
 
 const STEP: Duration = Duration::from_millis(50);
 
-/// For the last datagrams of a query, and any proof among them.
+/// Time for the last datagrams of a query, and any proof among them, to arrive.
 const SETTLE: Duration = Duration::from_millis(800);
 
 const STORES_LISTED_WITHIN: Duration = Duration::from_secs(40);
@@ -37,7 +38,7 @@ struct SeedRun<'w, 'p> {
     open: BTreeMap<Ticket, Asked>,
     last_question: Option<Question>,
     last_witnesses: Vec<AgentId>,
-    /// Those that `take_reports` has seen. Relays may replay them for a long time.
+    /// The sweeps that `take_reports` has already seen. Relays may replay them for a long time.
     old_sweeps: BTreeSet<SweepId>,
     tally: Tally,
     verbose: bool,
@@ -66,7 +67,8 @@ pub fn tell(seed: Seed, verbose: bool) -> Result<Tally> {
     })
 }
 
-/// Mostly tiny, which is quick and where corners are. A few are large enough for a sample, and for stores of several parts.
+/// Most fleets are tiny, since those run quickly and have the most edge cases. A few are large
+/// enough for a sample, and for stores of several parts.
 fn draw_fleet(seed: Seed, verbose: bool) -> FleetSpec {
     let mut rng = seed.rng("fleet shape", 0);
     let is_large = rng.random_bool(0.04);
@@ -76,7 +78,7 @@ fn draw_fleet(seed: Seed, verbose: bool) -> FleetSpec {
     let store = |_| StoreId((f64::from(stores) * rng.random::<f64>().powi(2)) as u32);
     let stores: Vec<_> = (0..agents).map(store).collect();
     let shape = Shape {
-        // From 66 relays up there are then three layers.
+        // With this setting, a fleet of 66 or more relays has three layers.
         max_children: 0,
         relays: if rng.random_bool(0.15) {
             rng.random_range(66..90)
@@ -112,7 +114,7 @@ impl SeedRun<'_, '_> {
             self.fault_phase()?;
             self.stable_phase()?;
         }
-        self.faults.heal_steps().into_iter().for_each(|cure| self.inject(cure));
+        self.faults.heal_steps().into_iter().for_each(|step| self.inject(step));
         self.wait(SETTLE)?;
         self.world.lift_quarantine();
         self.stable_phase()?;
@@ -140,13 +142,13 @@ impl SeedRun<'_, '_> {
         let since = self.world.now();
         self.wait(SETTLE)?;
         self.take_reports();
-        let mut from_mainland = 0;
+        let mut from_connected = 0;
         for _ in 0..2 {
-            from_mainland += usize::from(self.ask(true)?);
+            from_connected += usize::from(self.ask(true)?);
             self.await_answers()?;
         }
         self.wait(SETTLE)?;
-        if from_mainland == 2 {
+        if from_connected == 2 {
             let reports = self.take_reports();
             self.tally.check_blame(self.world, &self.faults, &reports, &self.last_witnesses)?;
         }
@@ -157,7 +159,7 @@ impl SeedRun<'_, '_> {
         Ok(())
     }
 
-    /// Those of new sweeps, which have had time to climb to a querier.
+    /// The reports of new sweeps that have had time to reach a querier.
     fn take_reports(&mut self) -> Vec<SeenReport> {
         let (old, mut reports) = (self.old_sweeps.clone(), self.world.take_reports());
         self.old_sweeps.extend(reports.iter().map(|it| it.sweep));
