@@ -90,7 +90,7 @@ impl Host {
                 println!("{:#}", client.get(&path(&host))?.success()?.json::<Value>()?);
             }
             HostAction::Revoke { hosts } => {
-                // Submit every revocation before waiting for any, so that they share one registry version.
+                // Submit all before waiting for any, so that they share one registry version.
                 for host in &hosts {
                     client.delete(&path(host))?;
                 }

@@ -85,7 +85,7 @@ pub async fn whoami(Reader(token): Reader) -> Json<Token> {
 ///
 /// Needs the admin role.
 #[utoipa::path(get, path = "/v1/tokens", tag = "access",
-    responses((status = 200, description = "Revoked ones too.", body = Tokens)))]
+    responses((status = 200, description = "All tokens, including revoked ones.", body = Tokens)))]
 pub async fn tokens(State(service): App, _: Admin) -> Result<Json<Tokens>, Refusal> {
     catch_up(&service).await;
     Ok(Json(Tokens { tokens: tokens::list(&service)? }))

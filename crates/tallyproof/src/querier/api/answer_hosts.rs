@@ -84,7 +84,7 @@ pub async fn list(
 /// `sampled` is true if other hosts in that state are missing.
 #[utoipa::path(get, path = "/v1/queries/{id}/export", tag = "queries", operation_id = "export_hosts",
     params(("id" = String, Path), WhichExport),
-    responses((status = 200, description = "By state, and then in order of name.",
+    responses((status = 200, description = "The hosts, sorted by state and then by name.",
         content((String = "text/csv"), (String = "application/jsonl")))))]
 pub async fn export(
     app: App,

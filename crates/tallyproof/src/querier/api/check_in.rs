@@ -76,7 +76,8 @@ pub async fn relay_view(
 ///
 /// For agents, whose token is a signature by their own key.
 #[utoipa::path(get, path = "/v1/card", operation_id = "card", tag = "enrolment", params(AgentState),
-    responses((status = 200, description = "Its credentials, and its store's relays.", body = CheckIn)))]
+    responses((status = 200, description = "The agent's credentials, and its store's relays.",
+        body = CheckIn)))]
 pub async fn store_config(
     State(service): App,
     Enrolled(member): Enrolled,

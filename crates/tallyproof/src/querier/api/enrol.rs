@@ -44,7 +44,7 @@ pub async fn agent(
 /// It also tells an agent that was moved or renamed who it now is.
 #[utoipa::path(post, path = "/v1/readmissions/hosts", tag = "enrolment",
     request_body = AgentApplication,
-    responses((status = 200, description = "As for a check-in.", body = CheckIn),
+    responses((status = 200, description = "The same reply as a check-in gives.", body = CheckIn),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
 pub async fn readmit_agent(
     State(service): App,
@@ -101,7 +101,7 @@ pub async fn relay(
 /// Relays call this by themselves, with the certificate that they were given as their token.
 #[utoipa::path(post, path = "/v1/readmissions/relays", tag = "enrolment",
     request_body = RelayApplication,
-    responses((status = 200, description = "As for an enrolment.", body = Object),
+    responses((status = 200, description = "The same reply as an enrolment gives.", body = Object),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
 pub async fn readmit_relay(
     State(service): App,

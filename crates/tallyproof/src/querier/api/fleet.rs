@@ -88,14 +88,15 @@ pub struct Lifted {
 ///
 /// What `tallyproof verify` needs. It checks the evidence of every earlier version too.
 #[utoipa::path(get, path = "/v1/fleet", tag = "fleet",
-    responses((status = 200, description = "About 200 bytes a host.", body = Object)))]
+    responses((status = 200, description = "The registry, at about 200 bytes a host.",
+        body = Object)))]
 pub async fn registry(State(service): App, _: Reader) -> Response {
     json_bytes(service.fleet.document().await)
 }
 
 /// List relays and their state
 #[utoipa::path(get, path = "/v1/relays", tag = "fleet",
-    responses((status = 200, description = "Those in service.", body = Relays)))]
+    responses((status = 200, description = "The relays in service.", body = Relays)))]
 pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refusal> {
     catch_up(&service).await;
     let named = crate::querier::sweeper::health(&service).await?.named_relays;
@@ -128,7 +129,7 @@ pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refu
 
 /// List stores and their state
 #[utoipa::path(get, path = "/v1/stores", tag = "fleet",
-    responses((status = 200, description = "Those with hosts.", body = Stores)))]
+    responses((status = 200, description = "The stores that have hosts.", body = Stores)))]
 pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refusal> {
     let Health { unheard_stores, lan_hosts, .. } =
         crate::querier::sweeper::health(&service).await?;
@@ -155,7 +156,7 @@ pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refu
 
 /// List quarantined relays, with the proofs against them
 #[utoipa::path(get, path = "/v1/quarantine", tag = "fleet",
-    responses((status = 200, description = "In order of name.", body = Quarantine)))]
+    responses((status = 200, description = "The relays, in order of name.", body = Quarantine)))]
 pub async fn quarantined(State(service): App, _: Reader) -> Result<Json<Quarantine>, Refusal> {
     catch_up(&service).await;
     Ok(Json(Quarantine { relays: tables::all(&service.ledger, QUARANTINE)? }))

@@ -32,7 +32,7 @@ pub struct QuerierStatus {
 
 /// Describe this querier
 #[utoipa::path(get, path = "/v1/status", tag = "health",
-    responses((status = 200, description = "As it sees things.", body = QuerierStatus)))]
+    responses((status = 200, description = "This querier's own view.", body = QuerierStatus)))]
 pub async fn status(State(service): App, _: Reader) -> Json<QuerierStatus> {
     let (ledger, registry) = (service.ledger.status(), service.fleet.registry());
     let peers = &service.config.peers;
@@ -52,14 +52,14 @@ pub async fn status(State(service): App, _: Reader) -> Json<QuerierStatus> {
 
 /// Check that the process is alive
 #[utoipa::path(get, path = "/healthz", tag = "health", security(()),
-    responses((status = 200, description = "It is.", body = String)))]
+    responses((status = 200, description = "The process is alive.", body = String)))]
 pub async fn healthz() -> &'static str {
     "ok\n"
 }
 
 /// Check that this querier can answer and save
 #[utoipa::path(get, path = "/readyz", tag = "health", security(()),
-    responses((status = 200, description = "It can.", body = String)))]
+    responses((status = 200, description = "This querier is ready.", body = String)))]
 pub async fn readyz(State(service): App) -> Result<&'static str, Refusal> {
     match service.ledger.status() {
         ledger if ledger.ready && service.fleet.in_force().is_some() => Ok("ready\n"),
@@ -69,7 +69,7 @@ pub async fn readyz(State(service): App) -> Result<&'static str, Refusal> {
 
 /// Read Prometheus metrics
 #[utoipa::path(get, path = "/metrics", tag = "health",
-    responses((status = 200, description = "In the text format.", body = String)))]
+    responses((status = 200, description = "Metrics in the text format.", body = String)))]
 pub async fn metrics(State(service): App, _: Reader) -> Response {
     let format = [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)];
     (format, metrics::render(&service).await).into_response()

@@ -107,8 +107,8 @@ pub async fn list(
 ///
 /// For agents, whose token is a signature by their own key.
 #[utoipa::path(post, path = "/v1/notices", tag = "enrolment", request_body = Notice,
-    responses((status = 200, description = "It is in the ledger.", body = NextSerial),
-        (status = 409, description = "It has the wrong serial.", body = WrongSerial)))]
+    responses((status = 200, description = "The notice is saved.", body = NextSerial),
+        (status = 409, description = "The notice has the wrong serial.", body = WrongSerial)))]
 pub async fn notice(
     State(service): App,
     Enrolled(member): Enrolled,

@@ -64,7 +64,8 @@ pub struct Versions {
 /// To see how far the fleet has got with scanning for an indicator, ask the question in its `where`
 /// field.
 #[utoipa::path(get, path = "/v1/indicators", tag = "indicators", operation_id = "list_indicators",
-    responses((status = 200, description = "Every one that there has been.", body = IndicatorListing)))]
+    responses((status = 200, description = "All, including withdrawn ones.",
+        body = IndicatorListing)))]
 pub async fn list(State(service): App, _: Reader) -> Result<Json<IndicatorListing>, Refusal> {
     catch_up(&service).await;
     let mut indicators: Vec<Published> = tables::all(&service.ledger, INDICATORS)?;
@@ -75,7 +76,8 @@ pub async fn list(State(service): App, _: Reader) -> Result<Json<IndicatorListin
 /// Read an indicator
 #[utoipa::path(get, path = "/v1/indicators/{name}", tag = "indicators", operation_id = "indicator",
     params(("name" = String, Path)),
-    responses((status = 200, description = "With its definition.", body = IndicatorInFull)))]
+    responses((status = 200, description = "The indicator and its definition.",
+        body = IndicatorInFull)))]
 pub async fn show(
     State(service): App,
     _: Reader,
@@ -100,7 +102,7 @@ pub async fn show(
 #[utoipa::path(put, path = "/v1/indicators/{name}", tag = "indicators", operation_id = "publish_indicator",
     params(("name" = String, Path)), request_body = NewIndicator,
     responses((status = 201, description = "Published.", body = Published),
-        (status = 200, description = "It was published already.", body = Published)))]
+        (status = 200, description = "Already published.", body = Published)))]
 pub async fn publish(
     State(service): App,
     Admin(admin): Admin,

@@ -63,7 +63,7 @@ pub struct RotationBegun {
 
 /// Describe the fleet's keys, and any rotation that is under way
 #[utoipa::path(get, path = "/v1/keys", tag = "fleet", operation_id = "keys",
-    responses((status = 200, description = "It holds no secret.", body = KeyStatus)))]
+    responses((status = 200, description = "Public keys and progress.", body = KeyStatus)))]
 pub async fn show(State(service): App, _: Reader) -> Result<Json<KeyStatus>, Refusal> {
     super::catch_up(&service).await;
     // Read the pending edit before the registry, so that a step being applied right now appears in
@@ -102,7 +102,7 @@ pub async fn show(State(service): App, _: Reader) -> Result<Json<KeyStatus>, Ref
 /// handed out are discarded, so no host that was revoked before this call gets the new ones.
 #[utoipa::path(post, path = "/v1/keys/rotations", tag = "fleet", operation_id = "rotate_keys",
     request_body = RotationRequest,
-    responses((status = 202, description = "Begun.", body = RotationBegun)))]
+    responses((status = 202, description = "The rotation has begun.", body = RotationBegun)))]
 pub async fn rotate(
     State(service): App,
     Admin(admin): Admin,

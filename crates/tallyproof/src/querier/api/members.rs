@@ -60,7 +60,7 @@ pub struct Move {
 
 /// Describe a host
 #[utoipa::path(get, path = "/v1/hosts/{host}", tag = "enrolment", params(("host" = String, Path)),
-    responses((status = 200, description = "Its latest enrolment.", body = Host)))]
+    responses((status = 200, description = "The host's latest enrolment.", body = Host)))]
 pub async fn host(State(service): App, _: Reader, Path(host): Path) -> Result<Json<Host>, Refusal> {
     let known = Subject::look_up(&service, "host", &host).await?;
     let id = *known.agents.last().ok_or_else(|| unknown("host", &host))?;
@@ -83,7 +83,7 @@ pub async fn host(State(service): App, _: Reader, Path(host): Path) -> Result<Js
 ///
 /// Needs the admin role. Repeat the request until the reply is 204.
 #[utoipa::path(delete, path = "/v1/hosts/{host}", tag = "enrolment", params(("host" = String, Path)),
-    responses((status = 204, description = "It counts for nothing in new questions."),
+    responses((status = 204, description = "New questions leave the host out."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn revoke_host(
     State(service): App,

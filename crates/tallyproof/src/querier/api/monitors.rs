@@ -23,7 +23,7 @@ pub struct Latest {
 
 /// List monitors
 #[utoipa::path(get, path = "/v1/monitors", tag = "monitors", operation_id = "list_monitors",
-    responses((status = 200, description = "All of them.", body = Monitors)))]
+    responses((status = 200, description = "All monitors.", body = Monitors)))]
 pub async fn list(State(service): App, Reader(token): Reader) -> Result<Json<Monitors>, Refusal> {
     catch_up(&service).await;
     Ok(Json(Monitors { monitors: monitors::list(&service, token.role)? }))
@@ -32,7 +32,7 @@ pub async fn list(State(service): App, Reader(token): Reader) -> Result<Json<Mon
 /// Describe a monitor
 #[utoipa::path(get, path = "/v1/monitors/{name}", tag = "monitors", operation_id = "monitor",
     params(("name" = String, Path)),
-    responses((status = 200, description = "It, and its last check.", body = Monitor)))]
+    responses((status = 200, description = "The monitor and its last check.", body = Monitor)))]
 pub async fn show(
     State(service): App,
     Reader(token): Reader,
@@ -49,7 +49,8 @@ pub async fn show(
 /// the admin role if it has or had a webhook. docs/monitors.md describes the calls.
 #[utoipa::path(put, path = "/v1/monitors/{name}", tag = "monitors", operation_id = "set_monitor",
     params(("name" = String, Path)), request_body = NewMonitor,
-    responses((status = 200, description = "As saved, with the secret that signs its calls.", body = Monitor)))]
+    responses((status = 200, description = "The monitor, with its webhook secret.",
+        body = Monitor)))]
 pub async fn set(
     State(service): App,
     Analyst(token): Analyst,
@@ -99,7 +100,7 @@ pub async fn history(
 /// Calls it once with a `monitor.test` event. If that fails, the reply is 424 and says why. Needs
 /// the admin role.
 #[utoipa::path(post, path = "/v1/monitors/{name}/test", tag = "monitors", operation_id = "test_monitor",
-    params(("name" = String, Path)), responses((status = 204, description = "It accepted the call.")))]
+    params(("name" = String, Path)), responses((status = 204, description = "The webhook accepted the call.")))]
 pub async fn test(
     State(service): App,
     Admin(admin): Admin,

@@ -36,7 +36,7 @@ pub struct Place {
 ///
 /// Gives each name's latest place, even if the host has since been revoked.
 #[utoipa::path(post, path = "/v1/places", tag = "fleet", request_body = Hosts,
-    responses((status = 200, description = "Those found.", body = Places)))]
+    responses((status = 200, description = "The hosts that were found.", body = Places)))]
 pub async fn places(
     State(service): App,
     _: Reader,

@@ -57,7 +57,8 @@ pub struct Unknown {
 
 /// List the facts and labels that hosts are known to have
 #[utoipa::path(get, path = "/v1/facts", tag = "questions",
-    responses((status = 200, description = "From the config and from recent answers.", body = Facts)))]
+    responses((status = 200, description = "Facts from the config and recent answers.",
+        body = Facts)))]
 pub async fn facts(State(service): App, _: Reader) -> Json<Facts> {
     let facts = known(&service).await.into_iter();
     Json(Facts { facts: facts.map(|(name, description)| Fact { name, description }).collect() })
@@ -68,7 +69,7 @@ pub async fn facts(State(service): App, _: Reader) -> Json<Facts> {
 /// An invalid expression is refused just as by `POST /v1/queries`, with the mistake's `line` and
 /// `column`.
 #[utoipa::path(post, path = "/v1/check", tag = "questions", request_body = Draft,
-    responses((status = 200, description = "It would run.", body = Checked)))]
+    responses((status = 200, description = "The expression is valid.", body = Checked)))]
 pub async fn check(
     State(service): App,
     _: Reader,

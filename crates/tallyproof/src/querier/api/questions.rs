@@ -42,7 +42,7 @@ pub struct Questions {
 
 /// List named questions
 #[utoipa::path(get, path = "/v1/questions", tag = "questions", operation_id = "list_questions",
-    responses((status = 200, description = "In order of name.", body = Questions)))]
+    responses((status = 200, description = "The questions, by name.", body = Questions)))]
 pub async fn list(State(service): App, _: Reader) -> Result<Json<Questions>, Refusal> {
     catch_up(&service).await;
     Ok(Json(Questions { questions: tables::all(&service.ledger, QUESTIONS)? }))
@@ -53,7 +53,7 @@ pub async fn list(State(service): App, _: Reader) -> Result<Json<Questions>, Ref
 /// Replaces any question of that name. Needs the analyst role.
 #[utoipa::path(put, path = "/v1/questions/{name}", tag = "questions", operation_id = "name_question",
     params(("name" = String, Path)), request_body = Wording,
-    responses((status = 200, description = "As saved.", body = NamedQuestion)))]
+    responses((status = 200, description = "The saved question.", body = NamedQuestion)))]
 pub async fn name(
     State(service): App,
     Analyst(token): Analyst,

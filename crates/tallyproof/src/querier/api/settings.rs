@@ -29,7 +29,7 @@ pub struct SettingsChange {
 
 /// Read the fleet's settings
 #[utoipa::path(get, path = "/v1/settings", tag = "fleet", operation_id = "settings",
-    responses((status = 200, description = "As in the signed registry.", body = Object)))]
+    responses((status = 200, description = "The signed registry's settings.", body = Object)))]
 pub async fn show(State(service): App, _: Reader) -> Json<Settings> {
     super::catch_up(&service).await;
     Json(crate::querier::edits::current(&service).await.settings)
@@ -40,7 +40,7 @@ pub async fn show(State(service): App, _: Reader) -> Json<Settings> {
 /// Needs the admin role. Repeat the request until the reply is 204.
 #[utoipa::path(put, path = "/v1/settings", tag = "fleet", operation_id = "change_settings",
     request_body = SettingsChange,
-    responses((status = 204, description = "New questions use them."),
+    responses((status = 204, description = "New questions use the new settings."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn change(
     State(service): App,

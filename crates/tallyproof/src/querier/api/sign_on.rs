@@ -100,7 +100,7 @@ pub async fn sign_out(
 ///
 /// Needs the admin role.
 #[utoipa::path(get, path = "/v1/sessions", tag = "access",
-    responses((status = 200, description = "Those that have not ended.", body = Sessions)))]
+    responses((status = 200, description = "The active sessions.", body = Sessions)))]
 pub async fn list_sessions(State(service): App, _: Admin) -> Result<Json<Sessions>, Refusal> {
     catch_up(&service).await;
     Ok(Json(Sessions { sessions: sessions::list(&service)? }))

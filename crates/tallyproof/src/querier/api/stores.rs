@@ -34,7 +34,7 @@ pub struct Lan {
 /// the less busy half.
 #[utoipa::path(get, path = "/v1/stores/{store}/spare-relays", tag = "fleet",
     params(("store" = String, Path)),
-    responses((status = 200, description = "Relays to move it to.", body = StoreRelays)))]
+    responses((status = 200, description = "Relays for the store.", body = StoreRelays)))]
 pub async fn spare_relays(
     State(service): App,
     _: Admin,
@@ -67,7 +67,7 @@ pub async fn spare_relays(
 /// Needs the admin role. Repeat the request until the reply is 204.
 #[utoipa::path(put, path = "/v1/stores/{store}/relays", tag = "fleet",
     params(("store" = String, Path)), request_body = StoreRelays,
-    responses((status = 204, description = "New questions go by them. Its agents follow by themselves."),
+    responses((status = 204, description = "New questions use the new relays. Agents follow by themselves."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn move_store(
     State(service): App,
