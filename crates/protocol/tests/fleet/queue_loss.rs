@@ -23,20 +23,51 @@ fn a_match_is_counted_though_all_that_it_sends_at_one_moment_is_lost() {
     assert_exactly(&world.ask("n < 5"), 5);
 }
 
-#[test]
-fn a_tree_whose_links_are_out_a_fifth_of_the_time_is_verified_every_time() {
-    let mut world = World::new(120, 12, 1, 2);
+/// Every link is out a fifth of the time, for 100 ms at once.
+fn lose_in_bursts(world: &mut World) {
     world.loss = 0.0;
     world.drop_if(|sent| {
         let (mut hasher, offset) = (DefaultHasher::new(), (37 * sent.from + 11 * sent.to()) as u64);
         (sent.from, sent.to(), (sent.now.micros / 1000 + offset) / 100).hash(&mut hasher);
         hasher.finish().is_multiple_of(5)
     });
+}
+
+#[test]
+fn a_tree_whose_links_are_out_a_fifth_of_the_time_is_verified_every_time() {
+    let mut world = World::new(120, 12, 1, 2);
+    lose_in_bursts(&mut world);
     for _ in 0..40 {
         let answer = world.ask("n < 30");
         assert_eq!(answer.status, Status::Verified, "{:?}", answer.reason);
         assert!(answer.count.unwrap() + answer.unheard_count >= 30);
     }
+}
+
+#[test]
+fn thousands_of_hosts_that_come_back_over_such_links_are_verified_at_once() {
+    let mut world = World::with_stores(3000, 40, 70, 1, 1);
+    world.wait(2);
+    world.unplug(|n| n % 40 < 10);
+    assert_eq!(world.ask("n < 30").status, Status::Suspect);
+    world.heal();
+    lose_in_bursts(&mut world);
+    for _ in 0..5 {
+        let answer = world.ask("n < 30");
+        assert_eq!(answer.status, Status::Verified, "{:?}", answer.reason);
+    }
+}
+
+#[test]
+fn a_reply_to_a_retry_is_not_taken_for_a_long_round_trip() {
+    let mut world = World::new(120, 12, 1, 1);
+    world.warm_up();
+    let (before, until) = (world.querier.controllers(), world.now + ms(1500));
+    world.drop_if(move |sent| sent.from == 0 && sent.now < until);
+    assert_exactly(&world.ask("n < 30"), 30);
+    let after = world.querier.controllers();
+    assert!(after.smoothed_rtt < before.smoothed_rtt * 5 / 4, "{before:?}, then {after:?}");
+    assert!(after.queueing <= before.queueing, "{before:?}, then {after:?}");
 }
 
 /// Has all the relays share one interface, which passes so many asks in a millisecond and queues

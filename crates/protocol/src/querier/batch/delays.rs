@@ -11,19 +11,22 @@ pub struct Delays {
     pub first: Option<Duration>,
 }
 
+#[derive(Clone, Copy)]
 struct Arrival {
     /// Since the part's order left.
     delay: Duration,
     part: usize,
     hosts: usize,
+    /// Whether it answered the first trip. If not, its delay says nothing of the network (Karn's rule).
+    is_timed: bool,
 }
 
 impl Delays {
-    pub fn push(&mut self, delay: Duration, part: usize, hosts: usize) {
-        if self.arrivals.is_empty() {
+    pub fn push(&mut self, delay: Duration, part: usize, hosts: usize, is_timed: bool) {
+        if is_timed && self.arrivals.iter().all(|it| !it.is_timed) {
             self.first = Some(delay);
         }
-        self.arrivals.push(Arrival { delay, part, hosts });
+        self.arrivals.push(Arrival { delay, part, hosts, is_timed });
     }
 
     pub fn shortest(&self) -> Option<Duration> {
@@ -34,7 +37,7 @@ impl Delays {
     ///
     /// A receipt that takes far longer than the median may have met a full queue or a relay that
     /// stalls. One batch cannot tell which, so the pacer slows down and the part changes its route.
-    pub fn summary(&mut self) -> Option<(Duration, BTreeMap<usize, usize>)> {
+    pub fn summary(&mut self) -> Option<(Option<Duration>, BTreeMap<usize, usize>)> {
         self.arrivals.sort_unstable_by_key(|arrival| arrival.delay);
         let limit =
             quantile(&self.arrivals, 0.5)?.mul_f64(TUNING.outlier_delay) + 4 * TUNING.jitter;
@@ -42,7 +45,8 @@ impl Delays {
         for arrival in self.arrivals.iter().filter(|it| it.delay > limit) {
             *outliers.entry(arrival.part).or_default() += arrival.hosts;
         }
-        Some((quantile(&self.arrivals, 0.9)?, outliers))
+        let timed = self.arrivals.iter().filter(|it| it.is_timed);
+        Some((quantile(&Vec::from_iter(timed.copied()), 0.9), outliers))
     }
 }
 

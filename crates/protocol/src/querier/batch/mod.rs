@@ -197,7 +197,13 @@ impl Batch {
         {
             match content {
                 Content::Receipts { part, receipts, over_lan } => {
-                    self.take_receipts(now, (joined_sweep, route), *part, receipts, *over_lan);
+                    self.take_receipts(
+                        now,
+                        (joined_sweep, route, *trip),
+                        *part,
+                        receipts,
+                        *over_lan,
+                    );
                 }
                 Content::Witnesses { query, report } if own.contains(&usize::from(*query)) => {
                     self.reports.push(
@@ -225,7 +231,7 @@ impl Batch {
     fn take_receipts(
         &mut self,
         now: Time,
-        (joined_sweep, route): (usize, &Route),
+        (joined_sweep, route, trip): (usize, &Route, u8),
         id: PartId,
         aggregate: &Aggregate,
         over_lan: u16,
@@ -263,7 +269,7 @@ impl Batch {
         self.missing = self.missing + coming_back - expected;
         self.heard_at = Some(now);
         if state.first_route.as_ref() == Some(route) {
-            self.delays.push(now - state.asked_at, part, new.len());
+            self.delays.push(now - state.asked_at, part, new.len(), trip == 0);
         } else if expected > 0 && !matches!(self.state, State::Collecting(Trip { number: 0, .. })) {
             // One that comes before it was asked for is no sign that the first route has failed.
             state.rescued += expected;
@@ -286,7 +292,7 @@ impl Batch {
     ) -> Option<Outcome> {
         self.reports.check(&mut self.queries, &self.receipts.topology.key, &self.receipts, rng);
         // If even the first receipt is overdue, the round trip has grown, and no witness may show it.
-        // But it may be the reply to a retry after an outage, so it counts as two timeouts at most.
+        // But a relay may have asked several times, so it counts as two timeouts at most.
         if let Some(delay) = self.delays.first.take().filter(|&it| it > rtt.timeout()) {
             rtt.update(delay.min(2 * rtt.timeout()));
         }
@@ -327,6 +333,8 @@ impl Batch {
                 missing_receipts = self.missing,
                 requested_witnesses = trip.witnesses,
                 missing_witnesses = left.witnesses,
+                queueing_ms = pacer.queueing.as_millis() as u64,
+                rate_limit = pacer.rate_limit as u64,
                 "a trip has ended"
             );
             self.is_complete |= trip.number > 0 && !self.owes_turns(&trip);
@@ -374,7 +382,8 @@ impl Batch {
                 self.parts[at].overdue = self.missing_in(at);
             }
         }
-        if asks_anew {
+        // The extra time is for repeats, so it starts with them.
+        if asks_anew || (ended.number == 1 && self.repeats()) {
             self.asked_at = sent_by;
         }
         if is_first || left.needs_more_witnesses {
@@ -455,6 +464,6 @@ impl Batch {
         self.state = State::Lingering { until: self.wake_at };
         let (delay, outliers) = self.delays.summary().unzip();
         outliers.into_iter().flatten().for_each(|(part, hosts)| self.parts[part].slow = hosts);
-        Outcome::Finished { lateness: delay.map(|delay| delay.saturating_sub(rtt.min())) }
+        Outcome::Finished { lateness: delay.flatten().map(|delay| delay.saturating_sub(rtt.min())) }
     }
 }

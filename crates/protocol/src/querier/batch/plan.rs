@@ -60,9 +60,11 @@ impl Batch {
         }
         // Chance alone can silence a host for a whole sweep, where links lose in bursts.
         let asks_silent = trip > 1 && self.receipts.counts().unheard as usize <= TUNING.few_hosts;
+        let probes_again = trip > 1 && self.repeats() && self.is_too_silent();
         for (part, missing) in missing.into_iter().enumerate() {
             let silent = self.receipts.seats(part, Presence::Unheard) - missing;
-            let absent = if asks_silent { silent } else { Seats::default() };
+            let probes = if probes_again { self.parts[part].probes } else { Seats::default() };
+            let absent = if asks_silent { silent } else { silent & probes };
             if !(missing | absent).is_empty() {
                 self.ask_again(trip, part, (missing, absent), fleet);
             }
@@ -147,7 +149,7 @@ impl Batch {
         }
         if let Some(joined_sweep) = state.joined_sweep {
             let task = Task { trip, part, work: Work::Receipts { expected, absent, method } };
-            let cost = cost * (expected | absent).len() as f64;
+            let cost = cost * expected.len() as f64 + absent.len() as f64;
             self.orders.push(&self.joined_sweeps[joined_sweep].sweep, &routes, &task, cost);
         }
     }

@@ -100,6 +100,12 @@ impl Batch {
             .filter(|&at| !self.parts[at].was_asked_singly && !self.missing_in(at).is_empty())
     }
 
+    /// Where links lose whole trips, silence is no sign of a stall, and waiting brings less than
+    /// asking again does. That is safe only while the missing hosts are too few to cause a stall.
+    pub(super) fn repeats(&self) -> bool {
+        !self.extra_time.is_zero() && self.missing <= TUNING.max_probes
+    }
+
     /// Call it once all of the trip's orders have left.
     pub(super) fn step(
         &self,
@@ -109,29 +115,33 @@ impl Batch {
         rtt: &RttEstimator,
     ) -> Step {
         let (sent_at, are_few) = (self.orders.sent_at, self.missing <= TUNING.few_hosts);
-        let limit = sent_at + TUNING.max_trip_wait.max(2 * rtt.timeout());
-        // The more are missing, the more likely is a stall, which asking again would make worse.
-        let quiet =
-            rtt.smoothed().mul_f64(0.75 + 3.0 * self.missing as f64 / self.expected.max(1) as f64);
-        let timeout = (self.progress.1 + quiet).max(sent_at + rtt.timeout()).min(limit);
-        let (next_trip_at, gives_up_at) =
-            if trip.number == 0 || left.needs_more_witnesses || self.owes_turns(trip) {
-                // The next trip can make up for a few stragglers at no cost in time.
-                let is_nearly_done = self.missing as f64 <= STRAGGLERS * self.expected as f64
-                    && self.can_speculate()
-                    && are_few
-                    && left.witnesses == 0
-                    && (trip.number > 0 || (self.heard > 0 && !self.is_too_silent()));
-                (if is_nearly_done { now } else { timeout }, Time::NEVER)
-            } else if !self.extra_time.is_zero()
-                && trip.number > 1
+        let repeats = self.repeats() && left.witnesses < MAX_REPEATED_WITNESSES;
+        let is_measuring = trip.number == 0 || (trip.number == 1 && trip.witnesses > 0);
+        let (stalled, limit) = match (repeats, is_measuring) {
+            // The more are missing, the more likely is a stall, which asking again would make worse.
+            (false, _) => {
+                let missing = self.missing as f64 / self.expected.max(1) as f64;
+                (missing, sent_at + TUNING.max_trip_wait.max(2 * rtt.timeout()))
+            }
+            (true, true) => (0.0, sent_at + TUNING.max_trip_wait),
+            (true, false) => (0.0, trip.started_at + TUNING.repeat_every),
+        };
+        let quiet = rtt.smoothed().mul_f64(0.75 + 3.0 * stalled);
+        let mut next_trip_at = (self.progress.1 + quiet).max(sent_at + rtt.timeout()).min(limit);
+        let mut gives_up_at = Time::NEVER;
+        if trip.number == 0 || left.needs_more_witnesses || self.owes_turns(trip) {
+            // The next trip can make up for a few stragglers at no cost in time.
+            let is_nearly_done = self.missing as f64 <= STRAGGLERS * self.expected as f64
+                && self.can_speculate()
                 && are_few
-                && left.witnesses < MAX_REPEATED_WITNESSES
-            {
-                (sent_at + TUNING.repeat_every, self.gives_up_at(left, rtt))
-            } else {
-                (timeout, self.gives_up_at(left, rtt))
-            };
+                && left.witnesses == 0
+                && (trip.number > 0 || (self.heard > 0 && !self.is_too_silent()));
+            if is_nearly_done {
+                next_trip_at = now;
+            }
+        } else {
+            gives_up_at = self.gives_up_at(left, rtt);
+        }
         if now >= gives_up_at {
             Step::Finish
         } else if next_trip_at + rtt.min() > gives_up_at || trip.number == u8::MAX {
@@ -209,7 +219,7 @@ impl Batch {
         stores.any(|store| store.exceeds(tolerance)) || fleet.exceeds(tolerance)
     }
 
-    fn is_too_silent(&self) -> bool {
+    pub(super) fn is_too_silent(&self) -> bool {
         self.receipts.counts().unheard as usize > self.receipts.topology.tolerated()
     }
 }
