@@ -79,11 +79,18 @@ impl FleetState {
         self.unheard_hosts = receipts.counts().unheard;
         self.lan_stores = batch.lan_stores();
         for (part, failed, rescuer) in batch.failed_routes() {
+            // Batches that were in flight together saw the same failure, which moves a part once.
+            let id = receipts.topology.parts[part].id;
+            let moved_to = self.preferred_routes.get(&id).map(|(route, _)| route);
+            if moved_to.is_some_and(|it| it != failed)
+                && moved_to == self.first_route(&receipts.topology, part)
+            {
+                continue;
+            }
             let routes = self.routes(&receipts.topology, part);
             let is_other = |route: &&&Route| {
                 route.iter().zip(failed).all(|(a, b)| a != b) && self.droppers.trusts(route)
             };
-            let id = receipts.topology.parts[part].id;
             let was_rescued = self.preferred_routes.get(&id).is_some_and(|&(_, it)| it);
             let drawn = routes.iter().filter(is_other).choose(rng).copied();
             let better = if was_rescued { drawn.or(rescuer) } else { rescuer.or(drawn) };

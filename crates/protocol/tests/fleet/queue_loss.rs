@@ -2,14 +2,19 @@
 
 use std::{
     cell::Cell,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
     rc::Rc,
 };
 
+use tallyproof_protocol::{
+    Ticket,
+    wire::{Order, Work},
+};
+use tallyproof_registry::RelayId;
 use tallyproof_sketch::Status;
 
-use crate::world::{World, assert_exactly, ms};
+use crate::world::{World, assert_exactly, key, ms, port};
 
 #[test]
 fn a_match_is_counted_though_all_that_it_sends_at_one_moment_is_lost() {
@@ -151,4 +156,46 @@ fn a_short_outage_of_the_whole_fleet_is_not_taken_for_a_long_round_trip() {
         let wait = world.now - asked_at;
         assert!(answer.exact && wait < ms(2500), "{wait:?} after an outage of {outage_ms} ms");
     }
+}
+
+/// Half of the store relays die while six questions are out, which cuts some stores off.
+fn lose_half_of_the_store_relays() -> (World, Vec<Ticket>) {
+    let mut world = World::with_stores(6000, 120, 90, 3, 3);
+    world.warm_up();
+    let relays = BTreeSet::from_iter((0..120).flat_map(|store| world.store_relays(store)));
+    let dead = |it: &RelayId| key(port(*it)).public().0.0[0] < 150;
+    world.kill(&Vec::from_iter(relays.into_iter().filter(dead)));
+    let ask = |_| {
+        let ticket = world.submit("n < 0").unwrap();
+        world.pass(ms(200));
+        ticket
+    };
+    let tickets = (0..6).map(ask).collect();
+    (world, tickets)
+}
+
+#[test]
+fn an_outage_is_recognised_once_the_hosts_that_have_another_path_are_heard() {
+    let (mut world, tickets) = lose_half_of_the_store_relays();
+    let mut waited = 1200;
+    while !world.replies.contains_key(&tickets[0]) {
+        world.pass(ms(10));
+        waited += 10;
+    }
+    assert_eq!(world.replies[&tickets[0]].as_ref().unwrap().status, Status::Suspect);
+    assert!(waited < 1750, "{waited} ms");
+}
+
+#[test]
+fn questions_that_meet_the_same_dead_relay_move_its_stores_once() {
+    let (mut world, _) = lose_half_of_the_store_relays();
+    world.wait(4);
+    let retried = world.tap(|sent| sent.orders());
+    world.ask("n < 0");
+    let hosts = |order: Order| match order.task.work {
+        Work::Receipts { expected, .. } if order.task.trip == 1 => expected.len(),
+        _ => 0,
+    };
+    let most = retried.try_iter().map(hosts).max();
+    assert!(most < Some(25), "{most:?} hosts of one store were asked again");
 }

@@ -6,7 +6,7 @@
 use rand::{Rng, seq::IteratorRandom};
 use tallyproof_registry::AgentId;
 
-use super::{Batch, Presence};
+use super::{Batch, Presence, State};
 use crate::{
     Time,
     querier::fleet_state::FleetState,
@@ -17,6 +17,8 @@ use crate::{
 #[derive(Default)]
 pub struct Sample {
     hosts: Vec<AgentId>,
+    /// How many were missing then.
+    drawn_from: usize,
     pub drawn_at: Time,
     /// The pacer's limit before it took this batch's losses for congestion.
     pub rate_limit: f64,
@@ -29,15 +31,20 @@ impl Batch {
             let missing =
                 (0..self.parts.len()).flat_map(|at| topology.agents(at, self.missing_in(at)));
             let hosts = missing.sample(rng, TUNING.few_hosts);
-            self.sample = Sample { hosts, drawn_at: now, rate_limit };
+            self.sample = Sample { hosts, drawn_from: self.missing, drawn_at: now, rate_limit };
         }
     }
 
-    /// Whether less than an eighth of the sample has been heard so far.
+    /// Whether less than an eighth of the sample has been heard so far. Or, once every relay has had
+    /// its turn, whether the silent part of the sample stands for most of those still missing.
     pub(super) fn is_in_outage(&self) -> bool {
         let is_heard = |&&host: &&AgentId| self.receipts.presence(host) == Some(Presence::Heard);
-        let hosts = &self.sample.hosts;
-        self.misses_too_many() && hosts.iter().filter(is_heard).count() * 8 < hosts.len()
+        let Sample { hosts, drawn_from, .. } = &self.sample;
+        let heard = hosts.iter().filter(is_heard).count();
+        let down = drawn_from * (hosts.len() - heard) / hosts.len().max(1);
+        let has_had_turns = matches!(self.state, State::Collecting(trip) if trip.number > 1);
+        self.misses_too_many()
+            && (heard * 8 < hosts.len() || (has_had_turns && down * 4 > self.missing * 3))
     }
 
     pub(super) fn ask_sample(&mut self, trip: u8, fleet: &FleetState) {
