@@ -75,6 +75,15 @@ Somebody who had written none of them read every changed line under `tests/`, an
 | `yara.rs` | As strict. The same assertions, through the shipped program, and now on every change. Read and not run. |
 | The rest | Only names and arguments changed, or tests were added. |
 
+## Two more, checked at `da36fc7`
+
+Somebody who had written neither change checked these.
+
+| Test | Verdict |
+|---|---|
+| `SWEEP` in `queue_loss.rs`, from 3 to 2 times 12,000 (`e9a2398`) | As strict, and a little stricter. The interface's speed, the bound on drops and the proof that it overflowed are all shares of `SWEEP`, and a first ask has had two copies since `c60192c`. Left at 3, the interface would have been half as fast again as the test says, and the bound half as high again. Retries and witnesses still cost three copies, so there is less room than before. `sweeps_slow_down_for_a_network_three_times_as_slow_too` did fail at `da36fc7`, with 9,160 drops against a bound of 6,000. [The pacer was fixed](accounting-trials.md#what-was-fixed), and the test left as it is. |
+| `every_route_but_the_health_checks_and_sign_on_needs_a_token` (`58df998`) | As strict. It still tries every method of every documented route, with no token and with a false one, and demands an exact list of those that are open. The three that it adds must work before a person has a session. Signing out and the sessions' routes are not among them. It cannot show that the three give nothing away, which is left to `sign-on.test.js`. Read and not run. |
+
 ## Their subject is gone
 
 - **Gossip and convoys:** the two tests of notes, and the fuzz input `endless-convoy`, a script for the old wire format. The fuzz targets still fail on a late answer or a timer that spins.
