@@ -43,9 +43,7 @@ beforeEach(async () => {
   await page.addInitScript(() => {
     addEventListener("securitypolicyviolation", (event) => breached(event.violatedDirective));
   });
-  await page.goto(lab.queriers[0].url);
-  await signIn(lab.token);
-  await page.getByLabel("How many hosts match").waitFor();
+  await openConsole();
 });
 
 afterEach(async () => {
@@ -419,6 +417,12 @@ test("when relays drop, the answer is suspect and leads with the silence", async
 });
 
 test("hosts that are switched off or unplugged are counted apart, and earlier matches named", async () => {
+  // If a busy machine made an earlier test's witnesses late, the queriers would name those hosts too.
+  await page.goto("about:blank");
+  await lab.stop();
+  lab = await startLab(HOSTS);
+  await openConsole();
+
   const question = "n >= 1000 && n < 1100";
   assert.equal(await ask(question), "100 hosts match");
   await lab.stopHosts("switch-off", HOSTS.slice(700, 1001));
@@ -473,6 +477,12 @@ test("a dead or frozen querier is worked around, and with none left there is no 
   assert.equal(await ask('patch == "7.2"'), "No answer");
   assert.deepEqual(await figures(), []);
 });
+
+async function openConsole() {
+  await page.goto(lab.queriers[0].url);
+  await signIn(lab.token);
+  await page.getByLabel("How many hosts match").waitFor();
+}
 
 async function signIn(token) {
   await page.getByLabel("Token").waitFor();
