@@ -85,7 +85,7 @@ impl CheckIns {
         let Some(missing_keys) = agent.lacks_keys() else { return };
         if self.waiting.insert((seat, Some(missing_keys))) {
             let within =
-                if missing_keys == MissingKeys::InForce { Duration::ZERO } else { self.key_spread };
+                if missing_keys == MissingKeys::Staged { self.key_spread } else { Duration::ZERO };
             self.due.push(Reverse((
                 now + within.mul_f64(rand::random()),
                 seat,

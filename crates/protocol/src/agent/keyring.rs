@@ -30,6 +30,9 @@ pub struct Held {
 pub enum MissingKeys {
     /// The missing keys are not in use yet.
     Staged,
+    /// The same, but the agent has just reconnected. The others were told earlier, and the switch
+    /// would wait for it, so it should fetch them at once.
+    StagedWhileCutOff,
     /// The missing keys are in use, so the agent cannot answer until it has fetched them.
     InForce,
 }
@@ -74,9 +77,12 @@ impl Keyring {
         &mut self,
         store_config_version: u32,
         KeyVersions { in_force, newest }: KeyVersions,
+        was_cut_off: bool,
     ) {
         let missing_keys = if store_config_version < in_force {
             MissingKeys::InForce
+        } else if was_cut_off {
+            MissingKeys::StagedWhileCutOff
         } else {
             MissingKeys::Staged
         };

@@ -193,7 +193,7 @@ impl Agent {
         let (sweep, attempt, request) = match message {
             ToAgent::Ask { sweep, attempt, request, .. } => (sweep, attempt, request),
             ToAgent::Welcome { next_hello_ms, keys, .. } => {
-                self.keyring.compare(self.credentials.store_config.version, keys);
+                self.keyring.compare(self.credentials.store_config.version, keys, was_cut_off);
                 uplink.take_welcome(now, next_hello_ms, self.credentials.store_config.keepalive_s);
                 if was_cut_off {
                     // The network is back, so greet the other relays now. Waiting out the backoff

@@ -72,6 +72,22 @@ fn the_key_check_fails_on_exactly_the_hosts_that_a_switch_would_silence() {
     );
 }
 
+/// Some host has always just come back. If each took its time, the switch would always be overdue.
+#[test]
+fn a_host_that_comes_back_while_keys_are_staged_does_not_wait_its_turn_for_them() {
+    let mut world = World::new(120, 12, 3, 1);
+    world.loss = 0.0;
+    let away = world.agent_port(0);
+    world.drop_if(move |sent| sent.from == away || sent.to() == away);
+    world.wait(150);
+    take(&mut world, RotationStep::stage(&key(0), new_key().public()));
+    world.wait(1);
+    world.heal();
+    world.wait(30);
+    assert_eq!(world.agents[0].lacks_keys(), Some(MissingKeys::StagedWhileCutOff));
+    assert_eq!(world.agents[1].lacks_keys(), Some(MissingKeys::Staged));
+}
+
 #[test]
 fn agents_stop_obeying_the_old_key_by_themselves_even_if_their_relays_still_do() {
     let mut world = staged(0);

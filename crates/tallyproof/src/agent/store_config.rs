@@ -20,8 +20,8 @@ const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_CHECK_IN_WITHIN: Duration = Duration::from_secs(60);
 /// An unlinked agent waits between check-ins as long as the querier last said, up to this limit.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
-/// How soon an agent checks in when it lacks the keys in force, and so can answer nothing. Agents
-/// learn this from their hellos, which are already spread out in time.
+/// How soon an agent checks in when it comes back and finds that it lacks keys. Agents learn this
+/// from their hellos, which are already spread out in time.
 const AT_ONCE: Duration = Duration::from_millis(100);
 /// Relays may lie about new keys, so after a check-in that brought none, the agent ignores such
 /// claims for at least this long.
@@ -95,7 +95,7 @@ impl StoreConfigUpdater {
             .max(agent.lacks_keys().filter(|_| Instant::now() >= self.missing_keys_after));
         if let Some(missing_keys) = self.missing_keys {
             let within =
-                if missing_keys == MissingKeys::InForce { AT_ONCE } else { self.key_spread };
+                if missing_keys == MissingKeys::Staged { self.key_spread } else { AT_ONCE };
             self.fetcher.expedite(within, self.key_spread.max(MISSING_KEYS_BACKOFF));
         }
         let lacked_keys = self.missing_keys.is_some();
