@@ -69,3 +69,13 @@ Twelve browser tests share one lab of 1,200 hosts and took 79 and 92 s on two co
 waiting for a silent store to be listed. They passed with 20% loss too, but then 6 of 400 answers
 from a healthy fleet of that size had an unheard host. That is allowed, and would fail a check to
 the digit, so this lab's links lose nothing.
+
+Two of them failed on a busy machine, and neither for a reason in the console.
+
+**"Hosts that are switched off" named 95 earlier matches, and not 1.** When many witnesses of a question come too late, the queriers [remember those hosts](hiding.md), and name them in any later answer from which they are missing.
+An earlier test asks `n > 0` and does not look at its status. Pausing the relays during that one question gave the same kind of line, with "100 or more matched before". We did not see it happen by itself, in one full run and six shorter ones that were starved of CPU towards their end, so that cause
+is inferred. The test now starts its own fleet, and asserts what it did before.
+
+**"A watch shows growth while its answers are suspect" read "3+" for 3.** That was a fault in the querier. The test before it takes every store offline for two seconds, and the first receipt afterwards answered a retry, but was timed from the first order.
+The timeout grew so far that the next answers with a dark store ran to their deadline. Such a sample now counts as two timeouts at most. On virtual time, with a third of the fleet dark after an outage of 1 to 3 s, the wait fell from 4.3 s to 1.9 s.
+With no outage before, it is 1.0 s.

@@ -25,7 +25,7 @@ Only the rows in bold were built, and `yara-x`. The others were reasoned about.
 
 | To scan | |
 |---|---|
-| `yara-x`, as a separate program | The first release had this. It brings a WebAssembly compiler, took 24 CPU-minutes to build, and was off by default, so a published rule would have found no scanner. |
+| `yara-x`, as a separate program | We had this before. It brings a WebAssembly compiler, took 24 CPU-minutes to build, and was off by default, so a published rule would have found no scanner. |
 | In the agent's process | A rule that never ends or a hostile file would take the agent with it. |
 | **`boreal`, in the same program run as a child** | Every agent has it. The child has limits on CPU, memory and time, and gives all its memory back. |
 

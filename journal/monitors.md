@@ -40,3 +40,9 @@ just when "answers have stopped" matters. So there each querier calls by itself,
 
 An answer with its evidence takes 60 KB, so 20 monitors at a check a minute would add 1.7 GB a day to each querier. A check is about 150 bytes, and each monitor keeps 1,440.
 Only an answer that causes an event is saved whole. The price is that the other queriers learn a monitor's matches only from those answers, so a new leader may not know the latest.
+
+## What was run
+
+`an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call` has an HTTP receiver that checks every call with the `standardwebhooks` crate. It leaves the first call unanswered while the leader is killed. The next leader repeats it
+with the same ID and body, that leader is killed too, and nothing more comes until the recovery. `scripts/test-console` checks calls with the same project's JavaScript library.
+[Twenty monitors at Larkspur](census-and-groups.md#at-larkspur) made all their checks.
