@@ -56,7 +56,9 @@ impl RelayView {
         let RelayViewDelta { from, mut view, gone } =
             postcard::from_bytes(body).map_err(|_| DeltaError::Malformed)?;
         // The relay may have missed any number of rotations, so it checks the chain of endorsements
-        // from the first key.
+        // from the first key. The chain may be shorter than its own, or fork from it, because a
+        // restored backup forgets later rotations. No signature can tell that from a thief with a
+        // retired key, so the caller must have the delta from a querier, over TLS.
         let keys = view.keys();
         let is_this_fleet = keys.first == self.fleet_key
             && (keys.rotations == self.rotations || keys.are_endorsed());
@@ -103,6 +105,7 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
+    use crate::RotationStep::{self, Retire, Switch};
     use crate::{Edit, Settings};
 
     fn fleet() -> SecretKey {
@@ -173,6 +176,24 @@ mod tests {
         let (lost, new) = (after_enrolling([2; 32]), after_enrolling([3; 32]));
         assert!(new.0.contradicts(&lost.0));
         assert_ne!(new.1, lost.1);
+    }
+
+    #[test]
+    fn a_retired_key_is_obeyed_only_in_a_history_that_never_retired_it_as_after_a_restore() {
+        let (backup, _) = history().pop().unwrap();
+        let (mut rotated, new) = (backup.clone(), SecretKey::from_seed([2; 32]).public());
+        for step in [RotationStep::stage(&fleet(), new), Switch(new), Retire(new)] {
+            rotated.amend(rotated.amendment(&[Edit::Rotate(step)]));
+        }
+        let view = TopologyIndex::new(&rotated).view(&rotated, RelayId(0));
+        let key_after = |mut registry: Registry| {
+            registry.version = view.version + 1;
+            let index = TopologyIndex::new(&registry);
+            let delta = RelayViewDelta::new(&registry, &index, None, RelayId(0));
+            view.updated(&delta.to_signed_bytes(&fleet())).map(|it| it.keys().in_force().key)
+        };
+        assert_eq!(key_after(rotated), Err(DeltaError::BadSignature));
+        assert_eq!(key_after(backup), Ok(fleet().public()));
     }
 
     #[test]
