@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-/// A longer line is skipped.
+/// A longer line is cut short, so that its reader finds it malformed and knows of the loss.
 const MAX_LINE_BYTES: u64 = 1 << 20;
 
 pub struct Tail {
@@ -62,11 +62,13 @@ impl OpenLog {
             self.is_skipping_line = false;
         }
         while (&mut self.reader).take(MAX_LINE_BYTES).read_until(b'\n', &mut self.line)? > 0 {
-            self.is_skipping_line |= self.line.len() as u64 >= MAX_LINE_BYTES;
+            let is_overlong = self.line.len() as u64 >= MAX_LINE_BYTES;
             let is_whole = self.line.ends_with(b"\n");
-            if is_whole && !self.is_skipping_line {
+            if (is_whole || is_overlong) && !self.is_skipping_line {
+                self.line.truncate(MAX_LINE_BYTES as usize);
                 each(&self.line);
             }
+            self.is_skipping_line |= is_overlong;
             if is_whole || self.is_skipping_line {
                 self.line.clear();
             }
@@ -112,10 +114,10 @@ mod tests {
     }
 
     #[test]
-    fn an_overlong_line_is_skipped_whole() {
+    fn an_overlong_line_is_passed_on_once_and_cut_short() {
         let dir = tempfile::tempdir().unwrap();
         let log = dir.path().join("log");
         append(&log, &format!("{}\nshort\n", "x".repeat(2 * MAX_LINE_BYTES as usize + 5)));
-        assert_eq!(lines(&mut Tail::new(&log)), "short\n");
+        assert_eq!(lines(&mut Tail::new(&log)), "x".repeat(MAX_LINE_BYTES as usize) + "short\n");
     }
 }

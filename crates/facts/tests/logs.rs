@@ -11,9 +11,14 @@ use tempfile::NamedTempFile;
 
 fn log(lines: &[Value]) -> NamedTempFile {
     let file = NamedTempFile::new().unwrap();
-    let lines: String = lines.iter().map(|line| format!("{line}\nnot JSON \"alert\"\n")).collect();
+    let lines: String = lines.iter().map(|line| format!("{}\n", text(line))).collect();
     fs::write(&file, lines).unwrap();
     file
+}
+
+/// A string stands for itself, so that a log can hold lines that are not JSON.
+fn text(line: &Value) -> String {
+    line.as_str().map_or_else(|| line.to_string(), str::to_owned)
 }
 
 fn osquery(lines: &[Value]) -> Option<Value> {
@@ -69,6 +74,59 @@ fn osquery_rows_that_are_stale_or_partly_known_are_missing_and_not_empty() {
 }
 
 #[test]
+fn an_unreadable_osquery_line_costs_every_query_that_it_may_belong_to() {
+    let overlong = result("users", 20, 1, row("added", &"x".repeat(1 << 20)));
+    for unreadable in [overlong, json!(r#"{"name":"users","colu"#), json!({"name": "users"})] {
+        let tables = osquery(&[
+            result("users", 30, 0, row("added", "a")),
+            result("not_run_since", 30, 0, row("snapshot", "a")),
+            result("run_since", 30, 0, row("snapshot", "a")),
+            unreadable,
+            result("first_row_lost", 20, 0, row("snapshot", "b")),
+            result("first_row_lost", 20, 0, row("snapshot", "c")),
+            result("run_since", 10, 0, row("snapshot", "b")),
+        ]);
+        assert_eq!(tables, Some(json!({"run_since": [{"user": "b"}]})));
+    }
+}
+
+#[test]
+fn an_unreadable_osquery_line_spares_the_queries_of_other_logs() {
+    let files = [log(&[result("users", 30, 0, row("added", "a"))]), log(&[json!("torn")])];
+    let logs = files.iter().map(|file| file.path().into()).collect();
+    let osquery = Some(OsqueryConfig { logs, max_age_s: 3600 });
+    let facts = collect(&Config { osquery, ..Config::default() });
+    assert_eq!(facts["osquery"], json!({"users": [{"user": "a"}]}));
+}
+
+#[test]
+fn osquery_may_write_its_numbers_as_strings() {
+    let mut line = result("users", 30, 0, row("added", "a"));
+    for field in ["unixTime", "epoch", "counter"] {
+        line[field] = line[field].to_string().into();
+    }
+    assert_eq!(osquery(&[line]), Some(json!({"users": [{"user": "a"}]})));
+}
+
+#[test]
+fn signatures_are_missing_while_an_unreadable_suricata_alert_is_recent() {
+    let signatures = |age_hours: i64, kind: &str, rest: &str| {
+        let time = Timestamp::now() - age_hours.hours();
+        let log = log(&[format!(r#"{{"timestamp":"{time}","event_type":"{kind}",{rest}"#).into()]);
+        let suricata = Some(SuricataConfig { log: log.path().into(), ..SuricataConfig::default() });
+        collect(&Config { suricata, ..Config::default() }).remove("signatures")
+    };
+    let payload = "x".repeat(1 << 20);
+    let overlong =
+        format!(r#""alert":{{"signature":"A","signature_id":1}},"payload":"{payload}"}}"#);
+    for rest in [&overlong, r#""alert":{"signa"#] {
+        assert_eq!(signatures(1, "alert", rest), None);
+        assert_eq!(signatures(25, "alert", rest), Some(json!([])));
+        assert_eq!(signatures(1, "stats", rest), Some(json!([])));
+    }
+}
+
+#[test]
 fn recent_suricata_alerts_are_signatures_until_suricata_falls_silent() {
     let alert = |age_hours: i64, signature_id: u64, signature: &str| {
         let time = (Timestamp::now() - age_hours.hours()).strftime("%Y-%m-%dT%H:%M:%S%.6f%z");
@@ -78,7 +136,8 @@ fn recent_suricata_alerts_are_signatures_until_suricata_falls_silent() {
         json!({"timestamp": time.to_string(), "event_type": "alert", "alert": alert})
     };
     let stats = json!({"event_type": "stats", "stats": {"detect": {"alert": 2}}});
-    let log = log(&[alert(25, 1111, "ET OLD"), stats, alert(1, 31337, "ET EXPLOIT Example")]);
+    let junk = json!(r#"not JSON "alert""#);
+    let log = log(&[alert(25, 1111, "ET OLD"), stats, junk, alert(1, 31337, "ET EXPLOIT Example")]);
     let suricata = Some(SuricataConfig { log: log.path().into(), ..SuricataConfig::default() });
     let config = Config { suricata, ..Config::default() };
     let expected = json!(["CVE-2026-31337", "ET EXPLOIT Example", "sid:31337"]);

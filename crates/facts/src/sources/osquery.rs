@@ -3,12 +3,13 @@
 //! A snapshot query logs all its rows on every run. A differential query logs them once, as run 0,
 //! and after that only what changed. Its rows are therefore known only if we have seen every run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
-use serde::Deserialize;
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 use super::{Reader, cannot_read, facts};
@@ -35,12 +36,14 @@ impl Osquery {
 
 impl Reader for Osquery {
     fn read(&mut self) -> Result<Facts> {
-        for log in &mut self.logs {
+        for (number, log) in self.logs.iter_mut().enumerate() {
             let read = log.read(|line| {
-                if let Ok(line) = serde_json::from_slice(line) {
-                    self.tables.apply(line);
-                    self.last = None;
+                match serde_json::from_slice(line) {
+                    Ok(line) => self.tables.apply(number, line),
+                    Err(_) if line.trim_ascii().is_empty() => return,
+                    Err(error) => self.tables.lose_line(number, &error),
                 }
+                self.last = None;
             });
             // osquery creates each log only when it has something to put there.
             if read.as_ref().err().is_none_or(|error| error.kind() != ErrorKind::NotFound) {
@@ -74,10 +77,11 @@ impl Reader for Osquery {
 #[serde(rename_all = "camelCase")]
 struct Line {
     name: String,
+    #[serde(deserialize_with = "number")]
     unix_time: i64,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "number")]
     epoch: u64,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "number")]
     counter: u64,
     #[serde(default)]
     action: String,
@@ -86,6 +90,15 @@ struct Line {
     snapshot: Vec<Value>,
     #[serde(default)]
     diff_results: Changes,
+}
+
+/// Some versions of osquery write numbers as strings.
+fn number<'de, D: Deserializer<'de>, T: DeserializeOwned>(from: D) -> Result<T, D::Error> {
+    match Value::deserialize(from)? {
+        Value::String(digits) => serde_json::from_str(&digits),
+        other => serde_json::from_value(other),
+    }
+    .map_err(D::Error::custom)
 }
 
 #[derive(Default, Deserialize)]
@@ -99,10 +112,14 @@ struct Changes {
 struct Tables {
     by_name: BTreeMap<String, Table>,
     newest_s: i64,
+    /// The logs whose latest line could not be read.
+    after_loss: BTreeSet<usize>,
 }
 
 #[derive(Default)]
 struct Table {
+    /// The log that holds its latest line.
+    log: usize,
     run: Run,
     /// `None` while the rows are not known in full.
     rows: Option<Vec<Value>>,
@@ -117,8 +134,20 @@ struct Run {
 }
 
 impl Tables {
-    fn apply(&mut self, line: Line) {
+    /// A line that is malformed or too long may have changed any query in its log.
+    fn lose_line(&mut self, log: usize, error: &serde_json::Error) {
+        if self.after_loss.insert(log) {
+            tracing::warn!(
+                "osquery's results are incomplete: a line is bad or over 1 MiB: {error}"
+            );
+        }
+        self.by_name.values_mut().filter(|it| it.log == log).for_each(|it| it.rows = None);
+    }
+
+    fn apply(&mut self, log: usize, line: Line) {
         let Line { name, unix_time: time_s, epoch, counter, action, columns, .. } = line;
+        // With one row a line, the lost line may have been the first of this run.
+        let may_lack_rows = self.after_loss.remove(&log) && columns.is_some();
         self.newest_s = self.newest_s.max(time_s);
         if self.by_name.len() >= MAX_QUERIES && !self.by_name.contains_key(&name) {
             return;
@@ -134,6 +163,8 @@ impl Tables {
         if run != table.run || holds_whole_snapshot {
             table.begin(&name, run);
         }
+        table.log = log;
+        table.rows.take_if(|_| may_lack_rows);
         let mut changes = line.diff_results;
         changes.added.extend(line.snapshot);
         if action == "removed" { &mut changes.removed } else { &mut changes.added }.extend(columns);

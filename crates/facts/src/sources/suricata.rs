@@ -20,6 +20,8 @@ pub struct Suricata {
     last_seen: BTreeMap<String, Timestamp>,
     /// The time of the latest alert that was dropped because `MAX_SIGNATURES` was reached.
     last_lost: Timestamp,
+    /// The time of the latest alert that was malformed or too long.
+    last_unreadable: Timestamp,
 }
 
 impl Suricata {
@@ -30,6 +32,7 @@ impl Suricata {
             max_silence_s: config.max_silence_s.into(),
             last_seen: BTreeMap::new(),
             last_lost: Timestamp::MIN,
+            last_unreadable: Timestamp::MIN,
         }
     }
 }
@@ -39,7 +42,11 @@ impl Reader for Suricata {
         let oldest = Timestamp::now().checked_sub(self.window)?;
         self.last_seen.retain(|_, seen| *seen >= oldest);
         let read = self.log.read(|line| {
-            let Some(event) = alert_in(line).filter(|it| it.timestamp >= oldest) else { return };
+            let event = alert_in(line).unwrap_or_else(|time| {
+                self.last_unreadable = time.max(self.last_unreadable);
+                None
+            });
+            let Some(event) = event.filter(|it| it.timestamp >= oldest) else { return };
             for name in event.alert.names() {
                 let is_lost =
                     self.last_seen.len() >= MAX_SIGNATURES && !self.last_seen.contains_key(&name);
@@ -60,6 +67,11 @@ impl Reader for Suricata {
             self.max_silence_s
         );
         ensure!(self.last_lost < oldest, "over {MAX_SIGNATURES} signatures; shorten `window_s`");
+        ensure!(
+            self.last_unreadable < oldest,
+            "the alert of {} is malformed or over 1 MiB",
+            self.last_unreadable
+        );
         Ok(facts([("signatures", self.last_seen.keys().cloned().collect())]))
     }
 }
@@ -84,10 +96,20 @@ struct Metadata {
     cve: Vec<String>,
 }
 
-fn alert_in(line: &[u8]) -> Option<Event> {
+/// Fails with the time of an alert that cannot be read, or with the present if that is lost too.
+fn alert_in(line: &[u8]) -> Result<Option<Event>, Timestamp> {
     // Most lines are flows, and a search is far cheaper than a parse.
     let line = String::from_utf8_lossy(line);
-    line.contains("\"alert\"").then(|| serde_json::from_str(&line).ok())?
+    let event = line.contains("\"alert\"").then(|| serde_json::from_str(&line));
+    match event.transpose() {
+        Err(_) if line.contains(r#""event_type":"alert""#) => {
+            // A line that was cut off by a crash runs into the next, and so has two times.
+            let fields = line.split(r#""timestamp":""#).skip(1);
+            let times = fields.filter_map(|rest| rest.split('"').next()?.parse().ok());
+            Err(times.max().unwrap_or_else(Timestamp::now))
+        }
+        other => Ok(other.unwrap_or_default()),
+    }
 }
 
 impl Alert {
