@@ -58,12 +58,13 @@ pub const FRAME: Target = Target {
     seeds: || {
         let mut fleet = Fleet::with_open_query();
         fleet.announce();
+        fleet.ping();
         while fleet.answers() == 0 {
             fleet.step();
         }
         let kind = |packet: &Packet| Frame::parse(&packet.bytes).map(|frame| frame.kind as u8);
         let kinds: HashSet<_> = fleet.delivered.iter().filter_map(kind).collect();
-        assert_eq!(kinds.len(), 7, "the fleet no longer sends every kind of datagram");
+        assert_eq!(kinds.len(), 8, "the fleet no longer sends every kind of datagram");
         fleet.delivered.into_iter().map(|packet| packet.bytes).collect()
     },
 };
@@ -99,6 +100,7 @@ enum Action {
     Sleep {
         ms: u16,
     },
+    Ping,
 }
 
 struct Attack {
@@ -204,6 +206,7 @@ impl Attack {
                 }
             }
             Action::Announce => fleet.announce(),
+            Action::Ping => fleet.ping(),
             Action::Sleep { ms } => {
                 fleet.now = fleet.now + Duration::from_millis(u64::from(ms) / 8);
             }

@@ -139,6 +139,12 @@ impl Fleet {
         self.post(0, &out);
     }
 
+    pub fn ping(&mut self) {
+        let mut out = Outbox::default();
+        self.queriers[0].ping(&mut out);
+        self.post(0, &out);
+    }
+
     /// How many questions have been answered or refused.
     pub fn answers(&self) -> usize {
         self.events
