@@ -130,6 +130,22 @@ fn a_file_that_changes_after_it_was_cleared_is_read_again() {
 }
 
 #[test]
+fn a_monitor_or_named_question_on_an_unknown_or_withdrawn_indicator_is_refused() {
+    let rig = Rig::start(3, 1, 1);
+    for name in ["skimmer", "gone"] {
+        assert_eq!(publish(&rig, name, json!({ "yara": RULE })).0, 201);
+    }
+    rig.run(&["indicator", "withdraw", "gone"]);
+    for path in ["/v1/monitors/m", "/v1/questions/q"] {
+        let statuses = ["skimer", "gone", "skimmer"].map(|name| {
+            let body = json!({ "where": format!("indicators.{name}") });
+            rig.client.put(path, &body).unwrap().status
+        });
+        assert_eq!(statuses, [400, 400, 200], "{path}");
+    }
+}
+
+#[test]
 fn bad_indicators_and_callers_are_refused_with_the_reason_and_change_nothing() {
     let rig = Rig::start(3, 3, 2);
     let deep = format!("rule A {{ condition: {}true{} }}", "(".repeat(50_000), ")".repeat(50_000));

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 use super::extract::{Analyst, Body, Path, Reader, check_name};
 use super::{App, catch_up};
 use crate::querier::tables::{self, QUESTIONS};
-use crate::querier::{Refusal, ledger_deadline};
+use crate::querier::{Refusal, indicators, ledger_deadline};
 
 const MAX_QUESTIONS: usize = 1000;
 
@@ -61,7 +61,7 @@ pub async fn name(
     Body(Wording { expression, description }): Body<Wording>,
 ) -> Result<Json<NamedQuestion>, Refusal> {
     check_name("a question's name", &name)?;
-    Question::compile(&expression)?;
+    indicators::check(&service, &Question::compile(&expression)?).await?;
     let others = service.ledger.scan(QUESTIONS, Default::default())?;
     if others.iter().filter(|row| row.key != name).count() >= MAX_QUESTIONS {
         return Err(Refusal::conflict(format!(

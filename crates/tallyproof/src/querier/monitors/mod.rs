@@ -22,7 +22,7 @@ use tallyproof_question::Question;
 
 use self::state::State;
 pub use self::webhook::test;
-use super::{Refusal, Service, ledger_deadline, tables};
+use super::{Refusal, Service, indicators, ledger_deadline, tables};
 use crate::monitor::{Event, Format, Monitor, MonitorHistory, NewMonitor};
 use crate::token::{Role, Token};
 
@@ -93,7 +93,7 @@ pub async fn set(
         let reason = "only an admin can give a monitor a webhook: leave it out, or ask an admin";
         return Err(Refusal::new(StatusCode::FORBIDDEN, reason));
     }
-    Question::compile(&new.expression)?;
+    indicators::check(service, &Question::compile(&new.expression)?).await?;
     if !(1..=MAX_EVERY_S).contains(&new.every_s) {
         return Err(Refusal::bad_request(format!("`every_s` must be from 1 to {MAX_EVERY_S}")));
     }
