@@ -144,3 +144,18 @@ fn seconds(text: &str) -> Result<u32, String> {
 fn escaped(name: &str) -> impl std::fmt::Display {
     percent_encoding::utf8_percent_encode(name, percent_encoding::NON_ALPHANUMERIC)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn switched_off_may_have_a_hyphen_or_an_underscore() {
+        for command in [["show", "ID", "--hosts"], ["host", "list", "--state"]] {
+            for state in ["switched-off", "switched_off"] {
+                let words = [&["tallyproof"][..], &command, &[state]].concat();
+                Cli::try_parse_from(words).unwrap_or_else(|error| panic!("{error}"));
+            }
+        }
+    }
+}

@@ -18,6 +18,7 @@ pub enum HostState {
     /// The latest sweep heard the host, or it has started since
     On,
     /// The host gave notice that it was switching off, and the notice has not expired
+    #[value(alias = "switched-off")]
     SwitchedOff,
     /// The host is silent, and has no notice of switching off in force
     Unheard,

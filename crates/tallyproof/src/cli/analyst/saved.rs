@@ -75,6 +75,7 @@ enum Hosts {
     /// The question failed on them. Only a census lists these
     Failed,
     /// They had given notice that they were off. Only a census lists these
+    #[value(alias = "switched_off")]
     SwitchedOff,
     /// They were asked, were not heard, and gave no notice
     Unheard,
