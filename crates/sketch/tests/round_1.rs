@@ -1,6 +1,6 @@
 //! Evidence that the first release wrote must verify for as long as anyone keeps it.
 //!
-//! The files in `round-1/` were made by the programs at tag `round-1`, on a lab of 30 hosts that
+//! The files in `round-1/` were made by the programs at commit 511407e, on a lab of 30 hosts that
 //! was asked `n < 7`: as it was, with a forging relay, and with four of its ten stores offline.
 //! Each `.answer.json` is what that release's `tallyproof verify --json` printed.
 

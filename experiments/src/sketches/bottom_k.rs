@@ -1,4 +1,4 @@
-//! The open sketch of the `baseline` tag: the lowest 256 ranks, with the estimator of Beyer and
+//! The open sketch of commit de8f9df: the lowest 256 ranks, with the estimator of Beyer and
 //! others (SIGMOD 2007).
 
 use std::collections::BinaryHeap;
