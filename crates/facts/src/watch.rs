@@ -9,8 +9,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use nix::time::ClockId;
 
+use crate::age::since_boot;
 use crate::merge::{Part, merge};
 use crate::sources::{self, Source};
 use crate::{Config, Facts, Scans, scans};
@@ -70,11 +70,6 @@ impl Watcher {
             facts
         })
     }
-}
-
-/// The time since boot. Unlike `Instant`, it includes time during which the host was suspended.
-pub fn since_boot() -> Duration {
-    ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2.6.39").into()
 }
 
 fn watch_sources(

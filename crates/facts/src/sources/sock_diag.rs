@@ -1,6 +1,7 @@
 //! Asks the kernel for the sockets in one state, as `ss` does. See sock_diag(7).
 
 use std::io;
+use std::net::IpAddr;
 
 use anyhow::{Result, anyhow, bail};
 use netlink_packet_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
@@ -8,16 +9,21 @@ use netlink_packet_sock_diag::SockDiagMessage;
 use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6};
 use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
 use netlink_sys::protocols::NETLINK_SOCK_DIAG;
-use netlink_sys::{Socket, SocketAddr};
-
-use super::sockets;
+use netlink_sys::{Socket as Netlink, SocketAddr};
 
 /// The kernel puts no more than this in one reply.
 const REPLY_BYTES: usize = 32 << 10;
 
+/// The address and port at each end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Socket {
+    pub local: (IpAddr, u16),
+    pub remote: (IpAddr, u16),
+}
+
 /// Over IPv4 and IPv6.
-pub fn sockets(protocol: u8, state: u8) -> Result<Vec<sockets::Socket>> {
-    let socket = Socket::new(NETLINK_SOCK_DIAG)?;
+pub fn sockets(protocol: u8, state: u8) -> Result<Vec<Socket>> {
+    let socket = Netlink::new(NETLINK_SOCK_DIAG)?;
     // A socket that is connected to the kernel accepts no message from any other sender.
     socket.connect(&SocketAddr::new(0, 0))?;
     let mut found = Vec::new();
@@ -30,7 +36,7 @@ pub fn sockets(protocol: u8, state: u8) -> Result<Vec<sockets::Socket>> {
     Ok(found)
 }
 
-fn send(socket: &Socket, request: InetRequest) -> io::Result<usize> {
+fn send(socket: &Netlink, request: InetRequest) -> io::Result<usize> {
     let mut message = NetlinkMessage::from(SockDiagMessage::InetRequest(request));
     message.header.flags = NLM_F_REQUEST | NLM_F_DUMP;
     message.finalize();
@@ -39,7 +45,7 @@ fn send(socket: &Socket, request: InetRequest) -> io::Result<usize> {
     socket.send(&bytes, 0)
 }
 
-fn receive(socket: &Socket, found: &mut Vec<sockets::Socket>) -> Result<()> {
+fn receive(socket: &Netlink, found: &mut Vec<Socket>) -> Result<()> {
     let mut reply = Vec::with_capacity(REPLY_BYTES);
     loop {
         reply.clear();
@@ -52,7 +58,7 @@ fn receive(socket: &Socket, found: &mut Vec<sockets::Socket>) -> Result<()> {
             match message.payload {
                 NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(response)) => {
                     let id = response.header.socket_id;
-                    found.push(sockets::Socket {
+                    found.push(Socket {
                         local: (id.source_address, id.source_port),
                         remote: (id.destination_address, id.destination_port),
                     });

@@ -8,14 +8,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 
+pub use super::sock_diag::Socket;
 use super::{cannot_read, sock_diag};
-
-/// The address and port at each end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Socket {
-    pub local: (IpAddr, u16),
-    pub remote: (IpAddr, u16),
-}
 
 pub struct Sockets {
     tables: PathBuf,

@@ -5,7 +5,6 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use serde::Serialize;
 
 use super::{
-    counts::misses_allowed,
     judge::Outcome,
     load::{Due, positive},
 };
@@ -39,15 +38,6 @@ pub(super) struct Censuses {
     p50_s: f64,
     worst_s: f64,
     most_evidence_bytes: usize,
-}
-
-/// Totals over the groups in verified answers.
-#[derive(Clone, Copy, Default, Serialize)]
-pub(super) struct GroupTally {
-    /// Groups with an exact count. Any error in one makes its answer wrong.
-    pub counted: usize,
-    pub estimated: usize,
-    pub intervals_that_hold: usize,
 }
 
 impl Extras {
@@ -93,41 +83,11 @@ impl Censuses {
     }
 }
 
-impl GroupTally {
-    pub fn of<'a>(outcomes: impl Iterator<Item = &'a Outcome>) -> Self {
-        outcomes.fold(Self::default(), |all, Outcome { groups, .. }| Self {
-            counted: all.counted + groups.counted,
-            estimated: all.estimated + groups.estimated,
-            intervals_that_hold: all.intervals_that_hold + groups.intervals_that_hold,
-        })
-    }
-
-    pub fn broken_promise(self) -> Option<String> {
-        let (of, misses) = (self.estimated, self.estimated - self.intervals_that_hold);
-        (misses > misses_allowed(of))
-            .then(|| format!("{misses} of {of} estimated groups have an interval that misses"))
-    }
-}
-
 impl fmt::Display for Censuses {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { matches, asked, right, heard_every_match: heard, p50_s, worst_s, .. } = self;
         write!(f, "census   of {matches}: {right} of {asked} right host by host")?;
         write!(f, ", {heard} heard every running match; p50 {p50_s:.3} s, worst {worst_s:.3} s")?;
         writeln!(f, "; evidence {} kB", self.most_evidence_bytes / 1000)
-    }
-}
-
-impl fmt::Display for GroupTally {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { counted, estimated, intervals_that_hold: held } = *self;
-        if counted + estimated == 0 {
-            return Ok(());
-        }
-        let percent = 100.0 * held as f64 / estimated.max(1) as f64;
-        writeln!(
-            f,
-            "groups   {counted} counted; interval holds: {held} of {estimated} estimated ({percent:.1}%)"
-        )
     }
 }

@@ -1,16 +1,55 @@
 //! Checks an answer's groups against the truth.
 
-use std::{collections::HashMap, ops::Range, time::Duration};
+use std::{collections::HashMap, fmt, ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
+use serde::Serialize;
 use tallyproof_sketch::{Answer, Group};
 
 use super::{
-    counts::{Claim, overlaps},
-    extras::GroupTally,
+    counts::{Claim, misses_allowed, overlaps},
     truth::{Held, History, Truth},
 };
 use crate::larkspur::Grouping;
+
+/// Totals over the groups in verified answers.
+#[derive(Clone, Copy, Default, Serialize)]
+pub(super) struct GroupTally {
+    /// Groups with an exact count. Any error in one makes its answer wrong.
+    pub counted: usize,
+    pub estimated: usize,
+    pub intervals_that_hold: usize,
+}
+
+impl GroupTally {
+    pub fn of(answers: impl Iterator<Item = Self>) -> Self {
+        answers.fold(Self::default(), |all, groups| Self {
+            counted: all.counted + groups.counted,
+            estimated: all.estimated + groups.estimated,
+            intervals_that_hold: all.intervals_that_hold + groups.intervals_that_hold,
+        })
+    }
+
+    pub fn broken_promise(self) -> Option<String> {
+        let (of, misses) = (self.estimated, self.estimated - self.intervals_that_hold);
+        (misses > misses_allowed(of))
+            .then(|| format!("{misses} of {of} estimated groups have an interval that misses"))
+    }
+}
+
+impl fmt::Display for GroupTally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { counted, estimated, intervals_that_hold: held } = *self;
+        if counted + estimated == 0 {
+            return Ok(());
+        }
+        let percent = 100.0 * held as f64 / estimated.max(1) as f64;
+        writeln!(
+            f,
+            "groups   {counted} counted; interval holds: {held} of {estimated} estimated ({percent:.1}%)"
+        )
+    }
+}
 
 /// The least and the most hosts that can have one value, since facts change during a question.
 #[derive(Clone, Copy, Default)]

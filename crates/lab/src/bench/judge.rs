@@ -19,8 +19,7 @@ use tallyproof_sketch::{Answer, Evidence, NamedRelay, Status};
 
 use super::{
     counts::{Claim, Flaw, Sample},
-    extras::GroupTally,
-    groups,
+    groups::{self, GroupTally},
     load::{Asked, Due},
     truth::{History, Truth},
 };

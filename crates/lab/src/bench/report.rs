@@ -11,8 +11,9 @@ use super::{
     Settings,
     costs::{Busiest, Costs},
     counts,
-    extras::{Censuses, GroupTally},
+    extras::Censuses,
     fault_plan::FaultPlan,
+    groups::GroupTally,
     judge::Outcome,
     monitors::Checked,
 };
@@ -90,7 +91,7 @@ impl Report {
         costs: Costs,
     ) -> Self {
         let wrong = outcomes.iter().filter(|outcome| outcome.wrong.is_some()).count();
-        let groups = GroupTally::of(outcomes.iter());
+        let groups = GroupTally::of(outcomes.iter().map(|it| it.groups));
         let (census_outcomes, outcomes): (Vec<_>, Vec<_>) =
             outcomes.into_iter().partition(|o| o.census);
         let mut statuses = BTreeMap::new();
