@@ -47,6 +47,9 @@ Ten agents run with the config that enrolment writes, and one has the file in it
 That is the best case: ten agents need not spread their fetches, links lose nothing, and the disk is nearly empty. At 400,000 hosts the last fetch comes 40 s after publishing, which leaves 20 s of the minute
 for the scan. At a quarter of a core, a host with gigabytes under `/opt` may miss that, and is "not scanned yet" meanwhile.
 
+With the scanner and sign-on built in, and no indicator published, `scripts/idle-agent target/dist` measured 13.8 MB and 0.099% of a core in one run, at load averages of 150 to 280.
+The limits are 20 MB and 0.1%, so the CPU has no room to spare on a busy machine.
+
 ## What publishing to 400,000 costs the queriers
 
     tallyproof-lab up --dir /tmp/lab --agents 400000 --churn 1 &
