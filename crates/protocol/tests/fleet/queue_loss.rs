@@ -199,3 +199,19 @@ fn questions_that_meet_the_same_dead_relay_move_its_stores_once() {
     let most = retried.try_iter().map(hosts).max();
     assert!(most < Some(25), "{most:?} hosts of one store were asked again");
 }
+
+#[test]
+fn a_round_trip_that_was_measured_in_a_stall_is_measured_again() {
+    let mut world = World::new(1200, 40, 3, 1);
+    world.warm_up();
+    world.hold_back(|port| port == 0, 3900);
+    (0..12).for_each(|_| _ = world.ask("n < 100"));
+    world.heal();
+    let ask = |turn: usize| {
+        // With nobody missing, the first trip would not wait for its timeout.
+        world.unplug(move |n| n / 10 == 100 + turn);
+        world.ask("n < 30").count
+    };
+    let counts = Vec::from_iter((0..4).map(ask));
+    assert_eq!(counts, [Some(30); 4]);
+}

@@ -317,6 +317,17 @@ impl Batch {
             let step = match self.orders.due() {
                 Some(due) => Step::WaitUntil(due),
                 None if self.unasked > 0 => Step::WaitUntil(deadline),
+                // Only the second trip can show that the round trip is shorter than it is thought
+                // to be, so it leaves while there is time.
+                None if trip.number == 0 => {
+                    let latest = self.orders.sent_at + (deadline - self.orders.sent_at) / 2;
+                    match self.step(now, &trip, left, rtt) {
+                        Step::WaitUntil(until) if now < latest => {
+                            Step::WaitUntil(until.min(latest))
+                        }
+                        _ => Step::NextTrip,
+                    }
+                }
                 None => self.step(now, &trip, left, rtt),
             };
             if let Step::WaitUntil(until) = step {
