@@ -5,10 +5,8 @@ use std::sync::LazyLock;
 
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
-use tallyproof::agent::Identity;
-use tallyproof::enrolment::{
-    AgentApplication, Certificate, CheckIn, Member, NodeToken, RelayApplication,
-};
+use tallyproof::agent::{CheckIn, Identity};
+use tallyproof::enrolment::{AgentApplication, Certificate, Member, NodeToken, RelayApplication};
 use tallyproof_protocol::Event;
 use tallyproof_question::{Host, Question};
 use tallyproof_registry::{

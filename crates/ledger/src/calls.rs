@@ -5,18 +5,15 @@
 //! call, so an election alone neither ends a call nor causes it to be refused.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
-use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
 use crate::consensus::LEASE;
-use crate::node::Node;
+use crate::node::{Handler, Node};
 use crate::peers::{Connection, Lane, Reply, Request, timeout_for};
 use crate::{NodeId, Unavailable};
 
@@ -45,13 +42,6 @@ pub enum CallError {
     Lost(String),
     #[error("the leader did not reply in time")]
     TimedOut,
-}
-
-#[derive(Clone)]
-pub struct Handler {
-    pub run: Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>,
-    /// Where calls run and their replies are encrypted, away from the threads that send heartbeats.
-    pub runtime: Handle,
 }
 
 pub async fn call(node: &Node, request: Bytes, deadline: Instant) -> Result<Bytes, CallError> {

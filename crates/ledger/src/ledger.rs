@@ -8,10 +8,10 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::JoinHandle;
 use tokio::time::timeout_at;
 
-use crate::calls::{self, Handler};
+use crate::calls;
 use crate::consensus::{Command, Outcome};
 use crate::leader::{COPIES, too_few_disks};
-use crate::node::Node;
+use crate::node::{Handler, Node};
 use crate::record::Packed;
 use crate::store::{Fault, Lookup, Store, View};
 use crate::tables::check_key;

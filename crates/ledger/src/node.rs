@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use crate::calls::Handler;
 use crate::consensus::{LogId, Types, Vote};
 use crate::peer_status::PeerStatus;
 use crate::peers::{Peers, Reply, Request};
@@ -21,6 +23,13 @@ use crate::{Config, NodeId, Status, Unavailable};
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub type Raft = openraft::Raft<Types, Machine>;
+
+#[derive(Clone)]
+pub struct Handler {
+    pub run: Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>,
+    /// Where calls run and their replies are encrypted, away from the threads that send heartbeats.
+    pub runtime: Handle,
+}
 
 pub struct Node {
     pub config: Config,

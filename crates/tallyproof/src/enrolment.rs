@@ -11,8 +11,6 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, PublicKey, RelayId, RelayView, SecretKey, Signature};
 use utoipa::ToSchema;
 
-use crate::agent::Identity;
-
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct AgentApplication {
     pub host: String,
@@ -67,18 +65,6 @@ pub struct RelayIdentity {
     pub certificate: Certificate,
     /// The address to which the fleet will send the relay's datagrams.
     pub address: SocketAddr,
-}
-
-/// The reply to an agent's check-in.
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
-pub struct CheckIn {
-    /// The same form as at enrolment. It changes if the host was moved or renamed, or the registry
-    /// restored.
-    #[schema(value_type = Object)]
-    pub identity: Identity,
-    /// Seconds until the next check-in. The period grows with the fleet, to keep the queriers' load
-    /// constant, and is short for an unlinked agent.
-    pub again_in_s: u32,
 }
 
 /// The time over which agents spread their fetches of staged keys, given the usual check-in period.

@@ -15,9 +15,10 @@ use std::{
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tallyproof::{
+    agent::CheckIn,
     client::Client,
     config::ClientConfig,
-    enrolment::{CheckIn, Member, NodeToken, key_spread},
+    enrolment::{Member, NodeToken, key_spread},
     querier::check_in_period_s,
 };
 use tallyproof_protocol::{Agent, MissingKeys, Time};

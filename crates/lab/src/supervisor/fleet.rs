@@ -1,6 +1,7 @@
 //! The processes of a running fleet: starting them, reading their meters, and stopping them.
 
 use std::{
+    collections::BTreeMap,
     io::{BufWriter, Write},
     net::SocketAddr,
     ops::Range,
@@ -11,13 +12,12 @@ use std::{
 use anyhow::Result;
 use rayon::prelude::*;
 use rustix::process::Signal;
-use tallyproof::{client::Client, config::ClientConfig};
+use tallyproof::{client::Client, config::ClientConfig, notice::Notifier};
 use tallyproof_registry::{AgentId, Bytes, Registry, RelayId};
 
 use super::{
     hosts::Labels,
     import::Import,
-    notices::Notifiers,
     prepare::{Layout, Prepared},
     process::Process,
 };
@@ -46,7 +46,8 @@ pub(super) struct Fleet {
     pub labels: Labels,
     /// Set by `heal`, and cleared once enough queriers are up to lift the quarantine.
     pub quarantine_to_lift: bool,
-    pub notifiers: Notifiers,
+    /// The hosts that may hold a lease, and so must give notice when they start.
+    pub notifiers: BTreeMap<AgentId, Notifier>,
     pub import: Import,
     _claims: (std::fs::File, super::ports::Claim),
 }
@@ -107,7 +108,7 @@ impl Fleet {
             import,
             labels: Labels::new(&layout.fleet(), entries),
             quarantine_to_lift: false,
-            notifiers: Notifiers::new(),
+            notifiers: BTreeMap::new(),
             _claims: claims,
             layout,
             plan,

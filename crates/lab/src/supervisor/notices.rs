@@ -2,7 +2,6 @@
 //! simulated agents, with the shipped code and through the real API, over shared connections.
 
 use std::{
-    collections::BTreeMap,
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -25,9 +24,6 @@ const NOTICES_AT_ONCE: usize = 256;
 const TIMEOUT: Duration = Duration::from_secs(20);
 /// An agent that has been off for long greets its relays every 10 s or so.
 const RELINK_WITHIN: Duration = Duration::from_secs(15);
-
-/// The hosts that may hold a lease, and so must give notice when they start.
-pub(super) type Notifiers = BTreeMap<AgentId, Notifier>;
 
 impl Fleet {
     pub fn switch_off(&mut self, file: &Path) -> Result<()> {

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Credentials, PublicKey, Registry, SecretKey};
+use utoipa::ToSchema;
 
 use crate::config::AgentConfig;
 use crate::enrolment::{AgentApplication, Certificate, Readmission};
@@ -21,6 +22,18 @@ pub struct Identity {
     pub certificate: Option<Certificate>,
     /// The agent's own key. Earlier releases left it out.
     pub key: Option<PublicKey>,
+}
+
+/// The reply to an agent's check-in.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct CheckIn {
+    /// The same form as at enrolment. It changes if the host was moved or renamed, or the registry
+    /// restored.
+    #[schema(value_type = Object)]
+    pub identity: Identity,
+    /// Seconds until the next check-in. The period grows with the fleet, to keep the queriers' load
+    /// constant, and is short for an unlinked agent.
+    pub again_in_s: u32,
 }
 
 impl Identity {

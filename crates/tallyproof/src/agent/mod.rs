@@ -17,7 +17,7 @@ use tallyproof_question::Host;
 use tallyproof_registry::SecretKey;
 
 use self::guard::Guarded;
-pub use self::identity::Identity;
+pub use self::identity::{CheckIn, Identity};
 use self::indicators::IndicatorUpdater;
 pub use self::indicators::SignedDelta;
 use self::lan::LanLink;

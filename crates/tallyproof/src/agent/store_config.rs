@@ -7,11 +7,11 @@ use tallyproof_net::Waker;
 use tallyproof_protocol::{Agent, MissingKeys};
 use tallyproof_registry::{Credentials, SecretKey};
 
-use super::Identity;
+use super::{CheckIn, Identity};
 use crate::background_fetch::{BackgroundFetch, Fetched, get_or_ask_back_in};
 use crate::client::Client;
 use crate::config::{AgentConfig, ClientConfig};
-use crate::enrolment::{CheckIn, Member, NodeToken, key_spread};
+use crate::enrolment::{Member, NodeToken, key_spread};
 use crate::files;
 
 /// On a lossy link a relay may take a few tries to answer. After this long without a link, the

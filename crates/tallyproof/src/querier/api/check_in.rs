@@ -10,7 +10,8 @@ use utoipa::IntoParams;
 
 use super::App;
 use super::extract::{Enrolled, Query};
-use crate::enrolment::{CheckIn, Member, RelayViewUpdate};
+use crate::agent::CheckIn;
+use crate::enrolment::{Member, RelayViewUpdate};
 use crate::querier::{Refusal, check_ins, edits, restore, run_queued};
 
 /// The rate at which all relays together poll for a new relay view.

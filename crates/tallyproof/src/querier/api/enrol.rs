@@ -9,7 +9,8 @@ use tallyproof_registry::{AgentId, Edit, PublicKey, RelayId};
 
 use super::extract::{Body, Claimed, NewAgent, NewRelay, check_name};
 use super::{App, json_bytes, pending};
-use crate::enrolment::{AgentApplication, Certificate, CheckIn, RelayApplication, RelayIdentity};
+use crate::agent::CheckIn;
+use crate::enrolment::{AgentApplication, Certificate, RelayApplication, RelayIdentity};
 use crate::querier::edits::{Pending, Subject};
 use crate::querier::enrolment_request::{EnrolmentRequest, EnrolmentState};
 use crate::querier::{Refusal, Service, check_ins, relay_addresses, run_queued};
