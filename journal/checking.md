@@ -100,3 +100,16 @@ a registry's signature with a capital letter in its hex.
 
 On the code of 81e3928, all 13 ran for 10 minutes with no failure, on a busy machine: about 10,000 scripts for each kind of node, and from 240,000 (`facts`) to
 20 million (`evidence`) inputs for the others.
+
+On the code of 43ac938, which added pings and pongs to the seeds, all 13 again ran for 10 minutes with no finding. Each had one core at the lowest priority,
+on 32 cores with a load average of about 60 to 230. `facts` ran far fewer inputs than before, and we did not find out why.
+
+| Target | Inputs | Target | Inputs |
+|---|---:|---|---:|
+| `agent` | 18,958 | `relay_view` | 300,187 |
+| `relay` | 19,505 | `enrolment` | 5,242,562 |
+| `querier` | 16,625 | `inventory` | 1,244,158 |
+| `frame` | 87,287,684 | `config` | 929,064 |
+| `expression` | 6,006,392 | `facts` | 17,768 |
+| `evidence` | 7,871,559 | `ledger` | 31,428,046 |
+| `registry` | 24,148,348 | | |
