@@ -73,11 +73,8 @@ pub struct Tuning {
 /// How many times each kind of datagram is sent. Copies leave in one system call and add no round
 /// trip, so they cost less than acknowledgements. At 20% loss, four copies fail one time in 625.
 pub struct Copies {
-    /// Between a relay and an agent, the first time that it asks for the agent's own receipt.
-    pub first_direct: u8,
-    /// The same when it asks again, or for a witness.
-    pub to_agent: u8,
-    pub from_agent: u8,
+    /// Between a relay and an agent, about the agent's own receipt or witness.
+    pub agent: u8,
     /// Between a relay and a collector, about a whole segment.
     pub collector: u8,
     pub poll: u8,
@@ -92,9 +89,7 @@ pub struct Copies {
 
 pub const TUNING: Tuning = Tuning {
     copies: Copies {
-        first_direct: 2,
-        to_agent: 3,
-        from_agent: 4,
+        agent: 4,
         collector: 6,
         poll: 2,
         to_collector: 3,

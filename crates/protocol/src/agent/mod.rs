@@ -30,7 +30,7 @@ use crate::{
     Node, Outbox, Time,
     rate_limiter::RateLimiter,
     replay_window::{ReplayWindow, least_needed},
-    tuning::{Copies, TUNING},
+    tuning::TUNING,
     wire::{
         Aggregate, Frame, FromAgent, IndicatorHint, Kind, Mac, PartId, Poll, Request, Seats,
         SweepId, ToAgent, ToCollector, WitnessRequest,
@@ -190,8 +190,8 @@ impl Agent {
         let (ToAgent::Welcome { relay, .. } | ToAgent::Ask { relay, .. }) = message;
         let uplink = self.uplinks.iter_mut().find(|uplink| uplink.relay.relay == relay)?;
         (uplink.key.verifies(frame) && uplink.limiter.allows(now)).then_some(())?;
-        let (sweep, attempt, request) = match message {
-            ToAgent::Ask { sweep, attempt, request, .. } => (sweep, attempt, request),
+        let (sweep, request) = match message {
+            ToAgent::Ask { sweep, request, .. } => (sweep, request),
             ToAgent::Welcome { next_hello_ms, keys, .. } => {
                 self.keyring.compare(self.credentials.store_config.version, keys, was_cut_off);
                 uplink.take_welcome(now, next_hello_ms, self.credentials.store_config.keepalive_s);
@@ -212,13 +212,7 @@ impl Agent {
             }
             Request::Receipt | Request::Collect { .. } => {
                 let receipt = FromAgent::Receipt { sweep, receipt: self.receipt(at)? };
-                let Copies { first_direct, from_agent, .. } = TUNING.copies;
-                self.send(
-                    relay,
-                    &receipt,
-                    if attempt == 1 { first_direct } else { from_agent },
-                    out,
-                );
+                self.send(relay, &receipt, TUNING.copies.agent, out);
             }
             Request::Witness(request) => self.testify(at, relay, request, out),
         }
@@ -325,7 +319,7 @@ impl Agent {
                 let seal = Opening { value, ..opening }.seal(text.wording());
                 let signature = Witness::sign(&self.key, &digest, agent, seal).signature;
                 let witness = FromAgent::Witness { sweep: *id, query, seal, signature };
-                self.send(relay, &witness, TUNING.copies.from_agent, out);
+                self.send(relay, &witness, TUNING.copies.agent, out);
             }
         }
     }
@@ -352,7 +346,7 @@ impl Agent {
                 self.send(
                     relay,
                     &FromAgent::Collected { sweep, receipts },
-                    TUNING.copies.from_agent,
+                    TUNING.copies.agent,
                     out,
                 );
             }

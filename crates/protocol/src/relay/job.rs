@@ -278,8 +278,7 @@ impl Job {
         let message = ToAgent::Ask { relay: cx.view.relay, sweep: cx.sweep.id(), attempt, request };
         let copies = match request {
             Request::Collect { .. } => TUNING.copies.collector,
-            Request::Receipt if attempt == 1 => TUNING.copies.first_direct,
-            Request::Receipt | Request::Witness(_) => TUNING.copies.to_agent,
+            Request::Receipt | Request::Witness(_) => TUNING.copies.agent,
         };
         out.write(contact.address, copies, |buffer| {
             key.write(buffer, Kind::ToAgent, link.agent.0, &message, &cx.sweep.bytes);

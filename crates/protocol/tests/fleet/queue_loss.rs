@@ -95,8 +95,8 @@ fn share_an_interface(world: &mut World, asks_per_ms: u64) -> Rc<Cell<u64>> {
     dropped
 }
 
-/// How many asks a sweep of 12,000 hosts takes, at two copies each.
-const SWEEP: u64 = 2 * 12_000;
+/// How many asks a sweep of 12,000 hosts takes, at four copies each.
+const SWEEP: u64 = 4 * 12_000;
 
 /// The asks that are dropped, and whether the count is exact, for the 12th to the 21st question on
 /// an interface that needs this long for a sweep.
