@@ -23,7 +23,6 @@ fn requests_during_a_stall(world: &mut World) -> usize {
 }
 
 #[test]
-#[ignore = "an open fault: repeats do not back off; see journal/failover.md"]
 fn witnesses_that_are_only_queued_are_not_requested_again_and_again() {
     let (mut new, mut warm) = (World::new(1200, 40, 3, 1), World::new(1200, 40, 3, 1));
     warm.warm_up();

@@ -348,7 +348,7 @@ impl Batch {
                 rate_limit = pacer.rate_limit as u64,
                 "a trip has ended"
             );
-            self.is_complete |= trip.number > 0 && !self.owes_turns(&trip);
+            self.is_complete |= !self.owes_turns(&trip);
             if let Step::Finish = step {
                 return Some(self.finish(now, rtt, pacer));
             }
@@ -365,7 +365,7 @@ impl Batch {
         rng: &mut impl CryptoRng,
     ) {
         let (topology, is_first) = (Arc::clone(&self.receipts.topology), ended.number == 0);
-        let (hosts, asks_anew) = (topology.hosts.len(), is_first || self.owes_turns(&ended));
+        let (hosts, asks_anew) = (topology.hosts.len(), self.owes_turns(&ended));
         if ended.number == 1 {
             // Even if all that is missing was lost by chance, the links may be better than feared.
             let (mut loss, all) = (fleet.trip_loss, Vec::from_iter(&self.reports.requests));

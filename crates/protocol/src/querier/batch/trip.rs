@@ -13,9 +13,6 @@ use crate::{Time, rtt::RttEstimator, tuning::TUNING};
 /// This share of the expected hosts is too little to keep a trip open for.
 const STRAGGLERS: f64 = 0.005;
 
-/// More missing witnesses than this are a stall and not bad luck, so they are not repeated early.
-const MAX_REPEATED_WITNESSES: usize = 1000;
-
 #[derive(Clone, Copy)]
 pub struct Trip {
     /// Counts from zero.
@@ -91,8 +88,8 @@ impl Batch {
     /// Whether a missing host has yet to be asked by every relay, once this trip is over.
     pub(super) fn owes_turns(&self, trip: &Trip) -> bool {
         let is_mostly_missing = |at: usize| self.parts[at].is_mostly(self.missing_in(at));
-        self.not_asked_singly().any(|at| trip.number < 2 || !is_mostly_missing(at))
-            && !self.is_in_outage()
+        let is_owed = |at| trip.number < 2 || !is_mostly_missing(at);
+        trip.number == 0 || (self.not_asked_singly().any(is_owed) && !self.is_in_outage())
     }
 
     fn not_asked_singly(&self) -> impl Iterator<Item = usize> {
@@ -106,7 +103,7 @@ impl Batch {
         !self.extra_time.is_zero() && self.missing <= TUNING.max_probes
     }
 
-    /// Call it once all of the trip's orders have left.
+    /// Decides what the batch does next. Call it once all of the trip's orders have left.
     pub(super) fn step(
         &self,
         now: Time,
@@ -114,37 +111,19 @@ impl Batch {
         left: Outstanding,
         rtt: &RttEstimator,
     ) -> Step {
-        let (sent_at, are_few) = (self.orders.sent_at, self.missing <= TUNING.few_hosts);
-        let repeats = self.repeats() && left.witnesses < MAX_REPEATED_WITNESSES;
-        let is_measuring = trip.number == 0 || (trip.number == 1 && trip.witnesses > 0);
-        let (stalled, limit) = match (repeats, is_measuring) {
-            // The more are missing, the more likely is a stall, which asking again would make worse.
-            (false, _) => {
-                let missing = self.missing as f64 / self.expected.max(1) as f64;
-                (missing, sent_at + TUNING.max_trip_wait.max(2 * rtt.timeout()))
-            }
-            (true, true) => (0.0, sent_at + TUNING.max_trip_wait),
-            (true, false) => (0.0, trip.started_at + TUNING.repeat_every),
+        let has_more_to_ask = left.needs_more_witnesses || self.owes_turns(trip);
+        let next_trip_at = match has_more_to_ask && self.has_only_stragglers(trip, left) {
+            true => now,
+            false => self.times_out_at(trip, left, rtt),
         };
-        let quiet = rtt.smoothed().mul_f64(0.75 + 3.0 * stalled);
-        let mut next_trip_at = (self.progress.1 + quiet).max(sent_at + rtt.timeout()).min(limit);
-        let mut gives_up_at = Time::NEVER;
-        if trip.number == 0 || left.needs_more_witnesses || self.owes_turns(trip) {
-            // The next trip can make up for a few stragglers at no cost in time.
-            let is_nearly_done = self.missing as f64 <= STRAGGLERS * self.expected as f64
-                && self.can_speculate()
-                && are_few
-                && left.witnesses == 0
-                && (trip.number > 0 || (self.heard > 0 && !self.is_too_silent()));
-            if is_nearly_done {
-                next_trip_at = now;
-            }
-        } else {
-            gives_up_at = self.gives_up_at(left, rtt);
-        }
+        let gives_up_at = match has_more_to_ask {
+            true => Time::NEVER,
+            false => self.receipts_due_at(rtt).max(self.witnesses_due_at(left, rtt)),
+        };
         if now >= gives_up_at {
             Step::Finish
         } else if next_trip_at + rtt.min() > gives_up_at || trip.number == u8::MAX {
+            // Another trip's replies would come too late.
             Step::WaitUntil(gives_up_at)
         } else if now < next_trip_at {
             Step::WaitUntil(next_trip_at)
@@ -153,11 +132,35 @@ impl Batch {
         }
     }
 
-    /// How long a batch that has asked for everything keeps waiting depends on what is at stake.
-    fn gives_up_at(&self, left: Outstanding, rtt: &RttEstimator) -> Time {
-        let needed = self.unanswered().map(|it| it.sketch.iter().count() + it.decoys.len()).max();
-        if left.witnesses * 2 > needed.unwrap_or(0) || left.receipts * 2 > self.expected {
-            // Most are missing, which is more likely a stall.
+    /// Whether so few hosts are missing that the next trip can ask them at no cost in time.
+    fn has_only_stragglers(&self, trip: &Trip, left: Outstanding) -> bool {
+        let few = TUNING.few_hosts.min((STRAGGLERS * self.expected as f64) as usize);
+        // Silent hosts are probed in the first trip, and their replies may change the status.
+        let awaits_probes = trip.number == 0 && (self.heard == 0 || self.is_too_silent());
+        self.missing <= few && self.can_speculate() && left.witnesses == 0 && !awaits_probes
+    }
+
+    /// When to take the trip's missing replies for lost, and ask again.
+    fn times_out_at(&self, trip: &Trip, left: Outstanding, rtt: &RttEstimator) -> Time {
+        let sent_at = self.orders.sent_at;
+        let repeats = self.repeats() && !self.lacks_most_witnesses(left);
+        // The first receipts and the first witnesses measure the links, so they are waited for.
+        let is_measuring = trip.number == 0 || (trip.number == 1 && trip.witnesses > 0);
+        if repeats && !is_measuring {
+            return trip.started_at + TUNING.repeat_every;
+        }
+        // The more hosts are missing, the more likely is a stall, which a retry would make worse.
+        let missing = if repeats { 0.0 } else { self.missing as f64 / self.expected.max(1) as f64 };
+        let idle_timeout = rtt.smoothed().mul_f64(0.75 + 3.0 * missing);
+        let limit = sent_at + TUNING.max_trip_wait.max(2 * rtt.timeout());
+        (self.progress.1 + idle_timeout).clamp(sent_at + rtt.timeout(), limit)
+    }
+
+    /// When to give up on the missing receipts, once every relay has asked for them. The more the
+    /// answer's status depends on them, the later that is.
+    pub(super) fn receipts_due_at(&self, rtt: &RttEstimator) -> Time {
+        if self.missing * 2 > self.expected {
+            // That is more likely a stall than an outage.
             return Time::NEVER;
         }
         let new_silence = |part: usize| HostCounts {
@@ -170,17 +173,17 @@ impl Batch {
         let is_rescuing = |at: usize| self.parts[at].rescued > 0 && !self.missing_in(at).is_empty();
 
         let tries = rtt.timeout() * TUNING.tries;
-        let for_receipts = if self.is_in_outage() {
-            // The sample's tries began before the others had all been asked.
-            let had = self.asked_at - self.sample.drawn_at;
-            (tries + self.extra_time).saturating_sub(had).max(rtt.timeout())
+        let wait = if self.is_in_outage() {
+            // The sample was first asked before the other hosts were, and that time counts.
+            let waited = self.asked_at - self.sample.drawn_at;
+            (tries + self.extra_time).saturating_sub(waited).max(rtt.timeout())
         } else if self.exceeds_tolerance(new_silence) || self.not_asked_singly().next().is_some() {
-            // Much is at stake, and these hosts were heard lately, so they may only be slow.
+            // The status is at stake, and the last sweep heard these hosts, so they may be slow.
             tries + self.extra_time
         } else if !self.extra_time.is_zero()
             && (self.exceeds_tolerance(all_silence) || self.watched.iter().any(is_unheard))
         {
-            // It is too, but these hosts were silent before, and get only what chance calls for.
+            // The status is at stake, but these hosts were silent before. Allow only for burst loss.
             rtt.timeout() + self.extra_time
         } else if self.is_too_silent() || (0..self.parts.len()).any(is_rescuing) {
             // A host whose first route failed may have one relay left, which needs time to retry.
@@ -193,17 +196,26 @@ impl Batch {
         } else {
             Duration::ZERO
         };
-        // A witness gets a round trip longer than its receipt took. While they keep coming, the
-        // rest are more likely queued than withheld.
-        let for_witnesses =
-            tries.max(self.matched_at - self.started_at + rtt.min()) + self.extra_time;
-        let for_witnesses =
-            (self.requested_at + for_witnesses).max(self.progress.1 + rtt.timeout());
-        (self.asked_at + for_receipts).max(if left.witnesses > 0 {
-            for_witnesses
-        } else {
-            Time::default()
-        })
+        self.asked_at + wait
+    }
+
+    /// When to give up on the missing witnesses. A witness gets a round trip longer than its
+    /// receipt took. While witnesses keep coming, the rest are more likely queued than withheld.
+    fn witnesses_due_at(&self, left: Outstanding, rtt: &RttEstimator) -> Time {
+        if left.witnesses == 0 {
+            return Time::default();
+        } else if self.lacks_most_witnesses(left) {
+            return Time::NEVER;
+        }
+        let receipts_took = self.matched_at - self.started_at;
+        let wait = (rtt.timeout() * TUNING.tries).max(receipts_took + rtt.min()) + self.extra_time;
+        (self.requested_at + wait).max(self.progress.1 + rtt.timeout())
+    }
+
+    /// If so, they are more likely waiting in a queue than lost or withheld.
+    fn lacks_most_witnesses(&self, left: Outstanding) -> bool {
+        let needed = self.unanswered().map(|it| it.sketch.iter().count() + it.decoys.len()).max();
+        left.witnesses * 2 > needed.unwrap_or(0)
     }
 
     /// Whether the fleet or any store has too many unheard hosts, by these counts for each part.
