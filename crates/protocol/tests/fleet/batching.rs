@@ -1,5 +1,6 @@
 //! Questions that are queued together share a sweep, but get independent samples and answers.
 
+use tallyproof_protocol::wire::Request;
 use tallyproof_question::MAX_EXPRESSION_BYTES;
 use tallyproof_sketch::{Answer, Status};
 
@@ -63,4 +64,22 @@ fn in_overload_each_question_is_refused_or_answered_exactly_and_in_time() {
         world.replies[&ticket].iter().for_each(|answer| assert_exactly(answer, 3));
     }
     assert!(turned_away > 0 && world.replies.values().flatten().count() > 300);
+}
+
+#[test]
+fn a_missing_witness_delays_only_the_question_that_needs_it() {
+    let mut world = World::new(1200, 12, 3, 5);
+    world.warm_up();
+    let [delayed, prompt] = ["n < 30", "n >= 30 && n < 60"].map(|it| world.submit(it).unwrap());
+    let port = world.agent_port(7);
+    world.drop_if(move |sent| {
+        sent.to() == port && matches!(sent.request(), Some(Request::Witness(_)))
+    });
+    while !world.replies.contains_key(&prompt) {
+        world.tick();
+    }
+    assert!(!world.replies.contains_key(&delayed));
+    assert_exactly(world.replies[&prompt].as_ref().unwrap(), 30);
+    world.pass(BUDGET);
+    assert_eq!(world.replies[&delayed].as_ref().unwrap().withheld_hosts, ["h7"]);
 }

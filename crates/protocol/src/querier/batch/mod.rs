@@ -332,6 +332,9 @@ impl Batch {
             };
             if let Step::WaitUntil(until) = step {
                 self.wake_at = until.min(deadline);
+                if self.queries.len() > 1 && self.orders.due().is_none() {
+                    self.release_complete_queries(now, &trip, rtt);
+                }
                 return None;
             }
 
@@ -353,6 +356,23 @@ impl Batch {
                 return Some(self.finish(now, rtt, pacer));
             }
             self.begin_next_trip(now, (trip, left, deadline), fleet, pacer, rng);
+        }
+    }
+
+    /// Once the batch has stopped waiting for receipts, a query that has all its witnesses is
+    /// answered at once. Otherwise one host that has just died would delay up to sixteen answers.
+    fn release_complete_queries(&mut self, now: Time, trip: &Trip, rtt: &RttEstimator) {
+        if self.owes_turns(trip) {
+            return;
+        }
+        let due = self.receipts_due_at(rtt);
+        if now < due {
+            self.wake_at = self.wake_at.min(due);
+            return;
+        }
+        self.is_complete = true;
+        for query in self.queries.iter_mut().filter(|it| it.lacking().next().is_none()) {
+            query.request.deadline = query.request.deadline.min(now);
         }
     }
 
