@@ -62,8 +62,10 @@ fn a_top_relay_cannot_vouch_for_a_dropper_that_is_not_below_it() {
         }
         [reply, claim]
     });
-    let answers = [(); 8].map(|()| world.ask("n < 30"));
-    assert_eq!(answers[7].named_relays, named(dropper, Offence::DroppedWitnesses));
+    // A sweep's losses count only after a second, since its replies may be late.
+    (0..5).for_each(|_| drop(world.ask("n < 30")));
+    world.wait(1);
+    assert_eq!(world.ask("n < 30").named_relays, named(dropper, Offence::DroppedWitnesses));
 }
 
 #[test]

@@ -143,7 +143,8 @@ impl Batch {
     /// When to take the trip's missing replies for lost, and ask again.
     fn times_out_at(&self, trip: &Trip, left: Outstanding, rtt: &RttEstimator) -> Time {
         let sent_at = self.orders.sent_at;
-        let repeats = self.repeats() && !self.lacks_most_witnesses(left);
+        // If not one witness has come, they are more likely waiting in a queue than lost.
+        let repeats = self.repeats() && left.witnesses < self.needed_witnesses().max(1);
         // The first receipts and the first witnesses measure the links, so they are waited for.
         let is_measuring = trip.number == 0 || (trip.number == 1 && trip.witnesses > 0);
         if repeats && !is_measuring {
@@ -204,7 +205,8 @@ impl Batch {
     fn witnesses_due_at(&self, left: Outstanding, rtt: &RttEstimator) -> Time {
         if left.witnesses == 0 {
             return Time::default();
-        } else if self.lacks_most_witnesses(left) {
+        } else if left.witnesses * 2 > self.needed_witnesses() {
+            // That is more likely a stall than a relay that withholds them.
             return Time::NEVER;
         }
         let receipts_took = self.matched_at - self.started_at;
@@ -212,10 +214,10 @@ impl Batch {
         (self.requested_at + wait).max(self.progress.1 + rtt.timeout())
     }
 
-    /// If so, they are more likely waiting in a queue than lost or withheld.
-    fn lacks_most_witnesses(&self, left: Outstanding) -> bool {
+    /// The most that any unanswered query needs.
+    fn needed_witnesses(&self) -> usize {
         let needed = self.unanswered().map(|it| it.sketch.iter().count() + it.decoys.len()).max();
-        left.witnesses * 2 > needed.unwrap_or(0)
+        needed.unwrap_or(0)
     }
 
     /// Whether the fleet or any store has too many unheard hosts, by these counts for each part.
