@@ -59,6 +59,8 @@ pub struct Tuning {
     pub rate_growth: f64,
     /// A sweep is spread over this many times the queueing delay of the last few.
     pub spread_per_queueing: f64,
+    /// The share of the fleet that may be in flight. It is more if a sweep leaves within a round trip.
+    pub window: f64,
     /// A part changes its route if its receipts took over this many times the median.
     pub outlier_delay: f64,
     /// How many witnesses, each over one route, are requested in the time that a sweep is spread over.
@@ -127,6 +129,7 @@ pub const TUNING: Tuning = Tuning {
     congestion_loss: 0.003,
     rate_growth: 0.007,
     spread_per_queueing: 3.0,
+    window: 0.65,
     outlier_delay: 1.5,
     witnesses_per_spread: 50_000.0,
     max_open_batches: 6,

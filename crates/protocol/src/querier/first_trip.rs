@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{
     Outbox, Time,
+    rtt::RttEstimator,
     tuning::TUNING,
     wire::{Method, Seats, SignedSweep, Sweep, Task, Work},
 };
@@ -73,13 +74,19 @@ impl FirstTrip {
         &mut self,
         now: Time,
         batches: &mut [Batch],
-        (fleet, pacer): (&FleetState, &Pacer),
+        (fleet, pacer, rtt): (&FleetState, &Pacer, &RttEstimator),
         rng: &mut impl Rng,
         out: &mut Outbox,
     ) {
+        let in_flight: usize = batches.iter().map(Batch::in_flight).sum();
+        // Only a batch that has asked every part can time out, and so reopen the window.
+        let follows_another = batches.iter().any(|it| it.unasked == 0 && it.in_flight() > 0);
         let mut active: Vec<_> = batches.iter_mut().filter(|batch| batch.unasked > 0).collect();
         let Some(first) = active.first().filter(|_| self.due() <= now) else { return };
         let topology = Arc::clone(&first.receipts.topology);
+        if follows_another && in_flight > pacer.window(topology.hosts.len(), rtt.min()) {
+            return self.orders.begin_trip(now + TUNING.jitter / 4);
+        }
         self.orders.set_pace(pacer.spread(topology.hosts.len()), &topology);
         while !active.is_empty() && self.orders.has_room(now) {
             let headers = active.iter().map(|batch| &batch.header);
@@ -90,7 +97,9 @@ impl FirstTrip {
             let part = self.part_order[self.position];
             self.position = (self.position + 1) % self.part_order.len();
             let state = self.ask(part, &current, &topology, fleet, rng);
-            active.iter_mut().for_each(|batch| batch.asked(now, part, state.clone()));
+            for (at, batch) in active.iter_mut().enumerate() {
+                batch.asked(now, part, PartState { counts_in_flight: at == 0, ..state.clone() });
+            }
             active.retain(|batch| batch.unasked > 0);
             self.current = Some(current);
         }

@@ -6,10 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use rand::{
-    Rng,
-    seq::{IndexedRandom, IteratorRandom},
-};
+use rand::{Rng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, RelayId, StoreId};
 use tallyproof_sketch::Proof;
@@ -143,7 +140,10 @@ impl FleetState {
         if !routes.iter().all(|route| self.droppers.trusts(route)) {
             return routes;
         }
-        let by_relay = routes.chunk_by(|a, b| a.last() == b.last());
-        by_relay.filter_map(|routes| routes.choose(rng).copied()).collect()
+        let choose = |to_one_relay: &[&'a Route]| {
+            let in_reach = to_one_relay.iter().filter(|route| self.pings.is_in_reach(route[0]));
+            in_reach.choose(rng).or(to_one_relay.first()).copied()
+        };
+        routes.chunk_by(|a, b| a.last() == b.last()).filter_map(choose).collect()
     }
 }

@@ -450,7 +450,7 @@ impl Node for Querier {
             self.first_trip.send(
                 now,
                 &mut self.batches,
-                (&self.fleet, &self.pacer),
+                (&self.fleet, &self.pacer, &self.rtt),
                 &mut self.rng,
                 out,
             );

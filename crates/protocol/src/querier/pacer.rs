@@ -2,7 +2,8 @@
 //!
 //! It has two signals, both from first trips. Long queues and starved processors make receipts
 //! late, and a sweep is spread in proportion to that. Short queues drop them instead, and each such
-//! loss cuts a limit on the rate, which then grows back slowly, as TCP's window does.
+//! loss cuts a limit on the rate, which then grows back slowly, as TCP's window does. Both act on
+//! later sweeps. Within a sweep, a window bounds the hosts that have been asked and not yet heard.
 
 use std::time::Duration;
 
@@ -43,6 +44,14 @@ impl Pacer {
     pub fn spread(&self, hosts: usize) -> Duration {
         let limit = Duration::from_secs_f64(hosts as f64 / self.rate_limit);
         self.queueing.mul_f64(TUNING.spread_per_queueing).max(limit).min(slowest(hosts))
+    }
+
+    /// The most hosts that may be in flight while one sweep follows another. A single sweep may
+    /// outrun the fleet a little, since queues absorb that. Several in a row would fill the queues,
+    /// and each would wait for all of those before it.
+    pub fn window(&self, hosts: usize, min_rtt: Duration) -> usize {
+        let sweeps_per_rtt = min_rtt.div_duration_f64(self.spread(hosts)).max(1.0);
+        (TUNING.window * sweeps_per_rtt * hosts as f64) as usize
     }
 
     /// Retries go before new batches, which would meet the same full queues.

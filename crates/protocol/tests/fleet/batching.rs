@@ -83,3 +83,21 @@ fn a_missing_witness_delays_only_the_question_that_needs_it() {
     world.pass(BUDGET);
     assert_eq!(world.replies[&delayed].as_ref().unwrap().withheld_hosts, ["h7"]);
 }
+
+/// Relays that are 300 ms behind stand for a fleet that is short of processors.
+#[test]
+fn a_sweep_does_not_follow_another_until_that_one_is_being_answered() {
+    let mut world = World::with_stores(6000, 60, 45, 3, 6);
+    let relays = world.relay_ports();
+    world.hold_back(move |port| relays.contains(&port), 75);
+    let orders = world.tap(|sent| sent.orders());
+    let first = world.submit("n < 30").unwrap();
+    world.pass(ms(100));
+    assert_eq!(orders.try_iter().count(), 60);
+    let second = world.submit("n < 40").unwrap();
+    world.pass(ms(150));
+    assert!(orders.try_iter().count() < 30);
+    world.pass(BUDGET);
+    assert_exactly(world.replies[&first].as_ref().unwrap(), 30);
+    assert_exactly(world.replies[&second].as_ref().unwrap(), 40);
+}

@@ -71,6 +71,8 @@ pub struct Batch {
     expected: usize,
     missing: usize,
     heard: usize,
+    /// How many of the missing hosts count against the congestion window.
+    in_flight: usize,
     /// When it last heard a new host.
     pub heard_at: Option<Time>,
     delays: Delays,
@@ -139,6 +141,7 @@ impl Batch {
             expected: 0,
             missing: 0,
             heard: 0,
+            in_flight: 0,
             heard_at: None,
             delays: Delays::default(),
             sample: Sample::default(),
@@ -149,6 +152,15 @@ impl Batch {
             extra_time: fleet.trip_loss.extra_time(),
             watched: Vec::new(),
             wake_at: now,
+        }
+    }
+
+    /// How many hosts its first trip has asked and is still waiting for.
+    pub fn in_flight(&self) -> usize {
+        if matches!(self.state, State::Collecting(Trip { number: 0, .. })) {
+            self.in_flight
+        } else {
+            0
         }
     }
 
@@ -165,6 +177,9 @@ impl Batch {
     pub fn asked(&mut self, now: Time, part: usize, state: PartState) {
         self.expected += state.expected.len();
         self.missing += state.expected.len();
+        if state.counts_in_flight {
+            self.in_flight += state.expected.len();
+        }
         self.parts[part] =
             PartState { joined_sweep: Some(self.joined_sweeps.len() - 1), asked_at: now, ..state };
         self.unasked -= 1;
@@ -265,6 +280,9 @@ impl Batch {
         let coming_back =
             state.expect_those_coming_back(self.receipts.seats(part, Presence::Heard));
         self.heard += new.len();
+        if state.counts_in_flight {
+            self.in_flight = self.in_flight.saturating_sub(expected);
+        }
         self.expected += coming_back;
         self.missing = self.missing + coming_back - expected;
         self.heard_at = Some(now);

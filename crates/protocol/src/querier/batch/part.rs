@@ -19,6 +19,8 @@ pub struct PartState {
     pub joined_sweep: Option<usize>,
     pub first_route: Option<Route>,
     pub asked_at: Time,
+    /// Whether this batch counts the part's hosts as in flight. Of those that share an order, one does.
+    pub counts_in_flight: bool,
     /// The routes that were told to fold receipts, and have brought none that was not authentic.
     pub folding: Vec<Route>,
     /// Whether one has. A stolen agent may be the cause, so the part's receipts then come singly.
