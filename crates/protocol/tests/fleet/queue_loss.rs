@@ -9,7 +9,7 @@ use std::{
 
 use tallyproof_protocol::{
     Ticket,
-    wire::{Order, Work},
+    wire::{FromAgent, Order, Work},
 };
 use tallyproof_registry::RelayId;
 use tallyproof_sketch::Status;
@@ -214,4 +214,21 @@ fn a_round_trip_that_was_measured_in_a_stall_is_measured_again() {
     };
     let counts = Vec::from_iter((0..4).map(ask));
     assert_eq!(counts, [Some(30); 4]);
+}
+
+#[test]
+fn aggregates_that_stolen_agents_spoil_are_not_taken_for_congestion() {
+    let mut world = World::with_stores(3000, 20, 45, 3, 3);
+    world.warm_up();
+    let before = world.querier.controllers().rate_limit;
+    for n in 1000..1008 {
+        world.steal(n, |_, mut message| {
+            if let FromAgent::Receipt { receipt, .. } = &mut message {
+                receipt.tag ^= 1;
+            }
+            Some(message)
+        });
+    }
+    (0..5).for_each(|_| assert_exactly(&world.ask("n < 30"), 30));
+    assert!(world.querier.controllers().rate_limit >= before);
 }

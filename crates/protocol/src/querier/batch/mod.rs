@@ -442,8 +442,8 @@ impl Batch {
     }
 
     /// The share of the expected hosts that are missing, in parts of which some have been heard. So
-    /// a relay that is dead does not count. The worst top relay is left out. Lower ones can feign
-    /// loss, but give up their routes for it.
+    /// a relay that is dead does not count, and nor does an aggregate that came with a wrong tag.
+    /// The worst top relay is left out. Lower ones can feign loss, but give up their routes for it.
     fn loss(&self) -> Option<f64> {
         if self.missing <= TUNING.few_hosts {
             return Some(0.0);
@@ -455,7 +455,9 @@ impl Batch {
         let mut by_top = BTreeMap::<_, (usize, usize)>::new();
         for (at, part) in self.parts.iter().enumerate() {
             let (missing, expected) = (self.missing_in(at).len(), part.expected.len());
-            if let Some(route) = part.first_route.as_ref().filter(|_| missing < expected) {
+            if let Some(route) =
+                part.first_route.as_ref().filter(|_| missing < expected && !part.is_spoiled)
+            {
                 let sums = by_top.entry(route[0]).or_default();
                 *sums = (sums.0 + missing, sums.1 + expected);
             }
