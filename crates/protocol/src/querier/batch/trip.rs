@@ -143,8 +143,9 @@ impl Batch {
     /// When to take the trip's missing replies for lost, and ask again.
     fn times_out_at(&self, trip: &Trip, left: Outstanding, rtt: &RttEstimator) -> Time {
         let sent_at = self.orders.sent_at;
-        // If not one witness has come, they are more likely waiting in a queue than lost.
-        let repeats = self.repeats() && left.witnesses < self.needed_witnesses().max(1);
+        // If not one witness has come, they are more likely waiting in a queue than lost. But a
+        // burst can take all of a few.
+        let repeats = self.repeats() && left.witnesses < self.needed_witnesses().max(TUNING.decoys);
         // The first receipts and the first witnesses measure the links, so they are waited for.
         let is_measuring = trip.number == 0 || (trip.number == 1 && trip.witnesses > 0);
         if repeats && !is_measuring {
@@ -153,8 +154,9 @@ impl Batch {
         // The more hosts are missing, the more likely is a stall, which a retry would make worse.
         let missing = if repeats { 0.0 } else { self.missing as f64 / self.expected.max(1) as f64 };
         let idle_timeout = rtt.smoothed().mul_f64(0.75 + 3.0 * missing);
-        let limit = sent_at + TUNING.max_trip_wait.max(2 * rtt.timeout());
-        (self.progress.1 + idle_timeout).clamp(sent_at + rtt.timeout(), limit)
+        let limit =
+            TUNING.max_trip_wait.max(if repeats { Duration::ZERO } else { 2 * rtt.timeout() });
+        (self.progress.1 + idle_timeout).max(sent_at + rtt.timeout()).min(sent_at + limit)
     }
 
     /// When to give up on the missing receipts, once every relay has asked for them. The more the
