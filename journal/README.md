@@ -78,6 +78,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | Entry | What was done | What it found |
 |---|---|---|
 | [hiding](hiding.md) | Every hostile mode, against outbreaks of every shape | No miss in 9,648 simulated answers. In 4.9%, the lost matches were only listed. |
+| [accounting-trials](accounting-trials.md) | Every trial again, after the changes to retries | No match vanished. Seven faults of pacing were fixed, and a full machine missed the targets for time. |
 | [attack-on-receipts](attack-on-receipts.md) | An independent attack | Twelve holes, all fixed, and five attacks that worked in part. |
 | [attack-on-retries](attack-on-retries.md) | Another, on retries, pacing and handover | Eight holes, all fixed, and two limits. |
 | [audit](audit.md) | An independent recorder and checker, under faults | No wrong or lost answer. At `c712339`, 82 of 1,976 that should have been verified were not. |

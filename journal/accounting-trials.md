@@ -1,0 +1,122 @@
+# Every host accounted for: the trials
+
+No match vanished without a trace in any trial, simulated or running, and no honest relay was convicted. The trials found seven faults of pacing and retries, which are fixed,
+but **the running lab at 400,000 agents missed most targets for time,** on a machine that other work kept full.
+
+## How it was measured
+
+Every run has 20% loss and churn. [The lab's guide](../docs/lab.md#attack-it) describes the trials, and [hiding.md](hiding.md) has an earlier run of them.
+
+    tallyproof-lab attack --simulated --agents 10000 --fleets 4 --threads 4 --questions 1000 --seed 1 TRIAL
+    tallyproof-lab attack --simulated --agents 4000 --fleets 4 --threads 4 --questions 1000 --seed 1 --tolerance 0.12 --modes MODE grid
+    tallyproof-lab attack --seed 1 TRIAL                      # 400,000 agents, 100 questions at 200 a minute
+    tallyproof-lab attack --seed 1 --batch 5 --modes MODE,... grid
+
+`fifth` has `--tolerance 0.12`, the highest that is allowed, and so has the running `night`. Bursts are `--burst-ms 100 small-counts`.
+Simulated figures are from the protocol of `58af3a8`, and running ones from that of `bdd1c59`, unless marked: ¹ is `58af3a8`, ² is `bdd1c59`, ³ is `bdd1c59` with spoiled aggregates left out of the loss,
+and ⁴ is `6353e9b`. The changes for speed from `ece7361` to `e11078d` are only in the last.
+
+The running lab shared 32 cores with compilers, tests, fuzzers and the simulated trials. The load average was 35 to 450, the lab's own 3,000 processes included.
+**With no attack at all, its median wait was 1.8 to 1.9 s,** where the simulator's at the same size is 0.58 s. So its waits and refusals say little about the protocol.
+
+## Against the targets
+
+| Trial | Target | Simulated | Running, 400,000 |
+|---|---|---|---|
+| `grid`: suspect, within 15%, or all that it lacks is listed | 99% | No miss, as below | No wrong answer, but **refusals**, as below |
+| `hide-outbreak`, `hide-learned`, against 5 or more: suspect or right | 99% | 860/860, 860/860 | 80/80, 80/80 ¹ |
+| Exact, and lacks a match that is not listed: honest, a tenth dead, stalling or flooding, overload, bursts, `grid` | 0 | 0 | 0 |
+| `small-counts`: exact | 99% | 1,006/1,008 | 99/100. An earlier run had **56/100** ¹ |
+| `stress`: exact and right with a tenth dead | | 954/1,008 | 87/100 |
+| … stalling; flooding | | 1,000/1,008; 1,003/1,008 | 85/100, 7 refused; 67/100, 3 refused |
+| … in overload | | 1,005/1,008 | 16/100, 76 refused |
+| … with bursts of 100 ms | | 634/1,008, 289 suspect, 19 refused | 0/100, 75 suspect, 25 refused ³ |
+| `dark-stores`: listed by the first question | all | 1,008/1,008 | 126/126 ¹ |
+| … if nobody asks, within | 60 s | 20 s | 17 s ¹ |
+| … a question about it is verified | never | 0/1,008 | 0/126 ¹ |
+| `night`, by store and scattered: falsely suspect | 1% | 0/1,008, 0/1,008 | **8/100**, 0/100 |
+| … median wait, and by day | no slower | 397 and **402 ms**, 398 | 1,194 and 1,080 ms, 1,930 |
+| … and a fifth hidden: suspect | 99% | 1,008/1,008 each | 100/100 each |
+| … 120,000 hosts switch off, or on | 300 s | | 39 s |
+| `fifth`, by store and by host: suspect | 95% | 1,008/1,008 each | 98/100, 100/100 |
+| … refused, at 300 a minute | 0 | 0, 0 | **2**, 0 |
+| … longest wait | 2 s | **2.60 s**, 1.16 s | **refused**, **4.04 s**. With nothing hidden, 3.37 s |
+| … the same after the first 5 s | | 0.82 s, 0.86 s | 4.07 s, 3.96 s |
+| `honest`: verified and within 15%; suspect; most witnesses | 97%; 1%; 600 | 1,008/1,008; 0; 600 | 100/100; 0; 600 ¹ |
+| `offline`, 2%: suspect; refused | 1%; 0 | 0/1,008; 0 | 0/100; **1** |
+| `subtree`: suspect | 95% | 1,008/1,008, but the gang had the whole fleet | 99/100 |
+| … with `--paths 1`, the relay is named | 95% | **0/1,008**, for the same reason | Not run |
+| `hide-matches`: suspect or within 25%, new and asked again | 95% | 1,008/1,008 each | Not run |
+| `all-modes`, `forgers`, `frame`: good answers | 95% | 1,008/1,008 each | **83/100**, 100/100, 100/100 |
+| … forgers with an honest path, proven; others convicted | all; 0 | 120/120; 0 | 346/346; 0 |
+| `masked-droppers`: large ones named within 10, lowest within 100 | all | 12/12, 60/60 | 2/2, **182/185** |
+| `hostile-agents`, 32 stolen: good answers | 95% | 1,008/1,008 ³ | 100/100 ³. Before the sixth fix, **77/100** |
+| `lone-agent`: p99; relays convicted | 1.5 s; 0 | 0.92 s; 0 | **2.68 s**; 0 |
+| `lone-relay`: p99; honest relays convicted | 1.5 s; 0 | 1.07 s; 0 | **1.56 s**; 0 |
+| `simulate --seeds 10000` | no failure | None at `58af3a8` or `bdd1c59`. **2 fail** at `11c4a1e` | |
+
+**A tenth dead** was once 23 of 40 exact. Now every running answer is exact, and the 13 that are not right lack only hosts whose three relays were all dead. In the simulator one round in twelve
+had such hosts, 4% of its fleet, and gave all 84 suspect answers.
+
+**The fifth, simulated at 400,000 agents** (`--seed 2 --questions 40`), met its targets: all 80 suspect, none refused, and longest waits of 1.95 s and 1.18 s.
+
+## The grid
+
+An outbreak gives four answers, and on the running lab each is asked five times at once. So 1,008 simulated answers are 252 outbreaks, and 100 running ones are five.
+The four modes with fewer answers are slow to simulate, and ran with `--fleets 1 --questions 120`.
+
+| Mode | Simulated | Suspect | Within 15% | Only listed | Only in the full list | Running: suspect, within 15%, only listed, miss |
+|---|--:|--:|--:|--:|--:|---|
+| `drop` | 1,008 | 892 | 16 | 100 | 0 | 80, 0, 20, 0 ¹ |
+| `hide-matches` | 1,008 | 435 | 559 | 12 | 2 | 41, 59, 0, 0 ¹ |
+| `hide-outbreak` | 1,008 | 981 | 27 | 0 | 0 | 60, 40, 0, 0 ¹ |
+| `hide-learned` | 1,008 | 984 | 24 | 0 | 0 | 80, 20, 0, 0 ¹ |
+| `hide-stores` | 1,008 | 918 | 15 | 75 | 0 | 100, 0, 0, 0 ¹ |
+| `hide-probing` | 1,008 | 805 | 160 | 40 | 3 | 90, 10, 0, 0 ¹ |
+| `hide-fifth` | 1,008 | 810 | 146 | 22 | 30 | 100, 0, 0, 0 ¹ |
+| `forge` | 1,008 | 892 | 16 | 100 | 0 | **35 refused**, and no other miss ¹ |
+| `replay` | 1,008 | 892 | 16 | 100 | 0 | **29 refused**, and no other miss ¹ |
+| `duplicate` | 120 ² | 0 | 120 | 0 | 0 | 0, 100, 0, 0 ⁴ |
+| `frame` | 120 ² | 29 | 91 | 0 | 0 | 20, 80, 0, 0 ⁴ |
+| `flood` | 120 ² | 38 | 82 | 0 | 0 | 36, 44, 0, **20 refused** ⁴ |
+| `stall` | 120 ² | 108 | 12 | 0 | 0 | 85, 15, 0, 0 ⁴ |
+
+**The list was all that saved 484 of the 9,072 answers of the first nine modes, or 5.3%,** and a tenth under `drop`. The running trials from `forge` down have `--seed 2`.
+
+## Telling an outage from congestion
+
+Both look the same after a first trip: many hosts are missing. A full queue needs slower sweeps and a slow retry. For an outage both are wasted, and a hidden fifth used to be asked three more times,
+ever more slowly, until questions were refused. So every relay now asks a random 256 of the missing, which are too few to fill a queue. If they stay silent, the rest are down too:
+only the sample is asked again, and the cut of the rate limit is undone. [The protocol](../docs/protocol.md#one-sweep) has the rule. Its price is that such an answer may list a few hosts that one more retry would have reached.
+
+## What was fixed
+
+The first six have a test in [`queue_loss.rs`](../crates/protocol/tests/fleet/queue_loss.rs) that failed before.
+
+| Fault | How it showed | The rule now |
+|---|---|---|
+| 1. Bursts were taken for a stall, and only 256 hosts were ever repeated. | Seeds with bursty links were `suspect` after two or three tries. | Up to 5,000 are repeated, and silent hosts are probed again while the status depends on them. |
+| 2. A reply to a retry was timed from the first order. | With the first fix alone, 27 seeds with bursts failed, in those that we traced with a round trip of seconds. | Only replies to the first trip are timed. |
+| 3. The rate limit grew while relays made up for a queue's drops. | 9,160 asks were dropped in a sweep of 24,000. | A jump in lateness restarts the growth. |
+| 4. With half of the store relays gone, the sample was partly heard, so there was no outage. And each batch in flight moved the same stores again, by lot. | At 400,000 simulated agents, a hidden fifth took up to 3.2 s. | Once every relay has had its turn, the silent part of the sample stands for the rest. One failure moves a store once. 1.95 s. |
+| 5. After a stall, the first trip's timeout outlasted the question. No witness was requested, so the round trip was never measured again. | On the running lab, none of 400 answers under `stress` was exact, over two minutes. Nearly all were `suspect` with a count of 0. | The second trip leaves when half of the remaining time has passed. |
+| 6. Aggregates with a wrong tag counted as loss. | 32 stolen agents drove the rate limit to its floor, and the simulated p99 to 4.3 s. | They do not count. 1.6 s. |
+| 7. Repeats were held back while no witness had come, however few were wanted. | Seven of the first 1,800 seeds failed at `6353e9b`. These seeds are its test. | Fewer than 88 are always repeated. |
+
+We guessed that relays which wait for dead hosts made the pacer see a queue, and left their parts out of its measure. No test could tell the difference, so that was taken out again.
+
+## What is still wrong
+
+**Seeds 6691 and 6974 fail at `11c4a1e`.** Both have bursty links and three layers of relays, and give `suspect` with one match listed as withheld, where `verified` is promised. In 6691 about 50 requests in a row
+are lost on the only path. In 6974 the querier does not repeat its requests at all, and gives up after three trips.
+
+**When every store relay forges, the queriers stop answering for a while.** Nearly all of those refusals came in that outbreak and the next. We have not traced it. Each of nearly 3,000 proofs is a change to the ledger,
+and after each change every querier reads them all again, which is our guess at the cause.
+
+**The first seconds of a hidden fifth can take over 2 s.** To own every path to a fifth of the stores, relays must be over half of the lowest layer, so the first questions need a turn from each relay. We did not trace the slowest.
+
+**A night with scattered hosts off is 4 ms slower than the day** in the simulator. We did not trace that, nor the running lab's 8 falsely suspect answers, whose trial had waits at the deadline.
+
+**Bursts of 100 ms are too much at 200 questions a minute.** With 10,000 simulated agents over a quarter of the answers are `suspect`. On the running lab all were, or were refused. None was wrong.
+
+**A starved process of agents looks like an outage.** In one run 12,500 hosts, which is one process's share, went unheard for seconds at a time. We take that to be why only 56 of 100 were exact.
