@@ -1,7 +1,7 @@
 # Every host accounted for: the trials
 
-No match vanished without a trace in any trial, simulated or running, and no honest relay was convicted. The trials found seven faults of pacing and retries, which are fixed,
-but **the running lab at 400,000 agents missed most targets for time,** on a machine that other work kept full.
+No match vanished without a trace in any trial, simulated or running, and no honest relay was convicted. The trials found seven faults of pacing and retries, which are fixed, and two seeds still fail.
+**The running lab at 400,000 agents missed most targets for time,** on a machine that other work kept full. Of those tried again when it was quieter, only the first seconds of a hidden fifth still missed.
 
 ## How it was measured
 
@@ -57,6 +57,14 @@ The running lab shared 32 cores with compilers, tests, fuzzers and the simulated
 
 **A tenth dead** was once 23 of 40 exact. Now every running answer is exact, and the 13 that are not right lack only hosts whose three relays were all dead. In the simulator one round in twelve
 had such hosts, 4% of its fleet, and gave all 84 suspect answers.
+
+**Four running trials were repeated at `11c4a1e`,** with the simulated ones finished and a load average of 100 to 240. With nothing hidden, the median wait was then 0.64 s. Both the code and the load differ from the table above.
+
+| Trial | Running, 400,000 |
+|---|---|
+| `fifth`, by store and by host | 100/100 suspect each, and none refused. Longest waits **3.95 s** and 1.88 s, and after the first 5 s, 1.47 s and 1.62 s |
+| `lone-agent`, `lone-relay` | p99 1.12 s and 0.95 s, and no honest relay convicted |
+| `all-modes` | 100/100 good answers, and 46/46 forgers proven |
 
 **The fifth, simulated at 400,000 agents** (`--seed 2 --questions 40`), met its targets: all 80 suspect, none refused, and longest waits of 1.95 s and 1.18 s.
 
