@@ -10,12 +10,7 @@ mod receipts;
 mod reports;
 mod trip;
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    ops::Range,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
 use rand::{CryptoRng, RngExt};
 use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
@@ -24,6 +19,7 @@ use tallyproof_sketch::Serial;
 use self::{
     delays::Delays,
     outage::Sample,
+    part::RESCUES_TO_SWITCH,
     reports::{Reports, Requested},
     trip::{Outstanding, Progress, Step, Trip},
 };
@@ -38,7 +34,9 @@ use crate::{
     Outbox, Time,
     rtt::RttEstimator,
     tuning::TUNING,
-    wire::{Aggregate, BatchHeader, Content, Mac, PartId, Reply, Route, SignedSweep, SweepId, Up},
+    wire::{
+        Aggregate, BatchHeader, Content, Mac, PartId, Reply, Route, Seats, SignedSweep, SweepId, Up,
+    },
 };
 
 /// Replies that come after the answer still show which hosts and relays are up.
@@ -413,6 +411,7 @@ impl Batch {
         }
         if is_first {
             self.draw_sample(now, pacer.rate_limit, rng);
+            self.mark_overdue();
         }
         // If a quarter of the fleet is missing after a retry, that was too fast as well.
         let was_too_fast = self.missing * 4 > self.expected && !self.is_in_outage();
@@ -427,9 +426,6 @@ impl Batch {
         let sent_by = self.orders.next_at();
         if self.missing > TUNING.few_hosts {
             pacer.hold_until(sent_by);
-            for at in (0..self.parts.len()).filter(|_| is_first) {
-                self.parts[at].overdue = self.missing_in(at);
-            }
         }
         // The extra time is for repeats, so it starts with them.
         if asks_anew || (ended.number == 1 && self.repeats()) {
@@ -441,9 +437,30 @@ impl Batch {
         self.state = State::Collecting(ended.next(now, self.outstanding()));
     }
 
-    /// The share of the expected hosts that are missing, in parts of which some have been heard. So
-    /// a relay that is dead does not count, and nor does an aggregate that came with a wrong tag.
-    /// The worst top relay is left out. Lower ones can feign loss, but give up their routes for it.
+    /// Notes which parts have made a large retry necessary. Those that lack only a host or two are
+    /// at fault only if they would have been enough by themselves.
+    fn mark_overdue(&mut self) {
+        let missing: Vec<_> = (0..self.parts.len()).map(|at| self.missing_in(at)).collect();
+        let is_small = |seats: &Seats| seats.len() < RESCUES_TO_SWITCH;
+        let in_small: usize = missing.iter().copied().filter(is_small).map(|it| it.len()).sum();
+        for (part, missing) in self.parts.iter_mut().zip(missing) {
+            let together = if is_small(&missing) { in_small } else { self.missing };
+            if together > TUNING.few_hosts {
+                part.overdue = missing;
+            }
+        }
+    }
+
+    /// Whether the missing hosts look like dead routes and not like a full queue, which would also
+    /// take a few hosts from many other parts.
+    fn lacks_only_whole_parts(&self) -> bool {
+        let missing = self.parts.iter().enumerate().map(|(at, part)| (part, self.missing_in(at)));
+        let scattered = missing.filter(|&(part, it)| !part.is_mostly(it)).map(|(_, it)| it.len());
+        scattered.sum::<usize>() <= TUNING.few_hosts && self.missing * 3 < self.expected
+    }
+
+    /// The share of their expected hosts that at least a third of the parts lack. Less widespread
+    /// loss may come from a few bad relays, which a slower sweep would not cure.
     fn loss(&self) -> Option<f64> {
         if self.missing <= TUNING.few_hosts {
             return Some(0.0);
@@ -452,20 +469,14 @@ impl Batch {
         let topology = &self.receipts.topology;
         (self.expected < topology.hosts.len() || self.missing > topology.tolerated())
             .then_some(())?;
-        let mut by_top = BTreeMap::<_, (usize, usize)>::new();
-        for (at, part) in self.parts.iter().enumerate() {
-            let (missing, expected) = (self.missing_in(at).len(), part.expected.len());
-            if let Some(route) =
-                part.first_route.as_ref().filter(|_| missing < expected && !part.is_spoiled)
-            {
-                let sums = by_top.entry(route[0]).or_default();
-                *sums = (sums.0 + missing, sums.1 + expected);
-            }
-        }
+        let parts = self.parts.iter().enumerate().filter(|(_, part)| !part.expected.is_empty());
+        // An aggregate with a wrong tag has arrived, so it is no sign of congestion.
+        let lost =
+            |at, part: &PartState| if part.is_spoiled { 0 } else { self.missing_in(at).len() };
         let mut shares: Vec<_> =
-            by_top.values().map(|&(missing, of)| missing as f64 / of as f64).collect();
+            parts.map(|(at, part)| lost(at, part) as f64 / part.expected.len() as f64).collect();
         shares.sort_unstable_by(f64::total_cmp);
-        shares.get(shares.len().saturating_sub(2)).copied()
+        shares.get(shares.len() * 2 / 3).copied()
     }
 
     fn unanswered(&self) -> impl Iterator<Item = &OpenQuery> {

@@ -6,7 +6,7 @@ use crate::{
 };
 
 /// A route has failed a part if others rescued this many of its hosts, or half of them.
-const RESCUES_TO_SWITCH: usize = 4;
+pub const RESCUES_TO_SWITCH: usize = 4;
 
 #[derive(Clone, Default)]
 pub struct PartState {

@@ -61,12 +61,13 @@ impl Batch {
         // Chance alone can silence a host for a whole sweep, where links lose in bursts.
         let asks_silent = trip > 1 && self.receipts.counts().unheard as usize <= TUNING.few_hosts;
         let probes_again = trip > 1 && self.repeats() && self.is_too_silent();
+        let has_dead_routes = trip == 1 && self.lacks_only_whole_parts();
         for (part, missing) in missing.into_iter().enumerate() {
             let silent = self.receipts.seats(part, Presence::Unheard) - missing;
             let probes = if probes_again { self.parts[part].probes } else { Seats::default() };
             let absent = if asks_silent { silent } else { silent & probes };
             if !(missing | absent).is_empty() {
-                self.ask_again(trip, part, (missing, absent), fleet);
+                self.ask_again((trip, has_dead_routes), part, (missing, absent), fleet);
             }
         }
     }
@@ -119,7 +120,7 @@ impl Batch {
     /// A turn can fail through another host, so the last few of a part are asked by all in the end.
     fn ask_again(
         &mut self,
-        trip: u8,
+        (trip, has_dead_routes): (u8, bool),
         at: usize,
         (expected, absent): (Seats, Seats),
         fleet: &FleetState,
@@ -130,7 +131,8 @@ impl Batch {
         let slowdown = topology.hosts.len() as f64 / self.missing as f64;
         let are_few = self.missing <= TUNING.few_hosts;
         let (mut routes, mut method) = (all.clone(), Method::Singly);
-        let mut cost = if are_few { 1.0 } else { slowdown.min(TUNING.retry_slowdown) };
+        let mut cost =
+            if are_few || has_dead_routes { 1.0 } else { slowdown.min(TUNING.retry_slowdown) };
         if are_few || relays.is_empty() {
             state.was_asked_singly = true;
         } else if trip > 1 && !state.was_asked_singly && !state.is_mostly(expected) {
@@ -138,8 +140,9 @@ impl Batch {
         } else {
             let first = state.first_route.as_ref().and_then(|route| route.last());
             let first = relays.iter().position(|to| to[0].last() == first).unwrap_or(0);
-            // The next relay goes first, then all the others, and then one in each trip.
-            let askers = if trip == 2 { relays.len().max(2) - 1 } else { 1 };
+            // The next relay goes first, then all the others, and then one in each trip. If the
+            // first route is simply dead, there is no queue to spare, and the others ask together.
+            let askers = if trip == 2 || has_dead_routes { relays.len().max(2) - 1 } else { 1 };
             let turn = relays.iter().cycle().skip(first + usize::from(trip)).take(askers);
             (routes, cost) = (turn.copied().flatten().copied().collect(), cost / askers as f64);
             if !state.is_spoiled {
