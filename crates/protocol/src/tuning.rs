@@ -55,7 +55,9 @@ pub struct Tuning {
     pub max_spread: Duration,
     /// A first trip that loses more than this share of the hosts has overrun a queue.
     pub congestion_loss: f64,
-    /// After each that does not, the rate limit grows by this share more than it last did.
+    /// After each that does not, the rate limit grows by this share, until loss has come twice.
+    pub fast_growth: f64,
+    /// From then on, it grows by this share more than it last did.
     pub rate_growth: f64,
     /// A sweep is spread over this many times the queueing delay of the last few.
     pub spread_per_queueing: f64,
@@ -67,6 +69,8 @@ pub struct Tuning {
     pub witnesses_per_spread: f64,
     /// The most batches that a querier has in progress.
     pub max_open_batches: usize,
+    /// No batch starts while more queries than this are open, since one thread checks their witnesses.
+    pub max_open_queries: usize,
     /// This many batches may follow each other closely. After that they start this many first trips apart.
     pub batch_burst: u32,
     pub slack: f64,
@@ -127,12 +131,14 @@ pub const TUNING: Tuning = Tuning {
     min_hosts_per_s: 2e4,
     max_spread: Duration::from_millis(1500),
     congestion_loss: 0.003,
+    fast_growth: 0.5,
     rate_growth: 0.007,
     spread_per_queueing: 3.0,
     window: 0.65,
     outlier_delay: 1.5,
     witnesses_per_spread: 50_000.0,
     max_open_batches: 6,
+    max_open_queries: 32,
     batch_burst: 2,
     slack: 1.3,
 };

@@ -2,7 +2,7 @@
 //!
 //! It has two signals, both from first trips. Long queues and starved processors make receipts
 //! late, and a sweep is spread in proportion to that. Short queues drop them instead, and each such
-//! loss cuts a limit on the rate, which then grows back slowly, as TCP's window does. Both act on
+//! loss cuts a limit on the rate, which then grows back, as TCP's window does. Both act on
 //! later sweeps. Within a sweep, a window bounds the hosts that have been asked and not yet heard.
 
 use std::time::Duration;
@@ -17,13 +17,24 @@ pub struct Pacer {
     pub queueing: Duration,
     /// The most hosts that are asked in a second.
     pub rate_limit: f64,
-    /// The share by which that last grew.
+    /// The share by which that last grew, in congestion avoidance.
     growth: f64,
+    phase: Phase,
     limited_at: Time,
     slowed_at: Time,
     next_start: Time,
     /// When the batches so far will have been paid for at the sustained rate.
     repaid_at: Time,
+}
+
+/// One episode of loss may be a passing stall, so the limit grows back fast. A second shows that
+/// the network has a limit, which is then approached slowly.
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    SlowStart,
+    FirstLoss,
+    Recovering,
+    CongestionAvoidance,
 }
 
 impl Pacer {
@@ -33,6 +44,7 @@ impl Pacer {
             queueing: 2 * TUNING.jitter,
             rate_limit: TUNING.initial_hosts_per_s,
             growth: 0.0,
+            phase: Phase::SlowStart,
             limited_at: Time::default(),
             slowed_at: Time::default(),
             next_start: Time::default(),
@@ -69,10 +81,20 @@ impl Pacer {
             let rate = hosts as f64 / self.spread(hosts).as_secs_f64();
             self.rate_limit = rate / (TUNING.slack + 2.0 * loss);
             (self.limited_at, self.growth) = (now, 0.0);
-        } else {
-            // The longer that all goes well, the faster the limit grows.
-            self.growth += TUNING.rate_growth;
-            self.rate_limit = (self.rate_limit * (1.0 + self.growth)).min(TUNING.max_hosts_per_s);
+            self.phase = match self.phase {
+                Phase::SlowStart | Phase::FirstLoss => Phase::FirstLoss,
+                Phase::Recovering | Phase::CongestionAvoidance => Phase::CongestionAvoidance,
+            };
+            return;
+        }
+        // The longer that all goes well, the faster the limit grows.
+        self.growth += TUNING.rate_growth;
+        let is_cautious = self.phase == Phase::CongestionAvoidance;
+        self.rate_limit *= 1.0 + if is_cautious { self.growth } else { TUNING.fast_growth };
+        if self.rate_limit >= TUNING.max_hosts_per_s {
+            (self.rate_limit, self.phase) = (TUNING.max_hosts_per_s, Phase::SlowStart);
+        } else if self.phase == Phase::FirstLoss {
+            self.phase = Phase::Recovering;
         }
     }
 
