@@ -318,7 +318,9 @@ impl Querier {
         let idle_at =
             self.idle_sweep.map(|(due, _)| due).filter(|_| self.on_first_trip().next().is_none());
         let wanted = if self.joiners() > 0 { Some(Time::default()) } else { idle_at };
-        let has_room = self.open_batches() < TUNING.max_open_batches;
+        let open_queries = self.batches.iter().flat_map(Batch::unanswered).count();
+        let has_room = self.open_batches() < TUNING.max_open_batches
+            && open_queries <= TUNING.max_open_queries;
         wanted.filter(|_| has_room).map(|at| at.max(self.pacer.next_start()))
     }
 
@@ -464,8 +466,7 @@ impl Node for Querier {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let unanswered =
-            self.batches.iter().flat_map(|it| &it.queries).filter(|it| !it.is_answered);
+        let unanswered = self.batches.iter().flat_map(Batch::unanswered);
         (self.batches.iter().map(Batch::wake_at))
             .chain(unanswered.map(|query| query.request.deadline))
             .chain(self.on_first_trip().next().map(|_| self.first_trip.due()))

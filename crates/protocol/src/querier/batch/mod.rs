@@ -479,7 +479,7 @@ impl Batch {
         shares.get(shares.len() * 2 / 3).copied()
     }
 
-    fn unanswered(&self) -> impl Iterator<Item = &OpenQuery> {
+    pub fn unanswered(&self) -> impl Iterator<Item = &OpenQuery> {
         self.queries.iter().filter(|query| !query.is_answered)
     }
 
