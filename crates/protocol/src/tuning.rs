@@ -69,8 +69,9 @@ pub struct Tuning {
     pub witnesses_per_spread: f64,
     /// The most batches that a querier has in progress.
     pub max_open_batches: usize,
-    /// No batch starts while more queries than this are open, since one thread checks their witnesses.
-    pub max_open_queries: usize,
+    /// No batch starts while more queries than this are on their first two trips, since one thread
+    /// checks all their receipts and witnesses.
+    pub max_busy_queries: usize,
     /// This many batches may follow each other closely. After that they start this many first trips apart.
     pub batch_burst: u32,
     pub slack: f64,
@@ -138,7 +139,7 @@ pub const TUNING: Tuning = Tuning {
     outlier_delay: 1.5,
     witnesses_per_spread: 50_000.0,
     max_open_batches: 6,
-    max_open_queries: 32,
+    max_busy_queries: 16,
     batch_burst: 2,
     slack: 1.3,
 };

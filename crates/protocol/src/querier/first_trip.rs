@@ -154,7 +154,7 @@ impl FirstTrip {
             // If nobody was heard, nothing is known of any route.
             let mut others = fleet.routes(topology, at);
             if !expected.is_empty() {
-                others = fleet.routes_to_each_relay(topology, at, rng);
+                others = fleet.routes_to_each_relay(topology, at, None, rng);
                 others.retain(|other| route.is_none_or(|route| route.last() != other.last()));
             }
             let work = Work::Receipts {

@@ -129,11 +129,12 @@ impl FleetState {
     }
 
     /// One route to each of a part's relays, or every route if a suspected dropper is on any of
-    /// them.
+    /// them. The `working` route is taken to its relay, and the others are drawn at random.
     pub fn routes_to_each_relay<'a>(
         &self,
         topology: &'a Topology,
         part: usize,
+        working: Option<&Route>,
         rng: &mut impl Rng,
     ) -> Vec<&'a Route> {
         let routes = self.routes(topology, part);
@@ -142,7 +143,8 @@ impl FleetState {
         }
         let choose = |to_one_relay: &[&'a Route]| {
             let in_reach = to_one_relay.iter().filter(|route| self.pings.is_in_reach(route[0]));
-            in_reach.choose(rng).or(to_one_relay.first()).copied()
+            let known = to_one_relay.iter().find(|&&route| Some(route) == working);
+            known.or_else(|| in_reach.choose(rng)).or(to_one_relay.first()).copied()
         };
         routes.chunk_by(|a, b| a.last() == b.last()).filter_map(choose).collect()
     }

@@ -318,9 +318,9 @@ impl Querier {
         let idle_at =
             self.idle_sweep.map(|(due, _)| due).filter(|_| self.on_first_trip().next().is_none());
         let wanted = if self.joiners() > 0 { Some(Time::default()) } else { idle_at };
-        let open_queries = self.batches.iter().flat_map(Batch::unanswered).count();
-        let has_room = self.open_batches() < TUNING.max_open_batches
-            && open_queries <= TUNING.max_open_queries;
+        let busy: usize = self.batches.iter().map(Batch::busy_queries).sum();
+        let has_room =
+            self.open_batches() < TUNING.max_open_batches && busy <= TUNING.max_busy_queries;
         wanted.filter(|_| has_room).map(|at| at.max(self.pacer.next_start()))
     }
 

@@ -133,6 +133,9 @@ impl Pacer {
         // Relays ask again for what a short queue drops, so a little loss shows only as lateness.
         if sample > 2 * self.queueing + TUNING.jitter {
             self.growth = 0.0;
+            if self.phase == Phase::Recovering {
+                self.phase = Phase::CongestionAvoidance;
+            }
         }
         // Nothing is late until a tenth of the hosts are, so speeding up overshoots by a step.
         let memory = if sample > self.queueing { 5 } else { 7 };

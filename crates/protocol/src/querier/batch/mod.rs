@@ -162,6 +162,12 @@ impl Batch {
         }
     }
 
+    /// How many queries have yet to get past their second trip, which is most of their work.
+    pub fn busy_queries(&self) -> usize {
+        let is_busy = matches!(self.state, State::Collecting(trip) if trip.number < 2);
+        if is_busy { self.unanswered().count() } else { 0 }
+    }
+
     pub fn is_collecting(&self) -> bool {
         matches!(self.state, State::Collecting(_))
     }
@@ -253,12 +259,19 @@ impl Batch {
         let (state, new) =
             (&mut self.parts[part], aggregate.seats() - self.receipts.seats(part, Presence::Heard));
         let is_allowed = aggregate.seats().len() == 1 || state.folding.contains(route);
-        (is_allowed && state.joined_sweep == Some(joined_sweep) && !new.is_empty()).then_some(())?;
+        // A relay that stalls may deliver just before the retry does, which still shows a better route.
+        let shows_route = trip > 0 && state.needs_rescuer_like(route);
+        let is_news = !new.is_empty() || shows_route;
+        (is_allowed && state.joined_sweep == Some(joined_sweep) && is_news).then_some(())?;
         let joined_sweep = &self.joined_sweeps[joined_sweep];
         if !self.receipts.is_authentic(&joined_sweep.sweep, part, aggregate) {
             state.spoil(route);
             return None;
         }
+        if shows_route {
+            state.rescuer = Some(route.clone());
+        }
+        (!new.is_empty()).then_some(())?;
         Arc::make_mut(&mut self.receipts).insert(
             joined_sweep,
             part,
@@ -476,7 +489,8 @@ impl Batch {
         let mut shares: Vec<_> =
             parts.map(|(at, part)| lost(at, part) as f64 / part.expected.len() as f64).collect();
         shares.sort_unstable_by(f64::total_cmp);
-        shares.get(shares.len() * 2 / 3).copied()
+        // Loss that is not widespread is no reason to speed up either.
+        shares.get(shares.len() * 2 / 3).copied().filter(|&it| it > TUNING.congestion_loss)
     }
 
     pub fn unanswered(&self) -> impl Iterator<Item = &OpenQuery> {

@@ -46,6 +46,17 @@ impl PartState {
         self.rescued.max(self.slow) >= many || !(self.overdue & heard).is_empty()
     }
 
+    /// Whether the first route was late, no other has been seen to work, and this one ends elsewhere.
+    pub fn needs_rescuer_like(&self, route: &Route) -> bool {
+        let is_other = self.first_route.as_ref().is_some_and(|it| it.last() != route.last());
+        is_other && self.rescuer.is_none() && !self.overdue.is_empty()
+    }
+
+    /// A route that has brought this batch the part's receipts in good time.
+    pub fn working_route(&self) -> Option<&Route> {
+        self.rescuer.as_ref().or(self.first_route.as_ref().filter(|_| self.overdue.is_empty()))
+    }
+
     pub fn is_mostly(&self, missing: Seats) -> bool {
         missing.len() * 2 > self.expected.len()
     }

@@ -48,7 +48,12 @@ impl Batch {
         for of_part in requests.chunk_by(|a, b| a.0.part == b.0.part) {
             let part = of_part[0].0.part as usize;
             let routes = match trip {
-                1 => fleet.routes_to_each_relay(&topology, part, rng),
+                1 => fleet.routes_to_each_relay(
+                    &topology,
+                    part,
+                    self.parts[part].working_route(),
+                    rng,
+                ),
                 _ => fleet.routes(&topology, part),
             };
             for some in of_part.chunks(WITNESS_REQUESTS_PER_ORDER) {
