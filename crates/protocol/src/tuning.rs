@@ -53,9 +53,11 @@ pub struct Tuning {
     /// The slowest that it asks hosts, and that it sweeps the fleet.
     pub min_hosts_per_s: f64,
     pub max_spread: Duration,
-    /// A first trip that loses more than this share of the hosts has overrun a queue.
+    /// A first trip that loses more than this share of most parts' hosts has overfilled a queue.
     pub congestion_loss: f64,
-    /// After each that does not, the rate limit grows by this share, until loss has come twice.
+    /// So has the third in a row to lose more than this share of the fleet.
+    pub heavy_loss: f64,
+    /// After each sweep with no loss, the rate limit grows by this share, until loss has come twice.
     pub fast_growth: f64,
     /// From then on, it grows by this share more than it last did.
     pub rate_growth: f64,
@@ -132,6 +134,7 @@ pub const TUNING: Tuning = Tuning {
     min_hosts_per_s: 2e4,
     max_spread: Duration::from_millis(1500),
     congestion_loss: 0.003,
+    heavy_loss: 0.03,
     fast_growth: 0.5,
     rate_growth: 0.007,
     spread_per_queueing: 3.0,

@@ -20,11 +20,20 @@ pub struct Pacer {
     /// The share by which that last grew, in congestion avoidance.
     growth: f64,
     phase: Phase,
-    limited_at: Time,
+    /// How many sweeps in a row have had heavy loss, and when the last did.
+    lossy_sweeps: u32,
+    lost_at: Time,
     slowed_at: Time,
     next_start: Time,
     /// When the batches so far will have been paid for at the sustained rate.
     repaid_at: Time,
+}
+
+/// The share of the expected hosts that a trip lost, in the whole fleet and in the median part.
+#[derive(Clone, Copy, Default)]
+pub struct Loss {
+    pub overall: f64,
+    pub median: f64,
 }
 
 /// One episode of loss may be a passing stall, so the limit grows back fast. A second shows that
@@ -45,7 +54,8 @@ impl Pacer {
             rate_limit: TUNING.initial_hosts_per_s,
             growth: 0.0,
             phase: Phase::SlowStart,
-            limited_at: Time::default(),
+            lossy_sweeps: 0,
+            lost_at: Time::default(),
             slowed_at: Time::default(),
             next_start: Time::default(),
             repaid_at: Time::default(),
@@ -71,22 +81,37 @@ impl Pacer {
         self.next_start = self.next_start.max(time);
     }
 
-    /// Takes the share of hosts that a first trip lost on routes that work.
-    pub fn take_loss(&mut self, now: Time, started_at: Time, hosts: usize, loss: f64) {
+    /// Loss in most parts is congestion. Loss in a few may come from bad relays, which a slower
+    /// sweep would not cure, so it counts only if it outlasts two changes of route.
+    pub fn take_loss(&mut self, now: Time, started_at: Time, hosts: usize, loss: Loss) {
         // Batches that were in flight together met the same queue, which counts once.
-        if started_at < self.limited_at {
+        if started_at < self.lost_at {
             return;
         }
-        if loss > TUNING.congestion_loss {
-            let rate = hosts as f64 / self.spread(hosts).as_secs_f64();
-            self.rate_limit = rate / (TUNING.slack + 2.0 * loss);
-            (self.limited_at, self.growth) = (now, 0.0);
-            self.phase = match self.phase {
-                Phase::SlowStart | Phase::FirstLoss => Phase::FirstLoss,
-                Phase::Recovering | Phase::CongestionAvoidance => Phase::CongestionAvoidance,
-            };
-            return;
+        let is_widespread = loss.median > TUNING.congestion_loss;
+        if is_widespread || loss.overall > TUNING.heavy_loss {
+            (self.lost_at, self.lossy_sweeps) = (now, self.lossy_sweeps + 1);
+            if is_widespread || self.lossy_sweeps > 2 {
+                self.cut(hosts, loss.overall);
+            }
+        } else {
+            self.lossy_sweeps = 0;
+            if loss.overall <= TUNING.congestion_loss {
+                self.grow();
+            }
         }
+    }
+
+    fn cut(&mut self, hosts: usize, loss: f64) {
+        let rate = hosts as f64 / self.spread(hosts).as_secs_f64();
+        (self.rate_limit, self.growth) = (rate / (TUNING.slack + 2.0 * loss), 0.0);
+        self.phase = match self.phase {
+            Phase::SlowStart | Phase::FirstLoss => Phase::FirstLoss,
+            Phase::Recovering | Phase::CongestionAvoidance => Phase::CongestionAvoidance,
+        };
+    }
+
+    fn grow(&mut self) {
         // The longer that all goes well, the faster the limit grows.
         self.growth += TUNING.rate_growth;
         let is_cautious = self.phase == Phase::CongestionAvoidance;
@@ -156,7 +181,7 @@ mod tests {
     /// The spread after many sweeps, each as late as `lateness` says for its spread.
     fn settled(pacer: &mut Pacer, lateness: impl Fn(Duration) -> Duration) -> u128 {
         (0..40).for_each(|_| {
-            pacer.take_loss(Time::default(), Time::default(), HOSTS, 0.0);
+            pacer.take_loss(Time::default(), Time::default(), HOSTS, Loss::default());
             pacer.update(Time::default(), Time::default(), lateness(pacer.spread(HOSTS)))
         });
         pacer.spread(HOSTS).as_millis()
@@ -180,7 +205,12 @@ mod tests {
         let mut sweep = |_| {
             let spread = pacer.spread(HOSTS);
             let loss = (1.0 - spread.div_duration_f64(needed)).max(0.0);
-            pacer.take_loss(Time::default(), Time::default(), HOSTS, loss);
+            pacer.take_loss(
+                Time::default(),
+                Time::default(),
+                HOSTS,
+                Loss { overall: loss, median: loss },
+            );
             spread
         };
         let later: Vec<_> = (0..200).map(&mut sweep).skip(20).collect();

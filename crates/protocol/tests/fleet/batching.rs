@@ -1,6 +1,6 @@
 //! Questions that are queued together share a sweep, but get independent samples and answers.
 
-use tallyproof_protocol::wire::Request;
+use tallyproof_protocol::wire::{FromAgent, Kind};
 use tallyproof_question::MAX_EXPRESSION_BYTES;
 use tallyproof_sketch::{Answer, Status};
 
@@ -73,7 +73,8 @@ fn a_missing_witness_delays_only_the_question_that_needs_it() {
     let [delayed, prompt] = ["n < 30", "n >= 30 && n < 60"].map(|it| world.submit(it).unwrap());
     let port = world.agent_port(7);
     world.drop_if(move |sent| {
-        sent.to() == port && matches!(sent.request(), Some(Request::Witness(_)))
+        let message = sent.message(Kind::FromAgent);
+        sent.from == port && matches!(message, Some(FromAgent::Witness { query: 0, .. }))
     });
     while !world.replies.contains_key(&prompt) {
         world.tick();

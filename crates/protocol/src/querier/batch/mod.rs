@@ -29,7 +29,12 @@ pub use self::{
     query::OpenQuery,
     receipts::{Presence, Receipts},
 };
-use super::{Topology, fleet_state::FleetState, pacer::Pacer, queue::Request};
+use super::{
+    Topology,
+    fleet_state::FleetState,
+    pacer::{Loss, Pacer},
+    queue::Request,
+};
 use crate::{
     Outbox, Time,
     rtt::RttEstimator,
@@ -472,25 +477,26 @@ impl Batch {
         scattered.sum::<usize>() <= TUNING.few_hosts && self.missing * 3 < self.expected
     }
 
-    /// The share of their expected hosts that at least a third of the parts lack. Less widespread
-    /// loss may come from a few bad relays, which a slower sweep would not cure.
-    fn loss(&self) -> Option<f64> {
+    /// What the trip has lost, if that says anything about congestion.
+    fn loss(&self) -> Option<Loss> {
         if self.missing <= TUNING.few_hosts {
-            return Some(0.0);
+            return Some(Loss::default());
         }
         // A querier's first sweep expects every host, so the dead ones would pass for loss.
         let topology = &self.receipts.topology;
         (self.expected < topology.hosts.len() || self.missing > topology.tolerated())
             .then_some(())?;
-        let parts = self.parts.iter().enumerate().filter(|(_, part)| !part.expected.is_empty());
         // An aggregate with a wrong tag has arrived, so it is no sign of congestion.
         let lost =
-            |at, part: &PartState| if part.is_spoiled { 0 } else { self.missing_in(at).len() };
-        let mut shares: Vec<_> =
-            parts.map(|(at, part)| lost(at, part) as f64 / part.expected.len() as f64).collect();
+            |at: usize| if self.parts[at].is_spoiled { 0 } else { self.missing_in(at).len() };
+        let parts = (0..self.parts.len()).filter(|&at| !self.parts[at].expected.is_empty());
+        let mut shares: Vec<_> = parts
+            .clone()
+            .map(|at| lost(at) as f64 / self.parts[at].expected.len() as f64)
+            .collect();
         shares.sort_unstable_by(f64::total_cmp);
-        // Loss that is not widespread is no reason to speed up either.
-        shares.get(shares.len() * 2 / 3).copied().filter(|&it| it > TUNING.congestion_loss)
+        let overall = parts.map(lost).sum::<usize>() as f64 / self.expected as f64;
+        Some(Loss { overall, median: *shares.get(shares.len() / 2)? })
     }
 
     pub fn unanswered(&self) -> impl Iterator<Item = &OpenQuery> {
