@@ -7,23 +7,19 @@ mod census;
 mod coverage;
 mod first_trip;
 mod fleet_state;
+mod health;
 mod pacer;
 mod pings;
 mod queue;
+mod schedule;
 mod topology;
 mod trip_loss;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    net::SocketAddr,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId, StoreId};
-use tallyproof_sketch::{AskOptions, NamedRelay, Proof, Serial, Statement, Verdict};
+use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId};
+use tallyproof_sketch::{AskOptions, Proof, Serial, Statement, Verdict};
 
 use self::{
     batch::{Batch, LINGER, Outcome},
@@ -34,20 +30,19 @@ use self::{
     pings::Pings,
     queue::{Queue, Request},
 };
-pub use self::{coverage::Collected, fleet_state::LastHeard, queue::Ticket, topology::Topology};
+pub use self::{
+    coverage::Collected,
+    fleet_state::LastHeard,
+    health::{Controllers, Health},
+    queue::Ticket,
+    topology::Topology,
+};
 use crate::{
     Node, Outbox, Time,
     rtt::RttEstimator,
     tuning::TUNING,
     wire::{Announcement, Down, Frame, IndicatorHint, Kind, Sweep},
 };
-
-/// The question that is asked when the fleet is idle. Relays cannot tell it from a real question
-/// that no host matches.
-const IDLE_QUESTION: &str = "false";
-
-/// A question is taken only if its batch should start within this time.
-const MAX_QUEUE_WAIT: Duration = Duration::from_millis(2000);
 
 pub struct Querier {
     next_ticket: Ticket,
@@ -75,31 +70,6 @@ pub enum Event {
     Proven(Proof),
     /// A batch that began at this time heard these hosts, which had given notice of being off.
     BackOn(Time, Vec<AgentId>),
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Health {
-    pub unheard_stores: Vec<String>,
-    pub named_relays: Vec<NamedRelay>,
-    /// By store, how many hosts the latest sweep heard over a LAN. Relays report this, unverified.
-    pub lan_hosts: BTreeMap<String, u32>,
-    /// How many hosts the latest sweep did not hear, and had no notice from.
-    pub unheard_hosts: u32,
-}
-
-/// The state of the round-trip estimator and the pacer.
-#[derive(Clone, Copy, Debug)]
-pub struct Controllers {
-    pub smoothed_rtt: Duration,
-    pub min_rtt: Duration,
-    pub queueing: Duration,
-    pub trip_loss: f64,
-    /// The most hosts that are asked in a second.
-    pub rate_limit: f64,
-    pub spread: Duration,
-    pub sweeps_started: u32,
-    pub open_batches: usize,
-    pub waiting_questions: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -155,14 +125,6 @@ impl Querier {
             deadline,
         });
         Ok(ticket)
-    }
-
-    /// About how many more questions could be started in time.
-    pub fn room(&self, now: Time) -> usize {
-        let left = MAX_QUEUE_WAIT.saturating_sub(self.pacer.next_start() - now);
-        let by_window = 3 * self.rtt.timeout() / TUNING.max_open_batches as u32;
-        let gap = self.pacer.sustained_gap(self.topology.hosts.len()).max(by_window);
-        self.queue.room(1 + left.div_duration_f64(gap) as usize)
     }
 
     /// Answers the open questions with what has arrived so far, and refuses the queued questions.
@@ -247,116 +209,6 @@ impl Querier {
         let (withheld, matched) = (saved.withheld.clone(), saved.coverage.matched);
         let exposure = Exposure { matches, withheld, decoys, matched };
         self.earlier.remember(&saved.expression, unix_ms, exposure, |_| true);
-    }
-
-    /// Whether some batch has retried without any reply, and no batch had a reply during the
-    /// timeout before that retry. A batch that was open when the silence began stays open for
-    /// seconds, so its earlier replies must not count.
-    pub fn hears_nobody(&self) -> bool {
-        let heard_at = self.batches.iter().filter_map(|batch| batch.heard_at).max();
-        let mut retries = self.batches.iter().filter_map(Batch::unanswered_retry_at);
-        retries.any(|at| heard_at.is_none_or(|heard_at| heard_at + self.rtt.timeout() <= at))
-    }
-
-    pub fn last_heard(&self) -> &LastHeard {
-        &self.fleet.last_heard
-    }
-
-    pub fn health(&self) -> Health {
-        let (registry, (proofs, suspected)) =
-            (&self.topology.registry, accusations(&self.topology, &self.fleet, &[], &[]));
-        let stores =
-            self.fleet.unheard_stores.iter().filter_map(|(it, _)| registry.stores.get(it.index()));
-        let named = |&(store, hosts): &(StoreId, u32)| {
-            Some((registry.stores.get(store.index())?.name.clone(), hosts))
-        };
-        Health {
-            unheard_hosts: self.fleet.unheard_hosts,
-            lan_hosts: self.fleet.lan_stores.iter().filter_map(named).collect(),
-            unheard_stores: stores.map(|store| store.name.clone()).collect(),
-            named_relays: NamedRelay::list(registry, &proofs, &suspected),
-        }
-    }
-
-    pub fn controllers(&self) -> Controllers {
-        Controllers {
-            smoothed_rtt: self.rtt.smoothed(),
-            min_rtt: self.rtt.min(),
-            queueing: self.pacer.queueing,
-            trip_loss: self.fleet.trip_loss.0,
-            rate_limit: self.pacer.rate_limit,
-            spread: self.pacer.spread(self.topology.hosts.len()),
-            sweeps_started: self.first_trip.next_serial.number,
-            open_batches: self.open_batches(),
-            waiting_questions: self.queue.len(),
-        }
-    }
-
-    fn open_batches(&self) -> usize {
-        self.batches.iter().filter(|batch| batch.is_collecting()).count()
-    }
-
-    /// The batches that are on their first trip.
-    fn on_first_trip(&self) -> impl Iterator<Item = &Batch> {
-        self.batches.iter().filter(|batch| batch.unasked > 0)
-    }
-
-    /// How many queued questions could join the batches that are on their first trip.
-    fn joiners(&self) -> usize {
-        let asked =
-            self.on_first_trip().flat_map(|batch| &batch.queries).map(|it| it.request.wording());
-        let is_current =
-            self.on_first_trip().all(|it| Arc::ptr_eq(&it.receipts.topology, &self.topology));
-        if is_current {
-            self.queue.fitting(asked.collect(), self.on_first_trip().count() + 1)
-        } else {
-            0
-        }
-    }
-
-    fn next_start(&self) -> Option<Time> {
-        let idle_at =
-            self.idle_sweep.map(|(due, _)| due).filter(|_| self.on_first_trip().next().is_none());
-        let wanted = if self.joiners() > 0 { Some(Time::default()) } else { idle_at };
-        let busy: usize = self.batches.iter().map(Batch::busy_queries).sum();
-        let has_room =
-            self.open_batches() < TUNING.max_open_batches && busy <= TUNING.max_busy_queries;
-        wanted.filter(|_| has_room).map(|at| at.max(self.pacer.next_start()))
-    }
-
-    /// How long a batch needs, with some slack. A batch that ran out of time would look like an
-    /// attack.
-    fn time_needed(&self) -> Duration {
-        self.pacer.spread(self.topology.hosts.len()) + self.pacer.queueing + 3 * self.rtt.timeout()
-    }
-
-    fn start_batch(&mut self, now: Time) {
-        let mut requests = self.queue.take(self.joiners());
-        if let Some((due, (asked_at, unix_ms))) = self.idle_sweep.as_mut() {
-            // The interval is random, so that relays cannot recognise an idle sweep by its timing.
-            *due = now + TUNING.idle_sweep_every.mul_f64(self.rng.random_range(0.7..1.3));
-            let (expression, deadline) =
-                (IDLE_QUESTION.into(), now + TUNING.sweep_lifetime * 3 / 4);
-            let idle = Request {
-                ticket: None,
-                expression,
-                options: AskOptions::default(),
-                asked_at: *asked_at,
-                unix_ms: *unix_ms,
-                deadline,
-            };
-            requests.extend(requests.is_empty().then_some(idle));
-        }
-        let (topology, hosts) = (Arc::clone(&self.topology), self.topology.hosts.len());
-        let shared = self.on_first_trip().map(|batch| batch.unasked).max().unwrap_or(0);
-        self.pacer.start(now, hosts, 1.0 - shared as f64 / topology.parts.len().max(1) as f64);
-        let queries = (self.first_trip.next_serial, requests);
-        if shared == 0 {
-            self.first_trip.restart(now, &topology, &mut self.rng);
-        }
-        let mut batch = Batch::new(now, queries, topology, &self.fleet, &mut self.rng);
-        batch.watched = self.earlier.spoiled().take(TUNING.few_hosts).collect();
-        self.batches.push(batch);
     }
 
     /// Runs the batch's due work. Returns false once the batch can be dropped.

@@ -1,25 +1,26 @@
 //! A batch: queries that started together, and make their trips together.
 
 mod delays;
+mod loss;
 mod orders;
 mod outage;
 mod part;
 mod plan;
 mod query;
 mod receipts;
+mod replies;
 mod reports;
 mod trip;
 
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
 use rand::{CryptoRng, RngExt};
-use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
+use tallyproof_registry::{AgentId, Bytes, StoreId};
 use tallyproof_sketch::Serial;
 
 use self::{
     delays::Delays,
     outage::Sample,
-    part::RESCUES_TO_SWITCH,
     reports::{Reports, Requested},
     trip::{Outstanding, Progress, Step, Trip},
 };
@@ -29,26 +30,16 @@ pub use self::{
     query::OpenQuery,
     receipts::{Presence, Receipts},
 };
-use super::{
-    Topology,
-    fleet_state::FleetState,
-    pacer::{Loss, Pacer},
-    queue::Request,
-};
+use super::{Topology, fleet_state::FleetState, pacer::Pacer, queue::Request};
 use crate::{
     Outbox, Time,
     rtt::RttEstimator,
     tuning::TUNING,
-    wire::{
-        Aggregate, BatchHeader, Content, Mac, PartId, Reply, Route, Seats, SignedSweep, SweepId, Up,
-    },
+    wire::{BatchHeader, Mac, SignedSweep},
 };
 
 /// Replies that come after the answer still show which hosts and relays are up.
 pub const LINGER: Duration = Duration::from_millis(1000);
-
-/// Bounds what a top relay that floods can make the querier keep.
-const MAX_SEEN: usize = 1 << 18;
 
 pub struct Batch {
     pub header: BatchHeader,
@@ -198,118 +189,11 @@ impl Batch {
         }
     }
 
-    /// Whether a datagram about this sweep may be news to it.
-    pub fn wants(&self, sweep: SweepId, datagram: &Mac) -> bool {
-        self.joined_sweep(sweep).is_some() && !self.seen.contains(datagram)
-    }
-
     /// When it last asked again, if it has yet to hear any host. Its silence says nothing while its
     /// first trip may yet hear one, nor once it has stopped asking.
     pub fn unanswered_retry_at(&self) -> Option<Time> {
         let State::Collecting(trip) = self.state else { return None };
         (trip.number > 0 && self.heard == 0).then_some(trip.started_at)
-    }
-
-    /// Takes the replies in a datagram that `top` is known to have sent.
-    pub fn take(&mut self, now: Time, top: RelayId, datagram: Mac, up: &Up<'_>) {
-        let Some(joined_sweep) = self.joined_sweep(up.sweep) else { return };
-        self.seen.extend((self.seen.len() < MAX_SEEN).then_some(datagram));
-        self.orders.informed.insert((up.sweep, top));
-        let own = self.joined_sweeps[joined_sweep].queries.clone();
-        for Reply { route, trip, content } in
-            up.replies.iter().filter(|it| it.route.first() == Some(&top))
-        {
-            match content {
-                Content::Receipts { part, receipts, over_lan } => {
-                    self.take_receipts(
-                        now,
-                        (joined_sweep, route, *trip),
-                        *part,
-                        receipts,
-                        *over_lan,
-                    );
-                }
-                Content::Witnesses { query, report } if own.contains(&usize::from(*query)) => {
-                    self.reports.push(
-                        usize::from(*query) - own.start,
-                        *trip,
-                        route.clone(),
-                        report.clone(),
-                        &self.receipts.topology.registry,
-                    );
-                }
-                Content::Witnesses { .. } => {}
-            }
-        }
-        if self.is_collecting() || self.reports.has_unchecked() {
-            self.wake_at = self.wake_at.min(now);
-        }
-    }
-
-    fn joined_sweep(&self, sweep: SweepId) -> Option<usize> {
-        self.joined_sweeps.iter().position(|joined_sweep| joined_sweep.sweep.id() == sweep)
-    }
-
-    /// An aggregate that is not authentic counts as absent. It proves nothing, since an agent can
-    /// spoil one as well as a relay can.
-    fn take_receipts(
-        &mut self,
-        now: Time,
-        (joined_sweep, route, trip): (usize, &Route, u8),
-        id: PartId,
-        aggregate: &Aggregate,
-        over_lan: u16,
-    ) -> Option<()> {
-        let part = self.receipts.topology.part_index(id)?;
-        let (state, new) =
-            (&mut self.parts[part], aggregate.seats() - self.receipts.seats(part, Presence::Heard));
-        let is_allowed = aggregate.seats().len() == 1 || state.folding.contains(route);
-        // A relay that stalls may deliver just before the retry does, which still shows a better route.
-        let shows_route = trip > 0 && state.needs_rescuer_like(route);
-        let is_news = !new.is_empty() || shows_route;
-        (is_allowed && state.joined_sweep == Some(joined_sweep) && is_news).then_some(())?;
-        let joined_sweep = &self.joined_sweeps[joined_sweep];
-        if !self.receipts.is_authentic(&joined_sweep.sweep, part, aggregate) {
-            state.spoil(route);
-            return None;
-        }
-        if shows_route {
-            state.rescuer = Some(route.clone());
-        }
-        (!new.is_empty()).then_some(())?;
-        Arc::make_mut(&mut self.receipts).insert(
-            joined_sweep,
-            part,
-            aggregate,
-            |agent, verdicts| {
-                if !verdicts.is_all_no_match() {
-                    self.matched_at = now;
-                    self.queries
-                        .iter_mut()
-                        .for_each(|it| it.take_verdict(agent, verdicts.get(it.index)));
-                }
-            },
-        );
-
-        state.over_lan += new.len().min(over_lan.into()) as u32;
-        let expected = (new & state.expected).len();
-        let coming_back =
-            state.expect_those_coming_back(self.receipts.seats(part, Presence::Heard));
-        self.heard += new.len();
-        if state.counts_in_flight {
-            self.in_flight = self.in_flight.saturating_sub(expected);
-        }
-        self.expected += coming_back;
-        self.missing = self.missing + coming_back - expected;
-        self.heard_at = Some(now);
-        if state.first_route.as_ref() == Some(route) {
-            self.delays.push(now - state.asked_at, part, new.len(), trip == 0);
-        } else if expected > 0 && !matches!(self.state, State::Collecting(Trip { number: 0, .. })) {
-            // One that comes before it was asked for is no sign that the first route has failed.
-            state.rescued += expected;
-            state.rescuer.get_or_insert_with(|| route.clone());
-        }
-        Some(())
     }
 
     pub fn wake_at(&self) -> Time {
@@ -455,61 +339,8 @@ impl Batch {
         self.state = State::Collecting(ended.next(now, self.outstanding()));
     }
 
-    /// Notes which parts have made a large retry necessary. Those that lack only a host or two are
-    /// at fault only if they would have been enough by themselves.
-    fn mark_overdue(&mut self) {
-        let missing: Vec<_> = (0..self.parts.len()).map(|at| self.missing_in(at)).collect();
-        let is_small = |seats: &Seats| seats.len() < RESCUES_TO_SWITCH;
-        let in_small: usize = missing.iter().copied().filter(is_small).map(|it| it.len()).sum();
-        for (part, missing) in self.parts.iter_mut().zip(missing) {
-            let together = if is_small(&missing) { in_small } else { self.missing };
-            if together > TUNING.few_hosts {
-                part.overdue = missing;
-            }
-        }
-    }
-
-    /// Whether the missing hosts look like dead routes and not like a full queue, which would also
-    /// take a few hosts from many other parts.
-    fn lacks_only_whole_parts(&self) -> bool {
-        let missing = self.parts.iter().enumerate().map(|(at, part)| (part, self.missing_in(at)));
-        let scattered = missing.filter(|&(part, it)| !part.is_mostly(it)).map(|(_, it)| it.len());
-        scattered.sum::<usize>() <= TUNING.few_hosts && self.missing * 3 < self.expected
-    }
-
-    /// What the trip has lost, if that says anything about congestion.
-    fn loss(&self) -> Option<Loss> {
-        if self.missing <= TUNING.few_hosts {
-            return Some(Loss::default());
-        }
-        // A querier's first sweep expects every host, so the dead ones would pass for loss.
-        let topology = &self.receipts.topology;
-        (self.expected < topology.hosts.len() || self.missing > topology.tolerated())
-            .then_some(())?;
-        // An aggregate with a wrong tag has arrived, so it is no sign of congestion.
-        let lost =
-            |at: usize| if self.parts[at].is_spoiled { 0 } else { self.missing_in(at).len() };
-        let parts = (0..self.parts.len()).filter(|&at| !self.parts[at].expected.is_empty());
-        let mut shares: Vec<_> = parts
-            .clone()
-            .map(|at| lost(at) as f64 / self.parts[at].expected.len() as f64)
-            .collect();
-        shares.sort_unstable_by(f64::total_cmp);
-        let overall = parts.map(lost).sum::<usize>() as f64 / self.expected as f64;
-        Some(Loss { overall, median: *shares.get(shares.len() / 2)? })
-    }
-
     pub fn unanswered(&self) -> impl Iterator<Item = &OpenQuery> {
         self.queries.iter().filter(|query| !query.is_answered)
-    }
-
-    /// Each part that its first route has failed or held up, with that route, and with one that did
-    /// better if there was any.
-    pub fn failed_routes(&self) -> impl Iterator<Item = (usize, &Route, Option<&Route>)> {
-        let heard = |part| self.receipts.seats(part, Presence::Heard);
-        let failed =
-            self.parts.iter().enumerate().filter(move |&(at, it)| it.has_route_failed(heard(at)));
-        failed.filter_map(|(part, it)| Some((part, it.first_route.as_ref()?, it.rescuer.as_ref())))
     }
 
     /// The stores in which some hosts were heard over a LAN, and how many.
