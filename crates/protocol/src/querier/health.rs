@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::StoreId;
 use tallyproof_sketch::NamedRelay;
 
-use super::{LastHeard, Querier, batch::Batch, blame::accusations};
+use super::{LastHeard, Querier, batch::Batch, blame::Accusations};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Health {
@@ -48,8 +48,9 @@ impl Querier {
     }
 
     pub fn health(&self) -> Health {
-        let (registry, (proofs, suspected)) =
-            (&self.topology.registry, accusations(&self.topology, &self.fleet, &[], &[]));
+        let registry = &self.topology.registry;
+        let Accusations { proofs, suspected } =
+            Accusations::new(&self.topology, &self.fleet, &[], &[]);
         let stores =
             self.fleet.unheard_stores.iter().filter_map(|(it, _)| registry.stores.get(it.index()));
         let named = |&(store, hosts): &(StoreId, u32)| {
@@ -59,7 +60,7 @@ impl Querier {
             unheard_hosts: self.fleet.unheard_hosts,
             lan_hosts: self.fleet.lan_stores.iter().filter_map(named).collect(),
             unheard_stores: stores.map(|store| store.name.clone()).collect(),
-            named_relays: NamedRelay::list(registry, &proofs, &suspected),
+            named_relays: NamedRelay::list(registry, proofs, &suspected),
         }
     }
 

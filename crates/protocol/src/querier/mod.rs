@@ -23,7 +23,7 @@ use tallyproof_sketch::{AskOptions, Proof, Serial, Statement, Verdict};
 
 use self::{
     batch::{Batch, LINGER, Outcome},
-    blame::{EarlierMatches, Exposure, accusations, withheld_stores},
+    blame::{Accusations, EarlierMatches, Exposure, withheld_stores},
     first_trip::FirstTrip,
     fleet_state::FleetState,
     pacer::Pacer,
@@ -263,7 +263,8 @@ impl Querier {
             let mut collected = Collected::new(now, query, receipts, self.earlier.clone());
             let withheld = withheld_stores(&receipts.topology, query);
             (collected.proofs, collected.suspected_relays) =
-                accusations(&receipts.topology, &self.fleet, &reports.proofs, &withheld);
+                Accusations::new(&receipts.topology, &self.fleet, &reports.proofs, &withheld)
+                    .for_evidence(&receipts.topology.registry);
             collected.complete = *is_complete;
             self.earlier.remember_open(query, collected.withheld.clone(), receipts);
             self.events.push_back(Event::Collected(ticket, Box::new(collected)));

@@ -3,11 +3,11 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::wire::Content;
 use tallyproof_registry::RelayId;
-use tallyproof_sketch::{NamedRelay, Offence, Status};
+use tallyproof_sketch::{NamedRelay, Offence, Proof, Report, Status};
 
 use crate::{
     interception,
-    world::{STORES, World, assert_exactly},
+    world::{STORES, World, assert_exactly, key, port},
 };
 
 pub fn named(relay: RelayId, offence: Offence) -> Vec<NamedRelay> {
@@ -43,6 +43,44 @@ fn a_forger_is_named_with_proof_until_its_quarantine_is_lifted() {
     let answer = world.ask("n < 30");
     assert_exactly(&answer, 30);
     assert!(answer.named_relays.iter().all(|relay| !relay.proven));
+}
+
+#[test]
+fn evidence_has_at_most_512_proofs_the_newest_among_them_and_names_every_forger() {
+    let mut world = World::new(240, 800, 3, 5);
+    let (forger, registry) = (world.store_relays(0)[0], world.registry.clone());
+    world.corrupt(&[forger], move |sweep, mut reply| {
+        if let Content::Witnesses { query, report } = &mut reply.content {
+            report.witnesses.iter_mut().for_each(|witness| witness.seal.hash.0[0] ^= 1);
+            *report = interception::report(&registry, (sweep, *query), forger, &report.witnesses);
+        }
+        Some(reply)
+    });
+    world.ask("n < 30");
+
+    // 600 relays that serve no store have signed the same forgery.
+    let (Proof { query_digest, report }, registry) = (world.proofs.remove(0), &world.registry);
+    let lowest = registry.serving().filter(|&(id, _)| {
+        registry.relays.iter().all(|it| !it.parents.contains(&id))
+            && registry.stores.iter().all(|it| !it.relays.contains(&id))
+    });
+    let earlier: Vec<_> = lowest.map(|(id, _)| id).take(600).collect();
+    assert_eq!(earlier.len(), 600);
+    let proof = |&relay: &RelayId| {
+        let (witnesses, agent_key) = (report.witnesses.clone(), |it| registry.agent_key(it));
+        let report = Report::sign(&key(port(relay)), &query_digest, relay, witnesses, agent_key);
+        Proof { query_digest, report: report.unwrap() }
+    };
+    world.querier.set_quarantine(earlier.iter().map(proof).collect());
+
+    let answer = world.ask("n < 30");
+    assert_exactly(&answer, 30);
+    assert_eq!(world.evidence.as_ref().unwrap().statement.proofs.len(), 512);
+    assert!(answer.named_relays.contains(&named(forger, Offence::ForgedWitness)[0]));
+    for relay in earlier {
+        assert!(answer.named_relays.iter().any(|it| it.relay == format!("r{}", relay.0)));
+    }
+    assert_eq!(world.querier.health().named_relays.iter().filter(|it| it.proven).count(), 600);
 }
 
 #[test]

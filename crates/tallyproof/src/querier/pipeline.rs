@@ -21,6 +21,9 @@ use super::{Refusal, Service, indicators};
 /// that is less.
 const KEPT_FOR_SAVING: Duration = Duration::from_millis(600);
 
+/// The least time that the other queriers get to show that they are in touch.
+const SYNC_WAIT: Duration = Duration::from_millis(300);
+
 const KEY_UNCHECKED: &str = "this querier is in touch with too few others to check the \
     Idempotency-Key: ask another querier with the same key, or ask without one for a count that is \
     not saved";
@@ -107,9 +110,11 @@ pub async fn collect(service: &Service, request: &Request) -> Result<Counted, Re
         indicators::check(service, question).await?;
     }
     let facts_age_s = tallyproof_facts::max_age_s(questions.iter().flat_map(Question::facts));
-    let until = request.deadline - KEPT_FOR_SAVING.min(allowed / 5);
+    let kept = KEPT_FOR_SAVING.min(allowed / 5);
+    // A busy leader's reply may take most of the time for saving, since none is left to ask again.
+    let times = (request.deadline - kept, request.deadline - kept / 4);
     let asked =
-        sweeper::count(service, &request.expression, &request.options, place.others_held, until);
+        sweeper::count(service, &request.expression, &request.options, place.others_held, times);
     let mut counted = timeout_at(request.deadline.into(), asked)
         .await
         .map_err(|_| Refusal::unavailable("this querier is too busy to answer: ask another"))??;
@@ -190,8 +195,9 @@ async fn look_up(service: &Service, request: &Request, until: Instant) -> Key {
 /// check the key.
 async fn is_cut_off(service: &Service, request: &Request) -> bool {
     let is_unproven = request.idempotency_key.is_none();
-    !service.ledger.status().ready
-        || is_unproven && service.ledger.sync(request.halfway()).await.is_err()
+    // A question may be refused after its halfway point, and a sync with no time always fails.
+    let until = request.halfway().max(Instant::now() + SYNC_WAIT).min(request.deadline);
+    !service.ledger.status().ready || is_unproven && service.ledger.sync(until).await.is_err()
 }
 
 fn replay(request: &Request, earlier: Keyed) -> Result<Bytes, Refusal> {

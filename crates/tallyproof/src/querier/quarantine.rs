@@ -1,5 +1,6 @@
 //! A relay that is proven to have lied is shut out by every querier, until an admin lifts that.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,9 +12,12 @@ use tokio::sync::mpsc;
 use utoipa::ToSchema;
 
 use super::tables::{self, QUARANTINE};
-use super::{Refusal, Service, ledger_deadline};
+use super::{Refusal, Service, ledger_deadline, run_blocking};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// Every querier reads the whole list after each change, so proofs that are waiting share one.
+const PROOFS_PER_CHANGE: usize = 512;
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Quarantined {
@@ -35,13 +39,17 @@ pub struct Named {
 
 /// Saves each proof that this querier obtains, which quarantines the relay.
 pub async fn record(service: Arc<Service>, mut proofs: mpsc::Receiver<Proof>) {
-    while let Some(proof) = proofs.recv().await {
+    let mut waiting = Vec::new();
+    while proofs.recv_many(&mut waiting, PROOFS_PER_CHANGE).await > 0 {
         let registry = service.fleet.registry();
-        let Some(entry) = registry.relays.get(proof.relay().index()) else { continue };
-        let (relay, found_by) = (entry.name.clone(), service.config.name.clone());
-        let row = Quarantined { relay, since: tables::now(), found_by, proof };
-        while let Err(refusal) = impose(&service, &row).await {
-            tracing::debug!(relay = row.relay, refusal.reason, "cannot save a proof yet");
+        let row = |proof: Proof| {
+            let relay = registry.relays.get(proof.relay().index())?.name.clone();
+            let found_by = service.config.name.clone();
+            Some((proof.relay(), Quarantined { relay, since: tables::now(), found_by, proof }))
+        };
+        let rows: BTreeMap<_, _> = waiting.drain(..).filter_map(row).collect();
+        while let Err(refusal) = impose(&service, rows.values()).await {
+            tracing::debug!(proofs = rows.len(), refusal.reason, "cannot save proofs yet");
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }
@@ -52,7 +60,8 @@ pub async fn enforce(service: Arc<Service>) {
     let mut revisions = service.ledger.watch(QUARANTINE);
     loop {
         revisions.mark_unchanged();
-        match proofs(&service) {
+        let reader = Arc::clone(&service);
+        match run_blocking(move || proofs(&reader)).await {
             Ok(proofs) => {
                 service.overlay.tell(|querier, _, _| querier.set_quarantine(proofs)).await
             }
@@ -86,14 +95,25 @@ pub async fn lift(service: &Service, by: &str, only: Option<&str>) -> Result<Vec
     Ok(lifted)
 }
 
-async fn impose(service: &Service, row: &Quarantined) -> Result<(), Refusal> {
-    if service.ledger.get(QUARANTINE, &row.relay)?.is_none() {
-        let change = tables::audited(&row.found_by, "quarantine.impose", &row.relay)
-            .expect(QUARANTINE, &row.relay, None)
-            .put(QUARANTINE, &row.relay, tables::encode(row));
-        // A conflict means that another querier got there first.
-        service.ledger.change(change, ledger_deadline()).await?;
-        tracing::warn!(relay = row.relay, "quarantined a relay that signed an invalid report");
+/// Quarantines those of the relays that are not yet, in one change.
+async fn impose(
+    service: &Service,
+    rows: impl Iterator<Item = &Quarantined>,
+) -> Result<(), Refusal> {
+    let (mut change, mut new) = (Change::new(), Vec::new());
+    for row in rows {
+        if service.ledger.get(QUARANTINE, &row.relay)?.is_none() {
+            change = tables::also_audited(change, &row.found_by, "quarantine.impose", &row.relay)
+                .expect(QUARANTINE, &row.relay, None)
+                .put(QUARANTINE, &row.relay, tables::encode(row));
+            new.push(&row.relay);
+        }
+    }
+    if !new.is_empty() {
+        tables::commit(&service.ledger, change, "another querier saved one of them first").await?;
+    }
+    for relay in new {
+        tracing::warn!(relay, "quarantined a relay that signed an invalid report");
     }
     Ok(())
 }

@@ -74,14 +74,14 @@ enum Outcome {
     CutShort(Option<Counted>),
 }
 
-/// Gets an answer by `until`, from the leader if there is one. `held` is how many other questions
-/// the asker has in flight.
+/// Gets an answer, from the leader if there is one. The fleet has until `until`, and the leader's
+/// reply is awaited until `reply_by`. `held` is how many other questions the asker has in flight.
 pub async fn count(
     service: &Service,
     expression: &str,
     options: &AskOptions,
     held: usize,
-    until: Instant,
+    (until, reply_by): (Instant, Instant),
 ) -> Result<Counted, Refusal> {
     let count_request = |until: Instant, partial: &Option<Counted>| CountRequest {
         expression: expression.into(),
@@ -97,7 +97,7 @@ pub async fn count(
             count_as_leader(service, count_request(until, &partial)).await
         } else {
             let call = Call::Count(count_request(until - REPLY_TRAVEL, &partial));
-            forward(service, &call, until + REPLY_TRAVEL).await
+            forward(service, &call, reply_by).await
         };
         match outcome {
             Some(Outcome::Counted(counted)) => return Ok(counted),

@@ -4,4 +4,4 @@ mod earlier_matches;
 mod relays;
 
 pub use earlier_matches::{EarlierMatches, Exposure, Missing};
-pub use relays::{Droppers, accusations, withheld_stores};
+pub use relays::{Accusations, Droppers, withheld_stores};

@@ -32,6 +32,10 @@ const HOSTS_TO_NAME_RELAYS: usize = 3;
 
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
 
+/// The most proofs in one answer's evidence, at up to 3 KB each. That covers a sixth of Larkspur's
+/// relays. Without a limit, forgers would decide how long an answer takes to sign and to save.
+const MAX_PROOFS: usize = 512;
+
 #[derive(Default)]
 pub struct Droppers(BTreeMap<RelayId, Suspicion>);
 
@@ -128,24 +132,42 @@ pub fn withheld_stores(topology: &Topology, query: &OpenQuery) -> Vec<(StoreId, 
     stores.into_iter().map(|(store, (lost, _))| (store, lost)).collect()
 }
 
-/// One proof for each relay that is quarantined or convicted in `fresh`, and the names of relays
-/// that are only suspected: droppers, and relays above an unheard or `withheld` store.
-pub fn accusations(
-    topology: &Topology,
-    fleet: &FleetState,
-    fresh: &[Proof],
-    withheld: &[(StoreId, u32)],
-) -> (Vec<Proof>, Vec<String>) {
-    let registry = &topology.registry;
-    let serving = |relay: &RelayId| registry.relays.get(relay.index()).filter(|it| !it.removed);
-    let proofs = fleet.quarantined.values().chain(fresh).map(|proof| (proof.relay(), proof));
-    let proofs: BTreeMap<_, _> = proofs.filter(|(relay, _)| serving(relay).is_some()).collect();
+/// The relays to name, with proof and without.
+pub struct Accusations<'a> {
+    /// One for each relay. Those of the latest sweep come first.
+    pub proofs: Vec<&'a Proof>,
+    pub suspected: Vec<String>,
+}
 
-    let above = [&fleet.unheard_stores, withheld].map(|it| above_unheard_stores(topology, it));
-    let suspected: BTreeSet<_> = fleet.droppers.named(registry).chain(above.concat()).collect();
-    let unproven = suspected.iter().filter(|relay| !proofs.contains_key(relay));
-    let names = unproven.filter_map(serving).map(|relay| relay.name.clone()).collect();
-    (proofs.into_values().cloned().collect(), names)
+impl<'a> Accusations<'a> {
+    /// Has a proof for each relay that is quarantined or convicted in `fresh`. Droppers, and relays
+    /// above an unheard or `withheld` store, are only suspected.
+    pub fn new(
+        topology: &Topology,
+        fleet: &'a FleetState,
+        fresh: &'a [Proof],
+        withheld: &[(StoreId, u32)],
+    ) -> Self {
+        let registry = &topology.registry;
+        let serving = |relay: RelayId| registry.relays.get(relay.index()).filter(|it| !it.removed);
+        let mut proven = BTreeSet::new();
+        let proofs = (fresh.iter().chain(fleet.quarantined.values()))
+            .filter(|proof| serving(proof.relay()).is_some() && proven.insert(proof.relay()))
+            .collect();
+
+        let above = [&fleet.unheard_stores, withheld].map(|it| above_unheard_stores(topology, it));
+        let suspected: BTreeSet<_> = fleet.droppers.named(registry).chain(above.concat()).collect();
+        let unproven = suspected.difference(&proven).filter_map(|&relay| serving(relay));
+        Self { proofs, suspected: unproven.map(|relay| relay.name.clone()).collect() }
+    }
+
+    /// The proofs that fit into evidence, in order of relay, and the names of all the other relays.
+    pub fn for_evidence(mut self, registry: &Registry) -> (Vec<Proof>, Vec<String>) {
+        let left_out = self.proofs.drain(self.proofs.len().min(MAX_PROOFS)..);
+        self.suspected.extend(left_out.map(|it| registry.relays[it.relay().index()].name.clone()));
+        self.proofs.sort_unstable_by_key(|proof| proof.relay());
+        (self.proofs.into_iter().cloned().collect(), self.suspected)
+    }
 }
 
 /// For each route to an unheard store, the highest relay below which no store was heard, or else
