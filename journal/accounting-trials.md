@@ -91,6 +91,30 @@ The four modes with fewer answers are slow to simulate, and ran with `--fleets 1
 
 **The list was all that saved 484 of the 9,072 answers of the first nine modes, or 5.3%,** and a tenth under `drop`. The running trials from `forge` down have `--seed 2`.
 
+## When every store relay forges
+
+    tallyproof-lab attack --seed 2 --batch 5 --modes forge,replay,flood grid
+
+| Refused, of 100 | `forge` | `replay` | `flood` | Handovers of the lead |
+|---|--:|--:|--:|--:|
+| In the grid above | **35** | **29** | **20** | |
+| At `94c7c1a`, on a quieter machine | **15** | **6** | 0 | 9 |
+| With the changes below | 0 | 0 | 0 | 3 |
+
+The last two rows are one run each, with no other miss, at load averages of 25 to 440, the lab's own processes included. The refusals under `flood` did not come back, so we never traced them.
+
+**Every answer carried a proof for each quarantined relay.** A proof is up to 2.7 KB, and there were nearly 3,000. With nobody heard, a query runs to its deadline, and the leader's own answers were then ready 0.3 to 0.4 s later.
+The other queriers waited only 0.2 s for theirs, and refused at 4.1 s. We had guessed that the cause was each querier reading all the proofs again after each change to the ledger. That does happen, but the log ties only handovers to it:
+proofs were saved one by one, at up to 490 a second, and a querier whose list lagged seemed to reach more stores. We made these changes together, and did not measure each alone.
+
+- Evidence holds at most 512 proofs, those of its own sweep first. Further forgers are named as unproven, and `/v1/quarantine` has every proof. A test in [`watching.rs`](../crates/protocol/tests/fleet/watching.rs) holds it to that.
+- A querier waits 0.55 s past the leader's deadline for its reply, since it has no time left to ask again.
+- Up to 512 waiting proofs are saved in one change, and 1,700 were saved in one second. The list is read off the threads that serve requests.
+- The refusals blamed lost touch with the other queriers, because that check was given a deadline that had passed. It now gets 0.3 s.
+
+A tenth of the relays fit within the limit. `tallyproof-lab bench --seed 2 --corrupt-relays 0.1 --modes forge,replay --duration-s 120` had 100 of 100 answers verified and within 15%, and all 300 forgers proven.
+It named one more relay without proof. The median wait was 0.70 s, and p99 1.88 s.
+
 ## Telling an outage from congestion
 
 Both look the same after a first trip: many hosts are missing. A full queue needs slower sweeps and a slow retry. For an outage both are wasted, and a hidden fifth used to be asked three more times,
@@ -118,8 +142,7 @@ We guessed that relays which wait for dead hosts made the pacer see a queue, and
 **Seeds 6691 and 6974 fail at `11c4a1e`.** Both have bursty links and three layers of relays, and give `suspect` with one match listed as withheld, where `verified` is promised. In 6691 about 50 requests in a row
 are lost on the only path. In 6974 the querier does not repeat its requests at all, and gives up after three trips.
 
-**When every store relay forges, the queriers stop answering for a while.** Nearly all of those refusals came in that outbreak and the next. We have not traced it. Each of nearly 3,000 proofs is a change to the ledger,
-and after each change every querier reads them all again, which is our guess at the cause.
+**With every route to the fleet in quarantine, a `suspect` answer takes 3 to 4 s.** The leader makes up to 60 trips that have nobody to ask.
 
 **The first seconds of a hidden fifth can take over 2 s.** To own every path to a fifth of the stores, relays must be over half of the lowest layer, so the first questions need a turn from each relay. We did not trace the slowest.
 
