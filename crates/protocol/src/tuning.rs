@@ -7,75 +7,89 @@ pub struct Tuning {
 
     /// How long agents and relays remember a sweep. No querier waits longer.
     pub sweep_lifetime: Duration,
-    /// How long the old keys are accepted after a switch. It outlasts the sweeps that use them.
+    /// How long the old keys are accepted after a rotation. This must exceed `sweep_lifetime`.
     pub key_overlap: Duration,
-    /// A querier that watches an idle fleet sweeps it about this often.
+    /// While nobody asks, the leader sweeps the fleet about this often.
     pub idle_sweep_every: Duration,
     /// The round trip that is assumed until one has been measured.
     pub initial_rtt: Duration,
-    /// How much later than the others a reply may come through scheduling and jitter alone.
+    /// How far one reply may lag behind the others through scheduling and link jitter alone.
     pub jitter: Duration,
 
-    /// How long a relay holds a reply, so that the next can share its datagram.
+    /// How long a relay holds a reply, so that later replies can share the datagram.
     pub coalesce: Duration,
-    /// How often a relay asks an agent that should be running, in one trip.
+    /// How many times in one trip a relay asks an agent that should be running.
     pub ask_attempts: u8,
-    /// How often a collector polls its segment.
+    /// How many times a collector polls its segment.
     pub poll_attempts: u8,
-    /// A collector polls again once no receipt has come for this long. It doubles each time.
+    /// A collector polls again once no receipt has come for this long. The wait doubles each time.
     pub poll_timeout: Duration,
-    /// The same until any other host has answered, since hosts need time to read a new sweep.
+    /// Replaces `poll_timeout` until the first receipt comes, since hosts need time to read a new
+    /// sweep.
     pub first_poll_timeout: Duration,
 
-    /// How many hosts that do not match also testify. They hide the matches from the relays.
+    /// How many hosts that do not match also testify, so that relays cannot tell which hosts match.
     pub decoys: usize,
     /// The most extra witnesses that a sweep may request from hosts whose receipt is missing.
     pub speculative_witnesses: usize,
     /// The longest that a trip waits after its last order has left.
     pub max_trip_wait: Duration,
-    /// A witness, or a store that has just gone quiet, is given up after this many timeouts.
+    /// The querier gives up on a witness, or on a newly silent store, after this many timeouts.
     pub tries: u32,
-    /// Where links lose whole trips, what is missing is asked for again this often.
+    /// Where links lose whole trips in bursts, missing replies are requested again this often.
     pub repeat_every: Duration,
-    /// Up to this many missing hosts are asked again by every relay at once.
+    /// Up to this many missing hosts are asked again by all their relays at once. More than this
+    /// make a *large retry*.
     pub few_hosts: usize,
-    /// More are asked up to this many times more slowly than in the first trip, since they are
-    /// probably all behind one queue.
+    /// A large retry is sent up to this many times more slowly than the first trip, since the
+    /// missing hosts are probably all behind one queue.
     pub retry_slowdown: f64,
-    /// A trip's orders take at most this share of the time that its queries have left.
+    /// Sending a later trip's orders takes at most this share of the time that its queries have
+    /// left.
     pub max_trip_share: f64,
-    /// Up to this many silent hosts are all asked by every relay, whatever the tolerance.
+    /// Up to this many silent hosts, or the fleet's tolerance if that is more, are all probed in
+    /// the first trip. This is also the most missing hosts for which requests are repeated.
     pub max_probes: usize,
 
-    /// How fast a querier asks hosts at first, and at most.
+    /// The rate limit when a querier starts, and the highest that the limit can grow.
     pub initial_hosts_per_s: f64,
     pub max_hosts_per_s: f64,
-    /// The slowest that it asks hosts, and that it sweeps the fleet.
+    /// The pacer never asks fewer hosts a second than this, and never spreads a sweep over more
+    /// than `max_spread`.
     pub min_hosts_per_s: f64,
     pub max_spread: Duration,
-    /// A first trip that loses more than this share of most parts' hosts has overfilled a queue.
+    /// The rate limit is cut if the median part loses more than this share of its hosts. The limit
+    /// grows only if the whole fleet loses no more than this share.
     pub congestion_loss: f64,
-    /// So has the third in a row to lose more than this share of the fleet.
+    /// The rate limit is also cut by the third sweep in a row to lose more than this share of the
+    /// fleet.
     pub heavy_loss: f64,
-    /// After each sweep with no loss, the rate limit grows by this share, until loss has come twice.
+    /// Outside congestion avoidance, each clean sweep raises the rate limit by this share.
     pub fast_growth: f64,
-    /// From then on, it grows by this share more than it last did.
+    /// In congestion avoidance, the nth clean sweep in a row raises the rate limit by n times this
+    /// share.
     pub rate_growth: f64,
     /// A sweep is spread over this many times the queueing delay of the last few.
     pub spread_per_queueing: f64,
-    /// The share of the fleet that may be in flight. It is more if a sweep leaves within a round trip.
+    /// The share of the fleet that may be asked and not yet heard while sweeps overlap. If several
+    /// sweeps can be sent within one round trip, the share is multiplied by their number.
     pub window: f64,
-    /// A part changes its route if its receipts took over this many times the median.
+    /// Receipts are slow, and count against their route, if they took over this many times the
+    /// median delay, plus four times `jitter`.
     pub outlier_delay: f64,
-    /// How many witnesses, each over one route, are requested in the time that a sweep is spread over.
+    /// The pace of witness requests: this many, each to one relay, are sent in the time of one
+    /// spread.
     pub witnesses_per_spread: f64,
     /// The most batches that a querier has in progress.
     pub max_open_batches: usize,
     /// No batch starts while more queries than this are on their first two trips, since one thread
     /// checks all their receipts and witnesses.
     pub max_busy_queries: usize,
-    /// This many batches may follow each other closely. After that they start this many first trips apart.
+    /// How many batches' worth of credit the pacer's token bucket holds, for starting batches close
+    /// together.
     pub batch_burst: u32,
+    /// The safety factor. Sustained batches start this many first trips apart, and a cut divides
+    /// the rate by at least this much.
     pub slack: f64,
 }
 
@@ -86,13 +100,16 @@ pub struct Copies {
     pub agent: u8,
     /// Between a relay and a collector, about a whole segment.
     pub collector: u8,
+    /// A collector's broadcast to its segment.
     pub poll: u8,
-    /// In reply to any poll but the first.
+    /// A host's reply to any poll but the first.
     pub to_collector: u8,
-    /// Above the agents, in the first trip, which takes one route to each store.
+    /// Between the querier and relays, and among relays, in the first trip, which takes one route
+    /// to each part.
     pub single_route: u8,
-    /// The same in later trips, which take several.
+    /// On the same links in later trips, which take several routes.
     pub several_routes: u8,
+    /// An agent's hello, and the relay's welcome.
     pub hello: u8,
 }
 

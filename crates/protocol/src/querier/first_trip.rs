@@ -1,8 +1,9 @@
-//! The first trip, which asks every host for its receipt over one route. A relay cannot skip a host
-//! unseen, so one is enough.
+//! The first trip, which asks every host for its receipt over one route. One route is enough,
+//! because the querier sees which receipts are missing and asks for them again.
 //!
-//! It goes round the fleet's parts in a fixed order. A batch joins it wherever it is, and leaves it
-//! after one full turn. So batches that overlap share their datagrams, and none waits for another.
+//! The querier cycles through the fleet's parts in a fixed order. A new batch joins the cycle at
+//! the next part, and leaves after one full turn. So overlapping batches share their datagrams, and
+//! a new batch need not wait for the cycle to end.
 
 use std::sync::Arc;
 
@@ -37,12 +38,14 @@ pub struct FirstTrip {
     current: Option<Current>,
 }
 
-/// The sweep for the batches that are being asked now, and the state of the fleet when it was signed.
+/// The sweep that is being sent, and the state of the fleet when the sweep was signed.
 struct Current {
     sweep: Arc<SignedSweep>,
-    /// These two are by part.
+    /// The hosts that have given notice, indexed by part.
     switched_off: Vec<Seats>,
+    /// The other hosts that the last sweep did not hear, indexed by part.
     silent: Vec<Seats>,
+    /// Whether the silent hosts are few enough for all of them to be probed.
     are_few_silent: bool,
 }
 
@@ -57,7 +60,7 @@ impl FirstTrip {
         }
     }
 
-    /// Call it when a batch starts that has none to join.
+    /// Begins a new cycle. Call this when a batch starts and no cycle is under way.
     pub fn restart(&mut self, now: Time, topology: &Topology, rng: &mut impl Rng) {
         self.part_order = (0..topology.parts.len()).collect();
         self.part_order.shuffle(rng);
@@ -69,7 +72,8 @@ impl FirstTrip {
         self.orders.next_at()
     }
 
-    /// Asks the parts that are due, for all the batches that have yet to ask them.
+    /// Sends the orders that are due, unless the in-flight window is full. Each order serves every
+    /// batch that has yet to ask its part.
     pub fn send(
         &mut self,
         now: Time,
@@ -79,7 +83,8 @@ impl FirstTrip {
         out: &mut Outbox,
     ) {
         let in_flight: usize = batches.iter().map(Batch::in_flight).sum();
-        // Only a batch that has asked every part can time out, and so reopen the window.
+        // The window applies only behind a batch that has asked every part. That batch will time
+        // out and free the window, whereas a batch with parts left to ask would block itself.
         let follows_another = batches.iter().any(|it| it.unasked == 0 && it.in_flight() > 0);
         let mut active: Vec<_> = batches.iter_mut().filter(|batch| batch.unasked > 0).collect();
         let Some(first) = active.first().filter(|_| self.due() <= now) else { return };
@@ -106,6 +111,8 @@ impl FirstTrip {
         self.orders.send_all(&topology, out);
     }
 
+    /// Signs a new sweep with the questions of all the `active` batches. This happens whenever a
+    /// batch joins or leaves the cycle.
     fn sign(&mut self, active: &mut [&mut Batch], fleet: &FleetState) -> Current {
         let topology = Arc::clone(&active[0].receipts.topology);
         let headers = active.iter().map(|batch| batch.header).collect();
@@ -129,8 +136,11 @@ impl FirstTrip {
         Current { sweep, switched_off, silent, are_few_silent }
     }
 
-    /// Hosts that were silent last time probably still are, so the store's other relays ask them
-    /// at once, and nobody waits for them. In a large outage those relays ask only a sample.
+    /// Queues the orders for part `at`.
+    ///
+    /// Hosts that the last sweep did not hear are probably still down, so the trip does not wait
+    /// for them. The store's other relays *probe* them at once, in case only their route was at
+    /// fault. In a large outage, only `PROBES` hosts of each part are probed.
     fn ask(
         &mut self,
         at: usize,
@@ -151,7 +161,8 @@ impl FirstTrip {
             false => silent.iter().sample(rng, PROBES).into_iter().collect(),
         };
         if !probes.is_empty() {
-            // If nobody was heard, nothing is known of any route.
+            // If the last sweep heard no host of this part, no route is known to work, so probe
+            // over all of them.
             let mut others = fleet.routes(topology, at);
             if !expected.is_empty() {
                 others = fleet.routes_to_each_relay(topology, at, None, rng);
@@ -162,6 +173,8 @@ impl FirstTrip {
                 absent: probes,
                 method: Method::Singly,
             };
+            // A probe is numbered as a retry, so it is sent in fewer copies and its reply is not
+            // timed.
             let task = Task { trip: 1, part: part.id, work };
             self.orders.push(&current.sweep, &others, &task, probes.len() as f64);
         }

@@ -1,5 +1,8 @@
-//! The querier: starts the questions that are waiting as a batch, has each batch make its trips,
-//! and remembers what they showed of the fleet.
+//! The querier's state machine. It queues questions, starts them in batches, drives each batch
+//! through its trips, and remembers what the batches showed about the fleet.
+//!
+//! `wake` is the main loop. `schedule` starts a batch, `first_trip` sends its first orders, `batch`
+//! runs its later trips, and `answer` emits each result as an [`Event::Collected`].
 
 mod batch;
 mod blame;
@@ -55,8 +58,8 @@ pub struct Querier {
     earlier: EarlierMatches,
     rtt: RttEstimator,
     pacer: Pacer,
-    /// When to sweep if no question has come by then, and the monotonic and Unix times of one
-    /// instant, from which that sweep's date is computed.
+    /// When the next idle sweep is due, and then one instant on both the monotonic and the Unix
+    /// clock, for dating that sweep. `None` if idle sweeps are off.
     idle_sweep: Option<(Time, (Time, u64))>,
     events: VecDeque<Event>,
     rng: StdRng,
@@ -101,7 +104,8 @@ impl Querier {
         }
     }
 
-    /// An event with this ticket follows within `budget`. The caller has compiled `expression`.
+    /// Queues a question. [`Self::poll`] returns an event with the same ticket within `budget`. The
+    /// caller must have checked that `expression` compiles.
     pub fn ask_with(
         &mut self,
         now: Time,
@@ -211,7 +215,8 @@ impl Querier {
         self.earlier.remember(&saved.expression, unix_ms, exposure, |_| true);
     }
 
-    /// Runs the batch's due work. Returns false once the batch can be dropped.
+    /// Wakes the batch, and learns from it when it finishes or closes. Returns false once the batch
+    /// can be dropped.
     fn advance(&mut self, now: Time, batch: &mut Batch, out: &mut Outbox) -> bool {
         let known = batch.reports.proofs.len();
         let outcome =
@@ -246,7 +251,8 @@ impl Querier {
         true
     }
 
-    /// Answers the batch's queries whose deadline is no later than `until`.
+    /// Answers the batch's queries whose deadline is no later than `until`. To answer a query
+    /// early, other code moves its deadline forward to the present.
     fn answer(&mut self, now: Time, batch: &mut Batch, until: Time) {
         let Batch { queries, receipts, reports, is_complete, .. } = batch;
         for query in queries.iter_mut().filter(|it| !it.is_answered && it.request.deadline <= until)
@@ -271,6 +277,8 @@ impl Querier {
         }
     }
 
+    /// Authenticates a datagram from a top relay, and hands its replies to the batches in that
+    /// sweep.
     fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
         let (top, sweep) = (RelayId(frame.id), frame.peek()?);
         let mut batches =

@@ -1,15 +1,22 @@
 //! The congestion controller: how fast hosts are asked, and when the next batch may start.
 //!
-//! It has two signals, both from first trips. Long queues and starved processors make receipts
-//! late, and a sweep is spread in proportion to that. Short queues drop them instead, and each such
-//! loss cuts a limit on the rate, which then grows back, as TCP's window does. Both act on
-//! later sweeps. Within a sweep, a window bounds the hosts that have been asked and not yet heard.
+//! There are two signals.
+//!
+//! *Delay.* Long queues and starved processors make the first trip's receipts late. The *spread*,
+//! which is the time over which a sweep's orders are sent, grows in proportion.
+//!
+//! *Loss.* Short queues drop receipts instead. Loss cuts the rate limit, which then grows back, as
+//! TCP's congestion window does.
+//!
+//! Both signals act on later sweeps. While sweeps overlap, a window also bounds the hosts that have
+//! been asked and not yet heard.
 
 use std::time::Duration;
 
 use crate::{Time, tuning::TUNING};
 
-/// What a batch costs, as a share of a first trip, if it shares all of that. Its other trips are its own.
+/// The least that a batch is charged, as a share of a whole first trip. A batch that shares all of
+/// its first trip with others still makes its own later trips.
 const LEAST_COST: f64 = 0.3;
 
 pub struct Pacer {
@@ -17,15 +24,16 @@ pub struct Pacer {
     pub queueing: Duration,
     /// The most hosts that are asked in a second.
     pub rate_limit: f64,
-    /// The share by which that last grew, in congestion avoidance.
+    /// The share by which `rate_limit` last grew, in congestion avoidance.
     growth: f64,
     phase: Phase,
-    /// How many sweeps in a row have had heavy loss, and when the last did.
+    /// How many sweeps in a row have had widespread or heavy loss, and when the last was reported.
     lossy_sweeps: u32,
     lost_at: Time,
+    /// When `queueing` last rose.
     slowed_at: Time,
     next_start: Time,
-    /// When the batches so far will have been paid for at the sustained rate.
+    /// When the token bucket that admits batches will be full again.
     repaid_at: Time,
 }
 
@@ -36,18 +44,23 @@ pub struct Loss {
     pub median: f64,
 }
 
-/// One episode of loss may be a passing stall, so the limit grows back fast. A second shows that
-/// the network has a limit, which is then approached slowly.
+/// How fast the rate limit grows. One episode of loss may be a passing stall, so the limit grows
+/// back fast. A second episode shows that the network has a bottleneck, so the limit then grows
+/// slowly.
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
+    /// No cut since the start, or since the limit was last at its maximum. Growth is fast.
     SlowStart,
+    /// The limit has been cut, and no clean sweep has followed. Further cuts are the same episode.
     FirstLoss,
+    /// Clean sweeps have followed the first episode. Growth is fast.
     Recovering,
+    /// Loss, or a jump in delay, came during recovery. Growth is slow.
     CongestionAvoidance,
 }
 
 impl Pacer {
-    /// It starts cautiously, since nothing is known of the network yet.
+    /// Starts at a cautious rate, since nothing is known of the network yet.
     pub fn new() -> Self {
         Self {
             queueing: 2 * TUNING.jitter,
@@ -68,23 +81,27 @@ impl Pacer {
         self.queueing.mul_f64(TUNING.spread_per_queueing).max(limit).min(slowest(hosts))
     }
 
-    /// The most hosts that may be in flight while one sweep follows another. A single sweep may
-    /// outrun the fleet a little, since queues absorb that. Several in a row would fill the queues,
-    /// and each would wait for all of those before it.
+    /// The most hosts that may be asked and not yet heard while one sweep follows another. Queues
+    /// can absorb one sweep that is sent too fast. Several in a row would fill the queues, and each
+    /// sweep would wait behind all the earlier sweeps.
     pub fn window(&self, hosts: usize, min_rtt: Duration) -> usize {
         let sweeps_per_rtt = min_rtt.div_duration_f64(self.spread(hosts)).max(1.0);
         (TUNING.window * sweeps_per_rtt * hosts as f64) as usize
     }
 
-    /// Retries go before new batches, which would meet the same full queues.
+    /// Starts no batch before `time`. This lets a large retry go first, since a new batch would
+    /// meet the same full queues.
     pub fn hold_until(&mut self, time: Time) {
         self.next_start = self.next_start.max(time);
     }
 
-    /// Loss in most parts is congestion. Loss in a few may come from bad relays, which a slower
-    /// sweep would not cure, so it counts only if it outlasts two changes of route.
+    /// Adjusts the rate limit for the loss of a trip that began at `started_at`.
+    ///
+    /// Loss in most parts is congestion, and cuts the limit at once. Loss in a few parts may come
+    /// from bad relays, which a slower sweep would not cure. Each lossy sweep moves those parts to
+    /// other routes, so only the third lossy sweep in a row cuts the limit.
     pub fn take_loss(&mut self, now: Time, started_at: Time, hosts: usize, loss: Loss) {
-        // Batches that were in flight together met the same queue, which counts once.
+        // Overlapping batches met the same queue, so count their loss only once.
         if started_at < self.lost_at {
             return;
         }
@@ -112,7 +129,7 @@ impl Pacer {
     }
 
     fn grow(&mut self) {
-        // The longer that all goes well, the faster the limit grows.
+        // In congestion avoidance, each clean sweep raises the limit by more than the last did.
         self.growth += TUNING.rate_growth;
         let is_cautious = self.phase == Phase::CongestionAvoidance;
         self.rate_limit *= 1.0 + if is_cautious { self.growth } else { TUNING.fast_growth };
@@ -123,8 +140,8 @@ impl Pacer {
         }
     }
 
-    /// The time from one batch to the next while questions keep coming. It is what a first trip
-    /// takes, and some slack.
+    /// The time from one batch to the next while questions keep coming: the length of a first trip,
+    /// plus some slack.
     pub fn sustained_gap(&self, hosts: usize) -> Duration {
         (self.spread(hosts) + self.queueing).mul_f64(TUNING.slack) + 4 * TUNING.jitter
     }
@@ -133,8 +150,8 @@ impl Pacer {
         self.next_start
     }
 
-    /// A batch starts that has this share of its first trip to itself. A few may follow each other
-    /// closely, as in a token bucket.
+    /// Charges a new batch to a token bucket, which lets a few batches follow each other closely.
+    /// `unshared` is the share of the batch's first trip that no earlier batch is also making.
     pub fn start(&mut self, now: Time, hosts: usize, unshared: f64) {
         let sustained = self.sustained_gap(hosts);
         self.repaid_at = self.repaid_at.max(now) + sustained.mul_f64(unshared.max(LEAST_COST));
@@ -142,14 +159,15 @@ impl Pacer {
         self.next_start = now + in_debt_for.max(TUNING.jitter);
     }
 
-    /// Takes how much longer than the round trip the receipts of a batch took.
+    /// Updates `queueing`. `lateness` is how much longer than the shortest round trip it took for
+    /// nine in ten of a batch's receipts to arrive.
     pub fn update(&mut self, now: Time, started_at: Time, lateness: Duration) {
         // Polling a segment and folding a store take this long when nothing is queued.
         let queueing = lateness.saturating_sub(3 * TUNING.jitter);
         // One stall says little, so a single sample can at most about double the spread.
         let sample = queueing.min(self.queueing * 6 + 6 * TUNING.jitter);
         if sample > self.queueing {
-            // Batches that were in flight together met the same queue, which counts once.
+            // Overlapping batches met the same queue, so count their delay only once.
             if started_at < self.slowed_at {
                 return;
             }
@@ -162,7 +180,8 @@ impl Pacer {
                 self.phase = Phase::CongestionAvoidance;
             }
         }
-        // Nothing is late until a tenth of the hosts are, so speeding up overshoots by a step.
+        // `lateness` shows nothing until a tenth of the hosts are late, so speeding up overshoots.
+        // The average therefore falls more slowly than it rises.
         let memory = if sample > self.queueing { 5 } else { 7 };
         self.queueing = (self.queueing * memory + sample) / (memory + 1);
     }

@@ -12,7 +12,7 @@ use crate::{Time, tuning::TUNING};
 /// that no host matches.
 const IDLE_QUESTION: &str = "false";
 
-/// A question is taken only if its batch should start within this time.
+/// A question is accepted only if its batch is expected to start within this time.
 const MAX_QUEUE_WAIT: Duration = Duration::from_millis(2000);
 
 impl Querier {
@@ -28,12 +28,13 @@ impl Querier {
         self.batches.iter().filter(|batch| batch.is_collecting()).count()
     }
 
-    /// The batches that are on their first trip.
+    /// The batches whose first trip still has parts to ask.
     pub(super) fn on_first_trip(&self) -> impl Iterator<Item = &Batch> {
         self.batches.iter().filter(|batch| batch.unasked > 0)
     }
 
-    /// How many queued questions could join the batches that are on their first trip.
+    /// How many queued questions fit into the sweep that is being sent, or into a new sweep if
+    /// there is none. A sweep has one topology, so nothing joins it after the topology has changed.
     fn joiners(&self) -> usize {
         let asked =
             self.on_first_trip().flat_map(|batch| &batch.queries).map(|it| it.request.wording());
@@ -46,6 +47,8 @@ impl Querier {
         }
     }
 
+    /// When the next batch should start. `None` if there is nothing to ask, or if too many batches
+    /// or queries are open.
     pub(super) fn next_start(&self) -> Option<Time> {
         let idle_at =
             self.idle_sweep.map(|(due, _)| due).filter(|_| self.on_first_trip().next().is_none());

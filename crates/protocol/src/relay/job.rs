@@ -1,5 +1,5 @@
-//! One task that a relay is carrying out: it asks the agents of a part, asks again those that do
-//! not answer, and reports what they return.
+//! One task that a relay is carrying out. The job asks the agents of a part, retries the agents
+//! that do not answer, and reports their receipts or witnesses.
 
 use std::time::Duration;
 
@@ -25,13 +25,14 @@ pub struct Job {
     pub task: Task,
     /// The routes that brought the task, each of which gets every reply.
     pub routes: Vec<Route>,
-    /// All that it has reported, for a route that brings the task late.
+    /// Everything that the job has reported, kept for any route that brings the task late.
     pub reported: Vec<Content>,
-    /// The requests that it is waiting on, by seat.
+    /// The unanswered requests, each with its agent's seat.
     waiting: Vec<(u8, Request)>,
     /// The seats whose receipt has not come.
     unheard: Seats,
-    /// The seats that a collector brought, and its own if it heard any other.
+    /// The seats that a collector heard over the LAN. A collector that heard only itself is left
+    /// out.
     over_lan: Seats,
     receipts: Vec<Aggregate>,
     witnesses: Vec<(u8, Witness)>,
@@ -39,7 +40,7 @@ pub struct Job {
     testified: Vec<(u8, u8)>,
     attempts: u8,
     started_at: Time,
-    /// How many answers it takes for half of the first requests to be answered.
+    /// How many more answers are needed before half of the first requests have been answered.
     until_half: usize,
     retry_at: Option<Time>,
     report_at: Option<Time>,
@@ -54,6 +55,8 @@ pub struct Context<'a> {
 }
 
 impl Job {
+    /// Sends the first requests. Hosts that the querier expects are retried. Hosts that the task
+    /// lists as `absent` are probably down, and are not retried.
     pub fn start(
         now: Time,
         task: Task,
@@ -111,15 +114,16 @@ impl Job {
             Some(folded) if folds => drop(folded.insert(seat, receipt)),
             _ => self.receipts.push(Aggregate::single(seat, receipt)),
         }
-        // A later trip may get a collector's own receipt before its aggregate. That is still
-        // awaited, since nothing else shows which hosts the LAN does not reach.
+        // Another job may have asked this job's collector for its own receipt. Keep waiting for the
+        // collector's aggregate, since nothing else shows which hosts the LAN does not reach.
         let collects = |&(by, it): &(u8, Request)| by == seat && it != Request::Receipt;
         if !self.waiting.iter().any(collects) {
             self.answered(now, seat, cx);
         }
     }
 
-    /// Takes a collector's aggregate. Whoever it should have heard and did not is asked directly.
+    /// Takes a collector's aggregate, and asks directly the expected hosts that the collector
+    /// missed.
     pub fn take_collected(
         &mut self,
         now: Time,
@@ -160,13 +164,13 @@ impl Job {
         }
     }
 
-    /// Whether it was told to get this witness, and has not yet.
+    /// Whether the task requests this witness, and the witness has not yet arrived.
     pub fn wants_witness(&self, query: u8, seat: u8) -> bool {
         let is_requested = (self.requested(seat).unbounded_shr(query.into())) & 1 == 1;
         is_requested && !self.testified.contains(&(query, seat))
     }
 
-    /// `None` stands for a witness that was not valid, which is not asked for again.
+    /// Takes a witness. `None` stands for an invalid witness, which is not requested again.
     pub fn take_witness(
         &mut self,
         now: Time,
@@ -187,7 +191,7 @@ impl Job {
         self.retry_at.into_iter().chain(self.report_at).min()
     }
 
-    /// Does what is due, and returns what is newly to be reported.
+    /// Retries if a retry is due, and returns the receipts and signed reports to send upward.
     pub fn wake(
         &mut self,
         now: Time,
@@ -250,7 +254,8 @@ impl Job {
         }
     }
 
-    /// Half have answered, which measures the round trip to this store as it is at this moment.
+    /// Called when half of the agents have answered. The time so far is the present round trip to
+    /// this store, so the first retry is set for a little later.
     fn retry_once_the_rest_are_late(&mut self, now: Time, rtt: &mut RttEstimator) {
         let elapsed = now - self.started_at;
         rtt.update(elapsed);
@@ -265,7 +270,8 @@ impl Job {
     fn ask_waiting(&mut self, now: Time, cx: &Context<'_>, out: &mut Outbox) {
         self.attempts += 1;
         self.waiting.iter().for_each(|&(seat, request)| self.ask(seat, request, cx, out));
-        // While most have not answered, the store is more likely slow than lossy.
+        // Back off while most agents have not answered, since the store is more likely slow than
+        // lossy.
         let backoff = if self.until_half > 0 { 1 + u32::from(self.attempts) } else { 1 };
         self.retry_at = (!self.waiting.is_empty()).then(|| now + cx.rtt.timeout() * backoff);
     }
@@ -288,7 +294,8 @@ impl Job {
 
 /// Draws a collector for each segment, and returns the seats that are left to them.
 ///
-/// Isolated hosts are asked directly, but polled too, which is how a mended LAN is noticed.
+/// A host is *isolated* if several collectors in a row have missed it. Isolated hosts are asked
+/// directly, but are polled too, so that the relay notices when the LAN is mended.
 fn choose_collectors(
     part: &Part,
     expected: Seats,

@@ -7,7 +7,7 @@ use crate::tuning::TUNING;
 #[derive(Default)]
 pub struct Delays {
     arrivals: Vec<Arrival>,
-    /// That of the first to arrive, until it is taken.
+    /// The delay of the first timed receipt, until `Batch::wake` takes it.
     pub first: Option<Duration>,
 }
 
@@ -17,7 +17,8 @@ struct Arrival {
     delay: Duration,
     part: usize,
     hosts: usize,
-    /// Whether it answered the first trip. If not, its delay says nothing of the network (Karn's rule).
+    /// Whether the receipts answered the first trip. A retry's delay says nothing about the network
+    /// (Karn's rule).
     is_timed: bool,
 }
 
@@ -33,7 +34,8 @@ impl Delays {
         self.arrivals.iter().map(|arrival| arrival.delay).min()
     }
 
-    /// The delay within which nine in ten came, and how many hosts of each part were outliers.
+    /// The delay within which nine in ten timed receipts came, and how many hosts of each part were
+    /// outliers.
     ///
     /// A receipt that takes far longer than the median may have met a full queue or a relay that
     /// stalls. One batch cannot tell which, so the pacer slows down and the part changes its route.

@@ -8,8 +8,9 @@ use crate::{
 };
 
 impl Batch {
-    /// Notes which parts have made a large retry necessary. Those that lack only a host or two are
-    /// at fault only if they would have been enough by themselves.
+    /// If the first trip missed enough hosts to need a large retry, marks them as overdue, which
+    /// counts against their parts' routes. Parts that lack under `RESCUES_TO_SWITCH` hosts are
+    /// marked only if those parts alone would have needed a large retry.
     pub(super) fn mark_overdue(&mut self) {
         let missing: Vec<_> = (0..self.parts.len()).map(|at| self.missing_in(at)).collect();
         let is_small = |seats: &Seats| seats.len() < RESCUES_TO_SWITCH;
@@ -22,20 +23,22 @@ impl Batch {
         }
     }
 
-    /// Whether the missing hosts look like dead routes and not like a full queue, which would also
-    /// take a few hosts from many other parts.
+    /// Whether the missing hosts point to dead routes: nearly all are in parts that are mostly
+    /// missing, and they are under a third of the expected hosts. A full queue would also take a
+    /// few hosts from many other parts.
     pub(super) fn lacks_only_whole_parts(&self) -> bool {
         let missing = self.parts.iter().enumerate().map(|(at, part)| (part, self.missing_in(at)));
         let scattered = missing.filter(|&(part, it)| !part.is_mostly(it)).map(|(_, it)| it.len());
         scattered.sum::<usize>() <= TUNING.few_hosts && self.missing * 3 < self.expected
     }
 
-    /// What the trip has lost, if that says anything about congestion.
+    /// The share of the expected hosts that is missing. Up to `few_hosts` count as no loss. `None`
+    /// if the loss says nothing about congestion.
     pub(super) fn loss(&self) -> Option<Loss> {
         if self.missing <= TUNING.few_hosts {
             return Some(Loss::default());
         }
-        // A querier's first sweep expects every host, so the dead ones would pass for loss.
+        // A querier's first sweep expects every host, so ignore as many as may simply be down.
         let topology = &self.receipts.topology;
         (self.expected < topology.hosts.len() || self.missing > topology.tolerated())
             .then_some(())?;
@@ -52,8 +55,8 @@ impl Batch {
         Some(Loss { overall, median: *shares.get(shares.len() / 2)? })
     }
 
-    /// Each part that its first route has failed or held up, with that route, and with one that did
-    /// better if there was any.
+    /// Each part whose first route failed or was slow, with that route, and with the route that
+    /// rescued its hosts if there was any.
     pub fn failed_routes(&self) -> impl Iterator<Item = (usize, &Route, Option<&Route>)> {
         let heard = |part| self.receipts.seats(part, Presence::Heard);
         let failed =

@@ -1,4 +1,8 @@
 //! A batch: queries that started together, and make their trips together.
+//!
+//! `wake` is the loop. `trip` decides when a trip ends, `plan` queues the next trip's orders,
+//! `replies` takes what comes back, and `loss` measures what did not. Trips are numbered from 0, so
+//! the first trip, for receipts, is trip 0, and the second, for witnesses, is trip 1.
 
 mod delays;
 mod loss;
@@ -38,48 +42,55 @@ use crate::{
     wire::{BatchHeader, Mac, SignedSweep},
 };
 
-/// Replies that come after the answer still show which hosts and relays are up.
+/// How long a finished batch keeps listening. Late replies still show which hosts and relays are
+/// up.
 pub const LINGER: Duration = Duration::from_millis(1000);
 
 pub struct Batch {
     pub header: BatchHeader,
-    /// The sweeps that have carried its questions, each to some of the parts.
+    /// The sweeps that have carried the batch's questions. A new sweep is signed whenever a batch
+    /// joins or leaves the first trip, so different parts may have been sent different sweeps.
     joined_sweeps: Vec<JoinedSweep>,
     pub started_at: Time,
     pub unix_ms: u64,
     pub queries: Vec<OpenQuery>,
-    /// Shared with the answers that are being worked out.
+    /// Shared with the answers that other threads are still writing.
     pub receipts: Arc<Receipts>,
     pub reports: Reports,
-    /// Whether every host has had its chance over every route, which takes at least two trips. An
-    /// answer is then judged by what it lacks, even if its time runs out in a later one.
+    /// Whether every host has been asked over every route that it is owed, which takes at least two
+    /// trips. From then on, running out of time no longer makes an answer `incomplete`.
     pub is_complete: bool,
-    /// The datagrams that it has taken, since most that arrive are copies.
+    /// The MACs of the datagrams taken so far. Most datagrams that arrive are copies.
     seen: HashSet<Mac>,
     state: State,
     orders: Orders,
     parts: Vec<PartState>,
     /// How many parts have yet to be asked.
     pub unasked: usize,
-    /// How many hosts it expects to hear, how many of those it has not, and how many it has in all.
+    /// How many hosts the batch waits for: those that were neither silent nor switched off.
     expected: usize,
+    /// How many of the expected hosts have not been heard.
     missing: usize,
+    /// How many hosts have been heard, whether expected or not.
     heard: usize,
-    /// How many of the missing hosts count against the congestion window.
+    /// How many of the missing hosts count against the pacer's in-flight window.
     in_flight: usize,
-    /// When it last heard a new host.
+    /// When the batch last heard a new host.
     pub heard_at: Option<Time>,
     delays: Delays,
     sample: Sample,
-    /// When a relay last had its turn to ask the missing hosts, and a new witness was last requested.
+    /// When the wait for the missing receipts began: the last time that they were asked for in a
+    /// new way, such as through another relay.
     asked_at: Time,
+    /// When a witness was last requested for the first time.
     requested_at: Time,
     progress: Progress,
-    /// When a receipt last said something other than no.
+    /// When a receipt last held a match or an error.
     matched_at: Time,
-    /// The extra time that bursts of loss call for.
+    /// How much longer than usual to keep asking, because links are losing whole trips in bursts.
     extra_time: Duration,
-    /// Hosts that each deserve that time, since the answer's status may depend on them.
+    /// Matches whose witnesses were withheld from earlier queries. If any is unheard, the batch
+    /// waits `extra_time` for it, since one such host can make an answer suspect.
     pub watched: Vec<AgentId>,
     wake_at: Time,
 }
@@ -98,14 +109,14 @@ enum State {
 
 /// What a batch has just done.
 pub enum Outcome {
-    /// Every query can be answered. `lateness` is for the pacer.
+    /// Every query can be answered. `lateness` goes to [`Pacer::update`].
     Finished { lateness: Option<Duration> },
-    /// It is of no more use.
+    /// The batch has stopped listening, and can be dropped.
     Closed,
 }
 
 impl Batch {
-    /// `serial` is that of the first sweep that will carry it.
+    /// `serial` is the serial number of the first sweep that will carry the batch.
     pub fn new(
         now: Time,
         (serial, requests): (Serial, Vec<Request>),
@@ -149,7 +160,7 @@ impl Batch {
         }
     }
 
-    /// How many hosts its first trip has asked and is still waiting for.
+    /// How many hosts the first trip has asked and is still waiting for.
     pub fn in_flight(&self) -> usize {
         if matches!(self.state, State::Collecting(Trip { number: 0, .. })) {
             self.in_flight
@@ -158,7 +169,7 @@ impl Batch {
         }
     }
 
-    /// How many queries have yet to get past their second trip, which is most of their work.
+    /// How many unanswered queries are on their first or second trip, where most of the work is.
     pub fn busy_queries(&self) -> usize {
         let is_busy = matches!(self.state, State::Collecting(trip) if trip.number < 2);
         if is_busy { self.unanswered().count() } else { 0 }
@@ -168,12 +179,13 @@ impl Batch {
         matches!(self.state, State::Collecting(_))
     }
 
-    /// From now on, this sweep carries it. Its queries start at `first`.
+    /// Records that `sweep` carries the batch from now on. `first` is the position of the batch's
+    /// first query in the sweep.
     pub fn join_sweep(&mut self, sweep: Arc<SignedSweep>, first: usize) {
         self.joined_sweeps.push(JoinedSweep { sweep, queries: first..first + self.queries.len() });
     }
 
-    /// Notes that its present sweep has been sent to a part.
+    /// Records that the batch's latest sweep has been sent to a part.
     pub fn asked(&mut self, now: Time, part: usize, state: PartState) {
         self.expected += state.expected.len();
         self.missing += state.expected.len();
@@ -189,8 +201,8 @@ impl Batch {
         }
     }
 
-    /// When it last asked again, if it has yet to hear any host. Its silence says nothing while its
-    /// first trip may yet hear one, nor once it has stopped asking.
+    /// When the latest retry began, if the batch has heard no host at all. `None` on the first
+    /// trip, when replies may still be on their way, and after the batch has finished.
     pub fn unanswered_retry_at(&self) -> Option<Time> {
         let State::Collecting(trip) = self.state else { return None };
         (trip.number > 0 && self.heard == 0).then_some(trip.started_at)
@@ -200,6 +212,8 @@ impl Batch {
         self.wake_at
     }
 
+    /// Checks new reports and sends the orders that are due. Then waits, begins another trip, or
+    /// finishes, as `step` decides.
     pub fn wake(
         &mut self,
         now: Time,
@@ -209,8 +223,9 @@ impl Batch {
         out: &mut Outbox,
     ) -> Option<Outcome> {
         self.reports.check(&mut self.queries, &self.receipts.topology.key, &self.receipts, rng);
-        // If even the first receipt is overdue, the round trip has grown, and no witness may show it.
-        // But a relay may have asked several times, so it counts as two timeouts at most.
+        // If even the first receipt is overdue, the round trip has grown, and the witnesses may
+        // come too late to measure it. Cap the sample at two timeouts, since the relay may have
+        // retried.
         if let Some(delay) = self.delays.first.take().filter(|&it| it > rtt.timeout()) {
             rtt.update(delay.min(2 * rtt.timeout()));
         }
@@ -235,8 +250,8 @@ impl Batch {
             let step = match self.orders.due() {
                 Some(due) => Step::WaitUntil(due),
                 None if self.unasked > 0 => Step::WaitUntil(deadline),
-                // Only the second trip can show that the round trip is shorter than it is thought
-                // to be, so it leaves while there is time.
+                // End the first trip by halfway to the deadline. The round-trip estimate may be too
+                // long, and only the second trip can correct it.
                 None if trip.number == 0 => {
                     let latest = self.orders.sent_at + (deadline - self.orders.sent_at) / 2;
                     match self.step(now, &trip, left, rtt) {
@@ -279,6 +294,8 @@ impl Batch {
 
     /// Once the batch has stopped waiting for receipts, a query that has all its witnesses is
     /// answered at once. Otherwise one host that has just died would delay up to sixteen answers.
+    ///
+    /// This only moves the query's deadline to `now`. `Querier::answer` does the rest.
     fn release_complete_queries(&mut self, now: Time, trip: &Trip, rtt: &RttEstimator) {
         if self.owes_turns(trip) {
             return;
@@ -305,7 +322,8 @@ impl Batch {
         let (topology, is_first) = (Arc::clone(&self.receipts.topology), ended.number == 0);
         let (hosts, asks_anew) = (topology.hosts.len(), self.owes_turns(&ended));
         if ended.number == 1 {
-            // Even if all that is missing was lost by chance, the links may be better than feared.
+            // Shorten `extra_time` if the second trip shows better links than the estimate did,
+            // even when every missing witness is counted as lost.
             let (mut loss, all) = (fleet.trip_loss, Vec::from_iter(&self.reports.requests));
             let (lost, relays) = self.reports.trip_loss(&all);
             loss.update(lost, relays);
@@ -315,7 +333,8 @@ impl Batch {
             self.draw_sample(now, pacer.rate_limit, rng);
             self.mark_overdue();
         }
-        // If a quarter of the fleet is missing after a retry, that was too fast as well.
+        // Report the first trip's loss to the pacer. Report a retry's loss only if a quarter of the
+        // expected hosts are still missing, which means that the retry was too fast as well.
         let was_too_fast = self.missing * 4 > self.expected && !self.is_in_outage();
         if let Some(loss) = (is_first || was_too_fast).then(|| self.loss()).flatten() {
             pacer.take_loss(now, ended.started_at, hosts, loss);
@@ -329,7 +348,8 @@ impl Batch {
         if self.missing > TUNING.few_hosts {
             pacer.hold_until(sent_by);
         }
-        // The extra time is for repeats, so it starts with them.
+        // Restart the wait for receipts when hosts are asked in a new way. Restart it also when
+        // repeats begin, so that they get all of `extra_time`.
         if asks_anew || (ended.number == 1 && self.repeats()) {
             self.asked_at = sent_by;
         }
@@ -352,7 +372,7 @@ impl Batch {
         self.receipts.topology.stores().map(count).filter(|&(_, hosts)| hosts > 0).collect()
     }
 
-    /// The hosts that had given notice that they were off, and were heard all the same.
+    /// The hosts that were heard although they had given notice of being off.
     pub fn back_on(&self) -> Vec<AgentId> {
         let Receipts { topology, noticed, .. } = &*self.receipts;
         let heard = |(part, &noticed)| {
@@ -361,7 +381,8 @@ impl Batch {
         noticed.iter().enumerate().flat_map(heard).collect()
     }
 
-    /// The requests for witnesses that arrived by some route, and so are known to have been sent.
+    /// The witness requests, over every route, for hosts whose witness arrived over some route.
+    /// Those hosts were up, so a route that did not bring the witness lost it.
     pub fn answered_requests(&self) -> Vec<&Requested> {
         let is_answered = |it: &&Requested| self.queries[it.query].has_answered(it.agent);
         self.reports.requests.iter().filter(is_answered).collect()
@@ -369,6 +390,7 @@ impl Batch {
 
     fn finish(&mut self, now: Time, rtt: &RttEstimator, pacer: &mut Pacer) -> Outcome {
         if self.is_in_outage() {
+            // The loss was an outage and not congestion, so undo any cut that it caused.
             pacer.rate_limit = pacer.rate_limit.max(self.sample.rate_limit);
         }
         self.orders.clear();

@@ -24,7 +24,7 @@ pub struct Orders {
     seconds_per_host: f64,
     /// When the next order to be pushed will be due.
     next_at: Time,
-    /// When the last one so far left.
+    /// When the latest order was sent.
     pub sent_at: Time,
     /// The top relays that have replied about a sweep, and so need not be sent it again.
     pub informed: BTreeSet<(SweepId, RelayId)>,
@@ -38,12 +38,13 @@ struct Queued {
 }
 
 impl Orders {
-    /// Paces those that follow so that asking every host would take the time of `spread`.
+    /// Paces later orders at the rate that would ask every host within `spread`.
     pub fn set_pace(&mut self, spread: Duration, topology: &Topology) {
         self.seconds_per_host = spread.as_secs_f64() / topology.hosts.len().max(1) as f64;
     }
 
-    /// The task gives each relay that `routes` end at `cost` hosts' worth of work.
+    /// Queues `task` over each of `routes`. For pacing, each distinct last relay counts as `cost`
+    /// hosts. Routes to the same last relay must be adjacent.
     pub fn push(&mut self, sweep: &Arc<SignedSweep>, routes: &[&Route], task: &Task, cost: f64) {
         for to_one_relay in routes.chunk_by(|a, b| a.last() == b.last()) {
             self.queue.extend(to_one_relay.iter().map(|&route| Queued {
@@ -65,7 +66,7 @@ impl Orders {
         self.next_at < now + TICK
     }
 
-    /// Call it before a trip's orders are pushed.
+    /// Restarts the pacing from `now`. Call this before pushing a trip's orders.
     pub fn begin_trip(&mut self, now: Time) {
         (self.next_at, self.sent_at) = (now, now);
     }
@@ -78,7 +79,7 @@ impl Orders {
         self.queue = VecDeque::new();
     }
 
-    /// Sends those that are due.
+    /// Sends the orders that are due.
     pub fn send(&mut self, now: Time, topology: &Topology, out: &mut Outbox) {
         if self.due().is_some_and(|due| due <= now) {
             self.sent_at = now;

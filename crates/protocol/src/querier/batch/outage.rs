@@ -1,7 +1,8 @@
 //! Tells an outage from congestion, when the first trip has missed more hosts than are tolerated.
 //!
-//! Every relay asks a sample of them, which is too small to fill a queue. If the sample stays silent,
-//! the rest are down or hidden too, and neither asking them again nor slowing down would bring them.
+//! All their relays ask a sample of the missing hosts, which is too small to fill a queue. If the
+//! sample stays silent, the other missing hosts are down or hidden too, and neither retrying nor
+//! slowing down would reach them.
 
 use rand::{Rng, seq::IteratorRandom};
 use tallyproof_registry::AgentId;
@@ -17,10 +18,10 @@ use crate::{
 #[derive(Default)]
 pub struct Sample {
     hosts: Vec<AgentId>,
-    /// How many were missing then.
+    /// How many hosts were missing when the sample was drawn.
     drawn_from: usize,
     pub drawn_at: Time,
-    /// The pacer's limit before it took this batch's losses for congestion.
+    /// The pacer's rate limit before this batch's loss cut it, to be restored after an outage.
     pub rate_limit: f64,
 }
 
@@ -35,8 +36,9 @@ impl Batch {
         }
     }
 
-    /// Whether less than an eighth of the sample has been heard so far. Or, once every relay has had
-    /// its turn, whether the silent part of the sample stands for most of those still missing.
+    /// Whether the missing hosts are down, and not behind a full queue. They are taken to be down
+    /// if under an eighth of the sample has been heard. From the third trip on, it is enough that
+    /// the silent share of the sample accounts for three quarters of the hosts still missing.
     pub(super) fn is_in_outage(&self) -> bool {
         let is_heard = |&&host: &&AgentId| self.receipts.presence(host) == Some(Presence::Heard);
         let Sample { hosts, drawn_from, .. } = &self.sample;

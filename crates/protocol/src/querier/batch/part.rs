@@ -5,48 +5,55 @@ use crate::{
     wire::{Route, Seats},
 };
 
-/// A route has failed a part if others rescued this many of its hosts, or half of them.
+/// A route has failed a part if this many of the part's hosts, or half of them, were rescued by
+/// other routes or were slow.
 pub const RESCUES_TO_SWITCH: usize = 4;
 
 #[derive(Clone, Default)]
 pub struct PartState {
     /// The hosts that the last sweep heard, and that have not switched off since.
     pub expected: Seats,
-    /// Those that it did not hear, and those of them that every relay asks in the first trip.
+    /// The hosts that the last sweep did not hear, and that gave no notice.
     pub silent: Seats,
+    /// The silent hosts that the store's other relays also ask in the first trip.
     pub probes: Seats,
-    /// Which of the batch's sweeps went to the part. Every later trip there uses the same.
+    /// Which of the batch's sweeps went to the part. Later trips to the part use the same sweep.
     pub joined_sweep: Option<usize>,
     pub first_route: Option<Route>,
     pub asked_at: Time,
-    /// Whether this batch counts the part's hosts as in flight. Of those that share an order, one does.
+    /// Whether this batch counts the part's hosts as in flight. When batches share an order, only
+    /// one of them does.
     pub counts_in_flight: bool,
-    /// The routes that were told to fold receipts, and have brought none that was not authentic.
+    /// The routes that were told to fold receipts, and have brought no aggregate with a wrong tag.
     pub folding: Vec<Route>,
-    /// Whether one has. A stolen agent may be the cause, so the part's receipts then come singly.
+    /// Whether a folding route has brought a wrong tag. A compromised agent may be the cause, so
+    /// the part's receipts are then requested unfolded.
     pub is_spoiled: bool,
-    /// Whether every relay has asked each missing host again by itself. No dead collector and no
-    /// stolen agent can make that fail.
+    /// Whether every relay has asked each missing host directly, without folding. Neither a dead
+    /// collector nor a compromised agent can make such a request fail.
     pub was_asked_singly: bool,
-    /// The hosts that the first trip lacked, if it lacked so many in all as to need a large retry.
+    /// The hosts that the first trip missed, if it missed enough in all to need a large retry.
     pub overdue: Seats,
-    /// How many expected hosts another route than the first has brought, and the first to do so.
+    /// How many expected hosts were heard over a route other than the first.
     pub rescued: usize,
+    /// The first other route that was seen to work.
     pub rescuer: Option<Route>,
-    /// How many came over the first route, but far later than other parts' did.
+    /// How many hosts were heard over the first route, but far later than the batch's median.
     pub slow: usize,
-    /// How many of its hosts were heard over a LAN, going by the relay.
+    /// How many of the part's hosts were heard over a LAN, as the relay reports it.
     pub over_lan: u32,
 }
 
 impl PartState {
-    /// A large retry slows everyone, so a route fails by adding even one running host to it.
+    /// Whether the part should move to another route. A large retry delays every query, so one
+    /// overdue host that turns out to be running is enough.
     pub fn has_route_failed(&self, heard: Seats) -> bool {
         let many = RESCUES_TO_SWITCH.min(self.expected.len().div_ceil(2)).max(1);
         self.rescued.max(self.slow) >= many || !(self.overdue & heard).is_empty()
     }
 
-    /// Whether the first route was late, no other has been seen to work, and this one ends elsewhere.
+    /// Whether `route` could be the part's rescuer: the first route left hosts overdue, there is no
+    /// rescuer yet, and `route` ends at a different relay.
     pub fn needs_rescuer_like(&self, route: &Route) -> bool {
         let is_other = self.first_route.as_ref().is_some_and(|it| it.last() != route.last());
         is_other && self.rescuer.is_none() && !self.overdue.is_empty()
@@ -57,6 +64,7 @@ impl PartState {
         self.rescuer.as_ref().or(self.first_route.as_ref().filter(|_| self.overdue.is_empty()))
     }
 
+    /// Whether `missing` is more than half of the expected hosts.
     pub fn is_mostly(&self, missing: Seats) -> bool {
         missing.len() * 2 > self.expected.len()
     }
@@ -66,8 +74,8 @@ impl PartState {
         self.folding.retain(|other| other != route);
     }
 
-    /// Once half of the probes have been heard, an outage has ended, and the other silent hosts are
-    /// waited for like any. Returns how many those are.
+    /// If half of the probed hosts have been heard, the part's outage has ended, so its other
+    /// silent hosts become expected. Returns how many hosts that adds.
     pub fn expect_those_coming_back(&mut self, heard: Seats) -> usize {
         if self.probes.is_empty() || (self.probes & heard).len() * 2 < self.probes.len() {
             return 0;

@@ -1,4 +1,4 @@
-//! Whom each trip after the first asks, for what, and over which routes.
+//! Plans each trip after the first: which hosts to ask, for what, and over which routes.
 
 use std::collections::BTreeMap;
 
@@ -12,11 +12,11 @@ use crate::{
     wire::{Method, Route, Seats, Task, WitnessRequest, Work},
 };
 
-/// This many leave a datagram room for the longest sweep.
+/// An order with this many requests still fits into a datagram beside the longest sweep.
 const WITNESS_REQUESTS_PER_ORDER: usize = 16;
 
 impl Batch {
-    /// Requests the witnesses that are lacking, and asks again for the receipts that are.
+    /// Queues the orders that request the missing witnesses and the missing receipts.
     pub(super) fn plan_later_trip(&mut self, trip: u8, fleet: &FleetState, rng: &mut impl Rng) {
         let topology = self.receipts.topology.clone();
         let missing: Vec<_> = (0..self.parts.len()).map(|part| self.missing_in(part)).collect();
@@ -26,8 +26,9 @@ impl Batch {
             self.ask_sample(trip, fleet);
         }
 
-        // A missing host that turns out to match would cost another trip. So if they are few, they
-        // all testify now, whatever their verdicts and ranks, which tells relays nothing.
+        // A missing host that turns out to match would cost another trip for its witness. So if few
+        // hosts are missing, they all testify now. Relays learn nothing from this, since it does
+        // not depend on verdicts or ranks.
         let speculative: Vec<_> = match self.can_speculate() {
             true => {
                 missing.iter().enumerate().flat_map(|(at, &it)| topology.agents(at, it)).collect()
@@ -63,7 +64,8 @@ impl Batch {
         if is_in_outage && trip > 1 {
             return;
         }
-        // Chance alone can silence a host for a whole sweep, where links lose in bursts.
+        // Where links lose in bursts, a running host can miss a whole sweep. So from the third trip
+        // on, ask again the hosts that the last sweep did not hear, if they are few.
         let asks_silent = trip > 1 && self.receipts.counts().unheard as usize <= TUNING.few_hosts;
         let probes_again = trip > 1 && self.repeats() && self.is_too_silent();
         let has_dead_routes = trip == 1 && self.lacks_only_whole_parts();
@@ -120,9 +122,12 @@ impl Batch {
         }
     }
 
-    /// A few hosts are asked by every relay at once, which is quickest. Many are more likely behind
-    /// a full queue, so the relays take turns, and a retry costs no more than the first trip did.
-    /// A turn can fail through another host, so the last few of a part are asked by all in the end.
+    /// Asks again for the missing receipts of part `at`.
+    ///
+    /// If the batch lacks few hosts, all the part's relays ask at once, which is quickest. Many
+    /// missing hosts are more likely behind a full queue, so the relays take turns, and a retry
+    /// costs no more than the first trip did. A dead collector or a compromised agent can make a
+    /// turn fail, so in the end all the relays ask the part's last few hosts directly.
     fn ask_again(
         &mut self,
         (trip, has_dead_routes): (u8, bool),
@@ -145,8 +150,9 @@ impl Batch {
         } else {
             let first = state.first_route.as_ref().and_then(|route| route.last());
             let first = relays.iter().position(|to| to[0].last() == first).unwrap_or(0);
-            // The next relay goes first, then all the others, and then one in each trip. If the
-            // first route is simply dead, there is no queue to spare, and the others ask together.
+            // Trip 1 uses the relay after the first route's, trip 2 uses all the relays but that
+            // one, and later trips use one relay each. If routes are dead, there is no queue to
+            // spare, so trip 1 uses every relay but the first route's.
             let askers = if trip == 2 || has_dead_routes { relays.len().max(2) - 1 } else { 1 };
             let turn = relays.iter().cycle().skip(first + usize::from(trip)).take(askers);
             (routes, cost) = (turn.copied().flatten().copied().collect(), cost / askers as f64);

@@ -11,28 +11,32 @@ use crate::{querier::queue::Request, tuning::TUNING};
 
 pub struct OpenQuery {
     pub request: Request,
-    /// Its position in the batch.
+    /// The query's position in the batch.
     pub index: usize,
     pub query: Query,
     pub digest: Digest,
     pub sketch: Sketch,
-    /// How many receipts say so.
+    /// How many receipts say `match`, and how many say `error`.
     pub matched: u32,
     pub failed: u32,
     /// Hosts that do not match, and testify so that relays cannot tell which hosts do.
     pub decoys: BTreeSet<AgentId>,
     witnesses: HashMap<AgentId, Slot>,
-    /// Whether relays have seen requests that the querier has yet to remember.
+    /// Whether witnesses have been requested since this query was last recorded in
+    /// `EarlierMatches`. Relays see those requests, and could hide the same hosts from another
+    /// query.
     pub has_shown_more: bool,
     pub is_answered: bool,
 }
 
 enum Slot {
     Requested,
+    /// The witness has arrived, and is valid.
     Held(Checked, Opening),
-    /// The agent has answered, but its witness is not needed, or is nonsense that it signed itself.
+    /// The agent has answered, but its witness is not needed, or is validly signed and does not
+    /// open.
     Closed,
-    /// It is held, and the agent has signed another as well. No more are looked at.
+    /// A witness is held, and the agent has signed a different witness too. Any more are ignored.
     Contradicted(Checked, Opening),
 }
 
@@ -64,8 +68,8 @@ impl OpenQuery {
         }
     }
 
-    /// Draws them from the hosts that were heard, if it has none yet. Where nearly every host
-    /// matches it finds few, and there is nothing to hide.
+    /// Draws the decoys from the hosts that were heard, unless the query has some already. If
+    /// nearly every host matches there are few decoys, but then the matches are no secret.
     pub fn draw_decoys(&mut self, receipts: &Receipts, rng: &mut impl Rng) {
         let members = &receipts.topology.members;
         let tries = index::sample(rng, members.len(), members.len().min(32 * TUNING.decoys));
@@ -102,9 +106,10 @@ impl OpenQuery {
         self.witnesses.get(&agent).is_some_and(|slot| !matches!(slot, Slot::Requested))
     }
 
-    /// Whether a witness is worth a signature check. One that nobody requested is, as it must be
-    /// forged. One that is of no use is put aside here, but only once its host's receipt is in. Until
-    /// then all are treated alike, or a relay could tell from a spoiled one whether to hide the host.
+    /// Whether to check a witness's signature. An unrequested witness must be forged, so it is
+    /// checked, to convict the relay. A witness that the query does not need is skipped, but only
+    /// once its host's receipt has arrived. Before that, skipping would let a relay spoil a
+    /// witness, learn from the reaction whether the host matches, and then hide the host's receipt.
     pub fn should_verify(
         &mut self,
         witness: &Witness,

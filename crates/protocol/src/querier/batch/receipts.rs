@@ -14,9 +14,9 @@ use crate::{
 #[derive(Clone)]
 pub struct Receipts {
     pub topology: Arc<Topology>,
-    /// These two are by part.
+    /// The hosts whose receipt has arrived, indexed by part.
     heard: Vec<Seats>,
-    /// The hosts that had given notice when the batch began.
+    /// The hosts that had given notice of being off when the batch began, indexed by part.
     pub noticed: Vec<Seats>,
     /// In the order of [`Topology::hosts`].
     verdicts: Vec<Verdicts>,

@@ -10,11 +10,12 @@ use crate::{
     wire::{Aggregate, Content, Mac, PartId, Reply, Route, SweepId, Up},
 };
 
-/// Bounds what a top relay that floods can make the querier keep.
+/// The most datagram MACs that a batch remembers, so that a flooding top relay cannot exhaust
+/// memory.
 const MAX_SEEN: usize = 1 << 18;
 
 impl Batch {
-    /// Whether a datagram about this sweep may be news to it.
+    /// Whether the batch is in this sweep, and has not already taken this datagram.
     pub fn wants(&self, sweep: SweepId, datagram: &Mac) -> bool {
         self.joined_sweep(sweep).is_some() && !self.seen.contains(datagram)
     }
@@ -59,8 +60,10 @@ impl Batch {
         self.joined_sweeps.iter().position(|joined_sweep| joined_sweep.sweep.id() == sweep)
     }
 
-    /// An aggregate that is not authentic counts as absent. It proves nothing, since an agent can
-    /// spoil one as well as a relay can.
+    /// Checks an aggregate's tag, records its verdicts, and notes which route brought it.
+    ///
+    /// An aggregate with a wrong tag is treated as lost. No relay is blamed, since an agent can
+    /// spoil an aggregate as well as a relay can.
     fn take_receipts(
         &mut self,
         now: Time,
@@ -73,7 +76,8 @@ impl Batch {
         let (state, new) =
             (&mut self.parts[part], aggregate.seats() - self.receipts.seats(part, Presence::Heard));
         let is_allowed = aggregate.seats().len() == 1 || state.folding.contains(route);
-        // A relay that stalls may deliver just before the retry does, which still shows a better route.
+        // A stalling relay may deliver just before the retry does. The retry then brings no new
+        // host, but still shows that its route works.
         let shows_route = trip > 0 && state.needs_rescuer_like(route);
         let is_news = !new.is_empty() || shows_route;
         (is_allowed && state.joined_sweep == Some(joined_sweep) && is_news).then_some(())?;
@@ -114,7 +118,8 @@ impl Batch {
         if state.first_route.as_ref() == Some(route) {
             self.delays.push(now - state.asked_at, part, new.len(), trip == 0);
         } else if expected > 0 && !matches!(self.state, State::Collecting(Trip { number: 0, .. })) {
-            // One that comes before it was asked for is no sign that the first route has failed.
+            // Count a rescue only after the first trip. Until then, a receipt over another route is
+            // no sign that the first route has failed.
             state.rescued += expected;
             state.rescuer.get_or_insert_with(|| route.clone());
         }

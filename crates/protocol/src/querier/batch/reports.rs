@@ -11,7 +11,7 @@ use crate::wire::{Route, WITNESSES_PER_REPORT};
 
 #[derive(Default)]
 pub struct Reports {
-    /// They wait so that many signatures can be checked in one batch. By query.
+    /// Reports that wait so that their signatures can be verified together, keyed by query.
     unchecked: BTreeMap<usize, Vec<(u8, Route, Report)>>,
     /// Relays whose reports are not looked at again in this sweep.
     ignored: BTreeSet<RelayId>,
@@ -26,14 +26,15 @@ pub struct Reports {
 /// A request for a host's witness, over one route.
 pub struct Requested {
     pub trip: u8,
-    /// The first of the queries in which it is to testify.
+    /// The first of the queries in which the host is to testify.
     pub query: usize,
     pub agent: AgentId,
     pub route: Route,
 }
 
 impl Reports {
-    /// Relays may have a newer `registry`, so a report that names a stranger is nobody's fault.
+    /// Queues a report for `check`, unless it is malformed. Relays may have a newer registry, so a
+    /// report that names an unknown agent or relay is dropped without blame.
     pub fn push(
         &mut self,
         query: usize,
@@ -55,8 +56,8 @@ impl Reports {
         !self.unchecked.is_empty()
     }
 
-    /// The share of these requests of the second trip that it did not answer, and how many relays
-    /// they went to.
+    /// Of the `requests` that were sent in the second trip: the share whose witness did not come in
+    /// reply to that trip, and how many last relays they went to.
     pub fn trip_loss(&self, requests: &[&Requested]) -> (f64, usize) {
         let first: Vec<_> = requests.iter().filter(|request| request.trip == 1).collect();
         let lost = first.iter().filter(|request| !self.prompt.contains(&request.agent)).count();
@@ -113,8 +114,9 @@ impl Reports {
         Some(())
     }
 
-    /// Honest relays pass on only reports that their maker signed. So if the maker did, it is at
-    /// fault, and if not, the top relay is.
+    /// Finds who is at fault for a report with an invalid witness. If the report's signature is
+    /// valid, the relay that signed is at fault. If not, the top relay is, since an honest relay
+    /// passes on only validly signed reports.
     fn blame(&mut self, query: &OpenQuery, route: &Route, report: &Report, receipts: &Receipts) {
         let registry = &receipts.topology.registry;
         let agent_key = |agent| registry.agent_key(agent);

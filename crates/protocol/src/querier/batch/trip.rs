@@ -10,7 +10,7 @@ use tallyproof_sketch::HostCounts;
 use super::{Batch, Presence};
 use crate::{Time, rtt::RttEstimator, tuning::TUNING};
 
-/// This share of the expected hosts is too little to keep a trip open for.
+/// A trip does not wait for this share of the expected hosts. The next trip asks them again.
 const STRAGGLERS: f64 = 0.005;
 
 #[derive(Clone, Copy)]
@@ -18,23 +18,26 @@ pub struct Trip {
     /// Counts from zero.
     pub number: u8,
     pub started_at: Time,
-    /// How many witnesses it set out for.
+    /// How many witnesses were outstanding when the trip began.
     pub witnesses: usize,
-    /// Whether it has given its sample of the round trip. Only the second trip gives one, since a
-    /// later trip's replies may be to an earlier request (Karn's rule).
+    /// Whether the trip has no round-trip sample left to give. Only the second trip gives a sample,
+    /// since a later trip's replies may answer an earlier request (Karn's rule).
     is_timed: bool,
 }
 
 #[derive(Clone, Copy, Default)]
 pub struct Outstanding {
-    /// Those of expected hosts.
+    /// How many expected hosts have not been heard.
     pub receipts: usize,
-    /// The most that any query has requested and lacks, so that one slow host counts once.
+    /// The most requested witnesses that any one query lacks. This is not a sum, so that one slow
+    /// host counts once.
     pub witnesses: usize,
+    /// Whether some query needs a witness that it has not yet requested.
     pub needs_more_witnesses: bool,
 }
 
-/// What was outstanding when that last changed by an eighth, and that time. A trickle is not progress.
+/// The outstanding counts, and the time, when either count last rose or fell by an eighth. Smaller
+/// falls are ignored, so that a relay cannot hold a query open with a trickle of replies.
 #[derive(Default)]
 pub struct Progress(Outstanding, Time);
 
@@ -54,7 +57,8 @@ impl Trip {
         Self { number, started_at: now, witnesses: left.witnesses, is_timed: number != 1 }
     }
 
-    /// The first quarter of the witnesses are timed, since on bad links the rest have needed a retry.
+    /// Samples the round trip when a quarter of the witnesses have arrived. On bad links, the later
+    /// witnesses have needed a retry.
     pub fn time(&mut self, now: Time, left: Outstanding, rtt: &mut RttEstimator) {
         if !self.is_timed && left.witnesses * 4 < self.witnesses * 3 {
             rtt.update(now - self.started_at);
@@ -85,7 +89,9 @@ impl Batch {
         left
     }
 
-    /// Whether a missing host has yet to be asked by every relay, once this trip is over.
+    /// Whether another trip is owed after `trip`, because some missing host has not yet been asked
+    /// directly by all its relays. None is owed in an outage, nor after the third trip to a part
+    /// that is mostly missing. The first trip is always followed by another.
     pub(super) fn owes_turns(&self, trip: &Trip) -> bool {
         let is_mostly_missing = |at: usize| self.parts[at].is_mostly(self.missing_in(at));
         let is_owed = |at| trip.number < 2 || !is_mostly_missing(at);
@@ -97,13 +103,15 @@ impl Batch {
             .filter(|&at| !self.parts[at].was_asked_singly && !self.missing_in(at).is_empty())
     }
 
-    /// Where links lose whole trips, silence is no sign of a stall, and waiting brings less than
-    /// asking again does. That is safe only while the missing hosts are too few to cause a stall.
+    /// Whether to repeat requests every `repeat_every`, without waiting for a timeout. Where links
+    /// lose whole trips in bursts, silence does not mean congestion, and asking again beats
+    /// waiting. Repeating is safe only while the missing hosts are too few to fill a queue.
     pub(super) fn repeats(&self) -> bool {
         !self.extra_time.is_zero() && self.missing <= TUNING.max_probes
     }
 
-    /// Decides what the batch does next. Call it once all of the trip's orders have left.
+    /// Decides what the batch does next. Call this only after all of the trip's orders have been
+    /// sent.
     pub(super) fn step(
         &self,
         now: Time,
@@ -143,8 +151,8 @@ impl Batch {
     /// When to take the trip's missing replies for lost, and ask again.
     fn times_out_at(&self, trip: &Trip, left: Outstanding, rtt: &RttEstimator) -> Time {
         let sent_at = self.orders.sent_at;
-        // If not one witness has come, they are more likely waiting in a queue than lost. But a
-        // burst can take all of a few.
+        // If no witness at all has come, they are more likely queued than lost, so do not repeat.
+        // The exception is a query with so few witnesses that one burst could take them all.
         let repeats = self.repeats() && left.witnesses < self.needed_witnesses().max(TUNING.decoys);
         // The first receipts and the first witnesses measure the links, so they are waited for.
         let is_measuring = trip.number == 0 || (trip.number == 1 && trip.witnesses > 0);
@@ -160,10 +168,10 @@ impl Batch {
     }
 
     /// When to give up on the missing receipts, once every relay has asked for them. The more the
-    /// answer's status depends on them, the later that is.
+    /// answer's status depends on those receipts, the longer the wait.
     pub(super) fn receipts_due_at(&self, rtt: &RttEstimator) -> Time {
         if self.missing * 2 > self.expected {
-            // That is more likely a stall than an outage.
+            // Losing over half of the hosts is more likely a stall than an outage.
             return Time::NEVER;
         }
         let new_silence = |part: usize| HostCounts {
@@ -192,8 +200,9 @@ impl Batch {
             // A host whose first route failed may have one relay left, which needs time to retry.
             rtt.timeout()
         } else if self.receipts.counts().unheard > 0 {
-            // Some host has nearly always just died, so this is the usual wait: one round trip.
-            // The estimate may be a new querier's guess, and no reply is quicker than the first.
+            // Some host has nearly always just died, so this is the usual wait: one round trip. A
+            // new querier's estimate may be too short, so wait longer than the quickest receipt
+            // took.
             let quickest = self.delays.shortest().unwrap_or_default();
             rtt.smoothed().max(quickest * 9 / 8) + TUNING.jitter / 2
         } else {
@@ -208,7 +217,7 @@ impl Batch {
         if left.witnesses == 0 {
             return Time::default();
         } else if left.witnesses * 2 > self.needed_witnesses() {
-            // That is more likely a stall than a relay that withholds them.
+            // Lacking over half of the witnesses is more likely a stall than withholding.
             return Time::NEVER;
         }
         let receipts_took = self.matched_at - self.started_at;
@@ -216,7 +225,7 @@ impl Batch {
         (self.requested_at + wait).max(self.progress.1 + rtt.timeout())
     }
 
-    /// The most that any unanswered query needs.
+    /// The most witnesses that any unanswered query needs.
     fn needed_witnesses(&self) -> usize {
         let needed = self.unanswered().map(|it| it.sketch.iter().count() + it.decoys.len()).max();
         needed.unwrap_or(0)
