@@ -33,6 +33,7 @@ pub struct Collected {
     witnesses: Vec<(Checked, Opening)>,
     pub(super) withheld: Vec<AgentId>,
     pub(super) complete: bool,
+    pub(super) trips: u16,
     pub(super) proofs: Vec<Proof>,
     pub(super) suspected_relays: Vec<String>,
 }
@@ -61,9 +62,15 @@ impl Collected {
             witnesses: asked.into_iter().filter_map(witness).collect(),
             withheld: query.sketch.iter().filter(|&agent| witness(agent).is_none()).collect(),
             complete: false,
+            trips: 0,
             proofs: Vec::new(),
             suspected_relays: Vec::new(),
         }
+    }
+
+    /// How many trips the query's batch had begun when the query was answered.
+    pub fn trips(&self) -> u16 {
+        self.trips
     }
 
     /// The counts of heard and unheard hosts, and the heard hosts on which the question failed.

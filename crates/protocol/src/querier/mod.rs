@@ -254,7 +254,7 @@ impl Querier {
     /// Answers the batch's queries whose deadline is no later than `until`. To answer a query
     /// early, other code moves its deadline forward to the present.
     fn answer(&mut self, now: Time, batch: &mut Batch, until: Time) {
-        let Batch { queries, receipts, reports, is_complete, .. } = batch;
+        let Batch { queries, receipts, reports, is_complete, trips, .. } = batch;
         for query in queries.iter_mut().filter(|it| !it.is_answered && it.request.deadline <= until)
         {
             query.is_answered = true;
@@ -271,7 +271,7 @@ impl Querier {
             (collected.proofs, collected.suspected_relays) =
                 Accusations::new(&receipts.topology, &self.fleet, &reports.proofs, &withheld)
                     .for_evidence(&receipts.topology.registry);
-            collected.complete = *is_complete;
+            (collected.complete, collected.trips) = (*is_complete, *trips);
             self.earlier.remember_open(query, collected.withheld.clone(), receipts);
             self.events.push_back(Event::Collected(ticket, Box::new(collected)));
         }

@@ -85,6 +85,26 @@ fn a_missing_witness_delays_only_the_question_that_needs_it() {
     assert_eq!(world.replies[&delayed].as_ref().unwrap().withheld_hosts, ["h7"]);
 }
 
+#[test]
+fn an_answer_counts_the_trips_whose_orders_were_sent() {
+    let mut world = World::new(120, 12, 3, 7);
+    world.loss = 0.0;
+    world.warm_up();
+    let orders = world.tap(|sent| sent.orders());
+    let trips_sent = || orders.try_iter().map(|it| u16::from(it.task.trip) + 1).max().unwrap();
+    assert_exactly(&world.ask("n < 30"), 30);
+    assert_eq!((world.trips, trips_sent()), (2, 2));
+
+    let port = world.agent_port(7);
+    world.drop_if(move |sent| {
+        sent.from == port
+            && matches!(sent.message(Kind::FromAgent), Some(FromAgent::Witness { .. }))
+    });
+    assert_eq!(world.ask("n < 30").withheld_hosts, ["h7"]);
+    assert!(world.trips > 2);
+    assert_eq!(world.trips, trips_sent());
+}
+
 /// Relays that are 300 ms behind stand for a fleet that is short of processors.
 #[test]
 fn a_sweep_does_not_follow_another_until_that_one_is_being_answered() {

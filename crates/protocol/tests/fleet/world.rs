@@ -41,6 +41,8 @@ pub struct World {
     pub back_on: Vec<AgentId>,
     /// The evidence of the last answer.
     pub evidence: Option<Evidence>,
+    /// How many trips the last answer took.
+    pub trips: u16,
     /// `None` stands for a refusal.
     pub replies: BTreeMap<Ticket, Option<Answer>>,
     /// By port, the segment that each agent is really on.
@@ -112,6 +114,7 @@ impl World {
             proofs: Vec::new(),
             back_on: Vec::new(),
             evidence: None,
+            trips: 0,
             replies: BTreeMap::new(),
             segments: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -268,6 +271,7 @@ impl World {
                 Event::BackOn(_, agents) => self.back_on.extend(agents),
                 Event::Refused(ticket) => assert!(self.replies.insert(ticket, None).is_none()),
                 Event::Collected(ticket, collected) => {
+                    self.trips = collected.trips();
                     let (answer, evidence) = collected.conclude();
                     assert_eq!(evidence.verify(&self.registry).as_ref(), Ok(&answer));
                     assert!(self.replies.insert(ticket, Some(answer)).is_none());

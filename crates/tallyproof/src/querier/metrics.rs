@@ -16,6 +16,8 @@ use crate::token::Role;
 
 const BUCKETS_S: [f64; 16] =
     [0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 4.0, 5.0];
+/// Two trips are usual. Where links lose in bursts, every repeat is another.
+const BUCKETS_TRIPS: [f64; 9] = [1.0, 2.0, 3.0, 4.0, 6.0, 8.0, 16.0, 32.0, 64.0];
 
 pub struct Metrics {
     registry: Registry,
@@ -24,6 +26,7 @@ pub struct Metrics {
     webhook_calls: IntCounterVec,
     answer_seconds: Histogram,
     save_seconds: Histogram,
+    query_trips: Histogram,
 }
 
 impl Metrics {
@@ -32,8 +35,8 @@ impl Metrics {
         let counter = |name: &str, help: &str, labels: &[&str]| {
             register(&registry, IntCounterVec::new(Opts::new(name, help), labels))
         };
-        let histogram = |name: &str, help: &str| {
-            let options = HistogramOpts::new(name, help).buckets(BUCKETS_S.into());
+        let histogram = |name: &str, help: &str, buckets: &[f64]| {
+            let options = HistogramOpts::new(name, help).buckets(buckets.into());
             register(&registry, Histogram::with_opts(options))
         };
         let answers = counter("answers_total", "Questions answered here.", &["status", "saved"]);
@@ -51,8 +54,21 @@ impl Metrics {
             answers,
             webhook_calls,
             responses: counter("http_responses_total", "Replies sent.", &["route", "code"]),
-            answer_seconds: histogram("answer_seconds", "From a question to its answer."),
-            save_seconds: histogram("save_seconds", "The part of that wait spent saving."),
+            answer_seconds: histogram(
+                "answer_seconds",
+                "From a question to its answer.",
+                &BUCKETS_S,
+            ),
+            save_seconds: histogram(
+                "save_seconds",
+                "The part of that wait spent saving.",
+                &BUCKETS_S,
+            ),
+            query_trips: histogram(
+                "query_trips",
+                "Trips for each query swept here.",
+                &BUCKETS_TRIPS,
+            ),
             registry,
         }
     }
@@ -61,6 +77,10 @@ impl Metrics {
         self.answers.with_label_values(&[status, &saved.to_string()]).inc();
         self.answer_seconds.observe(waited.as_secs_f64());
         self.save_seconds.observe(saving.as_secs_f64());
+    }
+
+    pub fn collected(&self, trips: u16) {
+        self.query_trips.observe(trips.into());
     }
 
     pub fn called_webhook(&self, accepted: bool) {

@@ -230,6 +230,7 @@ async fn count_here(
             .await;
     }
     let collected = service.overlay.ask(expression, options, held, until).await?;
+    service.metrics.collected(collected.trips());
     let conclude = || {
         let unconfirmed_matches = collected.unconfirmed_matches();
         let (answer, evidence) = collected.conclude();

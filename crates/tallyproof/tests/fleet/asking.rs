@@ -2,7 +2,7 @@ use std::{fs, thread};
 
 use serde_json::{Value, json};
 
-use crate::rig::{QUESTION, Rig};
+use crate::rig::{QUESTION, Rig, eventually};
 
 #[test]
 fn an_answer_is_saved_reads_back_the_same_everywhere_and_verifies_offline() {
@@ -38,6 +38,29 @@ fn an_answer_is_saved_reads_back_the_same_everywhere_and_verifies_offline() {
     assert_eq!(rig.ask(QUESTION).0, 0);
     let (code, refusal) = rig.ask("patch == ");
     assert_eq!((code, &refusal["status"], &refusal["line"]), (5, &json!("refused"), &json!(1)));
+}
+
+#[test]
+fn the_metrics_count_the_trips_of_each_query_once() {
+    let rig = Rig::start(3, 3, 4);
+    let total = |series: &str| -> u64 {
+        let name = format!("tallyproof_{series} ");
+        let at = |querier| {
+            let page = String::from_utf8(rig.client.get_at(querier, "/metrics").unwrap().body);
+            page.unwrap().lines().find_map(|line| line.strip_prefix(&name)?.parse::<u64>().ok())
+        };
+        (0..3).map(|querier| at(querier).unwrap()).sum()
+    };
+    let read = || ["query_trips_count", "query_trips_bucket{le=\"1\"}"].map(total);
+    // A new leader would rightly ask again, so only a period without an election counts.
+    eventually("a term outlasts a question", || {
+        let (terms, [queries, in_one_trip]) = (total("ledger_term"), read());
+        assert_eq!(rig.ask(QUESTION).0, 0);
+        let (after, is_same_term) = (read(), total("ledger_term") == terms);
+        // A verified answer takes one trip for receipts, and at least one for witnesses.
+        assert!(after == [queries + 1, in_one_trip] || !is_same_term, "{after:?}");
+        is_same_term
+    });
 }
 
 #[test]

@@ -60,6 +60,8 @@ pub struct Batch {
     /// Whether every host has been asked over every route that it is owed, which takes at least two
     /// trips. From then on, running out of time no longer makes an answer `incomplete`.
     pub is_complete: bool,
+    /// How many trips the batch has begun.
+    pub trips: u16,
     /// The MACs of the datagrams taken so far. Most datagrams that arrive are copies.
     seen: HashSet<Mac>,
     state: State,
@@ -137,6 +139,7 @@ impl Batch {
             queries: requests.into_iter().enumerate().map(open).collect(),
             reports: Reports::default(),
             is_complete: false,
+            trips: 1,
             seen: HashSet::new(),
             state: State::Collecting(Trip::first(now)),
             orders: Orders::default(),
@@ -356,6 +359,7 @@ impl Batch {
         if is_first || left.needs_more_witnesses {
             self.requested_at = sent_by;
         }
+        self.trips += 1;
         self.state = State::Collecting(ended.next(now, self.outstanding()));
     }
 
