@@ -86,6 +86,12 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | [attack](attack.md) † | Two independent attacks | Ten holes, all fixed. They missed the worst. |
 | [lying-relays](lying-relays.md) † | Six hostile modes | The targets were met, by attackers that were too weak. |
 
+## Reading the code
+
+| Entry | What was done | What it found |
+|---|---|---|
+| [newcomer](newcomer.md) | A stranger followed one query, and added a metric | Ten places to get lost, and four rules in the protocol's description that were out of date. |
+
 ## The lab
 
 | Entry | What won | By how much |
