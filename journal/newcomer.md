@@ -42,6 +42,13 @@ the bound on busy queries, the working route, or answering a query before its ba
 `Counted`, which queriers send each other in postcard, so a new querier could not have read an old leader's reply. It is kept on the querier that sweeps instead. A query that is asked again after a handover
 counts on both leaders.
 
+## The demo
+
+In a fresh clone of `b38eeaf`, `taskset -c 30,31 scripts/demo` started 25,000 agents in 10.9 s. It called the hidden outbreak `suspect` twice, first with its 30 hosts withheld and then with them
+unheard, and it proved both forgers. Its wording was the README's. The names and counts were not, since each run draws its own seed, and the README now says so.
+
+The script promises a build of "a few minutes". This one took 9 min 34 s with the dependencies already compiled, on two cores of a machine whose load average was between 70 and 250.
+
 ## Still hard
 
 - `Batch::wake` and `receipts_due_at` have many exits, and `ask_again` chooses among its ways to retry with booleans. They have better comments, and the same shape.
