@@ -103,7 +103,7 @@ The four modes with fewer answers are slow to simulate, and ran with `--fleets 1
 
 The last two rows are one run each, with no other miss, at load averages of 25 to 440, the lab's own processes included. The refusals under `flood` did not come back, so we never traced them.
 
-**Every answer carried a proof for each quarantined relay.** A proof is up to 2.7 KB, and there were nearly 3,000. With nobody heard, a query runs to its deadline, and the leader's own answers were then ready 0.3 to 0.4 s later.
+**Every answer carried a proof for each quarantined relay.** A proof is up to 2.7 KB, and there were nearly 3,000. With nobody heard, a query runs to its deadline, and the leader's own answers were then ready 0.2 to 0.35 s later.
 The other queriers waited only 0.2 s for theirs, and refused at 4.1 s. We had guessed that the cause was each querier reading all the proofs again after each change to the ledger. That does happen, but the log ties only handovers to it:
 proofs were saved one by one, at up to 490 a second, and a querier whose list lagged seemed to reach more stores. We made these changes together, and did not measure each alone.
 
