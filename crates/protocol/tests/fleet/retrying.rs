@@ -1,12 +1,12 @@
 //! Relays and agents that manipulate large retries, and what the querier learns from those retries.
 
-use std::{cell::Cell, collections::BTreeMap, rc::Rc, sync::Arc};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use tallyproof_protocol::wire::{
     Aggregate, Content, FromAgent, Kind, LinkKey, PartId, Poll, Reply, Route, ToCollector, Work,
 };
 use tallyproof_registry::{RelayId, StoreId};
-use tallyproof_sketch::{Receipt, Status};
+use tallyproof_sketch::{Answer, Receipt, Status};
 
 use crate::{
     interception::Sent,
@@ -285,4 +285,72 @@ fn measure_how_often_one_top_relay_gets_an_honest_one_named() {
         }
     }
     println!("{named} in 1,200 looks");
+}
+
+/// These hosts are left out by the two relays of their store whose turns come first.
+fn leave_the_last_turn_honest(world: &mut World, hosts: impl Fn(usize) -> bool + 'static) {
+    let (routes, first, registry) =
+        (first_routes(world), world.agent_port(0), world.registry.clone());
+    world.drop_if(move |sent| {
+        uplink(sent, first).filter(|&(_, n)| hosts(n)).is_some_and(|(relay, n)| {
+            let store = n % registry.stores.len();
+            let relays = &registry.stores[store].relays;
+            let at = relays.iter().position(|&it| it == routes[&store][1]).unwrap();
+            relay != relays[(at + 2) % 3]
+        })
+    });
+}
+
+/// 720 unheard hosts are tolerated, but chance could explain up to 800.
+#[test]
+fn an_outage_too_small_to_make_an_answer_suspect_does_not_end_the_retries() {
+    let mut world = fleet(6000, 120, 40, false, 87);
+    // At 20% loss, chance alone loses one in 300 of the hosts that have a single path.
+    world.loss = 0.0;
+    leave_the_last_turn_honest(&mut world, |n| n < 40);
+    world.unplug(|n| (5000..5730).contains(&n));
+    assert_exactly(&world.ask("n < 40"), 40);
+}
+
+/// Relays keep back two fifths of the receipts, though none of `s0`, and hand them in `after` the querier
+/// has begun to ask only its outage sample. `then` is called on every later tick.
+fn feign_an_outage(world: &mut World, after: Duration, then: impl Fn(&mut World)) -> Answer {
+    let (trips, first) = (tap_trips(world), world.agent_port(0));
+    let is_held = |n| n >= 3600 && n % 120 != 0;
+    let held =
+        world.tap(move |sent| match (uplink(sent, first)?, sent.message(Kind::FromAgent)?) {
+            ((_, n), FromAgent::Receipt { receipt, .. }) if is_held(n) => Some((n, receipt)),
+            _ => None,
+        });
+    world.unplug(is_held);
+    let (route, mut due) = (Route::from_iter([RelayId(0)]), None);
+    world.ask_while("n == 0 || n == 120", |world| {
+        if trips.iter().any(|trip| trip.get() == 2) {
+            due.get_or_insert(world.now + after);
+        }
+        if due == Some(world.now) {
+            for (n, receipt) in BTreeMap::from_iter(held.try_iter()) {
+                world.reply_from(route[0], single(&route, n % 120, (n / 120) as u8, receipt));
+            }
+        } else if due.is_some_and(|due| due < world.now) {
+            then(world);
+        }
+    })
+}
+
+#[test]
+fn a_feigned_outage_does_not_cost_an_honest_relay_its_turn() {
+    for after_ms in [0, 200] {
+        let mut world = fleet(6000, 120, 40, false, 88);
+        leave_the_last_turn_honest(&mut world, |n| n % 120 == 0);
+        assert_exactly(&feign_an_outage(&mut world, ms(after_ms), |_| {}), 2);
+    }
+}
+
+#[test]
+fn an_answer_is_incomplete_if_a_feigned_outage_ends_as_its_time_runs_out() {
+    let mut world = fleet(6000, 120, 40, false, 88);
+    leave_the_last_turn_honest(&mut world, |n| n % 120 == 0);
+    let answer = feign_an_outage(&mut world, ms(0), |world| world.querier.cut_short(world.now));
+    assert_eq!((answer.status, answer.exact), (Status::Incomplete, false), "{:?}", answer.count);
 }

@@ -81,6 +81,8 @@ pub struct Batch {
     pub heard_at: Option<Time>,
     delays: Delays,
     sample: Sample,
+    /// How many trips have retried every missing host, and not only the outage sample.
+    retries: u8,
     /// When the wait for the missing receipts began: the last time that they were asked for in a
     /// new way, such as through another relay.
     asked_at: Time,
@@ -153,6 +155,7 @@ impl Batch {
             heard_at: None,
             delays: Delays::default(),
             sample: Sample::default(),
+            retries: 0,
             asked_at: now,
             requested_at: now,
             progress: Progress::default(),
@@ -240,6 +243,8 @@ impl Batch {
                     return (until <= now).then_some(Outcome::Closed);
                 }
             };
+            // Relays can end an outage that they have feigned. The skipped turns are then owed.
+            self.is_complete = self.is_complete && !self.owes_turns(&trip);
             let Some(deadline) =
                 self.unanswered().map(|it| it.request.deadline).max().filter(|&it| it > now)
             else {

@@ -7,7 +7,7 @@
 use rand::{Rng, seq::IteratorRandom};
 use tallyproof_registry::AgentId;
 
-use super::{Batch, Presence, State};
+use super::{Batch, Presence};
 use crate::{
     Time,
     querier::fleet_state::FleetState,
@@ -37,14 +37,14 @@ impl Batch {
     }
 
     /// Whether the missing hosts are down, and not behind a full queue. They are taken to be down
-    /// if under an eighth of the sample has been heard. From the third trip on, it is enough that
+    /// if under an eighth of the sample has been heard. After two retries, it is enough that
     /// the silent share of the sample accounts for three quarters of the hosts still missing.
     pub(super) fn is_in_outage(&self) -> bool {
         let is_heard = |&&host: &&AgentId| self.receipts.presence(host) == Some(Presence::Heard);
         let Sample { hosts, drawn_from, .. } = &self.sample;
         let heard = hosts.iter().filter(is_heard).count();
         let down = drawn_from * (hosts.len() - heard) / hosts.len().max(1);
-        let has_had_turns = matches!(self.state, State::Collecting(trip) if trip.number > 1);
+        let has_had_turns = self.retries > 1;
         self.misses_too_many()
             && (heard * 8 < hosts.len() || (has_had_turns && down * 4 > self.missing * 3))
     }
@@ -66,7 +66,10 @@ impl Batch {
         }
     }
 
+    /// An outage skips some relays' turns, which only an answer that is `suspect` anyway can afford.
     fn misses_too_many(&self) -> bool {
-        self.missing > self.receipts.topology.tolerated().max(TUNING.few_hosts)
+        let topology = &self.receipts.topology;
+        self.missing > topology.tolerated().max(TUNING.few_hosts)
+            && self.receipts.counts().exceeds(topology.registry.settings.into())
     }
 }

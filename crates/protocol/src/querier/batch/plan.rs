@@ -64,6 +64,7 @@ impl Batch {
         if is_in_outage && trip > 1 {
             return;
         }
+        self.retries += 1;
         // Where links lose in bursts, a running host can miss a whole sweep. So from the third trip
         // on, ask again the hosts that the last sweep did not hear, if they are few.
         let asks_silent = trip > 1 && self.receipts.counts().unheard as usize <= TUNING.few_hosts;
@@ -145,7 +146,7 @@ impl Batch {
             if are_few || has_dead_routes { 1.0 } else { slowdown.min(TUNING.retry_slowdown) };
         if are_few || relays.is_empty() {
             state.was_asked_singly = true;
-        } else if trip > 1 && !state.was_asked_singly && !state.is_mostly(expected) {
+        } else if self.retries > 1 && !state.was_asked_singly && !state.is_mostly(expected) {
             (state.was_asked_singly, cost) = (true, cost / relays.len() as f64);
         } else {
             let first = state.first_route.as_ref().and_then(|route| route.last());
@@ -153,8 +154,9 @@ impl Batch {
             // Trip 1 uses the relay after the first route's, trip 2 uses all the relays but that
             // one, and later trips use one relay each. If routes are dead, there is no queue to
             // spare, so trip 1 uses every relay but the first route's.
-            let askers = if trip == 2 || has_dead_routes { relays.len().max(2) - 1 } else { 1 };
-            let turn = relays.iter().cycle().skip(first + usize::from(trip)).take(askers);
+            let ask_together = self.retries == 2 || has_dead_routes;
+            let askers = if ask_together { relays.len().max(2) - 1 } else { 1 };
+            let turn = relays.iter().cycle().skip(first + usize::from(self.retries)).take(askers);
             (routes, cost) = (turn.copied().flatten().copied().collect(), cost / askers as f64);
             if !state.is_spoiled {
                 method = topology.method(at);

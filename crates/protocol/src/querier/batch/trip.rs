@@ -94,7 +94,7 @@ impl Batch {
     /// that is mostly missing. The first trip is always followed by another.
     pub(super) fn owes_turns(&self, trip: &Trip) -> bool {
         let is_mostly_missing = |at: usize| self.parts[at].is_mostly(self.missing_in(at));
-        let is_owed = |at| trip.number < 2 || !is_mostly_missing(at);
+        let is_owed = |at| self.retries < 2 || !is_mostly_missing(at);
         trip.number == 0 || (self.not_asked_singly().any(is_owed) && !self.is_in_outage())
     }
 
