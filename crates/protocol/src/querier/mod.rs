@@ -267,6 +267,10 @@ impl Querier {
                 }
             }
             let mut collected = Collected::new(now, query, receipts, self.earlier.clone());
+            if *is_complete {
+                // A batch that other queries keep open has yet to update the fleet's state.
+                self.fleet.unheard_stores = receipts.unheard_stores();
+            }
             let withheld = withheld_stores(&receipts.topology, query);
             (collected.proofs, collected.suspected_relays) =
                 Accusations::new(&receipts.topology, &self.fleet, &reports.proofs, &withheld)

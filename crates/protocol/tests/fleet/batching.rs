@@ -122,3 +122,20 @@ fn a_sweep_does_not_follow_another_until_that_one_is_being_answered() {
     assert_exactly(world.replies[&first].as_ref().unwrap(), 30);
     assert_exactly(world.replies[&second].as_ref().unwrap(), 40);
 }
+
+#[test]
+fn a_question_that_is_answered_early_names_the_relays_of_the_stores_that_it_did_not_hear() {
+    let mut world = World::with_stores(1200, 60, 180, 3, 7);
+    world.warm_up();
+    for is_dark in [true, false] {
+        world.heal();
+        world.drop_if(|sent| {
+            matches!(sent.message(Kind::FromAgent), Some(FromAgent::Witness { query: 1, .. }))
+        });
+        world.unplug(move |n| is_dark && n % 60 == 0);
+        let answers = ask_together(&mut world, &["n == 7".into(), "n == 8".into()]);
+        assert!(answers[0].answered_at < answers[1].answered_at);
+        let relay = format!("r{}", world.store_relays(0)[0].0);
+        assert_eq!(answers[0].named_relays.iter().any(|it| it.relay == relay), is_dark);
+    }
+}
