@@ -237,6 +237,27 @@ mod tests {
         assert!(later.iter().all(|&spread| spread < needed * 3 / 2), "{later:?}");
     }
 
+    /// The factor by which a sweep with this loss changes the rate limit.
+    fn change(pacer: &mut Pacer, overall: f64, median: f64) -> f64 {
+        let before = pacer.rate_limit;
+        pacer.take_loss(Time::default(), Time::default(), HOSTS, Loss { overall, median });
+        pacer.rate_limit / before
+    }
+
+    #[test]
+    fn the_limit_grows_back_fast_after_one_episode_of_loss_and_slowly_after_two() {
+        let mut pacer = Pacer::new();
+        let changes = [0.1, 0.1, 0.0, 0.1, 0.0].map(|loss| change(&mut pacer, loss, loss));
+        assert!(changes[2] > 1.4 && (1.001..1.02).contains(&changes[4]), "{changes:?}");
+    }
+
+    #[test]
+    fn loss_in_a_few_parts_cuts_the_limit_only_in_the_third_sweep_in_a_row() {
+        let mut pacer = Pacer::new();
+        let cuts = [0.1, 0.1, 0.0, 0.1, 0.1, 0.1].map(|loss| change(&mut pacer, loss, 0.0) < 1.0);
+        assert_eq!(cuts, [false, false, false, false, false, true]);
+    }
+
     #[test]
     fn a_few_batches_may_follow_closely_and_the_rest_leave_some_slack() {
         let mut pacer = Pacer::new();
