@@ -9,7 +9,7 @@ use std::{
 
 use tallyproof_protocol::{
     Ticket,
-    wire::{FromAgent, Order, Work},
+    wire::{FromAgent, Order, Request, Work},
 };
 use tallyproof_registry::RelayId;
 use tallyproof_sketch::Status;
@@ -103,12 +103,15 @@ const SWEEP: u64 = 4 * 12_000;
 fn once_settled(sweep_ms: u64) -> Vec<(u64, bool)> {
     let mut world = World::with_stores(12_000, 120, 90, 3, 2);
     world.warm_up();
+    let copies = world
+        .tap(|sent| matches!(sent.request()?, Request::Receipt).then_some(sent.datagram.copies));
     let dropped = share_an_interface(&mut world, SWEEP / sweep_ms);
     let mut ask = || {
         let answer = world.ask("n < 100");
         (dropped.take(), answer.status == Status::Verified && answer.count == Some(100))
     };
     assert!(ask().0 > SWEEP / 2);
+    assert_eq!(copies.try_recv().map(|it| u64::from(it) * 12_000), Ok(SWEEP));
     (0..20).map(|_| ask()).skip(10).collect()
 }
 
