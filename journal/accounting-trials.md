@@ -1,7 +1,7 @@
 # Every host accounted for: the trials
 
 No match vanished without a trace in any trial, simulated or running, and no honest relay was convicted. The trials found seven faults of pacing and retries, which are fixed, and two seeds still fail.
-**The running lab at 400,000 agents missed most targets for time,** on a machine that other work kept full. Of those tried again when it was quieter, only the first seconds of a hidden fifth still missed.
+**The running lab at 400,000 agents missed most targets for time,** on a machine that other work kept full. Of those tried again when it was quieter, only the first seconds of a hidden fifth and the naming of masked droppers still missed.
 
 ## How it was measured
 
@@ -65,6 +65,16 @@ had such hosts, 4% of its fleet, and gave all 84 suspect answers.
 | `fifth`, by store and by host | 100/100 suspect each, and none refused. Longest waits **3.95 s** and 1.88 s, and after the first 5 s, 1.47 s and 1.62 s |
 | `lone-agent`, `lone-relay` | p99 1.12 s and 0.95 s, and no honest relay convicted |
 | `all-modes` | 100/100 good answers, and 46/46 forgers proven |
+
+**More were run at `84d62bd` with the change of `c24be2f`,** once each, at load averages of 20 to 340. Again both the code and the load differ.
+
+| Trial | Running, 400,000 |
+|---|---|
+| `night`, by store and scattered | 0/100 falsely suspect each, and none refused. Median waits 594 and 640 ms, and 1,109 by day. A fifth hidden: 100/100 suspect each. 49 s to switch off, or on |
+| `offline` | 0/100 suspect, and none refused |
+| `--paths 1 subtree` | 100/100 suspect. All name the relay, and none names another |
+| `masked-droppers` | 100/100 good answers. Large ones named within 10: **0/2**. Lowest within 100: **182/185** |
+| `hide-matches` | Stopped before it gave figures, for lack of time |
 
 **The fifth, simulated at 400,000 agents** (`--seed 2 --questions 40`), met its targets: all 80 suspect, none refused, and longest waits of 1.95 s and 1.18 s.
 
@@ -146,7 +156,10 @@ are lost on the only path. In 6974 the querier does not repeat its requests at a
 
 **The first seconds of a hidden fifth can take over 2 s.** To own every path to a fifth of the stores, relays must be over half of the lowest layer, so the first questions need a turn from each relay. We did not trace the slowest.
 
-**A night with scattered hosts off is 4 ms slower than the day** in the simulator. We did not trace that, nor the running lab's 8 falsely suspect answers, whose trial had waits at the deadline.
+**A night with scattered hosts off is 4 ms slower than the day** in the simulator. We did not trace that, nor the running lab's 8 falsely suspect answers, whose trial had waits at the deadline. They did not recur.
+
+**Masked droppers are named late.** The two large ones were once named within 10 questions, and in the latest run were not. Ten questions take 3 s, and a batch's losses count only a second after it ends, so the margin is thin,
+but we did not trace it. With 10,000 simulated agents, 3 of 3 were named in time both before and after the changes to routes. Three of the 185 lowest were unnamed after 100 questions in both runs.
 
 **Bursts of 100 ms are too much at 200 questions a minute.** With 10,000 simulated agents over a quarter of the answers are `suspect`. On the running lab all were, or were refused. None was wrong.
 
