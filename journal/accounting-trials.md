@@ -74,7 +74,7 @@ had such hosts, 4% of its fleet, and gave all 84 suspect answers.
 | `offline` | 0/100 suspect, and none refused |
 | `--paths 1 subtree` | 100/100 suspect. All name the relay, and none names another |
 | `masked-droppers` | 100/100 good answers. Large ones named within 10: **0/2**. Lowest within 100: **182/185** |
-| `hide-matches` | Stopped before it gave figures, for lack of time |
+| `hide-matches` | Stopped before it gave figures, for lack of time. With 50,000 running agents, 100/100 suspect or within 25%, and 100/100 when asked again |
 
 **The fifth, simulated at 400,000 agents** (`--seed 2 --questions 40`), met its targets: all 80 suspect, none refused, and longest waits of 1.95 s and 1.18 s.
 
