@@ -84,6 +84,19 @@ Somebody who had written neither change checked these.
 | `SWEEP` in `queue_loss.rs`, from 3 to 2 times 12,000 (`e9a2398`) | As strict, and a little stricter. The interface's speed, the bound on drops and the proof that it overflowed are all shares of `SWEEP`, and a first ask has had two copies since `c60192c`. Left at 3, the interface would have been half as fast again as the test says, and the bound half as high again. Retries and witnesses still cost three copies, so there is less room than before. `sweeps_slow_down_for_a_network_three_times_as_slow_too` did fail at `da36fc7`, with 9,160 drops against a bound of 6,000. [The pacer was fixed](accounting-trials.md#what-was-fixed), and the test left as it is. |
 | `every_route_but_the_health_checks_and_sign_on_needs_a_token` (`58df998`) | As strict. It still tries every method of every documented route, with no token and with a false one, and demands an exact list of those that are open. The three that it adds must work before a person has a session. Signing out and the sessions' routes are not among them. It cannot show that the three give nothing away, which is left to `sign-on.test.js`. Read and not run. |
 
+## Six more, checked at `63b727c`
+
+Somebody who had written none of them checked these, and broke the code on purpose where the table says so. None had become looser. Two left something unguarded, and have more checks now.
+
+| Test | Verdict |
+|---|---|
+| `a_top_relay_cannot_vouch_for_a_dropper_...`: five questions and a wait, where it asked eight | As strict. Losses count a second after their sweep, so the old test measured how slow the questions were. The dropper must now be named on five sweeps' losses, and four are too few, so there is no slack. It fails if the querier believes routes that it did not request. |
+| `SWEEP` in `queue_loss.rs`, from 2 to 4 times 12,000 (`ece7361`) | As strict, counted in asks: the interface still needs 125 or 400 ms for a sweep, and may drop a quarter of one. The slower test fails if the rate is never cut. **But the interface now carries twice the datagrams.** With the old constant both tests fail, though every count is exact, so they say nothing of what four copies cost. They now check `SWEEP` against what a relay sends. |
+| The pacer's unit tests | As strict. Only the type of an argument changed, and the test of a short queue fails if the rate is never cut. None of them tested the phases, or loss in a few parts, so we added two. |
+| The console's `hosts that are switched off ...` (`c1b37e2`) | As strict. It starts a fresh lab, and keeps every assertion and limit. That earlier tests leave no host on the list was never its subject, and is not promised. Read and not run. |
+| `facts/tests/logs.rs` and `tail.rs` (`125880a`) | Stricter. They demanded that a bad line be ignored, which could give an answer from old rows. They now demand that the facts be missing, and that other logs be spared. Junk had to leave the other osquery tests, where any test of a missing table would now pass for the wrong reason. Suricata's test keeps it. |
+| The fuzzer's seeds (`6834661`) | Stricter: eight kinds of datagram and not seven, and an attacker that can ping. A new action changes what a saved script means, but the one saved input is a registry. |
+
 ## Their subject is gone
 
 - **Gossip and convoys:** the two tests of notes, and the fuzz input `endless-convoy`, a script for the old wire format. The fuzz targets still fail on a late answer or a timer that spins.
