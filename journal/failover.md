@@ -54,7 +54,7 @@ It happened in five scenes of five, with 15,000 agents and a load average of 45 
 1. Four queriers swept, and each sent a quarter of its first trip to the dead relays. That is mended.
 2. A leader whose receipts were only queued took itself for cut off, and handed its questions back, some with 0.3 s left. Those had no count. Nothing is handed back now.
 3. **Queued witnesses are taken for bursty loss,** and requested again every 60 ms, over every route, with no backoff. One batch requested 552 of them in each of at least ten trips.
-   That is not mended. `witnesses_that_are_only_queued_are_not_requested_again_and_again` shows it: in a stall of 0.5 s a new querier sends one request 44 times, and a trained one 14.
+   In a test of a stall, a new querier sent one request 44 times, and a trained one 14. [That is now 12](congestion.md#what-is-still-wrong).
 
 ## The call that failed once
 

@@ -1,5 +1,7 @@
 # When the network cannot carry a sweep
 
+The first release kept copies apart in time, and slowed its sweeps when repeats brought in calls that had been lost. On 30 machines that verified 170 of 180 questions, against 81 of 120.
+
 ## The problem
 
 On [30 machines](many-machines.md), Larkspur verified 31 of 40 questions, and under half of the small counts were right. No machine was short of CPU.
@@ -79,5 +81,5 @@ Seed 8629 later showed that the new rule for `incomplete` let a trickling relay 
 - The first ten sweeps or so are spent learning, and a restarted querier learns again.
 - Whoever owns every path to a few hosts can feign this loss. See [the threat model](../docs/threat-model.md#limits).
 
-This entry is about the protocol at tag `round-1` (commit `511407e`), which [receipts](receipts.md) replaced. Its commands run there, and
+This entry is about the protocol at commit `511407e`, which [receipts](receipts.md) replaced. Its commands run there, and
 [experiments/README.md](../experiments/README.md) says how to run the alternatives that lost.

@@ -10,6 +10,9 @@ Single runs of 24 to 250 questions on a 32-core machine. Two runs of one setting
 |---|--:|--:|---|
 | `speculative_witnesses` | 800 | 2,000 | The first trip ends sooner, but more hosts sign: p50 0.80 s and slowest 1.51 s, against 0.73 s and 0.92 s. |
 | `slack` | 1.3 | 2 | At 600 a minute, 250 of 250 verified, against 183 of 200 with the machine half idle. |
+| `spread_per_queueing` | 3 | 0.5, 1.5 | Medians of 0.63 s and 0.61 s against 0.61 s. The slowest of 70 were 1.17, 0.90 and 1.04 s, and depended on which questions came together. |
+
+[congestion.md](congestion.md) has the runs behind `window`, `max_busy_queries`, the rate limit and the copies to an agent.
 
 These are the lab's, and change nothing that ships:
 
@@ -24,9 +27,9 @@ These are the lab's, and change nothing that ships:
 
 | Number | Why |
 |---|---|
-| 3 copies to an agent, 4 back | An ask fails 1 time in 104, and three attempts 1 in a million. Copies down carry the sweep, so they are the dearer ones. |
+| 4 copies to and from an agent | An ask fails 1 time in 312. Of 40,000 direct hosts that leaves 128, few enough for the second trip to ask. |
 | 6 copies to and from a collector | A loss there costs a whole segment its retry. It is 1 in 7,800. |
-| 7 copies above the agents, over one route | A trip has about 11,000 such crossings, so about one sweep in seven loses a part, which the second trip asks again. |
+| 8 copies above the agents, over one route | A trip has about 11,000 such crossings, so about one sweep in 35 loses a part, which the second trip asks again. |
 | 4 copies over several routes | Three routes must all fail. |
 | 88 decoys | With 512 matches, that makes the 600 witnesses that evidence may hold. |
 
@@ -36,6 +39,6 @@ These are the lab's, and change nothing that ships:
 |---|---|
 | `idle_sweep_every`, 14 s | At 25 s, relays that had lost their disks were not relinked within 30 s, nor dark stores cleared within 20 s. |
 | `min_hosts_per_s` | Pacing made a fleet of eleven take 3 s to testify. |
-| `repeat_every`, `max_repeated` | Seeds with bursty loss made honest fleets `suspect`. Churn alone exceeds `max_repeated` at about 700,000 agents, so larger fleets get no repeats. |
+| `repeat_every` | Seeds with bursty loss made honest fleets `suspect`. |
 
 The others are first guesses that nothing has yet contradicted.
