@@ -1,8 +1,8 @@
 # Checking the promises from outside
 
-`tallyproof-lab check` records what clients send and get while faults strike, and judges that record afterwards. No saved answer was lost in 342 power cuts, and a querier that we weakened on purpose was caught within 75 faults.
+`tallyproof-lab check` records what clients send and get while faults strike, and judges that record afterwards. No saved answer was lost in 204 power cuts on the present design or 342 on the first, and a querier that we weakened on purpose was caught within 75 faults.
 
-*The figures are of the first design (commit `511407e`) or earlier.*
+*Unless they name a later commit, the figures are of the first design (commit `511407e`) or earlier.*
 
 **The problem.** Each crate's tests were written by whoever wrote the crate, and mostly run in one process. None of them shows what a
 client sees while real processes die, disks go back in time and relays lie, all at once.
@@ -63,6 +63,19 @@ overload. Their other faults were pauses. Ten requests with failover ended in ti
 
 Three earlier runs, on older code and with the relays on six machines of one core, lost none of 1,692 answers in 301 cuts. But the two at this
 load were overloaded, and broke the first rule 21 times.
+
+### With receipts
+
+At `84d62bd` we ran the same setting once, for 760 s, with seed 40417. **Every rule held through 236 faults, of which 204 were power cuts:** 29 of all five machines at once, and 59 of one, for 1 to 6 s.
+After 11 of them the machine came back with an empty disk, and after 15 with an old one, but only if the other four were ready. The other 6 faults were pauses of 4 s.
+Each machine logged the time every 40 ms, and the faults' times in the history come from the gaps. The unsynced file lost writes at all 204 cuts.
+
+| Questions | Saved | Reads | Lost, changed or 404 | Repeats under a key; that differed | Verified counts within 15% | Slowest reply |
+|--:|--:|--:|--:|--:|--:|--:|
+| 3,329 | 2,166 | 115,141 | 0 | 539; 0 | 2,159 of 2,159 | 4,851 ms |
+
+Of the 931 questions sent with failover, 908 were verified and saved. The other 23 all overlapped a power cut: 16 were refused, 6 `suspect` and 1 `incomplete`. No querier needed an operator.
+No relay was hostile, so this run says nothing of the fourth promise, or of naming liars. It had no partitions or full disks.
 
 ## What it found
 

@@ -1,82 +1,98 @@
 # Many machines
 
-**With receipts, Larkspur misses its target on 30 machines, and verifies fewer questions there than round 1 did.** We wanted all verified at 50 a minute, with a p99 of 1.5 s.
-Two runs of 300 verified 233 and 52, and one without LANs 128, where round 1 verified 170 of 180. A quiet fleet answers in 1.1 s against round 1's 3 s, and in 0.64 s on 100 machines.
-But once one machine falls behind, the retries keep it there. No answer was wrong in any run: the misses are `suspect`, `incomplete` or refused.
+**On 30 machines Larkspur verifies all of its 50 questions a minute, but misses the p99 of 1.5 s: it was 1.67 s.** The highest rate that holds grows with the machines, though slowly: 150 a minute on 15, 750 on 30, and 900 on 250.
+
+Round 1 verified 170 of 180 on 30 machines, with a median of 3 s; the median is now 0.98 s. **Without LANs, 30 machines are still worse than in round 1,** with 31 of 50 verified.
+No answer was wrong in any run: the misses are `suspect`, `incomplete` or refused.
 
 ## Round 2
 
-Measured at `7e2525d` with shipped defaults, on [round 1's setting](#the-setting), except that queriers had 4 cores. We had 110 machines, and did not ask for more.
+Measured at `84d62bd` with shipped defaults and fresh seeds, on [round 1's setting](#the-setting), except that queriers had 4 cores. Among 15 and 30 machines the others had 6 cores, and among 250 they had 2.
+We asked for 250 and got them. We did not ask for 1,000, which we could not have paid for long enough.
 
-    tallyproof-lab up --dir /tmp/lab --agents 400000 --seed $SEED --machines ... --machine $I \
+    tallyproof-lab up --dir /tmp/lab --agents 400000 --seed $SEED --machines ... --machine $I --queriers-apart \
         --loss 0 --lan-loss 0.2 --delay-ms 0 --jitter-ms 0 --churn 1 --no-sharing --no-offload
     tallyproof-lab bench --attach --dir /tmp/lab --questions 300
 
-LANs stay inside a machine, so the lab made their loss. `bench` ran on a querier's machine, often the leader's, so no facts changed during a run.
-Up to five fleets ran at once, and may have slowed each other through the hosts that they shared. Those of 10, 15 and 20 machines shared their queriers' machines with another.
-Processors differ by up to a factor of two, and we did not rerun round 1 on these. A, B and C are different sets of 30. Waits are of all replies, misses included; none took over 4.7 s.
+LANs stay inside a machine, so the lab made their loss. `bench` ran on a querier's machine, so no facts changed during a run. Queriers logged every trip.
+Each line is one run, and processors differ by up to a factor of two. A percentile that falls on a miss is shown as one. No reply took over 4.86 s.
 
 ### At 50 a minute
 
 Each run starts on a new fleet.
 
-| Machines | LANs | Verified and saved | p50 | p99, or slowest of fewer than 300 |
-|---|---|--:|--:|--:|
-| 30, A | yes | **233 of 300** | 1.32 s | miss |
-| its first 250 s, while only one other fleet ran | | 198 of 201 | 1.13 s | miss |
-| 30, B, where other tenants took 1.5 to 2 cores of one or two machines | yes | **52 of 300** | 2.07 s | miss |
-| 30, B | no | **128 of 300** | 3.92 s | miss |
-| 50 | no | 54 of 80 | 3.55 s | miss |
-| 10 | yes | 0 of 25 | 3.95 s | miss |
-| 15 | yes | 21 of 25 | 3.32 s | miss |
-| 20 | yes | 9 of 20 | 2.66 s | miss |
-| 50 | yes | 30 of 30 | 0.78 s | 1.11 s |
-| 100 | yes | 50 of 50 | 0.64 s | 0.93 s |
-
-Without LANs this is well behind round 1, which verified all 180 on 60 machines with medians near 1 s.
+| Machines | LANs | Verified and saved | Exact up to 300 | p50 | p90 | p99 | Slowest reply |
+|--:|---|--:|--:|--:|--:|--:|--:|
+| 15 | yes | 24 of 25 | 12 of 12 | 2.56 s | 3.76 s | miss | 3.78 s |
+| **30** | yes | **300 of 300** | 148 of 148 | 0.98 s | 1.30 s | **1.67 s** | 1.76 s |
+| 250 | yes | 100 of 100 | 50 of 50 | 0.68 s | 0.82 s | 0.95 s | 1.09 s |
+| 30 | no | **31 of 50** | | 2.77 s | miss | miss | 4.08 s |
+| 250 | no | 50 of 50 | 25 of 25 | 0.79 s | 0.97 s | 1.46 s | 1.46 s |
 
 ### At higher rates
 
-With LANs, for 30 s each, in the order given, on one fleet of each size.
+For 30 or 35 s each, on the fleets above. A rate *holds* if every answer is verified and saved. Runs this short do not show that it would hold for ten minutes.
 
-| Machines | Verified and saved, at each rate a minute |
-|--:|---|
-| 10 | 150: 0 of 75. 300: 0 of 150 |
-| 15 | 300: 14 of 150. 600: 93 of 300 |
-| 20 | 300: 0 of 150. 450: 19 of 225 |
-| 30, A | 600, for 60 s from cold: 374 of 600, but 309 of the last 316, in about 2.7 s. 900: 212 of 450. 450: 167 of 225 |
-| 50 | 600: 40 of 300. 900: **450 of 450**, p50 2.13 s, p99 4.00 s. 300: 51 of 150 |
-| 100 | 600: 288 of 300, p50 1.76 s. 1,200: 101 of 600 |
+| Machines | LANs | A minute | Verified and saved | p50 | p99 | The rest |
+|--:|---|--:|--:|--:|--:|---|
+| 15 | yes | **150** | 75 of 75 | 2.64 s | 3.95 s | |
+| | | 300 | 58 of 150 | miss | miss | 57 incomplete, 32 suspect, 3 refused |
+| 30 | yes | 600 | 350 of 350 | 1.98 s | 2.82 s | |
+| | | **750** | 437 of 437 | 2.36 s | 3.32 s | |
+| | | 900 | 437 of 525 | 3.25 s | miss | 30 incomplete, 58 refused |
+| 250 | yes | 600 | 350 of 350 | 1.15 s | 2.90 s | |
+| | | **900** | 525 of 525 | 1.26 s | 2.19 s | |
+| | | 1,050, under a new leader | 478 of 525 | 2.38 s | miss | 22 incomplete, 2 suspect, 23 refused |
+| | | 1,200 | 536 of 700 | 3.14 s | miss | 44 incomplete, 59 suspect, 61 refused |
+| 250 | no | 600, the only rate tried | 300 of 300 | 1.41 s | 2.50 s | |
 
-**So we cannot give a highest rate that holds at any size.** The same 50 machines failed at 600, carried 900, and then failed at 300. The capacity is there, but a step up in load, or one slow machine,
-can start a collapse that lasts 20 s or more. One start on 50 machines was void, as its ports were taken, and a last run on 15 was stopped before it reported.
+Fifteen machines have no margin: they held 150 a minute just after missing one question at 50. On 250, the run at 900 began 20 s after the one at 1,200 had ended, so that overload did not last.
 
-### Failures
+### A tenth of the machines fail
 
-| Machines, rate | What failed, in mid-run | Outcome |
-|---|---|---|
-| 30, 50 | The leader, and all 360 relays of three machines | 17 of 18 verified before. Then 10 `suspect` in a row, over about 11 s, and 12 of the last 13 verified |
-| 30, 300 | The same | 69 of 250. The fleet had collapsed before the fault, and verified 39 of the last 56 after it |
-| 100, 300 | The leader, and all 316 relays of ten machines | 66 of 82 before, 22 of 60 in the next 11 s, then 106 of 108 |
-| 30, 50 | Three whole machines cut off, the leader's among them | 14 of 14 before. All 26 after were `suspect`, as they should be. For 11 s they lacked up to 219,000 hosts, where 35,000 were gone |
-| 30, 100 analysts a minute | The leader's power cut for 5 s, under `check` | Every promise kept. All 99 saved answers read back the same, in 7,978 reads. But only 56 were verified |
+In mid-run, with `bench --failover`. Questions are counted by when they were asked. Those of the last 4 s before the fault are apart, as they may have been in flight.
+
+| Machines, rate | What failed | Before | The last 4 s | After |
+|---|---|---|---|---|
+| 30, 50 | The leader, and all 360 relays of three machines | 6 of 6 | 5 of 5 | 34 of 34, in at most 3.12 s |
+| 30, 600 | The same | 92 of 92 | 33 of 43 | **191 of 232** in the next 20 s, then 133 of 133 |
+| 250, 600 | The leader, and all 300 relays of 25 machines | 130 of 130 | 58 of 58 | 312 of 312, in at most 3.97 s |
+| 30, 600 | Three whole machines cut off, the leader's among them | 120 of 120 | 13 of 43 | 286 `suspect`, as they should be, and 1 refused |
+| 250, 600 | 25 whole machines cut off, the leader's among them | 109 of 109 | 25 of 29 | 360 `suspect`, and 2 refused |
+
+A machine that is cut off takes its hosts with it. On 250, the answers after the cut lacked 41,800 to 43,000 hosts. On 30 they settled at 34,550 after 20 s, but until then some lacked up to 257,000.
+[checking.md](checking.md#with-power-cuts) has the power cuts.
 
 ### What limits it
 
-**Retries go to the place that is already full.** A machine holds 16,000 agents, and with LANs it sends about 20,000 datagrams a second. When its receipts are late, the next trip asks each missing host
-directly, through all three relays, with copies and repeats. That trip is paced as if those hosts were spread over the fleet, and the pacer leaves out the slowest tenth, so it does not slow down for one machine in 25.
-B's slowest machine then received 59,000 datagrams a second instead of 16,000, and its interface dropped 35,000. One machine is 4% of the hosts, which is over the tolerance, so the answers are `suspect`.
-Under load the other machines follow, and at worst a sweep heard 15 hosts. We did not trace that stage. Up to 2,979 honest relays were named in a run, without proof.
+**On 30 machines, the time to send a sweep.** At 600 a minute the first trip takes about 450 ms to send and 300 to 550 ms more to end. Witnesses need a second trip.
 
-**Without LANs a sweep does not fit.** Seven datagrams a host are 112,000 for each machine. The spread stayed at its limit of 1.5 s, and interfaces still dropped a fifth of what they were given.
+**Without LANs, the rate limit overshoots.** On 30 machines it settled at 301,000 hosts a second, where a first trip missed under 9,000 hosts and a batch took about 2.3 s.
+After 25 s it rose by half in one step. First trips then missed 12,000 hosts, and 169,000 nine seconds later, as sweeps overlapped. Only then was it cut, and it took about 12 s more to recover.
 
-**A change of leader starts cold.** After the leader was killed, every other querier had swept too, each starting from a spread of 90 ms where this fleet needs 400.
-We think that this explains much of the 11 s, but did not test it alone.
+**On 250, something other than the fleet's cores.** Eight times the machines, with three times the cores, carry only a fifth more. At 900 a minute the median machine used 36% of its cores, and the busiest 64%.
+At 1,200, batches were full, at 16 questions. Most first trips missed under 100 hosts, but some missed 30,000 to 157,000, and the rate limit stayed at its ceiling. We did not find where those were lost. The leader's machine is our guess.
 
-### What we tried
+**Honest relays still get named,** without proof, when the fleet is overloaded: 2,090 in the run on 30 machines without LANs, 377 at 1,200 a minute on 250, and 102 on 15 machines at 50.
 
-None of it is shipped. These ran once each, in this order, on B, with one seed, at 50 a minute. Other tenants took 1.5 to 1.9 cores of its slowest machine, but only 1.0 in the last run,
-which also had no other fleet beside it. The changes are to how a part is asked again when it has been heard, and more than 8 of its hosts have not.
+### Earlier, and worse
+
+All on 30 machines with LANs, but not the same 30. Verified and saved, at each rate a minute:
+
+| Commit | 50 | 300 | 600 | 900 | 1,200 |
+|---|---|---|---|---|---|
+| `7e2525d`, the first with receipts | 233 of 300, and 52 of 300 | | 374 of 600 | 212 of 450 | |
+| `28008cf`: two copies at the first direct ask, and no window on the hosts in flight | 300 of 300, p50 1.03 s, p99 1.89 s | 300 of 300, p99 2.47 s | 582 of 600 | 517 of 900 | 383 of 1,200 |
+| A few lines before `84d62bd` | 70 of 70, p50 0.91 s, slowest 1.80 s | | 400 of 400, p99 2.58 s | 438 of 450 | 444 of 600 |
+
+In the runs of `28008cf`, other tenants took about 45% of the CPU of the leader's machine.
+
+At `7e2525d` no rate held reliably at any size. Fifty machines failed at 600 a minute, carried 900, and then failed at 300. A hundred verified 50 of 50 at 50 a minute, and 101 of 600 at 1,200. Thirty without LANs verified 128 of 300.
+Killing the leader and a tenth of the relays cost 11 s of `suspect` answers, even at 50 a minute.
+
+**Its retries went to the place that was already full.** When a machine's receipts were late, the next trip asked each missing host directly, through all three relays, with copies and repeats.
+The slowest machine then received 59,000 datagrams a second instead of 16,000. One machine is 4% of the hosts, which is over the tolerance, so the answers were `suspect`.
+We tried these changes once each, at 50 a minute. Other tenants took less of the slowest machine in the last run than in the others.
 
 | Change | Verified and saved | p50 | Slowest | Dropped a second by the slowest machine |
 |---|--:|--:|--:|--:|
@@ -86,11 +102,7 @@ which also had no other fleet beside it. The changes are to how a part is asked 
 | Ten times more slowly, alone (on `48f5f90`) | 19 of 90 | 3.94 s | miss | 30,700 |
 | One relay in each trip, alone | 40 of 40 | 1.29 s | 2.59 s | 2,300 |
 
-On C, the first of these verified 56 of 60 at 50 a minute, and 239 of 400 at 600 from cold, with at most 19,000 hosts unheard where A had 314,000. Slower retries alone verified 332 of 600 on A.
-Without LANs, two copies each way and five attempts verified 46 of 60 on C, with a median of 3.1 s.
-
-Asking one relay at a time is the lead to follow, but **as we built it, it is not safe.** A batch may end after its second trip, so a hostile relay that lets a few hosts through could keep the rest from an honest route.
-It needs a rule that every relay has had its turn before a host is given up, and a run of the attacks.
+As first built, asking one relay at a time was not safe: a hostile relay that let a few hosts through could keep the rest from an honest route. In the shipped code, relays take turns.
 
 ## Round 1
 
