@@ -26,8 +26,8 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 
 | Entry | What won | By how much |
 |---|---|---|
-| [speed](speed.md) | The present figures, against their targets | |
-| [many-machines](many-machines.md) | The same on separate machines | |
+| [speed](speed.md) | The present figures, against their targets | A p99 of 0.84 s, against a target of 0.7. 1,200 a minute, against the first design's 360. |
+| [many-machines](many-machines.md) | The same on separate machines | On 30, all 300 verified with a median of 0.98 s, against 170 of 180 and 3 s. |
 | [one-sweep](one-sweep.md) | Joining the leader's sweep, over waiting for the next | A median of 0.80 s against 1.15 s. At 600 a minute, 250 of 250 verified against 165 of 200. |
 | [store-lans](store-lans.md) | A collector on each LAN, over asking each host | 130 bytes a host on the uplink, against 707. |
 | [real-lans](real-lans.md) | Finding the segment from the subnet and its gateway | On real bridges, receipts took an eleventh of the bytes. |
@@ -62,6 +62,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | [restoring-the-registry](restoring-the-registry.md) | Secrets tied to keys, and versions to the clock | A restore no longer convicts honest relays. |
 | [moving-a-store](moving-a-store.md) | Check-ins at a pace that the queriers set | Every 30 s, against up to ten minutes. |
 | [connections](connections.md) | Four bounded pools, over quotas by address | 10,000 stalled connections take 62 MiB, against 4,120. |
+| [rotating-keys](rotating-keys.md) | One rotation for every secret, and a sweep that says when to switch | 258 of 258 verified through a rotation at 400,000 hosts. |
 | [sign-on](sign-on.md) | A session as a token in the ledger, over a cookie | Chosen by reasoning. |
 
 ## Questions and facts
@@ -72,6 +73,8 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | [host-facts](host-facts.md) | A thread for each source, and packed facts | 21 MB among 3,000 processes, against 30. |
 | [fresh-facts](fresh-facts.md) | Reading again only the processes that have run | A new process is seen in 3.3 s, against 215 s, for 0.41% of a core. |
 | [monitors](monitors.md) | Firing on receipts, with a margin for recovery | A steady count near its threshold fires once in a week, against up to 2,569 times. |
+| [census-and-groups](census-and-groups.md) | Keeping a sweep's receipts, and a group value in each witness's seal | A census of 387,000 matches takes 0.6 s. 99.7% of the groups' intervals hold the truth. |
+| [indicators](indicators.md) | Agents fetch a signed list, and scan in a child process | All 400,000 were served in 40 s. |
 | [console](console.md) | A sentence before the count, and no framework | Chosen from screenshots. |
 
 ## Attacks and audits

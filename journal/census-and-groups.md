@@ -51,6 +51,9 @@ A set is stored as runs, so nearly all of the fleet takes little more room than 
 
 All 60 checks of the monitors were made and verified, and all 3 censuses were right. So were all 141 ordinary questions, with a median of 0.75 s and a p99 of 1.91 s.
 
+On a quiet machine, at `84d62bd` with `--questions 300`, the p99 was **0.91 s, against 0.84 s without them** in one run each, and the medians 0.60 and 0.58 s. All 120 checks were verified.
+Six censuses, of 0, 2,982 and 387,183 matches, were right host by host, and the slowest took 0.72 s.
+
 ## The pages
 
 `SCREENSHOTS=DIR scripts/test-console` saves 13 views of censuses, groups, indicators, monitors, keys and sign-on, each at 390 and 1,280 pixels. The test fails if a page is wider than its screen, but most flaws showed only
