@@ -258,18 +258,7 @@ impl Batch {
             let step = match self.orders.due() {
                 Some(due) => Step::WaitUntil(due),
                 None if self.unasked > 0 => Step::WaitUntil(deadline),
-                // End the first trip by halfway to the deadline. The round-trip estimate may be too
-                // long, and only the second trip can correct it.
-                None if trip.number == 0 => {
-                    let latest = self.orders.sent_at + (deadline - self.orders.sent_at) / 2;
-                    match self.step(now, &trip, left, rtt) {
-                        Step::WaitUntil(until) if now < latest => {
-                            Step::WaitUntil(until.min(latest))
-                        }
-                        _ => Step::NextTrip,
-                    }
-                }
-                None => self.step(now, &trip, left, rtt),
+                None => self.step(now, &trip, left, deadline, rtt),
             };
             if let Step::WaitUntil(until) = step {
                 self.wake_at = until.min(deadline);

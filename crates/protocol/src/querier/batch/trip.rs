@@ -117,13 +117,20 @@ impl Batch {
         now: Time,
         trip: &Trip,
         left: Outstanding,
+        deadline: Time,
         rtt: &RttEstimator,
     ) -> Step {
         let has_more_to_ask = left.needs_more_witnesses || self.owes_turns(trip);
-        let next_trip_at = match has_more_to_ask && self.has_only_stragglers(trip, left) {
+        let mut next_trip_at = match has_more_to_ask && self.has_only_stragglers(trip, left) {
             true => now,
             false => self.times_out_at(trip, left, rtt),
         };
+        if trip.number == 0 {
+            // End the first trip by halfway to the deadline. The round-trip estimate may be too
+            // long, and only the second trip can correct it.
+            let sent_at = self.orders.sent_at;
+            next_trip_at = next_trip_at.min(sent_at + (deadline - sent_at) / 2);
+        }
         let gives_up_at = match has_more_to_ask {
             true => Time::NEVER,
             false => self.receipts_due_at(rtt).max(self.witnesses_due_at(left, rtt)),
