@@ -10,20 +10,16 @@ use std::{
 use anyhow::{Result, ensure};
 use rand::seq::SliceRandom;
 
-use crate::{Fault, Lab, Seed, hostile::Mode, options::share};
+use crate::{
+    Fault, Lab, Seed,
+    options::{RelayFaults, share},
+};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Faults")]
 pub(super) struct FaultOptions {
-    /// Kill this share of the relays, chosen at random
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
-    kill_relays: f64,
-    /// Turn this share of the relays hostile, chosen at random
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
-    corrupt_relays: f64,
-    /// The hostile modes, assigned to those relays in turn
-    #[arg(long, value_name = "MODE,...", value_delimiter = ',', default_value = "drop")]
-    modes: Vec<Mode>,
+    #[command(flatten)]
+    relays: RelayFaults,
     /// Take whole stores offline, up to this share of the hosts
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     offline: f64,
@@ -45,7 +41,10 @@ pub(super) struct FaultPlan {
 
 impl FaultOptions {
     pub fn aim(&self, lab: &Lab, span: Duration, seed: Seed) -> Result<FaultPlan> {
-        ensure!(self.kill_relays + self.corrupt_relays <= 1.0, "that is more than all the relays");
+        ensure!(
+            self.relays.kill_relays + self.relays.corrupt_relays <= 1.0,
+            "that is more than all the relays"
+        );
         let (manifest, mut rng) = (lab.manifest()?, seed.rng("sabotage", 0));
         let mut relays: Vec<_> = manifest.relays.iter().map(|relay| relay.name.clone()).collect();
         relays.shuffle(&mut rng);
@@ -53,7 +52,7 @@ impl FaultOptions {
         let mut take =
             |share: f64| relays.by_ref().take((share * total).round() as usize).collect();
         let (mut killed, hostile): (Vec<_>, Vec<_>) =
-            (take(self.kill_relays), take(self.corrupt_relays));
+            (take(self.relays.kill_relays), take(self.relays.corrupt_relays));
         if self.kill_querier {
             killed.push(manifest.queriers[lab.leader()?].name.clone());
         }
@@ -68,8 +67,9 @@ impl FaultOptions {
         if !killed.is_empty() {
             faults.push(Fault::Kill { nodes: killed });
         }
-        for (turn, &mode) in self.modes.iter().enumerate().take(hostile.len()) {
-            let relays = hostile.iter().skip(turn).step_by(self.modes.len()).cloned().collect();
+        for (turn, &mode) in self.relays.modes.iter().enumerate().take(hostile.len()) {
+            let relays =
+                hostile.iter().skip(turn).step_by(self.relays.modes.len()).cloned().collect();
             faults.push(Fault::Corrupt { mode, relays });
         }
         if !stores.is_empty() {

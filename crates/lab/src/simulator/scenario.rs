@@ -15,9 +15,9 @@ use super::{
 };
 use crate::{
     LinkModel, Seed,
-    hostile::{DEFAULT_FLOOD_MBIT_S, Mode},
+    hostile::DEFAULT_FLOOD_MBIT_S,
     node::Segments,
-    options::share,
+    options::{RelayFaults, share},
 };
 
 /// The wait after an answer, so that work that continues is charged to the right question.
@@ -74,13 +74,8 @@ pub struct Scenario {
     /// The share of hosts that may be unheard [default: that of a new fleet]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     tolerance: Option<f64>,
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
-    kill_relays: f64,
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
-    corrupt_relays: f64,
-    /// The modes of the corrupt relays, assigned in turn
-    #[arg(long, value_name = "MODE,...", value_delimiter = ',', default_value = "drop")]
-    modes: Vec<Mode>,
+    #[command(flatten)]
+    relay_faults: RelayFaults,
 }
 
 impl Scenario {
@@ -120,8 +115,11 @@ impl Scenario {
             let relays = plan.registry.serving().map(|(id, _)| NodeId::Relay(id));
             relays.sample(&mut rng, (share * plan.registry.relays.len() as f64).round() as usize)
         };
-        world.change(&some(self.kill_relays), Change::Kill);
-        for (relay, &mode) in some(self.corrupt_relays).into_iter().zip(self.modes.iter().cycle()) {
+        world.change(&some(self.relay_faults.kill_relays), Change::Kill);
+        for (relay, &mode) in some(self.relay_faults.corrupt_relays)
+            .into_iter()
+            .zip(self.relay_faults.modes.iter().cycle())
+        {
             world.change(&[relay], Change::Corrupt { mode, flood_mbit_s: DEFAULT_FLOOD_MBIT_S });
         }
         self.tolerance.into_iter().for_each(|share| world.set_tolerance(share));
