@@ -128,9 +128,12 @@ impl FirstTrip {
             batch.join_sweep(Arc::clone(&sweep), first);
             first += batch.queries.len();
         }
-        let switched_off = topology.seats_of(fleet.switched_off.iter().copied());
+        let mut switched_off = topology.seats_of(fleet.switched_off.iter().copied());
         let mut silent = topology.seats_of(fleet.last_heard.silent.keys().copied());
-        silent.iter_mut().zip(&switched_off).for_each(|(silent, &off)| *silent -= off);
+        for (at, back_on) in topology.seats_of(fleet.back_on.iter().copied()).iter().enumerate() {
+            switched_off[at] -= *back_on;
+            silent[at] -= switched_off[at];
+        }
         let are_few_silent = silent.iter().map(|it| it.len()).sum::<usize>()
             <= topology.tolerated().max(TUNING.max_probes);
         Current { sweep, switched_off, silent, are_few_silent }

@@ -26,6 +26,9 @@ pub struct FleetState {
     pub last_heard: LastHeard,
     /// The hosts that have given notice that they are off, sorted by ID.
     pub switched_off: Arc<Vec<AgentId>>,
+    /// The hosts that the latest sweep heard in spite of such a notice. The next sweep waits for
+    /// them, since their notices end only once the ledger has saved that.
+    pub back_on: Vec<AgentId>,
     /// The stores that the latest sweep did not hear, and how many hosts each should have running.
     pub unheard_stores: Vec<(StoreId, u32)>,
     /// How many hosts the latest sweep did not hear.
@@ -75,6 +78,7 @@ impl FleetState {
         self.unheard_stores = receipts.unheard_stores();
         self.unheard_hosts = receipts.counts().unheard;
         self.lan_stores = batch.lan_stores();
+        self.back_on = batch.back_on();
         for (part, failed, rescuer) in batch.failed_routes() {
             // Batches that were in flight together saw the same failure, which moves a part once.
             let id = receipts.topology.parts[part].id;

@@ -133,6 +133,18 @@ fn a_host_that_runs_in_spite_of_its_notice_is_counted_and_its_notice_ended() {
     }
 }
 
+/// The notice ends only once the ledger has saved that, which is too late for the next question.
+#[test]
+fn a_host_that_was_heard_in_spite_of_its_notice_is_waited_for_by_the_next_question() {
+    let mut world = World::new(120, 3, 3, 8);
+    world.loss = 0.0;
+    world.switch_off(0..1);
+    assert_exactly(&world.ask("n < 10"), 10);
+    let slow = world.agent_port(0);
+    world.delay = Box::new(move |port| if port == slow { ms(150) } else { ms(0) });
+    assert_eq!(world.ask("n > 500").switched_off, 0);
+}
+
 #[test]
 fn a_registry_cannot_tolerate_so_much_silence_that_a_sixth_of_the_fleet_could_hide() {
     let mut world = World::new(2400, 12, 3, 9);
