@@ -61,14 +61,13 @@ pub struct Tuning {
     /// The rate limit is cut if the median part loses more than this share of its hosts. The limit
     /// grows only if the whole fleet loses no more than this share.
     pub congestion_loss: f64,
-    /// The rate limit is also cut by the third sweep in a row to lose more than this share of the
-    /// fleet.
+    /// The rate limit is also cut if more than this share of the fleet is lost in the sweep after a
+    /// cut, or is still lost after `route_changes` such sweeps in a row.
     pub heavy_loss: f64,
-    /// Outside congestion avoidance, each clean sweep raises the rate limit by this share.
-    pub fast_growth: f64,
-    /// In congestion avoidance, the nth clean sweep in a row raises the rate limit by n times this
-    /// share.
-    pub rate_growth: f64,
+    pub route_changes: u8,
+    /// The least and the most share by which a clean sweep raises the rate.
+    pub min_growth: f64,
+    pub max_growth: f64,
     /// A sweep is spread over this many times the queueing delay of the last few.
     pub spread_per_queueing: f64,
     /// The share of the fleet that may be asked and not yet heard while sweeps overlap. If several
@@ -152,8 +151,9 @@ pub const TUNING: Tuning = Tuning {
     max_spread: Duration::from_millis(1500),
     congestion_loss: 0.003,
     heavy_loss: 0.03,
-    fast_growth: 0.5,
-    rate_growth: 0.007,
+    route_changes: 2,
+    min_growth: 0.01,
+    max_growth: 0.5,
     spread_per_queueing: 3.0,
     window: 0.65,
     outlier_delay: 1.5,

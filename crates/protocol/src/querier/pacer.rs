@@ -5,8 +5,9 @@
 //! *Delay.* Long queues and starved processors make the first trip's receipts late. The *spread*,
 //! which is the time over which a sweep's orders are sent, grows in proportion.
 //!
-//! *Loss.* Short queues drop receipts instead. Loss cuts the rate limit, which then grows back, as
-//! TCP's congestion window does.
+//! *Loss.* Short queues drop receipts instead. Loss cuts the rate limit to the rate at which
+//! receipts were delivered, as in TCP Westwood. Clean sweeps then raise it, and a rise that brings
+//! loss or a jump in delay is taken back and tried again in smaller steps, as in BIC's search.
 //!
 //! Both signals act on later sweeps. While sweeps overlap, a window also bounds the hosts that have
 //! been asked and not yet heard.
@@ -19,20 +20,32 @@ use crate::{Time, tuning::TUNING};
 /// its first trip with others still makes its own later trips.
 const LEAST_COST: f64 = 0.3;
 
+/// A rise that is taken back divides the next step by `SHRINK`, and a clean sweep multiplies it by
+/// `REGROW`. So at a steady bottleneck about one sweep in ten is too fast.
+const SHRINK: f64 = 3.0;
+const REGROW: f64 = 1.12;
+
+/// One cut divides the rate by at most this, so that a passing stall is undone in a few sweeps.
+const DEEPEST_CUT: f64 = 4.0;
+
 pub struct Pacer {
     /// How much later receipts have been than the round trip and the pacing explain.
     pub queueing: Duration,
     /// The most hosts that are asked in a second.
     pub rate_limit: f64,
-    /// The share by which `rate_limit` last grew, in congestion avoidance.
+    /// The share by which the next clean sweep raises the rate.
     growth: f64,
-    phase: Phase,
-    /// How many sweeps in a row have had widespread or heavy loss, and when the last was reported.
-    lossy_sweeps: u32,
-    lost_at: Time,
+    /// The rate of the last sweep, if that sweep raised the limit.
+    raised_from: Option<f64>,
+    /// How many more sweeps in a row may have heavy loss before it is taken for congestion.
+    patience: u8,
+    /// When a trip's loss was last taken into account.
+    judged_at: Time,
     /// When `queueing` last rose.
     slowed_at: Time,
     next_start: Time,
+    /// When the large retries that have been planned will all have been sent.
+    held_until: Time,
     /// When the token bucket that admits batches will be full again.
     repaid_at: Time,
 }
@@ -44,33 +57,19 @@ pub struct Loss {
     pub median: f64,
 }
 
-/// How fast the rate limit grows. One episode of loss may be a passing stall, so the limit grows
-/// back fast. A second episode shows that the network has a bottleneck, so the limit then grows
-/// slowly.
-#[derive(Clone, Copy, PartialEq)]
-enum Phase {
-    /// No cut since the start, or since the limit was last at its maximum. Growth is fast.
-    SlowStart,
-    /// The limit has been cut, and no clean sweep has followed. Further cuts are the same episode.
-    FirstLoss,
-    /// Clean sweeps have followed the first episode. Growth is fast.
-    Recovering,
-    /// Loss, or a jump in delay, came during recovery. Growth is slow.
-    CongestionAvoidance,
-}
-
 impl Pacer {
     /// Starts at a cautious rate, since nothing is known of the network yet.
     pub fn new() -> Self {
         Self {
             queueing: 2 * TUNING.jitter,
             rate_limit: TUNING.initial_hosts_per_s,
-            growth: 0.0,
-            phase: Phase::SlowStart,
-            lossy_sweeps: 0,
-            lost_at: Time::default(),
+            growth: TUNING.max_growth,
+            raised_from: None,
+            patience: TUNING.route_changes,
+            judged_at: Time::default(),
             slowed_at: Time::default(),
             next_start: Time::default(),
+            held_until: Time::default(),
             repaid_at: Time::default(),
         }
     }
@@ -89,54 +88,55 @@ impl Pacer {
         (TUNING.window * sweeps_per_rtt * hosts as f64) as usize
     }
 
-    /// Starts no batch before `time`. This lets a large retry go first, since a new batch would
-    /// meet the same full queues.
+    /// Starts no batch, and pauses the first trip, until `time`. This lets a large retry go first,
+    /// since both would meet the same full queues.
     pub fn hold_until(&mut self, time: Time) {
-        self.next_start = self.next_start.max(time);
+        self.held_until = self.held_until.max(time);
+    }
+
+    pub fn held_until(&self) -> Time {
+        self.held_until
     }
 
     /// Adjusts the rate limit for the loss of a trip that began at `started_at`.
     ///
     /// Loss in most parts is congestion, and cuts the limit at once. Loss in a few parts may come
-    /// from bad relays, which a slower sweep would not cure. Each lossy sweep moves those parts to
-    /// other routes, so only the third lossy sweep in a row cuts the limit.
+    /// from bad relays, which a slower sweep would not cure. So it only takes back the last rise,
+    /// unless it follows a cut or outlasts the changes of route that each lossy sweep brings.
     pub fn take_loss(&mut self, now: Time, started_at: Time, hosts: usize, loss: Loss) {
-        // Overlapping batches met the same queue, so count their loss only once.
-        if started_at < self.lost_at {
+        // A trip that began before the last adjustment cannot show its effect.
+        if started_at < self.judged_at {
             return;
         }
+        self.judged_at = now;
+        let rate = hosts.max(1) as f64 / self.spread(hosts.max(1)).as_secs_f64();
         let is_widespread = loss.median > TUNING.congestion_loss;
-        if is_widespread || loss.overall > TUNING.heavy_loss {
-            (self.lost_at, self.lossy_sweeps) = (now, self.lossy_sweeps + 1);
-            if is_widespread || self.lossy_sweeps > 2 {
-                self.cut(hosts, loss.overall);
-            }
+        if !is_widespread && loss.overall <= TUNING.congestion_loss {
+            // The limit grows from the rate that was used, which delay may have kept lower (RFC 7661).
+            let raised = (rate * (1.0 + self.growth)).min(TUNING.max_hosts_per_s);
+            self.raised_from = (raised > self.rate_limit).then_some(rate);
+            self.rate_limit = self.rate_limit.max(raised);
+            self.growth = (self.growth * REGROW).min(TUNING.max_growth);
+            self.patience = TUNING.route_changes;
+            return;
+        }
+        self.take_back_rise();
+        if !is_widespread && loss.overall <= TUNING.heavy_loss {
+            self.patience = TUNING.route_changes;
+        } else if !is_widespread && self.patience > 0 {
+            self.patience -= 1;
         } else {
-            self.lossy_sweeps = 0;
-            if loss.overall <= TUNING.congestion_loss {
-                self.grow();
-            }
+            // The trip's time includes a round trip, for which `slack` makes up.
+            let took = (now - started_at).max(TUNING.jitter).as_secs_f64();
+            let delivered = hosts as f64 * (1.0 - loss.overall) / took * TUNING.slack;
+            let cut = delivered.clamp(rate / DEEPEST_CUT, rate / TUNING.slack);
+            (self.rate_limit, self.patience) = (self.rate_limit.min(cut), 0);
         }
     }
 
-    fn cut(&mut self, hosts: usize, loss: f64) {
-        let rate = hosts as f64 / self.spread(hosts).as_secs_f64();
-        (self.rate_limit, self.growth) = (rate / (TUNING.slack + 2.0 * loss), 0.0);
-        self.phase = match self.phase {
-            Phase::SlowStart | Phase::FirstLoss => Phase::FirstLoss,
-            Phase::Recovering | Phase::CongestionAvoidance => Phase::CongestionAvoidance,
-        };
-    }
-
-    fn grow(&mut self) {
-        // In congestion avoidance, each clean sweep raises the limit by more than the last did.
-        self.growth += TUNING.rate_growth;
-        let is_cautious = self.phase == Phase::CongestionAvoidance;
-        self.rate_limit *= 1.0 + if is_cautious { self.growth } else { TUNING.fast_growth };
-        if self.rate_limit >= TUNING.max_hosts_per_s {
-            (self.rate_limit, self.phase) = (TUNING.max_hosts_per_s, Phase::SlowStart);
-        } else if self.phase == Phase::FirstLoss {
-            self.phase = Phase::Recovering;
+    fn take_back_rise(&mut self) {
+        if let Some(rate) = self.raised_from.take() {
+            (self.rate_limit, self.growth) = (rate, (self.growth / SHRINK).max(TUNING.min_growth));
         }
     }
 
@@ -147,7 +147,7 @@ impl Pacer {
     }
 
     pub fn next_start(&self) -> Time {
-        self.next_start
+        self.next_start.max(self.held_until)
     }
 
     /// Charges a new batch to a token bucket, which lets a few batches follow each other closely.
@@ -175,10 +175,7 @@ impl Pacer {
         }
         // Relays ask again for what a short queue drops, so a little loss shows only as lateness.
         if sample > 2 * self.queueing + TUNING.jitter {
-            self.growth = 0.0;
-            if self.phase == Phase::Recovering {
-                self.phase = Phase::CongestionAvoidance;
-            }
+            self.take_back_rise();
         }
         // `lateness` shows nothing until a tenth of the hosts are late, so speeding up overshoots.
         // The average therefore falls more slowly than it rises.
@@ -244,17 +241,59 @@ mod tests {
         pacer.rate_limit / before
     }
 
-    #[test]
-    fn the_limit_grows_back_fast_after_one_episode_of_loss_and_slowly_after_two() {
-        let mut pacer = Pacer::new();
-        let changes = [0.1, 0.1, 0.0, 0.1, 0.0].map(|loss| change(&mut pacer, loss, loss));
-        assert!(changes[2] > 1.4 && (1.001..1.02).contains(&changes[4]), "{changes:?}");
+    /// A pacer whose rate is set by its limit, and not by delay.
+    fn without_queueing() -> Pacer {
+        Pacer { queueing: Duration::ZERO, ..Pacer::new() }
     }
 
     #[test]
-    fn loss_in_a_few_parts_cuts_the_limit_only_in_the_third_sweep_in_a_row() {
+    fn the_limit_grows_back_fast_after_one_episode_of_loss_and_more_slowly_after_each_further_one()
+    {
+        let mut pacer = without_queueing();
+        let losses = [0.1, 0.1, 0.0, 0.1, 0.0, 0.1, 0.0, 0.1, 0.0, 0.1, 0.0];
+        let changes = losses.map(|loss| change(&mut pacer, loss, loss));
+        let rises = [2, 4, 6, 8, 10].map(|at| changes[at]);
+        assert!(rises.is_sorted_by(|a, b| a > b), "{rises:?}");
+        assert!(rises[0] > 1.4 && (1.001..1.02).contains(&rises[4]), "{rises:?}");
+    }
+
+    #[test]
+    fn a_stall_is_forgotten_within_four_sweeps() {
         let mut pacer = Pacer::new();
-        let cuts = [0.1, 0.1, 0.0, 0.1, 0.1, 0.1].map(|loss| change(&mut pacer, loss, 0.0) < 1.0);
+        let usual = settled(&mut pacer, |_| Duration::from_millis(90));
+        let loss = Loss { overall: 0.9, median: 1.0 };
+        let now = Time::default() + Duration::from_secs(1);
+        pacer.take_loss(now, Time::default(), HOSTS, loss);
+        assert!(pacer.spread(HOSTS).as_millis() > 3 * usual);
+        (0..4).for_each(|_| pacer.take_loss(now, now, HOSTS, Loss::default()));
+        assert_eq!(pacer.spread(HOSTS).as_millis(), usual);
+    }
+
+    #[test]
+    fn a_rise_that_brings_loss_in_a_few_parts_is_taken_back_at_once_and_no_further() {
+        let mut pacer = without_queueing();
+        let before = pacer.rate_limit;
+        for _ in 0..20 {
+            assert!(change(&mut pacer, 0.0, 0.0) > 1.0);
+            change(&mut pacer, 0.1, 0.0);
+            assert!((pacer.rate_limit / before - 1.0).abs() < 1e-3, "{}", pacer.rate_limit);
+        }
+    }
+
+    #[test]
+    fn loss_in_a_few_parts_that_follows_a_cut_cuts_the_limit_again() {
+        let mut pacer = Pacer::new();
+        assert!(change(&mut pacer, 0.3, 0.3) < 1.0 && change(&mut pacer, 0.1, 0.0) < 1.0);
+    }
+
+    #[test]
+    fn loss_in_a_few_parts_slows_the_sweep_only_the_third_time_in_a_row() {
+        let mut pacer = Pacer::new();
+        let before = pacer.spread(HOSTS);
+        let cuts = [0.1, 0.1, 0.0, 0.1, 0.1, 0.1].map(|loss| {
+            change(&mut pacer, loss, 0.0);
+            pacer.spread(HOSTS) > before
+        });
         assert_eq!(cuts, [false, false, false, false, false, true]);
     }
 
