@@ -41,7 +41,7 @@ The fault came 15 to 40% of the way into each run, so the medians compare only r
 What is left with stallers, in the simulator, is a witness that never comes, and three timeouts of waiting for it. We take those to be from stores whose three relays all stall, which are about two in 2,100.
 That wait is the defence against withholding, so we have not shortened it. We have not traced the last row on the running lab.
 
-One episode of loss, such as a cold fleet's first sweep, used to slow the next twenty questions. The limit now grows by half in each sweep, until a second episode shows that the network really has one.
+One episode of loss, such as a cold fleet's first sweep, used to slow the next twenty questions. The limit now grows by half in each sweep, until a rise brings loss ([rate-limit.md](rate-limit.md)).
 
 ## Sweeps queued up on the hosts
 
