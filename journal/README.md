@@ -14,6 +14,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | [receipts](receipts.md) | Every host answers, over a roll call | Two attacks that left 0 and 1 of 40 matches now end `suspect` or right, 860 times in 860 each. |
 | [missed-matches](missed-matches.md) | Estimating unheard matches store by store, over two tests of silence | In a model, a hidden outbreak fell outside the interval up to 100% of the time, and now at most 2.8%. |
 | [notices](notices.md) | A signed notice of switching off, over a higher tolerance | With 30% of hosts off, every answer was `suspect`. Now [none of 800 is](hiding.md#the-other-figures). |
+| [earlier-matches](earlier-matches.md) | Remembering a silent host only for the question that it matched | An audit had 22 false alarms. Two causes now have tests, and the trials of hiding are no worse. |
 | [naming-relays](naming-relays.md) | Naming a relay only for three different hosts | Honest relays named under churn: 3, then 0. |
 | [misleading-answers](misleading-answers.md) | A warning for versions compared as text, and a watch that shows any rise | A rise from 3 to 70 had shown no sign. |
 | [sketches](sketches.md) † | Lowest ranks with a roll call, over three other sketches | It flagged a hidden eighth 100% of the time, against 29 to 37%, but was blind to a hidden outbreak. |
@@ -83,7 +84,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | Entry | What was done | What it found |
 |---|---|---|
 | [hiding](hiding.md) | Every hostile mode, against outbreaks of every shape | No miss in 9,648 simulated answers. In 4.9%, the lost matches were only listed. |
-| [accounting-trials](accounting-trials.md) | Every trial again, after the changes to retries | No match vanished. Seven faults of pacing were fixed, and a full machine missed the targets for time. |
+| [accounting-trials](accounting-trials.md) | Every trial again, after the changes to retries | No match vanished. Eight faults of pacing were fixed, and a full machine missed the targets for time. |
 | [attack-on-receipts](attack-on-receipts.md) | An independent attack | Twelve holes, all fixed, and five attacks that worked in part. |
 | [attack-on-retries](attack-on-retries.md) | Another, on retries, pacing and handover | Eight holes, all fixed, and two limits. |
 | [audit](audit.md) | An independent recorder and checker, under faults | At 400,000 agents, no wrong or lost answer, and 12 of 590 that should have been verified were not. A feigned outage got a wrong count, now fixed. |

@@ -37,9 +37,9 @@ and at most 1.2% of the hosts are unplugged. In the last run a due answer took a
 
 | At 400,000 | At 30,000 | Why the answer was `suspect` |
 |--:|--:|---|
-| 6 | | An earlier match had been unplugged, and the count was 5. The alarm is right, but promise 6 makes no exception for it. |
+| 6 | | An earlier match had been unplugged, and the count was 5. The alarm is right, and promise 6 now makes that exception. |
 | 4 | 1 | Many hosts had just stopped, and their notices were not yet in force. |
-| 2 | 20 | **A false alarm that earlier matches had gone silent together.** No more were unheard than churn explains, and in the larger run it lasted 23 s. We did not trace which earlier query caused it. |
+| 2 | 20 | **A false alarm that earlier matches had gone silent together.** No more were unheard than churn explains, and in the larger run it lasted 23 s. Queriers had [passed crashed hosts from one question to another](earlier-matches.md), which is since fixed. |
 
 Two more results keep the promises, but a reader should know them.
 

@@ -16,6 +16,7 @@ def result(evidence, members):
     named = chain(
         withheld,
         evidence["unheard_examples"],
+        agents(evidence.get("hidden_matches", [])),
         *(agents(evidence[name]) for name in ("unheard", "silent_matches", "switched_off_matches")),
     )
     require(all(agent in members for agent in named), "a host is not a member")

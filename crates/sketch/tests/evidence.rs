@@ -78,6 +78,7 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
         unheard: UNHEARD.map(AgentId).into_iter().collect(),
         unheard_examples: UNHEARD.map(AgentId).into(),
         silent_matches: [AgentId(199)].into_iter().collect(),
+        hidden_matches: Default::default(),
         switched_off_matches: [AgentId(197)].into_iter().collect(),
         unheard_stores: vec!["s9".into()],
         proofs: vec![Proof { query_digest: digest, report }],

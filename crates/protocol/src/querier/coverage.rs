@@ -124,6 +124,7 @@ impl Collected {
             unheard: receipts.agents(Presence::Unheard).collect(),
             unheard_examples: self.unheard_examples(&scope, &silent),
             silent_matches: silent.listed.into_iter().collect(),
+            hidden_matches: silent.hidden.into_iter().collect(),
             switched_off_matches: off.listed.into_iter().collect(),
             unheard_stores: unheard_stores.iter().map(name).collect(),
             census: self.options.census.then(|| census::take(receipts, self.index)),

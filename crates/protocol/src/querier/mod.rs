@@ -22,11 +22,11 @@ use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId};
-use tallyproof_sketch::{AskOptions, Proof, Serial, Statement, Verdict};
+use tallyproof_sketch::{AskOptions, Proof, Serial, Statement};
 
 use self::{
     batch::{Batch, LINGER, Outcome},
-    blame::{Accusations, EarlierMatches, Exposure, withheld_stores},
+    blame::{Accusations, EarlierMatches, withheld_stores},
     first_trip::FirstTrip,
     fleet_state::FleetState,
     pacer::Pacer,
@@ -203,16 +203,7 @@ impl Querier {
     /// Learns only which hosts testified or were judged hidden, and not which hosts were heard.
     /// This suits a query that was cut short.
     pub fn learn_matches(&mut self, unix_ms: u64, saved: &Statement) {
-        let (matches, decoys): (Vec<_>, Vec<_>) =
-            saved.witnesses.iter().partition(|it| it.verdict == Verdict::Match);
-        // The query that revealed these hosts to the relays may never have been saved.
-        let hidden = saved.silent_matches.iter().take(saved.coverage.probably_hidden as usize);
-        let matches = matches.iter().map(|it| it.agent).chain(saved.withheld.iter().copied());
-        let matches = matches.chain(hidden).collect();
-        let decoys = decoys.iter().map(|it| it.agent).collect();
-        let (withheld, matched) = (saved.withheld.clone(), saved.coverage.matched);
-        let exposure = Exposure { matches, withheld, decoys, matched };
-        self.earlier.remember(&saved.expression, unix_ms, exposure, |_| true);
+        self.earlier.remember_saved(unix_ms, saved);
     }
 
     /// Wakes the batch, and learns from it when it finishes or closes. Returns false once the batch

@@ -157,3 +157,70 @@ fn a_large_outage_is_only_probed_and_its_end_is_noticed_over_any_route() {
     world.kill(&world.store_relays(10)[1..]);
     assert_exactly(&world.ask("n < 300"), 300);
 }
+
+/// The first answer lists the earlier matches of both questions as silent, and the crashed hosts
+/// have the lowest IDs among them.
+#[test]
+fn a_new_leader_does_not_take_the_silent_matches_of_one_question_for_those_of_another() {
+    let mut world = fleet(7);
+    let (common, rare) = ("n < 500", "n >= 5880 && n % 60 > 56");
+    let mut saved = Vec::new();
+    let mut ask = |world: &mut World, question| {
+        let status = world.ask(question).status;
+        saved.push(world.evidence.take().unwrap().statement);
+        status
+    };
+    assert_eq!([common, rare].map(|it| ask(&mut world, it)), [Status::Verified; 2]);
+    world.unplug(|n| n < 4 || (n % 60 > 56 && !(500..5940).contains(&n)));
+    assert_eq!(ask(&mut world, rare), Status::Suspect);
+
+    world.heal();
+    world.unplug(|n| n < 4 || n % 200 == 199 && n > 500 && n < 5880);
+    world.restart_querier(9);
+    saved.iter().for_each(|it| world.querier.learn_from(0, it));
+    (0..2).for_each(|_| assert_exactly(&world.ask(rare), 6));
+}
+
+#[test]
+fn hosts_that_had_crashed_when_an_outbreak_was_cured_put_no_later_question_in_doubt() {
+    let mut world = fleet(8);
+    let outbreak = "n < 500";
+    assert_exactly(&world.ask(outbreak), 500);
+    world.set_fact(2..500, 9000);
+    world.unplug(|n| n % 101 == 100);
+    for _ in 0..3 {
+        let answer = world.ask(outbreak);
+        assert_exactly(&answer, 2);
+        assert_eq!(answer.silent_hosts, ["h100", "h201", "h302", "h403"]);
+        assert_exactly(&world.ask("n == 700"), 1);
+    }
+}
+
+#[test]
+fn hosts_that_were_hidden_when_an_outbreak_was_cured_are_not_taken_for_crashed() {
+    for is_hidden_for_cover in [|_| false, |n| n % 3 == 0 && n >= 40] {
+        let mut world = fleet(9);
+        assert_exactly(&world.ask("n < 40"), 40);
+        world.set_fact(10..40, 9000);
+        world.unplug(move |n| n < 10 || is_hidden_for_cover(n));
+        assert_eq!(world.ask("n < 40").status, Status::Suspect);
+        world.heal();
+        world.unplug(|n| n < 10);
+        (0..2).for_each(|_| assert_eq!(world.ask("n < 40").status, Status::Suspect));
+    }
+}
+
+#[test]
+fn a_new_leader_notices_hidden_matches_though_many_others_have_been_cured() {
+    let mut world = fleet(10);
+    assert_exactly(&world.ask("n < 40"), 40);
+    let before = world.evidence.take().unwrap().statement;
+    world.set_fact(10..40, 9000);
+    assert_exactly(&world.ask("n < 40"), 10);
+
+    world.restart_querier(9);
+    world.querier.learn_from(0, &before);
+    world.querier.learn_from(0, &world.evidence.take().unwrap().statement);
+    world.unplug(|n| n < 10);
+    assert_eq!(world.ask("n <= 39").status, Status::Suspect);
+}

@@ -66,6 +66,10 @@ pub struct Statement {
     pub unheard_examples: Vec<AgentId>,
     /// Earlier matches that are now unheard.
     pub silent_matches: AgentSet,
+    /// Those of `silent_matches` that matched this very question, and are taken for hidden. Other
+    /// queriers remember them as its matches.
+    #[serde(default, skip_serializing_if = "AgentSet::is_empty")]
+    pub hidden_matches: AgentSet,
     /// Earlier matches that have switched off.
     pub switched_off_matches: AgentSet,
     pub unheard_stores: Vec<String>,
@@ -233,7 +237,8 @@ impl Statement {
             checker.in_sample(agent, &self.rank_key, self.cutoff)?;
         }
         let earlier = self.silent_matches.iter().chain(self.switched_off_matches.iter());
-        for agent in earlier.chain(self.unheard_examples.clone()) {
+        for agent in earlier.chain(self.hidden_matches.iter()).chain(self.unheard_examples.clone())
+        {
             checker.member(agent)?;
         }
         self.census.iter().try_for_each(|census| census.check(self, &checker, registry))?;

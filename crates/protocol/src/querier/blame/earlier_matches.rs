@@ -3,13 +3,15 @@
 //! have fallen silent together.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
     sync::Arc,
 };
 
 use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{HostCounts, Verdict, chance_of_at_least};
+use tallyproof_sketch::{
+    Coverage, HostCounts, Rank, Statement, Tolerance, Verdict, chance_of_at_least,
+};
 
 use crate::querier::batch::{OpenQuery, Presence, Receipts};
 
@@ -48,15 +50,29 @@ struct Asked {
     /// Matches whose witnesses were withheld in a *spoiled* query, meaning a query that lacked the
     /// witnesses of more than a tenth of its sample.
     spoiled: Vec<AgentId>,
+    /// Silent hosts that have been taken out of `matches` by [`Self::to_excuse`]. They are listed
+    /// when this question is asked, but raise no alarm.
+    excused: Vec<AgentId>,
 }
 
 /// The hosts that one query revealed to the relays, by requesting their witnesses.
-pub struct Exposure {
+struct Exposure {
     /// The sampled matches, including those in `withheld`.
-    pub matches: Vec<AgentId>,
-    pub withheld: Vec<AgentId>,
-    pub decoys: Vec<AgentId>,
-    pub matched: u32,
+    matches: Vec<AgentId>,
+    withheld: Vec<AgentId>,
+    decoys: Vec<AgentId>,
+    matched: u32,
+    /// See [`usual_silence`].
+    silence: f64,
+}
+
+/// What a query shows about an earlier match of its question.
+#[derive(Clone, Copy, PartialEq)]
+enum Finding {
+    MayMatch,
+    NoMatch,
+    Unheard,
+    Unknown,
 }
 
 /// Earlier matches that one query did not hear.
@@ -68,39 +84,12 @@ pub struct Missing {
     /// For each host whose absence chance does not explain, an estimate of how many matches of the
     /// present question it represents.
     pub unexplained: BTreeMap<AgentId, f64>,
+    /// The hosts of `unexplained` that are earlier matches of this very question.
+    pub hidden: Vec<AgentId>,
 }
 
 impl EarlierMatches {
-    /// Adds one query's matches, and forgets earlier matches for which `may_match` is false.
-    pub fn remember(
-        &mut self,
-        expression: &str,
-        unix_ms: u64,
-        Exposure { matches, mut withheld, decoys, matched }: Exposure,
-        may_match: impl Fn(AgentId) -> bool,
-    ) {
-        let known = self.0.iter().rposition(|asked| asked.expression == expression);
-        let old = known.and_then(|at| self.0.remove(at)).unwrap_or_default();
-        if withheld.len() * 10 <= matches.len() {
-            withheld.clear();
-        }
-        let is_still_missing = |&agent: &AgentId| may_match(agent) && !matches.contains(&agent);
-        let spoiled =
-            latest(withheld, old.spoiled.iter().copied().filter(is_still_missing), MAX_MATCHES);
-        let matches =
-            latest(matches, old.matches.iter().copied().filter(|&it| may_match(it)), MAX_MATCHES);
-        let decoys = latest(decoys, old.decoys.iter().copied(), MAX_DECOYS);
-        // Labels are no secret, so relays learn nothing from a question that reads no fact.
-        if !matches.is_empty() && Question::compile(expression).is_ok_and(|it| it.reads_facts()) {
-            let (expression, unix_ms) = (expression.into(), unix_ms.max(old.unix_ms));
-            let asked = Asked { expression, unix_ms, matches, decoys, matched, spoiled };
-            self.0.push_back(Arc::new(asked));
-        }
-        self.0.retain(|asked| unix_ms.saturating_sub(asked.unix_ms) < REMEMBERED_MS);
-        self.0.drain(..self.0.len().saturating_sub(MAX_QUESTIONS));
-    }
-
-    /// Calls [`Self::remember`] with what one of this querier's own queries has revealed so far.
+    /// Adds what one of this querier's own queries has revealed so far.
     pub fn remember_open(
         &mut self,
         query: &mut OpenQuery,
@@ -110,11 +99,91 @@ impl EarlierMatches {
         query.has_shown_more = false;
         let (matches, decoys) =
             (query.sketch.iter().collect(), query.decoys.iter().copied().collect());
-        let exposure = Exposure { matches, withheld, decoys, matched: query.matched };
-        let may_match = |agent| {
-            receipts.verdicts(agent).is_none_or(|it| it.get(query.index) != Verdict::NoMatch)
+        let silence = usual_silence(receipts.counts(), receipts.topology.registry.settings.into());
+        let exposure = Exposure { matches, withheld, decoys, matched: query.matched, silence };
+        let finding = |agent| match receipts.verdicts(agent).map(|it| it.get(query.index)) {
+            Some(Verdict::NoMatch) => Finding::NoMatch,
+            Some(_) => Finding::MayMatch,
+            None if receipts.presence(agent) == Some(Presence::Unheard) => Finding::Unheard,
+            None => Finding::Unknown,
         };
-        self.remember(&query.request.expression, query.request.unix_ms, exposure, may_match);
+        self.remember(&query.request.expression, query.request.unix_ms, exposure, finding);
+    }
+
+    /// Adds what another querier's answer revealed.
+    pub fn remember_saved(&mut self, unix_ms: u64, saved: &Statement) {
+        let Coverage { fleet, matched, failed, .. } = saved.coverage;
+        let (matches, decoys): (Vec<_>, Vec<_>) =
+            saved.witnesses.iter().partition(|it| it.verdict == Verdict::Match);
+        let withheld = saved.withheld.clone();
+        let sample: HashSet<_> =
+            matches.iter().map(|it| it.agent).chain(withheld.clone()).collect();
+        // The query that revealed the hidden hosts to the relays may never have been saved.
+        let matches = matches.iter().map(|it| it.agent).chain(withheld.clone());
+        let matches = matches.chain(saved.hidden_matches.iter()).collect();
+        let decoys = decoys.iter().map(|it| it.agent).collect();
+        let silence = usual_silence(fleet, saved.tolerance);
+        let exposure = Exposure { matches, withheld, decoys, matched, silence };
+
+        // Evidence lists every match under its cutoff, so the other hosts there that were heard no
+        // longer match, unless the question failed on some.
+        let is_latest = self.find(&saved.expression).is_none_or(|it| it.unix_ms <= unix_ms);
+        let [unheard, off] =
+            [&saved.unheard, &saved.switched_off_matches].map(|it| Vec::from_iter(it.iter()));
+        let finding = |agent| {
+            let is_covered = saved.cutoff.covers(Rank::of(&saved.rank_key, agent));
+            if !is_latest || failed > 0 || !is_covered || off.binary_search(&agent).is_ok() {
+                Finding::Unknown
+            } else if unheard.binary_search(&agent).is_ok() {
+                Finding::Unheard
+            } else if sample.contains(&agent) {
+                Finding::MayMatch
+            } else {
+                Finding::NoMatch
+            }
+        };
+        self.remember(&saved.expression, unix_ms, exposure, finding);
+    }
+
+    /// Adds one query's matches, and forgets the earlier matches that no longer match.
+    fn remember(
+        &mut self,
+        expression: &str,
+        unix_ms: u64,
+        Exposure { matches, mut withheld, decoys, matched, silence }: Exposure,
+        finding: impl Fn(AgentId) -> Finding,
+    ) {
+        let known = self.0.iter().rposition(|asked| asked.expression == expression);
+        let old = known.and_then(|at| self.0.remove(at)).unwrap_or_default();
+        if withheld.len() * 10 <= matches.len() {
+            withheld.clear();
+        }
+        let may_match = |&agent: &AgentId| finding(agent) != Finding::NoMatch;
+        let is_still_missing = |agent: &AgentId| may_match(agent) && !matches.contains(agent);
+        let spoiled =
+            latest(withheld, old.spoiled.iter().copied().filter(is_still_missing), MAX_MATCHES);
+        let newly_excused = old.to_excuse(silence, &finding);
+        let excused = latest(
+            newly_excused.clone(),
+            old.excused.iter().copied().filter(is_still_missing),
+            MAX_MATCHES,
+        );
+        let kept = old.matches.iter().copied().filter(may_match);
+        let matches = latest(matches, kept.filter(|it| !newly_excused.contains(it)), MAX_MATCHES);
+        let decoys = latest(decoys, old.decoys.iter().copied(), MAX_DECOYS);
+        // Labels are no secret, so relays learn nothing from a question that reads no fact.
+        let has_hosts = !matches.is_empty() || !excused.is_empty();
+        if has_hosts && Question::compile(expression).is_ok_and(|it| it.reads_facts()) {
+            let (expression, unix_ms) = (expression.into(), unix_ms.max(old.unix_ms));
+            let asked = Asked { expression, unix_ms, matches, decoys, matched, spoiled, excused };
+            self.0.push_back(Arc::new(asked));
+        }
+        self.0.retain(|asked| unix_ms.saturating_sub(asked.unix_ms) < REMEMBERED_MS);
+        self.0.drain(..self.0.len().saturating_sub(MAX_QUESTIONS));
+    }
+
+    fn find(&self, expression: &str) -> Option<&Arc<Asked>> {
+        self.0.iter().rfind(|asked| asked.expression == expression)
     }
 
     /// The withheld matches of spoiled queries, most recent first. The silence of even one such
@@ -126,12 +195,11 @@ impl EarlierMatches {
     /// How many of a question's earlier matches are still in the fleet, but failed or sent no
     /// receipt.
     pub fn unconfirmed(&self, (expression, query): (&str, usize), receipts: &Receipts) -> usize {
-        let is_unconfirmed = |&&agent: &&AgentId| match receipts.verdicts(agent) {
+        let is_unconfirmed = |&agent: &AgentId| match receipts.verdicts(agent) {
             Some(verdicts) => verdicts.get(query) == Verdict::Error,
             None => receipts.presence(agent).is_some(),
         };
-        let asked = self.0.iter().rfind(|asked| asked.expression == expression);
-        asked.map_or(0, |asked| asked.matches.iter().filter(is_unconfirmed).count())
+        self.find(expression).map_or(0, |asked| asked.listed().filter(is_unconfirmed).count())
     }
 
     /// The earlier matches that are unheard, and those that are switched off. Only hosts that
@@ -146,12 +214,12 @@ impl EarlierMatches {
         let [mut unheard, mut off] = [Missing::default(), Missing::default()];
         for asked in &self.0 {
             let matches = receipts.count(&asked.matches);
-            if matches.total() == u64::from(matches.heard) {
+            let is_same = asked.expression == expression;
+            if !is_same && matches.total() == u64::from(matches.heard) {
                 continue;
             }
             let mut witnesses = receipts.count(&asked.decoys);
             witnesses += matches;
-            let is_same = asked.expression == expression;
             let threshold = FALSE_ALARMS / if is_same { 2.0 } else { 2.0 * self.0.len() as f64 };
             for (missing, presence) in
                 [(&mut unheard, Presence::Unheard), (&mut off, Presence::SwitchedOff)]
@@ -162,16 +230,18 @@ impl EarlierMatches {
                 let is_missing =
                     |&it: &AgentId| receipts.presence(it) == Some(presence) && could_match(it);
                 if is_same {
-                    missing.listed.extend(asked.matches.iter().copied().filter(is_missing));
+                    missing.listed.extend(asked.listed().filter(is_missing));
                 }
                 // Relays have already withheld the witnesses of the `spoiled` hosts, so their
                 // silence is suspicious however few they are.
                 let suspects = if is_unexplained { &asked.matches } else { &asked.spoiled };
                 let mut weight = None;
                 for host in suspects.iter().copied().filter(is_missing) {
-                    let weight =
-                        *weight.get_or_insert_with(|| asked.weight(query, receipts, &could_match));
+                    let weight = *weight.get_or_insert_with(|| {
+                        asked.weight((expression, query), receipts, &could_match)
+                    });
                     missing.listed.insert(host);
+                    missing.hidden.extend(is_same.then_some(host));
                     let most = missing.unexplained.entry(host).or_default();
                     *most = weight.max(*most);
                 }
@@ -182,12 +252,29 @@ impl EarlierMatches {
 }
 
 impl Asked {
+    fn listed(&self) -> impl Iterator<Item = AgentId> {
+        self.matches.iter().chain(&self.excused).copied()
+    }
+
+    /// Only hosts that are heard can show that they no longer match. If just those were forgotten,
+    /// the few that had crashed would be left, and would seem to have gone silent together. So where
+    /// chance explains the silent matches, the same share of them is excused, oldest first.
+    fn to_excuse(&self, silence: f64, finding: impl Fn(AgentId) -> Finding) -> Vec<AgentId> {
+        let found = Vec::from_iter(self.matches.iter().rev().map(|&it| (it, finding(it))));
+        let all = |kind| found.iter().filter(move |it| it.1 == kind).map(|it| it.0);
+        let [gone, left, silent] =
+            [Finding::NoMatch, Finding::MayMatch, Finding::Unheard].map(|it| all(it).count());
+        let chance = chance_of_at_least(silent as u64, (gone + left + silent) as u64, silence);
+        let share = if chance < FALSE_ALARMS { 0 } else { silent * gone / (gone + left).max(1) };
+        all(Finding::Unheard).filter(|it| !self.spoiled.contains(it)).take(share).collect()
+    }
+
     /// How many matches of the present query each of this question's remembered matches represents.
     /// The matches that were heard show how far the two questions overlap, so an unheard store does
     /// not make unrelated questions suspect.
     fn weight(
         &self,
-        query: usize,
+        (expression, query): (&str, usize),
         receipts: &Receipts,
         could_match: impl Fn(AgentId) -> bool,
     ) -> f64 {
@@ -198,7 +285,7 @@ impl Asked {
             .filter_map(|&it| receipts.verdicts(it));
         let heard: Vec<_> = heard.map(|verdicts| verdicts.get(query)).collect();
         let matching = heard.iter().filter(|&&verdict| verdict == Verdict::Match).count();
-        let overlap = if heard.len() < MIN_HEARD_FOR_OVERLAP {
+        let overlap = if self.expression == expression || heard.len() < MIN_HEARD_FOR_OVERLAP {
             1.0
         } else {
             matching as f64 / heard.len() as f64
@@ -218,7 +305,13 @@ fn chance(some: HostCounts, fleet: HostCounts, presence: Presence) -> f64 {
     chance_of_at_least(missing, hosts, (all_missing as f64 / all.max(1) as f64).max(LEAST_RATE))
 }
 
+/// The share of hosts that may be unheard by chance. It is capped at the tolerance, so that relays
+/// cannot have hidden matches excused by silencing much of the fleet for one query.
+fn usual_silence(fleet: HostCounts, tolerance: Tolerance) -> f64 {
+    fleet.unheard_share().min(f64::from(tolerance.unheard_ppm) / 1e6).max(LEAST_RATE)
+}
+
 fn latest(new: Vec<AgentId>, old: impl Iterator<Item = AgentId>, most: usize) -> Vec<AgentId> {
-    let mut seen = std::collections::HashSet::new();
+    let mut seen = HashSet::new();
     new.into_iter().chain(old).filter(|&agent| seen.insert(agent)).take(most).collect()
 }
