@@ -114,6 +114,6 @@ it is slow. A burst's first question takes a whole batch, and the rest are refus
 
 **One top relay of a small fleet carries much of it,** and the simulated p99 missed by 24 ms.
 
-**Large droppers are not named within ten questions** that come in three seconds, on a small fleet. Blame needs several sweeps, and counts each a second after it ends.
+**Large droppers are not named within ten questions** that come in three seconds, on a small fleet. Blame needs several sweeps, and counts each a second after it ends. [It has since become quicker](naming-relays.md#masked-droppers-were-named-late-or-never).
 
 **A new querier assumes bursty links,** so one agent that never signs held its first answers for 4 s. The trials now warm it up with eight sweeps first.

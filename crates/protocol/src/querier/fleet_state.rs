@@ -115,6 +115,11 @@ impl FleetState {
         topology.routes(part).iter().filter(|route| self.is_open(route)).collect()
     }
 
+    /// Whether any host can be asked at all.
+    pub fn has_open_route(&self, topology: &Topology) -> bool {
+        (0..topology.parts.len()).flat_map(|it| topology.routes(it)).any(|it| self.is_open(it))
+    }
+
     pub fn is_open(&self, route: &Route) -> bool {
         route.iter().all(|it| !self.quarantined.contains_key(it))
     }

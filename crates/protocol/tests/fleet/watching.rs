@@ -1,13 +1,13 @@
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tallyproof_protocol::wire::Content;
+use tallyproof_protocol::{Event, Node, Outbox, wire::Content};
 use tallyproof_registry::RelayId;
 use tallyproof_sketch::{NamedRelay, Offence, Proof, Report, Status};
 
 use crate::{
     interception,
-    world::{STORES, World, assert_exactly, key, port},
+    world::{BUDGET, STORES, World, assert_exactly, key, port},
 };
 
 pub fn named(relay: RelayId, offence: Offence) -> Vec<NamedRelay> {
@@ -84,6 +84,35 @@ fn evidence_has_at_most_512_proofs_the_newest_among_them_and_names_every_forger(
 }
 
 #[test]
+fn with_every_route_in_quarantine_the_answer_is_suspect_at_once() {
+    let mut world = World::new(240, 12, 3, 11);
+    assert_exactly(&world.ask("n < 30"), 30);
+    let (registry, query_digest) = (world.registry.clone(), world.sweeps[0].digest);
+    let proof = |relay| {
+        let report = Report::sign(&key(port(relay)), &query_digest, relay, Vec::new(), |_| None);
+        Proof { query_digest, report: report.unwrap() }
+    };
+    world.querier.set_quarantine(registry.serving().map(|(id, _)| proof(id)).collect());
+    // The first of these expects to hear the hosts, and the second knows that they are silent.
+    for _ in 0..2 {
+        let asked_at = world.now;
+        world.querier.ask_with(asked_at, 0, "n < 30", Default::default(), BUDGET).unwrap();
+        let collected = loop {
+            world.now = world.querier.wake_at().unwrap().max(world.now);
+            world.querier.wake(world.now, &mut Outbox::default());
+            if let Some(Event::Collected(_, collected)) = world.querier.poll() {
+                break collected;
+            }
+        };
+        assert_eq!(collected.trips(), 1, "{:?}", world.now - asked_at);
+        assert!(world.now - asked_at < Duration::from_millis(500));
+        assert_eq!(collected.conclude().0.status, Status::Suspect);
+    }
+    world.querier.set_quarantine(Vec::new());
+    assert_exactly(&world.ask("n < 30"), 30);
+}
+
+#[test]
 fn a_dropper_that_other_paths_cover_for_is_named_in_any_layer_and_cleared_when_it_stops() {
     let mut world = World::new(1200, 150, 3, 10);
     let leaf = world.store_relays(0)[0];
@@ -95,6 +124,24 @@ fn a_dropper_that_other_paths_cover_for_is_named_in_any_layer_and_cleared_when_i
         answers.iter().for_each(|answer| assert_exactly(answer, 30));
         assert_eq!(answers[7].named_relays, named(dropper, Offence::DroppedWitnesses));
     }
+}
+
+#[test]
+fn a_dropper_is_named_though_all_its_parents_but_one_drop_too() {
+    let mut world = World::new(1200, 150, 3, 10);
+    let leaf = world.store_relays(0)[0];
+    let parents = world.registry.relays[leaf.index()].parents[1..].to_vec();
+    let name_all = |world: &mut World, droppers: &[RelayId]| {
+        world.heal();
+        world.corrupt(droppers, |_, _| None);
+        let [.., last] = [(); 12].map(|()| world.ask("n < 30"));
+        assert_exactly(&last, 30);
+        assert_eq!(last.named_relays.len(), droppers.len(), "{:?}", last.named_relays);
+        let name = |&it| named(it, Offence::DroppedWitnesses).remove(0);
+        assert!(droppers.iter().map(name).all(|it| last.named_relays.contains(&it)));
+    };
+    name_all(&mut world, &parents);
+    name_all(&mut world, &[&parents[..], &[leaf]].concat());
 }
 
 #[test]

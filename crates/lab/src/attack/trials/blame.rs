@@ -90,6 +90,19 @@ impl Range<'_> {
             let droppers = coalition.iter().filter(|&&it| which(it));
             self.figures.share(what, target, droppers.map(|it| named.contains(it)));
         }
+        let questions_until_named = |relay: &RelayId| {
+            let name = &registry.relays[relay.index()].name;
+            let misses = observations.iter().take_while(|it| it.named(false).all(|it| it != name));
+            misses.count() + 1
+        };
+        let questions = coalition.iter().filter(|&&it| is_large(it)).map(questions_until_named);
+        self.figures.most("most questions until a large one is named", Target::None, questions);
+        self.note_waits(
+            "p50 of the first 10",
+            0.5,
+            Target::None,
+            &observations[..observations.len().min(10)],
+        );
         self.note_wrongly_suspected(&observations, &coalition);
         Ok(())
     }

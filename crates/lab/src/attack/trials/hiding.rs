@@ -86,6 +86,8 @@ impl Range<'_> {
         for (count, observation) in HIDDEN_COUNTS.iter().cycle().zip(&observations) {
             self.note_flagged_or_close(&format!("{count} matches"), observation);
         }
+        self.note_waits("new questions: p50", 0.5, Target::None, &observations);
+        eprintln!("the new questions are done");
         for count in [40, 400] {
             self.heal()?;
             self.corrupt_half()?;
@@ -95,7 +97,9 @@ impl Range<'_> {
                 let observation = self.ask_these(&question, Duration::ZERO).remove(0);
                 self.note_flagged_or_close(&what, &observation);
                 self.note_earlier_matches(&what, &observation, &mut earlier);
+                self.note_waits(&format!("{what}: p50"), 0.5, Target::None, &[observation]);
             }
+            eprintln!("{what}, is done");
         }
         Ok(())
     }

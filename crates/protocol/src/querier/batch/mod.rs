@@ -256,6 +256,10 @@ impl Batch {
             self.progress.update(now, left);
             self.state = State::Collecting(trip);
             let step = match self.orders.due() {
+                _ if !fleet.has_open_route(&self.receipts.topology) => {
+                    self.is_complete = true;
+                    Step::Finish
+                }
                 Some(due) => Step::WaitUntil(due),
                 None if self.unasked > 0 => Step::WaitUntil(deadline),
                 None => self.step(now, &trip, left, deadline, rtt),

@@ -69,8 +69,11 @@ impl Droppers {
             .retain(|relay, it| !working.contains(relay) && now - it.updated_at < FORGOTTEN_AFTER);
 
         let failed_at = |route: &Route| route.iter().position(|it| !working.contains(it));
+        // Routes are counted, and not hosts, since one part's missing hosts can be most requests.
+        let all_routes: BTreeSet<_> = requests.iter().map(|&(_, route)| route).collect();
+        let lost_routes: BTreeSet<_> = lost.iter().map(|&&(_, route)| route).collect();
         let mut own_losses = BTreeMap::<_, usize>::new();
-        for relay in lost.iter().filter_map(|(_, route)| Some(route[failed_at(route)?])) {
+        for relay in lost_routes.iter().filter_map(|route| Some(route[failed_at(route)?])) {
             *own_losses.entry(relay).or_default() += 1;
         }
         let mut routes = BTreeMap::<_, BTreeSet<_>>::new();
@@ -79,7 +82,7 @@ impl Droppers {
             // A loss is weaker evidence on bad links or in overload. The background loss rate
             // leaves out this relay's own losses, so that dropping more does not excuse it.
             let own = own_losses[&route[at]];
-            let loss = (lost.len() - own + 1) as f64 / (requests.len() - own + 2) as f64;
+            let loss = (lost_routes.len() - own + 1) as f64 / (all_routes.len() - own + 2) as f64;
             let loss = loss.max(late).clamp(LEAST_LOSS, 1.0);
             let suspicion = self.0.entry(route[at]).or_insert_with(|| {
                 let (above, hosts) = (route[..at].to_vec(), BTreeSet::new());
@@ -96,13 +99,19 @@ impl Droppers {
     }
 
     fn named(&self, registry: &Registry) -> impl Iterator<Item = RelayId> {
-        let is_named = |&(relay, suspicion): &(&RelayId, &Suspicion)| {
-            let parents = registry.relays.get(relay.index()).map_or(0, |it| it.parents.len());
+        self.0.keys().copied().filter(|&relay| self.is_named(relay, registry))
+    }
+
+    /// Losses that one relay above explains name nobody, unless no second parent could tell the
+    /// two apart. A parent that is named itself cannot.
+    fn is_named(&self, relay: RelayId, registry: &Registry) -> bool {
+        let parents = registry.relays.get(relay.index()).into_iter().flat_map(|it| &it.parents);
+        let working = parents.filter(|&&parent| !self.is_named(parent, registry));
+        self.0.get(&relay).is_some_and(|suspicion| {
             suspicion.chance < FALSE_NAMINGS
-                && (suspicion.above.is_empty() || parents < 2)
                 && suspicion.hosts.len() >= HOSTS_TO_NAME_RELAYS
-        };
-        self.0.iter().filter(is_named).map(|(&relay, _)| relay)
+                && (suspicion.above.is_empty() || working.count() < 2)
+        })
     }
 
     /// Whether no relay on the route has lost a witness since it last delivered one.
@@ -220,5 +229,20 @@ mod tests {
             assert_eq!(named_after(host, &route([0, 2 + host % 2, 4])), []);
         }
         assert_eq!(named_after(0, &route([1, 2, 4])), [RelayId(4)]);
+    }
+
+    #[test]
+    fn many_hosts_that_are_lost_on_one_route_do_not_excuse_another_relay() {
+        let key = SecretKey::from_seed([0; 32]).public();
+        let registry = Registry::new(key, Settings::default());
+        let routes = |top| (10..110).map(move |last| Route::from_iter([top, last].map(RelayId)));
+        let (working, dropped) = (BTreeSet::from_iter(routes(0)), Vec::from_iter(routes(1)));
+        let crowded = Route::from_iter([0, 200].map(RelayId));
+        let requests = working.iter().chain(&dropped[..10]).chain([&crowded; 250]);
+        let requests = Vec::from_iter((0..).map(AgentId).zip(requests));
+
+        let mut droppers = Droppers::default();
+        (0..2).for_each(|_| droppers.update(Time::default(), &requests, &working, 0.0));
+        assert_eq!(Vec::from_iter(droppers.named(&registry)), [RelayId(1)]);
     }
 }
