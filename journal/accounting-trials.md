@@ -1,6 +1,6 @@
 # Every host accounted for: the trials
 
-No match vanished without a trace in any trial, simulated or running, and no honest relay was convicted. The trials found seven faults of pacing and retries, which are fixed, and one seed of 10,000 still fails.
+No match vanished without a trace in any trial, simulated or running, and no honest relay was convicted. The trials found eight faults of pacing and retries, which are fixed, and one seed of 10,000 still fails.
 **The running lab at 400,000 agents missed most targets for time,** on a machine that other work kept full. Of those tried again when it was quieter, only the first seconds of a hidden fifth and the naming of masked droppers still missed.
 
 ## How it was measured
@@ -76,12 +76,15 @@ had such hosts, 4% of its fleet, and gave all 84 suspect answers.
 | `masked-droppers` | 100/100 good answers. Large ones named within 10: **0/2**. Lowest within 100: **182/185** |
 | `hide-matches` | Stopped before it gave figures, for lack of time. With 50,000 running agents, 100/100 suspect or within 25%, and 100/100 when asked again |
 
+**`hide-matches` is long because it asks 200 questions, and the last 100 one after another.** Each waits about a second for its withheld witnesses: a median of 0.91 s with 400,000 simulated agents.
+With 100,000 running agents on seven shared cores it took 178 s in all, and met every target. If every answer ran to its deadline, it would take about eight minutes once the fleet is up.
+
 **The fifth, simulated at 400,000 agents** (`--seed 2 --questions 40`), met its targets: all 80 suspect, none refused, and longest waits of 1.95 s and 1.18 s.
 
 ## The grid
 
 An outbreak gives four answers, and on the running lab each is asked five times at once. So 1,008 simulated answers are 252 outbreaks, and 100 running ones are five.
-The four modes with fewer answers are slow to simulate, and ran with `--fleets 1 --questions 120`.
+The last four modes are slower to simulate, since more signatures are checked. Their thousands ran at `c0e1a8f` with `--fleets 1`, in 2 to 17 minutes each on one core.
 
 | Mode | Simulated | Suspect | Within 15% | Only listed | Only in the full list | Running: suspect, within 15%, only listed, miss |
 |---|--:|--:|--:|--:|--:|---|
@@ -94,9 +97,9 @@ The four modes with fewer answers are slow to simulate, and ran with `--fleets 1
 | `hide-fifth` | 1,008 | 810 | 146 | 22 | 30 | 100, 0, 0, 0 ¹ |
 | `forge` | 1,008 | 892 | 16 | 100 | 0 | **35 refused**, and no other miss ¹ |
 | `replay` | 1,008 | 892 | 16 | 100 | 0 | **29 refused**, and no other miss ¹ |
-| `duplicate` | 120 ² | 0 | 120 | 0 | 0 | 0, 100, 0, 0 ⁴ |
-| `frame` | 120 ² | 29 | 91 | 0 | 0 | 20, 80, 0, 0 ⁴ |
-| `flood` | 120 ² | 38 | 82 | 0 | 0 | 36, 44, 0, **20 refused** ⁴ |
+| `duplicate` | 1,000 | 0 | 1,000 | 0 | 0 | 0, 100, 0, 0 ⁴ |
+| `frame` | 1,000 | 253 | 747 | 0 | 0 | 20, 80, 0, 0 ⁴ |
+| `flood` | 1,000 | 298 | 702 | 0 | 0 | 36, 44, 0, **20 refused** ⁴ |
 | `stall` | 120 ² | 108 | 12 | 0 | 0 | 85, 15, 0, 0 ⁴ |
 
 **The list was all that saved 484 of the 9,072 answers of the first nine modes, or 5.3%,** and a tenth under `drop`. The running trials from `forge` down have `--seed 2`.
@@ -144,6 +147,7 @@ The first six have a test in [`queue_loss.rs`](../crates/protocol/tests/fleet/qu
 | 5. After a stall, the first trip's timeout outlasted the question. No witness was requested, so the round trip was never measured again. | On the running lab, none of 400 answers under `stress` was exact, over two minutes. Nearly all were `suspect` with a count of 0. | The second trip leaves when half of the remaining time has passed. |
 | 6. Aggregates with a wrong tag counted as loss. | 32 stolen agents drove the rate limit to its floor, and the simulated p99 to 4.3 s. | They do not count. 1.6 s. |
 | 7. Repeats were held back while no witness had come, however few were wanted. | Seven of the first 1,800 seeds failed at `6353e9b`. These seeds are its test. | Fewer than 88 are always repeated. |
+| 8. With every route in quarantine, the leader made trips that had nobody to ask. | Up to 60 of them, and 3 to 4 s for a `suspect` answer. | It answers at once. The test is in [`watching.rs`](../crates/protocol/tests/fleet/watching.rs). |
 
 We guessed that relays which wait for dead hosts made the pacer see a queue, and left their parts out of its measure. No test could tell the difference, so that was taken out again.
 
@@ -152,15 +156,14 @@ We guessed that relays which wait for dead hosts made the pacer see a queue, and
 **Seeds 6691 and 6974 fail at `11c4a1e`.** Both have bursty links and three layers of relays, and give `suspect` with one match listed as withheld, where `verified` is promised. In 6691 about 50 requests in a row
 are lost on the only path. In 6974 the querier does not repeat its requests at all, and gives up after three trips. At `c9a7e52` only 6691 fails, but we changed nothing for 6974, so it may pass by luck.
 
-**With every route to the fleet in quarantine, a `suspect` answer takes 3 to 4 s.** The leader makes up to 60 trips that have nobody to ask.
-
 **The first seconds of a hidden fifth can take over 2 s.** To own every path to a fifth of the stores, relays must be over half of the lowest layer, so the first questions need a turn from each relay. We did not trace the slowest.
 
 **A night with scattered hosts off is 4 ms slower than the day** in the simulator. We did not trace that, nor the running lab's 8 falsely suspect answers, whose trial had waits at the deadline. They did not recur.
 
-**Masked droppers are named late.** The two large ones were once named within 10 questions, and in the latest run were not. Ten questions take 3 s, and a batch's losses count only a second after it ends, so the margin is thin,
-but we did not trace it. With 10,000 simulated agents, 3 of 3 were named in time both before and after the changes to routes. Three of the 185 lowest were unnamed after 100 questions in both runs.
+**Masked droppers have not been tried again on the running lab at 400,000.** [Two causes are fixed](naming-relays.md#masked-droppers-were-named-late-or-never), and the simulator names all at that size, the large ones at the seventh question.
+Ten questions take only 3 s, so a slow machine may still miss that target.
 
 **Bursts of 100 ms are too much at 200 questions a minute.** With 10,000 simulated agents over a quarter of the answers are `suspect`. On the running lab all were, or were refused. None was wrong.
+With masked droppers as well, 38 honest relays were named without proof in the simulator.
 
 **A starved process of agents looks like an outage.** In one run 12,500 hosts, which is one process's share, went unheard for seconds at a time. We take that to be why only 56 of 100 were exact.
