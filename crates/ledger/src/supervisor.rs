@@ -21,7 +21,7 @@ use crate::config::{DAMAGED, STORE};
 use crate::consensus::{self, Entry, LEASE, LogId, Vote};
 use crate::node::{Lifecycle, Node, Raft};
 use crate::peer_status::PeerStatus;
-use crate::peers::{self, Network};
+use crate::peers::{self, Network, Reply, Request};
 use crate::recovery::{Watermarks, survey};
 use crate::store::{Fault, Log, Machine, Store};
 use crate::{NodeId, Unavailable, fast_election, maintenance};
@@ -227,8 +227,10 @@ async fn catch_up(node: &Node) {
 /// the state is inconsistent.
 async fn track_leader(node: &Node, raft: &Raft) -> Fault {
     let (mut changes, mut deaths) = (raft.metrics(), node.dead_leader.subscribe());
+    // The vote of the last other querier that was published as the leader.
+    let mut followed = None;
     loop {
-        let (leader, lease_left) = {
+        let (mut leader, vote, lease_left) = {
             let metrics = changes.borrow_watched();
             if let Err(error) = &metrics.running_state {
                 return Fault::Damaged(error.to_string());
@@ -241,8 +243,21 @@ async fn track_leader(node: &Node, raft: &Raft) -> Fault {
             let alone = node.config.peers.len() == 1;
             let dead = *deaths.borrow_and_update() == Some(metrics.vote);
             let lease_left = heard.filter(|_| !dead).and_then(|at| LEASE.checked_sub(at.elapsed()));
-            (metrics.current_leader.filter(|_| alone || lease_left.is_some()), lease_left)
+            let leader = metrics.current_leader.filter(|_| alone || lease_left.is_some());
+            (leader, metrics.vote, lease_left)
         };
+        if let Some(other) = leader.filter(|id| *id != node.config.id) {
+            // A leader that has lost its majority sends heartbeats in bursts, to find it again. So
+            // heartbeats that come after a silence do not show that it can save.
+            let is_back = followed.replace(vote) == Some(vote) && node.leader.borrow().is_none();
+            if is_back {
+                if !denies_leading(node, raft, other, vote).await {
+                    followed = None;
+                    continue;
+                }
+                leader = None;
+            }
+        }
         if node.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
             tracing::info!(?leader, "the ledger's leader changed");
         }
@@ -254,6 +269,18 @@ async fn track_leader(node: &Node, raft: &Raft) -> Fault {
                 }
             }
         }
+    }
+}
+
+/// False if there is no reply, since a firewall may pass its connections to us and not ours to it.
+/// An election ends the wait.
+async fn denies_leading(node: &Node, raft: &Raft, peer: NodeId, vote: Vote) -> bool {
+    let wait = raft.wait(None);
+    tokio::select! {
+        reply = node.peers.call(peer, &Request::Status, 2 * LEASE) => {
+            matches!(reply, Ok(Reply::Status(status)) if status.leader != Some(peer))
+        }
+        _ = wait.metrics(|now| now.vote != vote, "an election") => false,
     }
 }
 
