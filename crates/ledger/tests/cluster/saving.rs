@@ -32,6 +32,8 @@ async fn racing_repeats_save_one_answer_and_another_expression_conflicts() {
         cluster.at(4).by_key("race", long_deadline()).await.unwrap().unwrap().answer,
         winner.answer
     );
+    // The status is local, and the leader may have served that read.
+    cluster.at(4).sync(long_deadline()).await.unwrap();
     assert_eq!(cluster.at(4).status().answers, 1);
 }
 
@@ -55,6 +57,20 @@ async fn a_minority_neither_saves_nor_says_absent_even_if_it_has_the_leader() {
     cluster.cuts.heal();
     cluster.save(leader, 2..3).await;
     cluster.assert_all_hold(0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_is_not_ready_while_its_leader_lacks_a_majority() {
+    let cluster = Cluster::new(5).await;
+    let leader = cluster.leader().await;
+    let minority = [leader, leader % 5 + 1];
+    cluster.cuts.separate(&minority, &cluster.all_but(&minority));
+    let follower = cluster.at(minority[1]);
+    eventually("it notices", || (!follower.status().ready).then_some(())).await;
+    // The leader sends a burst of heartbeats every 2.4 s.
+    assert!(tokio::time::timeout_at(briefly().into(), follower.ready()).await.is_err());
+    cluster.cuts.heal();
+    cluster.ready().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
