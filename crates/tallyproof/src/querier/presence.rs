@@ -84,7 +84,9 @@ impl Snapshot {
             None => (Some(self.check_in_due), check_ins::last(service, id)?),
         };
         // A receipt or check-in from before the host's last notice does not show that it is on now.
-        let is_on = started_at.max(heard_at.filter(|at| Some(*at) > noticed_at)) > silent_since;
+        // A notice's time is rounded down to the second, so one from the same second may be earlier.
+        let heard_at = heard_at.filter(|at| timestamp(at.as_second()) > noticed_at);
+        let is_on = started_at.max(heard_at) > silent_since;
         Ok(if is_on { HostState::On } else { HostState::Unheard })
     }
 
