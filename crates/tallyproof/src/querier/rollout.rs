@@ -38,23 +38,23 @@ pub async fn follow(service: Arc<Service>, first: Arc<Topology>) {
     loop {
         let due = announced.front().map_or_else(Instant::now, |(due, _)| *due);
         tokio::select! {
-                    () = sleep_until(due.into()), if !announced.is_empty() => {
-                        let (_, loaded) = announced.pop_front().expect("it is not empty");
-                        let next = put_in_force(&service, loaded, &in_force).await;
-                        tokio::spawn(retire(std::mem::replace(&mut in_force, next)));
-                    }
-                    Ok(()) = revisions.changed() => {
-                        let before = service.fleet.registry().version;
-                        advance(&service).await;
-                        let newest = service.fleet.newest();
-                        let version = newest.registry.version;
-                        if version > before {
-        service.overlay.tell(move |querier, _, out| querier.announce(version, out)).await;
-                            announced.push_back((Instant::now() + GRACE, newest));
-                        }
-                    }
-                    else => return,
+            () = sleep_until(due.into()), if !announced.is_empty() => {
+                let (_, loaded) = announced.pop_front().expect("it is not empty");
+                let next = put_in_force(&service, loaded, &in_force).await;
+                tokio::spawn(retire(std::mem::replace(&mut in_force, next)));
+            }
+            Ok(()) = revisions.changed() => {
+                let before = service.fleet.registry().version;
+                advance(&service).await;
+                let newest = service.fleet.newest();
+                let version = newest.registry.version;
+                if version > before {
+                    service.overlay.tell(move |querier, _, out| querier.announce(version, out)).await;
+                    announced.push_back((Instant::now() + GRACE, newest));
                 }
+            }
+            else => return,
+        }
     }
 }
 

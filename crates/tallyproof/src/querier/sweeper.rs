@@ -52,6 +52,7 @@ enum Call {
     Health,
     LastHeard,
     Reach { from: NodeId, stores: usize },
+    VersionInForce,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -132,6 +133,13 @@ pub async fn last_heard(service: &Service) -> Result<LastHeard, Refusal> {
         Some(last_heard) => Ok(last_heard),
         None => service.overlay.read(|querier| querier.last_heard().clone()).await,
     }
+}
+
+/// Whether new questions use this registry version, or a later one. Each querier puts a version in
+/// force by its own timer, so the leader, which sweeps for this one, may be the later of the two.
+pub async fn is_in_force(service: &Service, version: u32) -> bool {
+    let at_leader = forward::<u32>(service, &Call::VersionInForce, ledger_deadline());
+    service.fleet.in_force() >= Some(version) && at_leader.await.is_none_or(|it| it >= version)
 }
 
 /// Serves the calls that other queriers forward to this one while it is the leader.
@@ -258,6 +266,7 @@ async fn reply(service: &Service, call: Call) -> Bytes {
         }
         Call::Health => encode(service.overlay.read(Querier::health).await.ok()),
         Call::LastHeard => encode(service.overlay.read(|it| it.last_heard().clone()).await.ok()),
+        Call::VersionInForce => encode(service.fleet.in_force()),
     }
 }
 

@@ -101,7 +101,7 @@ pub async fn revoke_host(
         if let AgentEntry { host: name, until: None, .. } = &known.registry.agents[latest.index()] {
             return Err(Refusal::conflict(format!("{host} was renamed: revoke {name} instead")));
         }
-        return Ok(done_from(&service, until));
+        return Ok(done_from(&service, until).await);
     }
     let (edit, action) = (Edit::RemoveAgent(id), "host.revoke".into());
     known.submit(&service, Pending { edit, by: admin.name, action, subject: host }).await?;
@@ -163,8 +163,8 @@ pub async fn remove_relay(
     }
     let Some(id) = known.registry.relay_named(&name) else {
         let removed = known.registry.relays.iter().any(|relay| relay.name == name);
-        let done = removed.then(|| done_from(&service, known.registry.version));
-        return done.ok_or_else(|| unknown("relay", &name));
+        removed.then_some(()).ok_or_else(|| unknown("relay", &name))?;
+        return Ok(done_from(&service, known.registry.version).await);
     };
     let (edit, action) = (Edit::RemoveRelay(id), "relay.remove".into());
     known.submit(&service, Pending { edit, by: admin.name, action, subject: name }).await?;
@@ -189,7 +189,7 @@ pub async fn move_querier(
     let (id, entry) =
         queriers.find(|(_, entry)| entry.name == name).ok_or_else(|| unknown("querier", &name))?;
     if entry.address == address && known.pending.is_none() {
-        return Ok(done_from(&service, known.registry.version));
+        return Ok(done_from(&service, known.registry.version).await);
     }
     let (edit, subject) = (Edit::MoveQuerier(id, address), format!("{name} to {address}"));
     let action = "querier.move".into();

@@ -157,8 +157,8 @@ fn pending() -> Response {
 }
 
 /// The reply to a change that is in the registry from `version` on.
-fn done_from(service: &Service, version: u32) -> Response {
-    if service.fleet.in_force() >= Some(version) {
+async fn done_from(service: &Service, version: u32) -> Response {
+    if super::sweeper::is_in_force(service, version).await {
         StatusCode::NO_CONTENT.into_response()
     } else {
         pending()

@@ -57,7 +57,7 @@ pub async fn change(
     };
     new.check().map_err(|error| Refusal::bad_request(error.to_string()))?;
     if new == old && known.pending.is_none() {
-        return Ok(done_from(&service, known.registry.version));
+        return Ok(done_from(&service, known.registry.version).await);
     }
     let (edit, subject) = (Edit::Configure(new), differences(&old, &new));
     let action = "settings.change".into();

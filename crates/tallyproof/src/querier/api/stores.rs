@@ -97,7 +97,7 @@ pub async fn move_store(
         return Err(Refusal::conflict(format!("{relay:?} {problem}: choose another")));
     }
     if relays.iter().all(|relay| present.contains(relay)) && known.pending.is_none() {
-        return Ok(done_from(&service, registry.version));
+        return Ok(done_from(&service, registry.version).await);
     }
     let subject =
         format!("{name} from {} to {}", names(registry, present).join(" "), wanted.join(" "));
@@ -122,7 +122,7 @@ pub async fn use_lan(
     let known = Subject::look_up(&service, "store", &name).await?;
     let store = find(&known.registry, &name)?;
     if known.registry.without_lan.contains(&store) != lan && known.pending.is_none() {
-        return Ok(done_from(&service, known.registry.version));
+        return Ok(done_from(&service, known.registry.version).await);
     }
     let (edit, action) = (Edit::UseLan(store, lan), "store.lan".into());
     let subject = format!("{name} {}", if lan { "on" } else { "off" });
