@@ -56,11 +56,12 @@ test("a watch becomes a monitor, which fires and recovers with signed calls", as
   const url = JSON.parse(stdout).webhook;
   const faster = ["--every", "1s", "--above", "10", "--webhook", url];
   await lab.tallyproof("monitor", "set", "skimmer", QUESTION, ...faster);
-  for (const infected of [4, 7, 12, 21, 34]) {
+  // A sweep may see only part of a change, so one host alone crosses the threshold.
+  for (const infected of [4, 7, 10, 11, 21, 34]) {
     await lab.setFacts(hosts(infected));
     await see(".headline", `${infected} hosts match`);
   }
-  await see(".events tr", /Fired.*12 hosts match, which is above 10.*Delivered/);
+  await see(".events tr", /Fired.*11 hosts match, which is above 10.*Delivered/);
   await photograph(page, "monitor");
 
   status = 500;
@@ -78,7 +79,7 @@ test("a watch becomes a monitor, which fires and recovers with signed calls", as
 
   await page.getByRole("link", { name: "Answer" }).last().click();
   await see(".answer", "monitor:skimmer");
-  await see(".headline", "12 hosts match");
+  await see(".headline", "11 hosts match");
 });
 
 test("an analyst makes and deletes monitors, but cannot touch one with a webhook", async (t) => {

@@ -62,14 +62,21 @@ impl Caller {
         stream
     }
 
+    fn whoami_request(&self) -> String {
+        format!("GET /v1/whoami HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", self.token)
+    }
+
     fn whoami(&self, stream: &mut Stream) -> String {
-        let token = &self.token;
-        status(stream, &format!("GET /v1/whoami HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n"))
+        status(stream, &self.whoami_request())
     }
 }
 
 fn status(stream: &mut Stream, request: &str) -> String {
     stream.write_all(request.as_bytes()).unwrap();
+    read_status(stream)
+}
+
+fn read_status(stream: &mut Stream) -> String {
     let mut reply = [0; 4096];
     let length = stream.read(&mut reply).unwrap();
     String::from_utf8_lossy(&reply[..length]).split(' ').nth(1).unwrap_or_default().into()
@@ -123,7 +130,9 @@ fn strangers_hold_few_connections_and_crowd_out_neither_an_analyst_nor_a_store()
     let mut store: Vec<_> = (0..1200).map(|_| caller.connect(1)).collect();
     strangers.extend((3000..4100).map(|source| caller.connect(source)));
     store.iter_mut().for_each(|host| _ = host.conn.write_tls(&mut host.sock).unwrap());
-    assert!(store.iter_mut().all(|host| caller.whoami(host) == "200"));
+    // Each has 10 s for its request, so none waits for another's reply.
+    store.iter_mut().for_each(|host| host.write_all(caller.whoami_request().as_bytes()).unwrap());
+    assert!(store.iter_mut().all(|host| read_status(host) == "200"));
 
     assert_eq!(caller.whoami(&mut caller.connect(2)), "200");
     assert_eq!(rig.ask(QUESTION).0, 0);
