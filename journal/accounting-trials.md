@@ -13,7 +13,7 @@ Every run has 20% loss and churn. [The lab's guide](../docs/lab.md#attack-it) de
     tallyproof-lab attack --seed 1 --batch 5 --modes MODE,... grid
 
 `fifth` has `--tolerance 0.12`, the highest that is allowed, and so has the running `night`. Bursts are `--burst-ms 100 small-counts`.
-Simulated figures are from the protocol of `58af3a8`, and running ones from that of `bdd1c59`, unless marked: ¹ is `58af3a8`, ² is `bdd1c59`, ³ is `bdd1c59` with spoiled aggregates left out of the loss,
+Simulated figures are from the protocol of `58af3a8`, and running ones from that of `bdd1c59`, unless marked: ¹ is `58af3a8`, ³ is `bdd1c59` with spoiled aggregates left out of the loss,
 and ⁴ is `6353e9b`. The changes for speed from `ece7361` to `e11078d` are only in the last.
 
 The running lab shared 32 cores with compilers, tests, fuzzers and the simulated trials. The load average was 35 to 450, the lab's own 3,000 processes included.
@@ -84,7 +84,7 @@ With 100,000 running agents on seven shared cores it took 178 s in all, and met 
 ## The grid
 
 An outbreak gives four answers, and on the running lab each is asked five times at once. So 1,008 simulated answers are 252 outbreaks, and 100 running ones are five.
-The last four modes are slower to simulate, since more signatures are checked. Their thousands ran at `c0e1a8f` with `--fleets 1`, in 2 to 17 minutes each on one core.
+The last four modes ran at `c0e1a8f` with `--fleets 1`. On one core `duplicate` took 2 minutes, and `stall` 46. Most of the time goes to signatures.
 
 | Mode | Simulated | Suspect | Within 15% | Only listed | Only in the full list | Running: suspect, within 15%, only listed, miss |
 |---|--:|--:|--:|--:|--:|---|
@@ -100,7 +100,7 @@ The last four modes are slower to simulate, since more signatures are checked. T
 | `duplicate` | 1,000 | 0 | 1,000 | 0 | 0 | 0, 100, 0, 0 ⁴ |
 | `frame` | 1,000 | 253 | 747 | 0 | 0 | 20, 80, 0, 0 ⁴ |
 | `flood` | 1,000 | 298 | 702 | 0 | 0 | 36, 44, 0, **20 refused** ⁴ |
-| `stall` | 120 ² | 108 | 12 | 0 | 0 | 85, 15, 0, 0 ⁴ |
+| `stall` | 1,000 | 933 | 67 | 0 | 0 | 85, 15, 0, 0 ⁴ |
 
 **The list was all that saved 484 of the 9,072 answers of the first nine modes, or 5.3%,** and a tenth under `drop`. The running trials from `forge` down have `--seed 2`.
 
