@@ -6,6 +6,7 @@ use std::{
     collections::BinaryHeap,
     net::{IpAddr, SocketAddr},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -26,6 +27,9 @@ use crate::{
 /// With this much, nothing is lost even if the process gets no CPU during a whole sweep of the
 /// fleet.
 const BUFFER_BYTES_PER_AGENT: usize = 16 << 10;
+/// About the CPU time that it takes to link one agent to its relays. If the agents all started at
+/// once on a small machine, their retries would leave the relays no time to welcome them.
+const BETWEEN_BOOTS: Duration = Duration::from_micros(400);
 const MAX_SOCKETS: usize = 200;
 const SPARE_OUTBOXES: usize = 1024;
 const CACHE_LINE_BYTES: usize = 64;
@@ -44,14 +48,15 @@ pub(super) fn run(
     let mut agent_pool = AgentPool { seats: Vec::with_capacity(agents), ..AgentPool::default() };
     let mut lan = Lan::new(bind(listen)?, link_model)?;
     agent_pool.lan_address = Some(lan.link.address);
-    for _ in 0..agents {
+    for nth in 0..agents {
         let Enrolment { key_seed, credentials, entry, segment } = supervisor.read()?;
         let (id, store) = (credentials.agent, credentials.store_config.store);
         let (key, host) = (SecretKey::from_seed(key_seed.0), Arc::new(entry.to_host()?));
         let cache = if sharing { shared_cache.clone() } else { SweepCache::default() };
+        let boots_at = Time::default() + BETWEEN_BOOTS * nth as u32;
         let mut agent =
-            Agent::new(key, credentials, Arc::clone(&host), cache, rand::random(), Time::default());
-        agent.set_subnet(Time::default(), lan.join(id, store, segment));
+            Agent::new(key, credentials, Arc::clone(&host), cache, rand::random(), boots_at);
+        agent.set_subnet(boots_at, lan.join(id, store, segment));
         agent_pool.seat(id, store, agent, host, key_seed);
     }
 
