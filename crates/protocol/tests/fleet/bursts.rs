@@ -1,5 +1,9 @@
 //! The extra load that a querier's retries add while a burst of questions has filled the queues.
 
+use std::collections::BTreeSet;
+
+use tallyproof_sketch::Status;
+
 use std::collections::BTreeMap;
 
 use tallyproof_protocol::wire::Work;
@@ -36,4 +40,18 @@ fn witnesses_that_are_only_queued_are_not_requested_again_and_again() {
     warm.warm_up();
     let requests = [&mut new, &mut warm].map(requests_during_a_stall);
     assert!(requests.iter().all(|&it| it <= 6), "{requests:?} requests");
+}
+
+/// A starved fleet is silent too, and asking it without pause keeps it starved.
+#[test]
+fn a_silent_fleet_of_many_stores_is_probed_once_a_question_and_no_faster_than_before() {
+    let mut world = World::with_stores(1200, 300, 40, 3, 1);
+    world.unplug(|_| true);
+    world.ask("n == 0");
+    let limit = world.querier.controllers().rate_limit;
+    let orders = world.tap(|sent| sent.orders());
+    assert_eq!(world.ask("n == 0").status, Status::Suspect);
+    let trips: BTreeSet<_> = orders.try_iter().map(|order| order.task.trip).collect();
+    assert_eq!(trips, [0, 1].into());
+    assert_eq!(world.querier.controllers().rate_limit, limit);
 }

@@ -36,7 +36,7 @@ impl Batch {
     /// if the loss says nothing about congestion.
     pub(super) fn loss(&self) -> Option<Loss> {
         if self.missing <= TUNING.few_hosts {
-            return Some(Loss::default());
+            return (!self.is_too_silent()).then(Loss::default);
         }
         // A querier's first sweep expects every host, so ignore as many as may simply be down.
         let topology = &self.receipts.topology;
