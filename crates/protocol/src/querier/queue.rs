@@ -29,11 +29,11 @@ impl Request {
         self.unix_ms + (now - self.asked_at).as_millis() as u64
     }
 
-    /// The latest time at which to start: `needed` before the deadline, but no earlier than halfway
-    /// through the request's budget.
+    /// The latest time at which to start: `needed` before the deadline. The request may always wait
+    /// for an eighth of its budget, so that even a very slow fleet is asked something.
     fn last_start(&self, needed: Duration) -> Time {
         let budget = self.deadline - self.asked_at;
-        self.asked_at + budget.saturating_sub(needed).max(budget / 2)
+        self.asked_at + budget.saturating_sub(needed).max(budget / 8)
     }
 }
 
