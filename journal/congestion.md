@@ -79,10 +79,23 @@ Two copies each way at a host's first direct ask nearly halve the datagrams with
 With LANs the median was 0.65 s with two and 0.61 s with four. Without LANs it was 0.79 s with two, and 0.66 to 0.69 s with four and the window. The CPU was the same, since copies leave in one system call.
 The price is 880 bytes a host on the uplink without LANs, where three down and four up took 730.
 
+## Three ways to shorten the tail, which lost
+
+These ran 200,000 agents on 16 cores, once each, with 50 to 100 questions. The traces showed where a bad relay's time goes. A few hundred hosts that are late in every sweep make the first trip wait for its timeout, which costs about 120 ms.
+They also make the retry a large one, which owes a third trip to the hosts that have just gone down, and that costs 170 ms. So we ended the first trip sooner when under 2% were missing, and let all relays ask at once in the parts that lacked only a few.
+
+| Median, p90, slowest reply | 14% of the relays stall | 10% flood |
+|---|--:|--:|
+| As shipped | 0.84, 1.19, 1.44 s | 0.99, 1.10, 1.34 s |
+| With both rules | 0.65, 1.34, 1.74 s | 0.94, 1.11, 1.32 s |
+
+Only the median gained. Under stalling, the slowest answers wait three timeouts for a witness from a store whose three relays all stall, and a small count with a match there is rightly `suspect`. Under a flood, the late hosts are spread over many parts.
+
+With honest relays, one question in eight takes 80 ms longer than the rest. We took that to be a collector that has just gone down: its segment is rescued by the retry, and the querier then gives the collector a whole timeout.
+So we let a relay ask a late collector's hosts directly. With churn at 2, such questions fell from 13 in 100 to 5. But most late collectors are only slow, so the uplinks carried 278 bytes a host and not 143, and the slowest wait was no better.
+
 ## What is still wrong
 
-- **A machine with a quarter of the cores starts badly.** Larkspur took two to three minutes to link up on 8 cores. In one run none of 33 questions was then verified, and 17 were `suspect`. In another, with a slower first sweep,
-  all 33 were, in 2.3 s. Both were before the limit recovered fast. The aim is that no honest answer is `suspect`.
 - **Retries do not back off.** While relays only hold witnesses in a queue, they are requested once in each timeout: 12 orders in 1.3 s, where there were 44. An ignored test in `bursts.rs` wants 6.
   Doubling the timeout would leave four tries in a question's time, which we think too few for links that lose in bursts.
 - **Seed 6691 fails.** Its one host has one path of four links, each out a fifth of the time for 100 ms. A try then gets through one time in six, and about 50 in a row were lost. The answer is rightly `suspect`,
