@@ -2,7 +2,7 @@
 
 **On 30 machines Larkspur verifies all of its 50 questions a minute, but misses the p99 of 1.5 s: it was 1.67 s.** The highest rate that holds grows with the machines, though slowly: 150 a minute on 15, 750 on 30, and 900 on 250.
 
-Round 1 verified 170 of 180 on 30 machines, with a median of 3 s; the median is now 0.98 s. **Without LANs, 30 machines are still worse than in round 1,** with 31 of 50 verified.
+Round 1 verified 170 of 180 on 30 machines, with a median of 3 s; the median is now 0.98 s. Without LANs only 31 of 50 were verified at first, and [88 of 90 with a new rate limit](#with-the-new-rate-limit).
 No answer was wrong in any run: the misses are `suspect`, `incomplete` or refused.
 
 ## Round 2
@@ -74,6 +74,18 @@ After 25 s it rose by half in one step. First trips then missed 12,000 hosts, an
 At 1,200, batches were full, at 16 questions. Most first trips missed under 100 hosts, but some missed 30,000 to 157,000, and the rate limit stayed at its ceiling. We did not find where those were lost. The leader's machine is our guess.
 
 **Honest relays still get named,** without proof, when the fleet is overloaded: 2,090 in the run on 30 machines without LANs, 377 at 1,200 a minute on 250, and 102 on 15 machines at 50.
+
+### With the new rate limit
+
+[rate-limit.md](rate-limit.md) describes it. These are one run each of `3b52a61`, on another 30 machines of the same sizes, so the machines may explain some of the gain.
+
+| LANs | A minute | Verified and saved | p50 | p90 | Slowest reply |
+|---|--:|--:|--:|--:|--:|
+| no | 50 | 88 of 90, and 2 refused | 2.42 s | 3.35 s | 3.94 s |
+| yes | 50 | 100 of 100 | 0.86 s | 1.05 s | 1.53 s |
+| yes | 600 | 350 of 350 | 1.62 s | 2.02 s | 2.49 s |
+
+No relay was named. Without LANs the limit stayed between 288,000 and 311,000 hosts a second, so a sweep takes 1.3 s to send, and the interfaces are the bottleneck.
 
 ### Earlier, and worse
 
