@@ -18,6 +18,8 @@ pub struct Tuning {
 
     /// How long a relay holds a reply, so that later replies can share the datagram.
     pub coalesce: Duration,
+    /// Datagrams that cross a link this far apart are taken to be lost independently.
+    pub longest_burst: Duration,
     /// How many times in one trip a relay asks an agent that should be running.
     pub ask_attempts: u8,
     /// How many times a collector polls its segment.
@@ -130,6 +132,7 @@ pub const TUNING: Tuning = Tuning {
     jitter: Duration::from_millis(15),
 
     coalesce: Duration::from_millis(2),
+    longest_burst: Duration::from_millis(100),
     ask_attempts: 3,
     poll_attempts: 4,
     poll_timeout: Duration::from_millis(4),

@@ -6,14 +6,13 @@
 
 use std::time::Duration;
 
+use crate::tuning::TUNING;
+
 /// A host is given up once the probability that its silence is random falls below this.
 const FALSE_SILENCES: f64 = 1e-8;
 
 /// The tries that a host gets on any link.
 const USUAL_TRIES: f64 = 3.0;
-
-/// Tries that are this far apart are taken to be lost independently.
-const LONGEST_BURST: Duration = Duration::from_millis(100);
 
 /// The moving average covers about this many observations.
 const MEMORY: f64 = 24.0;
@@ -38,6 +37,6 @@ impl TripLoss {
     /// For how much longer than usual a batch should keep asking.
     pub fn extra_time(self) -> Duration {
         let tries = FALSE_SILENCES.ln() / self.0.min(0.9).ln();
-        LONGEST_BURST.mul_f64((tries - USUAL_TRIES).floor().max(0.0))
+        TUNING.longest_burst.mul_f64((tries - USUAL_TRIES).floor().max(0.0))
     }
 }

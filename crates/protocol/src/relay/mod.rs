@@ -188,7 +188,7 @@ impl Relay {
                 && seen.insert(order.mac)
         });
         let (own_orders, others) = orders.into_iter().partition(ends_here);
-        sweep.pass_down((sender, own), others, &self.neighbours, out);
+        sweep.pass_down(now, (sender, own), others, &self.neighbours, out);
         own_orders.into_iter().for_each(|order| _ = self.carry_out(now, at, order, out));
     }
 
@@ -316,6 +316,7 @@ impl Node for Relay {
         if std::mem::take(&mut self.has_new_keys) {
             self.stores.welcome_all(now, &self.view, out);
         }
+        self.sweeps.iter_mut().for_each(|sweep| sweep.late_copies.send(now, out));
         let relay = self.view.relay;
         let is_due = |due: Option<Time>| due.is_some_and(|due| due <= now);
         for sweep in self.sweeps.iter_mut().filter(|it| is_due(it.jobs_at) || is_due(it.send_at)) {
@@ -334,13 +335,14 @@ impl Node for Relay {
             sweep.jobs = jobs;
             sweep.set_timer();
             if is_due(sweep.send_at) {
-                sweep.send_up(relay, &self.neighbours, out);
+                sweep.send_up(now, relay, &self.neighbours, out);
             }
         }
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let sweeps = self.sweeps.iter().flat_map(|sweep| [sweep.jobs_at, sweep.send_at]);
+        let sweeps =
+            self.sweeps.iter().flat_map(|it| [it.jobs_at, it.send_at, it.late_copies.due()]);
         sweeps.flatten().chain(self.has_new_keys.then_some(Time::default())).min()
     }
 }

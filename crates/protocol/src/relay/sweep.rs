@@ -1,6 +1,9 @@
 //! A sweep on its way through a relay.
 
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashSet, VecDeque},
+    net::SocketAddr,
+};
 
 use tallyproof_registry::{RelayId, RelayView};
 
@@ -30,7 +33,16 @@ pub struct RelayedSweep {
     pub send_at: Option<Time>,
     /// No job is due before this.
     pub jobs_at: Option<Time>,
+    pub late_copies: LateCopies,
 }
+
+/// Datagrams that are to be sent once more, each with its time.
+///
+/// Copies that leave together are all lost in one outage of the link, and a try must cross up to
+/// six such links. So from the third trip on, which is small and rare on good links,
+/// one more copy follows after the outage would be over. The receiver drops it as a duplicate.
+#[derive(Default)]
+pub struct LateCopies(VecDeque<(Time, SocketAddr, Vec<u8>)>);
 
 /// How many more replies a child may send towards one parent, as granted by that parent's orders. A
 /// child that floods uses up only its own quota, and not a sibling's or this relay's.
@@ -55,6 +67,7 @@ impl RelayedSweep {
             replies,
             send_at: None,
             jobs_at: None,
+            late_copies: LateCopies::default(),
         }
     }
 
@@ -66,6 +79,7 @@ impl RelayedSweep {
     /// Passes each order to the next relay on its route.
     pub fn pass_down(
         &mut self,
+        now: Time,
         (above, own): (u32, RelayId),
         mut orders: Vec<Order>,
         links: &Neighbours,
@@ -81,7 +95,8 @@ impl RelayedSweep {
             orders.iter().for_each(|order| quota.grant(&order.task.work));
             for orders in split_to_fit(orders, self.signed.bytes.len()) {
                 let message = Down::Orders { sweep: self.signed.id(), orders: orders.into() };
-                out.write(child.address, copies(orders.iter().map(|it| it.task.trip)), |buffer| {
+                let trips = orders.iter().map(|it| it.task.trip);
+                self.late_copies.write(now, child.address, trips, out, |buffer| {
                     child.key.write(buffer, Kind::FromParent, own.0, &message, &self.signed.bytes);
                 });
             }
@@ -138,14 +153,15 @@ impl RelayedSweep {
         }
     }
 
-    pub fn send_up(&mut self, own: RelayId, links: &Neighbours, out: &mut Outbox) {
+    pub fn send_up(&mut self, now: Time, own: RelayId, links: &Neighbours, out: &mut Outbox) {
         self.send_at = None;
         for (above, replies) in std::mem::take(&mut self.replies) {
             let Some(link) = links.above(above) else { continue };
             let key = links.reply_key(link, self.order_key);
             for replies in split_to_fit(&replies, 0) {
                 let message = Up { sweep: self.signed.id(), replies: replies.into() };
-                out.write(link.address, copies(replies.iter().map(|it| it.trip)), |buffer| {
+                let trips = replies.iter().map(|it| it.trip);
+                self.late_copies.write(now, link.address, trips, out, |buffer| {
                     key.write(buffer, Kind::FromChild, own.0, &message, &[]);
                 });
             }
@@ -163,6 +179,36 @@ impl RelayedSweep {
     fn queue(&mut self, own: RelayId, reply: Reply) {
         if let Some(above) = self.above(own, &reply.route) {
             self.replies.entry(above).or_default().push(reply);
+        }
+    }
+}
+
+impl LateCopies {
+    /// Sends a datagram with items of these trips, and keeps it if it needs a late copy.
+    fn write(
+        &mut self,
+        now: Time,
+        to: SocketAddr,
+        mut trips: impl Iterator<Item = u8> + Clone,
+        out: &mut Outbox,
+        append: impl FnOnce(&mut Vec<u8>),
+    ) {
+        out.write(to, copies(trips.clone()), |buffer| {
+            let start = buffer.len();
+            append(buffer);
+            if trips.all(|trip| trip >= 2) {
+                self.0.push_back((now + TUNING.longest_burst, to, buffer[start..].to_vec()));
+            }
+        });
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.0.front().map(|&(due, ..)| due)
+    }
+
+    pub fn send(&mut self, now: Time, out: &mut Outbox) {
+        while let Some((_, to, bytes)) = self.0.pop_front_if(|(due, ..)| *due <= now) {
+            out.push(to, &bytes, 1);
         }
     }
 }

@@ -28,6 +28,20 @@ fn a_match_is_counted_though_all_that_it_sends_at_one_moment_is_lost() {
     assert_exactly(&world.ask("n < 5"), 5);
 }
 
+#[test]
+fn a_count_is_exact_though_links_between_relays_are_out_whenever_a_datagram_is_first_sent() {
+    let mut world = World::new(120, 73, 1, 1);
+    world.wait(1);
+    let (relays, mut first_sent) = (world.relay_ports(), BTreeMap::new());
+    world.drop_if(move |sent| {
+        relays.contains(&sent.from)
+            && relays.contains(&sent.to())
+            && sent.now
+                < *first_sent.entry(sent.datagram.bytes.to_vec()).or_insert(sent.now) + ms(90)
+    });
+    assert_exactly(&world.ask("n < 30"), 30);
+}
+
 /// Every link is out a fifth of the time, for 100 ms at once.
 fn lose_in_bursts(world: &mut World) {
     world.loss = 0.0;
