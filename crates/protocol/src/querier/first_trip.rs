@@ -72,8 +72,8 @@ impl FirstTrip {
         self.orders.next_at()
     }
 
-    /// Sends the orders that are due, unless a large retry is being sent or the in-flight window is
-    /// full. Each order serves every batch that has yet to ask its part.
+    /// Sends the orders that are due, unless the in-flight window is full. Each order serves every
+    /// batch that has yet to ask its part.
     pub fn send(
         &mut self,
         now: Time,
@@ -89,9 +89,6 @@ impl FirstTrip {
         let mut active: Vec<_> = batches.iter_mut().filter(|batch| batch.unasked > 0).collect();
         let Some(first) = active.first().filter(|_| self.due() <= now) else { return };
         let topology = Arc::clone(&first.receipts.topology);
-        if now < pacer.held_until() {
-            return self.orders.begin_trip(pacer.held_until());
-        }
         if follows_another && in_flight > pacer.window(topology.hosts.len(), rtt.min()) {
             return self.orders.begin_trip(now + TUNING.jitter / 4);
         }

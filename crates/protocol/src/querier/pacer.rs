@@ -44,8 +44,6 @@ pub struct Pacer {
     /// When `queueing` last rose.
     slowed_at: Time,
     next_start: Time,
-    /// When the large retries that have been planned will all have been sent.
-    held_until: Time,
     /// When the token bucket that admits batches will be full again.
     repaid_at: Time,
 }
@@ -69,7 +67,6 @@ impl Pacer {
             judged_at: Time::default(),
             slowed_at: Time::default(),
             next_start: Time::default(),
-            held_until: Time::default(),
             repaid_at: Time::default(),
         }
     }
@@ -88,14 +85,10 @@ impl Pacer {
         (TUNING.window * sweeps_per_rtt * hosts as f64) as usize
     }
 
-    /// Starts no batch, and pauses the first trip, until `time`. This lets a large retry go first,
-    /// since both would meet the same full queues.
+    /// Starts no batch before `time`. This lets a large retry go first, since a new batch would
+    /// meet the same full queues.
     pub fn hold_until(&mut self, time: Time) {
-        self.held_until = self.held_until.max(time);
-    }
-
-    pub fn held_until(&self) -> Time {
-        self.held_until
+        self.next_start = self.next_start.max(time);
     }
 
     /// Adjusts the rate limit for the loss of a trip that began at `started_at`.
@@ -147,7 +140,7 @@ impl Pacer {
     }
 
     pub fn next_start(&self) -> Time {
-        self.next_start.max(self.held_until)
+        self.next_start
     }
 
     /// Charges a new batch to a token bucket, which lets a few batches follow each other closely.
