@@ -167,7 +167,7 @@ impl Pacer {
             self.slowed_at = now;
         }
         // Relays ask again for what a short queue drops, so a little loss shows only as lateness.
-        if sample > 2 * self.queueing + TUNING.jitter {
+        if sample > self.queueing + TUNING.jitter {
             self.take_back_rise();
         }
         // `lateness` shows nothing until a tenth of the hosts are late, so speeding up overshoots.
