@@ -350,8 +350,10 @@ impl Batch {
             pacer.hold_until(sent_by);
         }
         // Restart the wait for receipts when hosts are asked in a new way. Restart it also when
-        // repeats begin, so that they get all of `extra_time`.
-        if asks_anew || (ended.number == 1 && self.repeats()) {
+        // repeats begin, so that they get all of `extra_time`, and during a stall, so that the
+        // batch does not give up as soon as half of the hosts are back.
+        let is_stalled = self.missing * 2 > self.expected;
+        if asks_anew || is_stalled || (ended.number == 1 && self.repeats()) {
             self.asked_at = sent_by;
         }
         if is_first || left.needs_more_witnesses {
