@@ -154,7 +154,7 @@ We guessed that relays which wait for dead hosts made the pacer see a queue, and
 ## What is still wrong
 
 **Seeds 6691 and 6974 fail at `11c4a1e`.** Both have bursty links and three layers of relays, and give `suspect` with one match listed as withheld, where `verified` is promised. In 6691 about 50 requests in a row
-are lost on the only path. In 6974 the querier does not repeat its requests at all, and gives up after three trips. At `c9a7e52` only 6691 fails, but we changed nothing for 6974, so it may pass by luck.
+are lost on the only path. In 6974 the querier does not repeat its requests at all, and gives up after three trips. At `c9a7e52` only 6691 fails, but we changed nothing for 6974, so it may pass by luck. Both pass with [late copies](bursts.md).
 
 **The first seconds of a hidden fifth can take over 2 s.** To own every path to a fifth of the stores, relays must be over half of the lowest layer, so the first questions need a turn from each relay. We did not trace the slowest.
 

@@ -98,5 +98,4 @@ So we let a relay ask a late collector's hosts directly. With churn at 2, such q
 
 - **Retries do not back off.** While relays only hold witnesses in a queue, they are requested once in each timeout: 12 orders in 1.3 s, where there were 44. An ignored test in `bursts.rs` wants 6.
   Doubling the timeout would leave four tries in a question's time, which we think too few for links that lose in bursts.
-- **Seed 6691 fails.** Its one host has one path of four links, each out a fifth of the time for 100 ms. A try then gets through one time in six, and about 50 in a row were lost. The answer is rightly `suspect`,
-  but `verified` is promised. Only retries on each link would mend that. The other 9,999 seeds pass at `c9a7e52`.
+- **The pacer takes loss in bursts for congestion.** See [bursts.md](bursts.md), which also has the cure for seed 6691.

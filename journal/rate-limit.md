@@ -1,7 +1,7 @@
 # The rate limit
 
-Loss cuts the rate to what was delivered, a rise that brings loss is taken back and tried again in smaller steps, and a large retry pauses the first trip.
-On simulated slow machines without LANs this verified 87 of 90 questions from a cold start, where the four phases that it replaces verified 69.
+Loss cuts the rate to what was delivered, and a rise that brings loss or delay is taken back and tried again in smaller steps.
+On simulated slow machines without LANs this verified 85 of 90 questions from a cold start, where the four phases that it replaces verified 69.
 
 ## The problem
 
@@ -27,9 +27,9 @@ These runs started the limit at 180,000 hosts a second, so that the first sweep 
 | The same, with a cut in proportion to the share that arrived | 30, 3.7 | 23, 4.3 | |
 | The same, and a spread of up to 2 s | 30, 3.8 | 23, 4.3 | |
 | A rise that brings loss is taken back, and heavy loss after a cut cuts again | 30, 3.1 | 30, 2.9 | 28, 3.5 |
-| And a cut goes to the delivery rate | 30, 2.4 | 30, 3.8 | 30, 2.9 |
+| **And a cut goes to the delivery rate** | 30, 2.4 | 30, 3.8 | 30, 2.9 |
 | The same, with a first step of 20% and not 50% | 30, 2.3 | 30, 2.5 | 30, 2.8 |
-| **A first step of 50%, and retries pause the first trip** | 30, 2.5 | 30, 2.5 | 30, 2.5 |
+| A first step of 50%, and retries pause the first trip | 30, 2.5 | 30, 2.5 | 30, 2.5 |
 
 We kept the first step of 50%, since a passing stall is far more common than a slow network. For the same reason one cut divides the rate by at most 4.
 We did not try CUBIC. It climbs back to the rate at which loss began, and here that can be many times the capacity.
@@ -39,8 +39,11 @@ We did not try CUBIC. It climbs back to the rate at which loss began, and here t
 | With LANs, at 45,000 datagrams a second: the slowest of 60, all verified | 2.4, 3.9 s | 2.6, 2.9 s | 1.8, 2.6 s |
 | Without LANs, at 600 a minute: verified, of 250 | 17, 23 | 48, 55 | 100, 102 |
 
+**The pause looked good, and lost.** With the finished rule, at 600 a minute it verified only 36 and 48. With LANs the p90 of four seeds was 1.9, 2.3, 4.0 and 2.7 s with it, and 1.6, 1.9, 3.7 and 2.2 s without.
+And where links lose [in bursts](bursts.md) every batch has a large retry, so first trips starved.
+
 Two things were wrong in the rule as first built. The limit grew while delay kept the rate lower, so taking a rise back changed nothing; it now grows from the rate that was used.
-And without a jump in delay as a second signal, a third of a sweep's datagrams could be dropped unseen, since the relays asked again.
+And without a rise in delay as a second signal, a third of a sweep's datagrams could be dropped unseen, since the relays asked again.
 
 ## As shipped
 
@@ -48,13 +51,14 @@ With the command above, whose first sweep is three times as fast as Larkspur's w
 
 | | Before | After |
 |---|--:|--:|
-| Verified of 30, seeds 1 to 3 | 26, 20, 23 | 30, 30, 27 |
-| p50 | 2.9, 2.4, 2.7 s | 2.1, 2.3, 2.0 s |
-| 40,000 agents and no limit, with a tenth of the relays dead: p50, slowest | 0.34, 0.92 s | 0.35, 0.93 s |
-| Dropping | 0.35, 0.81 s | 0.35, 0.81 s |
-| Stalling | 0.37, 1.25 s | 0.37, 1.25 s |
+| Verified of 30, seeds 1 to 3 | 26, 20, 23 | 30, 27, 28 |
+| p50 | 2.9, 2.4, 2.7 s | 2.4, 2.8, 2.3 s |
+| 40,000 agents and no limit, with a tenth of the relays dead: p50, slowest | 0.34, 0.92 s | 0.35, 0.91 s |
+| Dropping | 0.35, 0.81 s | 0.35, 0.83 s |
+| Stalling | 0.37, 1.25 s | 0.37, 1.30 s |
 
 ## What is still wrong
 
 - **A cold start on such machines can still miss a few questions.** Batches that overlap each send their own large retry, at the same time.
+- **One slow machine still looks like bad relays.** With LANs, one seed in four overshot at the start, waited for three lossy sweeps, and missed 2 of 60.
 - **At 600 a minute, too few questions are refused.** These machines carry about 400 a minute. Questions wait up to 2 s for a batch that then takes 3 s, and end `incomplete` or `suspect`.

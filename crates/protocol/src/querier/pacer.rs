@@ -7,7 +7,7 @@
 //!
 //! *Loss.* Short queues drop receipts instead. Loss cuts the rate limit to the rate at which
 //! receipts were delivered, as in TCP Westwood. Clean sweeps then raise it, and a rise that brings
-//! loss or a jump in delay is taken back and tried again in smaller steps, as in BIC's search.
+//! loss or delay is taken back and tried again in smaller steps, as in BIC's search.
 //!
 //! Both signals act on later sweeps. While sweeps overlap, a window also bounds the hosts that have
 //! been asked and not yet heard.
