@@ -77,7 +77,7 @@ At 1,200, batches were full, at 16 questions. Most first trips missed under 100 
 
 ### With the new rate limit
 
-[rate-limit.md](rate-limit.md) describes it. These are one run each of `3b52a61`, on another 30 machines of the same sizes, so the machines may explain some of the gain.
+[rate-limit.md](rate-limit.md) describes it. These are one run each of `3b52a61`, on another 30 machines of the same sizes, so the machines may explain some of the gain. In that commit large retries still paused first trips.
 
 | LANs | A minute | Verified and saved | p50 | p90 | Slowest reply |
 |---|--:|--:|--:|--:|--:|
