@@ -12,7 +12,7 @@ use crate::{
     Time,
     querier::fleet_state::FleetState,
     tuning::TUNING,
-    wire::{Method, Seats, Task, Work},
+    wire::{Method, Seats, Work},
 };
 
 #[derive(Default)]
@@ -50,18 +50,14 @@ impl Batch {
     }
 
     pub(super) fn ask_sample(&mut self, trip: u8, fleet: &FleetState) {
-        let topology = &self.receipts.topology;
+        let topology = self.receipts.topology.clone();
         let by_part = topology.seats_of(self.sample.hosts.iter().copied());
         for (at, expected) in by_part.into_iter().enumerate() {
             let expected = expected & self.missing_in(at);
-            if let Some(joined_sweep) = self.parts[at].joined_sweep.filter(|_| !expected.is_empty())
-            {
+            if !expected.is_empty() {
                 let (absent, method) = (Seats::default(), Method::Singly);
                 let work = Work::Receipts { expected, absent, method };
-                let task = Task { trip, part: topology.parts[at].id, work };
-                let (sweep, routes) =
-                    (&self.joined_sweeps[joined_sweep].sweep, fleet.routes(topology, at));
-                self.orders.push(sweep, &routes, &task, expected.len() as f64);
+                self.order(trip, at, work, &fleet.routes(&topology, at), expected.len() as f64);
             }
         }
     }

@@ -139,8 +139,8 @@ impl Batch {
         (expected, absent): (Seats, Seats),
         fleet: &FleetState,
     ) {
-        let (topology, state) = (&self.receipts.topology, &mut self.parts[at]);
-        let (part, all) = (topology.parts[at].id, fleet.routes(topology, at));
+        let (topology, state) = (self.receipts.topology.clone(), &mut self.parts[at]);
+        let all = fleet.routes(&topology, at);
         let relays: Vec<_> = all.chunk_by(|a, b| a.last() == b.last()).collect();
         let slowdown = topology.hosts.len() as f64 / self.missing as f64;
         let are_few = self.missing <= TUNING.few_hosts;
@@ -166,10 +166,15 @@ impl Batch {
                 state.folding.extend(routes.iter().copied().cloned());
             }
         }
-        if let Some(joined_sweep) = state.joined_sweep {
-            let task = Task { trip, part, work: Work::Receipts { expected, absent, method } };
-            let cost = cost * expected.len() as f64 + absent.len() as f64;
-            self.orders.push(&self.joined_sweeps[joined_sweep].sweep, &routes, &task, cost);
+        let cost = cost * expected.len() as f64 + absent.len() as f64;
+        self.order(trip, at, Work::Receipts { expected, absent, method }, &routes, cost);
+    }
+
+    /// Queues an order for part `at`, in the sweep that the first trip sent there.
+    pub(super) fn order(&mut self, trip: u8, at: usize, work: Work, routes: &[&Route], cost: f64) {
+        if let Some(joined_sweep) = self.parts[at].joined_sweep {
+            let task = Task { trip, part: self.receipts.topology.parts[at].id, work };
+            self.orders.push(&self.joined_sweeps[joined_sweep].sweep, routes, &task, cost);
         }
     }
 }
