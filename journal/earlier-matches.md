@@ -55,7 +55,7 @@ Those trials change no leader, so they show only that the rest is no weaker.
 
 ## What is still wrong
 
-- **The audit has not been repeated** with these rules.
 - **A query that was never saved is passed on only by an answer to the same wording.** A reworded question's answer used to pass it on as well.
 - **A question that is cured a host at a time excuses nobody,** since the share is rounded down. Its crashed hosts did match when they were last heard.
-- **If five or more matches are cured just as all the rest are hidden,** a reworded question has no overlap with the old one. Its answer lists the hidden hosts, and is `verified`.
+- **If five or more matches are cured just as all the rest are hidden,** a reworded question that also matches some new host has no overlap with the old one. Its answer lists the hidden hosts, and is `verified`.
+  Only asking the old question again could tell that from an unrelated question beside a dark store. [An attack](audit.md#attacks-on-the-changes-since-c0e1a8f) closed the case without a new host, and two others.

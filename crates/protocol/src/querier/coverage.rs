@@ -11,7 +11,7 @@ use tallyproof_sketch::{
 
 use super::{
     batch::{OpenQuery, Presence, Receipts},
-    blame::{EarlierMatches, Missing},
+    blame::{EarlierMatches, Missing, Present},
     census,
 };
 use crate::{Time, wire::Seats};
@@ -92,8 +92,9 @@ impl Collected {
         let is_in_scope = |agent| {
             topology.place(agent).is_some_and(|it| scope[it.part as usize].contains(it.seat))
         };
-        let [silent, off] =
-            self.earlier.missing((&self.expression, self.index), receipts, is_in_scope);
+        let present =
+            Present { expression: &self.expression, index: self.index, matched: self.matched };
+        let [silent, off] = self.earlier.missing(present, receipts, is_in_scope);
         let unheard_stores = receipts.unheard_stores();
         let testimony = |&(witness, Opening { salt, verdict, value }): &(Checked, Opening)| {
             let (agent, signature) = (witness.agent, witness.signature);

@@ -224,3 +224,54 @@ fn a_new_leader_notices_hidden_matches_though_many_others_have_been_cured() {
     world.unplug(|n| n < 10);
     assert_eq!(world.ask("n <= 39").status, Status::Suspect);
 }
+
+#[test]
+fn a_reworded_question_is_suspect_if_the_matches_that_were_not_cured_are_hidden() {
+    // Scattered over ten stores, or all in `s0`.
+    for step in [1, 60] {
+        for let_through in [0, 1] {
+            let mut world = fleet(11);
+            assert_exactly(&world.ask(&format!("n % {step} == 0 && n < {}", 40 * step)), 40);
+            world.set_fact(10 * step..40 * step, 9000);
+            world.unplug(move |n| n % step == 0 && (let_through..10).contains(&(n / step)));
+            let answer = world.ask(&format!("n < {} && n % {step} < 1", 40 * step));
+            assert_eq!(answer.status, Status::Suspect, "{step}, {let_through}");
+            assert_exactly(&world.ask("false"), 0);
+        }
+    }
+}
+
+/// Evidence cannot tell a cured host from the one on which the question fails.
+#[test]
+fn a_new_leader_notices_hidden_matches_after_a_cure_though_the_question_fails_on_some_host() {
+    let (mut world, question) = (fleet(12), "n < 500 || 1 / (n - 5999) > 5");
+    world.unplug(|n| n % 143 == 71 && n > 500);
+    assert_exactly(&world.ask(question), 500);
+    let before = world.evidence.take().unwrap().statement;
+    world.set_fact(10..500, 9000);
+    assert_exactly(&world.ask(question), 10);
+
+    world.restart_querier(9);
+    world.querier.learn_from(0, &before);
+    world.querier.learn_from(0, &world.evidence.take().unwrap().statement);
+    world.unplug(|n| n < 10);
+    assert_eq!(world.ask(question).status, Status::Suspect);
+}
+
+/// With 1.9% of the fleet unheard, chance explains 19 silent hosts of 500.
+#[test]
+fn matches_that_are_hidden_during_a_cure_look_crashed_only_while_as_many_others_are_silent() {
+    for next in ["n < 500", "n <= 499"] {
+        let mut world = fleet(13);
+        assert_exactly(&world.ask("n < 500"), 500);
+        world.set_fact(19..500, 9000);
+        world.unplug(|n| n < 19 || (n > 1000 && n % 53 == 0));
+        let answer = world.ask("n < 500");
+        assert_exactly(&answer, 0);
+        assert_eq!((answer.interval, answer.silent_hosts.len()), (Some([0, 19]), 19));
+
+        world.heal();
+        world.unplug(|n| n < 19);
+        assert_eq!(world.ask(next).status, Status::Suspect);
+    }
+}

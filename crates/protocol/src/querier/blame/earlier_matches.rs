@@ -50,9 +50,11 @@ struct Asked {
     /// Matches whose witnesses were withheld in a *spoiled* query, meaning a query that lacked the
     /// witnesses of more than a tenth of its sample.
     spoiled: Vec<AgentId>,
-    /// Silent hosts that have been taken out of `matches` by [`Self::to_excuse`]. They are listed
-    /// when this question is asked, but raise no alarm.
+    /// Former matches that may well have been cured, but were not heard to say so. Their silence is
+    /// judged apart, so that they neither raise a false alarm nor cover for hidden `matches`.
     excused: Vec<AgentId>,
+    /// How many matches were cured as those were excused.
+    cured: u32,
 }
 
 /// The hosts that one query revealed to the relays, by requesting their witnesses.
@@ -71,8 +73,19 @@ struct Exposure {
 enum Finding {
     MayMatch,
     NoMatch,
+    /// Evidence does not say on which hosts a question failed.
+    NoMatchOrFailed,
     Unheard,
     Unknown,
+}
+
+/// The query that is being answered.
+#[derive(Clone, Copy)]
+pub struct Present<'a> {
+    pub expression: &'a str,
+    /// Its position in its batch.
+    pub index: usize,
+    pub matched: u32,
 }
 
 /// Earlier matches that one query did not hear.
@@ -132,12 +145,14 @@ impl EarlierMatches {
             [&saved.unheard, &saved.switched_off_matches].map(|it| Vec::from_iter(it.iter()));
         let finding = |agent| {
             let is_covered = saved.cutoff.covers(Rank::of(&saved.rank_key, agent));
-            if !is_latest || failed > 0 || !is_covered || off.binary_search(&agent).is_ok() {
+            if !is_latest || !is_covered || off.binary_search(&agent).is_ok() {
                 Finding::Unknown
             } else if unheard.binary_search(&agent).is_ok() {
                 Finding::Unheard
             } else if sample.contains(&agent) {
                 Finding::MayMatch
+            } else if failed > 0 {
+                Finding::NoMatchOrFailed
             } else {
                 Finding::NoMatch
             }
@@ -162,12 +177,14 @@ impl EarlierMatches {
         let is_still_missing = |agent: &AgentId| may_match(agent) && !matches.contains(agent);
         let spoiled =
             latest(withheld, old.spoiled.iter().copied().filter(is_still_missing), MAX_MATCHES);
-        let newly_excused = old.to_excuse(silence, &finding);
+        let (newly_excused, newly_cured) = old.to_excuse(silence, &finding);
         let excused = latest(
             newly_excused.clone(),
             old.excused.iter().copied().filter(is_still_missing),
             MAX_MATCHES,
         );
+        let cured = if excused.is_empty() { 0 } else { old.cured.saturating_add(newly_cured) };
+        let newly_excused: HashSet<_> = newly_excused.into_iter().collect();
         let kept = old.matches.iter().copied().filter(may_match);
         let matches = latest(matches, kept.filter(|it| !newly_excused.contains(it)), MAX_MATCHES);
         let decoys = latest(decoys, old.decoys.iter().copied(), MAX_DECOYS);
@@ -175,7 +192,8 @@ impl EarlierMatches {
         let has_hosts = !matches.is_empty() || !excused.is_empty();
         if has_hosts && Question::compile(expression).is_ok_and(|it| it.reads_facts()) {
             let (expression, unix_ms) = (expression.into(), unix_ms.max(old.unix_ms));
-            let asked = Asked { expression, unix_ms, matches, decoys, matched, spoiled, excused };
+            let asked =
+                Asked { expression, unix_ms, matches, decoys, matched, spoiled, excused, cured };
             self.0.push_back(Arc::new(asked));
         }
         self.0.retain(|asked| unix_ms.saturating_sub(asked.unix_ms) < REMEMBERED_MS);
@@ -206,27 +224,28 @@ impl EarlierMatches {
     /// `could_match` the present question count.
     pub fn missing(
         &self,
-        (expression, query): (&str, usize),
+        present: Present<'_>,
         receipts: &Receipts,
         could_match: impl Fn(AgentId) -> bool,
     ) -> [Missing; 2] {
         let fleet = receipts.counts();
         let [mut unheard, mut off] = [Missing::default(), Missing::default()];
         for asked in &self.0 {
-            let matches = receipts.count(&asked.matches);
-            let is_same = asked.expression == expression;
-            if !is_same && matches.total() == u64::from(matches.heard) {
+            let [matches, mut excused] =
+                [&asked.matches, &asked.excused].map(|it| receipts.count(it));
+            let is_same = asked.expression == present.expression;
+            if !is_same && [matches, excused].iter().all(|it| it.total() == u64::from(it.heard)) {
                 continue;
             }
+            excused.heard = excused.heard.saturating_add(asked.cured);
             let mut witnesses = receipts.count(&asked.decoys);
             witnesses += matches;
             let threshold = FALSE_ALARMS / if is_same { 2.0 } else { 2.0 * self.0.len() as f64 };
             for (missing, presence) in
                 [(&mut unheard, Presence::Unheard), (&mut off, Presence::SwitchedOff)]
             {
-                let is_unexplained = [matches, witnesses]
-                    .into_iter()
-                    .any(|some| chance(some, fleet, presence) < threshold);
+                let is_unlikely = |some| chance(some, fleet, presence) < threshold;
+                let is_unexplained = is_unlikely(matches) || is_unlikely(witnesses);
                 let is_missing =
                     |&it: &AgentId| receipts.presence(it) == Some(presence) && could_match(it);
                 if is_same {
@@ -235,11 +254,11 @@ impl EarlierMatches {
                 // Relays have already withheld the witnesses of the `spoiled` hosts, so their
                 // silence is suspicious however few they are.
                 let suspects = if is_unexplained { &asked.matches } else { &asked.spoiled };
+                let no_longer_excused = if is_unlikely(excused) { &asked.excused[..] } else { &[] };
                 let mut weight = None;
-                for host in suspects.iter().copied().filter(is_missing) {
-                    let weight = *weight.get_or_insert_with(|| {
-                        asked.weight((expression, query), receipts, &could_match)
-                    });
+                for host in suspects.iter().chain(no_longer_excused).copied().filter(is_missing) {
+                    let weight = *weight
+                        .get_or_insert_with(|| asked.weight(present, receipts, &could_match));
                     missing.listed.insert(host);
                     missing.hidden.extend(is_same.then_some(host));
                     let most = missing.unexplained.entry(host).or_default();
@@ -259,22 +278,29 @@ impl Asked {
     /// Only hosts that are heard can show that they no longer match. If just those were forgotten,
     /// the few that had crashed would be left, and would seem to have gone silent together. So where
     /// chance explains the silent matches, the same share of them is excused, oldest first.
-    fn to_excuse(&self, silence: f64, finding: impl Fn(AgentId) -> Finding) -> Vec<AgentId> {
+    ///
+    /// Also returns how many hosts were cured beside the silent ones that it excuses.
+    fn to_excuse(&self, silence: f64, finding: impl Fn(AgentId) -> Finding) -> (Vec<AgentId>, u32) {
         let found = Vec::from_iter(self.matches.iter().rev().map(|&it| (it, finding(it))));
         let all = |kind| found.iter().filter(move |it| it.1 == kind).map(|it| it.0);
-        let [gone, left, silent] =
-            [Finding::NoMatch, Finding::MayMatch, Finding::Unheard].map(|it| all(it).count());
+        let [cured, unsure, left, silent] =
+            [Finding::NoMatch, Finding::NoMatchOrFailed, Finding::MayMatch, Finding::Unheard]
+                .map(|it| all(it).count());
+        let gone = cured + unsure;
         let chance = chance_of_at_least(silent as u64, (gone + left + silent) as u64, silence);
         let share = if chance < FALSE_ALARMS { 0 } else { silent * gone / (gone + left).max(1) };
-        all(Finding::Unheard).filter(|it| !self.spoiled.contains(it)).take(share).collect()
+        let silent = all(Finding::Unheard).filter(|it| !self.spoiled.contains(it)).take(share);
+        let excused = silent.chain(all(Finding::NoMatchOrFailed)).collect();
+        (excused, if share > 0 { cured as u32 } else { 0 })
     }
 
     /// How many matches of the present query each of this question's remembered matches represents.
     /// The matches that were heard show how far the two questions overlap, so an unheard store does
-    /// not make unrelated questions suspect.
+    /// not make unrelated questions suspect. But they show nothing if the present question could be
+    /// this one reworded, and they have merely been cured.
     fn weight(
         &self,
-        (expression, query): (&str, usize),
+        present: Present<'_>,
         receipts: &Receipts,
         could_match: impl Fn(AgentId) -> bool,
     ) -> f64 {
@@ -283,14 +309,26 @@ impl Asked {
             .iter()
             .filter(|&&it| could_match(it))
             .filter_map(|&it| receipts.verdicts(it));
-        let heard: Vec<_> = heard.map(|verdicts| verdicts.get(query)).collect();
+        let heard: Vec<_> = heard.map(|verdicts| verdicts.get(present.index)).collect();
         let matching = heard.iter().filter(|&&verdict| verdict == Verdict::Match).count();
-        let overlap = if self.expression == expression || heard.len() < MIN_HEARD_FOR_OVERLAP {
+        let may_be_same = self.expression == present.expression
+            || (matching >= present.matched as usize
+                && self.reads_no_more_than(present.expression));
+        let overlap = if may_be_same || heard.len() < MIN_HEARD_FOR_OVERLAP {
             1.0
         } else {
             matching as f64 / heard.len() as f64
         };
-        overlap * (f64::from(self.matched) / self.matches.len() as f64).max(1.0)
+        overlap * (f64::from(self.matched) / self.matches.len().max(1) as f64).max(1.0)
+    }
+
+    /// Whether the other question reads every fact that this one does.
+    fn reads_no_more_than(&self, other: &str) -> bool {
+        let [own, other] = [&self.expression, other].map(|it| Question::compile(it).ok());
+        let reads = |(own, other): (Question, Question)| {
+            own.facts().all(|fact| other.facts().any(|it| it == fact))
+        };
+        own.zip(other).is_some_and(reads)
     }
 }
 

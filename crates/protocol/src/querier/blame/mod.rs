@@ -3,5 +3,5 @@
 mod earlier_matches;
 mod relays;
 
-pub use earlier_matches::{EarlierMatches, Missing};
+pub use earlier_matches::{EarlierMatches, Missing, Present};
 pub use relays::{Accusations, Droppers, withheld_stores};
