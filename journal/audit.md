@@ -47,6 +47,28 @@ Two more results keep the promises, but a reader should know them.
 - **One `verified` answer listed four stores as unheard, though each had a live relay,** and named those relays. It was asked as a tenth of the relays were killed, and lacked no match. Another, just as an isolated querier rejoined, listed two.
   Ten such kills in the tests' fleet did not repeat it. Starved relays may be the cause, but **we did not find it**. In all, 41 of 109,615 unproven namings had no fault at that relay, its parents or its stores.
 
+## Attacks on the changes since `c0e1a8f`
+
+These ran in the tests' fleet in memory, with 2,400 to 12,000 agents. Those on earlier matches were tried both scattered and bunched. Each fix has a test that failed before it.
+
+    cargo test -p tallyproof-protocol --test fleet -- cure drops_other_parts
+
+| Strategy | Before | The rule now |
+|---|---|---|
+| **Hide the rest at a cure.** 30 of 40 matches are cured, relays hide the other 10, and the analyst rewords the question. The cured hosts made it look unrelated. | `verified, exact`, **0 of 10**. Also 0 of 100 that were left of 500. | A question that reads the same facts and matches no other host overlaps wholly. `suspect`. |
+| **Wait for a new leader.** 490 of 500 are cured, and the question fails on one host. Followers then forgot nobody, so chance explained 10 silent hosts. | `verified, exact`, **0 of 10** | They excuse the hosts that were cured or failed, and judge the others apart. `suspect`. |
+| **Get matches excused.** Relays silence 1.9% of the fleet for the one query that finds 481 of 500 cured, and the other 19 for good. | `verified, exact`, **0 of 19** from then on, and with an interval of 0 to 0 if reworded | An excuse lasts only while the fleet's silence explains it. `suspect` once the cover ends. While it lasts, this is [a limit](../docs/threat-model.md#hiding): they look just like crashed hosts. |
+| **Give up routes slowly.** One top relay of three drops two other parts in each sweep, which is just heavy loss, at 300 questions a minute. | 13 of 60 took over 1.5 s, and the longest **2.7 s** | Loss that lies behind one relay changes routes, and not the rate. At most 0.44 s. |
+
+The first rule has a price: while a store with earlier matches is dark, a count of 0 on the same facts is `suspect`. These got no wrong answer, no refusal, and no wait over 1.2 s:
+
+| Strategy | Result |
+|---|---|
+| One top relay drops every first trip and rescues the retries, spoils every tag, or is 150, 400 or 900 ms late. | 240 of 240 right, within 0.76 s. |
+| A stolen agent gives notice, and then answers every second sweep, or claims to match and never signs. | 120 of 120 right, within 0.97 s. |
+| A fleet of 300 parts comes back from total silence, with a top relay dropping and two of a store's relays dead. | 4 of 4 right, within 1.2 s. |
+| A top relay drops the witnesses of half of the relays below, while none, one or both of the other two are dead. | 0, 0 and **33 honest relays were named without proof,** in three seeds of 30 questions, and none was convicted. That is [the known price](naming-relays.md) of naming masked droppers. |
+
 ## Attacks on the changes since `51e0f21`
 
 These ran in the tests' fleet in memory, with 1,200 to 6,000 agents, from one seed unless more are given. Each fix has a test that failed before it.

@@ -280,3 +280,25 @@ fn matches_that_two_of_a_stores_three_relays_leave_out_are_waited_for() {
     let short = (0..200).filter(|_| world.ask("n % 12 == 0 && n < 30").count != Some(3)).count();
     assert!(short <= 2, "{short} of 200");
 }
+
+/// Two parts are just over `heavy_loss`, and the relay keeps its other routes for later sweeps.
+#[test]
+fn a_top_relay_that_drops_other_parts_in_each_sweep_delays_no_answer_for_long() {
+    let mut world = World::with_stores(12_000, 60, 40, 3, 2);
+    (0..4).for_each(|_| assert_exactly(&world.ask("n < 0"), 0));
+    let mut dropped = BTreeMap::<_, BTreeSet<_>>::new();
+    world.corrupt(&[RelayId(0)], move |sweep, reply| {
+        let Content::Receipts { part, .. } = reply.content else { return Some(reply) };
+        let stores = dropped.entry(sweep.id()).or_default();
+        stores.extend((stores.len() < 2 && reply.trip == 0).then_some(part.store));
+        (reply.trip > 0 || !stores.contains(&part.store)).then_some(reply)
+    });
+    let mut tickets = Vec::new();
+    for turn in 0..47_usize {
+        tickets.extend((turn < 40).then(|| world.submit("n % 60 < 2 && n < 1200").unwrap()));
+        world.pass(ms(200));
+        if let Some(due) = turn.checked_sub(6).and_then(|it| tickets.get(it)) {
+            assert_exactly(&world.replies.remove(due).flatten().expect("it took over 1.4 s"), 40);
+        }
+    }
+}

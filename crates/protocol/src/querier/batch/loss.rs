@@ -1,5 +1,7 @@
 //! Measures what a trip lost, and whether congestion or a failed route is the likelier cause.
 
+use std::collections::HashMap;
+
 use super::{Batch, Presence, part::RESCUES_TO_SWITCH};
 use crate::{
     querier::pacer::Loss,
@@ -51,8 +53,19 @@ impl Batch {
             .map(|at| lost(at) as f64 / self.parts[at].expected.len() as f64)
             .collect();
         shares.sort_unstable_by(f64::total_cmp);
-        let overall = parts.map(lost).sum::<usize>() as f64 / self.expected as f64;
-        Some(Loss { overall, median: *shares.get(shares.len() / 2)? })
+        let median = *shares.get(shares.len() / 2)?;
+        // A change of route cures loss that lies behind one relay. That relay could otherwise give
+        // up a few of its parts in each sweep, and have the rate cut every time.
+        let mut behind = HashMap::<_, usize>::new();
+        for at in parts.clone() {
+            let can_avoid = |relay: &&_| topology.routes(at).iter().any(|it| !it.contains(relay));
+            for &relay in self.parts[at].first_route.iter().flatten().filter(can_avoid) {
+                *behind.entry(relay).or_default() += lost(at);
+            }
+        }
+        let (all, most) = (parts.map(lost).sum::<usize>(), behind.into_values().max().unwrap_or(0));
+        let is_one_relay = median == 0.0 && most > 0 && all - most <= TUNING.few_hosts;
+        (!is_one_relay).then(|| Loss { overall: all as f64 / self.expected as f64, median })
     }
 
     /// Each part whose first route failed or was slow, with that route, and with the route that
