@@ -97,6 +97,18 @@ Somebody who had written none of them checked these, and broke the code on purpo
 | `facts/tests/logs.rs` and `tail.rs` (`125880a`) | Stricter. They demanded that a bad line be ignored, which could give an answer from old rows. They now demand that the facts be missing, and that other logs be spared. Junk had to leave the other osquery tests, where any test of a missing table would now pass for the wrong reason. Suricata's test keeps it. |
 | The fuzzer's seeds (`6834661`) | Stricter: eight kinds of datagram and not seven, and an attacker that can ping. A new action changes what a saved script means, but the one saved input is a registry. |
 
+## From `c0e1a8f` on
+
+Somebody who had written none of them checked these. One had become looser, and is tightened as far as the new rule allows.
+
+| Test | Verdict |
+|---|---|
+| The pacer's `the_limit_grows_back_fast_...` (`d988216`) | Looser, since [the rule changed](rate-limit.md): a rise is under 2% after five episodes of loss, where it was after two. In between, any fall would do. Each rise must now be under half of the last, and the second under 20%. The bound on what a short queue loses is in another test, which is unchanged. |
+| The pacer's `loss_in_a_few_parts_slows_the_sweep_only_...` (`d988216`) | As strict. The same losses, and only the sixth may slow the sweep. It now lets a rise be taken back, and a new test demands that this goes no further. Neither test saw that one relay could now have the rate quartered in every sweep: see [the audit](audit.md#attacks-on-the-changes-since-c0e1a8f). |
+| `strangers_hold_few_connections_...` (`67afb01`) | As strict. The same 1,200 hosts among the same strangers must each get a 200. Only the client's waiting for one reply before the next request is gone. Read and not run. |
+| The console's `a watch becomes a monitor ...` (`67afb01`) | Stricter. It still demands one firing, with its exact count, and now also that 10 is not above 10. Read and not run. |
+| `racing_repeats_save_one_answer_...` (`3d4da99`) | As strict. It demands exactly one answer, and after a sync a second one could not be missed. Reads without a sync are still checked on the line before. Read and not run. |
+
 ## Their subject is gone
 
 - **Gossip and convoys:** the two tests of notes, and the fuzz input `endless-convoy`, a script for the old wire format. The fuzz targets still fail on a late answer or a timer that spins.

@@ -246,8 +246,8 @@ mod tests {
         let losses = [0.1, 0.1, 0.0, 0.1, 0.0, 0.1, 0.0, 0.1, 0.0, 0.1, 0.0];
         let changes = losses.map(|loss| change(&mut pacer, loss, loss));
         let rises = [2, 4, 6, 8, 10].map(|at| changes[at]);
-        assert!(rises.is_sorted_by(|a, b| a > b), "{rises:?}");
-        assert!(rises[0] > 1.4 && (1.001..1.02).contains(&rises[4]), "{rises:?}");
+        assert!(rises.is_sorted_by(|a, b| a - 1.0 > 2.0 * (b - 1.0)), "{rises:?}");
+        assert!(rises[0] > 1.4 && rises[1] < 1.2 && (1.001..1.02).contains(&rises[4]), "{rises:?}");
     }
 
     #[test]
