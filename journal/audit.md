@@ -65,6 +65,8 @@ The first rule has a price: while a store with earlier matches is dark, a count 
 | Strategy | Result |
 |---|---|
 | One top relay drops every first trip and rescues the retries, spoils every tag, or is 150, 400 or 900 ms late. | 240 of 240 right, within 0.76 s. |
+| It passes on two or seven other parts late in each sweep. | 90 of 90 right, within 0.94 s. |
+| It invents 2,000 orders, numbered so that each gets [a late copy](bursts.md). | Its child sent 21 times the bytes, where it sends 17 times without late copies, and stopped after 0.1 s. Most is the sweep, which the child appends. |
 | A stolen agent gives notice, and then answers every second sweep, or claims to match and never signs. | 120 of 120 right, within 0.97 s. |
 | A fleet of 300 parts comes back from total silence, with a top relay dropping and two of a store's relays dead. | 4 of 4 right, within 1.2 s. |
 | A top relay drops the witnesses of half of the relays below, while none, one or both of the other two are dead. | 0, 0 and **33 honest relays were named without proof,** in three seeds of 30 questions, and none was convicted. That is [the known price](naming-relays.md) of naming masked droppers. |
