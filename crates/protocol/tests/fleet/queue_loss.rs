@@ -42,6 +42,19 @@ fn a_count_is_exact_though_links_between_relays_are_out_whenever_a_datagram_is_f
     assert_exactly(&world.ask("n < 30"), 30);
 }
 
+#[test]
+fn a_host_with_one_path_that_comes_back_is_counted_though_its_first_reply_is_lost() {
+    let mut world = World::new(1200, 12, 1, 1);
+    world.warm_up();
+    world.unplug(|n| n == 0);
+    assert_eq!(world.ask("n < 5").unheard_count, 1);
+    world.heal();
+    let (port, mut first_spoke) = (world.agent_port(0), None);
+    world
+        .drop_if(move |sent| sent.from == port && *first_spoke.get_or_insert(sent.now) == sent.now);
+    assert_exactly(&world.ask("n < 5"), 5);
+}
+
 /// Every link is out a fifth of the time, for 100 ms at once.
 fn lose_in_bursts(world: &mut World) {
     world.loss = 0.0;

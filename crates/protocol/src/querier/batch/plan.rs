@@ -65,9 +65,9 @@ impl Batch {
             return;
         }
         self.retries += 1;
-        // Where links lose in bursts, a running host can miss a whole sweep. So from the third trip
-        // on, ask again the hosts that the last sweep did not hear, if they are few.
-        let asks_silent = trip > 1 && self.receipts.counts().unheard as usize <= TUNING.few_hosts;
+        // The first trip asks a silent host only once, which may fail though the host is back. So
+        // ask the silent hosts again, if they are few.
+        let asks_silent = self.receipts.counts().unheard as usize <= TUNING.few_hosts;
         // Repeating the probes of a whole fleet would cost more than a sweep, many times a second.
         let probed_parts = self.parts.iter().filter(|part| !part.probes.is_empty()).count();
         let probes_again =

@@ -160,7 +160,8 @@ impl Batch {
         let sent_at = self.orders.sent_at;
         // If no witness at all has come, they are more likely queued than lost, so do not repeat.
         // The exception is a query with so few witnesses that one burst could take them all.
-        let repeats = self.repeats() && left.witnesses < self.needed_witnesses().max(TUNING.decoys);
+        let is_queued = left.witnesses >= self.needed_witnesses() && left.witnesses > TUNING.decoys;
+        let repeats = self.repeats() && !is_queued;
         // The first receipts and the first witnesses measure the links, so they are waited for.
         let is_measuring = trip.number == 0 || (trip.number == 1 && trip.witnesses > 0);
         if repeats && !is_measuring {
@@ -206,6 +207,10 @@ impl Batch {
         } else if self.is_too_silent() || (0..self.parts.len()).any(is_rescuing) {
             // A host whose first route failed may have one relay left, which needs time to retry.
             rtt.timeout()
+        } else if self.repeats() && self.missing > 0 {
+            // Under bursts each repeat brings only some hosts, so go on while repeats bring any.
+            let gained_at = self.heard_at.unwrap_or_default().min(self.progress.1);
+            (gained_at - self.asked_at) + rtt.timeout()
         } else if self.receipts.counts().unheard > 0 {
             // Some host has nearly always just died, so this is the usual wait: one round trip. A
             // new querier's estimate may be too short, so wait longer than the quickest receipt
@@ -215,7 +220,8 @@ impl Batch {
         } else {
             Duration::ZERO
         };
-        self.asked_at + wait
+        // On short links, jitter can be many round trips. Hence a floor, as under TCP's timeout.
+        self.asked_at + if self.missing > 0 { wait.max(TUNING.initial_rtt) } else { wait }
     }
 
     /// When to give up on the missing witnesses. A witness gets a round trip longer than its
