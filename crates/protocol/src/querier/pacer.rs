@@ -35,8 +35,10 @@ pub struct Pacer {
     pub rate_limit: f64,
     /// The share by which the next clean sweep raises the rate.
     growth: f64,
-    /// The rate of the last sweep, if that sweep raised the limit.
-    raised_from: Option<f64>,
+    /// The rate of the last sweep without loss, and whether the limit is still what that sweep
+    /// raised it to.
+    clean_rate: f64,
+    has_risen: bool,
     /// How many more sweeps in a row may have heavy loss before it is taken for congestion.
     patience: u8,
     /// When a trip's loss was last taken into account.
@@ -62,7 +64,8 @@ impl Pacer {
             queueing: 2 * TUNING.jitter,
             rate_limit: TUNING.initial_hosts_per_s,
             growth: TUNING.max_growth,
-            raised_from: None,
+            clean_rate: f64::INFINITY,
+            has_risen: false,
             patience: TUNING.route_changes,
             judged_at: Time::default(),
             slowed_at: Time::default(),
@@ -95,7 +98,8 @@ impl Pacer {
     ///
     /// Loss in most parts is congestion, and cuts the limit at once. Loss in a few parts may come
     /// from bad relays, which a slower sweep would not cure. So it only takes back the last rise,
-    /// unless it follows a cut or outlasts the changes of route that each lossy sweep brings.
+    /// or leaves `slack` under the last clean rate, unless it is heavy and either follows a cut or
+    /// outlasts the changes of route that each lossy sweep brings.
     pub fn take_loss(&mut self, now: Time, started_at: Time, hosts: usize, loss: Loss) {
         // A trip that began before the last adjustment cannot show its effect.
         if started_at < self.judged_at {
@@ -107,14 +111,17 @@ impl Pacer {
         if !is_widespread && loss.overall <= TUNING.congestion_loss {
             // The limit grows from the rate that was used, which delay may have kept lower (RFC 7661).
             let raised = (rate * (1.0 + self.growth)).min(TUNING.max_hosts_per_s);
-            self.raised_from = (raised > self.rate_limit).then_some(rate);
+            (self.clean_rate, self.has_risen) = (rate, raised > self.rate_limit);
             self.rate_limit = self.rate_limit.max(raised);
             self.growth = (self.growth * REGROW).min(TUNING.max_growth);
             self.patience = TUNING.route_changes;
             return;
         }
-        self.take_back_rise();
+        let has_risen = self.take_back_rise();
         if !is_widespread && loss.overall <= TUNING.heavy_loss {
+            if !has_risen {
+                self.rate_limit = self.rate_limit.min(self.clean_rate / TUNING.slack);
+            }
             self.patience = TUNING.route_changes;
         } else if !is_widespread && self.patience > 0 {
             self.patience -= 1;
@@ -127,10 +134,13 @@ impl Pacer {
         }
     }
 
-    fn take_back_rise(&mut self) {
-        if let Some(rate) = self.raised_from.take() {
-            (self.rate_limit, self.growth) = (rate, (self.growth / SHRINK).max(TUNING.min_growth));
+    /// Returns whether there was a rise to take back.
+    fn take_back_rise(&mut self) -> bool {
+        if self.has_risen {
+            self.rate_limit = self.clean_rate;
+            self.growth = (self.growth / SHRINK).max(TUNING.min_growth);
         }
+        std::mem::take(&mut self.has_risen)
     }
 
     /// The time from one batch to the next while questions keep coming: the length of a first trip,

@@ -54,8 +54,8 @@ impl Batch {
             .collect();
         shares.sort_unstable_by(f64::total_cmp);
         let median = *shares.get(shares.len() / 2)?;
-        // A change of route cures loss that lies behind one relay. That relay could otherwise give
-        // up a few of its parts in each sweep, and have the rate cut every time.
+        // Loss that lies behind one relay never counts as heavy. That relay could otherwise give up
+        // a few of its parts in each sweep, and have the rate cut every time.
         let mut behind = HashMap::<_, usize>::new();
         for at in parts.clone() {
             let can_avoid = |relay: &&_| topology.routes(at).iter().any(|it| !it.contains(relay));
@@ -65,7 +65,9 @@ impl Batch {
         }
         let (all, most) = (parts.map(lost).sum::<usize>(), behind.into_values().max().unwrap_or(0));
         let is_one_relay = median == 0.0 && most > 0 && all - most <= TUNING.few_hosts;
-        (!is_one_relay).then(|| Loss { overall: all as f64 / self.expected as f64, median })
+        let overall = all as f64 / self.expected as f64;
+        let at_most = if is_one_relay { TUNING.heavy_loss } else { 1.0 };
+        Some(Loss { overall: overall.min(at_most), median })
     }
 
     /// Each part whose first route failed or was slow, with that route, and with the route that
