@@ -57,8 +57,23 @@ With the command above, whose first sweep is three times as fast as Larkspur's w
 | Dropping | 0.35, 0.81 s | 0.35, 0.83 s |
 | Stalling | 0.37, 1.25 s | 0.37, 1.30 s |
 
+## Light loss
+
+A change elsewhere made `sweeps_slow_down_for_a_network_three_times_as_slow_too` fail, and the test was right. On seven seeds, three had a sweep that dropped over a quarter of its asks. The rate stayed a fifth above
+what the network carried, since relays asked again, and what was left looked like one relay's loss. Such loss now takes back the last rise. If there was none, the rate goes to the last clean one divided by 1.3, and no lower, so bad relays gain little.
+
+| Of seven seeds | Over a quarter | Asks dropped in ten sweeps, on average |
+|---|--:|--:|
+| Before | 3 | 45,000 |
+| One relay's loss takes back a rise | 3 | 71,000 |
+| **And the step down** | 1 | 41,000 |
+| And a rise in delay goes back two steps | 1 | 33,000 |
+
+We left the last out, by reasoning: on one machine delay rises whenever sweeps overlap, and the rate would ratchet down.
+
 ## What is still wrong
 
+- **One seed in seven still overshoots** in that setting.
 - **A cold start on such machines can still miss a few questions.** Batches that overlap each send their own large retry, at the same time.
 - **One slow machine still looks like bad relays.** With LANs, one seed in four overshot at the start, waited for three lossy sweeps, and missed 2 of 60.
-- **At 600 a minute, too few questions are refused.** These machines carry about 400 a minute. Questions wait up to 2 s for a batch that then takes 3 s, and end `incomplete` or `suspect`.
+- **At 600 a minute, too few questions were refused.** These machines carry about 400 a minute. Questions are [now refused sooner](starvation.md), but we have not repeated this run.

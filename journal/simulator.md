@@ -75,6 +75,18 @@ coming back. After that change we ran only those two and the first 500, which pa
 The checker was wrong twice on the way. It left hosts that had lied out of the most that could match, and it took a framer's report for the lie of the
 relay that it named (seed 2783). The seeds, their faults and the time limits stayed as they were.
 
+## Beyond 10,000 seeds
+
+The first 10,000 passed at `67868d0`, and nine of the next 21,000 failed. None gave a wrong count: a host in reach was listed as unheard, or an answer was `suspect` where `verified` is promised.
+The seeds and the promises stayed as they were, and these nine pass at `b98a0f4`. Any change to timing plays a seed out differently, so a pass is weak evidence, and only the first rule has a test of its own.
+
+| Seeds | What happened | The rule now |
+|---|---|---|
+| 13683, 15647, 22669, 22781, 29530 | A host that the last sweep had not heard came back, and its one ask failed. We did not trace the last of these. | If few are unheard, every later trip asks them again. |
+| 11002, 30861 | With 2 ms of delay and up to 40 ms of jitter, a round trip was too short a wait for the last receipts. | A missing host is given at least 160 ms. |
+| 16254 | Under bursts, the querier stopped while each repeat was still bringing hosts. | It goes on until a timeout brings too few. |
+| 10057 | A question with no match has exactly 88 witnesses, and only fewer were repeated. | Up to 88 are. |
+
 ## Fleet tests that were replaced
 
 The tests in `evidence.rs`, and any that are not listed here, keep their bounds.
