@@ -70,8 +70,10 @@ impl Batch {
         let asks_silent = self.receipts.counts().unheard as usize <= TUNING.few_hosts;
         // Repeating the probes of a whole fleet would cost more than a sweep, many times a second.
         let probed_parts = self.parts.iter().filter(|part| !part.probes.is_empty()).count();
-        let probes_again =
-            trip > 1 && self.repeats() && self.is_too_silent() && probed_parts <= TUNING.few_hosts;
+        let probes_again = trip > 1
+            && self.repeats()
+            && self.is_status_at_stake()
+            && probed_parts <= TUNING.few_hosts;
         let has_dead_routes = trip == 1 && self.lacks_only_whole_parts();
         for (part, missing) in missing.into_iter().enumerate() {
             let silent = self.receipts.seats(part, Presence::Unheard) - missing;

@@ -187,8 +187,6 @@ impl Batch {
             unheard: self.missing_in(part).len() as u32,
             switched_off: 0,
         };
-        let all_silence = |part| self.receipts.counts_in(part..part + 1);
-        let is_unheard = |&host| self.receipts.presence(host) == Some(Presence::Unheard);
         let is_rescuing = |at: usize| self.parts[at].rescued > 0 && !self.missing_in(at).is_empty();
 
         let tries = rtt.timeout() * TUNING.tries;
@@ -199,9 +197,7 @@ impl Batch {
         } else if self.exceeds_tolerance(new_silence) || self.not_asked_singly().next().is_some() {
             // The status is at stake, and the last sweep heard these hosts, so they may be slow.
             tries + self.extra_time
-        } else if !self.extra_time.is_zero()
-            && (self.exceeds_tolerance(all_silence) || self.watched.iter().any(is_unheard))
-        {
+        } else if !self.extra_time.is_zero() && self.is_status_at_stake() {
             // The status is at stake, but these hosts were silent before. Allow only for burst loss.
             rtt.timeout() + self.extra_time
         } else if self.is_too_silent() || (0..self.parts.len()).any(is_rescuing) {
@@ -242,6 +238,13 @@ impl Batch {
     fn needed_witnesses(&self) -> usize {
         let needed = self.unanswered().map(|it| it.sketch.iter().count() + it.decoys.len()).max();
         needed.unwrap_or(0)
+    }
+
+    /// Whether the hosts that are unheard, silent ones included, could make an answer suspect.
+    pub(super) fn is_status_at_stake(&self) -> bool {
+        let is_unheard = |&host| self.receipts.presence(host) == Some(Presence::Unheard);
+        self.exceeds_tolerance(|part| self.receipts.counts_in(part..part + 1))
+            || self.watched.iter().any(is_unheard)
     }
 
     /// Whether the fleet or any store has too many unheard hosts, by these counts for each part.
