@@ -50,7 +50,7 @@ impl Querier {
     pub fn health(&self) -> Health {
         let registry = &self.topology.registry;
         let Accusations { proofs, suspected } =
-            Accusations::new(&self.topology, &self.fleet, &[], &[]);
+            Accusations::new(&self.topology, &self.fleet, &[], &[&self.fleet.unheard_stores]);
         let stores =
             self.fleet.unheard_stores.iter().filter_map(|(it, _)| registry.stores.get(it.index()));
         let named = |&(store, hosts): &(StoreId, u32)| {

@@ -262,9 +262,12 @@ impl Querier {
                 // A batch that other queries keep open has yet to update the fleet's state.
                 self.fleet.unheard_stores = receipts.unheard_stores();
             }
+            // If time ran out before every relay had been asked, a store says nothing of its relays.
             let withheld = withheld_stores(&receipts.topology, query);
+            let stores = [&self.fleet.unheard_stores[..], &withheld];
+            let stores = if *is_complete { &stores[..] } else { &[] };
             (collected.proofs, collected.suspected_relays) =
-                Accusations::new(&receipts.topology, &self.fleet, &reports.proofs, &withheld)
+                Accusations::new(&receipts.topology, &self.fleet, &reports.proofs, stores)
                     .for_evidence(&receipts.topology.registry);
             (collected.complete, collected.trips) = (*is_complete, *trips);
             self.earlier.remember_open(query, collected.withheld.clone(), receipts);

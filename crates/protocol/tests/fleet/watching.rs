@@ -258,3 +258,18 @@ fn a_querier_that_is_cut_off_in_mid_sweep_soon_knows_that_it_hears_nobody() {
         assert!(world.querier.hears_nobody(), "cut off after {cut_after_ms} ms");
     }
 }
+
+#[test]
+fn an_answer_that_is_cut_short_names_no_relay_for_the_stores_that_it_had_yet_to_hear() {
+    let mut world = World::with_stores(2400, 60, 40, 3, 16);
+    world.warm_up();
+    let (first, at) = (world.agent_port(0), world.now + Duration::from_millis(150));
+    world.hold_back(move |port| port >= first && port % 2 == 0, 1000);
+    let answer = world.ask_while("n < 30", |world| {
+        if world.now == at {
+            world.querier.cut_short(at);
+        }
+    });
+    assert!(answer.unheard_stores.len() >= 30);
+    assert_eq!(answer.named_relays, []);
+}

@@ -150,12 +150,12 @@ pub struct Accusations<'a> {
 
 impl<'a> Accusations<'a> {
     /// Has a proof for each relay that is quarantined or convicted in `fresh`. Droppers, and relays
-    /// above an unheard or `withheld` store, are only suspected.
+    /// above any of the lists of `stores`, are only suspected.
     pub fn new(
         topology: &Topology,
         fleet: &'a FleetState,
         fresh: &'a [Proof],
-        withheld: &[(StoreId, u32)],
+        stores: &[&[(StoreId, u32)]],
     ) -> Self {
         let registry = &topology.registry;
         let serving = |relay: RelayId| registry.relays.get(relay.index()).filter(|it| !it.removed);
@@ -164,8 +164,8 @@ impl<'a> Accusations<'a> {
             .filter(|proof| serving(proof.relay()).is_some() && proven.insert(proof.relay()))
             .collect();
 
-        let above = [&fleet.unheard_stores, withheld].map(|it| above_unheard_stores(topology, it));
-        let suspected: BTreeSet<_> = fleet.droppers.named(registry).chain(above.concat()).collect();
+        let above = stores.iter().flat_map(|it| above_unheard_stores(topology, it));
+        let suspected: BTreeSet<_> = fleet.droppers.named(registry).chain(above).collect();
         let unproven = suspected.difference(&proven).filter_map(|&relay| serving(relay));
         Self { proofs, suspected: unproven.map(|relay| relay.name.clone()).collect() }
     }
