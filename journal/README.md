@@ -89,7 +89,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | [accounting-trials](accounting-trials.md) | Every trial again, after the changes to retries | No match vanished. Eight faults of pacing were fixed, and a full machine missed the targets for time. |
 | [attack-on-receipts](attack-on-receipts.md) | An independent attack | Twelve holes, all fixed, and five attacks that worked in part. |
 | [attack-on-retries](attack-on-retries.md) | Another, on retries, pacing and handover | Eight holes, all fixed, and two limits. |
-| [audit](audit.md) | An independent recorder and checker, under faults | At 400,000 agents, no wrong or lost answer, and 12 of 590 that should have been verified were not. A feigned outage got a wrong count, now fixed. |
+| [audit](audit.md) | An independent recorder and checker, under faults | At 400,000 agents every promise was kept. Hiding matches during a cure got wrong counts in memory, now fixed. |
 | [replaced-tests](replaced-tests.md) | An independent review of changed fault tests | Most were as strict. Four are looser for a reason, and the rest were tightened. |
 | [attack](attack.md) † | Two independent attacks | Ten holes, all fixed. They missed the worst. |
 | [lying-relays](lying-relays.md) † | Six hostile modes | The targets were met, by attackers that were too weak. |

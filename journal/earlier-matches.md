@@ -5,7 +5,7 @@ So evidence now says which of a question's own matches were hidden, and crashed 
 
 ## The problem
 
-[The audit](audit.md#the-misses) had 22 `suspect` answers in which no more hosts were unheard than churn explains. We followed the silent hosts through its saved evidence.
+[The audit](audit.md#earlier-audits) had 22 `suspect` answers in which no more hosts were unheard than churn explains. We followed the silent hosts through its saved evidence.
 
 **Queriers passed silent hosts from one question to the next.** A querier that read a saved answer remembered the first `probably_hidden` of its `silent_matches` as that question's matches.
 But that set holds the silent matches of every question, in order of ID. While stores were dark, the same few crashed hosts came first each time. At 30,000 agents one such host, which had testified

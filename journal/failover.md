@@ -5,7 +5,7 @@ so one querier sweeps even just after a failure.
 
 ## The problem
 
-[The audit](audit.md#the-last-runs-misses) found answers that were due and were not verified. A leader that reached one top relay of six went on sweeping for all. A leader that lost the relays
+[The audit](audit.md#earlier-audits) found answers that were due and were not verified. A leader that reached one top relay of six went on sweeping for all. A leader that lost the relays
 spoiled what it was collecting. And when a leader died, the four others all swept at once, which on a busy machine left answers `suspect` for seconds.
 
 ## Who should sweep
