@@ -69,6 +69,7 @@ The first rule has a price: while a store with earlier matches is dark, a count 
 Enrolment, roles, backups, retention, key rotation, monitors, indicators, real agents, the console, `ask`, `verify`, `only_if_saved`, bursty loss, duplication by links, hostile agents, damaged or full disks, clock jumps and power cuts.
 Nor revoked hosts, the secrecy of questions, the registry's own signature, or the bytes of a proof. Requests to a querier that was dead or frozen are not held to 5 s.
 The attacks above came before `df63af4` and `b98a0f4`, and only the first also ran on real sockets.
+By our reading of `b98a0f4`, one top relay can lower the rate by a quarter with every two lossy sweeps that follow a clean one, until it has lost its routes. We did not measure that at Larkspur.
 
 ## Earlier audits
 
