@@ -70,6 +70,7 @@ what the network carried, since relays asked again, and what was left looked lik
 | And a rise in delay goes back two steps | 1 | 33,000 |
 
 We left the last out, by reasoning: on one machine delay rises whenever sweeps overlap, and the rate would ratchet down.
+A reviewer then saw that the step down could ratchet too, with one clean sweep after every two lossy ones. It is now taken from the best clean rate since the last cut, and not from the last.
 
 ## What is still wrong
 

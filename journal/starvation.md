@@ -15,7 +15,8 @@ The log of trips showed the loop. A sweep that hears nobody leaves every host on
 It also probes two hosts in each part, over all nine routes. A querier that has never had a witness assumes bursty links, so it repeated those probes every 60 ms, some 25 times. That kept the relays too busy to answer.
 Hearing nobody, the leader gave way to a querier that knew no better, 62 times.
 
-Probes are now repeated only in up to 256 parts, and a sweep that misses more hosts than are tolerated does not raise the limit. At half size on 4 cores, all 40 questions were then verified, in at most 2.2 s.
+Probes are now repeated only in up to 256 parts, and a sweep that misses half of the running hosts does not raise the limit. At half size on 4 cores, all 40 questions were then verified, in at most 2.2 s.
+In that run any silence over the tolerance stopped the growth. That was too wide: a hidden fifth kept the limit at a third of its usual value for as long as the attack lasted.
 
 What began it was the lab's. All its agents started in the same second, and their hellos and retries took the whole machine for a minute or more. They now start one after another.
 

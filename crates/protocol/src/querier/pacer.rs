@@ -35,10 +35,10 @@ pub struct Pacer {
     pub rate_limit: f64,
     /// The share by which the next clean sweep raises the rate.
     growth: f64,
-    /// The rate of the last sweep without loss, and whether the limit is still what that sweep
-    /// raised it to.
-    clean_rate: f64,
-    has_risen: bool,
+    /// The rate of the last sweep, if that sweep raised the limit.
+    raised_from: Option<f64>,
+    /// The highest rate of a clean sweep since the last cut.
+    best_rate: f64,
     /// How many more sweeps in a row may have heavy loss before it is taken for congestion.
     patience: u8,
     /// When a trip's loss was last taken into account.
@@ -64,8 +64,8 @@ impl Pacer {
             queueing: 2 * TUNING.jitter,
             rate_limit: TUNING.initial_hosts_per_s,
             growth: TUNING.max_growth,
-            clean_rate: f64::INFINITY,
-            has_risen: false,
+            raised_from: None,
+            best_rate: 0.0,
             patience: TUNING.route_changes,
             judged_at: Time::default(),
             slowed_at: Time::default(),
@@ -98,7 +98,7 @@ impl Pacer {
     ///
     /// Loss in most parts is congestion, and cuts the limit at once. Loss in a few parts may come
     /// from bad relays, which a slower sweep would not cure. So it only takes back the last rise,
-    /// or leaves `slack` under the last clean rate, unless it is heavy and either follows a cut or
+    /// or leaves `slack` under the best clean rate, unless it is heavy and either follows a cut or
     /// outlasts the changes of route that each lossy sweep brings.
     pub fn take_loss(&mut self, now: Time, started_at: Time, hosts: usize, loss: Loss) {
         // A trip that began before the last adjustment cannot show its effect.
@@ -111,16 +111,18 @@ impl Pacer {
         if !is_widespread && loss.overall <= TUNING.congestion_loss {
             // The limit grows from the rate that was used, which delay may have kept lower (RFC 7661).
             let raised = (rate * (1.0 + self.growth)).min(TUNING.max_hosts_per_s);
-            (self.clean_rate, self.has_risen) = (rate, raised > self.rate_limit);
+            self.raised_from = (raised > self.rate_limit).then_some(rate);
+            self.best_rate = self.best_rate.max(rate);
             self.rate_limit = self.rate_limit.max(raised);
             self.growth = (self.growth * REGROW).min(TUNING.max_growth);
             self.patience = TUNING.route_changes;
             return;
         }
-        let has_risen = self.take_back_rise();
+        let has_risen = self.raised_from.is_some();
+        self.take_back_rise();
         if !is_widespread && loss.overall <= TUNING.heavy_loss {
-            if !has_risen {
-                self.rate_limit = self.rate_limit.min(self.clean_rate / TUNING.slack);
+            if !has_risen && self.best_rate > 0.0 {
+                self.rate_limit = self.rate_limit.min(self.best_rate / TUNING.slack);
             }
             self.patience = TUNING.route_changes;
         } else if !is_widespread && self.patience > 0 {
@@ -130,17 +132,14 @@ impl Pacer {
             let took = (now - started_at).max(TUNING.jitter).as_secs_f64();
             let delivered = hosts as f64 * (1.0 - loss.overall) / took * TUNING.slack;
             let cut = delivered.clamp(rate / DEEPEST_CUT, rate / TUNING.slack);
-            (self.rate_limit, self.patience) = (self.rate_limit.min(cut), 0);
+            (self.rate_limit, self.best_rate, self.patience) = (self.rate_limit.min(cut), 0.0, 0);
         }
     }
 
-    /// Returns whether there was a rise to take back.
-    fn take_back_rise(&mut self) -> bool {
-        if self.has_risen {
-            self.rate_limit = self.clean_rate;
-            self.growth = (self.growth / SHRINK).max(TUNING.min_growth);
+    fn take_back_rise(&mut self) {
+        if let Some(rate) = self.raised_from.take() {
+            (self.rate_limit, self.growth) = (rate, (self.growth / SHRINK).max(TUNING.min_growth));
         }
-        std::mem::take(&mut self.has_risen)
     }
 
     /// The time from one batch to the next while questions keep coming: the length of a first trip,
@@ -281,6 +280,14 @@ mod tests {
             change(&mut pacer, 0.1, 0.0);
             assert!((pacer.rate_limit / before - 1.0).abs() < 1e-3, "{}", pacer.rate_limit);
         }
+    }
+
+    #[test]
+    fn light_loss_that_comes_and_goes_lowers_the_limit_only_once() {
+        let mut pacer = without_queueing();
+        let before = pacer.rate_limit;
+        [0.0, 0.01, 0.01].repeat(20).into_iter().for_each(|it| _ = change(&mut pacer, it, 0.0));
+        assert!((0.75..0.8).contains(&(pacer.rate_limit / before)), "{}", pacer.rate_limit);
     }
 
     #[test]

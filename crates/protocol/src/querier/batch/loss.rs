@@ -38,7 +38,9 @@ impl Batch {
     /// if the loss says nothing about congestion.
     pub(super) fn loss(&self) -> Option<Loss> {
         if self.missing <= TUNING.few_hosts {
-            return (!self.is_too_silent()).then(Loss::default);
+            // A sweep that heard few of the running hosts has not tried the network.
+            let counts = self.receipts.counts();
+            return (counts.heard > counts.unheard).then(Loss::default);
         }
         // A querier's first sweep expects every host, so ignore as many as may simply be down.
         let topology = &self.receipts.topology;
