@@ -37,6 +37,8 @@ pub struct Pacer {
     growth: f64,
     /// The rate of the last sweep, if that sweep raised the limit.
     raised_from: Option<f64>,
+    /// The limit before it was cut, if no clean sweep has followed.
+    cut_from: Option<f64>,
     /// The highest rate of a clean sweep since the last cut.
     best_rate: f64,
     /// How many more sweeps in a row may have heavy loss before it is taken for congestion.
@@ -65,6 +67,7 @@ impl Pacer {
             rate_limit: TUNING.initial_hosts_per_s,
             growth: TUNING.max_growth,
             raised_from: None,
+            cut_from: None,
             best_rate: 0.0,
             patience: TUNING.route_changes,
             judged_at: Time::default(),
@@ -112,7 +115,7 @@ impl Pacer {
             // The limit grows from the rate that was used, which delay may have kept lower (RFC 7661).
             let raised = (rate * (1.0 + self.growth)).min(TUNING.max_hosts_per_s);
             self.raised_from = (raised > self.rate_limit).then_some(rate);
-            self.best_rate = self.best_rate.max(rate);
+            (self.best_rate, self.cut_from) = (self.best_rate.max(rate), None);
             self.rate_limit = self.rate_limit.max(raised);
             self.growth = (self.growth * REGROW).min(TUNING.max_growth);
             self.patience = TUNING.route_changes;
@@ -132,7 +135,16 @@ impl Pacer {
             let took = (now - started_at).max(TUNING.jitter).as_secs_f64();
             let delivered = hosts as f64 * (1.0 - loss.overall) / took * TUNING.slack;
             let cut = delivered.clamp(rate / DEEPEST_CUT, rate / TUNING.slack);
+            self.cut_from.get_or_insert(self.rate_limit);
             (self.rate_limit, self.best_rate, self.patience) = (self.rate_limit.min(cut), 0.0, 0);
+        }
+    }
+
+    /// Undoes the cuts since the last clean sweep, whose loss has turned out to be an outage. Trips
+    /// that are still open met the same outage, so their loss is ignored.
+    pub fn undo_cuts(&mut self, now: Time) {
+        if let Some(limit) = self.cut_from.take() {
+            (self.rate_limit, self.judged_at, self.patience) = (limit, now, TUNING.route_changes);
         }
     }
 
@@ -280,6 +292,16 @@ mod tests {
             change(&mut pacer, 0.1, 0.0);
             assert!((pacer.rate_limit / before - 1.0).abs() < 1e-3, "{}", pacer.rate_limit);
         }
+    }
+
+    #[test]
+    fn an_outage_undoes_every_cut_that_it_caused_and_trips_that_met_it_cut_no_more() {
+        let (mut pacer, later) = (Pacer::new(), Time::default() + Duration::from_secs(3));
+        let before = pacer.rate_limit;
+        assert!(change(&mut pacer, 0.5, 1.0) < 1.0 && change(&mut pacer, 0.5, 1.0) < 1.0);
+        pacer.undo_cuts(later);
+        change(&mut pacer, 0.5, 1.0);
+        assert_eq!(pacer.rate_limit, before);
     }
 
     #[test]

@@ -331,7 +331,7 @@ impl Batch {
             self.extra_time = self.extra_time.min(loss.extra_time());
         }
         if is_first {
-            self.draw_sample(now, pacer.rate_limit, rng);
+            self.draw_sample(now, rng);
             self.mark_overdue();
         }
         // Report the first trip's loss to the pacer. Report a retry's loss only if a quarter of the
@@ -394,8 +394,7 @@ impl Batch {
 
     fn finish(&mut self, now: Time, rtt: &RttEstimator, pacer: &mut Pacer) -> Outcome {
         if self.is_in_outage() {
-            // The loss was an outage and not congestion, so undo any cut that it caused.
-            pacer.rate_limit = pacer.rate_limit.max(self.sample.rate_limit);
+            pacer.undo_cuts(now);
         }
         self.orders.clear();
         self.unasked = 0;

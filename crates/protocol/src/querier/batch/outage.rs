@@ -21,18 +21,16 @@ pub struct Sample {
     /// How many hosts were missing when the sample was drawn.
     drawn_from: usize,
     pub drawn_at: Time,
-    /// The pacer's rate limit before this batch's loss cut it, to be restored after an outage.
-    pub rate_limit: f64,
 }
 
 impl Batch {
-    pub(super) fn draw_sample(&mut self, now: Time, rate_limit: f64, rng: &mut impl Rng) {
+    pub(super) fn draw_sample(&mut self, now: Time, rng: &mut impl Rng) {
         if self.misses_too_many() {
             let topology = &self.receipts.topology;
             let missing =
                 (0..self.parts.len()).flat_map(|at| topology.agents(at, self.missing_in(at)));
             let hosts = missing.sample(rng, TUNING.few_hosts);
-            self.sample = Sample { hosts, drawn_from: self.missing, drawn_at: now, rate_limit };
+            self.sample = Sample { hosts, drawn_from: self.missing, drawn_at: now };
         }
     }
 
