@@ -86,7 +86,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | Entry | What was done | What it found |
 |---|---|---|
 | [hiding](hiding.md) | Every hostile mode, against outbreaks of every shape | No miss in 9,648 simulated answers. In 4.9%, the lost matches were only listed. |
-| [accounting-trials](accounting-trials.md) | Every trial again, after the changes to retries | No match vanished. Eight faults of pacing were fixed, and a full machine missed the targets for time. |
+| [accounting-trials](accounting-trials.md) | Every trial again, after the changes to retries | No match vanished. The first seconds of a hidden fifth are too slow, and loss in bursts gives false alarms. |
 | [attack-on-receipts](attack-on-receipts.md) | An independent attack | Twelve holes, all fixed, and five attacks that worked in part. |
 | [attack-on-retries](attack-on-retries.md) | Another, on retries, pacing and handover | Eight holes, all fixed, and two limits. |
 | [audit](audit.md) | An independent recorder and checker, under faults | At 400,000 agents every promise was kept. Hiding matches during a cure got wrong counts in memory, now fixed. |
@@ -106,6 +106,6 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | Entry | What won | By how much |
 |---|---|---|
 | [rig](rig.md) | Delivering on 5 ms ticks, over 1 ms | About a sixth less CPU. |
-| [simulator](simulator.md) | Seeded faults on virtual time, with real signatures | At first 92 of 200 seeds failed. At `c712339`, 10,000 pass. |
+| [simulator](simulator.md) | Seeded faults on virtual time, with real signatures | At first 92 of 200 seeds failed. The first 10,000 now pass, and later ones found six more faults. |
 | [checking](checking.md) | Recording first, and judging afterwards | It caught a querier that was weakened on purpose, within 75 faults. |
 | [judging-counts](judging-counts.md) | Holding every count against the truth | `bench` had passed exact counts that lacked 9 of 80. |

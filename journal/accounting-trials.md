@@ -1,7 +1,8 @@
 # Every host accounted for: the trials
 
-No match vanished without a trace in any trial, simulated or running, and no honest relay was convicted. The trials found eight faults of pacing and retries, which are fixed, and one seed of 10,000 still fails.
-**The running lab at 400,000 agents missed most targets for time,** on a machine that other work kept full. Of those tried again when it was quieter, only the first seconds of a hidden fifth and the naming of masked droppers still missed.
+No match vanished without a trace in any trial, simulated or running, and no honest relay was convicted. **Two targets are missed:** the first answers under a hidden fifth take up to 4 s, and not 2, and loss in bursts makes honest answers `suspect`.
+
+The first runs at 400,000 agents missed most targets for time, on a machine that other work kept full. Those trials were run again when it was quieter, and both sets of figures are here.
 
 ## How it was measured
 
@@ -45,8 +46,8 @@ The running lab shared 32 cores with compilers, tests, fuzzers and the simulated
 | `honest`: verified and within 15%; suspect; most witnesses | 97%; 1%; 600 | 1,008/1,008; 0; 600 | 100/100; 0; 600 ¹ |
 | `offline`, 2%: suspect; refused | 1%; 0 | 0/1,008; 0 | 0/100; **1** |
 | `subtree`: suspect | 95% | 1,008/1,008, but the gang had the whole fleet | 99/100 |
-| … with `--paths 1`, the relay is named | 95% | **0/1,008**, for the same reason | Not run |
-| `hide-matches`: suspect or within 25%, new and asked again | 95% | 1,008/1,008 each | Not run |
+| … with `--paths 1`, the relay is named | 95% | **0/1,008**, for the same reason | See below |
+| `hide-matches`: suspect or within 25%, new and asked again | 95% | 1,008/1,008 each | See below |
 | `all-modes`, `forgers`, `frame`: good answers | 95% | 1,008/1,008 each | **83/100**, 100/100, 100/100 |
 | … forgers with an honest path, proven; others convicted | all; 0 | 120/120; 0 | 346/346; 0 |
 | `masked-droppers`: large ones named within 10, lowest within 100 | all | 12/12, 60/60 | 2/2, **182/185** |
@@ -78,6 +79,18 @@ had such hosts, 4% of its fleet, and gave all 84 suspect answers.
 
 **`hide-matches` is long because it asks 200 questions, and the last 100 one after another.** Each waits about a second for its withheld witnesses: a median of 0.91 s with 400,000 simulated agents.
 With 100,000 running agents on seven shared cores it took 178 s in all, and met every target. If every answer ran to its deadline, it would take about eight minutes once the fleet is up.
+
+**The last were run on a quiet machine,** but for a compiler beside `hide-matches`.
+
+| Trial | Commit | Running, 400,000 |
+|---|---|---|
+| `hide-matches` | `3ba2b34` | 100/100 suspect or within 25%, and 100/100 when asked again. Medians of 1.1 to 1.2 s |
+| `masked-droppers` | `3ba2b34` | 100/100 good answers. 2/2 large ones named by the seventh question, 185/185 lowest within 100, and no honest relay |
+| `fifth` by store, two runs | `3ba2b34` | 100 and 99 suspect, and **1 refused**. Longest waits after the first 5 s: **2.29 and 2.54 s** |
+| The same | `23a9054` | 97 and 100 suspect, and **3 refused**. After the first 5 s: **3.49 and 4.04 s** |
+| `fifth`, by store and by host | `b5d3984` | 100/100 suspect each, and none refused. Longest waits **4.11 s** and **2.24 s**, and after the first 5 s, 1.88 s and 1.71 s |
+
+Each batch used to restore the rate limit that it had seen before the outage, but overlapping batches had already cut that, and then cut it again. The pacer now undoes all the cuts at once. The last row is one run of that.
 
 **The fifth, simulated at 400,000 agents** (`--seed 2 --questions 40`), met its targets: all 80 suspect, none refused, and longest waits of 1.95 s and 1.18 s.
 
@@ -153,17 +166,14 @@ We guessed that relays which wait for dead hosts made the pacer see a queue, and
 
 ## What is still wrong
 
-**Seeds 6691 and 6974 fail at `11c4a1e`.** Both have bursty links and three layers of relays, and give `suspect` with one match listed as withheld, where `verified` is promised. In 6691 about 50 requests in a row
-are lost on the only path. In 6974 the querier does not repeat its requests at all, and gives up after three trips. At `c9a7e52` only 6691 fails, but we changed nothing for 6974, so it may pass by luck. Both pass with [late copies](bursts.md).
+**The first seconds of a hidden fifth take up to 4.1 s.** To own every path to a fifth of the stores, relays must be over half of the lowest layer, so the first trip loses 58% of the hosts.
+That looks just like a full queue. The rate is cut, and each relay has a slow turn before the silent rest can be called an outage. Asking them all at once would be quicker here, and would feed a real overload.
 
-**The first seconds of a hidden fifth can take over 2 s.** To own every path to a fifth of the stores, relays must be over half of the lowest layer, so the first questions need a turn from each relay. We did not trace the slowest.
+**A few seeds in 100,000 are likely to fail.** The first 10,000 pass at `b5d3984`. [simulator.md](simulator.md#beyond-10000-seeds) has the later ones.
 
 **A night with scattered hosts off is 4 ms slower than the day** in the simulator. We did not trace that, nor the running lab's 8 falsely suspect answers, whose trial had waits at the deadline. They did not recur.
 
-**Masked droppers have not been tried again on the running lab at 400,000.** [Two causes are fixed](naming-relays.md#masked-droppers-were-named-late-or-never), and the simulator names all at that size, the large ones at the seventh question.
-Ten questions take only 3 s, so a slow machine may still miss that target.
-
-**Bursts of 100 ms are too much at 200 questions a minute.** With 10,000 simulated agents over a quarter of the answers are `suspect`. On the running lab all were, or were refused. None was wrong.
+**Bursts of 100 ms are too much at 200 questions a minute.** With 10,000 simulated agents [one answer in seven](bursts.md) is still `suspect`. On the running lab, before the changes there, all were, or were refused. None was wrong.
 With masked droppers as well, 38 honest relays were named without proof in the simulator.
 
 **A starved process of agents looks like an outage.** In one run 12,500 hosts, which is one process's share, went unheard for seconds at a time. We take that to be why only 56 of 100 were exact.

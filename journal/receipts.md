@@ -43,7 +43,7 @@ A question always takes two trips. The querier's work now grows with the fleet: 
 
 - **We expected a much smaller querier, and did not get one.** Without its unit tests it has 3,046 lines, against 2,867. Its named constants fell from 93 to 27, to which
   add the 32 numbers in `tuning.rs`, which it shares with relays and agents. The estimators of loss and the roll call went. Routing, which relays used to do, came in,
-  and so did the exact account of who was heard. By `2c3f81e` it had grown to 4,053 lines against 2,993, unit tests included, with 31 constants and 42 numbers in `tuning.rs`.
+  and so did the exact account of who was heard. By `b5d3984` it had grown to 4,317 lines against 2,993, unit tests included, with 32 constants and 44 numbers in `tuning.rs`.
   Censuses, groups, pings and [the rules against congestion](congestion.md) came in between.
 - **We expected a fixed three trips to be enough.** Seeds with bursty loss, slow stores and stores with one route left each lost hosts. We first added three rules, for fruitless trips,
   dark parts and repeats. At 400,000 hosts they took witnesses that were only late for bursts of loss, and one dead host set off 45 trips. Commit `cc49fe1` replaced them with one question:

@@ -87,6 +87,9 @@ The seeds and the promises stayed as they were, and these nine pass at `b98a0f4`
 | 16254 | Under bursts, the querier stopped while each repeat was still bringing hosts. | It goes on until a timeout brings too few. |
 | 10057 | A question with no match has exactly 88 witnesses, and only fewer were repeated. | Up to 88 are. |
 
+Of 12,000 more at `b98a0f4`, from 31,000 on, two failed. In 42055 the querier waited for silent hosts that it had stopped asking, which is fixed. In 40594 every store has one path, with a round trip of a third of a second and links
+that lose in bursts, and time runs out with 42 of 3,981 hosts still missing. We have no cure for that one.
+
 ## Fleet tests that were replaced
 
 The tests in `evidence.rs`, and any that are not listed here, keep their bounds.

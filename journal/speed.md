@@ -25,6 +25,29 @@ One run of each, where the targets ask for three. The first four are of `84d62bd
 
 Over the ten minutes at 600, memory grew from 5.4 to 7.2 GB. We read it only at the two ends, so **we have not shown that it is flat.** In that run 2,946 of 2,947 counts up to 300 were exactly right, and in the first all 149.
 
+### Memory
+
+We read the anonymous memory of every process during two longer runs at 600 a minute, on smaller fleets. It rises ever more slowly, but **had not stopped rising.** A relay keeps a sweep for 6 s and nothing longer, so we take this to be its heap's high-water mark.
+
+| MB | 100,000 agents: after 1, 3 and 6 minutes | 12,000 agents: after 2, 10 and 20 minutes |
+|---|--:|--:|
+| Relays that serve stores | 897, 1,063, 1,182 | 148, 170, 179 |
+| Queriers and top relays | 550, 606, 618 | 229, 331, 366 |
+| Agents | 707, 738, 767 | 95, 99, 106 |
+
+The second run verified all 12,600. The first shared its cores with the whole test suite, and missed 51 of 4,200.
+
+### Since the new rate limit
+
+One run each of `fb2e03f`, on a quiet machine. All were verified and saved.
+
+| Flags | p50 | p90 | Slowest |
+|---|--:|--:|--:|
+| `--questions 120` | 0.58 s | 0.68 s | 0.99 s |
+| `--rate 100 --questions 100 --faults-at 0.15 --corrupt-relays 0.1 --modes stall` | 0.65 s | 0.96 s | **1.25 s** |
+| The same with `--questions 80 --modes flood`, which named 61 relays without proof | 1.22 s | 1.59 s | **2.01 s** |
+| `--rate 1200 --duration-s 40` | 1.39 s | 1.79 s | 2.41 s |
+
 ## Alternately with the first release
 
 `511407e` and `84d62bd` took turns, three times each, with 41 questions a run. The first run with LANs is the one of 300 above. All were verified. The first release had no churn.
