@@ -104,7 +104,7 @@ fn a_reply_to_a_retry_is_not_taken_for_a_long_round_trip() {
 
 /// Has all the relays share one interface, which passes so many asks in a millisecond and queues
 /// those of 40 ms. Returns a count of those that it has dropped.
-fn share_an_interface(world: &mut World, asks_per_ms: u64) -> Rc<Cell<u64>> {
+pub fn share_an_interface(world: &mut World, asks_per_ms: u64) -> Rc<Cell<u64>> {
     let (dropped, mut room, mut then) = (Rc::new(Cell::new(0)), 0, world.now);
     let counter = dropped.clone();
     world.drop_if(move |sent| {
@@ -123,7 +123,7 @@ fn share_an_interface(world: &mut World, asks_per_ms: u64) -> Rc<Cell<u64>> {
 }
 
 /// How many asks a sweep of 12,000 hosts takes, at four copies each.
-const SWEEP: u64 = 4 * 12_000;
+pub const SWEEP: u64 = 4 * 12_000;
 
 /// The asks that are dropped, and whether the count is exact, for the 12th to the 21st question on
 /// an interface that needs this long for a sweep.

@@ -15,6 +15,7 @@ use tallyproof_sketch::{Answer, Receipt, Serial, Witness};
 
 use crate::{
     interception::{datagram, report},
+    queue_loss::{SWEEP, share_an_interface},
     world::{STORES, World, address, assert_exactly, key, ms, port},
 };
 
@@ -281,18 +282,22 @@ fn matches_that_two_of_a_stores_three_relays_leave_out_are_waited_for() {
     assert!(short <= 2, "{short} of 200");
 }
 
-/// Two parts are just over `heavy_loss`, and the relay keeps its other routes for later sweeps.
-#[test]
-fn a_top_relay_that_drops_other_parts_in_each_sweep_delays_no_answer_for_long() {
-    let mut world = World::with_stores(12_000, 60, 40, 3, 2);
-    (0..4).for_each(|_| assert_exactly(&world.ask("n < 0"), 0));
+fn drop_two_parts_of_each_sweep(world: &mut World, top: RelayId) {
     let mut dropped = BTreeMap::<_, BTreeSet<_>>::new();
-    world.corrupt(&[RelayId(0)], move |sweep, reply| {
+    world.corrupt(&[top], move |sweep, reply| {
         let Content::Receipts { part, .. } = reply.content else { return Some(reply) };
         let stores = dropped.entry(sweep.id()).or_default();
         stores.extend((stores.len() < 2 && reply.trip == 0).then_some(part.store));
         (reply.trip > 0 || !stores.contains(&part.store)).then_some(reply)
     });
+}
+
+/// Two parts are just over `heavy_loss`, and the relay keeps its other routes for later sweeps.
+#[test]
+fn a_top_relay_that_drops_other_parts_in_each_sweep_delays_no_answer_for_long() {
+    let mut world = World::with_stores(12_000, 60, 40, 3, 2);
+    (0..4).for_each(|_| assert_exactly(&world.ask("n < 0"), 0));
+    drop_two_parts_of_each_sweep(&mut world, RelayId(0));
     let mut tickets = Vec::new();
     for turn in 0..47_usize {
         tickets.extend((turn < 40).then(|| world.submit("n % 60 < 2 && n < 1200").unwrap()));
@@ -300,5 +305,23 @@ fn a_top_relay_that_drops_other_parts_in_each_sweep_delays_no_answer_for_long() 
         if let Some(due) = turn.checked_sub(6).and_then(|it| tickets.get(it)) {
             assert_exactly(&world.replies.remove(due).flatten().expect("it took over 1.4 s"), 40);
         }
+    }
+}
+
+/// Just after congestion, delay keeps the rate far under its limit. If light loss brought the limit
+/// down to that rate, one relay could keep it there when the network has recovered.
+#[test]
+fn a_top_relay_that_drops_a_few_parts_after_congestion_lowers_the_limit_by_only_a_quarter() {
+    let mut world = World::with_stores(12_000, 60, 40, 3, 2);
+    (0..6).for_each(|_| assert_exactly(&world.ask("n < 0"), 0));
+    share_an_interface(&mut world, SWEEP / 400);
+    (0..4).for_each(|_| _ = world.ask("n < 0"));
+    world.heal();
+    let before = world.querier.controllers().rate_limit;
+    drop_two_parts_of_each_sweep(&mut world, RelayId(0));
+    for _ in 0..4 {
+        assert_exactly(&world.ask("n % 60 < 2 && n < 1200"), 40);
+        let limit = world.querier.controllers().rate_limit;
+        assert!(limit > 0.75 * before, "{before}, then {limit}");
     }
 }
