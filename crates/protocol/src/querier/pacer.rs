@@ -39,8 +39,9 @@ pub struct Pacer {
     raised_from: Option<f64>,
     /// The limit before it was cut, if no clean sweep has followed.
     cut_from: Option<f64>,
-    /// The highest rate of a clean sweep since the last cut.
-    best_rate: f64,
+    /// The highest limit under which a sweep was clean since the last cut. Delay may have kept that
+    /// sweep slower, but delay passes, and light loss would keep the limit down.
+    best_limit: f64,
     /// How many more sweeps in a row may have heavy loss before it is taken for congestion.
     patience: u8,
     /// When a trip's loss was last taken into account.
@@ -68,7 +69,7 @@ impl Pacer {
             growth: TUNING.max_growth,
             raised_from: None,
             cut_from: None,
-            best_rate: 0.0,
+            best_limit: 0.0,
             patience: TUNING.route_changes,
             judged_at: Time::default(),
             slowed_at: Time::default(),
@@ -101,7 +102,7 @@ impl Pacer {
     ///
     /// Loss in most parts is congestion, and cuts the limit at once. Loss in a few parts may come
     /// from bad relays, which a slower sweep would not cure. So it only takes back the last rise,
-    /// or leaves `slack` under the best clean rate, unless it is heavy and either follows a cut or
+    /// or leaves `slack` under the best clean limit, unless it is heavy and either follows a cut or
     /// outlasts the changes of route that each lossy sweep brings.
     pub fn take_loss(&mut self, now: Time, started_at: Time, hosts: usize, loss: Loss) {
         // A trip that began before the last adjustment cannot show its effect.
@@ -115,7 +116,7 @@ impl Pacer {
             // The limit grows from the rate that was used, which delay may have kept lower (RFC 7661).
             let raised = (rate * (1.0 + self.growth)).min(TUNING.max_hosts_per_s);
             self.raised_from = (raised > self.rate_limit).then_some(rate);
-            (self.best_rate, self.cut_from) = (self.best_rate.max(rate), None);
+            (self.best_limit, self.cut_from) = (self.best_limit.max(self.rate_limit), None);
             self.rate_limit = self.rate_limit.max(raised);
             self.growth = (self.growth * REGROW).min(TUNING.max_growth);
             self.patience = TUNING.route_changes;
@@ -124,8 +125,8 @@ impl Pacer {
         let has_risen = self.raised_from.is_some();
         self.take_back_rise();
         if !is_widespread && loss.overall <= TUNING.heavy_loss {
-            if !has_risen && self.best_rate > 0.0 {
-                self.rate_limit = self.rate_limit.min(self.best_rate / TUNING.slack);
+            if !has_risen && self.best_limit > 0.0 {
+                self.rate_limit = self.rate_limit.min(self.best_limit / TUNING.slack);
             }
             self.patience = TUNING.route_changes;
         } else if !is_widespread && self.patience > 0 {
@@ -136,7 +137,7 @@ impl Pacer {
             let delivered = hosts as f64 * (1.0 - loss.overall) / took * TUNING.slack;
             let cut = delivered.clamp(rate / DEEPEST_CUT, rate / TUNING.slack);
             self.cut_from.get_or_insert(self.rate_limit);
-            (self.rate_limit, self.best_rate, self.patience) = (self.rate_limit.min(cut), 0.0, 0);
+            (self.rate_limit, self.best_limit, self.patience) = (self.rate_limit.min(cut), 0.0, 0);
         }
     }
 
