@@ -64,11 +64,30 @@ The first rule has a price: while a store with earlier matches is dark, a count 
 | A fleet of 300 parts comes back from total silence, with a top relay dropping and two of a store's relays dead. | 4 of 4 right, within 1.2 s. |
 | A top relay drops the witnesses of half of the relays below, while none, one or both of the other two are dead. | 0, 0 and **33 honest relays were named without proof,** in three seeds of 30 questions, and none was convicted. That is [the known price](naming-relays.md) of naming masked droppers. |
 
+## Attacks on the waits and the pacer, up to `b5d3984`
+
+Another attacker ran these in memory, with 1,200 to 12,000 agents and one seed each. Questions came at 300 a minute, except in the feigned outage, and their 40 matches were bunched and scattered by turns.
+No `verified` count was wrong, no question was refused, and no relay was named. Only the first strategy is kept as a test.
+
+    cargo test -p tallyproof-protocol --test fleet -- by_only_a_quarter
+
+| Strategy | Result |
+|---|---|
+| **Hold the rate down.** Congestion has just ended, and one top relay drops two parts of each sweep. The best clean rate was one that delay had kept low. | The limit fell from 74,000 hosts a second to 17,000 and stayed there. **32 of 48 took over 1.5 s,** and the longest 2.3 s. The step is now taken from the best clean *limit*: 57,000, and 1 of 48, at 1.6 s. With no attacker, the longest took 1.2 s. |
+| One top relay drops two parts in two sweeps of three, or all its parts in one of three. | 96 of 96 within 0.61 s. The limit fell from 1,500,000 to 228,000, and now to 1,129,000. |
+| **Feign an outage on a slow network,** which needs 400 ms for a sweep. Another 5% of the stores are hidden in each sweep. | **Every cut is undone while it lasts.** 12 of 12 were `suspect`, after 1.5 to 2.4 s. Once it ended, the next was `verified`, and the limit was cut by the second. Not fixed. |
+| A stolen agent claims to match 0.2 to 1 s late and never signs, or is silent. | 240 of 240 within 0.87 s. |
+| **It claims and never signs, while links are out a fifth of the time.** | **The median wait rose from 1.5 s to 3.2 s, and the longest to the deadline, 4.3 s.** Being late gained it little more. Not fixed. |
+| A store's relay lets 16 receipts through one by one, 120 or 200 ms apart, or never. | With three paths, no effect. With one path, at most 0.99 s. With one path and bursts, the median of 2.7 s rose to 3.0 s, and to **4.3 s** if it never let them through, with 1 of 30 `suspect`. We did not find which wait that is. |
+| 50 of 3,000 hosts stay silent, and are asked again in every trip. | 5% more asks, or 15% under bursts. With 250 silent under bursts, 47% more, and all `suspect`. |
+
+With no attacker and a network that needs 125 ms for a sweep, 80 questions lost 560,000 asks before the fix and 516,000 after it. At 400 ms nothing changed: 61 of 80 took over 1.5 s. The fix has not run on real sockets.
+
 ## What this audit did not check
 
 Enrolment, roles, backups, retention, key rotation, monitors, indicators, real agents, the console, `ask`, `verify`, `only_if_saved`, bursty loss, duplication by links, hostile agents, damaged or full disks, clock jumps and power cuts.
 Nor revoked hosts, the secrecy of questions, the registry's own signature, or the bytes of a proof. Requests to a querier that was dead or frozen are not held to 5 s.
-The attacks above came before `df63af4` and `b98a0f4`, and only the first also ran on real sockets.
+Of the attacks above, only the first also ran on real sockets.
 By our reading of `b98a0f4`, one top relay can lower the rate by a quarter with every two lossy sweeps that follow a clean one, until it has lost its routes. We did not measure that at Larkspur.
 
 ## Earlier audits
