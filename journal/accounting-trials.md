@@ -89,8 +89,11 @@ With 100,000 running agents on seven shared cores it took 178 s in all, and met 
 | `fifth` by store, two runs | `3ba2b34` | 100 and 99 suspect, and **1 refused**. Longest waits after the first 5 s: **2.29 and 2.54 s** |
 | The same | `23a9054` | 97 and 100 suspect, and **3 refused**. After the first 5 s: **3.49 and 4.04 s** |
 | `fifth`, by store and by host | `b5d3984` | 100/100 suspect each, and none refused. Longest waits **4.11 s** and **2.24 s**, and after the first 5 s, 1.88 s and 1.71 s |
+| `lone-agent`, `lone-relay` | `1f381b9` | p99 1.15 s and 0.95 s, and no honest relay convicted |
+| `small-counts` | `1f381b9` | 100/100 exact and right |
+| `night` | `1f381b9` | We stopped it after 270 s, before it gave figures. Those above stand |
 
-Each batch used to restore the rate limit that it had seen before the outage, but overlapping batches had already cut that, and then cut it again. The pacer now undoes all the cuts at once. The last row is one run of that.
+Each batch used to restore the rate limit that it had seen before the outage, but overlapping batches had already cut that, and then cut it again. The pacer now undoes all the cuts at once. `b5d3984` has that.
 
 **The fifth, simulated at 400,000 agents** (`--seed 2 --questions 40`), met its targets: all 80 suspect, none refused, and longest waits of 1.95 s and 1.18 s.
 

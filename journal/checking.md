@@ -114,6 +114,8 @@ a registry's signature with a capital letter in its hex.
 On the code of 81e3928, all 13 ran for 10 minutes with no failure, on a busy machine: about 10,000 scripts for each kind of node, and from 240,000 (`facts`) to
 20 million (`evidence`) inputs for the others.
 
+At `b5d3984`, `fuzz/run` gave all 13 their 10 minutes with no finding: over 20,000 scripts for each kind of node, and from 130,000 (`facts`) to 114 million (`frame`) inputs for the others.
+
 On the code of 43ac938, which added pings and pongs to the seeds, all 13 again ran for 10 minutes with no finding. Each had one core at the lowest priority,
 on 32 cores with a load average of about 60 to 230. `facts` ran far fewer inputs than before, and we did not find out why.
 
