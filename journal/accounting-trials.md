@@ -91,7 +91,7 @@ With 100,000 running agents on seven shared cores it took 178 s in all, and met 
 | `fifth`, by store and by host | `b5d3984` | 100/100 suspect each, and none refused. Longest waits **4.11 s** and **2.24 s**, and after the first 5 s, 1.88 s and 1.71 s |
 | `lone-agent`, `lone-relay` | `1f381b9` | p99 1.15 s and 0.95 s, and no honest relay convicted |
 | `small-counts` | `1f381b9` | 100/100 exact and right |
-| `night` | `1f381b9` | We stopped it after 270 s, before it gave figures. Those above stand |
+| `night` | `1f381b9` | We stopped it after 270 s, before it gave figures. Simulated with 10,000 agents: 0 of 2,016 falsely suspect, medians of 338 and 339 ms against 338 by day, and a hidden fifth flagged 2,016 times in 2,016 |
 
 Each batch used to restore the rate limit that it had seen before the outage, but overlapping batches had already cut that, and then cut it again. The pacer now undoes all the cuts at once. `b5d3984` has that.
 
