@@ -39,7 +39,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | [congestion](congestion.md) | Relays retry in turn, only widespread or lasting loss slows a sweep, and a window bounds the hosts in flight | 30 of 30 verified on slow machines, against 0 of 24. In overload, 1,510 a minute against 470. |
 | [rate-limit](rate-limit.md) | Loss cuts the rate to what was delivered, and a rise that brings loss is taken back | 85 of 90 verified on slow machines without LANs, against 69. |
 | [bursts](bursts.md) | From the third trip on, relays send one more copy 100 ms later | On one very bad path, 21 of 2,000 not verified, against 281. |
-| [starvation](starvation.md) | Refusing as soon as a question cannot finish, and not repeating a silent fleet's probes | On a quarter of the cores, 40 of 40 verified against 0 of 50. In overload, no `suspect` answer against 37. |
+| [starvation](starvation.md) | Refusing as soon as a question cannot finish, and not repeating a silent fleet's probes | On a quarter of the cores, 40 of 40 verified at half size, against 0 of 50 at full size. In overload, no `suspect` answer against 37. |
 | [tuning](tuning.md) | The numbers in `tuning.rs` | |
 | [growth](growth.md) | Accepting work that grows with the fleet | Right at 4,000,000 agents, for 1.7 CPU-seconds a sweep at the querier. |
 | [sweeps](sweeps.md) † | Spreading a sweep out, over sending waves in convoys | A p99 of 1.46 s against 1.62 s, which is within the noise. |

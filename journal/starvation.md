@@ -16,6 +16,7 @@ It also probes two hosts in each part, over all nine routes. A querier that has 
 Hearing nobody, the leader gave way to a querier that knew no better, 62 times.
 
 Probes are now repeated only in up to 256 parts, and a sweep that misses half of the running hosts does not raise the limit. At half size on 4 cores, all 40 questions were then verified, in at most 2.2 s.
+That is not like for like: we did not run the old code at half size, and that build also had [two rules for the tail](congestion.md#three-ways-to-shorten-the-tail-which-lost) that were later dropped.
 In that run any silence over the tolerance stopped the growth. That was too wide: a hidden fifth kept the limit at a third of its usual value for as long as the attack lasted.
 
 What began it was the lab's. All its agents started in the same second, and their hellos and retries took the whole machine for a minute or more. They now start one after another.
