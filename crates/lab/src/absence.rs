@@ -14,8 +14,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
+use tallyproof_registry::AgentId;
 
-use crate::Seed;
+use crate::{Seed, Uneven};
 
 /// Each host's time is cut into slots of this length, with a different offset for each host. A host
 /// is away for whole slots.
@@ -27,11 +28,18 @@ pub struct Absences {
     pub seed: Seed,
     /// How many times a day each host vanishes, on average.
     pub per_day: f64,
+    /// Decides which hosts are down for good, on top of that.
+    pub uneven: Uneven,
 }
 
 impl Absences {
-    /// For each slot that this span of Unix time touches, whether the agent is away.
+    /// For each slot that this span of Unix time touches, whether the agent is down.
     pub fn during(self, agent: usize, unix_ms: RangeInclusive<u64>) -> impl Iterator<Item = bool> {
+        let is_absent = self.uneven.is_absent(AgentId(agent as u32));
+        self.churned(agent, unix_ms).map(move |is_churned| is_churned || is_absent)
+    }
+
+    fn churned(self, agent: usize, unix_ms: RangeInclusive<u64>) -> impl Iterator<Item = bool> {
         let slot = |unix_ms: &u64| (unix_ms + self.offset_ms(agent)) / SLOT_MS;
         (slot(unix_ms.start())..=slot(unix_ms.end())).map(move |slot| {
             (self.hash(agent, slot) as f64) < self.per_day / SLOTS_PER_DAY * u64::MAX as f64
@@ -53,7 +61,7 @@ impl Absences {
     }
 }
 
-/// Follows the absences of some agents as time passes.
+/// Follows the churn of some agents as time passes.
 pub(crate) struct Tracker {
     absences: Absences,
     /// When each agent's next slot begins.
@@ -70,7 +78,7 @@ impl Tracker {
     pub fn advance(&mut self, unix_ms: u64, mut set_away: impl FnMut(usize, bool)) {
         while let Some(mut first) = self.next.peek_mut().filter(|first| first.0.0 <= unix_ms) {
             let agent = first.0.1;
-            set_away(agent, self.absences.during(agent, unix_ms..=unix_ms).any(|away| away));
+            set_away(agent, self.absences.churned(agent, unix_ms..=unix_ms).any(|away| away));
             first.0.0 = self.absences.next_slot_ms(agent, unix_ms);
         }
     }
@@ -87,7 +95,8 @@ mod tests {
     #[test]
     fn once_a_day_for_ten_minutes_keeps_one_host_in_144_away_from_the_start() {
         const AGENTS: usize = 144_000;
-        let (absences, start_ms) = (Absences { seed: Seed(1), per_day: 1.0 }, 1_800_000_000_000);
+        let (absences, start_ms) =
+            (Absences { seed: Seed(1), per_day: 1.0, uneven: Uneven::NONE }, 1_800_000_000_000);
         let (mut tracker, mut away) = (Tracker::new(absences, 0..AGENTS), vec![false; AGENTS]);
         tracker.advance(start_ms, |agent, is| away[agent] = is);
         for now_ms in (1..=10).map(|minute| start_ms + minute * 60_000) {

@@ -14,6 +14,7 @@ use crate::{
     Fault, Manifest, Options, Plan, lines,
     meter::Reading,
     supervisor::{Call, Outcome, Request},
+    tolerance,
 };
 
 /// A handle on a running fleet. If it started the fleet, dropping it stops the fleet.
@@ -83,6 +84,10 @@ impl Lab {
             *file = std::path::absolute(&file)?;
         }
         self.call(Request::Fault(fault)).map(drop)
+    }
+
+    pub(crate) fn set_tolerance(&self, share: f64) -> Result<()> {
+        tolerance::set(&self.client()?, self.manifest.queriers.len(), share)
     }
 
     /// What each process on this machine has used so far.

@@ -11,6 +11,8 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tallyproof::config::ClientConfig;
 
+use crate::Class;
+
 pub(crate) const FILE: &str = "lab.json";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +27,8 @@ pub struct Manifest {
     pub queriers: Vec<Querier>,
     pub relays: Vec<Relay>,
     pub stores: Vec<Store>,
+    /// An inventory of the hosts that are down for good. It is empty unless the fleet is uneven.
+    pub absent: PathBuf,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +58,8 @@ pub struct Store {
     pub name: String,
     pub agents: usize,
     pub relays: Vec<String>,
+    /// `None` if all stores have the same links.
+    pub uplink: Option<Class>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

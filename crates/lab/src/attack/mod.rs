@@ -22,7 +22,7 @@ use self::{
     trials::{Range, Trial},
 };
 use crate::{
-    LinkModel, Seed,
+    LinkModel, ProfileOptions, Seed,
     hostile::Mode,
     larkspur,
     options::share,
@@ -42,6 +42,8 @@ pub struct Settings {
     agents: u32,
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(1..=6))]
     paths: u8,
+    #[command(flatten)]
+    profile: ProfileOptions,
     /// Lose datagrams in outages of this length, instead of one by one
     #[arg(long, value_name = "MS", default_value_t = 0)]
     burst_ms: u32,
@@ -82,6 +84,7 @@ pub struct Settings {
 pub fn run(settings: &Settings) -> Result<ExitCode> {
     tallyproof::logging::init(false);
     let seed = settings.seed.map_or_else(Seed::fresh, Seed);
+    settings.link_model(seed).check()?;
     let kind = if settings.simulated { "simulated" } else { "running" };
     println!("{} agents, {kind}, --paths {}, --seed {}", settings.agents, settings.paths, seed.0);
     let trials = match settings.trials.is_empty() {
@@ -109,15 +112,20 @@ impl Settings {
         Duration::from_secs(60) / self.rate.get()
     }
 
+    fn link_model(&self, seed: Seed) -> LinkModel {
+        let uneven = self.profile.resolve(seed).unwrap_or_default();
+        LinkModel { burst_ms: self.burst_ms, uneven, ..LinkModel::LARKSPUR }
+    }
+
     fn run_on(&self, rig: &mut dyn Rig, trial: Trial, seed: Seed) -> Result<Figures> {
         Range::new(rig, self, seed).run(trial)
     }
 
     fn simulate(&self, trial: Trial, first: Seed) -> Result<Figures> {
         let threads = self.threads.map_or_else(thread::available_parallelism, Ok)?.get();
-        let link_model = LinkModel { burst_ms: self.burst_ms, ..LinkModel::LARKSPUR };
         let one = |number: usize| {
             let seed = Seed(first.0.wrapping_add(number as u64));
+            let link_model = self.link_model(seed);
             let plan =
                 FleetSpec::larkspur(self.agents as usize, None, self.paths, link_model, seed);
             let plan = FleetSpec { churn: CHURN, ..plan };

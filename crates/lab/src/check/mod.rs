@@ -20,6 +20,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use tallyproof_registry::AgentId;
 
 use self::{
     clients::Clients,
@@ -93,6 +94,9 @@ impl Settings {
         let (agents, relays, Seed(seed)) = (plan.agents, plan.relays, plan.seed);
         recorder.record(Event::Begin { queriers, agents, relays, seed });
 
+        let is_present = |&(id, _): &(u32, _)| !plan.link_model.uneven.is_absent(AgentId(id));
+        let fleet =
+            Fleet { hosts: (0..).zip(fleet.hosts).filter(is_present).map(|it| it.1).collect() };
         let clients = Clients::connect(&lab, &recorder, &fleet)?;
         let workload = Workload::new(&clients, &fleet, plan.seed);
         let mut injector = FaultInjector::new(&lab, &recorder, plan.seed)?;

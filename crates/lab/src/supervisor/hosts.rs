@@ -100,7 +100,7 @@ fn changes_so_far(path: &Path) -> Result<HashMap<String, Entry>> {
     Ok(entries.into_iter().map(|entry| (entry.host.clone(), entry)).collect())
 }
 
-fn save<'a>(path: &Path, entries: impl IntoIterator<Item = &'a Entry>) -> Result<()> {
+pub(super) fn save<'a>(path: &Path, entries: impl IntoIterator<Item = &'a Entry>) -> Result<()> {
     let mut text = Vec::new();
     inventory::write(entries, &mut text)?;
     manifest::replace(path, &text)

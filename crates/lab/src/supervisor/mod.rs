@@ -28,7 +28,7 @@ use signal_hook::{
 };
 
 use self::fleet::{Fleet, order_all};
-use crate::{Fault, Options, lines, manifest, meter::Reading, node::Order};
+use crate::{Fault, Options, lines, manifest, meter::Reading, node::Order, tolerance};
 
 /// If start-up makes no progress for this long, the fleet is declared ready with a warning.
 const STALL: Duration = Duration::from_secs(60);
@@ -74,6 +74,9 @@ pub(crate) fn run(dir: &Path, options: &Options) -> Result<()> {
     let outcome = wait_until_ready(&mut fleet, has_past, &events).and_then(|ready| {
         if !ready {
             return Ok(None);
+        }
+        if let Some(share) = options.tolerance {
+            tolerance::set(&fleet.client, fleet.plan.queriers, share)?;
         }
         forward_calls(control, fleet.manifest.token.clone(), sender);
         fleet.publish()?;

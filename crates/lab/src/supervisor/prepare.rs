@@ -14,7 +14,7 @@ use tallyproof::{
     setup::{self, QuerierSite},
 };
 use tallyproof_registry::{
-    Bytes, QuerierEntry, Registry, RelayView, RelayViews, SecretKey, Settings,
+    AgentId, Bytes, QuerierEntry, Registry, RelayView, RelayViews, SecretKey, Settings,
 };
 
 use super::{hosts, ports, trust};
@@ -55,6 +55,10 @@ impl Layout {
         self.0.join("data").join(name)
     }
 
+    pub fn absent(&self) -> PathBuf {
+        self.0.join("absent.jsonl")
+    }
+
     pub fn logs(&self) -> PathBuf {
         self.0.join("logs")
     }
@@ -78,6 +82,9 @@ pub(super) fn prepare(dir: &Path, options: &Options) -> Result<Prepared> {
     manifest::replace(&dir.join(plan::FILE), &serde_json::to_vec_pretty(&plan)?)?;
     fs::create_dir_all(layout.fleet())?;
     let entries = hosts::load(&layout.fleet(), &plan, given)?;
+    let absent =
+        (0..).zip(&entries).filter(|&(id, _)| plan.link_model.uneven.is_absent(AgentId(id)));
+    hosts::save(&layout.absent(), absent.map(|(_, entry)| entry))?;
 
     let fleet_key = plan.seed.key("fleet", 0);
     let earlier = setup::open_fleet(&layout.fleet())?;

@@ -1,13 +1,15 @@
 //! Hosts that vanish, the distance between queriers, and offload.
 
 use std::{
+    collections::BTreeSet,
     fs,
     time::{Duration, Instant, SystemTime},
 };
 
+use rustix::process::Signal;
 use serde_json::json;
 use tallyproof::config::{QuerierConfig, RelayConfig};
-use tallyproof_lab::Plan;
+use tallyproof_lab::{Plan, inventory};
 
 use crate::rig::{Rig, host, list, text};
 
@@ -49,6 +51,22 @@ fn with_churn_the_hosts_that_the_plan_says_are_away_are_the_ones_not_heard() {
         }
     }
     assert!((1..50).contains(&away), "{away} of 100 are away");
+}
+
+#[test]
+fn on_an_uneven_fleet_the_hosts_that_the_manifest_calls_absent_are_the_ones_not_heard() {
+    let mut rig =
+        Rig::with_inventory(&["--uneven", "delay,absent", "--seed", "1", "--tolerance", "0.12"]);
+    for _ in 0..2 {
+        let manifest = rig.manifest();
+        assert!(list(&manifest["stores"]).iter().any(|store| store["uplink"] == "broadband"));
+        let absent = inventory::read(text(&manifest["absent"]).as_ref()).unwrap();
+        let absent = BTreeSet::from_iter(absent.iter().map(|entry| entry.host.as_str()));
+        assert!((5..20).contains(&absent.len()), "{absent:?}");
+        let answer = rig.verified("n < 0");
+        assert_eq!(BTreeSet::from_iter(list(&answer["unheard_hosts"]).iter().map(text)), absent);
+        rig.restart(Signal::TERM);
+    }
 }
 
 #[test]

@@ -55,6 +55,7 @@ impl Running {
         let options = Options {
             inventory: Some(file),
             paths: Some(settings.paths.into()),
+            profile: settings.profile.clone(),
             burst_ms: Some(settings.burst_ms),
             churn: Some(CHURN),
             seed: Some(seed.0),
@@ -153,8 +154,7 @@ impl Rig for Running {
     }
 
     fn set_tolerance(&mut self, share: f64) -> Result<()> {
-        let change = json!({"tolerated_offline": share});
-        self.client.until_done(|client| client.put("/v1/settings", &change)).map(drop)
+        self.lab.set_tolerance(share)
     }
 
     fn ask(&mut self, questions: &[String], gap: Duration) -> Vec<Asked> {

@@ -84,7 +84,7 @@ impl<'a> Range<'a> {
             registry: rig.registry(),
             rig,
             settings,
-            absences: Absences { seed, per_day: CHURN },
+            absences: Absences { seed, per_day: CHURN, uneven: settings.link_model(seed).uneven },
             switched_off: HashSet::new(),
             questions: settings.questions.get().div_ceil(settings.fleets.get()),
             figures: Figures::default(),

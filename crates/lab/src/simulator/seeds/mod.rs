@@ -16,15 +16,19 @@ use std::{
 };
 
 pub use self::promises::Tally;
-use crate::Seed;
+use crate::{ProfileOptions, Seed};
 
 /// Plays each seed, and returns those that broke a promise, each with the promise that it broke.
-pub fn play_all(seeds: Range<u64>, threads: usize) -> (Tally, Vec<(u64, String)>) {
+pub fn play_all(
+    seeds: Range<u64>,
+    profile: &ProfileOptions,
+    threads: usize,
+) -> (Tally, Vec<(u64, String)>) {
     let (next, results) = (AtomicU64::new(seeds.start), Mutex::new((Tally::default(), Vec::new())));
     let work = || {
         let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         for seed in numbers.take_while(|seed| seeds.contains(seed)) {
-            let result = play(seed, false);
+            let result = play(seed, profile, false);
             let (total, failures) = &mut *results.lock().expect("no thread has panicked");
             match result {
                 Ok(tally) => total.add(&tally),
@@ -40,24 +44,28 @@ pub fn play_all(seeds: Range<u64>, threads: usize) -> (Tally, Vec<(u64, String)>
 }
 
 /// With `verbose`, prints every fault and answer on the way.
-pub fn play(seed: u64, verbose: bool) -> Result<Tally, String> {
-    let result = panic::catch_unwind(|| seed_run::tell(Seed(seed), verbose));
+pub fn play(seed: u64, profile: &ProfileOptions, verbose: bool) -> Result<Tally, String> {
+    let result = panic::catch_unwind(|| seed_run::tell(Seed(seed), profile, verbose));
     result.unwrap_or(Err(anyhow::anyhow!("a node panicked"))).map_err(|error| format!("{error:#}"))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::FleetProfile;
 
     #[test]
     fn the_first_seeds_keep_every_promise() {
-        let (tally, failures) = play_all(0..130, 2);
+        let (tally, failures) = play_all(0..130, &ProfileOptions::default(), 2);
         assert_eq!(failures, []);
         assert!(tally.promised_verified > 0 && tally.suspect > 0 && tally.forgers_proven > 0);
     }
 
     #[test]
     fn a_seed_replays_exactly() {
-        assert_eq!(play(3, false), play(3, false));
+        for profile in [FleetProfile::Uniform, FleetProfile::Uneven] {
+            let profile = ProfileOptions { profile: Some(profile), uneven: Vec::new() };
+            assert_eq!(play(3, &profile, false), play(3, &profile, false));
+        }
     }
 }

@@ -163,7 +163,7 @@ impl Tally {
         }
         // A forger lies in reply to an order, and the lie travels up that order's route. A link
         // that loses in bursts can drop every copy of it, and then there is no proof.
-        let (registry, has_bursts) = (&world.plan.registry, world.plan.link_model.burst_ms > 0);
+        let (registry, has_bursts) = (&world.plan.registry, world.plan.link_model.has_outages());
         let is_sound = |relay: &RelayId| faults.is_path(world, *relay);
         let has_lied = |relay: RelayId| {
             reports.iter().filter(|it| it.has_reached_querier || !has_bursts).any(|report| {

@@ -19,7 +19,7 @@ use super::{
     promises::Tally,
 };
 use crate::{
-    LinkModel, Seed,
+    LinkModel, ProfileOptions, Seed, Uneven,
     node::Segments,
     simulator::{BUDGET, FleetSpec, Lots, NodeId, Reply, SeenReport, Shape, World},
 };
@@ -44,8 +44,8 @@ struct SeedRun<'w, 'p> {
     verbose: bool,
 }
 
-pub fn tell(seed: Seed, verbose: bool) -> Result<Tally> {
-    let plan = draw_fleet(seed, verbose);
+pub fn tell(seed: Seed, profile: &ProfileOptions, verbose: bool) -> Result<Tally> {
+    let plan = draw_fleet(seed, profile.resolve(seed).unwrap_or_default(), verbose);
     World::run(&plan, 1, |world| {
         let (rng, tally) = (seed.rng("story", 0), Tally { seeds: 1, ..Tally::default() });
         let (faults, open, last_question, last_witnesses, old_sweeps) = Default::default();
@@ -69,7 +69,7 @@ pub fn tell(seed: Seed, verbose: bool) -> Result<Tally> {
 
 /// Most fleets are tiny, since those run quickly and have the most edge cases. A few are large
 /// enough for a sample, and for stores of several parts.
-fn draw_fleet(seed: Seed, verbose: bool) -> FleetSpec {
+fn draw_fleet(seed: Seed, uneven: Uneven, verbose: bool) -> FleetSpec {
     let mut rng = seed.rng("fleet shape", 0);
     let is_large = rng.random_bool(0.04);
     let agents =
@@ -94,7 +94,8 @@ fn draw_fleet(seed: Seed, verbose: bool) -> FleetSpec {
         duplicate: f64::from(pick(&[0, 0, 10])) / 100.0,
         delay_ms: pick(&[2, 20, 20, 50]),
         jitter_ms: pick(&[0, 10, 10, 40]),
-        burst_ms: pick(&[0, 0, 0, 0, 5, 100]),
+        burst_ms: pick(&[0, 0, 0, 0, 5, 100]) * u32::from(!uneven.has_uplinks()),
+        uneven,
         ..LinkModel::LARKSPUR
     };
     let segments =
