@@ -28,6 +28,10 @@ pub struct NewMonitor {
     /// The secret that signs webhook calls: `whsec_`, then 24 to 64 bytes in base64. If it is left
     /// out, the monitor keeps its current secret, or is given a new one.
     pub secret: Option<String>,
+    /// The token or `person:NAME` who may change it, besides admins. The caller if not given. Only
+    /// an admin may name another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
@@ -53,6 +57,8 @@ pub struct Monitor {
     /// Only in the reply to a PUT with a webhook.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub secret: Option<String>,
+    /// Who may change it, besides admins, unless it has a webhook.
+    pub owner: String,
     pub set_by: String,
     #[schema(value_type = String, format = DateTime)]
     pub set_at: Timestamp,

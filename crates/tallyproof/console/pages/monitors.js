@@ -62,6 +62,7 @@ function listView({ monitors }) {
     ["th", "Question"],
     ["th", "Every"],
     ["th", "Checked"],
+    ["th", "Owner"],
     ["th", "Webhook"],
   ];
   const row = (monitor) =>
@@ -78,6 +79,7 @@ function listView({ monitors }) {
         { "data-label": "Checked" },
         monitor.last_check && clock(monitor.last_check.at),
       ),
+      h("td.quiet", { "data-label": "Owner:" }, monitor.owner),
       h(
         "td.quiet",
         { "data-label": "Webhook:" },
@@ -117,9 +119,9 @@ function actionsFor(name) {
 }
 
 function detailView(monitor, { checks, events }, actions) {
-  const { name, where, above, webhook, webhook_error, last_check, firing_since } = monitor;
+  const { name, owner, where, above, webhook, webhook_error, last_check, firing_since } = monitor;
   const isAdmin = session.user.role === "admin";
-  const mayChange = webhook ? isAdmin : mayAsk();
+  const mayChange = isAdmin || (!webhook && mayAsk() && owner === session.user.name);
   const key = (kind, label) => h("li", h(`span.swatch.${kind}`), label);
   const points = checks.toReversed().map((check) => ({
     ...check,
@@ -142,6 +144,7 @@ function detailView(monitor, { checks, events }, actions) {
         "p.advice",
         firing_since && h("strong", `Firing since ${moment(firing_since)}. `),
         `It is asked every ${period(monitor.every_s)}, and fires above ${number(above)}. `,
+        `It belongs to ${owner}. `,
         webhook ? `It calls ${host(webhook)}. ` : "It has no webhook. ",
         firing_since && last_check?.count <= above && stillFiring(last_check, above),
       ),

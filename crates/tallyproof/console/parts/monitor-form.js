@@ -22,17 +22,18 @@ export function period(seconds) {
 }
 
 /** Takes a monitor, or whatever is known of a new one. */
-export function monitorForm({ name, where = "", every_s, above = 0, webhook, format }) {
+export function monitorForm({ name, where = "", every_s, above = 0, webhook, format, owner }) {
   const [isNew, isAdmin] = [!name, session.user.role === "admin"];
   const failure = h("p.problem", { role: "alert" });
 
-  async function save({ name, where, every_s, above, webhook: url, format }) {
+  async function save({ name, where, every_s, above, webhook: url, format, owner }) {
     try {
       const { monitors } = await get("/v1/monitors");
       const taken = isNew && monitors.find((other) => other.name === name);
-      if (taken && !confirm(`Replace the monitor that ${taken.set_by} named ${name}?`)) return;
+      const mayReplace = taken && (isAdmin || taken.owner === session.user.name);
+      if (mayReplace && !confirm(`Replace ${name}, which belongs to ${taken.owner}?`)) return;
       const hook = url ? { webhook: url, format } : {};
-      const body = { where, every_s: Number(every_s), above: Number(above), ...hook };
+      const body = { where, every_s: Number(every_s), above: Number(above), owner, ...hook };
       const { secret } = await put(monitorPath(name), body);
       if (secret && !webhook) element.replaceWith(secretView(name, secret));
       else location.hash = link("monitors", { name });
@@ -84,6 +85,12 @@ export function monitorForm({ name, where = "", every_s, above = 0, webhook, for
         value: above,
         required: true,
       }),
+      isAdmin &&
+        input("label", "Owner", {
+          name: "owner",
+          value: owner ?? session.user.name,
+          required: true,
+        }),
     ),
     isAdmin
       ? h(

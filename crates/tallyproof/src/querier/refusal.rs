@@ -36,6 +36,10 @@ impl Refusal {
         Self::new(StatusCode::UNAUTHORIZED, reason)
     }
 
+    pub fn forbidden(reason: impl Into<String>) -> Self {
+        Self::new(StatusCode::FORBIDDEN, reason)
+    }
+
     /// Only for what is certain not to exist.
     pub fn not_found(reason: impl Into<String>) -> Self {
         Self::new(StatusCode::NOT_FOUND, reason)

@@ -135,6 +135,10 @@ pub async fn revoke(service: &Service, by: &str, name: &str) -> Result<(), Refus
     tables::commit(&service.ledger, change, RACED).await
 }
 
+pub fn exists(service: &Service, name: &str) -> Result<bool, Refusal> {
+    Ok(newest_hash(service, name)?.is_some())
+}
+
 pub fn list(service: &Service) -> Result<Vec<Token>, Refusal> {
     let mut tokens = Vec::new();
     for Stored { hash, token, .. } in stored(service)? {

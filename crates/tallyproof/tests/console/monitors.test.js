@@ -82,7 +82,7 @@ test("a watch becomes a monitor, which fires and recovers with signed calls", as
   await see(".headline", "11 hosts match");
 });
 
-test("an analyst makes and deletes monitors, but cannot touch one with a webhook", async (t) => {
+test("an analyst makes and deletes monitors, but cannot touch another's", async (t) => {
   await lab.tallyproof("monitor", "set", "misspelt", "size(signaturs) > 0", "--every", "1s");
   const { stdout } = await lab.tallyproof("token", "create", "ann", "--role", "analyst");
   const page = await signedIn(t, stdout.trim(), "monitors");
@@ -98,10 +98,12 @@ test("an analyst makes and deletes monitors, but cannot touch one with a webhook
   await page.locator("tr", { hasText: /west.*Firing/ }).waitFor();
   await photograph(page, "monitors");
 
-  await follow("skimmer");
-  await page.getByRole("link", { name: "Ask it now" }).waitFor();
-  assert.equal(await page.locator("main").getByRole("button").count(), 0);
-  await follow("Monitors");
+  for (const name of ["skimmer", "misspelt"]) {
+    await follow(name);
+    await page.locator(".advice", { hasText: "It belongs to admin" }).waitFor();
+    assert.equal(await page.locator("main").getByRole("button").count(), 0);
+    await follow("Monitors");
+  }
   await follow("west");
   page.once("dialog", (dialog) => dialog.accept());
   await page.getByRole("button", { name: "Delete" }).click();

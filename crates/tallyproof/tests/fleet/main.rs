@@ -8,6 +8,7 @@ mod history;
 mod indicators;
 mod keys;
 mod membership;
+mod monitors;
 mod notices;
 mod relay_addresses;
 mod replay;

@@ -118,6 +118,18 @@ impl Rig {
         Client::new(&ClientConfig { token: token.into(), ..config }).unwrap()
     }
 
+    /// A client with a new token. `options` are those of `token create`.
+    pub fn client_for(&self, name: &str, options: &[&str]) -> Client {
+        self.client_with(&self.run(&[&["token", "create", name], options].concat()))
+    }
+
+    /// Replaces the facts in an agent's drop directory.
+    pub fn set_facts(&self, host: &str, facts: Value) {
+        fs::write(self.path(host).join("facts.new"), facts.to_string()).unwrap();
+        let path = self.path(host);
+        fs::rename(path.join("facts.new"), path.join("facts/till.json")).unwrap();
+    }
+
     pub fn path(&self, relative: &str) -> PathBuf {
         self.dir.path().join(relative)
     }

@@ -56,6 +56,9 @@ enum Action {
         /// Sign the calls with this whsec_ secret [default: the current secret, or a new one]
         #[arg(long, env = "TALLYPROOF_WEBHOOK_SECRET", hide_env_values = true)]
         secret: Option<String>,
+        /// The token or person:NAME who may change it. Needs the admin role [default: you]
+        #[arg(long, value_name = "NAME")]
+        owner: Option<String>,
     },
     /// List every monitor, with its last count
     List,
@@ -76,8 +79,8 @@ impl Monitor {
     pub fn run(self) -> Result<()> {
         let client = self.connection.client()?;
         match self.action {
-            Action::Set { name, expression, every, above, webhook, format, secret } => {
-                let new = NewMonitor { expression, every_s: every, above, webhook, format, secret };
+            Action::Set { name, expression, every, above, webhook, format, secret, owner } => {
+                let new = NewMonitor { expression, every_s: every, above, webhook, format, secret, owner };
                 let reply = client.put(&path(&name), &new)?.success()?;
                 // Warn of unknown fact names now, since nobody will be watching when the first
                 // check fails.
@@ -119,7 +122,7 @@ fn list(Monitors { monitors }: Monitors) -> Result<()> {
         eprintln!("There are no monitors. `tallyproof monitor set` makes one.");
         return Ok(());
     }
-    let titles = ["NAME", "STATE", "MATCHED", "ABOVE", "EVERY", "CHECKED", "WEBHOOK", "QUESTION"];
+    let titles = ["NAME", "STATE", "MATCHED", "ABOVE", "EVERY", "CHECKED", "OWNER", "WEBHOOK", "QUESTION"];
     let mut rows = vec![heading(titles)];
     for monitor in monitors {
         let check = monitor.last_check.as_ref();
@@ -135,6 +138,7 @@ fn list(Monitors { monitors }: Monitors) -> Result<()> {
             (PLAIN, number(monitor.above.into())),
             (PLAIN, period(monitor.every_s)),
             (DIM, check.map(|check| time(check.at)).unwrap_or_default()),
+            (PLAIN, monitor.owner),
             webhook,
             (PLAIN, monitor.expression),
         ]);
@@ -154,7 +158,7 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
     let (style, state) = state(&monitor);
     let mut lines = vec![
         format!("{}  {}", paint(style.bold(), state.to_uppercase()), harmless(&monitor.expression)),
-        format!("It is {}.", rule(&monitor)),
+        format!("It is {}. It belongs to {}.", rule(&monitor), harmless(&monitor.owner)),
     ];
     lines.extend(monitor.webhook.map(|url| format!("It calls {}", harmless(&url))));
 

@@ -46,7 +46,8 @@ pub async fn show(
 /// Create or replace a monitor
 ///
 /// The queriers ask its question now, and then every `every_s` seconds. Needs the analyst role, or
-/// the admin role if it has or had a webhook. docs/monitors.md describes the calls.
+/// the admin role if it is another's, or has or had a webhook. An analyst may have 20 monitors, and
+/// then gets 409. docs/monitors.md describes the calls.
 #[utoipa::path(put, path = "/v1/monitors/{name}", tag = "monitors", operation_id = "set_monitor",
     params(("name" = String, Path)), request_body = NewMonitor,
     responses((status = 200, description = "The monitor, with its webhook secret.",
@@ -64,7 +65,7 @@ pub async fn set(
 /// Delete a monitor
 ///
 /// Its history and pending calls go too, and its saved answers stay. Needs the analyst role, or the
-/// admin role if it has a webhook.
+/// admin role if it is another's or has a webhook.
 #[utoipa::path(delete, path = "/v1/monitors/{name}", tag = "monitors", operation_id = "delete_monitor",
     params(("name" = String, Path)), responses((status = 204, description = "Deleted.")))]
 pub async fn delete(

@@ -7,13 +7,14 @@
 
 mod delivery;
 mod outage;
+mod owners;
 mod schedule;
 mod state;
 mod webhook;
 
 use std::sync::Arc;
+use std::time::Instant;
 
-use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -36,15 +37,10 @@ const EVENTS: &str = "monitor-events";
 /// An empty row under the key of each event that has yet to be delivered.
 const OUTBOX: &str = "monitor-outbox";
 
-const MAX_MONITORS: usize = 200;
 const MAX_EVERY_S: u32 = 7 * 24 * 3600;
 /// The checks kept for each monitor. At one check a minute that is a day.
 pub const KEPT_CHECKS: u64 = 1440;
 const KEPT_EVENTS: u64 = 100;
-
-/// How often a change is tried, since a check can be recorded between reading a monitor and
-/// changing it.
-const TRIES: usize = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Definition {
@@ -55,6 +51,8 @@ struct Definition {
     every_s: u32,
     above: u32,
     webhook: Option<Webhook>,
+    /// The owner, unless that is whoever set it.
+    given_to: Option<String>,
     set_by: String,
     set_at: Timestamp,
 }
@@ -89,10 +87,6 @@ pub async fn set(
     name: &str,
     new: NewMonitor,
 ) -> Result<Monitor, Refusal> {
-    if new.webhook.is_some() && by.role != Role::Admin {
-        let reason = "only an admin can give a monitor a webhook: leave it out, or ask an admin";
-        return Err(Refusal::new(StatusCode::FORBIDDEN, reason));
-    }
     indicators::check(service, &Question::compile(&new.expression)?).await?;
     if !(1..=MAX_EVERY_S).contains(&new.every_s) {
         return Err(Refusal::bad_request(format!("`every_s` must be from 1 to {MAX_EVERY_S}")));
@@ -100,7 +94,8 @@ pub async fn set(
     let origin = new.webhook.as_deref().map(webhook::check_url).transpose()?;
     new.secret.as_deref().map(webhook::check_secret).transpose()?;
     let subject = format!(
-        "{name} (every {} s, above {}, webhook {}): {}",
+        "{name} (owner {}, every {} s, above {}, webhook {}): {}",
+        new.owner.as_ref().unwrap_or(&by.name),
         new.every_s,
         new.above,
         origin.as_deref().unwrap_or("none"),
@@ -108,21 +103,18 @@ pub async fn set(
     );
     let ledger = &service.ledger;
     change(service, by, name, |old| {
-        if old.is_none() && ledger.scan(DEFINITIONS, Scan::default())?.len() >= MAX_MONITORS {
-            return Err(Refusal::conflict(format!(
-                "there are {MAX_MONITORS} monitors: delete some"
-            )));
-        }
+        owners::check_settings(service, by, &new)?;
         let change = tables::audited(&by.name, "monitor.set", &subject);
         let definition = Definition::new(name, &new, by, old.map(|old| &old.definition));
         let change = change.put(DEFINITIONS, name, tables::encode(&definition));
-        // If the question changed, drop the old checks, whose counts would mislead.
-        match old.filter(|old| old.definition.expression != new.expression) {
+        match old {
+            None => owners::take_place(ledger, by, change),
+            Some(old) if old.definition.expression == new.expression => Ok(change),
+            // The old question's counts would mislead.
             Some(old) => {
                 let state = State { last_check: None, ..old.state.clone() };
                 clear(ledger, change.put(STATES, name, tables::encode(&state)), CHECKS, name)
             }
-            None => Ok(change),
         }
     })
     .await?;
@@ -165,32 +157,26 @@ pub async fn history(
     })
 }
 
-/// Commits what `make` builds from the monitor as it stands, if `by` may change that monitor.
+/// Commits what `make` builds from the monitor as it stands, if `by` may change that monitor. It
+/// tries again if a check, or another new monitor, is recorded in between.
 async fn change(
     service: &Service,
     by: &Token,
     name: &str,
     make: impl Fn(Option<&Stored>) -> Result<Change, Refusal>,
 ) -> Result<(), Refusal> {
-    let mut tries = 0;
+    let last_try = ledger_deadline();
     loop {
         service.ledger.sync(ledger_deadline()).await?;
         let old = read(&service.ledger, name)?;
-        // Otherwise an analyst could silence an alarm, or have anything sent to its receiver.
-        if old.as_ref().is_some_and(|old| old.definition.webhook.is_some())
-            && by.role != Role::Admin
-        {
-            let reason = format!("{name} has a webhook, so only an admin can change it");
-            return Err(Refusal::new(StatusCode::FORBIDDEN, reason));
-        }
+        old.iter().try_for_each(|old| owners::check_change(by, &old.definition))?;
         let change = match &old {
             Some(old) => old.expected_by(make(Some(old))?),
             None => make(None)?.expect(DEFINITIONS, name, None),
         };
-        tries += 1;
         let conflict = format!("{name} was changed meanwhile: try again");
         match tables::commit(&service.ledger, change, &conflict).await {
-            Err(refusal) if refusal.reason == conflict && tries < TRIES => {}
+            Err(refusal) if refusal.reason == conflict && Instant::now() < last_try => {}
             outcome => return outcome,
         }
     }
@@ -256,9 +242,14 @@ impl Definition {
             every_s: new.every_s,
             above: new.above,
             webhook,
+            given_to: new.owner.clone(),
             set_by: by.name.clone(),
             set_at: tables::now(),
         }
+    }
+
+    fn owner(&self) -> &str {
+        self.given_to.as_ref().unwrap_or(&self.set_by)
     }
 }
 
@@ -294,6 +285,7 @@ impl Stored {
             _ => webhook::check_url(&url).unwrap_or_default(),
         };
         Ok(Monitor {
+            owner: definition.owner().into(),
             name: definition.name,
             expression: definition.expression,
             every_s: definition.every_s,

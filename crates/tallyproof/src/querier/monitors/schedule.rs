@@ -1,10 +1,11 @@
 //! The leader checks the monitors that are due, as many together as one sweep has room for.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
-use tallyproof_ledger::{Change, Changed};
+use tallyproof_ledger::{Change, Changed, Revision};
 use tallyproof_sketch::{Answer, Verdicts};
 use tokio::task::JoinSet;
 
@@ -23,6 +24,12 @@ const MAX_BYTES_TOGETHER: usize = 600;
 /// Under this one name, all monitors together get one analyst's share of the fleet.
 const ASKER: &str = "monitor:";
 
+#[derive(Default)]
+struct Owner {
+    last_checked: Option<Revision>,
+    turns: usize,
+}
+
 pub async fn run(service: Arc<Service>) {
     service.fleet.settled().await;
     let mut definitions = service.ledger.watch(DEFINITIONS);
@@ -30,7 +37,7 @@ pub async fn run(service: Arc<Service>) {
         definitions.mark_unchanged();
         let (began, now) = (Instant::now(), Timestamp::now());
         let due = match service.ledger.is_leader() {
-            true => read_all(&service.ledger).map(|all| most_overdue(all, now)).unwrap_or_default(),
+            true => read_all(&service.ledger).map(|all| next_group(all, now)).unwrap_or_default(),
             false => Vec::new(),
         };
         if due.is_empty() {
@@ -49,13 +56,27 @@ pub async fn run(service: Arc<Service>) {
     }
 }
 
-fn most_overdue(mut monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
+/// Owners take turns, so that one's many monitors cannot hold up another's few. Ledger revisions
+/// order the last checks without depending on any clock.
+fn next_group(mut monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
+    let mut owners: HashMap<String, Owner> = HashMap::new();
+    for monitor in &monitors {
+        let owner = owners.entry(monitor.definition.owner().into()).or_default();
+        owner.last_checked = owner.last_checked.max(monitor.state_revision);
+    }
     monitors.retain(|Stored { definition, state, revision, .. }| {
         state.checked_revision != *revision
             || state.is_due(definition.every_s, definition.above, now)
     });
-    // Sort by ledger revision, which orders the last checks without depending on any clock.
     monitors.sort_by_key(|monitor| monitor.state_revision.unwrap_or(monitor.revision));
+    let with_turn = |monitor: Stored| {
+        let owner = owners.get_mut(monitor.definition.owner()).expect("every owner was listed");
+        owner.turns += 1;
+        ((owner.turns, owner.last_checked), monitor)
+    };
+    let mut queue: Vec<_> = monitors.into_iter().map(with_turn).collect();
+    queue.sort_by_key(|&(turn, _)| turn);
+    let mut monitors: Vec<_> = queue.into_iter().map(|(_, monitor)| monitor).collect();
     let sizes = monitors.iter().scan(0, |bytes, monitor| {
         *bytes += monitor.definition.expression.len();
         Some(*bytes)
@@ -131,5 +152,29 @@ fn request(asker: String, expression: &str) -> pipeline::Request {
         only_if_saved: false,
         received,
         deadline: received + REPLY_WITHIN,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::super::Definition;
+    use super::*;
+    use crate::token::{Role, Token};
+
+    fn due(owner: &str, expression: &str, checked: Revision) -> Stored {
+        let new = serde_json::from_value(json!({ "where": expression })).unwrap();
+        let definition = Definition::new("m", &new, &Token::new(owner.into(), Role::Analyst), None);
+        Stored { definition, revision: 1, state: Default::default(), state_revision: Some(checked) }
+    }
+
+    #[test]
+    fn one_owners_backlog_does_not_hold_up_anothers_monitor() {
+        for expression in ["true".into(), "x".repeat(MAX_BYTES_TOGETHER)] {
+            let backlog = (10..29).chain([31]).map(|checked| due("ann", &expression, checked));
+            let all = backlog.chain([due("bob", "true", 30)]).collect();
+            assert_eq!(next_group(all, Timestamp::UNIX_EPOCH)[0].definition.owner(), "bob");
+        }
     }
 }

@@ -56,7 +56,7 @@ impl Person {
 }
 
 /// Names end up in logs and terminals, and before a `/` in idempotency keys.
-fn is_plain(name: &str) -> bool {
+pub fn is_plain(name: &str) -> bool {
     (1..=MAX_NAME_BYTES).contains(&name.len())
         && name.chars().all(|c| c.is_alphanumeric() || "-_.@+'#|:= ".contains(c))
 }

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use jiff::SignedDuration;
 use tallyproof_ledger::Change;
 
-use super::person::Person;
+use super::person::{Person, is_plain};
 use crate::querier::tables::{self, SESSIONS};
 use crate::querier::{Refusal, Service, ledger_deadline};
 use crate::token::{self, Token};
@@ -60,6 +60,11 @@ pub async fn end_all(service: &Service, by: &str, person: &str) -> Result<(), Re
     }
     let change = without(tables::audited(by, "session.end", &name), sessions);
     tables::commit(&service.ledger, change, "try again").await
+}
+
+/// Whether a session could have this name.
+pub fn is_person(name: &str) -> bool {
+    name.strip_prefix(NAME_PREFIX).is_some_and(is_plain)
 }
 
 pub fn list(service: &Service) -> Result<Vec<Token>, Refusal> {
