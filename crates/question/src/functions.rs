@@ -15,7 +15,7 @@ const SEARCH_SETUP_STEPS: usize = 4;
 
 #[derive(Debug)]
 pub struct Function {
-    name: &'static str,
+    pub name: &'static str,
     is_method: bool,
     /// The number of arguments, counting a method's receiver.
     arguments: usize,

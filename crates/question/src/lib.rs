@@ -35,6 +35,7 @@ mod parse;
 mod partial;
 mod pattern;
 mod plan;
+mod reach;
 mod suggest;
 mod value;
 mod version;
@@ -93,6 +94,12 @@ impl Question {
     pub fn keys_of(&self, fact: &str) -> Option<Vec<&str>> {
         let mut keys = Vec::new();
         keys::read_from(&self.plan, fact, &mut keys).map(|()| keys)
+    }
+
+    /// Whether its value can depend on this part of a fact, such as `processes.command`. In `path`,
+    /// `*` is any one member, and a list's items take no step. False is certain, and true is not.
+    pub fn reads(&self, path: &str) -> bool {
+        reach::reads(&self.plan, path)
     }
 
     /// Whether its verdict can depend on anything but a host's labels.

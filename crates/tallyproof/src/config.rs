@@ -83,6 +83,9 @@ pub struct SignOnConfig {
     pub analyst_groups: Vec<String>,
     #[serde(default)]
     pub reader_groups: Vec<String>,
+    /// Their members have the right to see sensitive facts, besides their role.
+    #[serde(default)]
+    pub sensitive_groups: Vec<String>,
     #[serde(default = "default_session_s")]
     pub session_s: u32,
 }

@@ -31,6 +31,9 @@ pub enum Role {
 pub struct Token {
     pub name: String,
     pub role: Role,
+    /// Whether it was given the right to see sensitive facts. An admin has that anyway.
+    #[serde(default)]
+    pub sensitive: bool,
     /// Null for the token that the fleet started with, and for a session.
     pub created_by: Option<String>,
     #[schema(value_type = Option<String>, format = DateTime)]
@@ -47,7 +50,25 @@ pub struct Token {
 impl Token {
     pub(crate) fn new(name: String, role: Role) -> Self {
         let (created_by, created_at, expires_at, revoked_at, rotated_at) = Default::default();
-        Self { name, role, created_by, created_at, expires_at, revoked_at, rotated_at }
+        Self {
+            name,
+            role,
+            sensitive: false,
+            created_by,
+            created_at,
+            expires_at,
+            revoked_at,
+            rotated_at,
+        }
+    }
+
+    pub fn may_see_sensitive(&self) -> bool {
+        self.sensitive || self.role == Role::Admin
+    }
+
+    /// Its role and any further right, for the audit log and for listings.
+    pub fn rights(&self) -> String {
+        [self.role.name(), if self.sensitive { ", sensitive" } else { "" }].concat()
     }
 
     pub fn has_expired(&self) -> bool {

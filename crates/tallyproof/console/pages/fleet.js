@@ -6,6 +6,7 @@ import { clock, number, plural, sentence } from "../format.js";
 import { detailView, troubleView } from "../parts/fleet-detail.js";
 import { fleetMap } from "../parts/fleet-map.js";
 import { keysView } from "../parts/keys.js";
+import { sensitiveView } from "../parts/sensitive.js";
 
 const REFRESH_MS = 10_000;
 
@@ -83,7 +84,7 @@ export function fleetPage(chosen, left) {
     h(
       "div.fleet",
       h("section.card", form(".row", find, name, notFound, freshness), map.element),
-      h("aside.stack", detail, trouble, keysView(left)),
+      h("aside.stack", detail, trouble, keysView(left), sensitiveView()),
     ),
   ];
 }

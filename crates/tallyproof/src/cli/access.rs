@@ -29,6 +29,9 @@ enum TokenAction {
         name: String,
         #[arg(long)]
         role: Role,
+        /// Let it group by sensitive facts, and read such answers. An admin always may
+        #[arg(long)]
+        sensitive: bool,
         /// How long the token is valid, such as 12h or 90d [default: forever]
         #[arg(long, value_parser = seconds, value_name = "TIME")]
         expires_in: Option<u32>,
@@ -91,8 +94,10 @@ impl Token {
     pub fn run(self) -> Result<()> {
         let client = self.connection.client()?;
         match self.action {
-            TokenAction::Create { name, role, expires_in } => {
-                let new = json!({ "name": name, "role": role, "expires_in_s": expires_in });
+            TokenAction::Create { name, role, sensitive, expires_in } => {
+                let new = json!({
+                    "name": name, "role": role, "sensitive": sensitive, "expires_in_s": expires_in,
+                });
                 let created: Value = client.post("/v1/tokens", &new)?.success()?.json()?;
                 println!("{}", text(&created["token"]));
             }
@@ -171,7 +176,7 @@ fn print_token(token: &token::Token) {
         (None, None) => "active".into(),
     };
     let rotated = token.rotated_at.map(|at| format!(", rotated {at}")).unwrap_or_default();
-    println!("{:<24} {:<8} {state}{rotated}", token.name, token.role.name());
+    println!("{:<24} {:<18} {state}{rotated}", token.name, token.rights());
 }
 
 fn text(value: &Value) -> String {

@@ -8,6 +8,7 @@ mod keys;
 mod ledger;
 mod manual;
 mod members;
+mod sensitive;
 mod settings;
 mod setup;
 
@@ -47,6 +48,7 @@ enum Command {
     Lift(members::Lift),
     Token(access::Token),
     Session(access::Session),
+    Sensitive(sensitive::Sensitive),
     Audit(access::Audit),
     /// Run a querier
     Querier(Service),
@@ -102,6 +104,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Lift(lift) => lift.run()?,
         Command::Token(token) => token.run()?,
         Command::Session(session) => session.run()?,
+        Command::Sensitive(sensitive) => sensitive.run()?,
         Command::Audit(audit) => audit.run()?,
         Command::Querier(service) => {
             let config = QuerierConfig::load(&service.start("querier"))?;

@@ -24,6 +24,7 @@ mod refusal;
 mod relay_addresses;
 mod restore;
 mod rollout;
+mod sensitive;
 mod sign_on;
 mod sweeper;
 mod tables;

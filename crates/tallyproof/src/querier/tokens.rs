@@ -72,7 +72,7 @@ pub async fn create(service: &Service, by: &str, token: &Token) -> Result<String
         return Err(Refusal::conflict(taken));
     }
     let secret = token::generate();
-    let subject = format!("{} ({})", token.name, token.role.name());
+    let subject = format!("{} ({})", token.name, token.rights());
     let change =
         tables::audited(by, "token.create", &subject).expect(TOKEN_NAMES, &token.name, None);
     tables::commit(&service.ledger, with_newest(change, &secret, token), &taken).await?;

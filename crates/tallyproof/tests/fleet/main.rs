@@ -14,5 +14,6 @@ mod relay_addresses;
 mod replay;
 mod restore;
 mod rig;
+mod sensitive;
 mod settings;
 mod strangers;

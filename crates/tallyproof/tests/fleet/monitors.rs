@@ -19,7 +19,10 @@ fn only_its_owner_or_an_admin_changes_a_monitor() {
     let delete = |client: &Client| client.delete("/v1/monitors/m").unwrap().status;
     let owner = || rig.get("/v1/monitors/m")["owner"].take();
 
-    assert_eq!([set(&ann, "m"), set(&ann, "m"), set(&bob, "m"), delete(&bob)], [200, 200, 403, 403]);
+    assert_eq!(
+        [set(&ann, "m"), set(&ann, "m"), set(&bob, "m"), delete(&bob)],
+        [200, 200, 403, 403]
+    );
     assert_eq!(owner(), "ann");
     let gift = ann.put("/v1/monitors/m", &json!({ "where": "false", "owner": "bob" }));
     assert_eq!(gift.unwrap().status, 403);
@@ -41,7 +44,8 @@ fn analysts_cannot_use_up_the_monitors_even_by_racing() {
     assert!((0..19).all(|n| set(&ann, &format!("ann-{n}")) == 200));
     let mut raced = thread::scope(|scope| {
         let ann = &ann;
-        let racers = [0; 8].map(|_| scope.spawn(move || set(ann, &rand::random::<u64>().to_string())));
+        let racers =
+            [0; 8].map(|_| scope.spawn(move || set(ann, &rand::random::<u64>().to_string())));
         racers.map(|racer| racer.join().unwrap())
     });
     raced.sort();

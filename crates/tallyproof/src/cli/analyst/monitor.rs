@@ -80,7 +80,15 @@ impl Monitor {
         let client = self.connection.client()?;
         match self.action {
             Action::Set { name, expression, every, above, webhook, format, secret, owner } => {
-                let new = NewMonitor { expression, every_s: every, above, webhook, format, secret, owner };
+                let new = NewMonitor {
+                    expression,
+                    every_s: every,
+                    above,
+                    webhook,
+                    format,
+                    secret,
+                    owner,
+                };
                 let reply = client.put(&path(&name), &new)?.success()?;
                 // Warn of unknown fact names now, since nobody will be watching when the first
                 // check fails.
@@ -122,7 +130,8 @@ fn list(Monitors { monitors }: Monitors) -> Result<()> {
         eprintln!("There are no monitors. `tallyproof monitor set` makes one.");
         return Ok(());
     }
-    let titles = ["NAME", "STATE", "MATCHED", "ABOVE", "EVERY", "CHECKED", "OWNER", "WEBHOOK", "QUESTION"];
+    let titles =
+        ["NAME", "STATE", "MATCHED", "ABOVE", "EVERY", "CHECKED", "OWNER", "WEBHOOK", "QUESTION"];
     let mut rows = vec![heading(titles)];
     for monitor in monitors {
         let check = monitor.last_check.as_ref();

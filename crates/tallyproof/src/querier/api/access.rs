@@ -19,6 +19,9 @@ pub struct NewToken {
     #[schema(example = "ann")]
     name: String,
     role: Role,
+    /// Give it the right to group by sensitive facts, and to read such answers.
+    #[serde(default)]
+    sensitive: bool,
     /// Seconds until the token expires. Without it, the token works until it is revoked.
     #[schema(maximum = 4294967295u32)]
     expires_in_s: Option<u32>,
@@ -103,6 +106,7 @@ pub async fn create_token(
 ) -> Result<(StatusCode, Json<CreatedToken>), Refusal> {
     check_name("a token's name", &new.name)?;
     let details = Token {
+        sensitive: new.sensitive,
         created_by: Some(admin.name.clone()),
         created_at: Some(tables::now()),
         expires_at: new.expires_in_s.map(from_now),
@@ -148,7 +152,7 @@ pub async fn revoke_token(
 
 /// Read the audit log
 ///
-/// Every change to tokens, sessions, the registry, the quarantine, indicators, monitors and named questions.
+/// Every change to tokens, sessions, the registry, the quarantine, indicators, monitors, sensitive facts and named questions.
 /// Who asked what is in `/v1/queries`. Needs the admin role.
 #[utoipa::path(get, path = "/v1/audit", tag = "access", params(Page),
     responses((status = 200, description = "One page.", body = Audit)))]

@@ -50,6 +50,7 @@ const FILES: &[(&str, &str)] = files![
     "parts/monitor-form.js",
     "parts/questions.js",
     "parts/scan-progress.js",
+    "parts/sensitive.js",
 ];
 
 pub fn routes<S: Clone + Send + Sync + 'static>(peers: &[Peer]) -> Router<S> {

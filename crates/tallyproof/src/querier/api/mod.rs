@@ -18,6 +18,7 @@ mod queries;
 mod question_help;
 mod questions;
 mod schemas;
+mod sensitive;
 mod settings;
 mod sign_on;
 mod stores;
@@ -122,6 +123,8 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(sign_on::sign_out))
         .routes(routes!(sign_on::list_sessions))
         .routes(routes!(sign_on::end_sessions))
+        .routes(routes!(sensitive::list))
+        .routes(routes!(sensitive::mark, sensitive::unmark))
         .routes(routes!(access::audit))
         .routes(routes!(health::status))
         .routes(routes!(health::healthz))

@@ -6,16 +6,20 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::Response;
 use axum::{Extension, Json};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyproof_ledger::HistoryFilter;
+use tallyproof_question::Question;
 use tallyproof_sketch::{Answer, AskOptions};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Analyst, Body, Path, Query, Reader};
 
-use super::{App, Received, json_bytes};
-use crate::querier::{REPLY_WITHIN, Refusal, ledger_deadline, pipeline};
+use super::{App, Received, catch_up, json_bytes};
+use crate::querier::sensitive::{self, Hidden};
+use crate::querier::{REPLY_WITHIN, Refusal, Service, ledger_deadline, pipeline, run_blocking};
+use crate::token::Token;
 
 const MAX_KEY_BYTES: usize = 255;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
@@ -30,7 +34,8 @@ pub struct Ask {
     /// switched off and were not heard.
     #[serde(default)]
     census: bool,
-    /// A CEL expression of any type, by whose value the matches are broken down.
+    /// A CEL expression of any type, by whose value the matches are broken down. One that reads a
+    /// sensitive fact needs the right to see those.
     #[schema(example = "patch")]
     group_by: Option<String>,
     /// Reply within this many milliseconds. The value is clamped to between 500 and 4,600.
@@ -59,7 +64,8 @@ pub struct Search {
 
 #[derive(Serialize, ToSchema)]
 pub struct History {
-    /// Newest first. A page may be short and still have a `next`.
+    /// Newest first. A page may be short and still have a `next`. Groups of sensitive facts are
+    /// left out, unless the caller has the right to see them.
     #[schema(value_type = Vec<Answer>)]
     answers: Vec<Box<RawValue>>,
     next: Option<u64>,
@@ -79,13 +85,14 @@ pub async fn ask(
     headers: HeaderMap,
     Body(ask): Body<Ask>,
 ) -> Result<Response, Refusal> {
+    let group_by = ask.group_by.map(|it| it.trim().to_owned());
+    // The pipeline refuses an expression that does not compile, and says what is wrong with it.
+    let valid = group_by.as_deref().filter(|it| Question::compile(it).is_ok());
+    check_groups(&service, &token, valid).await?;
     let timeout = ask.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
     let request = pipeline::Request {
         expression: ask.expression,
-        options: AskOptions {
-            census: ask.census,
-            group_by: ask.group_by.map(|it| it.trim().into()),
-        },
+        options: AskOptions { census: ask.census, group_by },
         asker: token.name,
         idempotency_key: idempotency_key(&headers)?,
         only_if_saved: ask.only_if_saved,
@@ -99,20 +106,28 @@ pub async fn ask(
 /// Read a saved answer
 ///
 /// Returns the same bytes that the asker got. The reply is 404 only when it is certain that no such
-/// answer exists.
+/// answer exists. An answer that is grouped by a sensitive fact needs the right to see those.
 #[utoipa::path(get, path = "/v1/queries/{id}", tag = "queries", params(("id" = String, Path)),
     responses((status = 200, description = "The answer.", body = Answer)))]
-pub async fn answer(State(service): App, _: Reader, Path(id): Path) -> Result<Response, Refusal> {
-    service.ledger.answer(&id, ledger_deadline()).await?.map(json_bytes).ok_or_else(no_answer)
+pub async fn answer(
+    State(service): App,
+    Reader(token): Reader,
+    Path(id): Path,
+) -> Result<Response, Refusal> {
+    show(&service, &token, service.ledger.answer(&id, ledger_deadline()).await?).await
 }
 
 /// Read a saved answer's evidence
 ///
-/// `tallyproof verify` checks it against `/v1/fleet`.
+/// `tallyproof verify` checks it against `/v1/fleet`. It needs the same rights as the answer.
 #[utoipa::path(get, path = "/v1/queries/{id}/evidence", tag = "queries", params(("id" = String, Path)),
     responses((status = 200, description = "The evidence, as docs/protocol.md describes it.", body = Object)))]
-pub async fn evidence(State(service): App, _: Reader, Path(id): Path) -> Result<Response, Refusal> {
-    service.ledger.evidence(&id, ledger_deadline()).await?.map(json_bytes).ok_or_else(no_answer)
+pub async fn evidence(
+    State(service): App,
+    Reader(token): Reader,
+    Path(id): Path,
+) -> Result<Response, Refusal> {
+    show(&service, &token, service.ledger.evidence(&id, ledger_deadline()).await?).await
 }
 
 /// Search saved answers
@@ -120,7 +135,7 @@ pub async fn evidence(State(service): App, _: Reader, Path(id): Path) -> Result<
     responses((status = 200, description = "One page.", body = History)))]
 pub async fn history(
     State(service): App,
-    _: Reader,
+    Reader(token): Reader,
     Query(search): Query<Search>,
 ) -> Result<Json<History>, Refusal> {
     let given = |text: Option<String>| text.filter(|text| !text.is_empty());
@@ -133,8 +148,30 @@ pub async fn history(
         limit: search.limit.unwrap_or_default(),
     };
     let page = service.ledger.history(filter).await?;
-    let answers = page.items.iter().flat_map(|item| serde_json::from_slice(&item.answer));
-    Ok(Json(History { answers: answers.collect(), next: page.next }))
+    let hidden = Hidden::from(&service.ledger, &token)?;
+    let redact = move || {
+        let answers = page.items.iter().flat_map(|item| hidden.redact(&item.answer));
+        answers.flat_map(|answer| serde_json::from_slice(&answer)).collect()
+    };
+    Ok(Json(History { answers: run_blocking(redact).await, next: page.next }))
+}
+
+/// Replies with a saved answer or its evidence, if `token` may see its groups.
+async fn show(service: &Service, token: &Token, saved: Option<Bytes>) -> Result<Response, Refusal> {
+    let saved = saved.ok_or_else(no_answer)?;
+    check_groups(service, token, sensitive::group_by_of(&saved)?.as_deref()).await?;
+    Ok(json_bytes(saved))
+}
+
+async fn check_groups(
+    service: &Service,
+    token: &Token,
+    group_by: Option<&str>,
+) -> Result<(), Refusal> {
+    let Some(group_by) = group_by.filter(|_| !token.may_see_sensitive()) else { return Ok(()) };
+    // A fact may have just been marked at another querier.
+    catch_up(service).await;
+    Hidden::from(&service.ledger, token)?.check(group_by)
 }
 
 fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Refusal> {

@@ -43,7 +43,9 @@ pub fn check_change(by: &Token, monitor: &Definition) -> Result<(), Refusal> {
         // Otherwise its owner could have anything sent to the receiver.
         Err(Refusal::forbidden(format!("{name} has a webhook, so only an admin can change it")))
     } else if owner != by.name {
-        Err(Refusal::forbidden(format!("{name} belongs to {owner}, so only they or an admin can change it")))
+        Err(Refusal::forbidden(format!(
+            "{name} belongs to {owner}, so only they or an admin can change it"
+        )))
     } else {
         Ok(())
     }
@@ -59,7 +61,10 @@ pub fn take_place(ledger: &Ledger, by: &Token, change: Change) -> Result<Change,
     let problem = if total >= MAX_MONITORS {
         format!("there are {total} monitors: delete some")
     } else if !is_admin && own >= MAX_PER_ANALYST {
-        format!("{} has {own} monitors, and an analyst may have {MAX_PER_ANALYST}: delete some", by.name)
+        format!(
+            "{} has {own} monitors, and an analyst may have {MAX_PER_ANALYST}: delete some",
+            by.name
+        )
     } else if !is_admin && total >= MAX_MONITORS - KEPT_FOR_ADMINS {
         format!("there are {total} monitors, and the other places are kept for admins: delete some")
     } else {

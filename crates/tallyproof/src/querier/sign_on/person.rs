@@ -13,6 +13,7 @@ const MAX_NAME_BYTES: usize = 254;
 pub struct Person {
     pub name: String,
     pub role: Role,
+    pub sensitive: bool,
 }
 
 impl Person {
@@ -51,7 +52,8 @@ impl Person {
                      ask an admin to add you to one"
                 ))
             })?;
-        Ok(Self { name: name.into(), role })
+        let sensitive = settings.sensitive_groups.iter().any(is_member);
+        Ok(Self { name: name.into(), role, sensitive })
     }
 }
 
@@ -73,6 +75,7 @@ mod tests {
             client_id = "tallyproof"
             admin_groups = ["ops"]
             reader_groups = ["audit", "legal"]
+            sensitive_groups = ["forensics"]
         "#;
         Person::from_claims(&toml::from_str(settings).unwrap(), sources)
     }
@@ -85,6 +88,14 @@ mod tests {
         for groups in [json!(["OPS", "ops2"]), json!([]), json!(null), json!({ "ops": true })] {
             assert!(role(groups).unwrap_err().reason.contains("in no group"));
         }
+    }
+
+    #[test]
+    fn the_right_to_see_sensitive_facts_comes_from_a_group_and_gives_no_role() {
+        let with = |groups| person(&[json!({ "email": "a@b", "groups": groups })]);
+        assert!(with(json!(["audit", "forensics"])).unwrap().sensitive);
+        assert!(!with(json!(["audit"])).unwrap().sensitive);
+        assert!(with(json!(["forensics"])).is_err());
     }
 
     #[test]

@@ -24,6 +24,7 @@ pub(super) async fn begin(
 ) -> Result<(Token, String), Refusal> {
     let now = tables::now();
     let session = Token {
+        sensitive: person.sensitive,
         created_at: Some(now),
         expires_at: Some(now + SignedDuration::from_secs(lifetime_s.into())),
         ..Token::new(format!("{NAME_PREFIX}{}", person.name), person.role)
@@ -34,7 +35,7 @@ pub(super) async fn begin(
     let stale = expired.into_iter().chain(own.skip(MAX_PER_PERSON - 1));
 
     let secret = token::generate_session();
-    let subject = format!("{} ({})", session.name, session.role.name());
+    let subject = format!("{} ({})", session.name, session.rights());
     let change = tables::audited(&session.name, "session.begin", &subject);
     let change = change.put(SESSIONS, &token::hash(&secret), tables::encode(&session));
     tables::commit(&service.ledger, without(change, stale), "try again").await?;

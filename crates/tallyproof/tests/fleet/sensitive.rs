@@ -1,0 +1,76 @@
+use serde_json::{Value, json};
+use tallyproof::client::Client;
+use tallyproof_sketch::AskOptions;
+
+use crate::rig::{Rig, eventually};
+
+const SECRET: &str = "hunter2";
+
+fn group(client: &Client, by: &str) -> (u16, Value) {
+    let reply = client.post("/v1/queries", &json!({ "where": "true", "group_by": by })).unwrap();
+    (reply.status, reply.json().unwrap())
+}
+
+/// The routes at which this client finds the secret, of all that take a GET.
+fn leaks(rig: &Rig, client: &Client, id: &str) -> Vec<String> {
+    let document = rig.get("/openapi.json");
+    let routes = document["paths"].as_object().unwrap().keys();
+    let leaks = |route: &&String| {
+        let path = route.replace("{id}", id).replace(['{', '}'], "");
+        (0..3).any(|querier| {
+            let reply = client.get_at(querier, &format!("{path}?state=matched&format=csv"));
+            String::from_utf8_lossy(&reply.unwrap().body).contains(SECRET)
+        })
+    };
+    routes.filter(leaks).cloned().collect()
+}
+
+#[test]
+fn grouping_by_command_lines_needs_a_right_of_its_own() {
+    let rig = Rig::start(3, 1, 1);
+    let ann = rig.client_for("ann", &["--role", "analyst"]);
+    let bob = rig.client_for("bob", &["--role", "analyst", "--sensitive"]);
+    for by in ["processes.map(p, p.command)", "processes[0]", "osquery.ps[0].cmdline"] {
+        let (status, refusal) = group(&ann, by);
+        assert!(status == 403 && refusal["reason"].as_str().unwrap().contains("sensitive"), "{by}");
+    }
+    assert_eq!(rig.get("/v1/queries?asked_by=ann")["answers"], json!([]));
+    assert_eq!(group(&bob, "processes.map(p, p.command)").0, 200);
+    assert_eq!(group(&ann, "processes.map(p, p.name)").0, 200);
+    assert_eq!(group(&ann, "processes.map(").0, 400);
+    assert_eq!(ann.ask("processes.exists(p, p.command == 'nc')").unwrap().status, 200);
+
+    let path = "/v1/sensitive-facts/processes.command";
+    assert_eq!(
+        [bob.put(path, &json!({})), bob.delete(path)].map(|it| it.unwrap().status),
+        [403; 2]
+    );
+    rig.run(&["sensitive", "unmark", "processes.command"]);
+    assert_eq!(group(&ann, "processes.map(p, p.command)").0, 200);
+    assert!(rig.refusal(&["sensitive", "mark", "processes[0].name"]).contains("members"));
+    assert_eq!(rig.run(&["sensitive", "list"]), "osquery.*.cmdline\nosquery.*.command");
+}
+
+#[test]
+fn marking_a_fact_hides_the_answers_that_were_saved_before() {
+    let rig = Rig::start(3, 1, 1);
+    let ann = rig.client_for("ann", &["--role", "analyst"]);
+    let auditor = rig.client_for("auditor", &["--role", "reader", "--sensitive"]);
+    rig.set_facts("h0", json!({ "till": { "pin": SECRET } }));
+    eventually("the fact is read", || rig.ask("has(till.pin)").1["count"] == 1);
+    let options = AskOptions { group_by: Some("till.pin".into()), ..AskOptions::default() };
+    let ask = || ann.ask_with_at(1, "true", &options, Some("key")).unwrap();
+    let answer: Value = ask().json().unwrap();
+    let id = answer["id"].as_str().unwrap();
+    let everywhere = ["/v1/queries", "/v1/queries/{id}", "/v1/queries/{id}/evidence"];
+    assert_eq!(leaks(&rig, &ann, id), everywhere);
+
+    rig.run(&["sensitive", "mark", "till.pin"]);
+    assert_eq!(leaks(&rig, &ann, id), [""; 0]);
+    assert_eq!(ask().status, 403, "a repeat under the same key is refused");
+    let listed: Value = ann.get("/v1/queries").unwrap().json().unwrap();
+    assert!(listed["answers"][0]["id"] == id && listed["answers"][0]["count"] == 1, "{listed}");
+    assert_eq!(leaks(&rig, &auditor, id), everywhere);
+    assert_eq!(rig.get(&format!("/v1/queries/{id}")), answer);
+    assert!(rig.run(&["audit"]).contains("fact.mark"));
+}
