@@ -6,7 +6,8 @@ use std::sync::LazyLock;
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use tallyproof::agent::{CheckIn, Identity};
-use tallyproof::enrolment::{AgentApplication, Certificate, Member, NodeToken, RelayApplication};
+use tallyproof::enrolment::{AgentApplication, Certificate, Member, RelayApplication};
+use tallyproof::signed_request::{Challenge, RequestHead, RequestSignature};
 use tallyproof_protocol::Event;
 use tallyproof_question::{Host, Question};
 use tallyproof_registry::{
@@ -168,18 +169,24 @@ pub const RELAY_VIEW: Target = Target {
     },
 };
 
+const CHECK_IN: RequestHead = RequestHead { method: "GET", path: "/v1/card", token: "agent_0" };
+
 /// What a querier receives from enrolling and enrolled nodes, and what an agent receives back.
 pub const ENROLMENT: Target = Target {
     name: "enrolment",
     run: |input| {
-        if let Ok(Ok(node_token)) = str::from_utf8(input).map(str::parse::<NodeToken>) {
-            node_token.is_signed_by(key(AGENTS.start).public(), key(0).public());
+        if let Ok(Ok(signature)) = str::from_utf8(input).map(str::parse::<RequestSignature>) {
+            signature.is_by(key(AGENTS.start).public(), CHECK_IN);
         }
+        let _ = str::from_utf8(input).map(str::parse::<Member>);
+        key(AGENTS.start).decrypt(input);
         if let Ok(Ok(certificate)) = str::from_utf8(input).map(str::parse::<Certificate>) {
             certificate.covers(input, &key(0).public());
         }
-        let _ = serde_json::from_slice(input).map(|it: AgentApplication| it.is_genuine());
-        let _ = serde_json::from_slice(input).map(|it: RelayApplication| it.is_genuine());
+        let _ =
+            serde_json::from_slice(input).map(|it: AgentApplication| it.key.encrypt(&it.terms()));
+        let _ =
+            serde_json::from_slice(input).map(|it: RelayApplication| it.key.encrypt(&it.terms()));
         if let Ok(CheckIn { identity, .. }) = serde_json::from_slice(input) {
             run_after(|fleet| fleet.agents[0].update(identity.credentials));
         }
@@ -188,14 +195,20 @@ pub const ENROLMENT: Target = Target {
         let own = key(AGENTS.start);
         let documents = [
             json!(AgentApplication::new(own, "h0".into(), "s0".into(), "west".into())),
-            json!(RelayApplication::new(own, "r0".into(), address(1).to_string())),
+            json!(RelayApplication {
+                name: "r0".into(),
+                address: address(1).to_string(),
+                key: own.public()
+            }),
             json!(CheckIn {
                 identity: Identity::of(AgentId(0), &fleet::REGISTRY, std::slice::from_ref(key(0))),
                 again_in_s: 600
             }),
         ];
-        let node_token = NodeToken::new(Member::Agent(AgentId(0)), own, key(0).public()).token();
-        documents.map(|it| it.to_string()).into_iter().chain([node_token]).map(Into::into).collect()
+        let signature =
+            RequestSignature::new(own, Challenge { challenge: Default::default() }, CHECK_IN, &[]);
+        let headers = [signature.to_string(), CHECK_IN.token.into()];
+        documents.map(|it| it.to_string()).into_iter().chain(headers).map(Into::into).collect()
     },
 };
 

@@ -35,7 +35,6 @@ fn main() -> Result<()> {
     let Settings { dir, power, hosts, over_s } = Settings::parse();
     let lab = Lab::attach(&dir)?;
     let (seed, config) = (lab.plan()?.seed, lab.manifest()?.client_config());
-    let fleet_key = seed.key("fleet", 0).public();
     let querier_cpu_s = || -> Result<f64> {
         let queriers = lab.meter()?.into_iter().filter(|reading| reading.role == Role::Querier);
         Ok(queriers.map(|reading| reading.usage.cpu_us as f64 / 1e6).sum())
@@ -45,7 +44,7 @@ fn main() -> Result<()> {
     let give_notice = |host: usize| -> Result<Duration> {
         let due = start + Duration::from_secs_f64(over_s * host as f64 / hosts as f64);
         thread::sleep(due.saturating_duration_since(Instant::now()));
-        let notifier = Notifier::new(AgentId(host as u32), seed.key("agent", host), fleet_key);
+        let notifier = Notifier::new(AgentId(host as u32), seed.key("agent", host));
         notifier.set(if power == "on" { Power::On } else { Power::Off });
         notifier.send(&Client::new(&config)?, host)?.success()?;
         Ok(due.elapsed())

@@ -1,5 +1,5 @@
 //! Publishes an indicator to a running lab, and then fetches it as each of its agents would: at a
-//! random moment, over a TLS connection of its own, with its own node token. Reports what that cost the
+//! random moment, over a TLS connection of its own, signed with its own key. Reports what that cost the
 //! queriers. Simulated agents fetch nothing, so a `bench --attach` beside it measures this alone.
 //!
 //!     cargo run --release -p tallyproof-lab --example fetch_indicators -- DIR 400000 40
@@ -13,14 +13,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use rayon::prelude::*;
 use serde_json::{Value, json};
-use tallyproof::{
-    client::Client,
-    config::ClientConfig,
-    enrolment::{Member, NodeToken},
-    querier::PublishedIndicator,
-};
+use tallyproof::{client::Client, enrolment::Member, querier::PublishedIndicator};
 use tallyproof_lab::{Lab, meter::Role};
 use tallyproof_registry::AgentId;
 
@@ -43,12 +37,6 @@ fn main() -> Result<()> {
     let admin = Client::new(&config)?;
     let status: Value = admin.get("/v1/status")?.success()?.json()?;
     let agents: usize = serde_json::from_value(status["registered"].clone())?;
-    let fleet_key = seed.key("fleet", 0).public();
-    let node_token = |agent: usize| {
-        NodeToken::new(Member::Agent(AgentId(agent as u32)), &seed.key("agent", agent), fleet_key)
-            .token()
-    };
-    let node_tokens: Vec<_> = (0..agents.min(fetches)).into_par_iter().map(node_token).collect();
     let querier_cpu_s = || -> Result<f64> {
         let queriers = lab.meter()?.into_iter().filter(|reading| reading.role == Role::Querier);
         Ok(queriers.map(|reading| reading.usage.cpu_us as f64 / 1e6).sum())
@@ -72,8 +60,8 @@ fn main() -> Result<()> {
     let fetch = |turn: usize| -> Result<(Duration, usize)> {
         let due = start + Duration::from_secs_f64(moments[turn]);
         thread::sleep(due.saturating_duration_since(Instant::now()));
-        let token = node_tokens[turn % node_tokens.len()].clone();
-        let client = Client::new(&ClientConfig { token, ..config.clone() })?;
+        let (agent, key) = (AgentId((turn % agents) as u32), seed.key("agent", turn % agents));
+        let client = Client::new(&config)?.with_token(&Member::Agent(agent).token()).signing(&key);
         client.prefer(rand::random::<u8>().into());
         let reply = client.get(&route)?.success()?;
         Ok((due.elapsed(), reply.body.len()))

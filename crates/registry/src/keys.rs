@@ -44,9 +44,13 @@ impl SecretKey {
     /// This is X25519 on the signing keys, which is safe to do with one key pair: see Thormarker,
     /// "On using the same key pair for Ed25519 and an X25519 based KEM" (2021).
     pub fn agree(&self, other: &PublicKey) -> Option<Secret> {
-        let scalar = Bytes::truncated(&Sha512::digest(self.seed()));
-        let shared = other.point()?.mul_clamped(scalar.0).to_montgomery();
+        let shared = other.point()?.mul_clamped(self.scalar().0).to_montgomery();
         Some(Bytes(blake3::derive_key("tallyproof link key v1", shared.as_bytes())))
+    }
+
+    /// This key as an X25519 secret.
+    pub(crate) fn scalar(&self) -> Secret {
+        Bytes::truncated(&Sha512::digest(self.seed()))
     }
 
     /// A secret for one `purpose`, which says nothing about this key or about other purposes.
@@ -78,7 +82,7 @@ impl PublicKey {
         self.point().is_some()
     }
 
-    fn point(&self) -> Option<EdwardsPoint> {
+    pub(crate) fn point(&self) -> Option<EdwardsPoint> {
         CompressedEdwardsY(self.0.0).decompress().filter(|point| !point.is_small_order())
     }
 }

@@ -8,6 +8,7 @@ mod bytes;
 mod credentials;
 mod delta;
 mod encoding;
+mod encryption;
 mod ids;
 mod keys;
 mod layout;

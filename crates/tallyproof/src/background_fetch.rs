@@ -3,22 +3,43 @@
 //! Each request gets a thread and a connection that last only as long as it does, so that the
 //! thousands of nodes at rest hold neither.
 
+use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use serde::Serialize;
 use tallyproof_net::Waker;
+use tallyproof_registry::SecretKey;
 
 use crate::client::{Client, Reply};
 use crate::config::ClientConfig;
-use crate::enrolment::Readmission;
+use crate::enrolment::{Member, Readmission};
 
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
+/// An enrolled node, and where its queriers are.
+#[derive(Clone)]
+pub struct Caller {
+    pub member: Member,
+    pub key: SecretKey,
+    pub queriers: Vec<String>,
+    pub ca_cert: PathBuf,
+}
+
+impl Caller {
+    /// A client with no connections yet, which tries a random querier first.
+    pub fn client(&self) -> Result<Client> {
+        let (url, ca_cert) = (self.queriers.clone(), Some(self.ca_cert.clone()));
+        let client = Client::new(&ClientConfig { url, ca_cert, token: self.member.token() })?;
+        client.prefer(rand::random::<u8>().into());
+        Ok(client.signing(&self.key))
+    }
+}
+
 pub struct BackgroundFetch<T> {
-    config: ClientConfig,
+    pub caller: Caller,
     waker: Waker,
     running: Option<Receiver<Result<T>>>,
     due: Instant,
@@ -29,10 +50,10 @@ pub struct BackgroundFetch<T> {
 
 impl<T: Send + 'static> BackgroundFetch<T> {
     /// The first request is due at a random time `within` from now.
-    pub fn new(config: ClientConfig, waker: Waker, within: Duration) -> Self {
+    pub fn new(caller: Caller, waker: Waker, within: Duration) -> Self {
         let now = Instant::now();
         let due = now + within.mul_f64(rand::random());
-        Self { config, waker, running: None, due, not_before: now, pause: FIRST_PAUSE }
+        Self { caller, waker, running: None, due, not_before: now, pause: FIRST_PAUSE }
     }
 
     /// When [`Self::poll`] should next be called. `None` while a request is running, since the
@@ -51,23 +72,15 @@ impl<T: Send + 'static> BackgroundFetch<T> {
         }
     }
 
-    pub fn config(&self) -> &ClientConfig {
-        &self.config
-    }
-
-    pub fn set_token(&mut self, token: String) {
-        self.config.token = token;
-    }
-
     /// Starts the request that `prepare` makes if one is due, and returns its outcome once that has
     /// come. The caller must then say how it went, with [`Self::rest`] or [`Self::back_off`].
-    pub fn poll<R>(&mut self, prepare: impl FnOnce() -> R) -> Option<Result<T>>
+    pub fn poll<R>(&mut self, prepare: impl FnOnce(&Caller) -> R) -> Option<Result<T>>
     where
         R: FnOnce(&Client) -> Result<T> + Send + 'static,
     {
         let Some(running) = &self.running else {
             if Instant::now() >= self.due {
-                self.start(prepare());
+                self.start(prepare(&self.caller));
             }
             return None;
         };
@@ -102,12 +115,8 @@ impl<T: Send + 'static> BackgroundFetch<T> {
 
     fn start(&mut self, request: impl FnOnce(&Client) -> Result<T> + Send + 'static) {
         let (sender, receiver) = mpsc::channel();
-        let (config, waker) = (self.config.clone(), self.waker.clone());
-        let request = move || {
-            let client = Client::new(&config)?;
-            client.prefer(rand::random::<u8>().into());
-            request(&client)
-        };
+        let (caller, waker) = (self.caller.clone(), self.waker.clone());
+        let request = move || request(&caller.client()?);
         let spawned = std::thread::Builder::new().name("fetch".into()).spawn(move || {
             sender.send(request()).ok();
             waker.wake();

@@ -1,7 +1,7 @@
-//! What a new agent or relay sends to join, and how it proves who it is from then on.
+//! What a new agent or relay sends to join, and how it names itself from then on.
 //!
-//! A node makes its own key and signs its application with it. Without that, anyone with an
-//! enrolment token could repeat another host's application and be given that host's secret.
+//! A node makes its own key, and signs every request with it, the first included. See
+//! [`crate::signed_request`].
 
 use std::net::SocketAddr;
 use std::str::FromStr;
@@ -20,10 +20,6 @@ pub struct AgentApplication {
     /// The agent's Ed25519 public key, in hex.
     #[schema(value_type = String, pattern = "^[0-9a-f]{64}$")]
     pub key: PublicKey,
-    /// A signature by `key` over the lines `tallyproof enrol agent v1`, `host`, `store` and
-    /// `region`.
-    #[schema(value_type = String, pattern = "^[0-9a-f]{128}$")]
-    pub signature: Signature,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -36,9 +32,6 @@ pub struct RelayApplication {
     /// The relay's Ed25519 public key, in hex.
     #[schema(value_type = String, pattern = "^[0-9a-f]{64}$")]
     pub key: PublicKey,
-    /// A signature by `key` over the lines `tallyproof enrol relay v1`, `name` and `address`.
-    #[schema(value_type = String, pattern = "^[0-9a-f]{128}$")]
-    pub signature: Signature,
 }
 
 /// The fleet key's signature on an enrolment. If a restore makes the queriers forget a node, this
@@ -50,7 +43,7 @@ pub struct Certificate {
     signature: Signature,
 }
 
-/// What a node sends when the queriers do not know its node token.
+/// What a node sends when the queriers do not know it by its ID.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Readmission<A> {
     pub application: A,
@@ -82,29 +75,16 @@ pub struct RelayViewUpdate {
     pub again_in_s: u32,
 }
 
+/// An enrolled node. Its bearer token only names it, and is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Member {
     Agent(AgentId),
     Relay(RelayId),
 }
 
-/// An enrolled node's bearer token. It is a signature, so queriers have nothing to store, and it
-/// stops working when the node leaves the registry.
-#[derive(Clone, Copy, Debug)]
-pub struct NodeToken {
-    pub member: Member,
-    signature: Signature,
-}
-
 impl AgentApplication {
     pub fn new(key: &SecretKey, host: String, store: String, region: String) -> Self {
-        let signature = key.sign(&Self::signed_bytes(&host, &store, &region));
-        Self { host, store, region, key: key.public(), signature }
-    }
-
-    pub fn is_genuine(&self) -> bool {
-        let signed = Self::signed_bytes(&self.host, &self.store, &self.region);
-        self.key.is_sound() && self.key.verify(&signed, &self.signature)
+        Self { host, store, region, key: key.public() }
     }
 
     /// What a [`Certificate`] for this application covers.
@@ -113,32 +93,16 @@ impl AgentApplication {
     }
 
     pub fn terms_for(key: &PublicKey, host: &str, store: &str, region: &str) -> Vec<u8> {
-        [&key.0.0[..], &Self::signed_bytes(host, store, region)].concat()
-    }
-
-    fn signed_bytes(host: &str, store: &str, region: &str) -> Vec<u8> {
-        format!("tallyproof enrol agent v1\n{host}\n{store}\n{region}\n").into()
+        let labels = format!("tallyproof enrol agent v1\n{host}\n{store}\n{region}\n");
+        [&key.0.0, labels.as_bytes()].concat()
     }
 }
 
 impl RelayApplication {
-    pub fn new(key: &SecretKey, name: String, address: String) -> Self {
-        let signature = key.sign(&Self::signed_bytes(&name, &address));
-        Self { name, address, key: key.public(), signature }
-    }
-
-    pub fn is_genuine(&self) -> bool {
-        let signed = Self::signed_bytes(&self.name, &self.address);
-        self.key.is_sound() && self.key.verify(&signed, &self.signature)
-    }
-
     /// What a [`Certificate`] for this application covers.
     pub fn terms(&self) -> Vec<u8> {
-        [&self.key.0.0[..], &Self::signed_bytes(&self.name, &self.address)].concat()
-    }
-
-    fn signed_bytes(name: &str, address: &str) -> Vec<u8> {
-        format!("tallyproof enrol relay v1\n{name}\n{address}\n").into()
+        let labels = format!("tallyproof enrol relay v1\n{}\n{}\n", self.name, self.address);
+        [&self.key.0.0, labels.as_bytes()].concat()
     }
 }
 
@@ -173,43 +137,23 @@ impl FromStr for Certificate {
     }
 }
 
-impl NodeToken {
-    pub fn new(member: Member, key: &SecretKey, fleet_key: PublicKey) -> Self {
-        Self { member, signature: key.sign(&Self::signed_bytes(member, fleet_key)) }
-    }
-
-    pub fn is_signed_by(&self, key: PublicKey, fleet_key: PublicKey) -> bool {
-        key.verify(&Self::signed_bytes(self.member, fleet_key), &self.signature)
-    }
-
-    pub fn token(&self) -> String {
-        format!("{}_{}", self.member.label(), self.signature)
-    }
-
-    fn signed_bytes(member: Member, fleet_key: PublicKey) -> Vec<u8> {
-        format!("tallyproof badge v1\n{}\n{}\n", fleet_key.0, member.label()).into()
-    }
-}
-
-impl FromStr for NodeToken {
-    type Err = ();
-
-    fn from_str(token: &str) -> Result<Self, ()> {
-        let (label, signature) = token.rsplit_once('_').ok_or(())?;
-        let member = match label.split_once('_').map(|(kind, id)| (kind, id.parse())) {
-            Some(("agent", Ok(id))) => Member::Agent(AgentId(id)),
-            Some(("relay", Ok(id))) => Member::Relay(RelayId(id)),
-            _ => return Err(()),
-        };
-        Ok(Self { member, signature: signature.parse().map_err(drop)? })
-    }
-}
-
 impl Member {
-    fn label(self) -> String {
+    pub fn token(self) -> String {
         match self {
             Self::Agent(id) => format!("agent_{}", id.0),
             Self::Relay(id) => format!("relay_{}", id.0),
+        }
+    }
+}
+
+impl FromStr for Member {
+    type Err = ();
+
+    fn from_str(token: &str) -> Result<Self, ()> {
+        match token.split_once('_').map(|(kind, id)| (kind, id.parse())) {
+            Some(("agent", Ok(id))) => Ok(Self::Agent(AgentId(id))),
+            Some(("relay", Ok(id))) => Ok(Self::Relay(RelayId(id))),
+            _ => Err(()),
         }
     }
 }

@@ -15,6 +15,7 @@ pub mod notice;
 pub mod querier;
 pub mod relay;
 pub mod setup;
+pub mod signed_request;
 mod stop;
 mod tls;
 pub mod token;

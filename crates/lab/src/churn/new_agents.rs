@@ -41,6 +41,7 @@ impl NewAgents {
     pub fn enrol(&self, client: &Client, host: &str, store: &str) -> Result<()> {
         let key = SecretKey::generate();
         let application = AgentApplication::new(&key, host.into(), store.into(), String::new());
+        let client = client.clone().signing(&key);
         let identity =
             client.until_done(|client| client.post("/v1/hosts", &application))?.json()?;
         self.arrivals.send((key, identity)).map_err(|_| anyhow!("the newcomers have stopped"))?;

@@ -1,6 +1,6 @@
 //! The check-ins of one process's agents, by which they follow a rotation of keys or a store's move.
 //!
-//! Each agent makes its own request to the real API, with its own node token, and only for a reason that
+//! Each agent makes its own request to the real API, signed with its own key, and only for a reason that
 //! a shipped agent has. They share two threads and their connections, so the queriers are spared the
 //! TLS handshakes. They keep nothing on disk, and make no routine check-ins.
 
@@ -18,18 +18,18 @@ use tallyproof::{
     agent::CheckIn,
     client::Client,
     config::ClientConfig,
-    enrolment::{Member, NodeToken, key_spread},
+    enrolment::{Member, key_spread},
     querier::check_in_period_s,
 };
 use tallyproof_protocol::{Agent, MissingKeys, Time};
-use tallyproof_registry::{AgentId, Credentials, PublicKey, Secret, SecretKey};
+use tallyproof_registry::{AgentId, Credentials, Secret, SecretKey};
 
 const THREADS: usize = 2;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// As for a shipped agent whose relays are failing it.
 const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
-/// The pause for an agent whose node token is refused, and the longest pause for an unlinked agent.
+/// The pause for an agent whose key is refused, and the longest pause for an unlinked agent.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 /// Where the agents check in, and how many the whole fleet has.
@@ -59,7 +59,6 @@ struct Request {
     reason: (usize, Option<MissingKeys>),
     agent: AgentId,
     key_seed: Secret,
-    fleet: PublicKey,
     have: u32,
 }
 
@@ -136,8 +135,8 @@ impl CheckIns {
                 self.next_unlinked = now + self.unlinked_gap;
             }
             let it = agent.credentials();
-            let (agent, fleet, have) = (it.agent, it.fleet(), it.store_config.version);
-            self.send(Request { reason: (seat, missing_keys), agent, key_seed, fleet, have });
+            let (agent, have) = (it.agent, it.store_config.version);
+            self.send(Request { reason: (seat, missing_keys), agent, key_seed, have });
         }
     }
 
@@ -174,8 +173,7 @@ impl CheckIns {
 impl Request {
     fn make(self, client: &Client) -> Reply {
         let key = SecretKey::from_seed(self.key_seed.0);
-        let client =
-            client.with_token(&NodeToken::new(Member::Agent(self.agent), &key, self.fleet).token());
+        let client = client.with_token(&Member::Agent(self.agent).token()).signing(&key);
         client.prefer(rand::random::<u8>().into());
         let path = format!("/v1/card?have={}&unlinked={}", self.have, self.reason.1.is_none());
         match client.get(&path) {

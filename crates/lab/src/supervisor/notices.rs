@@ -36,9 +36,8 @@ impl Fleet {
                 faults.switched_off.extend(&agents);
             }
         })?;
-        let (seed, fleet_key) = (self.plan.seed, self.plan.seed.key("fleet", 0).public());
-        let notifier =
-            |&id: &AgentId| (id, Notifier::new(id, seed.key("agent", id.index()), fleet_key));
+        let seed = self.plan.seed;
+        let notifier = |&id: &AgentId| (id, Notifier::new(id, seed.key("agent", id.index())));
         let new = agents.par_iter().filter(|agent| !self.notifiers.contains_key(agent));
         self.notifiers.append(&mut new.map(notifier).collect());
         self.give_notice(&agents, Power::Off)

@@ -15,9 +15,9 @@ use tallyproof_net::Waker;
 use tallyproof_protocol::wire::IndicatorHint;
 use tallyproof_registry::{Credentials, PublicKey, Signature};
 
-use crate::background_fetch::BackgroundFetch;
+use crate::background_fetch::{BackgroundFetch, Caller};
 use crate::client::Client;
-use crate::config::{AgentConfig, ClientConfig};
+use crate::config::AgentConfig;
 use crate::files;
 
 /// The retry backoff grows to this, or to the sweep's spread time if that is longer.
@@ -75,23 +75,18 @@ impl IndicatorUpdater {
     }
 
     /// `hint` is from the latest sweep.
-    pub fn update(
-        &mut self,
-        hint: IndicatorHint,
-        credentials: &Credentials,
-        client: &ClientConfig,
-    ) {
+    pub fn update(&mut self, hint: IndicatorHint, credentials: &Credentials, caller: &Caller) {
         let spread = Duration::from_secs(hint.spread_s.into());
         if !self.is_enabled || hint.version <= self.version {
             self.fetcher = None;
             return;
         }
-        let new_fetcher = || BackgroundFetch::new(client.clone(), self.waker.clone(), spread);
+        let new_fetcher = || BackgroundFetch::new(caller.clone(), self.waker.clone(), spread);
         let fetcher = self.fetcher.get_or_insert_with(new_fetcher);
         if std::mem::replace(&mut self.hint, hint) != hint {
             fetcher.expedite(spread, spread);
         }
-        let request = || {
+        let request = |_: &Caller| {
             let (path, keys) = (self.path.clone(), fleet_keys(credentials));
             move |client: &Client| fetch(client, path, hint.version, &keys)
         };

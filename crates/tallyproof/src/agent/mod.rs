@@ -88,7 +88,7 @@ fn answer_as(
         let mut node = Guarded { agent: &mut agent, refresh, window: &mut window };
         let due = updater.due().into_iter().chain(indicators.due()).min();
         driver.run_once_until(&mut node, due).context("the agent's socket failed")?;
-        indicators.update(agent.indicator_hint(), updater.credentials(), updater.client());
+        indicators.update(agent.indicator_hint(), updater.credentials(), updater.caller());
         if let Some(next) = updater.update(&mut agent) {
             return Ok(Some(next));
         }

@@ -28,7 +28,7 @@ pub struct Notices {
 
 impl Notices {
     pub fn new(config: &AgentConfig, key: &SecretKey, credentials: &Credentials) -> Self {
-        let notifier = Notifier::new(credentials.agent, key.clone(), credentials.fleet());
+        let notifier = Notifier::new(credentials.agent, key.clone());
         let (url, ca_cert) = (config.queriers.clone(), Some(config.ca_cert.clone()));
         Self {
             notifier: notifier.into(),

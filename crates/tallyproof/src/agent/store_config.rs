@@ -8,10 +8,10 @@ use tallyproof_protocol::{Agent, MissingKeys};
 use tallyproof_registry::{Credentials, SecretKey};
 
 use super::{CheckIn, Identity};
-use crate::background_fetch::{BackgroundFetch, Fetched, get_or_ask_back_in};
+use crate::background_fetch::{BackgroundFetch, Caller, Fetched, get_or_ask_back_in};
 use crate::client::Client;
-use crate::config::{AgentConfig, ClientConfig};
-use crate::enrolment::{Member, NodeToken, key_spread};
+use crate::config::AgentConfig;
+use crate::enrolment::{Member, key_spread};
 use crate::files;
 
 /// On a lossy link a relay may take a few tries to answer. After this long without a link, the
@@ -31,7 +31,6 @@ pub struct StoreConfigUpdater {
     /// The two flags say whether the agent was unlinked, and whether it lacked keys, when the
     /// request began.
     fetcher: BackgroundFetch<(CheckIn, bool, bool)>,
-    key: SecretKey,
     path: PathBuf,
     identity: Identity,
     /// When the agent lost its last working relay.
@@ -45,17 +44,16 @@ pub struct StoreConfigUpdater {
 
 impl StoreConfigUpdater {
     pub fn new(config: &AgentConfig, key: &SecretKey, identity: Identity, waker: Waker) -> Self {
-        let (agent, fleet_key) = (identity.credentials.agent, identity.credentials.fleet());
-        let client = ClientConfig {
-            url: config.queriers.clone(),
-            token: NodeToken::new(Member::Agent(agent), key, fleet_key).token(),
-            ca_cert: Some(config.ca_cert.clone()),
+        let caller = Caller {
+            member: Member::Agent(identity.credentials.agent),
+            key: key.clone(),
+            queriers: config.queriers.clone(),
+            ca_cert: config.ca_cert.clone(),
         };
-        let fetcher = BackgroundFetch::new(client, waker, FIRST_CHECK_IN_WITHIN);
+        let fetcher = BackgroundFetch::new(caller, waker, FIRST_CHECK_IN_WITHIN);
         let path = Identity::saved_in(config);
         Self {
             fetcher,
-            key: key.clone(),
             path,
             identity,
             unlinked_since: None,
@@ -70,8 +68,8 @@ impl StoreConfigUpdater {
     }
 
     /// How to reach the queriers as this agent.
-    pub fn client(&self) -> &ClientConfig {
-        self.fetcher.config()
+    pub fn caller(&self) -> &Caller {
+        &self.fetcher.caller
     }
 
     pub fn due(&self) -> Option<Instant> {
@@ -99,9 +97,9 @@ impl StoreConfigUpdater {
             self.fetcher.expedite(within, self.key_spread.max(MISSING_KEYS_BACKOFF));
         }
         let lacked_keys = self.missing_keys.is_some();
-        let request = || {
+        let request = |caller: &Caller| {
             let path = format!("/v1/card?have={}&unlinked={unlinked}", self.identity.version());
-            let readmission = self.identity.readmission(&self.key);
+            let readmission = self.identity.readmission(&caller.key);
             move |client: &Client| {
                 let readmission = readmission.map(|it| ("/v1/readmissions/hosts", it));
                 let (Fetched::Got(reply) | Fetched::Readmitted(reply)) =

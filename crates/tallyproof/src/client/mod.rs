@@ -12,12 +12,14 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tallyproof_registry::SecretKey;
 use tallyproof_sketch::{AskOptions, HostList, HostState};
 use ureq::http::{Method, Request};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
 
 use crate::config::ClientConfig;
 use crate::files;
+use crate::signed_request::{ENCRYPTED, RequestHead, RequestSignature, SIGNATURE_HEADER};
 
 /// Twice what a querier promises, so that a late reply is seen as late and not as lost.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -26,6 +28,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// closes the connection.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 const DOWNLOADS: [&str; 3] = ["/v1/fleet", "/v1/chart", "/v1/indicator-list"];
+const CHALLENGE: &str = "/v1/challenge";
 const QUERIES: &str = "/v1/queries";
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_REPLY_BYTES: u64 = 1 << 30;
@@ -35,7 +38,9 @@ const MAX_REPLY_BYTES: u64 = 1 << 30;
 pub struct Client {
     http: ureq::Agent,
     urls: Arc<[String]>,
-    authorization: Arc<str>,
+    token: Arc<str>,
+    /// An agent's or relay's own key.
+    node_key: Option<SecretKey>,
     /// The querier that last gave a usable reply, which is tried first.
     preferred: Arc<AtomicUsize>,
 }
@@ -73,15 +78,20 @@ impl Client {
         Ok(Self {
             http,
             urls: config.url.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
-            authorization: format!("Bearer {}", config.token.trim()).into(),
+            token: config.token.trim().into(),
+            node_key: None,
             preferred: Arc::default(),
         })
     }
 
     /// A client that shares these connections, with another token and its own choice of querier.
     pub fn with_token(&self, token: &str) -> Self {
-        let authorization = format!("Bearer {token}").into();
-        Self { authorization, preferred: Arc::default(), ..self.clone() }
+        Self { token: token.into(), preferred: Arc::default(), ..self.clone() }
+    }
+
+    /// Signs every request with an agent's or relay's `key`, and decrypts the replies with it.
+    pub fn signing(self, key: &SecretKey) -> Self {
+        Self { node_key: Some(key.clone()), ..self }
     }
 
     /// Asks at whichever querier can answer, under one idempotency key, and ends within 5 s.
@@ -200,14 +210,42 @@ impl Client {
         key: Option<&str>,
         timeout: Duration,
     ) -> Result<Reply> {
+        let Some(node_key) = &self.node_key else {
+            let header = key.map(|key| ("idempotency-key", key));
+            return self.exchange(querier, method, path, body, header, timeout);
+        };
+        let head = RequestHead { method: method.as_str(), path, token: &self.token };
+        let signed = || {
+            let challenge = self.exchange(querier, Method::GET, CHALLENGE, &[], None, timeout)?;
+            let challenge = challenge.success()?.json()?;
+            let signature = RequestSignature::new(node_key, challenge, head, body).to_string();
+            let header = Some((SIGNATURE_HEADER, &*signature));
+            self.exchange(querier, method.clone(), path, body, header, timeout)
+        };
+        // A challenge goes stale if the querier restarts, or this host sleeps, before it is used.
+        match signed()? {
+            Reply { status: 412, .. } => signed(),
+            reply => Ok(reply),
+        }
+    }
+
+    fn exchange(
+        &self,
+        querier: usize,
+        method: Method,
+        path: &str,
+        body: &[u8],
+        header: Option<(&str, &str)>,
+        timeout: Duration,
+    ) -> Result<Reply> {
         let url = &self.urls[querier];
         let mut request = Request::builder()
             .method(method)
             .uri(format!("{url}{path}"))
-            .header("authorization", &*self.authorization)
+            .header("authorization", format!("Bearer {}", self.token))
             .header("content-type", "application/json");
-        if let Some(key) = key {
-            request = request.header("idempotency-key", key);
+        if let Some((name, value)) = header {
+            request = request.header(name, value);
         }
         let request = request.body(body).with_context(|| format!("cannot request {url}{path}"))?;
         let is_download = DOWNLOADS.iter().any(|download| path.starts_with(download))
@@ -223,18 +261,23 @@ impl Client {
                 .build();
             let mut response = self.http.run(request)?;
             let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
-            Ok(Reply { status: response.status().as_u16(), body })
+            let is_encrypted = response.body().mime_type() == Some(ENCRYPTED);
+            Ok((response.status().as_u16(), body, is_encrypted))
         };
         // A querier that lost power resets its old connections once it is back. Reads and questions
         // change nothing in the fleet, so they are safe to repeat on a new connection.
         let may_repeat = request.method() == Method::GET || path == QUERIES;
-        match exchange(self.http.config().max_idle_age()) {
+        let (status, mut body, is_encrypted) = match exchange(self.http.config().max_idle_age()) {
             Err(ureq::Error::Io(error)) if may_repeat && was_reset(&error) => {
                 exchange(Duration::ZERO)
             }
             outcome => outcome,
         }
-        .with_context(|| format!("no reply from {url}"))
+        .with_context(|| format!("no reply from {url}"))?;
+        if let Some(key) = self.node_key.as_ref().filter(|_| is_encrypted) {
+            body = key.decrypt(&body).with_context(|| format!("cannot decrypt {url}'s reply"))?;
+        }
+        Ok(Reply { status, body })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod admission;
 mod api;
+mod challenges;
 mod check_ins;
 mod downloads;
 mod edits;
@@ -46,6 +47,7 @@ use self::admission::Admission;
 pub use self::api::hosts::{HostPage, ListedHost};
 pub use self::api::keys::{KeyState, KeyStatus, RotationBegun};
 pub use self::api::openapi;
+use self::challenges::Challenges;
 use self::check_ins::CheckIns;
 pub use self::check_ins::period_s as check_in_period_s;
 use self::downloads::Downloads;
@@ -101,6 +103,7 @@ struct Service {
     overlay: Overlay,
     handover: Handover,
     fleet: Fleet,
+    challenges: Challenges,
     check_ins: CheckIns,
     indicators: Indicators,
     leases: Leases,
@@ -179,6 +182,7 @@ async fn serve<L: Link>(
         overlay,
         handover: Handover::default(),
         fleet: Fleet::new(keys, registry),
+        challenges: Challenges::default(),
         check_ins: CheckIns::default(),
         indicators: Indicators::default(),
         leases,

@@ -8,12 +8,10 @@ use tallyproof_net::Waker;
 use tallyproof_protocol::{Relay, Time};
 use tallyproof_registry::{RelayView, SecretKey};
 
-use crate::background_fetch::{BackgroundFetch, Fetched, get_or_ask_back_in};
+use crate::background_fetch::{BackgroundFetch, Caller, Fetched, get_or_ask_back_in};
 use crate::client::Client;
-use crate::config::{ClientConfig, RelayConfig};
-use crate::enrolment::{
-    Member, NodeToken, Readmission, RelayApplication, RelayIdentity, RelayViewUpdate,
-};
+use crate::config::RelayConfig;
+use crate::enrolment::{Member, Readmission, RelayApplication, RelayIdentity, RelayViewUpdate};
 use crate::files;
 
 /// Spreads out the requests of relays that all start, or all hear of a new version, at once.
@@ -32,7 +30,6 @@ pub const CERTIFICATE_FILE: &str = "certificate.json";
 
 pub struct RelayViewUpdater {
     fetcher: BackgroundFetch<Fetched>,
-    key: SecretKey,
     /// `None` for a relay that was enrolled by the first release.
     readmission: Option<Readmission<RelayApplication>>,
     path: PathBuf,
@@ -53,15 +50,15 @@ pub fn load(config: &RelayConfig) -> Result<RelayView> {
 
 impl RelayViewUpdater {
     pub fn new(config: &RelayConfig, key: &SecretKey, view: &RelayView, waker: Waker) -> Self {
-        let client = ClientConfig {
-            url: config.queriers.clone(),
-            token: NodeToken::new(Member::Relay(view.relay), key, view.fleet_key).token(),
-            ca_cert: Some(config.ca_cert.clone()),
+        let caller = Caller {
+            member: Member::Relay(view.relay),
+            key: key.clone(),
+            queriers: config.queriers.clone(),
+            ca_cert: config.ca_cert.clone(),
         };
         let readmission = files::read(&config.chart_file.with_file_name(CERTIFICATE_FILE));
         Self {
-            fetcher: BackgroundFetch::new(client, waker, SPREAD),
-            key: key.clone(),
+            fetcher: BackgroundFetch::new(caller, waker, SPREAD),
             readmission: readmission.ok().and_then(|json| serde_json::from_slice(&json).ok()),
             path: path(config),
             saved_version: view.version,
@@ -82,7 +79,7 @@ impl RelayViewUpdater {
         if may_lack_key || relay.wanted_version().is_some() {
             self.fetcher.expedite(SPREAD, RETRY_AT_MOST);
         }
-        let request = || {
+        let request = |_: &Caller| {
             let path = format!("/v1/chart?have={}", relay.view().version);
             let readmission = self.readmission.clone().map(|it| ("/v1/readmissions/relays", it));
             move |client: &Client| get_or_ask_back_in(client, &path, readmission)
@@ -133,10 +130,9 @@ impl RelayViewUpdater {
         tracing::debug!(version = view.version, "updated the relay view");
         if view.contradicts(relay.view()) {
             tracing::warn!("the registry was restored, so this relay is starting afresh");
-            let node_token = NodeToken::new(Member::Relay(view.relay), &self.key, view.fleet_key);
-            self.fetcher.set_token(node_token.token());
+            self.fetcher.caller.member = Member::Relay(view.relay);
             let contacts = relay.contacts();
-            *relay = Relay::new(self.key.clone(), view, now);
+            *relay = Relay::new(self.fetcher.caller.key.clone(), view, now);
             relay.restore(contacts);
             self.save_after = Instant::now();
         } else {

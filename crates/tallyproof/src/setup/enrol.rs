@@ -25,7 +25,8 @@ pub fn enrol_agent(
     let key = own_key(&dir.join("agent.key"))?;
     let [host, store, region] = labels;
     let application = AgentApplication::new(&key, host, store, region);
-    let reply = join(dir, fleet)?.until_done(|client| client.post("/v1/hosts", &application))?;
+    let reply =
+        join(dir, fleet, &key)?.until_done(|client| client.post("/v1/hosts", &application))?;
     let identity: Identity = reply.json()?;
     files::write_secret(&dir.join("credentials.json"), &reply.body)?;
 
@@ -58,8 +59,9 @@ pub fn enrol_relay(
     address: String,
 ) -> Result<PathBuf> {
     let key = own_key(&dir.join("relay.key"))?;
-    let application = RelayApplication::new(&key, name, address);
-    let reply = join(dir, fleet)?.until_done(|client| client.post("/v1/relays", &application))?;
+    let application = RelayApplication { name, address, key: key.public() };
+    let reply =
+        join(dir, fleet, &key)?.until_done(|client| client.post("/v1/relays", &application))?;
     let RelayIdentity { view, certificate, address } = reply.json()?;
     files::write_secret(&dir.join("chart.bin"), &view.to_bytes())?;
     let readmission = serde_json::to_vec(&Readmission { application, certificate })?;
@@ -94,8 +96,8 @@ fn own_key(path: &Path) -> Result<SecretKey> {
     files::read_key(path)
 }
 
-fn join(dir: &Path, fleet: &ClientConfig) -> Result<Client> {
-    let client = Client::new(fleet)?;
+fn join(dir: &Path, fleet: &ClientConfig, key: &SecretKey) -> Result<Client> {
+    let client = Client::new(fleet)?.signing(key);
     client.prefer(rand::random::<u8>().into());
     let ca_cert = fleet.ca_cert.as_ref().context("set TALLYPROOF_CA_CERT to the fleet's ca.pem")?;
     files::write(&dir.join("ca.pem"), &files::read(ca_cert)?)?;

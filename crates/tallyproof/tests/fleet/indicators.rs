@@ -5,8 +5,8 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof::config::AgentConfig;
-use tallyproof::enrolment::{Member, NodeToken};
-use tallyproof_registry::{Bytes, RelayId, SecretKey};
+use tallyproof::enrolment::Member;
+use tallyproof_registry::RelayId;
 
 use crate::rig::{QUESTION, Rig, eventually};
 
@@ -172,15 +172,8 @@ fn bad_indicators_and_callers_are_refused_with_the_reason_and_change_nothing() {
 
     let registry = &rig.get("/v1/fleet")["registry"];
     let relay = registry["relays"].as_array().unwrap().iter().position(|it| it["name"] == "r0");
-    let seed: Bytes<32> =
-        fs::read_to_string(rig.path("r0/relay.key")).unwrap().trim().parse().unwrap();
-    let fleet_key = serde_json::from_value(registry["fleet_key"].clone()).unwrap();
-    let node_token = NodeToken::new(
-        Member::Relay(RelayId(relay.unwrap() as u32)),
-        &SecretKey::from_seed(seed.0),
-        fleet_key,
-    );
-    let fetched = rig.client_with(&node_token.token()).get("/v1/indicator-list?have=0&want=0");
+    let client = rig.client_with(&Member::Relay(RelayId(relay.unwrap() as u32)).token());
+    let fetched = client.signing(&rig.key("r0/relay.key")).get("/v1/indicator-list?have=0&want=0");
     assert_eq!(fetched.unwrap().status, 403);
 }
 

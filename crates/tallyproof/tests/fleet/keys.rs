@@ -8,20 +8,11 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof::agent::Identity;
-use tallyproof::enrolment::{AgentApplication, Certificate, Member, NodeToken};
+use tallyproof::enrolment::{AgentApplication, Certificate};
 use tallyproof_protocol::wire::{Down, Frame, SignedSweep};
-use tallyproof_registry::{Secret, SecretKey};
+use tallyproof_registry::SecretKey;
 
 use crate::rig::{QUESTION, Rig, eventually};
-
-fn read_key(rig: &Rig, path: &str) -> SecretKey {
-    let seed: Secret = fs::read_to_string(rig.path(path)).unwrap().trim().parse().unwrap();
-    SecretKey::from_seed(seed.0)
-}
-
-fn identity(rig: &Rig, path: &str) -> Identity {
-    serde_json::from_slice(&fs::read(rig.path(path)).unwrap()).unwrap()
-}
 
 fn verifies(rig: &Rig, answer: &Value) {
     let id = answer["id"].as_str().unwrap();
@@ -97,35 +88,34 @@ fn a_revoked_host_reads_questions_until_the_next_rotation_and_then_none() {
     rig.run(&["keys", "rotate", "--no-wait"]);
     eventually("h2 has the staged keys", || {
         let saved = "h2/data/identity.json";
-        rig.path(saved).exists() && identity(&rig, saved).credentials.newer_keys.is_some()
+        rig.path(saved).exists() && rig.identity(saved).credentials.newer_keys.is_some()
     });
     rig.run(&["host", "revoke", "h2"]);
     rig.run(&["keys", "rotate", "--no-wait"]);
-    let stolen = identity(&rig, "h2/data/identity.json");
+    let stolen = rig.identity("h2/data/identity.json");
     assert_eq!(rig.get("/v1/keys")["revoked_with_secret"], 1);
     overhear(&mut rig, |sweep| reads(&stolen, sweep));
 
     rig.signal("h1", Signal::CONT);
     eventually("the rotation is over", || rig.get("/v1/keys")["state"] == "settled");
     assert_eq!(rig.get("/v1/keys")["revoked_with_secret"], 0);
-    let member = identity(&rig, "h0/data/identity.json");
+    let member = rig.identity("h0/data/identity.json");
     let sweep = overhear(&mut rig, |sweep| reads(&member, sweep));
-    assert!(!reads(&stolen, &sweep) && !reads(&identity(&rig, "h2/data/identity.json"), &sweep));
+    assert!(!reads(&stolen, &sweep) && !reads(&rig.identity("h2/data/identity.json"), &sweep));
 
-    let (key, it) = (read_key(&rig, "h2/agent.key"), &stolen.credentials);
-    let node_token = NodeToken::new(Member::Agent(it.agent), &key, it.fleet());
-    assert_eq!(rig.client_with(&node_token.token()).get("/v1/card").unwrap().status, 401);
+    assert_eq!(rig.client_as("h2").get("/v1/card").unwrap().status, 401);
 }
 
 #[test]
 fn a_stolen_fleet_key_enrols_hosts_until_it_is_retired_and_only_admins_rotate() {
     let rig = Rig::start(3, 1, 0);
-    let stolen = read_key(&rig, "fleet/q1/fleet.key");
+    let stolen = rig.key("fleet/q1/fleet.key");
     let enrol = |host: &str| {
         let key = SecretKey::generate();
         let application = AgentApplication::new(&key, host.into(), "s0".into(), "west".into());
         let token = Certificate::new(&stolen, u32::MAX, &application.terms()).token();
-        rig.client_with(&token).post("/v1/readmissions/hosts", &application).unwrap().status
+        let client = rig.client_with(&token).signing(&key);
+        client.post("/v1/readmissions/hosts", &application).unwrap().status
     };
     assert_eq!(enrol("early"), 202);
     eventually("it is enrolled", || rig.client.get("/v1/hosts/early").unwrap().status == 200);

@@ -16,4 +16,5 @@ mod restore;
 mod rig;
 mod sensitive;
 mod settings;
+mod signed_requests;
 mod strangers;

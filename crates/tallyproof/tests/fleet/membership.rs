@@ -55,15 +55,15 @@ fn agents_follow_their_stores_when_every_relay_is_replaced() {
 fn an_enrolment_token_cannot_take_a_hosts_name_or_secret() {
     let rig = Rig::start(3, 1, 1);
     let thief = rig.client_with(&rig.run(&["token", "create", "rollout", "--role", "agent"]));
-    let mut application =
-        AgentApplication::new(&SecretKey::generate(), "h0".into(), "s0".into(), "default".into());
+    let key = SecretKey::generate();
+    let thief = thief.signing(&key);
+    let mut application = AgentApplication::new(&key, "h0".into(), "s0".into(), "default".into());
     assert_eq!(thief.post("/v1/hosts", &application).unwrap().status, 409);
 
     let host: Value = rig.client.get("/v1/hosts/h0").unwrap().json().unwrap();
     application.key = serde_json::from_value(host["key"].clone()).unwrap();
-    assert_eq!(thief.post("/v1/hosts", &application).unwrap().status, 400);
-    let node_token = format!("agent_0_{}", application.signature);
-    assert_eq!(rig.client_with(&node_token).get("/v1/card").unwrap().status, 401);
+    assert_eq!(thief.post("/v1/hosts", &application).unwrap().status, 401);
+    assert_eq!(thief.with_token("agent_0").get("/v1/card").unwrap().status, 401);
 }
 
 /// Enrols the agent in directory `h0` again, as `host`.

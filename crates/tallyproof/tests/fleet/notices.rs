@@ -2,11 +2,8 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tallyproof::agent::Identity;
 use tallyproof::config::QuerierConfig;
-use tallyproof::enrolment::{Member, NodeToken};
 use tallyproof::notice::{NextSerial, Notice, Power};
-use tallyproof_registry::{AgentKeys, Bytes, Credentials, SecretKey};
 
 use crate::rig::{Rig, eventually};
 
@@ -38,13 +35,6 @@ fn await_leases(rig: &Rig, queriers: usize, leases: usize) {
     eventually("every querier has the leases", || {
         (0..queriers).all(|querier| leases_at(rig, querier) == Some(leases))
     });
-}
-
-fn secrets(rig: &Rig, host: &str) -> (SecretKey, Credentials) {
-    let read = |file| fs::read_to_string(rig.path(host).join(file)).unwrap();
-    let seed: Bytes<32> = read("agent.key").trim().parse().unwrap();
-    let identity: Identity = serde_json::from_str(&read("credentials.json")).unwrap();
-    (SecretKey::from_seed(seed.0), identity.credentials)
 }
 
 #[test]
@@ -81,31 +71,24 @@ fn replayed_and_forged_notices_are_refused_by_every_querier() {
     let mut rig = Rig::start(3, 1, 2);
     eventually("every host is on", || in_state(&rig, "on").len() == 2);
     rig.stop("h0", Signal::KILL);
-    let ((key, Credentials { agent, keys: AgentKeys { fleet_key, .. }, .. }), (other_key, other)) =
-        (secrets(&rig, "h0"), secrets(&rig, "h1"));
-    let client = rig.client_with(&NodeToken::new(Member::Agent(agent), &key, fleet_key).token());
-    let sign = |power, serial| Notice::new(power, serial, agent, &key, fleet_key);
+    let client = rig.client_as("h0");
+    let notice = |power, serial| Notice { power, serial };
     let post = |notice: &Notice| client.post("/v1/notices", notice).unwrap();
 
-    let early = post(&sign(Power::Off, 1000));
+    let early = post(&notice(Power::Off, 1000));
     let serial = early.json::<NextSerial>().unwrap().next_serial;
-    let (off, on) = (sign(Power::Off, serial), sign(Power::On, serial + 1));
+    let (off, on) = (notice(Power::Off, serial), notice(Power::On, serial + 1));
     assert_eq!([early.status, post(&off).status, post(&on).status], [409, 200, 200]);
 
-    let next = serial + 2;
-    let forged = [
-        Notice { serial: next, ..off.clone() },
-        Notice { power: Power::Off, ..sign(Power::On, next) },
-        Notice::new(Power::Off, next, agent, &other_key, fleet_key),
-        Notice::new(Power::Off, next, other.agent, &key, fleet_key),
-        Notice::new(Power::Off, next, agent, &key, other_key.public()),
-    ];
+    // `signed_requests` alters signed notices on their way.
+    let (next, forger) =
+        (notice(Power::Off, serial + 2), client.clone().signing(&rig.key("h1/agent.key")));
     for querier in 0..3 {
         client.prefer(querier);
         assert_eq!([post(&off).status, post(&on).status], [409, 409]);
-        assert!(forged.iter().all(|notice| post(notice).status == 400));
+        assert_eq!(forger.post("/v1/notices", &next).unwrap().status, 401);
     }
-    assert_eq!(rig.client.post("/v1/notices", &sign(Power::Off, next)).unwrap().status, 401);
+    assert_eq!(rig.client.post("/v1/notices", &next).unwrap().status, 401);
 
     // A querier that has forgotten everything learns the serials again before it takes a notice.
     rig.stop("q1", Signal::KILL);

@@ -2,9 +2,8 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tallyproof::agent::Identity;
 use tallyproof::enrolment::AgentApplication;
-use tallyproof_registry::{Bytes, SecretKey};
+use tallyproof_registry::SecretKey;
 
 use crate::rig::{Rig, eventually};
 
@@ -129,15 +128,13 @@ fn relays_follow_a_restored_registry_even_if_nobody_changes_it() {
 #[test]
 fn a_certificate_lets_in_neither_another_key_nor_other_labels_nor_a_revoked_host() {
     let rig = Rig::start(3, 1, 1);
-    let identity = fs::read(rig.path("h0/credentials.json")).unwrap();
-    let identity: Identity = serde_json::from_slice(&identity).unwrap();
+    let identity = rig.identity("h0/credentials.json");
     let client = rig.client_with(&identity.certificate.unwrap().token());
     let status = |key, host: &str| {
         let application = AgentApplication::new(key, host.into(), "s0".into(), "default".into());
-        client.post("/v1/readmissions/hosts", &application).unwrap().status
+        client.clone().signing(key).post("/v1/readmissions/hosts", &application).unwrap().status
     };
-    let own = fs::read_to_string(rig.path("h0/agent.key")).unwrap();
-    let own = SecretKey::from_seed(own.trim().parse::<Bytes<32>>().unwrap().0);
+    let own = rig.key("h0/agent.key");
     let other = SecretKey::generate();
     assert_eq!([status(&own, "h0"), status(&other, "h0"), status(&own, "h9")], [200, 401, 401]);
     rig.run(&["host", "revoke", "h0"]);

@@ -10,8 +10,11 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use tallyproof::agent::Identity;
 use tallyproof::client::Client;
 use tallyproof::config::{AgentConfig, ClientConfig};
+use tallyproof::enrolment::Member;
+use tallyproof_registry::{Secret, SecretKey};
 use tempfile::TempDir;
 
 /// Matches `h0` and `h1`, and no other host.
@@ -128,6 +131,22 @@ impl Rig {
         fs::write(self.path(host).join("facts.new"), facts.to_string()).unwrap();
         let path = self.path(host);
         fs::rename(path.join("facts.new"), path.join("facts/till.json")).unwrap();
+    }
+
+    /// A client that calls as the agent that was enrolled in this directory.
+    pub fn client_as(&self, host: &str) -> Client {
+        let agent = self.identity(&format!("{host}/credentials.json")).credentials.agent;
+        let key = self.key(&format!("{host}/agent.key"));
+        self.client_with(&Member::Agent(agent).token()).signing(&key)
+    }
+
+    pub fn key(&self, path: &str) -> SecretKey {
+        let seed: Secret = fs::read_to_string(self.path(path)).unwrap().trim().parse().unwrap();
+        SecretKey::from_seed(seed.0)
+    }
+
+    pub fn identity(&self, path: &str) -> Identity {
+        serde_json::from_slice(&fs::read(self.path(path)).unwrap()).unwrap()
     }
 
     pub fn path(&self, relative: &str) -> PathBuf {

@@ -1,6 +1,5 @@
 //! The routes by which enrolled agents and relays learn of changes.
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -9,10 +8,12 @@ use tallyproof_registry::RelayViewDelta;
 use utoipa::IntoParams;
 
 use super::App;
-use super::extract::{Enrolled, Query};
+use super::extract::Query;
+use super::signed::{Enrolled, encrypted_json};
 use crate::agent::CheckIn;
 use crate::enrolment::{Member, RelayViewUpdate};
 use crate::querier::{Refusal, check_ins, edits, restore, run_queued};
+use crate::signed_request::ENCRYPTED;
 
 /// The rate at which all relays together poll for a new relay view.
 const VIEW_CHECKS_PER_S: u32 = 3;
@@ -41,17 +42,17 @@ pub struct AgentState {
 
 /// Fetch changes to the caller's relay view
 ///
-/// For relays, whose token is a signature by their own key.
+/// For relays, which sign the request.
 #[utoipa::path(get, path = "/v1/chart", operation_id = "chart", tag = "enrolment", params(Have),
     responses((status = 200, description = "A signed delta, if there is anything newer.",
         content_type = "application/octet-stream")))]
 pub async fn relay_view(
     State(service): App,
-    Enrolled(member): Enrolled,
+    Enrolled(member, _): Enrolled,
     Query(Have { have }): Query<Have>,
 ) -> Result<Response, Refusal> {
     let Member::Relay(relay) = member else { return Err(not_yours()) };
-    let download = service.downloads.begin(relay)?;
+    let download = service.downloads.begin(member)?;
     restore::renew_if_lost(&service, have).await?;
     let version = edits::current(&service).await.version;
     let newest = service.fleet.newest();
@@ -75,15 +76,15 @@ pub async fn relay_view(
 
 /// Check in, and fetch the caller's store config
 ///
-/// For agents, whose token is a signature by their own key.
+/// For agents, which sign the request.
 #[utoipa::path(get, path = "/v1/card", operation_id = "card", tag = "enrolment", params(AgentState),
     responses((status = 200, description = "The agent's credentials, and its store's relays.",
-        body = CheckIn)))]
+        content_type = ENCRYPTED)))]
 pub async fn store_config(
     State(service): App,
-    Enrolled(member): Enrolled,
+    Enrolled(member, key): Enrolled,
     Query(AgentState { have, unlinked }): Query<AgentState>,
-) -> Result<Json<CheckIn>, Refusal> {
+) -> Result<Response, Refusal> {
     let Member::Agent(agent) = member else { return Err(not_yours()) };
     service.check_ins.record(agent);
     restore::renew_if_lost(&service, have).await?;
@@ -95,7 +96,7 @@ pub async fn store_config(
         false => usual_s,
     };
     let identity = newest.identity(agent)?;
-    Ok(Json(CheckIn { identity, again_in_s }))
+    Ok(encrypted_json(key, &CheckIn { identity, again_in_s }))
 }
 
 fn not_yours() -> Refusal {

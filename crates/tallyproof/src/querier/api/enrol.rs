@@ -2,41 +2,44 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use tallyproof_registry::{AgentId, Edit, PublicKey, RelayId};
 
 use super::extract::{Body, Claimed, NewAgent, NewRelay, check_name};
+use super::signed::{Signed, encrypted_json};
 use super::{App, json_bytes, pending};
 use crate::agent::CheckIn;
-use crate::enrolment::{AgentApplication, Certificate, RelayApplication, RelayIdentity};
+use crate::enrolment::{AgentApplication, Certificate, Member, RelayApplication, RelayIdentity};
 use crate::querier::edits::{Pending, Subject};
 use crate::querier::enrolment_request::{EnrolmentRequest, EnrolmentState};
 use crate::querier::{Refusal, Service, check_ins, relay_addresses, run_queued};
+use crate::signed_request::ENCRYPTED;
 
 const READMIT_RELAY: &str = "relay.readmit";
 
 /// Enrol, move or rename a host
 ///
-/// Needs the agent role. A key that is already enrolled takes the new name and store. Repeat the
+/// Needs the agent role, and a signature by the host's key. A key that is already enrolled takes the new name and store. Repeat the
 /// request until the reply is no longer 202.
 #[utoipa::path(post, path = "/v1/hosts", tag = "enrolment", operation_id = "enrol_host",
     request_body = AgentApplication,
-    responses((status = 200, description = "The agent's credentials.", body = Object),
+    responses((status = 200, description = "The agent's credentials.", content_type = ENCRYPTED),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
 pub async fn agent(
     State(service): App,
     NewAgent(token): NewAgent,
+    signed: Signed,
     Body(application): Body<AgentApplication>,
 ) -> Result<Response, Refusal> {
+    let key = applicant(&service, &signed, application.key)?;
     let enrolment_request = enrolment_request(application)?;
     let known = Subject::look_up(&service, "host", &enrolment_request.host).await?;
     let Some(id) = admit(&service, &known, enrolment_request, token.name, "host.enrol").await?
     else {
         return Ok(pending());
     };
-    Ok(Json(service.fleet.newest().identity(id)?).into_response())
+    Ok(encrypted_json(key, &service.fleet.newest().identity(id)?))
 }
 
 /// Take back a host that a restore has forgotten
@@ -45,13 +48,15 @@ pub async fn agent(
 /// It also tells an agent that was moved or renamed who it now is.
 #[utoipa::path(post, path = "/v1/readmissions/hosts", tag = "enrolment",
     request_body = AgentApplication,
-    responses((status = 200, description = "The same reply as a check-in gives.", body = CheckIn),
+    responses((status = 200, description = "The same reply as a check-in gives.", content_type = ENCRYPTED),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
 pub async fn readmit_agent(
     State(service): App,
     Claimed(certificate): Claimed,
+    signed: Signed,
     Body(application): Body<AgentApplication>,
 ) -> Result<Response, Refusal> {
+    let key = applicant(&service, &signed, application.key)?;
     let signer = signer(&service, &certificate, &application.terms()).await?;
     let mut enrolment_request = enrolment_request(application)?;
     let known = Subject::look_up(&service, "host", &enrolment_request.host).await?;
@@ -78,12 +83,12 @@ pub async fn readmit_agent(
     let Some(id) = id else { return Ok(pending()) };
     let identity = service.fleet.newest().identity(id)?;
     let again_in_s = check_ins::period_s(newest.registered);
-    Ok(Json(CheckIn { identity, again_in_s }).into_response())
+    Ok(encrypted_json(key, &CheckIn { identity, again_in_s }))
 }
 
 /// Enrol or move a relay
 ///
-/// Needs the relay role. A name and key that are already enrolled take the new address.
+/// Needs the relay role, and a signature by the relay's key. A name and key that are already enrolled take the new address.
 /// Repeat the request until the reply is no longer 202.
 #[utoipa::path(post, path = "/v1/relays", tag = "enrolment", operation_id = "enrol_relay",
     request_body = RelayApplication,
@@ -92,8 +97,10 @@ pub async fn readmit_agent(
 pub async fn relay(
     State(service): App,
     NewRelay(token): NewRelay,
+    signed: Signed,
     Body(application): Body<RelayApplication>,
 ) -> Result<Response, Refusal> {
+    applicant(&service, &signed, application.key)?;
     admit_relay(&service, application, token.name, "relay.enrol").await
 }
 
@@ -107,8 +114,10 @@ pub async fn relay(
 pub async fn readmit_relay(
     State(service): App,
     Claimed(certificate): Claimed,
+    signed: Signed,
     Body(application): Body<RelayApplication>,
 ) -> Result<Response, Refusal> {
+    applicant(&service, &signed, application.key)?;
     check_accepted(&service, signer(&service, &certificate, &application.terms()).await?)?;
     admit_relay(&service, application, service.config.name.clone(), READMIT_RELAY).await
 }
@@ -118,7 +127,6 @@ fn enrolment_request(application: AgentApplication) -> Result<EnrolmentRequest, 
     check_name("a store's name", &application.store)?;
     let region = Some(application.region.clone()).filter(|region| !region.is_empty());
     region.iter().try_for_each(|region| check_name("a region's name", region))?;
-    application.is_genuine().then_some(()).ok_or_else(not_genuine)?;
     let AgentApplication { host, store, key, .. } = application;
     Ok(EnrolmentRequest { host, store, region, key })
 }
@@ -158,7 +166,6 @@ async fn admit_relay(
     action: &str,
 ) -> Result<Response, Refusal> {
     check_name("a relay's name", &application.name)?;
-    application.is_genuine().then_some(()).ok_or_else(not_genuine)?;
     let terms = application.terms();
     let RelayApplication { name, address: given, key, .. } = application;
     let known = Subject::look_up(service, "relay", &name).await?;
@@ -180,7 +187,8 @@ async fn admit_relay(
         }
     };
     if let Some(id) = own.filter(|&id| entry(id).address == address) {
-        let (download, newest) = (service.downloads.begin(id)?, service.fleet.newest());
+        let (download, newest) =
+            (service.downloads.begin(Member::Relay(id))?, service.fleet.newest());
         let certificate =
             Certificate::new(&newest.secrets.in_force, newest.registry.version, &terms);
         let draw = move || {
@@ -229,6 +237,11 @@ fn check_accepted(service: &Service, signer: PublicKey) -> Result<(), Refusal> {
     is_accepted.then_some(()).ok_or_else(|| Refusal::unauthorized(reason))
 }
 
-fn not_genuine() -> Refusal {
-    Refusal::bad_request("the key is weak or did not sign this: use `tallyproof enrol`")
+/// Checks that the request is fresh, and from the holder of the key that it names. Otherwise an old
+/// application could be sent again, to undo a move.
+fn applicant(service: &Service, signed: &Signed, key: PublicKey) -> Result<PublicKey, Refusal> {
+    if !key.is_sound() {
+        return Err(Refusal::bad_request("the key is weak: use `tallyproof enrol`"));
+    }
+    signed.check(service, key).map(|()| key)
 }

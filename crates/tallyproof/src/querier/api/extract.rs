@@ -8,9 +8,10 @@ use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
-use crate::enrolment::{Certificate, Member, NodeToken};
+use crate::enrolment::Certificate;
 use crate::querier::https::{Connection, Owner};
 use crate::querier::{Refusal, Service, tokens};
+use crate::signed_request::RequestSignature;
 use crate::token::{Role, Token};
 
 const MAX_NAME_BYTES: usize = 128;
@@ -41,9 +42,6 @@ role!(Admin, Role::Admin);
 role!(NewAgent, Role::Agent);
 role!(NewRelay, Role::Relay);
 
-/// An agent or relay that is in the registry, and has shown its node token.
-pub struct Enrolled(pub Member);
-
 /// A certificate, which the handler must check against the application that comes with it.
 pub struct Claimed(pub Certificate);
 
@@ -65,7 +63,7 @@ pub fn bearer(headers: &HeaderMap) -> Result<&str, Refusal> {
 
 /// Marks the request's connection as authenticated, so that it no longer counts against the limits
 /// for anonymous connections.
-fn vouch(parts: &Parts, owner: Owner) {
+pub fn vouch(parts: &Parts, owner: Owner) {
     if let Some(connection) = parts.extensions.get::<Arc<Connection>>() {
         connection.authenticated(owner);
     }
@@ -98,36 +96,6 @@ async fn authorize(parts: &Parts, service: &Service, needed: Role) -> Result<Tok
     Err(Refusal::new(StatusCode::FORBIDDEN, reason))
 }
 
-impl FromRequestParts<Arc<Service>> for Enrolled {
-    type Rejection = Refusal;
-
-    async fn from_request_parts(
-        parts: &mut Parts,
-        service: &Arc<Service>,
-    ) -> Result<Self, Refusal> {
-        let stranger = || Refusal::unauthorized("this route is for enrolled agents and relays");
-        let node_token: NodeToken = bearer(&parts.headers)?.parse().map_err(|()| stranger())?;
-        service.caught_up().await?;
-        let registry = service.fleet.registry();
-        let entry = match node_token.member {
-            Member::Agent(id) => {
-                registry.agents.get(id.index()).map(|a| (a.key, a.until.is_some()))
-            }
-            Member::Relay(id) => registry.relays.get(id.index()).map(|r| (r.key, r.removed)),
-        };
-        match entry.filter(|(key, _)| node_token.is_signed_by(*key, registry.fleet_key)) {
-            Some((_, false)) => {
-                vouch(parts, Owner::Member(node_token.member));
-                Ok(Self(node_token.member))
-            }
-            Some((_, true)) => Err(Refusal::unauthorized(
-                "this key has been taken out of the fleet: enrol again with a new one",
-            )),
-            None => Err(stranger()),
-        }
-    }
-}
-
 impl<S: Send + Sync> FromRequestParts<S> for Claimed {
     type Rejection = Refusal;
 
@@ -142,8 +110,12 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+        let signature = request.extensions().get::<RequestSignature>().copied();
         let bytes = (Bytes::from_request(request, state).await)
             .map_err(|error| Refusal::new(error.status(), error.body_text()))?;
+        if signature.is_some_and(|signature| !signature.covers(&bytes)) {
+            return Err(Refusal::unauthorized("this is not the body that was signed"));
+        }
         // serde would also fill a struct from a list.
         if !bytes.trim_ascii_start().starts_with(b"{") {
             return Err(Refusal::bad_request("the body must be a JSON object: see /openapi.json"));

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::AgentId;
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{Body, Enrolled, Query, Reader};
+use super::extract::{Body, Query, Reader};
+use super::signed::Enrolled;
 use super::{App, LISTING_WAIT};
 use crate::enrolment::Member;
 use crate::notice::{NextSerial, Notice};
@@ -105,26 +106,22 @@ pub async fn list(
 
 /// Give notice that the caller is switching off, or is on again
 ///
-/// For agents, whose token is a signature by their own key.
+/// For agents, which sign the request.
 #[utoipa::path(post, path = "/v1/notices", tag = "enrolment", request_body = Notice,
     responses((status = 200, description = "The notice is saved.", body = NextSerial),
         (status = 409, description = "The notice has the wrong serial.", body = WrongSerial)))]
 pub async fn notice(
     State(service): App,
-    Enrolled(member): Enrolled,
+    Enrolled(member, _): Enrolled,
     Body(notice): Body<Notice>,
 ) -> Result<Response, Refusal> {
     let Member::Agent(agent) = member else {
         return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents give notice"));
     };
-    let registry = service.fleet.registry();
-    if !notice.is_signed_by(agent, registry.agents[agent.index()].key, registry.fleet_key) {
-        return Err(Refusal::bad_request("this host's key did not sign this notice"));
-    }
     let Outcome { taken, next_serial } = service.leases.submit(agent, notice).await?;
     if taken {
         return Ok(Json(NextSerial { next_serial }).into_response());
     }
-    let refusal = Refusal::conflict("a notice is used only once: sign one with `next_serial`");
+    let refusal = Refusal::conflict("a notice is used only once: send one with `next_serial`");
     Ok((refusal.code, Json(WrongSerial { refusal, next_serial })).into_response())
 }

@@ -4,18 +4,20 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::http::StatusCode;
+use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tallyproof_indicators::{Definition, MAX_DEFINITION_BYTES};
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{Admin, Body, Enrolled, Path, Query, Reader, check_name};
+use super::extract::{Admin, Body, Path, Query, Reader, check_name};
+use super::signed::{Enrolled, encrypted};
 use super::{App, catch_up};
 use crate::enrolment::Member;
 use crate::querier::indicators::{self, Published};
 use crate::querier::tables::{self, INDICATOR_DEFINITIONS, INDICATORS};
 use crate::querier::{Refusal, ledger_deadline};
+use crate::signed_request::ENCRYPTED;
 
 /// Leaves room for JSON's escapes.
 pub const MAX_BODY_BYTES: usize = 3 * MAX_DEFINITION_BYTES;
@@ -138,14 +140,14 @@ pub async fn withdraw(
 
 /// Fetch changes to the list of indicators
 ///
-/// For agents, whose token is a signature by their own key. Relays may not see what is looked for.
+/// For agents, which sign the request. Relays may not see what is looked for.
 #[utoipa::path(get, path = "/v1/indicator-list", tag = "enrolment", operation_id = "indicator_list",
     params(Versions),
     responses((status = 200, description = "A delta, and a signature on the list that it leads to.",
-        content_type = "application/octet-stream")))]
+        content_type = ENCRYPTED)))]
 pub async fn delta(
     State(service): App,
-    Enrolled(member): Enrolled,
+    Enrolled(member, key): Enrolled,
     Query(Versions { have, want }): Query<Versions>,
 ) -> Result<Response, Refusal> {
     let Member::Agent(_) = member else {
@@ -157,6 +159,7 @@ pub async fn delta(
         Ok(Ok(catalogue)) => catalogue.clone(),
         _ => return Err(Refusal::not_ready(None)),
     };
-    let format = [(header::CONTENT_TYPE, "application/octet-stream")];
-    Ok((format, catalogue.reply(have, &service.fleet.newest().secrets.in_force)).into_response())
+    let download = service.downloads.begin(member)?;
+    let delta = catalogue.reply(have, &service.fleet.newest().secrets.in_force);
+    Ok(encrypted(key, &delta, |message| download.of(message)))
 }

@@ -21,6 +21,7 @@ mod schemas;
 mod sensitive;
 mod settings;
 mod sign_on;
+mod signed;
 mod stores;
 
 use std::sync::Arc;
@@ -101,6 +102,7 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(members::host, members::revoke_host))
         .routes(routes!(members::expire_hosts))
         .routes(routes!(members::move_querier))
+        .routes(routes!(signed::challenge))
         .routes(routes!(check_in::relay_view))
         .routes(routes!(check_in::store_config))
         .routes(routes!(enrol::readmit_agent))
