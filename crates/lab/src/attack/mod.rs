@@ -1,7 +1,6 @@
 //! `attack`: puts a fleet through every kind of lying relay, and holds the answers to the targets.
 
 mod figure;
-mod mesh;
 mod observation;
 mod rig;
 mod trials;

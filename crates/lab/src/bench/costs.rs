@@ -10,6 +10,7 @@ use super::floor::Floor;
 use crate::{
     Lab, Manifest, Plan,
     meter::{Reading, Role, Usage},
+    summary::Carried,
 };
 
 /// What each process used in some span of time.
@@ -50,6 +51,8 @@ pub(super) struct Costs {
     pub idle_agent_link_bytes_per_s: f64,
     pub memory_gb_before: f64,
     pub memory_gb: ByRole,
+    #[serde(skip)]
+    pub carried: Carried,
 }
 
 #[derive(Serialize)]
@@ -127,7 +130,15 @@ impl Costs {
         let traffic = busy.readings.iter().map(|reading| reading.usage).sum::<Usage>().traffic;
         let offered = (traffic.sent.datagrams + traffic.duplicated) as f64;
         let (cpu, idle_cores) = (busy.by_role(cpu_s, questions), idle.by_role(cpu_s, idle.seconds));
+        let queriers = busy.readings.iter().filter(|reading| reading.role == Role::Querier);
+        let queriers = queriers.map(|reading| reading.usage).sum::<Usage>().traffic;
         Self {
+            carried: Carried {
+                hosts: plan.own_agents().len(),
+                uplink_bytes,
+                queriers_sent: queriers.sent,
+                queriers_received: queriers.received,
+            },
             cpu_s_per_question_above_idle: cpu.total - idle_cores.total * busy.seconds / questions,
             cpu_s_per_question: cpu,
             floor,

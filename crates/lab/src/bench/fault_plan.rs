@@ -7,22 +7,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
-use rand::seq::SliceRandom;
+use anyhow::Result;
+use tallyproof_registry::{Registry, RelayId};
 
-use crate::{
-    Fault, Lab, Seed,
-    options::{RelayFaults, share},
-};
+use crate::{Fault, Lab, Seed, damage::DamageOptions, options::share, summary::Roll};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Faults")]
 pub(super) struct FaultOptions {
     #[command(flatten)]
-    relays: RelayFaults,
-    /// Take whole stores offline, up to this share of the hosts
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
-    offline: f64,
+    damage: DamageOptions,
     /// Kill the querier that leads the ledger. Implies --failover
     #[arg(long)]
     pub kill_querier: bool,
@@ -34,53 +28,42 @@ pub(super) struct FaultOptions {
 /// The faults, with their victims chosen.
 pub(super) struct FaultPlan {
     pub at: Duration,
-    pub faults: Vec<Fault>,
+    faults: Vec<Fault>,
+    pub description: Vec<String>,
     pub hostile: HashSet<String>,
     pub offline_stores: HashSet<u32>,
+    /// Who should be heard, before the faults and after them.
+    pub roll: Roll,
 }
 
 impl FaultOptions {
     pub fn aim(&self, lab: &Lab, span: Duration, seed: Seed) -> Result<FaultPlan> {
-        ensure!(
-            self.relays.kill_relays + self.relays.corrupt_relays <= 1.0,
-            "that is more than all the relays"
-        );
-        let (manifest, mut rng) = (lab.manifest()?, seed.rng("sabotage", 0));
-        let mut relays: Vec<_> = manifest.relays.iter().map(|relay| relay.name.clone()).collect();
-        relays.shuffle(&mut rng);
-        let (total, mut relays) = (relays.len() as f64, relays.into_iter());
-        let mut take =
-            |share: f64| relays.by_ref().take((share * total).round() as usize).collect();
-        let (mut killed, hostile): (Vec<_>, Vec<_>) =
-            (take(self.relays.kill_relays), take(self.relays.corrupt_relays));
+        let (plan, reply) = (lab.plan()?, lab.client()?.get("/v1/fleet")?.success()?);
+        let registry = Registry::from_signed_json(&reply.body)?;
+        let damage = self.damage.draw(&registry, plan.link_model.uneven, seed)?;
+        let name = |relay: RelayId| registry.relays[relay.index()].name.clone();
+        let names = |relays: &[RelayId]| relays.iter().copied().map(name).collect::<Vec<_>>();
+
+        let (mut nodes, mut description) = (names(&damage.killed), damage.describe());
         if self.kill_querier {
-            killed.push(manifest.queriers[lab.leader()?].name.clone());
+            nodes.push(lab.manifest()?.queriers[lab.leader()?].name.clone());
+            description.push("the leader killed".into());
         }
-
-        let mut stores: Vec<_> = (0..).zip(&manifest.stores).collect();
-        stores.shuffle(&mut rng);
-        let mut room = (self.offline * lab.plan()?.agents as f64) as usize;
-        stores
-            .retain(|(_, store)| room.checked_sub(store.agents).map(|left| room = left).is_some());
-
-        let mut faults = Vec::new();
-        if !killed.is_empty() {
-            faults.push(Fault::Kill { nodes: killed });
+        let mut faults = Vec::from_iter((!nodes.is_empty()).then_some(Fault::Kill { nodes }));
+        for (mode, relays) in &damage.hostile {
+            faults.push(Fault::Corrupt { mode: *mode, relays: names(relays) });
         }
-        for (turn, &mode) in self.relays.modes.iter().enumerate().take(hostile.len()) {
-            let relays =
-                hostile.iter().skip(turn).step_by(self.relays.modes.len()).cloned().collect();
-            faults.push(Fault::Corrupt { mode, relays });
-        }
-        if !stores.is_empty() {
-            faults
-                .push(Fault::Offline { stores: stores.iter().map(|s| s.1.name.clone()).collect() });
+        if !damage.offline.is_empty() {
+            let stores = damage.offline.iter().map(|it| registry.stores[it.index()].name.clone());
+            faults.push(Fault::Offline { stores: stores.collect() });
         }
         Ok(FaultPlan {
             at: span.mul_f64(self.faults_at),
             faults,
-            hostile: hostile.into_iter().collect(),
-            offline_stores: stores.into_iter().map(|(store, _)| store).collect(),
+            description,
+            hostile: damage.hostile_relays().map(name).collect(),
+            offline_stores: damage.offline.iter().map(|store| store.0).collect(),
+            roll: Roll::new(&registry, plan.absences(), &damage),
         })
     }
 }
@@ -101,17 +84,6 @@ impl FaultPlan {
         lab.meter()?;
         thread::sleep(self.at.saturating_sub(start.elapsed()));
         self.inject(lab).map(|()| self.at..start.elapsed())
-    }
-
-    /// Such as "300 killed, 12 forge".
-    pub fn describe(&self) -> Vec<String> {
-        let describe = |fault: &Fault| match fault {
-            Fault::Kill { nodes } => format!("{} killed", nodes.len()),
-            Fault::Corrupt { mode, relays } => format!("{} {mode}", relays.len()),
-            Fault::Offline { stores } => format!("{} stores offline", stores.len()),
-            other => format!("{other:?}"),
-        };
-        self.faults.iter().map(describe).collect()
     }
 
     fn inject(&self, lab: &Lab) -> Result<()> {

@@ -19,11 +19,16 @@ use tallyproof_sketch::{Answer, Evidence, NamedRelay, Status};
 
 use super::{
     counts::{Claim, Flaw, Sample},
+    fault_plan::FaultPlan,
     groups::{self, GroupTally},
     load::{Asked, Due},
     truth::{History, Truth},
 };
-use crate::{Lab, larkspur::store_name};
+use crate::{
+    Lab,
+    larkspur::store_name,
+    summary::{Case, Damaged, Fate, Hearing},
+};
 
 #[derive(Default, Serialize)]
 pub(super) struct Outcome {
@@ -55,11 +60,19 @@ pub(super) struct Outcome {
     pub wrong: Option<String>,
     #[serde(skip)]
     pub sample: Option<Sample>,
+    pub is_under_faults: bool,
+    /// Empty unless the answer was saved, with its list of unheard hosts.
+    pub hearing: Hearing,
 }
 
 impl Outcome {
     pub fn is_hit(&self) -> bool {
         self.status == "verified"
+    }
+
+    pub fn fate(&self) -> Fate<'_> {
+        let Self { ref status, wait_s, is_under_faults, ref hearing, .. } = *self;
+        Fate { status, wait_s, is_wrong: self.wrong.is_some(), is_under_faults, hearing }
     }
 
     pub fn bounds(&self) -> [u64; 2] {
@@ -87,13 +100,13 @@ struct HostList {
 pub(super) fn judge_all(
     lab: &Lab,
     history: &History,
-    hostile: &HashSet<String>,
+    faults: &FaultPlan,
     asked: Vec<Asked>,
 ) -> Result<Vec<Outcome>> {
     let client = lab.client()?;
     let registry = Registry::from_signed_json(&client.get("/v1/fleet")?.success()?.body)?;
     let ids = history.fleet.hosts.iter().map(|host| host.name()).zip(0..).collect();
-    let judge = Judge { client, registry, history, ids, hostile, switched_off: OnceLock::new() };
+    let judge = Judge { client, registry, history, ids, faults, switched_off: OnceLock::new() };
     // Use few threads, so that these reads do not overload a querier.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build()?;
     Ok(pool.install(|| asked.into_par_iter().map(|asked| judge.judge(asked)).collect()))
@@ -104,7 +117,7 @@ struct Judge<'a> {
     registry: Registry,
     history: &'a History<'a>,
     ids: HashMap<String, usize>,
-    hostile: &'a HashSet<String>,
+    faults: &'a FaultPlan,
     /// The switched-off hosts, fetched when an answer first reports any.
     switched_off: OnceLock<Result<Vec<String>, String>>,
 }
@@ -124,6 +137,8 @@ impl Judge<'_> {
             truth: least,
             truth_at_most: most,
             status: "no_reply".into(),
+            is_under_faults: !self.faults.description.is_empty()
+                && self.history.damaged(&in_flight) == Damaged::Earlier,
             ..Outcome::default()
         };
         let reply = match reply {
@@ -160,7 +175,7 @@ impl Judge<'_> {
         let is_same = answer.expression == outcome.expression && answer.options() == due.options();
         ensure!(is_same, "it answers another question");
         for NamedRelay { relay, proven, .. } in &answer.named_relays {
-            ensure!(!proven || self.hostile.contains(relay), "it convicts honest {relay}");
+            ensure!(!proven || self.faults.hostile.contains(relay), "it convicts honest {relay}");
         }
         // An unsaved census has no lists to read, so its count cannot be checked.
         if answer.census && !answer.saved {
@@ -178,12 +193,32 @@ impl Judge<'_> {
             ensure!(self.read(&answer, "")?.body == reply.body, "it reads back changed");
             let evidence = self.read(&answer, "/evidence")?.body;
             outcome.evidence_bytes = evidence.len();
-            let proven = Evidence::from_json(&evidence)?.verify(&self.registry)?;
+            let evidence = Evidence::from_json(&evidence)?;
+            outcome.hearing = self.hearing(&answer, &evidence, in_flight)?;
+            let proven = evidence.verify(&self.registry)?;
             ensure!(proven.groups == answer.groups, "its evidence shows other groups");
             let agrees = (proven.count, proven.status) == (answer.count, answer.status);
             ensure!(agrees, "its evidence shows {:?}, {:?}", proven.count, proven.status);
         }
         Ok(())
+    }
+
+    fn hearing(
+        &self,
+        answer: &Answer,
+        evidence: &Evidence,
+        in_flight: &Range<Duration>,
+    ) -> Result<Hearing> {
+        let unheard: HashSet<_> = evidence.statement.unheard.iter().collect();
+        let off = if answer.switched_off > 0 { self.switched_off()? } else { &[] };
+        let off: HashSet<_> = off.iter().filter_map(|host| self.ids.get(host)).collect();
+        Ok(self.faults.roll.call(&Case {
+            answer,
+            span_ms: self.history.span_ms(in_flight),
+            damaged: self.history.damaged(in_flight),
+            is_unheard: &|host| unheard.contains(&host),
+            is_switched_off: &|host| off.contains(&host.index()),
+        }))
     }
 
     fn check_count(&self, claim: &Claim, truth: &Truth) -> Result<()> {

@@ -38,6 +38,11 @@ impl Condition {
         Self::Both(Box::new([self, other]))
     }
 
+    /// One of many questions that the same hosts match, since none has been up for a century.
+    pub fn variant(self, number: u32) -> Self {
+        self.and(Self::UptimeAtLeast(u32::MAX - number).negated())
+    }
+
     pub fn negated(self) -> Self {
         Self::Not(Box::new(self))
     }

@@ -1,7 +1,7 @@
 //! Tests that `bench` detects wrong answers. It trusts the generated facts, so changing them
 //! without telling it makes true answers look like those of a fleet that hides matches.
 
-use std::{fs::File, process::Command};
+use std::{collections::BTreeSet, fs::File, process::Command};
 
 use serde_json::{Value, json};
 use tallyproof_lab::{
@@ -111,6 +111,20 @@ fn right_answers_pass_while_facts_change_and_the_facts_are_put_back() {
     assert!(
         list(&manifest["relays"]).iter().any(|it| it["name"] == *top && it["parents"] == json!([]))
     );
+}
+
+#[test]
+fn with_a_fifth_of_the_fleet_lost_its_stores_are_listed_and_the_others_are_heard() {
+    for fault in ["--offline 0.2", "--behind-hostile 0.2"] {
+        let (code, report) =
+            bench(&start(), &format!("{fault} --distinct --mix 20 --questions 4 --rate 60"));
+        let hearing = &report["summary"]["hearing"];
+        assert_eq!((code, &report["statuses"]), (0, &json!({"suspect": 4})), "{report}");
+        assert!(hearing["lost_stores"]["listed"].as_u64() >= Some(4), "{hearing}");
+        assert_eq!([&hearing["lost_stores"]["unlisted"], &hearing["lacking_a_store"]], [0, 0]);
+        let questions = list(&report["outcomes"]).iter().map(|it| text(&it["where"]));
+        assert_eq!(BTreeSet::from_iter(questions).len(), 4);
+    }
 }
 
 #[test]

@@ -11,11 +11,11 @@ use super::Range;
 use crate::{
     attack::{
         figure::Target::{self, AtLeast, AtMost},
-        mesh::{Coalition, Mesh},
         observation::Observation,
         rig::FaultKind,
     },
     hostile::{AgentMode, Mode},
+    mesh::{Coalition, Mesh},
 };
 
 /// A stolen agent can lie about itself, which would spoil a smaller count.

@@ -14,10 +14,10 @@ use super::Range;
 use crate::{
     attack::{
         figure::Target,
-        mesh::{Coalition, Mesh},
         observation::{Observation, Outcome},
     },
     hostile::Mode,
+    mesh::{Coalition, Mesh},
     simulator::Lots,
 };
 

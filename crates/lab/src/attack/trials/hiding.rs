@@ -10,11 +10,11 @@ use super::Range;
 use crate::{
     attack::{
         figure::Target::{self, AtLeast, AtMost},
-        mesh::Mesh,
         observation::Observation,
         rig::FaultKind,
     },
     hostile::Mode,
+    mesh::Mesh,
     simulator::Lots,
 };
 

@@ -87,8 +87,12 @@ impl Mesh<'_> {
 
     /// Random stores with as many of the hosts as they can have without passing this share.
     pub fn stores_with(self, share: f64, rng: &mut impl Rng) -> Vec<StoreId> {
-        let (mut stores, mut room) =
-            (self.stores(rng), (share * self.0.agents.len() as f64) as usize);
+        self.stores_within(self.stores(rng), share)
+    }
+
+    /// The same, taking these stores in order.
+    pub fn stores_within(self, mut stores: Vec<StoreId>, share: f64) -> Vec<StoreId> {
+        let mut room = (share * self.0.agents.len() as f64) as usize;
         stores
             .retain(|&store| room.checked_sub(self.size(store)).map(|left| room = left).is_some());
         stores
