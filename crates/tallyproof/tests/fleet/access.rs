@@ -3,7 +3,7 @@ use serde_json::{Value, json};
 use crate::rig::{Rig, eventually};
 
 #[test]
-fn every_route_but_the_health_checks_and_sign_on_needs_a_token() {
+fn every_route_but_the_health_checks_challenges_and_sign_on_needs_a_token() {
     let rig = Rig::start(3, 0, 0);
     let document: Value = rig.client.get("/openapi.json").unwrap().json().unwrap();
     let mut open = Vec::new();
@@ -23,7 +23,14 @@ fn every_route_but_the_health_checks_and_sign_on_needs_a_token() {
             }
         }
     }
-    let expected = ["/healthz", "/readyz", "/v1/sign-on", "/v1/sign-on", "/v1/sign-on/finish"];
+    let expected = [
+        "/healthz",
+        "/readyz",
+        "/v1/challenge",
+        "/v1/sign-on",
+        "/v1/sign-on",
+        "/v1/sign-on/finish",
+    ];
     assert_eq!(open, expected.repeat(2));
 }
 
