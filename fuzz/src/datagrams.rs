@@ -160,8 +160,8 @@ fn check((answer, evidence): (Answer, Evidence), compromised: &HashSet<usize>) {
     let limit = (0..=u8::MAX).find(|&limit| question(limit) == answer.expression);
     for (n, _) in (0..).zip(AGENTS).filter(|(_, port)| !compromised.contains(port)) {
         let host = format!("h{n}");
-        let is_counted = answer.hosts.contains(&host) || answer.withheld_hosts.contains(&host);
-        let is_unheard = evidence.statement.unheard.iter().any(|it| it == AgentId(n.into()));
+        let is_counted = evidence.statement.hosts.matched.contains(AgentId(n.into()));
+        let is_unheard = evidence.statement.hosts.unheard.contains(AgentId(n.into()));
         match Some(n) < limit {
             true => assert!(is_counted || is_unheard, "the match of {host} was hidden"),
             false => assert!(!is_counted, "a match was invented for {host}"),

@@ -30,8 +30,6 @@ pub struct Tuning {
     /// sweep.
     pub first_poll_timeout: Duration,
 
-    /// How many hosts that do not match also testify, so that relays cannot tell which hosts match.
-    pub decoys: usize,
     /// The most extra witnesses that a sweep may request from hosts whose receipt is missing.
     pub speculative_witnesses: usize,
     /// The longest that a trip waits after its last order has left.
@@ -138,7 +136,6 @@ pub const TUNING: Tuning = Tuning {
     poll_timeout: Duration::from_millis(4),
     first_poll_timeout: Duration::from_millis(25),
 
-    decoys: 88,
     speculative_witnesses: 800,
     max_trip_wait: Duration::from_millis(1000),
     tries: 3,

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Registry, RelayId, Rotation, Settings, StoreId};
+use crate::{Registry, RelayId, Rotation, Settings, StoreId, settings::unstated_ceiling};
 
 /// Postcard numbers the variants by position, so add new ones at the end.
 #[derive(Serialize, Deserialize)]
@@ -36,7 +36,7 @@ pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
         *settings;
 
     let mut extensions = Vec::new();
-    if tolerated_absent != Settings::default().tolerated_absent {
+    if tolerated_absent != unstated_ceiling() {
         extensions.push(Extension::ToleratedAbsent(tolerated_absent));
     }
     if !lan {
@@ -56,8 +56,14 @@ pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Registry> {
     let ((version, fleet_key, settings, queriers, relays, stores, agents), mut rest) =
         postcard::take_from_bytes(bytes)?;
     let (paths, max_children, tolerated_offline, keepalive_s) = settings;
-    let settings =
-        Settings { paths, max_children, tolerated_offline, keepalive_s, ..Settings::default() };
+    let settings = Settings {
+        paths,
+        max_children,
+        tolerated_offline,
+        keepalive_s,
+        tolerated_absent: unstated_ceiling(),
+        ..Settings::default()
+    };
     let empty = Registry::new(fleet_key, settings);
     let mut registry = Registry { version, queriers, relays, stores, agents, ..empty };
 

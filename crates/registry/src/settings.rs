@@ -5,6 +5,18 @@ use serde::{Deserialize, Serialize};
 /// With more tolerance than this, relays could hide a fifth of the fleet without being noticed.
 pub const MAX_TOLERATED_OFFLINE: f64 = 0.12;
 
+/// The share of the registered hosts that may be away, on top of those that may be unheard.
+const TOLERATED_AWAY: f64 = 0.08;
+
+/// Under an eighth, which is suspect whatever the settings.
+const MAX_TOLERATED_SILENT: f64 = 0.1249;
+
+/// The `tolerated_absent` of a registry that does not give one. It was once the default, and signed
+/// registries omit it, so it can never change.
+pub(crate) const fn unstated_ceiling() -> f64 {
+    0.6
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Settings {
@@ -19,13 +31,13 @@ pub struct Settings {
     /// RFC 4787 says is at least two minutes.
     pub keepalive_s: u16,
     /// The share of hosts that may be switched off or silent, together, before an answer is suspect.
+    #[serde(default = "unstated_ceiling")]
     pub tolerated_absent: f64,
     /// When false, no store uses its LAN. See [`Registry::uses_lan`](crate::Registry::uses_lan).
     pub lan: bool,
 }
 
-/// Signed registries omit `tolerated_absent` and `lan` when they have their default values, so
-/// those two defaults can never change.
+/// Signed registries omit `lan` when it has its default value, so that default can never change.
 impl Default for Settings {
     fn default() -> Self {
         Self {
@@ -33,7 +45,7 @@ impl Default for Settings {
             max_children: 512,
             tolerated_offline: 0.02,
             keepalive_s: 100,
-            tolerated_absent: 0.6,
+            tolerated_absent: 0.9,
             lan: true,
         }
     }
@@ -57,6 +69,11 @@ impl Settings {
     /// `tolerated_offline`, but never more than [`MAX_TOLERATED_OFFLINE`].
     pub fn tolerance(&self) -> f64 {
         self.tolerated_offline.min(MAX_TOLERATED_OFFLINE)
+    }
+
+    /// The share of the registered hosts that may be unheard or away, together.
+    pub fn tolerated_silent(&self) -> f64 {
+        (self.tolerance() + TOLERATED_AWAY).min(MAX_TOLERATED_SILENT)
     }
 
     /// Validates settings that come from an operator.

@@ -1,63 +1,112 @@
-use std::ops::Range;
-
-use serde::{Deserialize, Serialize};
+use miniz_oxide::{deflate::compress_to_vec_zlib, inflate::decompress_to_vec_zlib_with_limit};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tallyproof_registry::AgentId;
 
-/// A set of agents that stays small in evidence, whether it is scattered hosts or whole stores.
+/// Room for 33 million agent IDs. Without a limit, a small file could fill a verifier's memory.
+const MAX_BITMAP_BYTES: usize = 4 << 20;
+
+const ZLIB_LEVEL: u8 = 3;
+
+/// A set of agents that takes at most a bit for each agent ID, and much less if it is a few
+/// scattered hosts or whole stores.
 ///
-/// In JSON it is run-length encoded: alternately, how many agent IDs to skip and how many to
-/// include.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct AgentSet(Vec<u32>);
+/// In JSON it is a bitmap, compressed with zlib, in hex.
+#[derive(Clone, Debug)]
+pub struct AgentSet {
+    /// Agent `n` is bit `n % 8` of byte `n / 8`.
+    bitmap: Vec<u8>,
+    /// Kept as it was read, because that is what was signed, and compressors differ.
+    compressed: Vec<u8>,
+}
 
 impl AgentSet {
     pub fn len(&self) -> u64 {
-        self.runs().map(|run| run.len() as u64).sum()
+        self.bitmap.iter().map(|byte| u64::from(byte.count_ones())).sum()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        self.iter().next().is_none()
     }
 
-    /// The agents in order of ID. An untrusted set may name billions, so callers must stop at the
-    /// first unknown agent.
+    pub fn contains(&self, agent: AgentId) -> bool {
+        self.bitmap.get(agent.index() / 8).is_some_and(|byte| byte >> (agent.0 % 8) & 1 == 1)
+    }
+
+    /// The agents in order of ID.
     pub fn iter(&self) -> impl Iterator<Item = AgentId> {
-        self.runs().flatten().map(AgentId)
-    }
-
-    fn runs(&self) -> impl Iterator<Item = Range<u32>> {
-        self.0.as_chunks().0.iter().scan(0_u32, |end, &[skipped, included]| {
-            let start = end.saturating_add(skipped);
-            *end = start.saturating_add(included);
-            Some(start..*end)
-        })
+        let used = (0..).zip(&self.bitmap).filter(|&(_, &byte)| byte != 0);
+        used.flat_map(|(at, _)| at * 8..at * 8 + 8).map(AgentId).filter(|&it| self.contains(it))
     }
 }
 
 impl FromIterator<AgentId> for AgentSet {
     fn from_iter<I: IntoIterator<Item = AgentId>>(agents: I) -> Self {
-        let mut ids: Vec<_> = agents.into_iter().map(|agent| agent.0).collect();
-        ids.sort_unstable();
-        ids.dedup();
-        let (mut numbers, mut end) = (Vec::new(), 0);
-        for run in ids.chunk_by(|a, b| a + 1 == *b) {
-            numbers.extend([run[0] - end, run.len() as u32]);
-            end = run[0] + run.len() as u32;
+        let mut bitmap = Vec::new();
+        for agent in agents {
+            bitmap.resize(bitmap.len().max(agent.index() / 8 + 1), 0);
+            bitmap[agent.index() / 8] |= 1 << (agent.0 % 8);
         }
-        Self(numbers)
+        Self { compressed: compress_to_vec_zlib(&bitmap, ZLIB_LEVEL), bitmap }
+    }
+}
+
+impl Default for AgentSet {
+    fn default() -> Self {
+        Self::from_iter([])
+    }
+}
+
+impl PartialEq for AgentSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl Serialize for AgentSet {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(&self.compressed, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for AgentSet {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let compressed: Vec<u8> = hex::deserialize(from)?;
+        let bitmap = decompress_to_vec_zlib_with_limit(&compressed, MAX_BITMAP_BYTES)
+            .map_err(|error| de::Error::custom(format!("a set of agents is damaged: {error}")))?;
+        Ok(Self { bitmap, compressed })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    use serde_json::json;
+
     use super::*;
 
     #[test]
-    fn neighbours_are_written_as_one_run() {
-        let set: AgentSet = [9, 0, 4, 5, 6, 5].map(AgentId).into_iter().collect();
-        assert_eq!(serde_json::to_string(&set).unwrap(), "[0,1,3,3,2,1]");
+    fn a_set_from_another_compressor_is_read_and_written_back_unchanged() {
+        // The bytes 71 02, in a stored block.
+        let json = json!("7801010200fdff710200e60074");
+        let set: AgentSet = serde_json::from_value(json.clone()).unwrap();
         assert!(set.iter().eq([0, 4, 5, 6, 9].map(AgentId)));
-        assert_eq!(set.len(), 5);
+        assert_eq!((set.len(), json!(set)), (5, json));
+    }
+
+    #[test]
+    fn no_set_takes_more_than_a_bit_for_each_host() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for (share, most_bytes) in [(0.0001, 400), (0.05, 25_000), (0.5, 50_100), (1.0, 400)] {
+            let set: AgentSet =
+                (0..400_000).filter(|_| rng.random_bool(share)).map(AgentId).collect();
+            assert!(set.compressed.len() <= most_bytes, "{} at {share}", set.compressed.len());
+            assert_eq!(serde_json::from_value::<AgentSet>(json!(set)).unwrap(), set);
+        }
+    }
+
+    #[test]
+    fn a_set_that_would_fill_the_memory_is_refused() {
+        let bomb = compress_to_vec_zlib(&vec![0; 2 * MAX_BITMAP_BYTES], 1);
+        assert!(serde_json::from_value::<AgentSet>(json!(hex::encode(bomb))).is_err());
     }
 }

@@ -10,7 +10,7 @@ pub struct Answer {
     pub id: QueryId,
     #[serde(rename = "where")]
     pub expression: String,
-    /// Whether `count` is that of the receipts, and every host's verdict is saved with the answer.
+    /// Only in answers from before evidence version 3, when only a census counted the receipts.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub census: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -29,20 +29,24 @@ pub struct Answer {
     pub status: Status,
     /// Why the status is not `verified`.
     pub reason: Option<String>,
-    /// How many hosts match, going by the signed witnesses, or in a census by the receipts. `None`
-    /// if no host was heard.
+    /// How many hosts' receipts say that they match. It has no sampling error. `None` if no host
+    /// was heard.
     pub count: Option<u64>,
-    /// How many hosts' receipts say that they match. It has no sampling error, but only a querier
-    /// can check a receipt.
+    /// The matches as the signed witnesses alone show them, which anyone can check. Answers from
+    /// before evidence version 3 lack it, and have this figure as their `count`.
+    #[serde(default)]
+    pub estimate: Option<u64>,
+    /// The same as `count`, except in answers from before evidence version 3.
     #[serde(default)]
     pub matching_receipts: Option<u64>,
-    /// Holds the true count 95% of the time.
+    /// Holds the true count 95% of the time. It allows for hosts that were not heard, and for those
+    /// on which the question failed.
     pub interval: Option<[u64; 2]>,
-    /// Whether every match among the hosts that are accounted for is counted and listed: in
-    /// `hosts`, or for a census at `/v1/queries/{id}/hosts`.
+    /// Whether `hosts` lists every match that was heard. It is false above 512 matches, which is no
+    /// reason to doubt `count`.
     pub exact: bool,
-    /// With `group_by`, the matches by its value, largest first. At most 100, except that a census
-    /// by `store` or `region` has them all.
+    /// With `group_by`, the matches by its value, largest first. At most 100, except that those
+    /// by `store` or `region` are all there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups: Option<Vec<Group>>,
     /// What `groups` had no room for.
@@ -51,8 +55,11 @@ pub struct Answer {
     /// Whether the groups were counted host by host, and not estimated from a sample.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups_exact: Option<bool>,
-    /// How many hosts were heard and do not match.
+    /// How many hosts were heard and do not match, and the `not_asked`, which cannot.
     pub complement: Option<u64>,
+    /// `complement`, with the heard hosts as the signed witnesses alone show them.
+    #[serde(default)]
+    pub complement_estimate: Option<u64>,
     pub registered: u64,
     /// How many registered hosts have given notice that they are off.
     #[serde(default)]
@@ -60,12 +67,28 @@ pub struct Answer {
     /// How many hosts were asked, were not heard, and gave no notice.
     #[serde(default)]
     pub unheard_count: u64,
+    /// How many of `unheard_count` have for long been neither heard nor checked in.
+    #[serde(default)]
+    pub away: u64,
+    /// How many of `unheard_count` have checked in since they fell silent.
+    #[serde(default)]
+    pub cut_off: u64,
+    /// How many hosts were not waited for, because their labels rule out a match.
+    #[serde(default)]
+    pub not_asked: u64,
+    /// On how many hosts that could match, by their labels, the expression failed.
+    #[serde(default)]
+    pub failed_count: u64,
     /// `unheard_count` as a share of the registered hosts.
     pub silent_share: f64,
     /// The share of heard hosts on which the expression failed.
     pub error_share: f64,
     pub witnesses: usize,
+    /// How many more hosts are in the sample, and were not waited for to sign.
+    #[serde(default)]
+    pub not_awaited: u64,
     /// The matches that signed: all of them up to 512, and otherwise a uniform sample.
+    /// `/v1/queries/{id}/hosts` lists every match.
     pub hosts: Vec<String>,
     /// Hosts in the sample whose receipt says that they match, and whose witness never arrived.
     #[serde(default)]
@@ -85,15 +108,15 @@ pub struct Answer {
     pub named_relays: Vec<NamedRelay>,
     /// Whether the answer and its evidence are on three disks. The API fills it in.
     pub saved: bool,
-    /// Sentences about the question, such as that it compares a version as text. The API fills
-    /// them in.
+    /// Sentences about the question, such as that it compares a version as text, or that it
+    /// failed on many hosts.
     #[serde(default)]
     pub warnings: Vec<String>,
 }
 
 impl Answer {
     pub fn options(&self) -> AskOptions {
-        AskOptions { census: self.census, group_by: self.group_by.clone() }
+        AskOptions { group_by: self.group_by.clone() }
     }
 }
 
@@ -104,7 +127,7 @@ pub enum Status {
     Verified,
     /// Every witness is valid, but too much is unaccounted for, so the count may be low.
     Suspect,
-    /// Time ran out, or the question failed on nearly every host.
+    /// Time ran out, or the question failed on too many hosts.
     Incomplete,
     /// The question was not put to the fleet.
     #[default]

@@ -6,8 +6,6 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct AskOptions {
-    /// Count from the receipts, and keep every host's verdict. Relays and agents are not told.
-    pub census: bool,
     /// An expression by whose value the matches are broken down.
     pub group_by: Option<String>,
 }

@@ -11,6 +11,11 @@ const FALSE_ALARMS: f64 = 0.001;
 /// test would never do so.
 const NEVER_TOLERATED: f64 = 0.2;
 
+/// This many times the tolerated share always raises the alarm too, once it is [`MANY_UNHEARD`]
+/// hosts. So 3% is never excused by default, where the statistical test would in 2,000 hosts.
+const WELL_OVER: f64 = 1.5;
+const MANY_UNHEARD: u32 = 10;
+
 /// The accepted probability that one store looks short of hosts by chance. It is low because a
 /// fleet has thousands of stores.
 const FALSE_SHORTFALLS: f64 = 1e-6;
@@ -22,26 +27,26 @@ pub struct Coverage {
     pub fleet: HostCounts,
     /// The counts for only those hosts that could match, going by their labels.
     pub scope: HostCounts,
+    /// Hosts outside the scope that were neither heard nor waited for. `fleet` leaves them out.
+    pub not_asked: u32,
     pub matched: u32,
     pub failed: u32,
-    /// Unheard hosts in the scope whose store is unheard, or short of hosts.
+    pub failed_in_scope: u32,
+    /// Silent hosts in the scope whose store is unheard, or short of hosts.
     pub in_unheard_stores: u32,
-    /// How many of the unheard hosts probably match: earlier matches that fell silent together,
+    /// How many of the silent hosts probably match: earlier matches that fell silent together,
     /// or [`Missed::hidden`](crate::Missed::hidden).
     pub probably_hidden: u32,
-    /// See [`Missed::at_most`](crate::Missed::at_most). Older evidence lacks this field.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    /// See [`Missed::at_most`](crate::Missed::at_most).
     pub possibly_missed: u32,
-}
-
-fn is_zero(hosts: &u32) -> bool {
-    *hosts == 0
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HostCounts {
     pub heard: u32,
     pub unheard: u32,
+    /// Not heard, and for long neither heard nor checked in. `unheard` leaves them out.
+    pub away: u32,
     pub switched_off: u32,
 }
 
@@ -51,13 +56,39 @@ pub struct HostCounts {
 pub struct Tolerance {
     /// The share of the running hosts that may be unheard.
     pub unheard_ppm: u32,
-    /// The share of all hosts that may be unheard or switched off.
+    /// The share of all hosts that may be unheard or away.
+    pub silent_ppm: u32,
+    /// The share of all hosts that may be unheard, away or switched off.
     pub absent_ppm: u32,
+}
+
+impl Coverage {
+    pub fn registered(&self) -> u64 {
+        self.fleet.total() + u64::from(self.not_asked)
+    }
+
+    /// Whether the figures fit each other, and a fleet of this many members.
+    pub(crate) fn adds_up_to(&self, members: usize) -> bool {
+        let states = |it: HostCounts| [it.heard, it.unheard, it.away, it.switched_off];
+        self.registered() == members as u64
+            && states(self.scope).into_iter().zip(states(self.fleet)).all(|(some, all)| some <= all)
+            && self.failed_in_scope <= self.failed.min(self.scope.heard)
+    }
 }
 
 impl HostCounts {
     pub fn total(self) -> u64 {
-        self.running() + u64::from(self.switched_off)
+        u64::from(self.heard) + self.absent()
+    }
+
+    /// The hosts that were not heard, and gave no notice.
+    pub fn silent(self) -> u64 {
+        u64::from(self.unheard) + u64::from(self.away)
+    }
+
+    /// The hosts that were not heard, with notice or without.
+    pub fn absent(self) -> u64 {
+        self.silent() + u64::from(self.switched_off)
     }
 
     /// The hosts that should have answered.
@@ -70,25 +101,39 @@ impl HostCounts {
         f64::from(self.unheard) / self.running().max(1) as f64
     }
 
-    /// Whether this store is *short*: it has significantly more unheard hosts than the fleet-wide
-    /// rate explains.
+    /// The share of all the hosts that are away.
+    pub fn away_share(self) -> f64 {
+        f64::from(self.away) / self.total().max(1) as f64
+    }
+
+    /// Whether this store is *short*: it has significantly more unheard hosts, or more away hosts,
+    /// than the fleet's rate of the same kind explains.
     pub fn is_short_for(self, fleet: Self) -> bool {
-        let rate = fleet.unheard_share();
-        self.unheard_share() > rate
-            && chance_of_at_least(self.unheard.into(), self.running(), rate) < FALSE_SHORTFALLS
+        let is_unlikely = |some: u32, hosts: u64, rate: f64| {
+            f64::from(some) > rate * hosts as f64
+                && chance_of_at_least(some.into(), hosts, rate) < FALSE_SHORTFALLS
+        };
+        is_unlikely(self.unheard, self.running(), fleet.unheard_share())
+            || is_unlikely(self.away, self.total(), fleet.away_share())
     }
 
     /// Whether this store counts as unheard: no host was heard, or the store is short and most
     /// hosts were not heard. So relays cannot keep it off the list by letting a few hosts through.
+    /// A store that has closed for the night is not listed for the few dead hosts that it has.
     pub fn is_dark_for(self, fleet: Self) -> bool {
-        self.unheard > self.heard && (self.heard == 0 || self.is_short_for(fleet))
+        let is_closed = u64::from(self.switched_off) >= self.silent();
+        let missing = if is_closed { self.unheard.into() } else { self.silent() };
+        missing > self.heard.into() && (self.heard == 0 || self.is_short_for(fleet))
     }
 
     /// Whether more hosts are unheard than independent failures at the tolerated rate would
     /// explain.
     pub fn exceeds(self, tolerance: Tolerance) -> bool {
         let rate = f64::from(tolerance.unheard_ppm) / 1e6;
+        let is_well_over = f64::from(self.unheard) * 1e6
+            >= WELL_OVER * f64::from(tolerance.unheard_ppm) * self.running() as f64;
         self.unheard_share() >= NEVER_TOLERATED
+            || (is_well_over && self.unheard >= MANY_UNHEARD)
             || (self.unheard_share() > rate
                 && chance_of_at_least(self.unheard.into(), self.running(), rate) < FALSE_ALARMS)
     }
@@ -98,6 +143,7 @@ impl std::ops::AddAssign for HostCounts {
     fn add_assign(&mut self, other: Self) {
         self.heard += other.heard;
         self.unheard += other.unheard;
+        self.away += other.away;
         self.switched_off += other.switched_off;
     }
 }
@@ -105,7 +151,11 @@ impl std::ops::AddAssign for HostCounts {
 impl From<Settings> for Tolerance {
     fn from(settings: Settings) -> Self {
         let ppm = |share: f64| (share * 1e6).round() as u32;
-        Self { unheard_ppm: ppm(settings.tolerance()), absent_ppm: ppm(settings.tolerated_absent) }
+        Self {
+            unheard_ppm: ppm(settings.tolerance()),
+            silent_ppm: ppm(settings.tolerated_silent()),
+            absent_ppm: ppm(settings.tolerated_absent),
+        }
     }
 }
 
@@ -123,8 +173,8 @@ mod tests {
     use super::*;
 
     fn exceeds(heard: u32, unheard: u32, unheard_ppm: u32) -> bool {
-        let tolerance = Tolerance { unheard_ppm, absent_ppm: 0 };
-        HostCounts { heard, unheard, switched_off: 1000 }.exceeds(tolerance)
+        let tolerance = Tolerance { unheard_ppm, silent_ppm: 0, absent_ppm: 0 };
+        HostCounts { heard, unheard, away: 1000, switched_off: 1000 }.exceeds(tolerance)
     }
 
     #[test]
@@ -136,12 +186,27 @@ mod tests {
 
     #[test]
     fn a_store_is_unheard_if_most_of_it_is_missing_while_the_fleet_is_healthy() {
-        let hosts = |heard, unheard| HostCounts { heard, unheard, switched_off: 0 };
+        let hosts = |heard, unheard| HostCounts { heard, unheard, ..HostCounts::default() };
         let fleet = hosts(397_000, 3000);
         assert!(hosts(2, 188).is_dark_for(fleet) && hosts(0, 1).is_dark_for(fleet));
         assert!(hosts(170, 20).is_short_for(fleet) && !hosts(170, 20).is_dark_for(fleet));
         assert!(!hosts(185, 5).is_short_for(fleet) && !hosts(1, 2).is_dark_for(fleet));
         assert!(!hosts(60, 130).is_dark_for(hosts(120_000, 280_000)));
+    }
+
+    #[test]
+    fn a_store_that_is_away_is_unheard_and_one_that_is_closed_is_not() {
+        let hosts =
+            |heard, away, switched_off| HostCounts { heard, unheard: 0, away, switched_off };
+        let fleet = hosts(380_000, 20_000, 0);
+        assert!(hosts(0, 190, 0).is_dark_for(fleet) && hosts(5, 185, 0).is_dark_for(fleet));
+        assert!(!hosts(0, 10, 180).is_dark_for(fleet) && !hosts(178, 12, 0).is_short_for(fleet));
+        assert!(HostCounts { unheard: 10, ..hosts(180, 0, 0) }.is_short_for(fleet));
+    }
+
+    #[test]
+    fn three_percent_is_too_many_in_a_fleet_of_hundreds() {
+        assert!(exceeds(388, 12, 20_000) && !exceeds(389, 11, 20_000));
     }
 
     #[test]

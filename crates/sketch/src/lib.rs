@@ -22,7 +22,7 @@ pub use answer::{Answer, NamedRelay, Offence, Status};
 pub use ask_options::{AskOptions, Wording};
 pub use coverage::{Coverage, HostCounts, Tolerance, chance_of_at_least};
 pub use evidence::{
-    AgentList, Census, Evidence, HostList, HostLists, HostState, MAX_LISTED_HOSTS, OpenedWitness,
+    AgentList, Evidence, HostList, HostLists, HostSets, HostState, MAX_LISTED_HOSTS, OpenedWitness,
     Rejection, Statement, verify,
 };
 pub use groups::{Group, GroupValue, MAX_GROUPS, OtherGroups};
@@ -33,5 +33,5 @@ pub use receipt::{Receipt, ReceiptKey, Token, Verdicts};
 pub use report::{Proof, Report};
 pub use seal::{Opening, Seal};
 pub use sketch::Sketch;
-pub use tally::{Alarm, Sample, Tally};
+pub use tally::{Alarm, Failure, Sample, Tally};
 pub use witness::{Checked, Verdict, Witness};

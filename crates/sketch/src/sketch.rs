@@ -4,38 +4,43 @@ use tallyproof_registry::AgentId;
 
 use crate::{Cutoff, Rank, RankKey};
 
-/// A bottom-k sketch: the lowest-ranked matches of one query, which are a uniform sample of all its
-/// matches.
+/// A bottom-k sketch: the lowest-ranked of the hosts that it is given, which are a uniform sample
+/// of them. A query has one of its matches, and one of the other hosts that it heard.
 ///
 /// It depends only on the set of agents that it was given, so order, duplicates and retries cannot
 /// change it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sketch {
     pub key: RankKey,
+    capacity: usize,
     lowest: BTreeSet<(Rank, AgentId)>,
     cutoff: Cutoff,
 }
 
 impl Sketch {
-    /// Up to this many matches are all listed. Beyond it, the count's standard error is 4.4%.
-    pub const CAPACITY: usize = 512;
+    /// Up to this many matches all testify. Beyond it, the estimate's standard error is 4.4%.
+    pub const MATCHES: usize = 512;
 
-    pub fn new(key: RankKey) -> Self {
-        Self { key, lowest: BTreeSet::new(), cutoff: Cutoff::ALL }
+    /// How many of the hosts that do not match, or on which the question failed, testify. They
+    /// also keep relays from telling which hosts match.
+    pub const NON_MATCHES: usize = 88;
+
+    pub fn new(key: RankKey, capacity: usize) -> Self {
+        Self { key, capacity, lowest: BTreeSet::new(), cutoff: Cutoff::ALL }
     }
 
     pub fn insert(&mut self, agent: AgentId) {
         let rank = Rank::of(&self.key, agent);
         if self.cutoff.covers(rank)
             && self.lowest.insert((rank, agent))
-            && self.lowest.len() > Self::CAPACITY
+            && self.lowest.len() > self.capacity
         {
             self.lowest.pop_last();
             self.cutoff = self.lowest.last().map_or(self.cutoff, |&(last, _)| last.into());
         }
     }
 
-    /// Every match up to this rank is in the sketch.
+    /// Every host that was inserted, up to this rank, is in the sketch.
     pub fn cutoff(&self) -> Cutoff {
         self.cutoff
     }

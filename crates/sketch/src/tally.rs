@@ -1,4 +1,4 @@
-//! From the witnesses and the account of who was heard, to a count and its status.
+//! From the account of who was heard and what they said, to a count and its status.
 
 use crate::{Coverage, Tolerance};
 
@@ -8,28 +8,28 @@ pub(crate) const STANDARD_ERRORS: f64 = 2.1;
 /// The share of the matches that may be withheld or probably hidden.
 const TOLERATED_LOSS: f64 = 0.1;
 
-/// Even a smaller loss raises the alarm if, together with sampling error, it leaves the count below
-/// this share of the matches.
-const LOWEST_COUNT: f64 = 0.85;
+/// A question has not been answered if it fails on this share of the heard hosts in its scope.
+const MOSTLY_FAILED: f64 = 0.75;
 
-/// A question that fails on this share of the hosts has not been answered.
-const MOSTLY_FAILED: f64 = 0.9;
+/// The same for a question that reads an indicator. Hosts may lack a fact for good reason, but
+/// every host should be scanned.
+const UNSCANNED: f64 = 0.2;
+
+/// A question that fails on more than this share has a warning.
+const OFTEN_FAILED: f64 = 0.1;
 
 /// All that the count and its status depend on.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
     pub coverage: Coverage,
     pub tolerance: Tolerance,
-    /// How many registered agents rank under the cutoff.
-    pub covered: u32,
-    /// How many of those signed that they match.
+    pub reads_indicators: bool,
+    /// How many matches signed.
     pub witnessed: u32,
-    /// How many more matched in their receipt, but have no witness.
+    /// How many more were waited for, and have no witness.
     pub withheld: u32,
-    /// Earlier matches that are now unheard or switched off.
+    /// Earlier matches that are now silent or switched off.
     pub missing_matches: u32,
-    /// Whether the count is that of the receipts.
-    pub is_census: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,7 +37,7 @@ pub struct Tally {
     pub count: u64,
     pub interval: [u64; 2],
     pub alarm: Option<Alarm>,
-    pub mostly_failed: bool,
+    pub failure: Option<Failure>,
 }
 
 /// Why an answer is suspect.
@@ -45,80 +45,113 @@ pub struct Tally {
 pub enum Alarm {
     #[error("{unheard} of the {running} hosts that should be running were not heard")]
     Unheard { unheard: u32, running: u64 },
+    #[error("{silent} of the {registered} hosts are away or were not heard")]
+    Silent { silent: u64, registered: u64 },
     #[error("{absent} of the {registered} hosts are switched off or were not heard")]
     Absent { absent: u64, registered: u64 },
     #[error("{unheard} of the {running} hosts that could match, by their labels, were not heard")]
     UnheardInScope { unheard: u32, running: u64 },
+    #[error(
+        "{silent} of the {hosts} hosts that could match, by their labels, are away or were not heard"
+    )]
+    SilentInScope { silent: u64, hosts: u64 },
     #[error("{withheld} of {sampled} hosts said that they match, but no witness of theirs arrived")]
     Withheld { withheld: u32, sampled: u64 },
     #[error("{hosts} hosts that probably match have gone silent together")]
     Hidden { hosts: u32 },
 }
 
+/// Why a question counts as not answered, though its hosts were heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("the question failed on {failed} of {heard} hosts: check its facts' names and types")]
+    MostlyFailed { failed: u32, heard: u32 },
+    #[error(
+        "the question failed on {failed} of {heard} hosts, as it does where an indicator has not \
+         been scanned for: ask again when the scans have finished"
+    )]
+    Unscanned { failed: u32, heard: u32 },
+}
+
 impl Sample {
     pub fn tally(&self) -> Tally {
-        let Coverage { fleet, matched, failed, .. } = self.coverage;
-        // The size of the sample is known, and need not be estimated from the cutoff. That takes
-        // all the noise out of a question that nearly every host matches.
-        let scale = fleet.total() as f64 / f64::from(self.covered.max(1));
-        let count = match self.is_census {
-            true => matched.into(),
-            false => (f64::from(self.witnessed) * scale).round() as u64,
+        let (count, (failed, heard)) = (u64::from(self.coverage.matched), self.failures());
+        let (limit, failure) = match self.reads_indicators {
+            true => (UNSCANNED, Failure::Unscanned { failed, heard }),
+            false => (MOSTLY_FAILED, Failure::MostlyFailed { failed, heard }),
         };
-        let most = u64::from(matched) + self.most_not_heard(matched.into());
         Tally {
             count,
-            interval: [count.min(matched.into()), count.max(most)],
-            alarm: self.silence_alarm().or_else(|| self.loss_alarm(count)),
-            mostly_failed: failed > 0
-                && f64::from(failed) >= MOSTLY_FAILED * f64::from(fleet.heard),
+            interval: [count, count + self.most_missed(count)],
+            alarm: self.silence_alarm().or_else(|| self.loss_alarm()),
+            failure: (f64::from(failed) / f64::from(heard.max(1)) >= limit).then_some(failure),
         }
     }
 
-    /// An upper bound on the matches among absent hosts, given that `matched` heard hosts match.
+    pub(crate) fn warning(&self) -> Option<String> {
+        let (failed, heard) = self.failures();
+        (f64::from(failed) / f64::from(heard.max(1)) > OFTEN_FAILED).then(|| {
+            format!(
+                "The question failed on {failed} of {heard} hosts. They are not counted, and that \
+                 does not mean that they are clean."
+            )
+        })
+    }
+
+    /// On how many hosts the question failed, and of how many that were heard. Those are the hosts
+    /// in its scope, unless there are none, as when it misuses a label and so fails everywhere.
+    fn failures(&self) -> (u32, u32) {
+        let Coverage { fleet, scope, failed, failed_in_scope, .. } = self.coverage;
+        if scope.total() > 0 { (failed_in_scope, scope.heard) } else { (failed, fleet.heard) }
+    }
+
+    /// An upper bound on the matches that are not counted, given that `matched` are.
     ///
     /// Absent hosts are assumed to match at the fleet's rate or at their own store's, whichever
-    /// gives more. In an unheard store, every host may match.
-    pub(crate) fn most_not_heard(&self, matched: u64) -> u64 {
-        let Coverage { scope, in_unheard_stores, probably_hidden, .. } = self.coverage;
-        let absent = scope.total() - u64::from(scope.heard);
-        let scattered = absent.saturating_sub(in_unheard_stores.into()) as f64;
-        let expected = scattered * (matched as f64).max(0.5) / f64::from(scope.heard).max(0.5);
+    /// gives more. Every host of an unheard store may match, and so may every host that failed.
+    pub(crate) fn most_missed(&self, matched: u64) -> u64 {
+        let Coverage { scope, failed_in_scope, in_unheard_stores, probably_hidden, .. } =
+            self.coverage;
+        let scattered = scope.absent().saturating_sub(in_unheard_stores.into()) as f64;
+        let answered = f64::from(scope.heard.saturating_sub(failed_in_scope));
+        let expected = scattered * (matched as f64).max(0.5) / answered.max(0.5);
         let by_chance = (expected + STANDARD_ERRORS * expected.sqrt()).round() as u64;
         let share = matched as f64 / f64::from(self.coverage.matched.max(1));
         let by_store = (f64::from(self.coverage.possibly_missed) * share).round() as u64;
         let known = probably_hidden.max(self.missing_matches);
-        by_chance
-            .max(by_store)
-            .max(known.into())
-            .saturating_add(in_unheard_stores.into())
-            .min(absent)
+        let likely = by_chance.max(by_store).max(known.into());
+        likely.saturating_add(in_unheard_stores.into()).min(scope.absent())
+            + u64::from(failed_in_scope)
     }
 
     fn silence_alarm(&self) -> Option<Alarm> {
-        let Coverage { fleet, scope, .. } = self.coverage;
-        let (registered, absent) = (fleet.total(), fleet.total() - u64::from(fleet.heard));
+        let (Coverage { fleet, scope, .. }, registered) =
+            (self.coverage, self.coverage.registered());
+        let is_over =
+            |hosts: u64, ppm: u32| hosts as f64 * 1e6 > registered as f64 * f64::from(ppm);
         if fleet.exceeds(self.tolerance) {
             Some(Alarm::Unheard { unheard: fleet.unheard, running: fleet.running() })
-        } else if absent as f64 * 1e6 > registered as f64 * f64::from(self.tolerance.absent_ppm) {
-            Some(Alarm::Absent { absent, registered })
+        } else if is_over(fleet.silent(), self.tolerance.silent_ppm) {
+            Some(Alarm::Silent { silent: fleet.silent(), registered })
+        } else if is_over(fleet.absent(), self.tolerance.absent_ppm) {
+            Some(Alarm::Absent { absent: fleet.absent(), registered })
         } else if scope.exceeds(self.tolerance) {
             Some(Alarm::UnheardInScope { unheard: scope.unheard, running: scope.running() })
+        } else if scope.silent() > 0 && scope.silent() * 5 >= scope.total() {
+            Some(Alarm::SilentInScope { silent: scope.silent(), hosts: scope.total() })
         } else {
             None
         }
     }
 
-    /// Withheld and hidden matches share one 10% limit, so that a relay cannot remove a tenth in
-    /// each way.
-    fn loss_alarm(&self, count: u64) -> Option<Alarm> {
+    /// Withheld and hidden matches share one 10% limit, so that a relay cannot meddle with a tenth
+    /// in each way.
+    fn loss_alarm(&self) -> Option<Alarm> {
         let Self { coverage: Coverage { matched, probably_hidden, .. }, withheld, .. } = *self;
         let sampled = u64::from(self.witnessed) + u64::from(withheld);
         let all_withheld = f64::from(withheld) * f64::from(matched) / sampled.max(1) as f64;
         let hidden = f64::from(probably_hidden);
-        let (lost, all) = (all_withheld + hidden, f64::from(matched) + hidden);
-        let is_too_much =
-            lost > TOLERATED_LOSS * all || (lost > 0.0 && (count as f64) < LOWEST_COUNT * all);
+        let is_too_much = all_withheld + hidden > TOLERATED_LOSS * (f64::from(matched) + hidden);
         is_too_much.then_some(match all_withheld >= hidden {
             true => Alarm::Withheld { withheld, sampled },
             false => Alarm::Hidden { hosts: probably_hidden },
@@ -128,21 +161,82 @@ impl Sample {
 
 #[cfg(test)]
 mod tests {
+    use tallyproof_registry::Settings;
+
     use super::*;
     use crate::HostCounts;
 
     /// A fleet of 100,000 in which every match is in the sample and has signed.
     fn sample(matched: u32, unheard: u32, switched_off: u32) -> Sample {
-        let fleet = HostCounts { heard: 100_000 - unheard - switched_off, unheard, switched_off };
+        let fleet =
+            HostCounts { heard: 100_000 - unheard - switched_off, unheard, away: 0, switched_off };
         Sample {
             coverage: Coverage { fleet, scope: fleet, matched, ..Coverage::default() },
-            tolerance: Tolerance { unheard_ppm: 20_000, absent_ppm: 600_000 },
-            covered: 100_000,
+            tolerance: Settings::default().into(),
+            reads_indicators: false,
             witnessed: matched,
             withheld: 0,
             missing_matches: 0,
-            is_census: false,
         }
+    }
+
+    fn with_away(mut sample: Sample, away: u32) -> Sample {
+        let fleet = sample.coverage.fleet;
+        sample.coverage.fleet = HostCounts { heard: fleet.heard - away, away, ..fleet };
+        sample.coverage.scope = sample.coverage.fleet;
+        sample
+    }
+
+    /// A question about a store of 200 hosts, which fails on some of them.
+    fn failing(failed: u32, reads_indicators: bool) -> Sample {
+        let mut sample = Sample { reads_indicators, ..sample(0, 0, 0) };
+        sample.coverage.scope.heard = 200;
+        (sample.coverage.failed, sample.coverage.failed_in_scope) = (failed, failed);
+        sample
+    }
+
+    #[test]
+    fn a_question_that_fails_on_three_quarters_of_its_scope_is_not_answered() {
+        assert_eq!(failing(149, false).tally().failure, None);
+        let failure = Failure::MostlyFailed { failed: 150, heard: 200 };
+        assert_eq!(failing(150, false).tally().failure, Some(failure));
+    }
+
+    #[test]
+    fn a_question_about_an_indicator_is_not_answered_while_a_fifth_is_unscanned() {
+        assert_eq!(failing(39, true).tally().failure, None);
+        assert!(matches!(failing(40, true).tally().failure, Some(Failure::Unscanned { .. })));
+    }
+
+    #[test]
+    fn failures_widen_the_interval_and_over_a_tenth_bring_a_warning() {
+        assert_eq!(
+            (failing(20, false).tally().interval, failing(20, false).warning()),
+            ([0, 20], None)
+        );
+        assert!(failing(21, false).warning().is_some());
+    }
+
+    #[test]
+    fn away_hosts_are_tolerated_up_to_a_tenth_with_the_unheard_and_widen_the_interval() {
+        let tally = |unheard, off, away| with_away(sample(4000, unheard, off), away).tally();
+        assert_eq!((tally(1500, 0, 8500).alarm, tally(200, 80_000, 8000).alarm), (None, None));
+        assert!(matches!(tally(1500, 0, 8501).alarm, Some(Alarm::Silent { .. })));
+        assert!(matches!(tally(360, 80_000, 8000).alarm, Some(Alarm::Unheard { .. })));
+        assert_eq!(tally(0, 0, 5000).interval, [4000, 4241]);
+    }
+
+    #[test]
+    fn a_fifth_of_the_scope_may_not_be_away() {
+        let alarm = |away| {
+            let mut sample = with_away(sample(0, 0, 0), 5000);
+            sample.coverage.scope = HostCounts { heard: 200 - away, away, ..HostCounts::default() };
+            sample.tally().alarm
+        };
+        assert_eq!(
+            (alarm(39), alarm(40)),
+            (None, Some(Alarm::SilentInScope { silent: 40, hosts: 200 }))
+        );
     }
 
     #[test]
@@ -162,16 +256,16 @@ mod tests {
     }
 
     #[test]
-    fn a_sample_is_scaled_up_and_its_interval_holds_the_receipts_figure() {
-        let tally = Sample { covered: 1250, witnessed: 512, ..sample(40_000, 0, 0) }.tally();
-        assert_eq!((tally.count, tally.interval), (40_960, [40_000, 40_960]));
+    fn the_count_is_that_of_the_receipts_however_few_signed() {
+        let tally = Sample { witnessed: 512, ..sample(40_000, 0, 0) }.tally();
+        assert_eq!((tally.count, tally.interval), (40_000, [40_000, 40_000]));
     }
 
     #[test]
     fn hosts_that_are_switched_off_raise_no_alarm_below_the_ceiling() {
         assert_eq!(sample(40, 500, 30_000).tally().alarm, None);
         assert!(matches!(sample(40, 20_000, 30_000).tally().alarm, Some(Alarm::Unheard { .. })));
-        assert!(matches!(sample(40, 500, 60_000).tally().alarm, Some(Alarm::Absent { .. })));
+        assert!(matches!(sample(40, 100, 90_000).tally().alarm, Some(Alarm::Absent { .. })));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Evidence of version 2 is accepted only exactly as a querier signed it, and even a querier cannot
+//! Evidence is accepted only exactly as a querier signed it, and even a querier cannot
 //! forge its agents' verdicts.
 
 use std::sync::LazyLock;
@@ -7,14 +7,18 @@ use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256};
 use tallyproof_registry::{AgentId, Bytes, QuerierId, Registry, RelayId, SecretKey, Settings};
 use tallyproof_sketch::{
-    Answer, Coverage, Cutoff, HostCounts, HostList, HostLists, HostState, OpenedWitness, Opening,
-    Proof, Query, Rank, Rejection, Report, Serial, Statement, Status, Verdict, Witness, verify,
+    AgentSet, Answer, Coverage, Cutoff, HostCounts, HostLists, HostSets, HostState, OpenedWitness,
+    Opening, Proof, Query, Rejection, Report, Serial, Sketch, Statement, Status, Verdict, Witness,
+    verify,
 };
 
 const HOSTS: u32 = 200;
 const EXPRESSION: &str = "n < 60";
 const UNHEARD: [u32; 2] = [198, 199];
-const DECOYS: [u32; 2] = [100, 101];
+
+fn set(agents: impl IntoIterator<Item = u32>) -> AgentSet {
+    agents.into_iter().map(AgentId).collect()
+}
 
 fn key(number: u32) -> SecretKey {
     SecretKey::from_seed([number as u8; 32])
@@ -36,12 +40,13 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
     registry
 });
 
-/// A sample of nine tenths of the fleet, with something in every list.
+/// Evidence with something in every list. The sketch of the non-matches is full.
 static GENUINE: LazyLock<Value> = LazyLock::new(|| {
     let serial = Serial { querier: QuerierId(0), boot: Bytes([1; 4]), number: 1 };
     let query = Query { id: Bytes([2; 16]), serial, registry_version: REGISTRY.version };
-    let (digest, rank_key, cutoff) =
-        (query.digest(), Bytes([3; 16]), Cutoff((0.9 * u64::MAX as f64) as u64));
+    let (digest, rank_key) = (query.digest(), Bytes([3; 16]));
+    let mut complement = Sketch::new(rank_key, Sketch::NON_MATCHES);
+    (60..193).for_each(|n| complement.insert(AgentId(n)));
     let testimony = |agent: AgentId| {
         let verdict = if agent.0 < 60 { Verdict::Match } else { Verdict::NoMatch };
         let opening = Opening::new(&REGISTRY.agent_secret(&fleet_key(), agent), &digest, verdict);
@@ -49,33 +54,47 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
         let (host, salt) = (format!("h{}", agent.0), opening.salt);
         OpenedWitness { host, agent, verdict, salt, value: None, signature: witness.signature }
     };
-    let mut sample: Vec<_> =
-        (0..60).map(AgentId).filter(|&it| cutoff.covers(Rank::of(&rank_key, it))).collect();
-    let withheld = sample.split_off(sample.len() - 1);
+    let signers = (0..59).map(AgentId).chain(complement.iter().skip(1));
     let forged =
         Witness { agent: AgentId(0), seal: Bytes([4; 16]).into(), signature: Bytes([5; 64]) };
     let report =
         Report::sign(&key(241), &digest, RelayId(1), vec![forged], |it| REGISTRY.agent_key(it))
             .unwrap();
-    let fleet = HostCounts { heard: 195, unheard: 2, switched_off: 3 };
+    let fleet = HostCounts { heard: 193, unheard: 2, away: 1, switched_off: 3 };
     let statement = Statement {
         version: Statement::VERSION,
         id: query.id,
         expression: EXPRESSION.into(),
         group_by: None,
-        census: None,
+        reads_indicators: false,
         asked_at: "2027-01-01T00:00:00.000Z".into(),
         answered_at: "2027-01-01T00:00:00.400Z".into(),
         query: query.to_bytes(),
         registry_version: REGISTRY.version,
         tolerance: REGISTRY.settings.into(),
         rank_key,
-        cutoff,
+        cutoff: Cutoff::ALL,
+        complement_cutoff: complement.cutoff(),
         complete: true,
-        witnesses: sample.into_iter().chain(DECOYS.map(AgentId)).map(testimony).collect(),
-        withheld,
-        coverage: Coverage { fleet, scope: fleet, matched: 60, ..Coverage::default() },
-        unheard: UNHEARD.map(AgentId).into_iter().collect(),
+        witnesses: signers.map(testimony).collect(),
+        withheld: vec![AgentId(59)],
+        not_awaited: complement.iter().take(1).collect(),
+        coverage: Coverage {
+            fleet,
+            scope: fleet,
+            not_asked: 1,
+            matched: 60,
+            ..Coverage::default()
+        },
+        hosts: HostSets {
+            matched: set(0..60),
+            failed: set([]),
+            unheard: set(UNHEARD),
+            cut_off: set([199]),
+            away: set([194]),
+            switched_off: set(195..198),
+            not_asked: set([193]),
+        },
         unheard_examples: UNHEARD.map(AgentId).into(),
         silent_matches: [AgentId(199)].into_iter().collect(),
         hidden_matches: Default::default(),
@@ -166,7 +185,7 @@ fn a_querier_cannot_count_a_host_twice_or_from_outside_the_sample() {
     for rejection in [
         rejection_of_signed(|it| it["witnesses"][1] = it["witnesses"][0].clone()),
         rejection_of_signed(|it| it["withheld"][0] = it["witnesses"][0]["agent"].clone()),
-        rejection_of_signed(|it| it["unheard"] = json!([DECOYS[0], 2])),
+        rejection_of_signed(|it| it["hosts"]["unheard"] = json!(set([0, 198]))),
     ] {
         assert!(matches!(rejection, Rejection::Repeated(_)), "{rejection}");
     }
@@ -176,8 +195,8 @@ fn a_querier_cannot_count_a_host_twice_or_from_outside_the_sample() {
     ] {
         assert!(matches!(rejection, Rejection::AboveCutoff(_)), "{rejection}");
     }
-    let billions = rejection_of_signed(|it| it["unheard"] = json!([198, u32::MAX]));
-    assert!(matches!(billions, Rejection::UnknownHost(_)), "{billions}");
+    let stranger = rejection_of_signed(|it| it["hosts"]["unheard"] = json!(set([198, 1_000_000])));
+    assert!(matches!(stranger, Rejection::UnknownHost(_)), "{stranger}");
 }
 
 #[test]
@@ -186,14 +205,18 @@ fn a_querier_cannot_claim_a_result_that_its_own_figures_do_not_give() {
         rejection_of_signed(|it| it["count"] = json!(1)),
         rejection_of_signed(|it| it["complete"] = json!(false)),
         rejection_of_signed(|it| it["coverage"]["probably_hidden"] = json!(30)),
-        rejection_of_signed(|it| it["coverage"]["failed"] = json!(195)),
+        rejection_of_signed(|it| it["tolerance"]["silent_ppm"] = json!(0)),
         rejection_of_signed(|it| it["tolerance"]["absent_ppm"] = json!(0)),
     ] {
         assert!(matches!(rejection, Rejection::WrongResult(..)), "{rejection}");
     }
     for rejection in [
         rejection_of_signed(|it| it["coverage"]["fleet"]["heard"] = json!(196)),
-        rejection_of_signed(|it| it["unheard"] = json!([])),
+        rejection_of_signed(|it| it["hosts"]["unheard"] = json!(set([]))),
+        rejection_of_signed(|it| it["hosts"]["cut_off"] = json!(set([194]))),
+        rejection_of_signed(|it| it["coverage"]["matched"] = json!(61)),
+        rejection_of_signed(|it| it["coverage"]["failed_in_scope"] = json!(1)),
+        rejection_of_signed(|it| it["coverage"]["scope"]["away"] = json!(2)),
     ] {
         assert_eq!(rejection, Rejection::WrongCoverage);
     }
@@ -207,16 +230,17 @@ fn a_querier_cannot_convict_a_relay_that_did_not_sign() {
 
 #[test]
 fn a_later_version_is_refused_with_advice_whatever_its_fields() {
-    let rejection = check(&json!({"version": 3})).unwrap_err();
-    assert!(rejection.to_string().contains("version 3 needs a newer release"), "{rejection}");
+    let rejection = check(&json!({"version": 4})).unwrap_err();
+    assert!(rejection.to_string().contains("version 4 needs a newer release"), "{rejection}");
 }
 
 #[test]
-fn only_the_list_of_unheard_hosts_is_whole_when_the_matches_are_a_sample() {
+fn the_lists_have_every_match_and_count_away_hosts_as_unheard() {
     let lists = HostLists::from_evidence(GENUINE.to_string().as_bytes()).unwrap();
-    let list = |state| lists.get(&REGISTRY, state).unwrap().unwrap().named(&REGISTRY);
-    let answer = check(&GENUINE).unwrap();
-    assert_eq!(list(HostState::Matched), HostList { hosts: answer.hosts, sampled: true });
-    assert_eq!(list(HostState::Withheld), HostList { hosts: answer.withheld_hosts, sampled: true });
-    assert_eq!(list(HostState::Unheard), HostList { hosts: answer.unheard_hosts, sampled: false });
+    let list = |state| lists.get(&REGISTRY, state).unwrap().unwrap().named(&REGISTRY).hosts;
+    assert_eq!(
+        (list(HostState::Matched).len(), list(HostState::Withheld)),
+        (60, vec!["h59".into()])
+    );
+    assert_eq!(list(HostState::Unheard), ["h194", "h198", "h199"]);
 }

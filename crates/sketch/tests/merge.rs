@@ -5,7 +5,7 @@ use tallyproof_registry::{AgentId, Bytes};
 use tallyproof_sketch::{Cutoff, Rank, Sketch};
 
 fn sketch(agents: &[u32]) -> Sketch {
-    let mut sketch = Sketch::new(Bytes([7; 16]));
+    let mut sketch = Sketch::new(Bytes([7; 16]), Sketch::MATCHES);
     agents.iter().for_each(|&agent| sketch.insert(AgentId(agent)));
     sketch
 }
@@ -26,7 +26,7 @@ proptest! {
         let rank = |&agent: &u32| Rank::of(&sketch.key, AgentId(agent));
         agents.sort_by_key(rank);
         agents.dedup();
-        prop_assert_eq!(sketch.cutoff() == Cutoff::ALL, agents.len() <= Sketch::CAPACITY);
+        prop_assert_eq!(sketch.cutoff() == Cutoff::ALL, agents.len() <= Sketch::MATCHES);
         agents.retain(|agent| sketch.cutoff().covers(rank(agent)));
         prop_assert!(sketch.iter().eq(agents.into_iter().map(AgentId)));
     }

@@ -5,6 +5,12 @@ use tallyproof_sketch::{HostCounts, Missed, StoreMatches};
 
 const TRIALS: usize = 4000;
 
+/// A fleet in which these shares of the hosts are unheard and away.
+fn fleet(unheard: f64, away: f64) -> HostCounts {
+    let [unheard, away] = [unheard, away].map(|share| (share * 1e6).round() as u32);
+    HostCounts { heard: 1_000_000 - unheard - away, unheard, away, switched_off: 0 }
+}
+
 /// Each store has `matches` among its `hosts`, and `dead` non-matching hosts that are always dead.
 /// Returns the share of trials with a false alarm, and the share in which the upper bound was too
 /// low.
@@ -15,11 +21,11 @@ fn trials(stores: usize, [hosts, matches, dead]: [u32; 3], silence: f64) -> [f64
         let store = |_| {
             let matched = living(matches);
             let heard = matched + living(hosts - matches - dead);
-            let hosts = HostCounts { heard, unheard: hosts - heard, switched_off: 0 };
+            let hosts = HostCounts { heard, unheard: hosts - heard, ..HostCounts::default() };
             StoreMatches { hosts, matched }
         };
         let stores: Vec<_> = (0..stores).map(store).collect();
-        let missed = Missed::estimate(&stores, silence);
+        let missed = Missed::estimate(&stores, fleet(silence, 0.0));
         counts[0] += u32::from(missed.hidden > 0);
         counts[1] += u32::from(missed.at_most < stores.iter().map(|it| matches - it.matched).sum());
     }
@@ -50,17 +56,27 @@ fn a_dead_neighbour_of_one_or_two_matches_is_seldom_taken_for_a_hidden_one() {
 #[test]
 fn matches_that_are_hidden_unevenly_are_all_added_up() {
     let store = |unheard| {
-        let hosts = HostCounts { heard: 20 - unheard, unheard, switched_off: 0 };
+        let hosts = HostCounts { heard: 20 - unheard, unheard, ..HostCounts::default() };
         StoreMatches { hosts, matched: hosts.heard }
     };
     let stores = [[store(19); 2].as_slice(), &[store(2); 23]].concat();
-    assert_eq!(Missed::estimate(&stores, 0.02), Missed { hidden: 84, at_most: 84 });
+    assert_eq!(Missed::estimate(&stores, fleet(0.02, 0.0)), Missed { hidden: 84, at_most: 84 });
 }
 
 #[test]
 fn a_question_that_all_or_none_match_has_nothing_hidden() {
-    let hosts = HostCounts { heard: 88, unheard: 12, switched_off: 0 };
-    let estimate = |matched| Missed::estimate(&[StoreMatches { hosts, matched }; 4000], 0.12);
+    let hosts = HostCounts { heard: 88, unheard: 12, ..HostCounts::default() };
+    let estimate =
+        |matched| Missed::estimate(&[StoreMatches { hosts, matched }; 4000], fleet(0.12, 0.0));
     assert_eq!(estimate(88), Missed { hidden: 0, at_most: 48_000 });
     assert_eq!(estimate(0), Missed::default());
+}
+
+#[test]
+fn dead_hosts_give_no_cover_to_hidden_ones_and_matches_that_go_away_together_are_noticed() {
+    let hidden = |unheard, away| {
+        let hosts = HostCounts { heard: 100 - unheard - away, unheard, away, switched_off: 0 };
+        Missed::estimate(&[StoreMatches { hosts, matched: hosts.heard }], fleet(0.002, 0.08)).hidden
+    };
+    assert_eq!([hidden(0, 8), hidden(8, 0), hidden(0, 30)], [0, 8, 30]);
 }

@@ -16,7 +16,7 @@ const RULES: [(&str, Rule); 4] = [
     ("Two tests (before)", two_tests),
     ("Excess, untested", |stores, silence, _| excess(stores, silence, true)),
     ("Excess, if unlikely", |stores, silence, _| excess(stores, silence, false)),
-    ("All, if unlikely (shipped)", |stores, silence, _| Missed::estimate(stores, silence)),
+    ("All, if unlikely (shipped)", |stores, silence, _| by_store(stores, silence)),
 ];
 
 /// In each of `stores` stores, `matches` of the `hosts` hosts match.
@@ -127,7 +127,7 @@ fn stores(
             }
         }
         StoreMatches {
-            hosts: HostCounts { heard, unheard: hosts - heard, switched_off: 0 },
+            hosts: HostCounts { heard, unheard: hosts - heard, ..HostCounts::default() },
             matched,
         }
     };
@@ -142,7 +142,7 @@ fn outcome(
     outbreak: Outbreak,
 ) -> Outcome {
     let unheard = (f64::from(agents) * silence) as u32;
-    let fleet = HostCounts { heard: agents - unheard, unheard, switched_off: 0 };
+    let fleet = HostCounts { heard: agents - unheard, unheard, ..HostCounts::default() };
     let short = stores.iter().filter(|it| it.hosts.heard == 0 || it.hosts.is_short_for(fleet));
     let (missed, matched) =
         (rule(stores, silence, tolerance), stores.iter().map(|it| it.matched).sum());
@@ -150,21 +150,23 @@ fn outcome(
         fleet,
         scope: fleet,
         matched,
-        failed: 0,
         in_unheard_stores: short.map(|it| it.hosts.unheard).sum(),
         probably_hidden: missed.hidden,
         possibly_missed: missed.at_most,
+        ..Coverage::default()
     };
-    let tolerance = Tolerance { unheard_ppm: (tolerance * 1e6) as u32, absent_ppm: 600_000 };
-    let (covered, witnessed) = (agents, matched);
+    let tolerance = Tolerance {
+        unheard_ppm: (tolerance * 1e6) as u32,
+        silent_ppm: 1_000_000,
+        absent_ppm: 600_000,
+    };
     let tally = Sample {
         coverage,
         tolerance,
-        covered,
-        witnessed,
+        witnessed: matched,
         withheld: 0,
         missing_matches: 0,
-        is_census: false,
+        reads_indicators: false,
     }
     .tally();
     let truth = outbreak.stores * outbreak.matches;
@@ -175,13 +177,22 @@ fn outcome(
     }
 }
 
+/// The shipped estimate, in a fleet of which this share is unheard.
+fn by_store(stores: &[StoreMatches], silence: f64) -> Missed {
+    let unheard = (silence * 1e6).round() as u32;
+    Missed::estimate(
+        stores,
+        HostCounts { heard: 1_000_000 - unheard, unheard, ..HostCounts::default() },
+    )
+}
+
 fn rate(store: &StoreMatches) -> f64 {
     f64::from(store.matched) / f64::from(store.hosts.heard.max(1))
 }
 
 /// Counts as hidden only the likely matches that the fleet's silence does not explain.
 fn excess(stores: &[StoreMatches], silence: f64, is_untested: bool) -> Missed {
-    let missed = Missed::estimate(stores, silence);
+    let missed = by_store(stores, silence);
     let beyond =
         |it: &StoreMatches| f64::from(it.hosts.unheard) - silence * it.hosts.running() as f64;
     let excess: f64 = stores.iter().map(|it| beyond(it) * rate(it)).sum();

@@ -1,9 +1,9 @@
 //! A question, what became of it, and how that compares with the truth.
 
-use std::{collections::HashSet, fmt, time::Duration};
+use std::{fmt, time::Duration};
 
 use tallyproof_registry::{AgentId, Registry};
-use tallyproof_sketch::{Answer, Cutoff, Statement, Status};
+use tallyproof_sketch::{Answer, Statement, Status};
 
 use super::rig::Asked;
 
@@ -21,7 +21,7 @@ pub enum Outcome {
     Suspect,
     /// Within 15%.
     Near,
-    /// The answer itself names every match that it lacks, or its store, as withheld or unheard.
+    /// The answer itself names every match that it lacks, or its store, as unheard.
     Listed,
     /// Some are only in the whole list of unheard hosts, which is saved with the answer.
     InFullList,
@@ -41,9 +41,9 @@ impl Observation {
         is_excused: impl Fn(AgentId) -> bool,
     ) -> Self {
         let Asked { answered, wait } = asked;
-        let witnessed: HashSet<_> =
-            answered.iter().flat_map(|(_, it)| it.matches()).map(|it| it.agent).collect();
-        matches.retain(|&agent| witnessed.contains(&agent) || !is_excused(agent));
+        let is_counted =
+            |agent| answered.as_ref().is_some_and(|(_, it)| it.hosts.matched.contains(agent));
+        matches.retain(|&agent| is_counted(agent) || !is_excused(agent));
         Self { matches, answered, wait }
     }
 
@@ -69,9 +69,12 @@ impl Observation {
         self.is_within(15)
     }
 
-    /// Verified, saved and within 15%.
+    /// Verified, saved, right about every host that it heard, and within 15% of the truth.
     pub fn is_good(&self) -> bool {
-        self.is(Status::Verified) && self.is_near() && self.answer().is_some_and(|it| it.saved)
+        self.is(Status::Verified)
+            && self.counts_what_it_heard()
+            && self.is_near()
+            && self.answer().is_some_and(|it| it.saved)
     }
 
     /// Whether it says that it is exact, and lists just the matches.
@@ -83,29 +86,36 @@ impl Observation {
 
     pub fn holds_truth(&self) -> bool {
         let interval = self.answer().and_then(|answer| answer.interval);
-        interval.is_some_and(|[low, high]| {
-            // Receipts from a host that was away for part of the time count, and so may the truth.
-            let heard = self.answer().and_then(|it| it.matching_receipts).unwrap_or(0);
-            (low..=high).contains(&heard.max(self.matches.len() as u64))
+        interval.is_some_and(|[low, high]| (low..=high).contains(&(self.matches.len() as u64)))
+    }
+
+    /// Whether `count` is the number of true matches that the answer heard. A host that was heard
+    /// and is counted wrongly, either way, fails this.
+    pub fn counts_what_it_heard(&self) -> bool {
+        self.answered.as_ref().is_some_and(|(answer, Statement { hosts, .. })| {
+            let heard = || self.matches.iter().copied().filter(|&it| hosts.verdict(it).is_some());
+            hosts.matched.iter().eq(heard()) && answer.count.unwrap_or(0) == heard().count() as u64
         })
     }
 
-    /// The matches that it lacks, if it accounts for all of them as withheld or unheard.
+    /// Whether the witnesses alone come within 15% of the count.
+    pub fn has_near_estimate(&self) -> bool {
+        let figures = self.answer().and_then(|it| it.estimate.zip(it.count));
+        figures.is_some_and(|(estimate, count)| estimate.abs_diff(count) * 100 <= 15 * count)
+    }
+
+    /// The matches that it lacks, if it accounts for all of them as unheard.
     pub fn lacking(&self) -> Option<Vec<AgentId>> {
-        let (answer, statement) = self.answered.as_ref()?;
-        let listed: HashSet<_> =
-            statement.unheard.iter().chain(statement.withheld.clone()).collect();
-        let (lacking, rest): (Vec<_>, Vec<_>) =
-            self.matches.iter().partition(|it| listed.contains(it));
-        let is_whole = match statement.cutoff == Cutoff::ALL {
-            true => statement.matches().map(|it| it.agent).eq(rest),
-            false => answer.matching_receipts? >= rest.len() as u64,
-        };
-        is_whole.then_some(lacking)
+        let (_, Statement { hosts, .. }) = self.answered.as_ref()?;
+        let lacking = self.matches.iter().copied().filter(|&it| !hosts.matched.contains(it));
+        let is_listed = |it| hosts.unheard.contains(it) || hosts.away.contains(it);
+        lacking.clone().all(is_listed).then(|| lacking.collect())
     }
 
     pub fn outcome(&self, registry: &Registry) -> Outcome {
-        if self.is(Status::Suspect) {
+        if !self.counts_what_it_heard() {
+            return Outcome::Miss;
+        } else if self.is(Status::Suspect) {
             return Outcome::Suspect;
         } else if self.is_near() {
             return Outcome::Near;
@@ -115,13 +125,11 @@ impl Observation {
         };
         let is_named = |agent: &AgentId| {
             let entry = &registry.agents[agent.index()];
-            let hosts = [&answer.withheld_hosts, &answer.unheard_hosts, &answer.silent_hosts];
+            let hosts = [&answer.unheard_hosts, &answer.silent_hosts];
             hosts.iter().any(|hosts| hosts.contains(&entry.host))
                 || answer.unheard_stores.contains(&registry.stores[entry.store.index()].name)
         };
         match lacking.iter().all(is_named) {
-            // It lacks nothing, so its sample was unlucky.
-            _ if lacking.is_empty() => Outcome::Miss,
             true => Outcome::Listed,
             false => Outcome::InFullList,
         }

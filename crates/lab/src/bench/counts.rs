@@ -1,13 +1,14 @@
 //! The rules for deciding that a count is wrong.
 //!
-//! An exact count must always be right. A sampled count is promised to be close 95 times in 100, so
-//! one miss proves nothing, and a run is wrong only if it has more misses than chance can explain.
+//! A count must always be the number of matches that were heard. An estimate is promised to be close
+//! 95 times in 100, so one miss proves nothing, and a run is wrong only if it has more misses than
+//! chance can explain.
 
 use std::collections::HashSet;
 
 use super::truth::{Held, Truth};
 
-/// How often a sampled count may be off by over 15%, and its interval miss the truth.
+/// How often an estimate may be off by over 15%, and an interval miss the truth.
 const PROMISED_MISS_RATE: f64 = 0.05;
 /// The chance that one rule wrongly fails a run whose misses come at exactly the promised rate.
 const FALSE_ALARM: f64 = 1e-4;
@@ -16,11 +17,15 @@ const FALSE_ALARM: f64 = 1e-4;
 #[derive(Clone, Default)]
 pub(super) struct Claim {
     pub verified: bool,
-    pub exact: bool,
+    /// Whether `listed` is all that it counts, as it is if the answer is exact or saved.
+    pub lists_all: bool,
+    /// Whether only some of the matches signed.
+    pub is_sampled: bool,
     pub count: u64,
+    pub estimate: u64,
     pub interval: Option<[u64; 2]>,
     pub listed: HashSet<usize>,
-    /// Listed as unheard, withheld or switched off.
+    /// Listed as unheard or switched off.
     pub excused: HashSet<usize>,
     /// How many more hosts the answer counts as unheard, but does not name because its list was not
     /// saved.
@@ -34,14 +39,14 @@ pub(super) struct Claim {
 pub(super) enum Flaw {
     /// The answer lists a host that did not match, or was not running.
     Lists(usize),
-    /// The answer claims to be exact, but lacks these matches without saying so.
+    /// The answer lacks these matches without saying so.
     Lacks(Vec<usize>),
-    /// The count is off by a factor of two. Sampling cannot explain that, since two standard errors
-    /// are at most 15%.
-    FarFrom([u64; 2]),
+    /// The answer has no whole list, and its count is not between the least and the most matches
+    /// that it can have heard.
+    Outside([u64; 2]),
 }
 
-/// How a verified, sampled count compares with the true matches, less those that the answer reports
+/// How a verified answer's estimate compares with the true matches, less those that the answer reports
 /// as missing.
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
@@ -55,7 +60,7 @@ impl Claim {
         if let Some(&host) = self.listed.iter().find(|&&host| !countable(host)) {
             return Some(Flaw::Lists(host));
         }
-        if self.exact && (self.verified || self.accounts_for_every_host) {
+        if self.lists_all && (self.verified || self.accounts_for_every_host) {
             let expected = truth.0.iter().filter(|it| {
                 Held::Throughout
                     == if self.accounts_for_every_host { it.matched } else { it.countable() }
@@ -66,14 +71,13 @@ impl Claim {
             return (lacking.len() as u64 > self.unnamed).then_some(Flaw::Lacks(lacking));
         }
         let bounds @ [least, most] = self.bounds(truth);
-        let far = 2 * self.count < least || self.count > 2 * most;
-        (self.verified && far).then_some(Flaw::FarFrom(bounds))
+        (self.verified && !(least..=most).contains(&self.count)).then_some(Flaw::Outside(bounds))
     }
 
     pub fn sample(&self, truth: &Truth) -> Option<Sample> {
-        let bounds = (self.verified && !self.exact).then(|| self.bounds(truth))?;
+        let bounds = (self.verified && self.is_sampled).then(|| self.bounds(truth))?;
         Some(Sample {
-            within_15_percent: is_within_15_percent(self.count, bounds),
+            within_15_percent: is_within_15_percent(self.estimate, bounds),
             interval_holds: self.interval.is_some_and(|interval| overlaps(interval, bounds)),
         })
     }
@@ -81,7 +85,9 @@ impl Claim {
     /// Whether the answer lists every running match, and reports none of them as missing.
     pub fn is_exactly_right(&self, truth: &Truth) -> bool {
         let mut running = truth.0.iter().filter(|it| it.countable() == Held::Throughout);
-        self.exact && self.flaw(truth).is_none() && running.all(|it| self.listed.contains(&it.host))
+        self.lists_all
+            && self.flaw(truth).is_none()
+            && running.all(|it| self.listed.contains(&it.host))
     }
 
     fn bounds(&self, truth: &Truth) -> [u64; 2] {
@@ -99,14 +105,17 @@ pub(super) fn overlaps([low, high]: [u64; 2], [least, most]: [u64; 2]) -> bool {
     low <= most && least <= high
 }
 
-/// The promises about sampled counts that this run breaks.
+/// The promises about estimates and intervals that this run breaks.
 pub(super) fn broken_promises(samples: &[Sample]) -> Vec<String> {
     let beyond = samples.iter().filter(|sample| !sample.within_15_percent).count();
     let outside = samples.iter().filter(|sample| !sample.interval_holds).count();
     let (of, allowed) = (samples.len(), misses_allowed(samples.len()));
-    let broken = [(beyond, "are off by over 15%"), (outside, "have an interval that misses")];
+    let broken = [
+        (beyond, "have an estimate that is off by over 15%"),
+        (outside, "have an interval that misses"),
+    ];
     let describe = |(misses, what)| {
-        format!("{misses} of {of} sampled counts {what}, and chance explains at most {allowed}")
+        format!("{misses} of {of} answers {what}, and chance explains at most {allowed}")
     };
     broken.into_iter().filter(|(misses, _)| *misses > allowed).map(describe).collect()
 }
@@ -135,7 +144,7 @@ mod tests {
     fn exact(listed: &[usize], excused: &[usize]) -> Claim {
         Claim {
             verified: true,
-            exact: true,
+            lists_all: true,
             count: listed.len() as u64,
             listed: listed.iter().copied().collect(),
             excused: excused.iter().copied().collect(),
@@ -181,11 +190,17 @@ mod tests {
     }
 
     #[test]
-    fn one_sampled_count_is_wrong_only_if_it_is_off_by_a_factor_of_two() {
+    fn a_count_without_a_list_may_not_be_off_by_one_and_its_estimate_is_judged_apart() {
         let truth = truth([(Throughout, Throughout); 1000]);
-        let claim = |count| Claim { verified: true, count, ..Claim::default() };
-        let wrong = [499, 500, 2000, 2001].map(|count| claim(count).flaw(&truth).is_some());
-        assert_eq!(wrong, [true, false, false, true]);
+        let claim = |n| Claim {
+            verified: true,
+            is_sampled: true,
+            count: n,
+            estimate: n,
+            ..Claim::default()
+        };
+        let wrong = [999, 1000, 1001].map(|count| claim(count).flaw(&truth).is_some());
+        assert_eq!(wrong, [true, false, true]);
         let close =
             [849, 850, 1150, 1151].map(|n| claim(n).sample(&truth).unwrap().within_15_percent);
         assert_eq!(close, [false, true, true, false]);

@@ -31,7 +31,7 @@ pub(super) struct Censuses {
     /// The fewest running hosts that matched in any of these censuses.
     matches: u64,
     asked: usize,
-    /// Verified, saved and exact, with lists that no host contradicts.
+    /// Verified and saved, with lists that no host contradicts.
     right: usize,
     /// How many of the right ones also heard every running match.
     heard_every_match: usize,
@@ -70,7 +70,7 @@ impl Censuses {
 
     fn new(mut asked: Vec<&Outcome>) -> Self {
         asked.sort_by(|a, b| a.wait_s.total_cmp(&b.wait_s));
-        let right = || asked.iter().filter(|it| it.is_hit() && it.exact && it.wrong.is_none());
+        let right = || asked.iter().filter(|it| it.is_hit() && it.wrong.is_none());
         Self {
             matches: asked.iter().map(|it| it.truth).min().unwrap_or(0),
             asked: asked.len(),

@@ -104,7 +104,7 @@ pub(super) fn judge(
     }
     let others = answer.other_groups.map(|others| others.count);
     let total: u64 = groups.iter().map(|group| group.count).chain(others).sum();
-    // Each estimate is rounded. A census may have a count, and no witness to give a value.
+    // Each estimate is rounded. An answer may have a count, and no witness to give a value.
     let rounding = if is_exact { 0 } else { groups.len() as u64 };
     let adds_up = total.abs_diff(claim.count) <= rounding || !claim.verified;
     ensure!(adds_up, "its groups add up to {total}, and not {}", claim.count);

@@ -47,6 +47,7 @@ pub(super) struct Outcome {
     pub status: String,
     pub reason: Option<String>,
     pub count: Option<u64>,
+    pub estimate: Option<u64>,
     pub interval: Option<[u64; 2]>,
     pub exact: bool,
     /// Whether the answer lists every running match, and nothing else.
@@ -87,7 +88,6 @@ struct Uncounted {
     unheard_count: Option<u64>,
     unheard_hosts: Vec<String>,
     unheard_stores: Vec<String>,
-    withheld_hosts: Vec<String>,
     silent_hosts: Vec<String>,
     switched_off: u64,
 }
@@ -170,6 +170,7 @@ impl Judge<'_> {
         (outcome.count, outcome.interval, outcome.exact) =
             (answer.count, answer.interval, answer.exact);
         (outcome.witnesses, outcome.unheard_count) = (answer.witnesses, uncounted.unheard_count);
+        outcome.estimate = answer.estimate;
         outcome.named_relays.clone_from(&answer.named_relays);
 
         let is_same = answer.expression == outcome.expression && answer.options() == due.options();
@@ -177,15 +178,12 @@ impl Judge<'_> {
         for NamedRelay { relay, proven, .. } in &answer.named_relays {
             ensure!(!proven || self.faults.hostile.contains(relay), "it convicts honest {relay}");
         }
-        // An unsaved census has no lists to read, so its count cannot be checked.
-        if answer.census && !answer.saved {
-            return Ok(());
-        }
         let claim = self.claim(&answer, uncounted)?;
         (outcome.exactly_right, outcome.sample) =
             (claim.is_exactly_right(truth), claim.sample(truth));
         self.check_count(&claim, truth)?;
-        if let Some(by) = due.group_by {
+        // Exact groups are checked against the list of matches, which an unsaved answer may lack.
+        if let Some(by) = due.group_by.filter(|_| claim.lists_all) {
             outcome.groups =
                 groups::judge((&answer, &claim), (self.history, truth), by, in_flight)?;
         }
@@ -209,7 +207,7 @@ impl Judge<'_> {
         evidence: &Evidence,
         in_flight: &Range<Duration>,
     ) -> Result<Hearing> {
-        let unheard: HashSet<_> = evidence.statement.unheard.iter().collect();
+        let unheard: HashSet<_> = evidence.statement.hosts.silent().collect();
         let off = if answer.switched_off > 0 { self.switched_off()? } else { &[] };
         let off: HashSet<_> = off.iter().filter_map(|host| self.ids.get(host)).collect();
         Ok(self.faults.roll.call(&Case {
@@ -223,7 +221,7 @@ impl Judge<'_> {
 
     fn check_count(&self, claim: &Claim, truth: &Truth) -> Result<()> {
         let (count, listed) = (claim.count, claim.listed.len() as u64);
-        ensure!(!claim.exact || count == listed, "it is exact at {count}, but lists {listed}");
+        ensure!(!claim.lists_all || count == listed, "it counts {count}, but lists {listed}");
         let name = |host: usize| self.history.fleet.hosts[host].name();
         match claim.flaw(truth) {
             None => Ok(()),
@@ -231,11 +229,11 @@ impl Judge<'_> {
                 bail!("it lists {}, which did not match or was not running", name(host))
             }
             Some(Flaw::Lacks(hosts)) => bail!(
-                "it is exact at {count}, but lacks {} matches that it does not mention, such as {}",
+                "it counts {count}, but lacks {} matches that it does not mention, such as {}",
                 hosts.len(),
                 name(hosts[0])
             ),
-            Some(Flaw::FarFrom([least, most])) => {
+            Some(Flaw::Outside([least, most])) => {
                 bail!("it counts {count}, where {least} to {most} hosts matched")
             }
         }
@@ -248,10 +246,11 @@ impl Judge<'_> {
         let saved = |state| -> Result<_> {
             Ok(self.read(answer, &format!("/hosts?state={state}"))?.json::<HostList>()?.hosts)
         };
-        let matches = if answer.census { &saved("matched")? } else { &answer.hosts };
+        let matches =
+            if answer.saved && !answer.exact { &saved("matched")? } else { &answer.hosts };
         let listed: HashSet<_> = matches.iter().map(id).collect::<Result<_>>()?;
         ensure!(listed.len() == matches.len(), "it lists a host twice");
-        ensure!(!answer.census || saved("failed")?.is_empty(), "it lists a host as failed");
+        ensure!(answer.error_share == 0.0, "it says that the question failed on some hosts");
 
         let (mut unheard, unheard_count) = (uncounted.unheard_hosts, uncounted.unheard_count);
         if answer.saved && unheard_count > Some(unheard.len() as u64) {
@@ -260,7 +259,7 @@ impl Judge<'_> {
             ensure!(unheard_count == Some(saved), "its saved list has {saved} unheard hosts");
         }
         let off = if uncounted.switched_off > 0 { self.switched_off()? } else { &[] };
-        let named = [&unheard[..], &uncounted.withheld_hosts, &uncounted.silent_hosts, off];
+        let named = [&unheard[..], &uncounted.silent_hosts, off];
         // A fleet that was already running may have enrolled hosts that we do not know.
         let mut excused: HashSet<_> = named.into_iter().flatten().flat_map(id).collect();
         if unheard_count.is_none() && !uncounted.unheard_stores.is_empty() {
@@ -270,7 +269,9 @@ impl Judge<'_> {
         }
         Ok(Claim {
             verified: answer.status == Status::Verified,
-            exact: answer.exact,
+            lists_all: answer.exact || answer.saved,
+            is_sampled: !answer.exact,
+            estimate: answer.estimate.unwrap_or(0),
             count: answer.count.unwrap_or(0),
             interval: answer.interval,
             listed,

@@ -53,7 +53,7 @@ pub(super) struct Due {
 
 impl Due {
     pub fn options(&self) -> AskOptions {
-        AskOptions { census: self.census, group_by: self.group_by.map(Grouping::expression) }
+        AskOptions { group_by: self.group_by.map(Grouping::expression) }
     }
 }
 

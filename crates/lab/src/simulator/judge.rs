@@ -51,7 +51,7 @@ impl<'a> Judge<'a> {
         let (wait, status, hearing) = (at - asked_at, "refused".into(), Hearing::default());
         let mut judged = Judged { asked_at, wait, status, is_wrong: false, hearing };
         if let Some((answer, evidence)) = reply.and_then(|reply| reply.answered.as_ref()) {
-            let unheard: BTreeSet<_> = evidence.statement.unheard.iter().collect();
+            let unheard: BTreeSet<_> = evidence.statement.hosts.silent().collect();
             let case = Case {
                 answer,
                 span_ms: (asked_at.micros / 1000).saturating_sub(RELINK_MS)..=at.micros / 1000,
@@ -93,7 +93,7 @@ impl<'a> Judge<'a> {
         Summary::new(&fates.collect::<Vec<_>>(), &meter.carried(world.lots.len()))
     }
 
-    /// No fact changes and no agent lies, so the receipts must be exactly the matches that were heard.
+    /// No fact changes and no agent lies, so the count must be exactly the matches that were heard.
     fn check(
         &self,
         world: &World<'_>,
@@ -108,12 +108,15 @@ impl<'a> Judge<'a> {
             let is_hostile = self.damage.hostile_relays().any(|it| Some(it) == relay);
             ensure!(is_hostile, "it convicts honest {}", named.relay);
         }
-        for witness in &evidence.statement.witnesses {
-            let is_match = asked.matches.binary_search(&witness.agent).is_ok();
+        // `verify` has checked that every witness agrees with this list.
+        for agent in evidence.statement.hosts.matched.iter() {
+            ensure!(asked.matches.binary_search(&agent).is_ok(), "{agent:?} has the wrong verdict");
+        }
+        for &agent in &asked.matches {
+            let verdict = evidence.statement.hosts.verdict(agent);
             ensure!(
-                is_match == (witness.verdict == Verdict::Match),
-                "{:?} has the wrong verdict",
-                witness.agent
+                verdict.is_none_or(|it| it == Verdict::Match),
+                "{agent:?} has the wrong verdict"
             );
         }
         let heard = || asked.matches.iter().filter(|&&host| !(case.is_unheard)(host));
@@ -126,11 +129,10 @@ impl<'a> Judge<'a> {
                     .during(host.index(), case.span_ms.clone())
                     .any(|down| !down)
         };
-        let (most, receipts) =
-            (heard().filter(ran).count() as u64, answer.matching_receipts.unwrap_or(0));
+        let (most, count) = (heard().filter(ran).count() as u64, answer.count.unwrap_or(0));
         ensure!(
-            (least..=most).contains(&receipts),
-            "{receipts} receipts match, and it heard {least} to {most} matches"
+            (least..=most).contains(&count),
+            "the count is {count}, and it heard {least} to {most} matches"
         );
         Ok(())
     }

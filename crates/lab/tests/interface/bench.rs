@@ -81,11 +81,12 @@ fn an_exact_count_that_is_short_fails_the_benchmark() {
 }
 
 #[test]
-fn sampled_counts_that_are_all_a_third_short_fail_the_benchmark() {
+fn large_counts_that_are_a_third_short_fail_the_benchmark() {
     let rig = start();
     hide(&rig, 1800, 600);
     let (code, report) = bench(&rig, "--mix 1800 --questions 10 --rate 120");
     assert_eq!(code, 1, "{}", report["outcomes"]);
+    assert_eq!(report["wrong"], 10, "{report}");
     assert!(text(&report["broken_promises"][0]).contains("over 15%"), "{report}");
 }
 

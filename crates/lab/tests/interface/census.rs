@@ -1,6 +1,6 @@
-//! A census and groups, through the API and the command line.
+//! Lists of hosts, and groups, through the API and the command line.
 
-use std::{fs, sync::Barrier, thread};
+use std::fs;
 
 use serde_json::{Value, json};
 use tallyproof_sketch::AskOptions;
@@ -31,17 +31,20 @@ fn names(hosts: std::ops::Range<usize>) -> Vec<String> {
 }
 
 #[test]
-fn a_census_at_any_querier_is_exact_and_its_lists_are_saved_exported_and_verified() {
+fn a_count_at_any_querier_is_exact_and_its_lists_are_saved_exported_and_verified() {
     let rig = rig();
     let unplugged = rig.dir.path().join("unplugged.jsonl");
     fs::write(&unplugged, host(0, json!({}))).unwrap();
     rig.fault(&["unplug", unplugged.to_str().unwrap()]);
-    let (client, census) = (rig.client(), AskOptions { census: true, group_by: None });
+    let client = rig.client();
     for querier in 0..5 {
         client.prefer(querier);
-        let answer: Value = client.ask_with("low", &census).unwrap().json().unwrap();
-        assert_eq!((&answer["count"], &answer["exact"]), (&json!(699), &json!(true)), "{answer}");
-        for (state, hosts) in [("matched", 1..700), ("failed", 900..1000), ("unheard", 0..1)] {
+        let question = json!({"where": "low", "census": querier % 2 == 0});
+        let answer: Value = client.post("/v1/queries", &question).unwrap().json().unwrap();
+        assert_eq!((&answer["count"], &answer["exact"]), (&json!(699), &json!(false)), "{answer}");
+        for (state, hosts) in
+            [("matched", 1..700), ("failed", 900..1000), ("unheard", 0..1), ("away", 0..0)]
+        {
             let path = format!("/v1/queries/{}/hosts?state={state}", text(&answer["id"]));
             let listed: Value = client.get_at((querier + 1) % 5, &path).unwrap().json().unwrap();
             assert_eq!(listed, json!({"hosts": names(hosts), "sampled": false}));
@@ -65,6 +68,14 @@ fn a_census_at_any_querier_is_exact_and_its_lists_are_saved_exported_and_verifie
     run(&rig, &["evidence", id, "--output", "evidence.json", "--fleet", "fleet.json"]);
     let verified = run(&rig, &["verify", "evidence.json", "--fleet", "fleet.json"]);
     assert!(verified.contains("Of the 699 matches, 512 signed the evidence"), "{verified}");
+
+    let fleet: Value = read("fleet.json").unwrap().parse().unwrap();
+    let key = text(&fleet["registry"]["fleet_key"]);
+    assert!(verified.contains(&format!("Fleet key: {key}")), "{verified}");
+    for (trusted, code) in [(key, 0), (&"07".repeat(32), 1)] {
+        let words = ["verify", "evidence.json", "--fleet", "fleet.json", "--fleet-key", trusted];
+        assert_eq!(rig.tallyproof(&words).status.code(), Some(code));
+    }
 }
 
 #[test]
@@ -85,36 +96,10 @@ fn groups_are_charted_and_a_key_or_a_bad_expression_never_gives_another_kind_of_
     }
 
     let plain = client.ask_at(0, "true", Some("key")).unwrap();
-    for (options, code) in [
-        (AskOptions::default(), 200),
-        (AskOptions { census: true, group_by: None }, 422),
-        (AskOptions { census: false, group_by: Some("n".into()) }, 422),
-    ] {
+    for (options, code) in
+        [(AskOptions::default(), 200), (AskOptions { group_by: Some("n".into()) }, 422)]
+    {
         let reply = client.ask_with_at(1, "true", &options, Some("key")).unwrap();
         assert_eq!((reply.status, reply.body == plain.body), (code, code == 200), "{options:?}");
     }
-}
-
-#[test]
-fn a_flood_of_censuses_leaves_the_same_token_room_for_ordinary_questions() {
-    let rig = rig();
-    let (client, census) = (rig.client(), AskOptions { census: true, group_by: None });
-    let start = Barrier::new(101);
-    thread::scope(|scope| {
-        let flood = || {
-            start.wait();
-            client.ask_with_at(0, "low", &census, None).unwrap().status
-        };
-        let flood: Vec<_> = (0..100).map(|_| scope.spawn(flood)).collect();
-        start.wait();
-        for _ in 0..3 {
-            let answer: Value = client.ask_at(0, "n < 5", None).unwrap().json().unwrap();
-            assert_eq!(answer["count"], 5, "{answer}");
-        }
-        let codes: Vec<_> = flood.into_iter().map(|asker| asker.join().unwrap()).collect();
-        assert!(
-            codes.contains(&200) && codes.iter().all(|code| [200, 429].contains(code)),
-            "{codes:?}"
-        );
-    });
 }

@@ -128,7 +128,7 @@ impl FirstTrip {
             batch.join_sweep(Arc::clone(&sweep), first);
             first += batch.queries.len();
         }
-        let mut switched_off = topology.seats_of(fleet.switched_off.iter().copied());
+        let mut switched_off = topology.seats_of(fleet.absences.switched_off.iter().copied());
         let mut silent = topology.seats_of(fleet.last_heard.silent.keys().copied());
         for (at, back_on) in topology.seats_of(fleet.back_on.iter().copied()).iter().enumerate() {
             switched_off[at] -= *back_on;

@@ -1,10 +1,7 @@
 //! What the querier has learned about the fleet from earlier sweeps. None of it can change a count,
 //! and after a restart it is learned again within a sweep or two.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, HashMap};
 
 use rand::{Rng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
@@ -13,7 +10,7 @@ use tallyproof_sketch::Proof;
 
 use super::{
     Topology,
-    batch::{Batch, Presence},
+    batch::{Absences, Batch, Presence},
     blame::Droppers,
     pings::Pings,
     trip_loss::TripLoss,
@@ -24,9 +21,8 @@ use crate::wire::{IndicatorHint, PartId, Route};
 pub struct FleetState {
     pub indicators: IndicatorHint,
     pub last_heard: LastHeard,
-    /// The hosts that have given notice that they are off, sorted by ID.
-    pub switched_off: Arc<Vec<AgentId>>,
-    /// The hosts that the latest sweep heard in spite of such a notice. The next sweep waits for
+    pub absences: Absences,
+    /// The hosts that the latest sweep heard in spite of a notice. The next sweep waits for
     /// them, since their notices end only once the ledger has saved that.
     pub back_on: Vec<AgentId>,
     /// The stores that the latest sweep did not hear, and how many hosts each should have running.
@@ -98,7 +94,8 @@ impl FleetState {
             let better = better.map(|route| (id, (route.clone(), better != drawn)));
             self.preferred_routes.extend(better);
         }
-        let silent = [Presence::Unheard, Presence::SwitchedOff].map(|it| receipts.agents(it));
+        let silent = [Presence::Unheard, Presence::Away, Presence::SwitchedOff]
+            .map(|it| receipts.agents(it));
         self.last_heard.update(batch.unix_ms, registry.version, silent.into_iter().flatten());
     }
 

@@ -6,7 +6,6 @@
 
 mod batch;
 mod blame;
-mod census;
 mod coverage;
 mod first_trip;
 mod fleet_state;
@@ -15,6 +14,7 @@ mod pacer;
 mod pings;
 mod queue;
 mod schedule;
+mod scope;
 mod topology;
 mod trip_loss;
 
@@ -188,7 +188,19 @@ impl Querier {
     }
 
     pub fn set_switched_off(&mut self, agents: Arc<Vec<AgentId>>) {
-        self.fleet.switched_off = agents;
+        self.fleet.absences.switched_off = agents;
+    }
+
+    /// The hosts that have for long been neither heard nor checked in. Later batches count those
+    /// that they do not hear as away, and not as unheard.
+    pub fn set_away(&mut self, agents: Arc<Vec<AgentId>>) {
+        self.fleet.absences.away = agents;
+    }
+
+    /// The hosts that have checked in since they fell silent. Later batches list those that are
+    /// still unheard as cut off.
+    pub fn set_cut_off(&mut self, agents: Arc<Vec<AgentId>>) {
+        self.fleet.absences.cut_off = agents;
     }
 
     /// Learns from a saved answer that was collected by another querier, or before a restart. This
@@ -196,7 +208,7 @@ impl Querier {
     pub fn learn_from(&mut self, unix_ms: u64, saved: &Statement) {
         self.learn_matches(unix_ms, saved);
         if self.fleet.last_heard.swept_at < Some(unix_ms) {
-            self.fleet.last_heard.update(unix_ms, saved.registry_version, saved.unheard.iter());
+            self.fleet.last_heard.update(unix_ms, saved.registry_version, saved.hosts.silent());
         }
     }
 
@@ -257,7 +269,10 @@ impl Querier {
                     self.earlier.remember_open(open, Vec::new(), receipts);
                 }
             }
-            let mut collected = Collected::new(now, query, receipts, self.earlier.clone());
+            let (asked, sampled) = query.result(now, receipts);
+            let withheld_matches = sampled.withheld();
+            let mut collected =
+                Collected::new(asked, sampled, Arc::clone(receipts), self.earlier.clone());
             if *is_complete {
                 // A batch that other queries keep open has yet to update the fleet's state.
                 self.fleet.unheard_stores = receipts.unheard_stores();
@@ -270,7 +285,7 @@ impl Querier {
                 Accusations::new(&receipts.topology, &self.fleet, &reports.proofs, stores)
                     .for_evidence(&receipts.topology.registry);
             (collected.complete, collected.trips) = (*is_complete, *trips);
-            self.earlier.remember_open(query, collected.withheld.clone(), receipts);
+            self.earlier.remember_open(query, withheld_matches, receipts);
             self.events.push_back(Event::Collected(ticket, Box::new(collected)));
         }
     }

@@ -11,7 +11,7 @@ use tallyproof_sketch::{Answer, Status};
 use crate::world::{STORES, World, assert_exactly, key, ms, port};
 
 #[test]
-fn three_lossy_layers_count_small_numbers_exactly_and_large_ones_closely() {
+fn three_lossy_layers_count_exactly_at_any_size() {
     let mut world = World::new(6000, 150, 3, 1);
     assert!(world.registry.relays.iter().any(|relay| relay.layer == 2));
     assert_exactly(&world.ask("n < 0"), 0);
@@ -22,9 +22,10 @@ fn three_lossy_layers_count_small_numbers_exactly_and_large_ones_closely() {
         assert_eq!((answer.status, answer.count), (Status::Verified, Some(6000)));
     }
     let answer = world.ask("n < 1200 || missing");
-    assert_eq!((answer.status, answer.witnesses), (Status::Verified, 600));
-    assert!(answer.count.unwrap().abs_diff(1200) <= 180);
-    assert_eq!((answer.matching_receipts, answer.error_share), (Some(1200), 0.8));
+    assert_eq!((answer.status, answer.witnesses), (Status::Incomplete, 600));
+    assert!(answer.estimate.unwrap().abs_diff(1200) <= 180);
+    assert!(answer.complement_estimate.unwrap().abs_diff(4800) <= 720);
+    assert_eq!((answer.count, answer.error_share), (Some(1200), 0.8));
 }
 
 #[test]
@@ -108,7 +109,9 @@ fn a_dark_store_makes_only_the_questions_about_it_suspect() {
 fn hosts_that_are_switched_off_are_counted_apart_up_to_the_ceiling() {
     let mut world = World::new(1200, 12, 3, 7);
     assert_exactly(&world.ask("n == 0"), 1);
-    for (off, status) in [(360, Status::Verified), (780, Status::Suspect)] {
+    for (off, status) in
+        [(360, Status::Verified), (1080, Status::Verified), (1081, Status::Suspect)]
+    {
         world.switch_off(0..off);
         world.unplug(move |n| n < off as usize);
         let answer = world.ask("n == 0");

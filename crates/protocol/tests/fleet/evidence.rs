@@ -54,7 +54,7 @@ fn nobody_is_counted_twice_or_under_another_name() {
 
 #[test]
 fn nothing_can_be_left_out_changed_or_added() {
-    assert_eq!(verify_edited(|e| drop(witnesses(e).pop())), Err(Rejection::BadSignature));
+    assert!(matches!(verify_edited(|e| drop(witnesses(e).pop())), Err(Rejection::LeftOut(_))));
     assert_eq!(verify_edited(|e| e["count"] = json!(7)), Err(Rejection::BadSignature));
     assert!(matches!(verify_edited(|e| e["exact"] = json!(true)), Err(Rejection::Malformed(_))));
 }

@@ -19,7 +19,7 @@ fn counts(answer: &Answer) -> Value {
 fn a_few_matches_are_grouped_exactly_even_if_one_store_has_them_all() {
     let mut world = World::new(3000, 12, 3, 1);
     let group_by = "n < 1200 ? 'low' : (n < 1800 ? n / 600 : missing)";
-    let answer = world.ask_with("n % 12 == 0 && n < 1920", false, Some(group_by));
+    let answer = world.ask_by("n % 12 == 0 && n < 1920", group_by);
     assert_exactly(&answer, 160);
     assert_eq!(counts(&answer), json!([["low", 100], [2, 50], [null, 10]]));
     let groups = answer.groups.unwrap();
@@ -28,9 +28,9 @@ fn a_few_matches_are_grouped_exactly_even_if_one_store_has_them_all() {
 }
 
 #[test]
-fn many_matches_are_grouped_by_estimate_and_a_census_by_store_exactly() {
+fn many_matches_are_grouped_by_estimate_and_by_store_exactly() {
     let mut world = World::new(3000, 12, 3, 2);
-    let answer = world.ask_with("true", false, Some("n % 4 == 0"));
+    let answer = world.ask_by("true", "n % 4 == 0");
     assert_eq!(answer.groups_exact, Some(false));
     for (group, (value, truth)) in answer.groups.unwrap().iter().zip([(false, 2250), (true, 750)]) {
         let [low, high] = group.interval;
@@ -39,7 +39,7 @@ fn many_matches_are_grouped_by_estimate_and_a_census_by_store_exactly() {
     }
 
     world.unplug(|n| n == 1);
-    let answer = world.ask_with("n % 12 < 3 && n > 0", true, Some("store"));
+    let answer = world.ask_by("n % 12 < 3 && n > 0", "store");
     assert_eq!(counts(&answer), json!([["s2", 250], ["s0", 249], ["s1", 249]]));
     let intervals: Vec<_> = answer.groups.unwrap().iter().map(|it| it.interval).collect();
     assert_eq!(intervals, [[250, 250], [249, 249], [249, 250]]);
@@ -49,12 +49,12 @@ fn many_matches_are_grouped_by_estimate_and_a_census_by_store_exactly() {
 #[test]
 fn the_answer_says_when_values_are_too_many_or_too_long() {
     let mut world = World::new(1200, 12, 3, 3);
-    let answer = world.ask_with("n < 130", false, Some("host"));
+    let answer = world.ask_by("n < 130", "host");
     let others = answer.other_groups.unwrap();
     assert_eq!((answer.groups.unwrap().len(), others.values), (MAX_GROUPS, 30));
     assert_eq!((others.count, others.interval), (30, [30, 30]));
 
-    let answer = world.ask_with("n < 130", false, Some(&format!("'{}' + host", "x".repeat(70))));
+    let answer = world.ask_by("n < 130", &format!("'{}' + host", "x".repeat(70)));
     assert_eq!(counts(&answer), json!([["x".repeat(63), 130]]));
     assert!(answer.groups.unwrap()[0].cut);
 }
@@ -70,7 +70,7 @@ fn every_witness_of_a_question_is_one_size_and_only_groups_make_that_larger() {
     world.wait(2);
     assert_eq!(BTreeSet::from_iter(sent.try_iter().map(|it| it.len())), [106].into());
 
-    world.ask_with("n < 20", false, Some("n < 5 ? 'secret-' + host : (n < 10 ? 1 : missing)"));
+    world.ask_by("n < 20", "n < 5 ? 'secret-' + host : (n < 10 ? 1 : missing)");
     let datagrams: Vec<_> = sent.try_iter().collect();
     assert_eq!(BTreeSet::from_iter(datagrams.iter().map(Vec::len)), [178].into());
     assert!(!datagrams.concat().windows(6).any(|text| text == b"secret"));
@@ -83,7 +83,7 @@ fn every_witness_of_a_question_is_one_size_and_only_groups_make_that_larger() {
 fn a_question_with_groups_shares_a_sweep_with_others() {
     let mut world = World::new(1200, 12, 3, 5);
     let plain = world.submit("n < 30").unwrap();
-    let answer = world.ask_with("n < 9", false, Some("n % 2"));
+    let answer = world.ask_by("n < 9", "n % 2");
     world.wait(2);
     assert_eq!((counts(&answer), world.sweeps.len()), (json!([[0, 5], [1, 4]]), 1));
     let plain = world.replies[&plain].as_ref().unwrap();
@@ -105,7 +105,7 @@ fn a_relay_that_changes_or_strips_a_value_is_convicted_and_the_groups_stand() {
             }
             Some(reply)
         });
-        let answer = world.ask_with("n < 300", false, Some("n < 100"));
+        let answer = world.ask_by("n < 300", "n < 100");
         assert_eq!(counts(&answer), json!([[false, 200], [true, 100]]));
         assert_eq!(answer.named_relays[0].offence, Offence::ForgedWitness);
     }
@@ -114,7 +114,7 @@ fn a_relay_that_changes_or_strips_a_value_is_convicted_and_the_groups_stand() {
 #[test]
 fn a_querier_cannot_change_a_group_value_or_the_group_by_expression() {
     let mut world = World::new(120, 12, 3, 7);
-    world.ask_with("n < 20", false, Some("n % 2"));
+    world.ask_by("n < 20", "n % 2");
     let (genuine, registry) = (world.evidence.unwrap().statement, &world.registry);
     let mut altered = [(); 4].map(|()| genuine.clone());
     altered[0].witnesses[0].value = Some(GroupValue::new("1"));

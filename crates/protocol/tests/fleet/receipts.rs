@@ -180,7 +180,8 @@ fn a_stolen_agent_that_claims_a_match_and_never_signs_is_named_and_costs_bounded
     for (matches, status) in [(30, Status::Verified), (0, Status::Suspect)] {
         let asked_at = world.now;
         let answer = world.ask(&format!("n < {matches}"));
-        assert_eq!((answer.status, answer.count, answer.exact), (status, Some(matches), false));
+        assert_eq!((answer.status, answer.count, answer.exact), (status, Some(matches + 1), false));
+        assert_eq!(answer.estimate, Some(matches));
         assert_eq!((answer.withheld_hosts, answer.named_relays), (vec!["h700".into()], vec![]));
         assert!(world.now - asked_at < ms(1500), "{:?}", world.now - asked_at);
     }

@@ -197,8 +197,8 @@ impl World {
         self.answer(ticket, each_tick)
     }
 
-    pub fn ask_with(&mut self, expression: &str, census: bool, group_by: Option<&str>) -> Answer {
-        let (options, now) = (AskOptions { census, group_by: group_by.map(Into::into) }, self.now);
+    pub fn ask_by(&mut self, expression: &str, group_by: &str) -> Answer {
+        let (options, now) = (AskOptions { group_by: Some(group_by.into()) }, self.now);
         let ticket = self.querier.ask_with(now, now.micros / 1000, expression, options, BUDGET);
         self.answer(ticket.unwrap(), |_| {})
     }

@@ -29,11 +29,17 @@ pub enum Rejection {
     InvalidWitness(String),
     #[error("proof {0} does not show that its relay signed an invalid witness")]
     InvalidProof(usize),
-    #[error("the hosts that were heard, unheard and switched off do not add up to the fleet")]
+    #[error("the numbers of hosts in each state do not agree with their lists, or with the fleet")]
     WrongCoverage,
+    #[error("the lists of hosts do not give {0} the verdict that it has in the sample")]
+    Contradicted(String),
+    #[error("{0} was heard and ranks under the cutoff, but is left out of the sample")]
+    LeftOut(String),
+    #[error("a cutoff is so low that the sample has too few hosts")]
+    CutoffTooLow,
     #[error("the lists of the census do not agree with its witnesses")]
     WrongCensus,
-    #[error("the witnesses give a count of {0:?} and the status {1:?}, not what the evidence says")]
+    #[error("the evidence gives a count of {0:?} and the status {1:?}, not what it says")]
     WrongResult(Option<u64>, Status),
     #[error("the querier's signature is wrong: the evidence was altered, or is another fleet's")]
     BadSignature,
@@ -75,6 +81,18 @@ impl<'a> Checker<'a> {
     pub fn member(&self, agent: AgentId) -> Result<&'a AgentEntry, Rejection> {
         (self.registry.agents.get(agent.index()).filter(|entry| entry.counts_in(self.version)))
             .ok_or_else(|| Rejection::UnknownHost(format!("the host of agent {}", agent.0)))
+    }
+
+    pub fn members(
+        &self,
+        agents: impl IntoIterator<Item = AgentId>,
+    ) -> Result<Vec<AgentId>, Rejection> {
+        agents.into_iter().map(|agent| self.member(agent).map(|_| agent)).collect()
+    }
+
+    /// Whether the agent has been [listed](Self::listed_once).
+    pub fn has_seen(&self, agent: AgentId) -> bool {
+        self.seen.contains(&agent)
     }
 
     pub fn listed_once(&mut self, agent: AgentId) -> Result<&'a AgentEntry, Rejection> {

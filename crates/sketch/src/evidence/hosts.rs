@@ -12,13 +12,17 @@ use crate::Cutoff;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum HostState {
-    /// It signed that it matches. In a census, its receipt is enough.
+    /// Its receipt says that it matches.
     Matched,
-    /// The question failed on it. Only a census lists these.
+    /// The question failed on it.
     Failed,
     /// It was asked, was not heard, and gave no notice.
     Unheard,
-    /// It had given notice that it was off. Only a census lists these.
+    /// It is `unheard`, and has for long been neither heard nor checked in.
+    Away,
+    /// It is `unheard`, and has checked in since it fell silent.
+    CutOff,
+    /// It had given notice that it was off.
     SwitchedOff,
     /// Its receipt says that it matches, and its witness never arrived.
     Withheld,
@@ -47,14 +51,23 @@ pub struct AgentList {
 }
 
 impl HostState {
-    pub const ALL: [Self; 5] =
-        [Self::Matched, Self::Failed, Self::Unheard, Self::SwitchedOff, Self::Withheld];
+    pub const ALL: [Self; 7] = [
+        Self::Matched,
+        Self::Failed,
+        Self::Unheard,
+        Self::Away,
+        Self::CutOff,
+        Self::SwitchedOff,
+        Self::Withheld,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Matched => "matched",
             Self::Failed => "failed",
             Self::Unheard => "unheard",
+            Self::Away => "away",
+            Self::CutOff => "cut_off",
             Self::SwitchedOff => "switched_off",
             Self::Withheld => "withheld",
         }
@@ -70,14 +83,13 @@ impl HostLists {
     pub fn states(&self) -> &'static [HostState] {
         use HostState::*;
         match &self.0 {
-            AnyEvidence::V2(it) if it.statement.census.is_some() => {
-                &[Matched, Failed, Unheard, SwitchedOff]
-            }
+            AnyEvidence::V3(_) => &[Matched, Failed, Unheard, SwitchedOff],
+            AnyEvidence::V2(it) if it.is_census() => &[Matched, Failed, Unheard, SwitchedOff],
             _ => &[Matched, Withheld, Unheard],
         }
     }
 
-    /// `None` if only a census has a list for `state`, and this evidence is not from a census.
+    /// `None` if the evidence is of an earlier version, which kept no list for `state`.
     pub fn get(
         &self,
         registry: &Registry,
@@ -85,7 +97,8 @@ impl HostLists {
     ) -> Result<Option<AgentList>, Rejection> {
         let mut list = match &self.0 {
             AnyEvidence::V1(evidence) => evidence.hosts(registry, state)?,
-            AnyEvidence::V2(evidence) => evidence.statement.hosts(registry, state)?,
+            AnyEvidence::V2(evidence) => evidence.hosts(registry, state)?,
+            AnyEvidence::V3(evidence) => Some(evidence.statement.list(registry, state)?),
         };
         if let Some(list) = &mut list {
             list.agents.sort_by_key(|agent| &registry.agents[agent.index()].host);
@@ -103,19 +116,19 @@ impl AgentList {
 }
 
 impl Statement {
-    fn hosts(&self, registry: &Registry, state: HostState) -> Result<Option<AgentList>, Rejection> {
-        let (checker, is_sample) = (self.checker(registry)?, self.cutoff != Cutoff::ALL);
-        let (agents, sampled): (Box<dyn Iterator<Item = _>>, _) = match (state, &self.census) {
-            (HostState::Matched, None) => (Box::new(self.matches().map(|it| it.agent)), is_sample),
-            (HostState::Withheld, _) => (Box::new(self.withheld.iter().copied()), is_sample),
-            (HostState::Unheard, _) => (Box::new(self.unheard.iter()), false),
-            (HostState::Matched, Some(census)) => (Box::new(census.matched.iter()), false),
-            (HostState::Failed, Some(census)) => (Box::new(census.failed.iter()), false),
-            (HostState::SwitchedOff, Some(census)) => (Box::new(census.switched_off.iter()), false),
-            (HostState::Failed | HostState::SwitchedOff, None) => return Ok(None),
-        };
-        let agents = agents.map(|it| checker.member(it).map(|_| it)).collect::<Result<_, _>>()?;
+    fn list(&self, registry: &Registry, state: HostState) -> Result<AgentList, Rejection> {
+        let (checker, hosts) = (self.checker(registry)?, &self.hosts);
+        let agents = match state {
+            HostState::Matched => checker.members(hosts.matched.iter()),
+            HostState::Failed => checker.members(hosts.failed.iter()),
+            HostState::Unheard => checker.members(hosts.silent()),
+            HostState::Away => checker.members(hosts.away.iter()),
+            HostState::CutOff => checker.members(hosts.cut_off.iter()),
+            HostState::SwitchedOff => checker.members(hosts.switched_off.iter()),
+            HostState::Withheld => checker.members(self.withheld.iter().copied()),
+        }?;
+        let sampled = state == HostState::Withheld && self.cutoff != Cutoff::ALL;
         let witnessed = self.witnesses.iter().map(|witness| witness.agent).collect();
-        Ok(Some(AgentList { state, agents, sampled, witnessed }))
+        Ok(AgentList { state, agents, sampled, witnessed })
     }
 }

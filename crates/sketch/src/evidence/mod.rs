@@ -1,22 +1,25 @@
 //! What is saved beside an answer, so that anyone with the public registry can work it out again.
 
-mod census;
+mod answer;
 mod checks;
+mod host_sets;
 mod hosts;
+mod proof_sketch;
 mod v1;
+mod v2;
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Bytes, Registry, SecretKey, Signature};
 
 use self::checks::{Checker, parse_strictly, signed_bytes};
 pub use self::{
-    census::Census,
     checks::Rejection,
+    host_sets::HostSets,
     hosts::{AgentList, HostList, HostLists, HostState},
 };
 use crate::{
     AgentSet, Answer, Coverage, Cutoff, GroupValue, NamedRelay, Offence, Proof, QueryId, Rank,
-    RankKey, Sample, Status, Tally, Tolerance, Verdict, Wording, groups::Breakdown,
+    RankKey, Status, Tolerance, Verdict, Wording,
 };
 
 /// The most hosts in an answer's lists of examples, such as `unheard_hosts`.
@@ -50,25 +53,29 @@ pub struct Statement {
     pub query: Vec<u8>,
     pub registry_version: u32,
     pub tolerance: Tolerance,
-    pub rank_key: RankKey,
-    pub cutoff: Cutoff,
+    /// Whether the question reads an indicator, and so fails on a host that is not yet scanned.
+    pub reads_indicators: bool,
     /// False if time ran out first.
     pub complete: bool,
-    /// The matches under the cutoff, and a random few of the other hosts.
-    pub witnesses: Vec<OpenedWitness>,
-    /// The matches under the cutoff whose witness never arrived.
-    pub withheld: Vec<AgentId>,
+    pub hosts: HostSets,
     pub coverage: Coverage,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub census: Option<Census>,
-    pub unheard: AgentSet,
-    /// A few of `unheard`, the likeliest matches first.
+    pub rank_key: RankKey,
+    /// The highest rank in the sketch of the matches.
+    pub cutoff: Cutoff,
+    /// The highest rank in the sketch of the other hosts that were heard.
+    pub complement_cutoff: Cutoff,
+    /// The hosts of both sketches that signed.
+    pub witnesses: Vec<OpenedWitness>,
+    /// The matches in the sketch whose witness was waited for, and never arrived.
+    pub withheld: Vec<AgentId>,
+    /// The rest of both sketches. Nothing follows from their lack of a witness.
+    pub not_awaited: AgentSet,
+    /// A few of the unheard and away hosts, the likeliest matches first.
     pub unheard_examples: Vec<AgentId>,
-    /// Earlier matches that are now unheard.
+    /// Earlier matches that are now unheard or away.
     pub silent_matches: AgentSet,
     /// Those of `silent_matches` that matched this very question, and are taken for hidden. Other
     /// queriers remember them as its matches.
-    #[serde(default, skip_serializing_if = "AgentSet::is_empty")]
     pub hidden_matches: AgentSet,
     /// Earlier matches that have switched off.
     pub switched_off_matches: AgentSet,
@@ -96,12 +103,14 @@ pub fn verify(json: &[u8], registry: &Registry) -> Result<Answer, Rejection> {
     match AnyEvidence::from_json(json)? {
         AnyEvidence::V1(evidence) => evidence.verify(registry),
         AnyEvidence::V2(evidence) => evidence.verify(registry),
+        AnyEvidence::V3(evidence) => evidence.verify(registry),
     }
 }
 
 enum AnyEvidence {
     V1(Box<v1::Evidence>),
-    V2(Box<Evidence>),
+    V2(Box<v2::Evidence>),
+    V3(Box<Evidence>),
 }
 
 impl AnyEvidence {
@@ -113,6 +122,7 @@ impl AnyEvidence {
         match serde_json::from_slice::<Versioned>(json)?.version {
             None => Ok(Self::V1(parse_strictly(json)?)),
             Some(2) => Ok(Self::V2(parse_strictly(json)?)),
+            Some(3) => Ok(Self::V3(parse_strictly(json)?)),
             Some(other) => Err(needs_newer_release(other)),
         }
     }
@@ -123,7 +133,7 @@ fn needs_newer_release(version: u64) -> Rejection {
 }
 
 impl Statement {
-    pub const VERSION: u8 = 2;
+    pub const VERSION: u8 = 3;
 
     /// Works out the answer, and signs the evidence for it. `members` are the agents that count
     /// in the statement's version of the registry.
@@ -140,84 +150,9 @@ impl Statement {
         (answer, evidence)
     }
 
+    /// The matches that signed.
     pub fn matches(&self) -> impl Iterator<Item = &OpenedWitness> {
         self.witnesses.iter().filter(|witness| witness.verdict == Verdict::Match)
-    }
-
-    fn answer(&self, registry: &Registry, members: &[AgentId]) -> Answer {
-        let Coverage { fleet, matched, failed, .. } = self.coverage;
-        let sample = self.sample(members);
-        let tally = sample.tally();
-        let has_count = fleet.heard > 0 || members.is_empty();
-        let effect = if has_count { "the count may be low" } else { "there is no count" };
-        let (status, reason) = if let Some(alarm) = tally.alarm {
-            (Status::Suspect, Some(format!("{alarm}, so {effect}")))
-        } else if !self.complete {
-            let cause = "time ran out before the fleet had answered";
-            (Status::Incomplete, Some(format!("{cause}, so {effect}; ask again")))
-        } else if tally.mostly_failed {
-            let cause = format!("the question failed on {failed} of {} hosts", fleet.heard);
-            (Status::Incomplete, Some(format!("{cause}: check its facts' names and types")))
-        } else {
-            (Status::Verified, None)
-        };
-        let name = |agent: AgentId| registry.agents[agent.index()].host.clone();
-        let some = |set: &AgentSet| sorted(set.iter().take(MAX_LISTED_HOSTS).map(name));
-        let is_whole =
-            self.census.is_some() || (self.cutoff == Cutoff::ALL && self.withheld.is_empty());
-        let exact = has_count && is_whole && self.complete && !tally.mostly_failed;
-        let breakdown = self.breakdown(registry, &sample, &tally);
-        Answer {
-            id: self.id,
-            expression: self.expression.clone(),
-            census: self.census.is_some(),
-            group_by: self.group_by.clone(),
-            asked_at: self.asked_at.clone(),
-            answered_at: self.answered_at.clone(),
-            status,
-            reason,
-            count: has_count.then_some(tally.count),
-            matching_receipts: has_count.then_some(matched.into()),
-            interval: Some(tally.interval),
-            exact,
-            groups_exact: breakdown.as_ref().map(|it| exact && it.exact),
-            other_groups: breakdown.as_ref().and_then(|it| it.others),
-            groups: breakdown.map(|it| it.groups),
-            complement: has_count.then_some(fleet.heard.saturating_sub(matched).into()),
-            registered: members.len() as u64,
-            switched_off: fleet.switched_off.into(),
-            unheard_count: fleet.unheard.into(),
-            silent_share: f64::from(fleet.unheard) / members.len().max(1) as f64,
-            error_share: f64::from(failed) / f64::from(fleet.heard.max(1)),
-            witnesses: self.witnesses.len(),
-            hosts: sorted(self.matches().map(|witness| witness.host.clone())),
-            withheld_hosts: sorted(self.withheld.iter().copied().map(name)),
-            unheard_hosts: self.unheard_examples.iter().copied().map(name).collect(),
-            silent_hosts: some(&self.silent_matches),
-            switched_off_hosts: some(&self.switched_off_matches),
-            unheard_stores: self.unheard_stores.clone(),
-            named_relays: NamedRelay::list(registry, &self.proofs, &self.suspected_relays),
-            ..Answer::default()
-        }
-    }
-
-    fn breakdown(&self, registry: &Registry, sample: &Sample, tally: &Tally) -> Option<Breakdown> {
-        self.group_by.as_ref()?;
-        let by_label = self.census.as_ref().and_then(|it| it.by_label(self, registry, tally));
-        let values = self.matches().filter_map(|witness| witness.value);
-        Some(by_label.unwrap_or_else(|| Breakdown::of_witnesses(values, sample, tally.count)))
-    }
-
-    fn sample(&self, members: &[AgentId]) -> Sample {
-        Sample {
-            coverage: self.coverage,
-            tolerance: self.tolerance,
-            covered: covered(members, &self.rank_key, self.cutoff),
-            witnessed: self.matches().count() as u32,
-            withheld: self.withheld.len() as u32,
-            missing_matches: (self.silent_matches.len() + self.switched_off_matches.len()) as u32,
-            is_census: self.census.is_some(),
-        }
     }
 
     fn checker<'a>(&'a self, registry: &'a Registry) -> Result<Checker<'a>, Rejection> {
@@ -225,23 +160,21 @@ impl Statement {
         Checker::new(registry, self.id, self.registry_version, &self.query, wording)
     }
 
-    fn check(&self, registry: &Registry) -> Result<(), Rejection> {
+    fn check(&self, registry: &Registry, members: &[AgentId]) -> Result<(), Rejection> {
         let mut checker = self.checker(registry)?;
         for witness in &self.witnesses {
             checker.witness(witness)?;
         }
-        for agent in self.withheld.iter().copied().chain(self.unheard.iter()) {
+        for agent in self.withheld.iter().copied().chain(self.not_awaited.iter()) {
             checker.listed_once(agent)?;
         }
-        for agent in self.matches().map(|witness| witness.agent).chain(self.withheld.clone()) {
-            checker.in_sample(agent, &self.rank_key, self.cutoff)?;
+        for set in [&self.silent_matches, &self.hidden_matches, &self.switched_off_matches] {
+            checker.members(set.iter())?;
         }
-        let earlier = self.silent_matches.iter().chain(self.switched_off_matches.iter());
-        for agent in earlier.chain(self.hidden_matches.iter()).chain(self.unheard_examples.clone())
-        {
-            checker.member(agent)?;
-        }
-        self.census.iter().try_for_each(|census| census.check(self, &checker, registry))?;
+        checker.members(self.unheard_examples.iter().copied())?;
+        self.hosts.check(&self.coverage, &checker)?;
+        self.coverage.adds_up_to(members.len()).then_some(()).ok_or(Rejection::WrongCoverage)?;
+        self.check_sketches(members, &checker)?;
         checker.proofs(&self.proofs)
     }
 }
@@ -259,15 +192,9 @@ impl Evidence {
     /// Checks every signature, and works out the answer again.
     pub fn verify(&self, registry: &Registry) -> Result<Answer, Rejection> {
         let Self { statement, count, status, signature } = self;
-        statement.check(registry)?;
-        checks::querier_signed(registry, self.statement.registry_version, self, signature)?;
         let members = registry.members_in(statement.registry_version);
-        let fleet = statement.coverage.fleet;
-        if fleet.total() != members.len() as u64
-            || statement.unheard.len() != u64::from(fleet.unheard)
-        {
-            return Err(Rejection::WrongCoverage);
-        }
+        statement.check(registry, &members)?;
+        checks::querier_signed(registry, statement.registry_version, self, signature)?;
         checks::same_result(statement.answer(registry, &members), *count, *status)
     }
 }

@@ -16,6 +16,11 @@ pub struct Draw {
 }
 
 impl Draw {
+    pub fn new(matches: u32, witnessed: u32, withheld: u32) -> Self {
+        let drawn = u64::from(witnessed) + u64::from(withheld);
+        Self { matches: drawn.max(matches.into()), drawn, withheld: withheld.into() }
+    }
+
     /// The 95% interval for the size of a group with `seen` witnesses, found by inverting the
     /// hypergeometric test.
     ///

@@ -6,11 +6,12 @@ mod value;
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use serde::{Deserialize, Serialize};
+use tallyproof_registry::{AgentId, Registry};
 use utoipa::ToSchema;
 
+pub(crate) use self::interval::Draw;
 pub use self::value::GroupValue;
-use self::{interval::Draw, value::Shown};
-use crate::Sample;
+use self::value::Shown;
 
 /// The most values that an answer lists from its witnesses.
 pub const MAX_GROUPS: usize = 100;
@@ -51,11 +52,13 @@ pub(crate) struct Breakdown {
 }
 
 impl Breakdown {
-    /// Divides `count` among the group values, in proportion to their witnesses.
+    /// Divides `count` among the group values, in proportion to their witnesses. `most_missed`
+    /// bounds the matches that a group of a given size may lack.
     pub fn of_witnesses(
         values: impl Iterator<Item = GroupValue>,
-        sample: &Sample,
+        draw: Draw,
         count: u64,
+        most_missed: impl Fn(u64) -> u64,
     ) -> Self {
         let mut seen = BTreeMap::new();
         for shown in values.map(|value| value.shown()) {
@@ -66,12 +69,10 @@ impl Breakdown {
         seen.sort_by_key(|&(_, hosts)| Reverse(hosts));
         let rest = seen.split_off(seen.len().min(MAX_GROUPS));
 
-        let (witnessed, withheld) = (u64::from(sample.witnessed), u64::from(sample.withheld));
-        let drawn = witnessed + withheld;
-        let draw = Draw { matches: drawn.max(sample.coverage.matched.into()), drawn, withheld };
+        let witnessed = draw.drawn - draw.withheld;
         let estimate = |seen: u64, [low, high]: [u64; 2]| {
             let count = (seen * count + witnessed / 2) / witnessed;
-            (count, [low.min(count), count.max(high + sample.most_not_heard(high))])
+            (count, [low.min(count), count.max(high + most_missed(high))])
         };
         let groups: Vec<_> = (seen.into_iter())
             .map(|(Shown { value, cut, failed }, seen)| {
@@ -90,23 +91,30 @@ impl Breakdown {
         Self { groups, others, exact: draw.matches == witnessed }
     }
 
-    /// Exact groups, from the label of every match and of every absent host. A group's interval
-    /// allows for at most `most_missing` absent hosts.
-    pub fn of_labels<'a>(
-        matches: impl Iterator<Item = &'a str>,
-        absent: impl Iterator<Item = &'a str>,
+    /// Exact groups, if `group_by` is a label that the registry has for every host. A group's
+    /// interval allows for at most `most_missing` of the hosts whose verdict is `unknown`.
+    pub fn of_label(
+        group_by: &str,
+        registry: &Registry,
+        matches: impl Iterator<Item = AgentId>,
+        unknown: impl Iterator<Item = AgentId>,
         most_missing: u64,
-    ) -> Self {
+    ) -> Option<Self> {
+        let label: fn(&Registry, AgentId) -> &str = match group_by {
+            "store" => |it, agent| &it.stores[it.agents[agent.index()].store.index()].name,
+            "region" => |it, agent| &it.agents[agent.index()].region,
+            _ => return None,
+        };
         let mut labels = BTreeMap::<_, (u64, u64)>::new();
-        matches.for_each(|label| labels.entry(label).or_default().0 += 1);
-        absent.for_each(|label| _ = labels.entry(label).and_modify(|(_, absent)| *absent += 1));
+        matches.for_each(|it| labels.entry(label(registry, it)).or_default().0 += 1);
+        unknown.for_each(|it| _ = labels.entry(label(registry, it)).and_modify(|it| it.1 += 1));
         let mut groups: Vec<_> = (labels.into_iter())
-            .map(|(label, (count, absent))| {
-                let interval = [count, count + absent.min(most_missing)];
+            .map(|(label, (count, unknown))| {
+                let interval = [count, count + unknown.min(most_missing)];
                 Group { value: label.into(), count, interval, cut: false, failed: false }
             })
             .collect();
         groups.sort_by_key(|group| Reverse(group.count));
-        Self { groups, others: None, exact: true }
+        Some(Self { groups, others: None, exact: true })
     }
 }

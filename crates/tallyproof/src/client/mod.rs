@@ -100,7 +100,7 @@ impl Client {
         self.ask_with(expression, &AskOptions::default())
     }
 
-    /// Like [`Self::ask`], for a census or a question with groups.
+    /// Like [`Self::ask`], for a question with groups.
     pub fn ask_with(&self, expression: &str, options: &AskOptions) -> Result<Reply> {
         failover::ask(self, expression, options)
     }
@@ -300,8 +300,8 @@ impl Reply {
     }
 }
 
-fn question_json(expression: &str, AskOptions { census, group_by }: &AskOptions) -> Value {
-    json!({ "where": expression, "census": census, "group_by": group_by })
+fn question_json(expression: &str, AskOptions { group_by }: &AskOptions) -> Value {
+    json!({ "where": expression, "group_by": group_by })
 }
 
 fn was_reset(error: &io::Error) -> bool {

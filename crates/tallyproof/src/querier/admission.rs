@@ -7,26 +7,13 @@
 //!
 //! A large or struggling fleet has time for fewer questions than there are places. The protocol
 //! measures that, and [`is_fair_share`] divides it in the same way.
-//!
-//! The most censuses that run at once, across all tokens, so that they do not crowd out ordinary
-//! questions.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
-
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
-const MAX_CENSUSES: usize = 2;
-
-/// A census counts as if its token had this many questions in flight, so it starts only if the
-/// fleet has room for ten more.
-const CENSUS_WEIGHT: usize = 32;
 
 #[derive(Clone)]
 pub struct Admission {
     places: Arc<Mutex<Places>>,
-    censuses: Arc<Semaphore>,
 }
 
 /// Frees its place when dropped.
@@ -35,7 +22,6 @@ pub struct Permit {
     token: String,
     /// How many places the token already held.
     pub others_held: usize,
-    census: Option<OwnedSemaphorePermit>,
 }
 
 struct Places {
@@ -45,8 +31,7 @@ struct Places {
 
 impl Admission {
     pub fn new(places: usize) -> Self {
-        let places = Arc::new(Mutex::new(Places { free: places, held: HashMap::new() }));
-        Self { places, censuses: Arc::new(Semaphore::new(MAX_CENSUSES)) }
+        Self { places: Arc::new(Mutex::new(Places { free: places, held: HashMap::new() })) }
     }
 
     pub fn admit(&self, token: &str) -> Option<Permit> {
@@ -57,16 +42,7 @@ impl Admission {
         }
         places.free -= 1;
         *places.held.entry(token.to_owned()).or_default() += 1;
-        Some(Permit { admission: self.clone(), token: token.to_owned(), others_held, census: None })
-    }
-
-    /// Waits until `until` for one of the census slots, and holds no place while it waits.
-    pub async fn admit_census(&self, token: &str, until: Instant) -> Option<Permit> {
-        let turn = self.censuses.clone().acquire_owned();
-        let turn = tokio::time::timeout_at(until.into(), turn).await.ok()?.ok()?;
-        let mut permit = self.admit(token)?;
-        (permit.census, permit.others_held) = (Some(turn), permit.others_held.max(CENSUS_WEIGHT));
-        Some(permit)
+        Some(Permit { admission: self.clone(), token: token.to_owned(), others_held })
     }
 
     pub fn in_flight(&self) -> usize {
@@ -114,17 +90,6 @@ mod tests {
         drop(greedy);
         assert_eq!(admission.in_flight(), 0);
         assert_eq!(grab(&admission, "script").len(), 48);
-    }
-
-    #[tokio::test]
-    async fn censuses_take_turns_and_leave_the_last_of_the_room_to_other_questions() {
-        let admission = Admission::new(96);
-        let census = |token| admission.admit_census(token, Instant::now());
-        let (first, _second) = (census("ann").await.unwrap(), census("bob").await.unwrap());
-        assert!(census("cy").await.is_none() && admission.admit("cy").is_some());
-        assert!(!is_fair_share(first.others_held, 9) && is_fair_share(first.others_held, 10));
-        drop(first);
-        assert!(census("cy").await.is_some());
     }
 
     #[test]

@@ -98,13 +98,7 @@ pub async fn collect(service: &Service, request: &Request) -> Result<Counted, Re
         return Err(Refusal::unavailable(NOT_FOUND));
     }
     let allowed = request.deadline - request.received;
-    // A census that waited longer for its turn would have too little time left to be of use.
-    let last_start = request.received + allowed / 4;
-    let place = match request.options.census {
-        true => service.admission.admit_census(&request.asker, last_start).await,
-        false => service.admission.admit(&request.asker),
-    };
-    let place = place.ok_or_else(Refusal::overloaded)?;
+    let place = service.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
     let questions = request.compile()?;
     for question in &questions {
         indicators::check(service, question).await?;
@@ -130,7 +124,7 @@ pub async fn save(
     let collected = Instant::now();
     answer.asked_by = Some(request.asker.clone());
     let texts = [&request.expression].into_iter().chain(&request.options.group_by);
-    answer.warnings = texts.flat_map(|text| lint(text).warnings).collect();
+    answer.warnings.extend(texts.flat_map(|text| lint(text).warnings));
     answer.warnings.extend(indicators::warning(&answer));
     answer.saved = true;
     let status = status_name(answer.status);
@@ -205,7 +199,7 @@ fn replay(request: &Request, earlier: Keyed) -> Result<Bytes, Refusal> {
     if_same_options(request, earlier.answer)
 }
 
-/// The ledger compares only expressions, so this also checks that `census` and `group_by` match.
+/// The ledger compares only expressions, so this also checks that `group_by` matches.
 fn if_same_options(request: &Request, saved: Bytes) -> Result<Bytes, Refusal> {
     let answer = serde_json::from_slice::<Answer>(&saved);
     let is_same = answer.is_ok_and(|answer| answer.options() == request.options);

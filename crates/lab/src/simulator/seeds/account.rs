@@ -5,15 +5,10 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use tallyproof_protocol::Time;
 use tallyproof_registry::{AgentId, QuerierId, StoreId};
-use tallyproof_sketch::{Answer, Rank, Statement, Status, Verdict};
+use tallyproof_sketch::{Answer, Statement, Verdict};
 
 use super::faults::Faults;
 use crate::simulator::{Lots, NodeId, World};
-
-/// The largest relative error allowed. It is over six standard errors of the smallest sample, so
-/// chance alone cannot fail a seed.
-const WORST_ERROR: f64 = 0.35;
-const WORST_ERROR_HOSTS: f64 = 3.0;
 
 #[derive(Clone, Debug)]
 pub struct Question {
@@ -76,11 +71,6 @@ impl Account<'_> {
             || lots.any(|lot| (is_in_scope && question.lots.0.contains(&lot)) == is_match)
     }
 
-    pub fn is_near(&self, truth: f64) -> bool {
-        let error = (self.answer.count.unwrap_or(0) as f64 - truth).abs();
-        error <= WORST_ERROR * truth + WORST_ERROR_HOSTS
-    }
-
     /// Whether the answer may rightly count this host as switched off.
     pub fn may_be_off(&self, agent: AgentId) -> bool {
         self.asked.noticed.contains(&agent)
@@ -89,40 +79,29 @@ impl Account<'_> {
 
     fn nobody_is_counted_falsely(&self) -> Result<()> {
         let Self { answer, statement, .. } = self;
-        let testified =
-            statement.witnesses.iter().map(|it| (it.agent, it.verdict == Verdict::Match));
-        for (agent, is_match) in testified.chain(statement.withheld.iter().map(|&it| (it, true))) {
+        let heard = self.agents().filter_map(|it| Some((it, statement.hosts.verdict(it)?)));
+        let mut matches = 0;
+        for (agent, verdict) in heard {
             ensure!(
-                self.could_say(agent, is_match),
+                self.could_say(agent, verdict == Verdict::Match),
                 "{agent:?}'s verdict is not that of any facts that it held after the asking"
             );
+            matches += u64::from(verdict == Verdict::Match);
         }
-        let unheard: BTreeSet<_> = statement.unheard.iter().collect();
-        let heard = || self.agents().filter(|it| !unheard.contains(it));
-        for (is_match, claimed) in [(true, answer.matching_receipts), (false, answer.complement)] {
-            let most = heard().filter(|&it| self.could_say(it, is_match)).count() as u64;
-            ensure!(claimed <= Some(most), "{claimed:?} receipts say {is_match}, and {most} could");
-        }
-        let receipts = answer.matching_receipts.unwrap_or(0);
-        ensure!(
-            answer.status != Status::Verified || self.is_near(receipts as f64),
-            "the count is a verified {:?}, and {receipts} receipts match",
-            answer.count
-        );
+        let count = answer.count.unwrap_or(0);
+        ensure!(count == matches, "the count is {count}, and {matches} matches were heard");
         Ok(())
     }
 
     fn every_match_is_counted_or_listed(&self) -> Result<()> {
-        let Self { answer, statement, .. } = self;
-        let counted = statement.matches().map(|it| it.agent).chain(statement.unheard.iter());
-        let withheld = statement.withheld.iter().copied().filter(|_| !answer.exact);
-        let listed: BTreeSet<_> = counted.chain(withheld).collect();
-        let is_sampled = |&agent: &AgentId| {
-            answer.exact || statement.cutoff.covers(Rank::of(&statement.rank_key, agent))
-        };
-        for agent in self.agents().filter(|&it| !self.could_say(it, false)).filter(is_sampled) {
+        let Self { answer, statement: Statement { hosts, .. }, .. } = self;
+        let signed: BTreeSet<_> = self.statement.matches().map(|it| it.agent).collect();
+        let is_counted =
+            |it| if answer.exact { signed.contains(&it) } else { hosts.matched.contains(it) };
+        let silent: BTreeSet<_> = hosts.silent().collect();
+        for agent in self.agents().filter(|&it| !self.could_say(it, false)) {
             ensure!(
-                listed.contains(&agent) || self.may_be_off(agent),
+                is_counted(agent) || silent.contains(&agent) || self.may_be_off(agent),
                 "{agent:?} matches, and is neither counted nor listed"
             );
         }
@@ -134,13 +113,16 @@ impl Account<'_> {
     /// A host that is down, or whose relays are all down, must be listed as unheard from the very
     /// next question.
     fn whoever_is_down_is_listed(&self) -> Result<()> {
-        let (plan, unheard) = (self.world.plan, BTreeSet::from_iter(self.statement.unheard.iter()));
+        let (plan, unheard) = (self.world.plan, BTreeSet::from_iter(self.statement.hosts.silent()));
         let is_down = |node| self.faults.is_stopped_since(node, self.asked.at);
         for (store, entry) in (0..).map(StoreId).zip(&plan.registry.stores) {
             let is_cut_off = entry.relays.iter().all(|&relay| is_down(NodeId::Relay(relay)));
             let (down, up): (Vec<_>, Vec<_>) =
                 plan.agents_in(store).partition(|&it| is_cut_off || is_down(NodeId::Agent(it)));
-            for &agent in down.iter().filter(|&&it| !self.may_be_off(it)) {
+            for &agent in down
+                .iter()
+                .filter(|&&it| !self.may_be_off(it) && !self.statement.hosts.not_asked.contains(it))
+            {
                 ensure!(
                     unheard.contains(&agent),
                     "{agent:?} is down, and is not listed as unheard"

@@ -111,7 +111,7 @@ impl Tally {
     /// On lossless links, every host in reach must be counted, whatever other nodes do.
     fn check_reach(&mut self, account: &Account<'_>) -> Result<()> {
         let Account { world, statement, .. } = account;
-        let unheard: BTreeSet<_> = statement.unheard.iter().collect();
+        let unheard: BTreeSet<_> = statement.hosts.silent().collect();
         for agent in account.agents().filter(|&it| account.is_in_reach(it)) {
             let is_missing = unheard.contains(&agent) || statement.withheld.contains(&agent);
             ensure!(
@@ -138,10 +138,16 @@ impl Tally {
         let least = account.agents().filter(is_sure).count() as f64;
         let most = account.agents().filter(is_possible).count() as f64;
         let count = count.unwrap_or(0) as f64;
+        let is_heard = |&it: &AgentId| account.statement.hosts.verdict(it).is_some();
+        let least_heard = account.agents().filter(is_sure).filter(is_heard).count() as f64;
         let truth = count.clamp(least, most);
-        ensure!(account.is_near(truth), "the count is {count}, and the truth {truth}");
+        ensure!(
+            (least_heard..=most).contains(&count) && truth - count <= 0.35 * truth + 3.0,
+            "the count is {count}, and the truth {truth}"
+        );
+        let estimate = account.answer.estimate.unwrap_or(0) as f64;
         self.promised_verified += 1;
-        self.promised_within_15_percent += u64::from((count - truth).abs() <= 0.15 * truth);
+        self.promised_within_15_percent += u64::from((estimate - truth).abs() <= 0.15 * truth);
         Ok(())
     }
 
@@ -245,7 +251,7 @@ impl fmt::Display for Tally {
         writeln!(f, "  {} answers checked, {} of them suspect", self.answers, self.suspect)?;
         writeln!(
             f,
-            "  {} had to be verified and were, {} of them within 15%",
+            "  {} had to be verified and were, {} of them with an estimate within 15%",
             self.promised_verified, self.promised_within_15_percent
         )?;
         let (in_reach, unheard) = (self.hosts_in_reach, self.hosts_in_reach_unheard);

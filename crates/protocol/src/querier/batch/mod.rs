@@ -32,7 +32,7 @@ pub use self::{
     orders::Orders,
     part::PartState,
     query::OpenQuery,
-    receipts::{Presence, Receipts},
+    receipts::{Absences, Presence, Receipts},
 };
 use super::{Topology, fleet_state::FleetState, pacer::Pacer, queue::Request};
 use crate::{
@@ -147,7 +147,7 @@ impl Batch {
             orders: Orders::default(),
             parts: vec![PartState::default(); topology.parts.len()],
             unasked: topology.parts.len(),
-            receipts: Arc::new(Receipts::new(topology, &fleet.switched_off)),
+            receipts: Arc::new(Receipts::new(topology, &fleet.absences)),
             expected: 0,
             missing: 0,
             heard: 0,

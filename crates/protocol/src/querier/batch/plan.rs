@@ -37,7 +37,7 @@ impl Batch {
         };
         let mut requests = BTreeMap::<Place, (AgentId, u16)>::new();
         for query in self.queries.iter_mut().filter(|query| !query.is_answered) {
-            query.draw_decoys(&self.receipts, rng);
+            query.draw_decoys(&self.receipts);
             let likely = speculative.iter().copied().filter(|&it| !query.has_answered(it));
             for agent in query.lacking().chain(likely).collect::<Vec<_>>() {
                 query.request(agent);

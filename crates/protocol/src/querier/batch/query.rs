@@ -2,12 +2,18 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use rand::{Rng, RngExt, seq::index};
+use rand::{Rng, RngExt};
 use tallyproof_registry::{AgentId, Bytes, SecretKey};
-use tallyproof_sketch::{Checked, Digest, Opening, Query, Rank, Sketch, Verdict, Witness};
+use tallyproof_sketch::{Checked, Cutoff, Digest, Opening, Query, Rank, Sketch, Verdict, Witness};
 
-use super::Receipts;
-use crate::{querier::queue::Request, tuning::TUNING};
+use super::{Presence, Receipts};
+use crate::{
+    Time,
+    querier::{
+        coverage::{Asked, Sampled},
+        queue::Request,
+    },
+};
 
 pub struct OpenQuery {
     pub request: Request,
@@ -16,10 +22,10 @@ pub struct OpenQuery {
     pub query: Query,
     pub digest: Digest,
     pub sketch: Sketch,
-    /// How many receipts say `match`, and how many say `error`.
+    complement: Sketch,
+    /// How many receipts say `match`.
     pub matched: u32,
-    pub failed: u32,
-    /// Hosts that do not match, and testify so that relays cannot tell which hosts do.
+    /// The hosts of `complement`. They testify so that relays cannot tell which hosts do.
     pub decoys: BTreeSet<AgentId>,
     witnesses: HashMap<AgentId, Slot>,
     /// Whether witnesses have been requested since this query was last recorded in
@@ -42,14 +48,15 @@ enum Slot {
 
 impl OpenQuery {
     pub fn new(request: Request, index: usize, query: Query, rng: &mut impl Rng) -> Self {
+        let key = Bytes(rng.random());
         Self {
             request,
             index,
             digest: query.digest(),
             query,
-            sketch: Sketch::new(Bytes(rng.random())),
+            sketch: Sketch::new(key, Sketch::MATCHES),
+            complement: Sketch::new(key, Sketch::NON_MATCHES),
             matched: 0,
-            failed: 0,
             decoys: BTreeSet::new(),
             witnesses: HashMap::new(),
             has_shown_more: false,
@@ -58,28 +65,38 @@ impl OpenQuery {
     }
 
     pub fn take_verdict(&mut self, agent: AgentId, verdict: Verdict) {
-        match verdict {
-            Verdict::NoMatch => {}
-            Verdict::Error => self.failed += 1,
-            Verdict::Match => {
-                self.matched += 1;
-                self.sketch.insert(agent);
-            }
+        if verdict == Verdict::Match {
+            self.matched += 1;
+            self.sketch.insert(agent);
         }
     }
 
-    /// Draws the decoys from the hosts that were heard, unless the query has some already. If
-    /// nearly every host matches there are few decoys, but then the matches are no secret.
-    pub fn draw_decoys(&mut self, receipts: &Receipts, rng: &mut impl Rng) {
-        let members = &receipts.topology.members;
-        let tries = index::sample(rng, members.len(), members.len().min(32 * TUNING.decoys));
-        let is_decoy = |&agent: &AgentId| {
-            receipts.verdicts(agent).is_some_and(|it| it.get(self.index) != Verdict::Match)
-        };
-        if self.decoys.is_empty() {
-            let drawn = tries.into_iter().map(|at| members[at]).filter(is_decoy);
-            self.decoys = drawn.take(TUNING.decoys).collect();
+    /// Takes the non-matches of lowest rank among the hosts that were heard, unless the query has
+    /// enough already. If nearly every host matches there are few, but then the matches are no secret.
+    pub fn draw_decoys(&mut self, receipts: &Receipts) {
+        if self.complement.cutoff() == Cutoff::ALL {
+            for part in 0..receipts.topology.parts.len() {
+                let heard = receipts.seats(part, Presence::Heard);
+                let others = heard - receipts.said(part, self.index, Verdict::Match);
+                receipts.topology.agents(part, others).for_each(|it| self.complement.insert(it));
+            }
+            self.decoys = self.complement.iter().collect();
         }
+    }
+
+    /// What the query's answer is made from.
+    pub fn result(&self, now: Time, receipts: &Receipts) -> (Asked, Sampled) {
+        let asked = Asked {
+            expression: self.request.expression.clone(),
+            options: self.request.options.clone(),
+            times: [self.request.unix_ms, self.request.unix_ms_at(now)],
+            query: self.query.clone(),
+            index: self.index,
+        };
+        let sampled = self.sketch.iter().chain(self.complement.iter());
+        let witnesses = sampled.filter_map(|agent| self.witness(agent, receipts)).collect();
+        let (matches, complement) = (self.sketch.clone(), self.complement.clone());
+        (asked, Sampled { matches, complement, witnesses, not_awaited: BTreeSet::new() })
     }
 
     /// Whether the agent would be in the sample if it matched.

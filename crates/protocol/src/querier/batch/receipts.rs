@@ -3,11 +3,14 @@
 use std::{ops::Range, sync::Arc};
 
 use tallyproof_registry::{AgentId, StoreId};
-use tallyproof_sketch::{HostCounts, Verdict, Verdicts};
+use tallyproof_sketch::{HostCounts, HostSets, Verdict, Verdicts};
 
 use super::JoinedSweep;
 use crate::{
-    querier::{Topology, topology::Place},
+    querier::{
+        Topology,
+        topology::{Part, Place},
+    },
     wire::{Aggregate, Seats, SignedSweep},
 };
 
@@ -18,22 +21,47 @@ pub struct Receipts {
     heard: Vec<Seats>,
     /// The hosts that had given notice of being off when the batch began, indexed by part.
     pub noticed: Vec<Seats>,
+    /// The hosts that were away, and those that were cut off, when the batch began, indexed by part.
+    away: Vec<Seats>,
+    cut_off: Vec<Seats>,
+    /// The hosts that one query did not wait for, indexed by part. See [`Self::excuse`].
+    excused: Vec<Seats>,
     /// In the order of [`Topology::hosts`].
     verdicts: Vec<Verdicts>,
 }
 
+/// What the queriers know of hosts from their notices and check-ins, where no relay is.
+#[derive(Clone, Default)]
+pub struct Absences {
+    /// The hosts that have given notice that they are off.
+    pub switched_off: Arc<Vec<AgentId>>,
+    /// The hosts that have for long been neither heard nor checked in.
+    pub away: Arc<Vec<AgentId>>,
+    /// The hosts that have checked in since they fell silent.
+    pub cut_off: Arc<Vec<AgentId>>,
+}
+
+/// A host has the first of these that applies. So a receipt shows that it is running, whatever was
+/// thought of it before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Presence {
     Heard,
-    Unheard,
     SwitchedOff,
+    Away,
+    /// Its labels rule out a match, and the query did not wait for it.
+    NotAsked,
+    Unheard,
 }
 
 impl Receipts {
-    pub fn new(topology: Arc<Topology>, switched_off: &[AgentId]) -> Self {
+    pub fn new(topology: Arc<Topology>, absences: &Absences) -> Self {
+        let nobody = vec![Seats::default(); topology.parts.len()];
         Self {
-            heard: vec![Seats::default(); topology.parts.len()],
-            noticed: topology.seats_of(switched_off.iter().copied()),
+            heard: nobody.clone(),
+            noticed: topology.seats_of(absences.switched_off.iter().copied()),
+            away: topology.seats_of(absences.away.iter().copied()),
+            cut_off: topology.seats_of(absences.cut_off.iter().copied()),
+            excused: nobody,
             verdicts: vec![Verdicts::default(); topology.hosts.len()],
             topology,
         }
@@ -70,14 +98,20 @@ impl Receipts {
         self.heard[part] |= aggregate.seats();
     }
 
-    /// A receipt shows that a host is running, whatever notice it gave.
+    /// Makes these seats [`Presence::NotAsked`] where they would be unheard. Only for one query's
+    /// own copy of the receipts.
+    pub fn excuse(&mut self, part: usize, seats: Seats) {
+        self.excused[part] = seats;
+    }
+
     pub fn seats(&self, part: usize, presence: Presence) -> Seats {
+        let silent = || self.topology.parts[part].seats - self.heard[part] - self.noticed[part];
         match presence {
             Presence::Heard => self.heard[part],
             Presence::SwitchedOff => self.noticed[part] - self.heard[part],
-            Presence::Unheard => {
-                self.topology.parts[part].seats - self.heard[part] - self.noticed[part]
-            }
+            Presence::Away => silent() & self.away[part],
+            Presence::NotAsked => (silent() - self.away[part]) & self.excused[part],
+            Presence::Unheard => silent() - self.away[part] - self.excused[part],
         }
     }
 
@@ -89,16 +123,14 @@ impl Receipts {
     /// `None` if the agent is not a member.
     pub fn presence(&self, agent: AgentId) -> Option<Presence> {
         let Place { part, seat } = self.topology.place(agent)?;
-        Some(
-            match (
-                self.heard[part as usize].contains(seat),
-                self.noticed[part as usize].contains(seat),
-            ) {
-                (true, _) => Presence::Heard,
-                (false, true) => Presence::SwitchedOff,
-                (false, false) => Presence::Unheard,
-            },
-        )
+        let kinds = [
+            (&self.heard, Presence::Heard),
+            (&self.noticed, Presence::SwitchedOff),
+            (&self.away, Presence::Away),
+            (&self.excused, Presence::NotAsked),
+        ];
+        let first = kinds.into_iter().find(|(seats, _)| seats[part as usize].contains(seat));
+        Some(first.map_or(Presence::Unheard, |(_, presence)| presence))
     }
 
     /// `None` if the host was not heard.
@@ -108,11 +140,37 @@ impl Receipts {
             .then(|| self.verdicts[self.topology.host_index(place)])
     }
 
-    /// How many of a part's hosts have said that they match.
-    pub fn matches(&self, part: usize, query: usize) -> u32 {
-        let part = &self.topology.parts[part];
-        let verdicts = &self.verdicts[part.first..][..part.seats.len()];
-        verdicts.iter().filter(|it| it.get(query) == Verdict::Match).count() as u32
+    /// The seats of a part whose hosts have said that they match, or that the question failed.
+    pub fn said(&self, part: usize, query: usize, verdict: Verdict) -> Seats {
+        let Part { first, seats, .. } = self.topology.parts[part];
+        let all = seats.iter().zip(&self.verdicts[first..]);
+        let said: Seats = all.filter(|(_, it)| it.get(query) == verdict).map(|it| it.0).collect();
+        said & self.heard[part]
+    }
+
+    /// What became of every host in the query at this position in the batch.
+    pub fn host_sets(&self, query: usize) -> HostSets {
+        let set = |seats: &dyn Fn(usize) -> Seats| {
+            (0..self.heard.len()).flat_map(|part| self.topology.agents(part, seats(part))).collect()
+        };
+        HostSets {
+            matched: set(&|part| self.said(part, query, Verdict::Match)),
+            failed: set(&|part| self.said(part, query, Verdict::Error)),
+            unheard: self.agents(Presence::Unheard).collect(),
+            cut_off: set(&|part| self.seats(part, Presence::Unheard) & self.cut_off[part]),
+            away: self.agents(Presence::Away).collect(),
+            switched_off: self.agents(Presence::SwitchedOff).collect(),
+            not_asked: self.agents(Presence::NotAsked).collect(),
+        }
+    }
+
+    /// The counts in the parts that were waited for, which show how often hosts go missing. In the
+    /// other parts only the quick hosts are counted.
+    pub fn baseline(&self) -> HostCounts {
+        let mut counts = HostCounts::default();
+        let awaited = (0..self.heard.len()).filter(|&part| self.excused[part].is_empty());
+        awaited.for_each(|part| counts += self.counts_in(part..part + 1));
+        counts
     }
 
     pub fn counts(&self) -> HostCounts {
@@ -126,10 +184,10 @@ impl Receipts {
     }
 
     pub fn counts_of(&self, part: usize, seats: Seats) -> HostCounts {
-        let [heard, unheard, switched_off] =
-            [Presence::Heard, Presence::Unheard, Presence::SwitchedOff]
+        let [heard, unheard, away, switched_off] =
+            [Presence::Heard, Presence::Unheard, Presence::Away, Presence::SwitchedOff]
                 .map(|presence| (self.seats(part, presence) & seats).len() as u32);
-        HostCounts { heard, unheard, switched_off }
+        HostCounts { heard, unheard, away, switched_off }
     }
 
     pub fn count(&self, agents: &[AgentId]) -> HostCounts {
@@ -138,7 +196,9 @@ impl Receipts {
             *match presence {
                 Presence::Heard => &mut counts.heard,
                 Presence::Unheard => &mut counts.unheard,
+                Presence::Away => &mut counts.away,
                 Presence::SwitchedOff => &mut counts.switched_off,
+                Presence::NotAsked => continue,
             } += 1;
         }
         counts
@@ -147,9 +207,17 @@ impl Receipts {
     /// The stores that were not heard, and how many hosts each lacks.
     pub fn unheard_stores(&self) -> Vec<(StoreId, u32)> {
         let stores = self.topology.stores().map(|(store, parts)| (store, self.counts_in(parts)));
-        let fleet = self.counts();
+        let fleet = self.baseline();
         let unheard = stores.filter(|(_, counts)| counts.is_dark_for(fleet));
         unheard.map(|(store, counts)| (store, counts.unheard)).collect()
+    }
+
+    /// Takes a host's verdict on the first query as if its receipt had come.
+    #[cfg(test)]
+    pub fn hear(&mut self, agent: AgentId, verdict: Verdict) {
+        let place = self.topology.place(agent).unwrap();
+        self.heard[place.part as usize].insert(place.seat);
+        self.verdicts[self.topology.host_index(place)] = [verdict].into_iter().collect();
     }
 
     fn index(&self, part: usize, seat: u8) -> usize {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tallyproof_sketch::HostCounts;
+use tallyproof_sketch::{HostCounts, Sketch};
 
 use super::{Batch, Presence};
 use crate::{Time, rtt::RttEstimator, tuning::TUNING};
@@ -160,7 +160,8 @@ impl Batch {
         let sent_at = self.orders.sent_at;
         // If no witness at all has come, they are more likely queued than lost, so do not repeat.
         // The exception is a query with so few witnesses that one burst could take them all.
-        let is_queued = left.witnesses >= self.needed_witnesses() && left.witnesses > TUNING.decoys;
+        let is_queued =
+            left.witnesses >= self.needed_witnesses() && left.witnesses > Sketch::NON_MATCHES;
         let repeats = self.repeats() && !is_queued;
         // The first receipts and the first witnesses measure the links, so they are waited for.
         let is_measuring = trip.number == 0 || (trip.number == 1 && trip.witnesses > 0);
@@ -185,7 +186,7 @@ impl Batch {
         let new_silence = |part: usize| HostCounts {
             heard: (self.parts[part].expected.len() - self.missing_in(part).len()) as u32,
             unheard: self.missing_in(part).len() as u32,
-            switched_off: 0,
+            ..HostCounts::default()
         };
         let is_rescuing = |at: usize| self.parts[at].rescued > 0 && !self.missing_in(at).is_empty();
 

@@ -9,9 +9,7 @@ use std::{
 
 use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{
-    Coverage, HostCounts, Rank, Statement, Tolerance, Verdict, chance_of_at_least,
-};
+use tallyproof_sketch::{HostCounts, Statement, Tolerance, Verdict, chance_of_at_least};
 
 use crate::querier::batch::{OpenQuery, Presence, Receipts};
 
@@ -65,7 +63,7 @@ struct Exposure {
     decoys: Vec<AgentId>,
     matched: u32,
     /// See [`usual_silence`].
-    silence: f64,
+    silence: [(Finding, f64); 2],
 }
 
 /// What a query shows about an earlier match of its question.
@@ -73,9 +71,8 @@ struct Exposure {
 enum Finding {
     MayMatch,
     NoMatch,
-    /// Evidence does not say on which hosts a question failed.
-    NoMatchOrFailed,
     Unheard,
+    Away,
     Unknown,
 }
 
@@ -118,6 +115,7 @@ impl EarlierMatches {
             Some(Verdict::NoMatch) => Finding::NoMatch,
             Some(_) => Finding::MayMatch,
             None if receipts.presence(agent) == Some(Presence::Unheard) => Finding::Unheard,
+            None if receipts.presence(agent) == Some(Presence::Away) => Finding::Away,
             None => Finding::Unknown,
         };
         self.remember(&query.request.expression, query.request.unix_ms, exposure, finding);
@@ -125,37 +123,24 @@ impl EarlierMatches {
 
     /// Adds what another querier's answer revealed.
     pub fn remember_saved(&mut self, unix_ms: u64, saved: &Statement) {
-        let Coverage { fleet, matched, failed, .. } = saved.coverage;
-        let (matches, decoys): (Vec<_>, Vec<_>) =
-            saved.witnesses.iter().partition(|it| it.verdict == Verdict::Match);
-        let withheld = saved.withheld.clone();
-        let sample: HashSet<_> =
-            matches.iter().map(|it| it.agent).chain(withheld.clone()).collect();
+        let (hosts, withheld) = (&saved.hosts, saved.withheld.clone());
+        let shown = saved.witnesses.iter().map(|it| it.agent).chain(saved.not_awaited.iter());
+        let (mut matches, decoys): (Vec<_>, Vec<_>) =
+            shown.partition(|&it| hosts.matched.contains(it));
         // The query that revealed the hidden hosts to the relays may never have been saved.
-        let matches = matches.iter().map(|it| it.agent).chain(withheld.clone());
-        let matches = matches.chain(saved.hidden_matches.iter()).collect();
-        let decoys = decoys.iter().map(|it| it.agent).collect();
-        let silence = usual_silence(fleet, saved.tolerance);
-        let exposure = Exposure { matches, withheld, decoys, matched, silence };
+        matches.extend(withheld.iter().copied().chain(saved.hidden_matches.iter()));
+        let silence = usual_silence(saved.coverage.fleet, saved.tolerance);
+        let exposure =
+            Exposure { matches, withheld, decoys, matched: saved.coverage.matched, silence };
 
-        // Evidence lists every match under its cutoff, so the other hosts there that were heard no
-        // longer match, unless the question failed on some.
         let is_latest = self.find(&saved.expression).is_none_or(|it| it.unix_ms <= unix_ms);
-        let [unheard, off] =
-            [&saved.unheard, &saved.switched_off_matches].map(|it| Vec::from_iter(it.iter()));
-        let finding = |agent| {
-            let is_covered = saved.cutoff.covers(Rank::of(&saved.rank_key, agent));
-            if !is_latest || !is_covered || off.binary_search(&agent).is_ok() {
-                Finding::Unknown
-            } else if unheard.binary_search(&agent).is_ok() {
-                Finding::Unheard
-            } else if sample.contains(&agent) {
-                Finding::MayMatch
-            } else if failed > 0 {
-                Finding::NoMatchOrFailed
-            } else {
-                Finding::NoMatch
-            }
+        let finding = |agent| match hosts.verdict(agent) {
+            _ if !is_latest => Finding::Unknown,
+            Some(Verdict::NoMatch) => Finding::NoMatch,
+            Some(_) => Finding::MayMatch,
+            None if hosts.unheard.contains(agent) => Finding::Unheard,
+            None if hosts.away.contains(agent) => Finding::Away,
+            None => Finding::Unknown,
         };
         self.remember(&saved.expression, unix_ms, exposure, finding);
     }
@@ -220,16 +205,16 @@ impl EarlierMatches {
         self.find(expression).map_or(0, |asked| asked.listed().filter(is_unconfirmed).count())
     }
 
-    /// The earlier matches that are unheard, and those that are switched off. Only hosts that
-    /// `could_match` the present question count.
+    /// The earlier matches that are unheard or away, and those that are switched off. Only hosts
+    /// that `could_match` the present question count.
     pub fn missing(
         &self,
         present: Present<'_>,
         receipts: &Receipts,
         could_match: impl Fn(AgentId) -> bool,
     ) -> [Missing; 2] {
-        let fleet = receipts.counts();
-        let [mut unheard, mut off] = [Missing::default(), Missing::default()];
+        let fleet = receipts.baseline();
+        let [mut silent, mut off] = [Missing::default(), Missing::default()];
         for asked in &self.0 {
             let [matches, mut excused] =
                 [&asked.matches, &asked.excused].map(|it| receipts.count(it));
@@ -241,9 +226,9 @@ impl EarlierMatches {
             let mut witnesses = receipts.count(&asked.decoys);
             witnesses += matches;
             let threshold = FALSE_ALARMS / if is_same { 2.0 } else { 2.0 * self.0.len() as f64 };
-            for (missing, presence) in
-                [(&mut unheard, Presence::Unheard), (&mut off, Presence::SwitchedOff)]
-            {
+            for presence in [Presence::Unheard, Presence::Away, Presence::SwitchedOff] {
+                let missing =
+                    if presence == Presence::SwitchedOff { &mut off } else { &mut silent };
                 let is_unlikely = |some| chance(some, fleet, presence) < threshold;
                 let is_unexplained = is_unlikely(matches) || is_unlikely(witnesses);
                 let is_missing =
@@ -266,7 +251,7 @@ impl EarlierMatches {
                 }
             }
         }
-        [unheard, off]
+        [silent, off]
     }
 }
 
@@ -280,18 +265,24 @@ impl Asked {
     /// chance explains the silent matches, the same share of them is excused, oldest first.
     ///
     /// Also returns how many hosts were cured beside the silent ones that it excuses.
-    fn to_excuse(&self, silence: f64, finding: impl Fn(AgentId) -> Finding) -> (Vec<AgentId>, u32) {
+    fn to_excuse(
+        &self,
+        silence: [(Finding, f64); 2],
+        finding: impl Fn(AgentId) -> Finding,
+    ) -> (Vec<AgentId>, u32) {
         let found = Vec::from_iter(self.matches.iter().rev().map(|&it| (it, finding(it))));
         let all = |kind| found.iter().filter(move |it| it.1 == kind).map(|it| it.0);
-        let [cured, unsure, left, silent] =
-            [Finding::NoMatch, Finding::NoMatchOrFailed, Finding::MayMatch, Finding::Unheard]
-                .map(|it| all(it).count());
-        let gone = cured + unsure;
-        let chance = chance_of_at_least(silent as u64, (gone + left + silent) as u64, silence);
-        let share = if chance < FALSE_ALARMS { 0 } else { silent * gone / (gone + left).max(1) };
-        let silent = all(Finding::Unheard).filter(|it| !self.spoiled.contains(it)).take(share);
-        let excused = silent.chain(all(Finding::NoMatchOrFailed)).collect();
-        (excused, if share > 0 { cured as u32 } else { 0 })
+        let [cured, left] = [Finding::NoMatch, Finding::MayMatch].map(|it| all(it).count());
+        let mut excused = Vec::new();
+        for (kind, rate) in silence {
+            let silent = all(kind).count();
+            let chance = chance_of_at_least(silent as u64, (cured + left + silent) as u64, rate);
+            let share =
+                if chance < FALSE_ALARMS { 0 } else { silent * cured / (cured + left).max(1) };
+            excused.extend(all(kind).filter(|it| !self.spoiled.contains(it)).take(share));
+        }
+        let cured = if excused.is_empty() { 0 } else { cured as u32 };
+        (excused, cured)
     }
 
     /// How many matches of the present query each of this question's remembered matches represents.
@@ -337,16 +328,21 @@ impl Asked {
 fn chance(some: HostCounts, fleet: HostCounts, presence: Presence) -> f64 {
     let share = |counts: HostCounts| match presence {
         Presence::SwitchedOff => (u64::from(counts.switched_off), counts.total()),
+        Presence::Away => (u64::from(counts.away), counts.total()),
         _ => (u64::from(counts.unheard), counts.running()),
     };
     let ((missing, hosts), (all_missing, all)) = (share(some), share(fleet));
     chance_of_at_least(missing, hosts, (all_missing as f64 / all.max(1) as f64).max(LEAST_RATE))
 }
 
-/// The share of hosts that may be unheard by chance. It is capped at the tolerance, so that relays
-/// cannot have hidden matches excused by silencing much of the fleet for one query.
-fn usual_silence(fleet: HostCounts, tolerance: Tolerance) -> f64 {
-    fleet.unheard_share().min(f64::from(tolerance.unheard_ppm) / 1e6).max(LEAST_RATE)
+/// The shares of hosts that may be unheard, and away, by chance. They are capped at the tolerances,
+/// so that relays cannot have hidden matches excused by silencing much of the fleet for one query.
+fn usual_silence(fleet: HostCounts, tolerance: Tolerance) -> [(Finding, f64); 2] {
+    let capped = |share: f64, ppm| share.min(f64::from(ppm) / 1e6).max(LEAST_RATE);
+    [
+        (Finding::Unheard, capped(fleet.unheard_share(), tolerance.unheard_ppm)),
+        (Finding::Away, capped(fleet.away_share(), tolerance.silent_ppm)),
+    ]
 }
 
 fn latest(new: Vec<AgentId>, old: impl Iterator<Item = AgentId>, most: usize) -> Vec<AgentId> {

@@ -83,10 +83,9 @@ impl Evidence {
             HostState::Matched => self.matches().map(|witness| witness.agent).collect(),
             HostState::Unheard => self.silent.iter().map(|entry| entry.of.agent).collect(),
             HostState::Withheld => Vec::new(),
-            HostState::Failed | HostState::SwitchedOff => return Ok(None),
+            _ => return Ok(None),
         };
-        let checker = self.checker(registry)?;
-        agents.iter().try_for_each(|&agent| checker.member(agent).map(drop))?;
+        let agents = self.checker(registry)?.members(agents)?;
         let witnessed = self.witnesses.iter().map(|entry| entry.of.agent).collect();
         let sampled = state == HostState::Unheard || self.cutoff != Cutoff::ALL;
         Ok(Some(AgentList { state, agents, sampled, witnessed }))

@@ -25,14 +25,14 @@ pub const REFUSED: u8 = 5;
   tallyproof ask 'patch == "7.2" && "CVE-2026-31337" in signatures'
   tallyproof ask 'region == "west" && version(patch) < "7.10"' --all
   tallyproof ask 'size(signatures) > 0' --by patch
-  tallyproof ask 'patch == "7.2"' --census --by region --export unpatched.csv
+  tallyproof ask 'patch == "7.2"' --by region --export unpatched.csv
   tallyproof ask --named unpatched --json | jq -r '.hosts[]'"#)]
 pub struct Ask {
     #[command(flatten)]
     wording: Wording,
-    /// Count exactly at any size, and save the lists of matching, failed and unheard hosts
-    #[arg(long)]
-    census: bool,
+    /// Changes nothing, since every count is exact and every answer lists its hosts
+    #[arg(long = "census", hide = true)]
+    _census: bool,
     /// Break the matches down by the value of this CEL expression
     #[arg(long, value_name = "EXPR")]
     by: Option<String>,
@@ -64,7 +64,7 @@ impl Ask {
     pub fn run(self) -> Result<ExitCode> {
         let client = self.connection.client()?;
         let expression = self.wording.expression(&client)?;
-        let options = AskOptions { census: self.census, group_by: self.by };
+        let options = AskOptions { group_by: self.by };
         let reply = ask(&client, &expression, &options);
         if self.json {
             print_json(&reply.body)?;

@@ -33,10 +33,12 @@ pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Re
     print(client.into_iter().flat_map(|client| likely_mistakes(client, answer)))?;
     print(bar(answer))?;
     print(groups::chart(answer, in_full))?;
-    match client.filter(|_| answer.census && answer.saved) {
-        Some(client) if in_full => return census_in_full(answer, client),
-        Some(_) => print(hosts(answer, client, limit).into_iter().chain(census_lists(answer)))?,
-        None => print(hosts(answer, client, limit))?,
+    match client.filter(|_| explain::has_full_lists(answer) && answer.saved) {
+        Some(client) if in_full => return saved_lists(answer, client),
+        _ => print(hosts(answer, client, limit))?,
+    }
+    if client.is_some() && has_more_matches(answer) {
+        print([paint(DIM, format!("  {}", how_to_list(answer)))])?;
     }
     print(missing(answer, limit))?;
     print(unheard(answer, client.is_some() && answer.saved, limit))?;
@@ -44,7 +46,7 @@ pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Re
 }
 
 /// One name to a line, since there may be hundreds of thousands.
-fn census_in_full(answer: &Answer, client: &Client) -> io::Result<()> {
+fn saved_lists(answer: &Answer, client: &Client) -> io::Result<()> {
     for (title, state) in [
         ("Hosts that match", HostState::Matched),
         ("Hosts on which the question failed", HostState::Failed),
@@ -58,17 +60,19 @@ fn census_in_full(answer: &Answer, client: &Client) -> io::Result<()> {
     print(relays(answer, usize::MAX))
 }
 
-fn census_lists(answer: &Answer) -> [String; 3] {
-    let show = format!("  tallyproof show {} --export hosts.csv", answer.id);
-    let lists = "For every matching, failed and unheard host, add --all, or run:";
-    [String::new(), paint(DIM, lists), paint(DIM, show)]
+/// Whether more matches are saved with the answer than its `hosts` field lists.
+fn has_more_matches(answer: &Answer) -> bool {
+    explain::has_full_lists(answer) && answer.saved && explain::lists_only_some(answer)
 }
 
-/// A warning that a census's `hosts` field lists only some of the matches.
+fn how_to_list(answer: &Answer) -> String {
+    format!("For every match: tallyproof show {} --hosts matched", answer.id)
+}
+
+/// A warning that the `hosts` field lists only some of the matches.
 pub fn partial_hosts(answer: &Answer) -> Option<String> {
-    let all = format!("For every match: tallyproof show {} --hosts matched", answer.id);
-    (answer.census && answer.saved && explain::lists_only_some(answer))
-        .then(|| format!("`hosts` has only the matches that signed. {all}"))
+    has_more_matches(answer)
+        .then(|| format!("`hosts` has only the matches that signed. {}", how_to_list(answer)))
 }
 
 pub fn saved(answer: &Answer) -> io::Result<()> {
@@ -83,7 +87,7 @@ pub fn unsaved(answer: &Answer) -> Option<String> {
 
 pub fn tone(answer: &Answer) -> Style {
     match answer.status {
-        Status::Verified if !explain::fails_nearly_everywhere(answer) => GREEN,
+        Status::Verified if !explain::fails_too_often(answer) => GREEN,
         Status::Refused => RED,
         _ => YELLOW,
     }
@@ -93,6 +97,9 @@ pub fn tone(answer: &Answer) -> Style {
 pub fn count(answer: &Answer) -> String {
     match answer.count {
         Some(count) if answer.exact => number(count),
+        Some(count) if explain::has_full_lists(answer) && answer.status == Status::Verified => {
+            number(count)
+        }
         Some(count) if explain::is_sample(answer) => format!("~{}", number(count)),
         Some(count) => format!("{}+", number(count)),
         None => "?".into(),
@@ -105,10 +112,10 @@ pub fn warnings(answer: &Answer) -> Vec<String> {
     answer.warnings.iter().map(line).collect()
 }
 
-/// Lists unknown fact names, if the question or its `group_by` failed on nearly every host.
+/// Lists unknown fact names, if the question or its `group_by` failed on too many hosts.
 pub fn likely_mistakes(client: &Client, answer: &Answer) -> Vec<String> {
     let has_no_value = matches!(answer.groups.as_deref(), Some([only]) if only.failed);
-    let question = explain::fails_nearly_everywhere(answer).then_some(&answer.expression);
+    let question = explain::fails_too_often(answer).then_some(&answer.expression);
     let failed = question.into_iter().chain(answer.group_by.iter().filter(|_| has_no_value));
     failed.flat_map(|expression| unknown_facts(client, expression)).collect()
 }
@@ -152,9 +159,6 @@ fn summary(answer: &Answer) -> Vec<String> {
     }
     text += explain::advice(answer);
     lines.extend(wrap("", text.split(' ')));
-    if answer.census {
-        lines.extend(wrap("", explain::census_basis(answer).split(' ')));
-    }
     lines.extend(answer.facts_age_s.filter(|&age_s| age_s > 0).map(facts_age));
     lines
 }

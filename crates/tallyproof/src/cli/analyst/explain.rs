@@ -24,7 +24,8 @@ pub fn split(answer: &Answer) -> Split {
     let matched = answer.matching_receipts.or(answer.count).unwrap_or(0);
     let (complement, switched_off) = (answer.complement.unwrap_or(0), answer.switched_off);
     let heard = matched + complement;
-    let failed = complement.min((answer.error_share * heard as f64).round() as u64);
+    let failed = complement
+        .min((answer.error_share * heard.saturating_sub(answer.not_asked) as f64).round() as u64);
     let unheard = answer.registered.saturating_sub(heard + switched_off);
     Split { matched, not_matched: complement - failed, failed, unheard, switched_off }
 }
@@ -34,9 +35,15 @@ pub fn has_receipts(answer: &Answer) -> bool {
     answer.matching_receipts.is_some() || answer.unheard_count + answer.switched_off > 0
 }
 
+/// Whether the count is that of the receipts, and every match is saved with the answer. Before
+/// evidence version 3, that took a census.
+pub fn has_full_lists(answer: &Answer) -> bool {
+    answer.estimate.is_some() || answer.census
+}
+
 /// Whether the count is scaled up from a sample of the matches.
 pub fn is_sample(answer: &Answer) -> bool {
-    !answer.exact && !answer.census && lists_only_some(answer)
+    !answer.exact && !has_full_lists(answer) && lists_only_some(answer)
 }
 
 /// Whether `hosts` has fewer matches than were counted.
@@ -46,31 +53,37 @@ pub fn lists_only_some(answer: &Answer) -> bool {
 
 /// The question with its options, as they would be given to `ask`.
 pub fn question(answer: &Answer) -> String {
-    let census = if answer.census { "  --census" } else { "" };
     let by = answer.group_by.as_ref().map(|by| format!("  --by {by}")).unwrap_or_default();
-    format!("{}{census}{by}", answer.expression)
+    format!("{}{by}", answer.expression)
 }
 
-/// Which part of a census the evidence proves, and which rests on the querier's word.
-pub fn census_basis(answer: &Answer) -> String {
-    let proven = match (answer.count, answer.hosts.len() as u64) {
-        (None | Some(0), _) => "There is no match for the evidence to prove.".into(),
-        (Some(count), signed) if count == signed => "Every match signed the evidence.".into(),
-        (Some(count), signed) => {
+/// Which part of an answer the evidence proves, and which rests on the querier's word.
+pub fn basis(answer: &Answer) -> Option<String> {
+    let count = answer.count.filter(|_| has_full_lists(answer))?;
+    let mut text = match answer.hosts.len() as u64 {
+        _ if count == 0 => "There is no match for the evidence to prove.".into(),
+        signed if count == signed => "Every match signed the evidence.".into(),
+        signed => {
             format!("Of the {} matches, {} signed the evidence.", number(count), number(signed))
         }
     };
-    format!(
-        "{proven} The rest of this census comes from receipts, and rests on the querier's word."
-    )
+    if let (Some(matches), Some(others)) = (answer.estimate, answer.complement_estimate) {
+        let [matches, others] = [matches, others].map(number);
+        text += &format!(
+            " The witnesses alone give estimates of {matches} that match and {others} that do not."
+        );
+    }
+    Some(text + " The rest comes from receipts, and rests on the querier's word.")
 }
 
 pub fn switched_off_share(answer: &Answer) -> f64 {
     answer.switched_off as f64 / answer.registered.max(1) as f64
 }
 
-pub fn fails_nearly_everywhere(answer: &Answer) -> bool {
-    answer.error_share >= NEARLY_ALL
+/// Whether the question failed on so many hosts that it has not been answered.
+pub fn fails_too_often(answer: &Answer) -> bool {
+    let reason = answer.reason.as_deref().unwrap_or_default();
+    answer.error_share >= NEARLY_ALL || reason.starts_with("the question failed")
 }
 
 pub fn status(answer: &Answer) -> &'static str {
@@ -87,11 +100,14 @@ pub fn status(answer: &Answer) -> &'static str {
 pub fn headline(answer: &Answer) -> String {
     let Some(count) = answer.count else { return "No answer from the fleet".into() };
     let matches = match count {
-        0 if fails_nearly_everywhere(answer) => "the question failed on nearly all the rest".into(),
+        0 if answer.error_share >= NEARLY_ALL => {
+            "the question failed on nearly all the rest".into()
+        }
         0 => "no match among the rest".into(),
         _ if is_sample(answer) => format!("about {} hosts match", number(count)),
         _ => {
-            let bound = if answer.exact { "" } else { "at least " };
+            let is_whole = has_full_lists(answer) && answer.status == Status::Verified;
+            let bound = if answer.exact || is_whole { "" } else { "at least " };
             let verb = if count == 1 { "matches" } else { "match" };
             format!("{bound}{} {verb}", plural(count, "host"))
         }
@@ -99,7 +115,10 @@ pub fn headline(answer: &Answer) -> String {
     match answer.status {
         Status::Suspect if is_much_withheld(answer) => withholding(answer),
         Status::Suspect => format!("{}; {matches}", absence(answer)),
-        _ if fails_nearly_everywhere(answer) => "The question failed on nearly every host".into(),
+        _ if answer.error_share >= NEARLY_ALL => "The question failed on nearly every host".into(),
+        _ if fails_too_often(answer) => {
+            format!("The question failed on {}; {matches}", plural(split(answer).failed, "host"))
+        }
         Status::Incomplete if count == 0 => "Time ran out before any match was proven".into(),
         Status::Incomplete => format!("Time ran out; so far, {matches}"),
         _ if count > 0 => matches[..1].to_uppercase() + &matches[1..],
@@ -112,6 +131,7 @@ pub fn headline(answer: &Answer) -> String {
 pub fn account(answer: &Answer) -> String {
     match gaps(answer).join(", ") {
         gaps if !gaps.is_empty() => format!("Not in the count: {gaps}."),
+        _ if answer.not_asked > 0 => "Every host that could match was heard.".into(),
         _ if has_receipts(answer) => "Every registered host was heard.".into(),
         _ => "No host was seen to be missing, but only a sample was checked.".into(),
     }
@@ -142,8 +162,8 @@ fn gaps(answer: &Answer) -> Vec<String> {
     // In answers from the first release the estimated parts may not add up, so a remainder counts
     // as unheard only if the answer reports silence.
     let unheard = if answer.silent_share > 0.0 || answer.count.is_none() { unheard } else { 0 };
-    // A census includes withheld matches in its count.
-    let withheld = if answer.census { 0 } else { answer.withheld_hosts.len() as u64 };
+    // A count from receipts includes the withheld matches.
+    let withheld = if has_full_lists(answer) { 0 } else { answer.withheld_hosts.len() as u64 };
     let withheld = (withheld > 0).then(|| match is_sample(answer) {
         true => format!("{} of the matches withheld", percent(withheld_share(answer))),
         false => format!("{} withheld", plural(withheld, "matching host")),
@@ -200,7 +220,7 @@ pub fn advice(answer: &Answer) -> &'static str {
             "Treat the missing hosts as unknown, not as clean. Ask again when more are on."
         }
         Status::Suspect => "Treat the missing hosts as unknown, not as clean.",
-        _ if fails_nearly_everywhere(answer) => "A host that fails is not a host that said no.",
+        _ if fails_too_often(answer) => "A host that fails is not a host that said no.",
         Status::Verified if answer.silent_share > 0.0 => {
             "Every witness is valid, and no more hosts are unheard than is tolerated."
         }

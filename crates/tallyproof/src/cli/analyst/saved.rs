@@ -72,13 +72,18 @@ pub struct Show {
 enum Hosts {
     /// They match
     Matched,
-    /// The question failed on them. Only a census lists these
+    /// The question failed on them
     Failed,
-    /// They had given notice that they were off. Only a census lists these
+    /// They had given notice that they were off
     #[value(alias = "switched_off")]
     SwitchedOff,
     /// They were asked, were not heard, and gave no notice
     Unheard,
+    /// They are unheard, and have for long been neither heard nor checked in
+    Away,
+    /// They are unheard, and have checked in since they fell silent
+    #[value(alias = "cut_off")]
+    CutOff,
     /// Their receipt says that they match, and their witness never arrived
     Withheld,
 }
@@ -194,6 +199,8 @@ impl From<Hosts> for HostState {
             Hosts::Failed => Self::Failed,
             Hosts::SwitchedOff => Self::SwitchedOff,
             Hosts::Unheard => Self::Unheard,
+            Hosts::Away => Self::Away,
+            Hosts::CutOff => Self::CutOff,
             Hosts::Withheld => Self::Withheld,
         }
     }

@@ -60,9 +60,8 @@ struct Row<'a> {
 
 /// List a saved answer's hosts
 ///
-/// All the hosts in this state that the answer's evidence knows of. That is every unheard host,
-/// and every match unless `sampled` is true. A census has every match, and it alone has the hosts
-/// that `failed` or were `switched_off`.
+/// Every host in this state. `unheard` includes `away` and `cut_off`. Answers from before evidence
+/// version 3 have fewer lists, and only a sample of the matches where `sampled` is true.
 #[utoipa::path(get, path = "/v1/queries/{id}/hosts", tag = "queries", operation_id = "answer_hosts",
     params(("id" = String, Path), WhichHosts),
     responses((status = 200, description = "The hosts.", body = HostList)))]
@@ -127,7 +126,9 @@ async fn read(
         let list = |&state: &HostState| {
             saved.get(&registry, state).map_err(unreadable)?.ok_or_else(|| {
                 let state = state.name();
-                Refusal::bad_request(format!("only a census lists `{state}` hosts: ask for one"))
+                Refusal::bad_request(format!(
+                    "this answer is from a release that kept no list of `{state}` hosts: ask again"
+                ))
             })
         };
         let states = if state.is_some() { state.as_slice() } else { saved.states() };

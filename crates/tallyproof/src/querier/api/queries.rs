@@ -30,10 +30,9 @@ pub struct Ask {
     #[serde(rename = "where")]
     #[schema(example = r#"patch == "7.2""#)]
     expression: String,
-    /// Give the exact count at any size, and save the lists of hosts that matched, failed, were
-    /// switched off and were not heard.
-    #[serde(default)]
-    census: bool,
+    /// Changes nothing: every answer has the exact count, and saves its lists of hosts.
+    #[serde(default, rename = "census")]
+    _census: bool,
     /// A CEL expression of any type, by whose value the matches are broken down. One that reads a
     /// sensitive fact needs the right to see those.
     #[schema(example = "patch")]
@@ -92,7 +91,7 @@ pub async fn ask(
     let timeout = ask.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
     let request = pipeline::Request {
         expression: ask.expression,
-        options: AskOptions { census: ask.census, group_by },
+        options: AskOptions { group_by },
         asker: token.name,
         idempotency_key: idempotency_key(&headers)?,
         only_if_saved: ask.only_if_saved,

@@ -63,8 +63,7 @@ pub async fn check(service: &Service, question: &Question) -> Result<(), Refusal
 
 /// Says what the failures in an answer about indicators mean.
 pub fn warning(answer: &Answer) -> Option<String> {
-    let heard = answer.matching_receipts? + answer.complement?;
-    let failed = (answer.error_share * heard as f64).round() as u64;
+    let failed = answer.failed_count;
     if failed == 0 || !answer.expression.contains(VERDICTS) {
         return None;
     }

@@ -1,19 +1,22 @@
 //! Every host's verdict, which a census adds to its evidence.
 
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Registry};
+use tallyproof_registry::Registry;
 
-use super::{Checker, Rejection, Statement};
-use crate::{AgentSet, Rank, Tally, Verdict, groups::Breakdown};
+use super::{Statement, runs::Runs};
+use crate::{
+    Rank, Verdict,
+    evidence::{Checker, Rejection},
+};
 
 /// The verdicts in the receipts, which only the querier could check. A member that is in none of
 /// these sets, and is not unheard, did not match. Agent IDs are permanent, so any later registry
 /// can supply the host names.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Census {
-    pub matched: AgentSet,
-    pub failed: AgentSet,
-    pub switched_off: AgentSet,
+    pub matched: Runs,
+    pub failed: Runs,
+    pub switched_off: Runs,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,23 +57,5 @@ impl Census {
         let agrees = said.all(|(agent, verdict)| entries[agent.index()] == Entry::Heard(verdict))
             && sampled.count() == statement.matches().count() + statement.withheld.len();
         agrees.then_some(()).ok_or(Rejection::WrongCensus)
-    }
-
-    /// Exact groups, if `group_by` is a label that the registry has for every match.
-    pub(super) fn by_label(
-        &self,
-        statement: &Statement,
-        registry: &Registry,
-        tally: &Tally,
-    ) -> Option<Breakdown> {
-        let label: fn(&Registry, AgentId) -> &str = match statement.group_by.as_deref()? {
-            "store" => |it, agent| &it.stores[it.agents[agent.index()].store.index()].name,
-            "region" => |it, agent| &it.agents[agent.index()].region,
-            _ => return None,
-        };
-        let label = |agent| label(registry, agent);
-        let absent = statement.unheard.iter().chain(self.switched_off.iter());
-        let most_missing = tally.interval[1] - tally.count;
-        Some(Breakdown::of_labels(self.matched.iter().map(label), absent.map(label), most_missing))
     }
 }

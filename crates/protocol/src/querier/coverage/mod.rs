@@ -1,0 +1,256 @@
+//! Turns what a sweep collected for one query into its answer and evidence.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use tallyproof_question::Question;
+use tallyproof_registry::{AgentId, StoreId};
+use tallyproof_sketch::{
+    AgentSet, Answer, AskOptions, Checked, Coverage, Evidence, HostCounts, HostSets,
+    MAX_LISTED_HOSTS, Missed, OpenedWitness, Opening, Proof, Query, Sketch, Statement,
+    StoreMatches, Verdict,
+};
+
+use super::{
+    batch::{Presence, Receipts},
+    blame::{EarlierMatches, Missing, Present},
+    scope::scope,
+};
+use crate::wire::Seats;
+
+/// The fact that holds each indicator's verdict.
+const INDICATORS: &str = "indicators";
+
+/// All that is needed to answer one query. Working the answer out takes some milliseconds, and
+/// can be done on any thread.
+pub struct Collected {
+    asked: Asked,
+    sampled: Sampled,
+    receipts: Arc<Receipts>,
+    earlier: EarlierMatches,
+    /// The parts whose receipts the query did not wait for. Their hosts that are outside its scope,
+    /// and were not heard, count as not asked. Those in its scope are unheard all the same.
+    pub(super) parts_not_awaited: Vec<usize>,
+    pub(super) complete: bool,
+    pub(super) trips: u16,
+    pub(super) proofs: Vec<Proof>,
+    pub(super) suspected_relays: Vec<String>,
+}
+
+pub struct Asked {
+    pub expression: String,
+    pub options: AskOptions,
+    /// When it was asked and when it was answered, in Unix milliseconds.
+    pub times: [u64; 2],
+    pub query: Query,
+    /// The query's position in its batch.
+    pub index: usize,
+}
+
+/// A query's two sketches, which share one rank key, and the witnesses that came for them.
+///
+/// A sketch may lag behind the receipts. The evidence lists a host that ranks under its cutoff, and
+/// was never inserted, as not awaited.
+pub struct Sampled {
+    /// Of the hosts that match, with the capacity [`Sketch::MATCHES`].
+    pub matches: Sketch,
+    /// Of the other hosts that were heard, even if the question failed on them, with the capacity
+    /// [`Sketch::NON_MATCHES`].
+    pub complement: Sketch,
+    /// Each agrees with its host's receipt. Any that is above its cutoff is left out of the evidence.
+    pub witnesses: Vec<(Checked, Opening)>,
+    /// The matches whose witness the query did not wait for. Non-matches need not be here, since
+    /// any that has no witness counts as not awaited.
+    pub not_awaited: BTreeSet<AgentId>,
+}
+
+impl Sampled {
+    /// The matches in the sketch whose witness was waited for, and never came.
+    pub fn withheld(&self) -> Vec<AgentId> {
+        let signed: BTreeSet<_> = self.witnesses.iter().map(|(witness, _)| witness.agent).collect();
+        self.matches
+            .iter()
+            .filter(|it| !signed.contains(it) && !self.not_awaited.contains(it))
+            .collect()
+    }
+}
+
+impl Collected {
+    pub(super) fn new(
+        asked: Asked,
+        sampled: Sampled,
+        receipts: Arc<Receipts>,
+        earlier: EarlierMatches,
+    ) -> Self {
+        Self {
+            asked,
+            sampled,
+            receipts,
+            earlier,
+            parts_not_awaited: Vec::new(),
+            complete: false,
+            trips: 0,
+            proofs: Vec::new(),
+            suspected_relays: Vec::new(),
+        }
+    }
+
+    /// How many trips the query's batch had begun when the query was answered.
+    pub fn trips(&self) -> u16 {
+        self.trips
+    }
+
+    /// The counts of heard and unheard hosts, and the heard hosts on which the question failed.
+    pub fn failures(&self) -> (HostCounts, Vec<AgentId>) {
+        let verdict = |agent| Some(self.receipts.verdicts(agent)?.get(self.asked.index));
+        let heard = self.receipts.agents(Presence::Heard);
+        (self.receipts.counts(), heard.filter(|&it| verdict(it) == Some(Verdict::Error)).collect())
+    }
+
+    /// How many hosts matched this question before, and now fail it, or were not heard.
+    pub fn unconfirmed_matches(&self) -> u64 {
+        self.earlier.unconfirmed((&self.asked.expression, self.asked.index), &self.receipts) as u64
+    }
+
+    pub fn conclude(mut self) -> (Answer, Evidence) {
+        let topology = Arc::clone(&self.receipts.topology);
+        let (registry, scope) = (&*topology.registry, scope(&topology, &self.asked.expression));
+        for &part in &self.parts_not_awaited {
+            Arc::make_mut(&mut self.receipts)
+                .excuse(part, topology.parts[part].seats - scope[part]);
+        }
+        let (Asked { expression, index, query, .. }, receipts) = (&self.asked, &*self.receipts);
+        let hosts = receipts.host_sets(*index);
+        let is_in_scope = |agent| {
+            topology.place(agent).is_some_and(|it| scope[it.part as usize].contains(it.seat))
+        };
+        let present = Present { expression, index: *index, matched: hosts.matched.len() as u32 };
+        let [silent, off] = self.earlier.missing(present, receipts, is_in_scope);
+        let name = |&(store, _): &(StoreId, u32)| registry.stores[store.index()].name.clone();
+        let [asked_at, answered_at] = self.asked.times.map(rfc_3339);
+        let mut statement = Statement {
+            version: Statement::VERSION,
+            id: query.id,
+            expression: expression.clone(),
+            group_by: self.asked.options.group_by.clone(),
+            asked_at,
+            answered_at,
+            query: query.to_bytes(),
+            registry_version: registry.version,
+            tolerance: registry.settings.into(),
+            reads_indicators: Question::compile(expression)
+                .is_ok_and(|it| it.facts().any(|fact| fact == INDICATORS)),
+            complete: self.complete,
+            coverage: self.coverage(&hosts, &scope, &silent),
+            hosts,
+            rank_key: self.sampled.matches.key,
+            cutoff: self.sampled.matches.cutoff(),
+            complement_cutoff: self.sampled.complement.cutoff(),
+            witnesses: Vec::new(),
+            withheld: self.sampled.withheld(),
+            not_awaited: AgentSet::default(),
+            unheard_examples: self.unheard_examples(&scope, &silent),
+            silent_matches: silent.listed.into_iter().collect(),
+            hidden_matches: silent.hidden.into_iter().collect(),
+            switched_off_matches: off.listed.into_iter().collect(),
+            unheard_stores: receipts.unheard_stores().iter().map(name).collect(),
+            proofs: std::mem::take(&mut self.proofs),
+            suspected_relays: std::mem::take(&mut self.suspected_relays),
+        };
+        (statement.witnesses, statement.not_awaited) = self.testimony(&statement);
+        statement.conclude(registry, &topology.members, &topology.key)
+    }
+
+    /// The witnesses under the cutoffs, and the other hosts there that are not withheld. They are in
+    /// order of agent ID, so that a witness's position reveals nothing.
+    fn testimony(&self, statement: &Statement) -> (Vec<OpenedWitness>, AgentSet) {
+        let topology = &self.receipts.topology;
+        let held: HashMap<_, _> =
+            self.sampled.witnesses.iter().map(|it| (it.0.agent, it)).collect();
+        let (mut witnesses, mut not_awaited) = (Vec::new(), Vec::new());
+        for (agent, _) in statement.sampled(&topology.members) {
+            match held.get(&agent) {
+                Some(&&(witness, Opening { salt, verdict, value })) => {
+                    witnesses.push(OpenedWitness {
+                        host: topology.registry.agents[agent.index()].host.clone(),
+                        agent,
+                        verdict,
+                        salt,
+                        value: statement.group_by.is_some().then_some(value),
+                        signature: witness.signature,
+                    })
+                }
+                None if statement.withheld.contains(&agent) => {}
+                None => not_awaited.push(agent),
+            }
+        }
+        (witnesses, not_awaited.into_iter().collect())
+    }
+
+    fn coverage(&self, sets: &HostSets, scope: &[Seats], silent: &Missing) -> Coverage {
+        let (receipts, topology) = (&self.receipts, &self.receipts.topology);
+        let [not_asked, matched, failed] =
+            [&sets.not_asked, &sets.matched, &sets.failed].map(|set| set.len() as u32);
+        let (fleet, baseline) = (receipts.counts(), receipts.baseline());
+        let mut coverage = Coverage { fleet, not_asked, matched, failed, ..Coverage::default() };
+        let mut stores = Vec::new();
+        for (_, parts) in topology.stores() {
+            let mut hosts = HostCounts::default();
+            parts.clone().for_each(|part| hosts += receipts.counts_of(part, scope[part]));
+            coverage.scope += hosts;
+            let whole = receipts.counts_in(parts.clone());
+            if whole.is_dark_for(baseline) || whole.is_short_for(baseline) {
+                coverage.in_unheard_stores += hosts.silent() as u32;
+            }
+            // A compromised agent can claim a match that its labels rule out, so count only the scope.
+            let [matched, failed] = [Verdict::Match, Verdict::Error].map(|verdict| {
+                let said = |part| receipts.said(part, self.asked.index, verdict) & scope[part];
+                parts.clone().map(|part| said(part).len() as u32).sum()
+            });
+            coverage.failed_in_scope += failed;
+            stores.push(StoreMatches { hosts, matched });
+        }
+        let missed = Missed::estimate(&stores, baseline);
+        let hidden = f64::from(missed.hidden).max(silent.unexplained.values().sum());
+        coverage.possibly_missed = missed.at_most;
+        coverage.probably_hidden = (hidden.round() as u32).min(coverage.scope.silent() as u32);
+        coverage
+    }
+
+    /// The unheard hosts to list in the answer. Earlier matches come first, then hosts of stores
+    /// with unusually many unheard hosts or with a match, then other hosts that could match. Hosts
+    /// of a wholly unheard store come after those, since the store itself is listed, and away hosts
+    /// after unheard ones.
+    fn unheard_examples(&self, scope: &[Seats], silent: &Missing) -> Vec<AgentId> {
+        let (receipts, topology) = (&self.receipts, &self.receipts.topology);
+        let store_of = |agent: AgentId| topology.registry.agents[agent.index()].store;
+        let with_matches: BTreeSet<_> = self.sampled.matches.iter().map(store_of).collect();
+        let (fleet, mut groups) = (receipts.baseline(), Vec::new());
+        for (store, parts) in topology.stores() {
+            let whole = receipts.counts_in(parts.clone());
+            let (is_dark, is_short) = (whole.is_dark_for(fleet), whole.is_short_for(fleet));
+            let has_no_match = !with_matches.contains(&store);
+            for (part, is_away) in parts.flat_map(|part| [(part, false), (part, true)]) {
+                let presence = if is_away { Presence::Away } else { Presence::Unheard };
+                let seats = receipts.seats(part, presence);
+                let order = (false, is_away, is_dark, !is_short, has_no_match);
+                groups.push((order, part, seats & scope[part]));
+                groups.push(((true, is_away, is_dark, true, true), part, seats - scope[part]));
+            }
+        }
+        groups.retain(|(.., seats)| !seats.is_empty());
+        groups.sort_by_key(|&(order, ..)| order);
+        let others = groups.into_iter().flat_map(|(_, part, seats)| topology.agents(part, seats));
+        let others = others.filter(|agent| !silent.listed.contains(agent));
+        silent.listed.iter().copied().chain(others).take(MAX_LISTED_HOSTS).collect()
+    }
+}
+
+fn rfc_3339(unix_ms: u64) -> String {
+    format!("{:.3}", jiff::Timestamp::from_millisecond(unix_ms as i64).unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests;

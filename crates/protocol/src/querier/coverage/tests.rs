@@ -1,0 +1,67 @@
+use tallyproof_registry::{Bytes, QuerierId, Registry, SecretKey, Settings};
+use tallyproof_sketch::{Serial, Status};
+
+use super::*;
+use crate::querier::{Topology, batch::Absences};
+
+/// Four stores of 100 hosts, and so four parts. Only the first is heard. Ten of its hosts match,
+/// and no witness has come.
+fn collected(expression: &str) -> Collected {
+    let key = SecretKey::from_seed([1; 32]);
+    let mut registry = Registry::new(key.public(), Settings::default());
+    for store in 0..4 {
+        let id = registry.add_store(format!("s{store}"));
+        for n in 0..100 {
+            registry.add_agent(format!("s{store}-{n}"), "west".into(), id, key.public());
+        }
+    }
+    let serial = Serial { querier: QuerierId(0), boot: Bytes([0; 4]), number: 0 };
+    let query = Query { id: Bytes([2; 16]), serial, registry_version: registry.version };
+    let topology = Arc::new(Topology::new(&key, registry.into(), None));
+    let mut receipts = Receipts::new(topology, &Absences::default());
+    for n in 0..100 {
+        receipts.hear(AgentId(n), if n < 10 { Verdict::Match } else { Verdict::NoMatch });
+    }
+    let [matches, complement] =
+        [Sketch::MATCHES, Sketch::NON_MATCHES].map(|it| Sketch::new(Bytes([3; 16]), it));
+    let (expression, options) = (expression.into(), AskOptions::default());
+    let asked = Asked { expression, options, times: [0; 2], query, index: 0 };
+    let sampled =
+        Sampled { matches, complement, witnesses: Vec::new(), not_awaited: BTreeSet::new() };
+    let collected = Collected::new(asked, sampled, receipts.into(), EarlierMatches::default());
+    Collected { complete: true, parts_not_awaited: vec![1, 2, 3], ..collected }
+}
+
+fn answer(collected: Collected) -> Answer {
+    let registry = Arc::clone(&collected.receipts.topology.registry);
+    let (answer, evidence) = collected.conclude();
+    assert_eq!(evidence.verify(&registry).as_ref(), Ok(&answer));
+    answer
+}
+
+#[test]
+fn hosts_outside_the_scope_that_were_not_waited_for_are_not_silent() {
+    let answer = answer(collected("store == 's0' && infected"));
+    assert_eq!((answer.status, answer.interval), (Status::Verified, Some([10, 10])));
+    assert_eq!((answer.not_asked, answer.unheard_count, answer.complement), (300, 0, Some(390)));
+    assert_eq!((answer.unheard_stores, answer.unheard_hosts), (vec![], vec![]));
+}
+
+#[test]
+fn hosts_in_scope_are_unheard_even_if_they_were_not_waited_for() {
+    let answer = answer(collected("store in ['s0', 's1'] && infected"));
+    assert_eq!(
+        (answer.status, answer.not_asked, answer.unheard_count),
+        (Status::Suspect, 200, 100)
+    );
+}
+
+#[test]
+fn a_match_without_a_witness_is_withheld_only_if_it_was_waited_for() {
+    let mut collected = collected("store == 's0' && infected");
+    (0..4).for_each(|n| collected.sampled.matches.insert(AgentId(n)));
+    collected.sampled.not_awaited = (1..4).map(AgentId).collect();
+    let answer = answer(collected);
+    assert_eq!((answer.count, answer.exact, answer.not_awaited), (Some(10), false, 99));
+    assert_eq!(answer.withheld_hosts, ["s0-0"]);
+}

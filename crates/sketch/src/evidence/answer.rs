@@ -1,0 +1,117 @@
+//! The answer that follows from a statement.
+
+use tallyproof_registry::{AgentId, Registry};
+
+use super::{MAX_LISTED_HOSTS, Statement, sorted};
+use crate::{
+    AgentSet, Answer, Coverage, NamedRelay, Rank, Sample, Status, Tally,
+    groups::{Breakdown, Draw},
+};
+
+impl Statement {
+    pub(super) fn answer(&self, registry: &Registry, members: &[AgentId]) -> Answer {
+        let Coverage { fleet, matched, failed, failed_in_scope, not_asked, .. } = self.coverage;
+        let sample = self.sample();
+        let tally = sample.tally();
+        let has_count = fleet.heard > 0 || fleet.total() == 0;
+        let counted = |hosts: u64| has_count.then_some(hosts);
+        let (status, reason) = self.status(&tally, has_count);
+        let is_settled = has_count && self.complete && tally.failure.is_none();
+        let name = |agent: AgentId| registry.agents[agent.index()].host.clone();
+        let some = |set: &AgentSet| sorted(set.iter().take(MAX_LISTED_HOSTS).map(name));
+        let breakdown = self.breakdown(registry, &sample, &tally);
+        let [estimate, complement_estimate] = self.estimates(members);
+        Answer {
+            id: self.id,
+            expression: self.expression.clone(),
+            group_by: self.group_by.clone(),
+            asked_at: self.asked_at.clone(),
+            answered_at: self.answered_at.clone(),
+            status,
+            reason,
+            count: counted(tally.count),
+            matching_receipts: counted(tally.count),
+            estimate: counted(estimate),
+            interval: Some(tally.interval),
+            exact: is_settled && sample.witnessed == matched,
+            groups_exact: breakdown.as_ref().map(|it| is_settled && it.exact),
+            other_groups: breakdown.as_ref().and_then(|it| it.others),
+            groups: breakdown.map(|it| it.groups),
+            complement: counted(u64::from(fleet.heard.saturating_sub(matched) + not_asked)),
+            complement_estimate: counted(complement_estimate + u64::from(not_asked)),
+            registered: members.len() as u64,
+            switched_off: fleet.switched_off.into(),
+            unheard_count: fleet.silent(),
+            away: fleet.away.into(),
+            cut_off: self.hosts.cut_off.len(),
+            not_asked: not_asked.into(),
+            failed_count: failed_in_scope.into(),
+            silent_share: fleet.silent() as f64 / members.len().max(1) as f64,
+            error_share: f64::from(failed) / f64::from(fleet.heard.max(1)),
+            witnesses: self.witnesses.len(),
+            not_awaited: self.not_awaited.len(),
+            hosts: sorted(self.matches().map(|witness| witness.host.clone())),
+            withheld_hosts: sorted(self.withheld.iter().copied().map(name)),
+            unheard_hosts: self.unheard_examples.iter().copied().map(name).collect(),
+            silent_hosts: some(&self.silent_matches),
+            switched_off_hosts: some(&self.switched_off_matches),
+            unheard_stores: self.unheard_stores.clone(),
+            named_relays: NamedRelay::list(registry, &self.proofs, &self.suspected_relays),
+            warnings: Vec::from_iter(sample.warning()),
+            ..Answer::default()
+        }
+    }
+
+    fn status(&self, tally: &Tally, has_count: bool) -> (Status, Option<String>) {
+        let effect = if has_count { "the count may be low" } else { "there is no count" };
+        if let Some(alarm) = tally.alarm {
+            (Status::Suspect, Some(format!("{alarm}, so {effect}")))
+        } else if !self.complete {
+            let cause = "time ran out before the fleet had answered";
+            (Status::Incomplete, Some(format!("{cause}, so {effect}; ask again")))
+        } else if let Some(failure) = tally.failure {
+            (Status::Incomplete, Some(failure.to_string()))
+        } else {
+            (Status::Verified, None)
+        }
+    }
+
+    /// The matches and the non-matches that signed, each scaled up from the members under its
+    /// cutoff to the whole fleet. That sample's size is known, and need not be estimated from the
+    /// cutoff, which takes all the noise out of a verdict that nearly every host gives.
+    fn estimates(&self, members: &[AgentId]) -> [u64; 2] {
+        let (cutoffs, mut covered) = ([self.cutoff, self.complement_cutoff], [0_u32; 2]);
+        for rank in members.iter().map(|&agent| Rank::of(&self.rank_key, agent)) {
+            covered = [0, 1].map(|at| covered[at] + u32::from(cutoffs[at].covers(rank)));
+        }
+        let matches = self.matches().count();
+        let signed = [matches, self.witnesses.len() - matches];
+        let scale = covered.map(|hosts| members.len() as f64 / f64::from(hosts.max(1)));
+        [0, 1].map(|at| (signed[at] as f64 * scale[at]).round() as u64)
+    }
+
+    fn breakdown(&self, registry: &Registry, sample: &Sample, tally: &Tally) -> Option<Breakdown> {
+        let (hosts, group_by) = (&self.hosts, self.group_by.as_deref()?.trim());
+        let unknown = hosts.silent().chain(hosts.switched_off.iter()).chain(hosts.failed.iter());
+        let most_missing = tally.interval[1] - tally.count;
+        Breakdown::of_label(group_by, registry, hosts.matched.iter(), unknown, most_missing)
+            .or_else(|| {
+                let values = self.matches().filter_map(|witness| witness.value);
+                let draw = Draw::new(sample.coverage.matched, sample.witnessed, sample.withheld);
+                Some(Breakdown::of_witnesses(values, draw, tally.count, |it| {
+                    sample.most_missed(it)
+                }))
+            })
+    }
+
+    fn sample(&self) -> Sample {
+        Sample {
+            coverage: self.coverage,
+            tolerance: self.tolerance,
+            reads_indicators: self.reads_indicators,
+            witnessed: self.matches().count() as u32,
+            withheld: self.withheld.len() as u32,
+            missing_matches: (self.silent_matches.len() + self.switched_off_matches.len()) as u32,
+        }
+    }
+}
