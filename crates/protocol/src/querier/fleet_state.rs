@@ -36,6 +36,9 @@ pub struct FleetState {
     /// chosen because it delivered the missing receipts. A hostile relay can arrange to be that
     /// rescuer, so every second move picks a route at random.
     pub preferred_routes: HashMap<PartId, (Route, bool)>,
+    /// The last two store relays whose routes failed each part. A random move avoids both if it
+    /// can, or two hostile relays could pass a part back and forth.
+    pub failed_relays: HashMap<PartId, [Option<RelayId>; 2]>,
     pub trip_loss: TripLoss,
     pub droppers: Droppers,
     pub pings: Pings,
@@ -89,7 +92,13 @@ impl FleetState {
                 route.iter().zip(failed).all(|(a, b)| a != b) && self.droppers.trusts(route)
             };
             let was_rescued = self.preferred_routes.get(&id).is_some_and(|&(_, it)| it);
-            let drawn = routes.iter().filter(is_other).choose(rng).copied();
+            let relays = self.failed_relays.entry(id).or_default();
+            if relays[0] != failed.last().copied() {
+                *relays = [failed.last().copied(), relays[0]];
+            }
+            let others = routes.iter().filter(is_other);
+            let untried = others.clone().filter(|route| route.last().copied() != relays[1]);
+            let drawn = untried.choose(rng).or_else(|| others.choose(rng)).copied();
             let better = if was_rescued { drawn.or(rescuer) } else { rescuer.or(drawn) };
             let better = better.map(|route| (id, (route.clone(), better != drawn)));
             self.preferred_routes.extend(better);
