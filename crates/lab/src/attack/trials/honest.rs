@@ -39,6 +39,11 @@ impl Range<'_> {
             AtLeast(95),
             observations.iter().map(Observation::holds_truth),
         );
+        let answered = || observations.iter().filter(|it| it.answer().is_some());
+        let counts = answered().map(Observation::counts_what_it_heard);
+        self.figures.share("count is the matches that were heard", AtLeast(100), counts);
+        let estimates = answered().map(Observation::has_near_estimate);
+        self.figures.share("estimate within 15% of the count", AtLeast(95), estimates);
         self.figures.most("most witnesses", AtMost(600), witnesses);
         self.figures.share("names any relay", Target::None, observations.iter().map(names_any));
         Ok(())
