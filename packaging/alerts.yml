@@ -37,9 +37,9 @@ groups:
         annotations:
           summary: Relays are down, drop replies, or serve an unheard store. `tallyproof relays` lists them.
 
-      # Keep this a little under `tallyproof settings --tolerated-absent`, which is 0.6 by default.
+      # Keep this a little under `tallyproof settings --tolerated-absent`, which is 0.9 by default.
       - alert: TallyproofMostHostsSwitchedOff
-        expr: min(tallyproof_switched_off_hosts / tallyproof_registered_hosts) > 0.55
+        expr: min(tallyproof_switched_off_hosts / tallyproof_registered_hosts) > 0.85
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -23,8 +23,8 @@ export const UNHEARD_STORES =
 export function split(answer) {
   const matched = answer.matching_receipts ?? answer.count ?? 0;
   const [complement, switchedOff] = [answer.complement ?? 0, answer.switched_off ?? 0];
-  const heard = matched + complement;
-  const failed = Math.min(complement, Math.round(answer.error_share * heard));
+  const [heard, notAsked] = [matched + complement, answer.not_asked ?? 0];
+  const failed = Math.min(complement, Math.round(answer.error_share * (heard - notAsked)));
   const unheard = Math.max(0, answer.registered - heard - switchedOff);
   return { matched, notMatched: complement - failed, failed, unheard, switchedOff };
 }
@@ -33,35 +33,52 @@ export function split(answer) {
 export const hasReceipts = (answer) =>
   answer.matching_receipts != null || answer.unheard_count > 0 || answer.switched_off > 0;
 
+/**
+ * Whether the count is that of the receipts, and every match is saved with the answer. Before
+ * evidence version 3, that took a census.
+ */
+export const hasFullLists = ({ estimate, census }) => estimate != null || Boolean(census);
+
+/** Whether the count can be given as it is, with no "about" or "at least". */
+export const isWhole = (answer) =>
+  answer.exact || (hasFullLists(answer) && answer.status === "verified");
+
 /** Whether the count is scaled up from a sample of the matches. */
-export const isSample = (answer) => !answer.exact && !answer.census && listsOnlySome(answer);
+export const isSample = (answer) => !answer.exact && !hasFullLists(answer) && listsOnlySome(answer);
 
 /** Whether `hosts` has fewer matches than were counted. */
 export const listsOnlySome = ({ count, hosts }) => count > hosts?.length;
 
-/** Which part of a census the evidence proves, and which rests on the querier's word. */
-export function censusBasis({ count, hosts }) {
+/** Which part of an answer the evidence proves, and which rests on the querier's word. */
+export function basis({ count, hosts, estimate, complement_estimate: others }) {
   let proven = `Of the ${number(count ?? 0)} matches, ${number(hosts.length)} signed the evidence.`;
   if (count === hosts.length) proven = "Every match signed the evidence.";
   if (!count) proven = "There is no match for the evidence to prove.";
-  return `${proven} The rest of this census comes from receipts, and rests on the querier’s word.`;
+  if (estimate != null) {
+    proven += ` The witnesses alone give estimates of ${number(estimate)} that match and ${number(others)} that do not.`;
+  }
+  return `${proven} The rest comes from receipts, and rests on the querier’s word.`;
 }
 
 export const switchedOffShare = ({ switched_off = 0, registered }) =>
   switched_off / Math.max(1, registered);
 
-export const failsNearlyEverywhere = (answer) => answer.error_share >= NEARLY_ALL;
+const failsNearlyEverywhere = (answer) => answer.error_share >= NEARLY_ALL;
+
+/** Whether the question failed on so many hosts that it has not been answered. */
+export const failsTooOften = (answer) =>
+  failsNearlyEverywhere(answer) || Boolean(answer.reason?.startsWith("the question failed"));
 
 export function tone(answer) {
   if (answer.status === "refused") return "bad";
-  return answer.status === "verified" && !failsNearlyEverywhere(answer) ? "good" : "warn";
+  return answer.status === "verified" && !failsTooOften(answer) ? "good" : "warn";
 }
 
 /** The count in a table, where there is no room for words. */
 export function count(answer) {
   if (answer.count == null) return "?";
   if (isSample(answer)) return `≈ ${number(answer.count)}`;
-  return `${number(answer.count)}${answer.exact ? "" : "+"}`;
+  return `${number(answer.count)}${isWhole(answer) ? "" : "+"}`;
 }
 
 /**
@@ -76,6 +93,9 @@ export function headline(answer) {
     return isMuchWithheld(answer) ? withholding(answer) : `${absence(answer)}; ${matches}`;
   }
   if (failsNearlyEverywhere(answer)) return "The question failed on nearly every host";
+  if (failsTooOften(answer)) {
+    return `The question failed on ${plural(split(answer).failed, "host")}; ${matches}`;
+  }
   if (status === "incomplete") {
     return count ? `Time ran out; so far, ${matches}` : "Time ran out before any match was proven";
   }
@@ -87,6 +107,7 @@ export function headline(answer) {
 export function account(answer) {
   const missing = gaps(answer).join(", ");
   if (missing) return `Not in the count: ${missing}.`;
+  if (answer.not_asked > 0) return "Every host that could match was heard.";
   return hasReceipts(answer)
     ? "Every registered host was heard."
     : "No host was seen to be missing, but only a sample was checked.";
@@ -100,7 +121,7 @@ export function advice(answer) {
     const later = answer.switched_off > answer.unheard_count ? " Ask again when more are on." : "";
     return `Treat the missing hosts as unknown, not as clean.${later}`;
   }
-  if (failsNearlyEverywhere(answer)) return "A host that fails is not a host that said no.";
+  if (failsTooOften(answer)) return "A host that fails is not a host that said no.";
   if (answer.status !== "verified") return "Do not rely on this count.";
   return answer.silent_share > 0
     ? "Every witness is valid, and no more hosts are unheard than is tolerated."
@@ -118,7 +139,9 @@ export function trend(answers) {
   // Unheard hosts raise the upper end, which would mask a rise among the hosts that are heard.
   const heard = (answer) =>
     Math.max(answer.count, answer.matching_receipts ?? 2 * answer.count - low(answer));
-  const high = (answer) => (isVerified(answer) ? answer.interval[1] : heard(answer));
+  // So would the hosts on which the question fails.
+  const failed = (answer) => answer.failed_count ?? 0;
+  const high = (answer) => (isVerified(answer) ? answer.interval[1] - failed(answer) : heard(answer));
   const later = (known, next) => (isVerified(next) || low(next) >= low(known) ? next : known);
   const last = counted.reduce(later, counted[0]);
   const earlier = counted.slice(0, counted.indexOf(last));
@@ -127,17 +150,19 @@ export function trend(answers) {
   let direction = "No clear change";
   if (low(last) > high(first))
     direction = isVerified(first) ? "Growing" : "Growing, or newly heard";
-  if (isVerified(last) && high(last) < low(first)) direction = "Shrinking";
+  const newlyFailed = Math.max(0, failed(last) - failed(first));
+  if (isVerified(last) && high(last) + newlyFailed < low(first)) direction = "Shrinking";
   return { direction, first, last };
 }
 
 function matchesInWords(answer) {
-  const { count, exact } = answer;
+  const { count } = answer;
   if (count === 0 && failsNearlyEverywhere(answer))
     return "the question failed on nearly all the rest";
   if (count === 0) return "no match among the rest";
   if (isSample(answer)) return `about ${number(count)} hosts match`;
-  return `${exact ? "" : "at least "}${plural(count, "host")} ${count === 1 ? "matches" : "match"}`;
+  const bound = isWhole(answer) ? "" : "at least ";
+  return `${bound}${plural(count, "host")} ${count === 1 ? "matches" : "match"}`;
 }
 
 function gaps(answer) {
@@ -153,8 +178,8 @@ function gaps(answer) {
     return (count || detail) && `${hosts(count)} ${what}${detail && ` (${detail})`}`;
   };
   const stores = answer.unheard_stores.length;
-  // A census includes withheld matches in its count.
-  const withheld = !answer.census && answer.withheld_hosts?.length;
+  // A count from receipts includes the withheld matches.
+  const withheld = !hasFullLists(answer) && answer.withheld_hosts?.length;
   // In answers from the first release the estimated parts may not add up, so a remainder counts as
   // unheard only if the answer reports silence.
   const silent = answer.silent_share > 0 || answer.count == null ? unheard : 0;

@@ -181,12 +181,14 @@ impl Judge<'_> {
         let claim = self.claim(&answer, uncounted)?;
         (outcome.exactly_right, outcome.sample) =
             (claim.is_exactly_right(truth), claim.sample(truth));
-        self.check_count(&claim, truth)?;
         // Exact groups are checked against the list of matches, which an unsaved answer may lack.
-        if let Some(by) = due.group_by.filter(|_| claim.lists_all) {
-            outcome.groups =
-                groups::judge((&answer, &claim), (self.history, truth), by, in_flight)?;
-        }
+        let groups =
+            due.group_by.filter(|_| claim.lists_all).map_or(Ok(GroupTally::default()), |by| {
+                groups::judge((&answer, &claim), (self.history, truth), by, in_flight)
+            });
+        outcome.groups = groups.as_ref().copied().unwrap_or_default();
+        self.check_count(&claim, truth)?;
+        groups?;
         if answer.saved {
             ensure!(self.read(&answer, "")?.body == reply.body, "it reads back changed");
             let evidence = self.read(&answer, "/evidence")?.body;

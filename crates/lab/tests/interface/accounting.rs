@@ -131,12 +131,13 @@ fn an_answer_lists_its_hosts_by_state_and_refuses_states_that_it_does_not_keep()
     let rig = Rig::with_inventory(&[]);
     let answer = rig.verified("n < 150");
     assert_eq!(listed(&rig, &answer, "matched"), json!({"hosts": names(0..150), "sampled": false}));
-    assert_eq!(listed(&rig, &answer, "withheld")["hosts"], json!([]));
+    for state in ["withheld", "failed", "away", "cut_off"] {
+        assert_eq!(listed(&rig, &answer, state)["hosts"], json!([]));
+    }
 
     let unknown = json!({"id": "0".repeat(32)});
     for (answer, state, code, reason) in [
-        (&answer, "failed", 400, "only a census"),
-        (&answer, "asleep", 400, "`matched`, `failed`, `unheard`, `switched_off`, `withheld`"),
+        (&answer, "asleep", 400, "`matched`, `failed`, `unheard`, `away`, `cut_off`"),
         (&unknown, "matched", 404, "no answer"),
     ] {
         let reply = rig.client().get(&hosts_path(answer, state)).unwrap();

@@ -22,6 +22,7 @@ fn the_commands_tell_no_match_from_no_answer() {
     says(&["ask", "n < 12"], 0, &["12 hosts match", "west  s0  h0\n", "and 2 more"]);
     says(&["ask", "n < 12", "--all"], 0, &["west  s9  h9\n"]);
     says(&["ask", "evne"], 4, &["failed on nearly every host", "Did you mean `even`?"]);
+    says(&["ask", "store == 's1' && evne"], 4, &["INCOMPLETE  The question failed on", "`even`?"]);
     says(&["ask", "n < 3", "--by", "evne"], 0, &["(failed)", "Did you mean `even`?"]);
     says(&["ask", "n = 1"], 5, &["refused:", "\n  n = 1\n    ^\n"]);
     says(&["ask", "--named", "absent"], 1, &["no question is named"]);

@@ -7,7 +7,7 @@ import { ask } from "../failover.js";
 import { answerView, refusalView } from "../parts/answer.js";
 import { editor } from "../parts/editor.js";
 
-export function askPage({ where, by, census, answer: id }, left) {
+export function askPage({ where, by, answer: id }, left) {
   const result = h("div.stack", { "aria-live": "polite" });
   const submit = h("button.primary", { disabled: !mayAsk() }, "Ask");
   const byInput = h("input", {
@@ -17,12 +17,7 @@ export function askPage({ where, by, census, answer: id }, left) {
     spellcheck: "false",
     autocapitalize: "off",
   });
-  const censusInput = h("input", { type: "checkbox", checked: Boolean(census) });
-  const options = h(
-    "div.row.options",
-    h("label.inline", "Group by", byInput),
-    h("label.inline", censusInput, "Census: count and list every host"),
-  );
+  const options = h("div.row.options", h("label.inline", "Group by", byInput));
   const box = editor({ where, controls: submit, options, onSubmit: askNow });
 
   async function show(doing, pending) {
@@ -43,15 +38,15 @@ export function askPage({ where, by, census, answer: id }, left) {
 
   async function askNow(where) {
     if (submit.ariaBusy === "true") return;
-    const [by, census] = [byInput.value.trim(), censusInput.checked];
-    const answer = await show("Asking the fleet…", ask(where, { census, group_by: by || null }));
-    const address = link("ask", answer?.saved ? { answer: answer.id } : { where, by, census });
+    const by = byInput.value.trim();
+    const answer = await show("Asking the fleet…", ask(where, { group_by: by || null }));
+    const address = link("ask", answer?.saved ? { answer: answer.id } : { where, by });
     if (!left.aborted) history.pushState(null, "", address);
   }
 
-  function showQuestion({ where, group_by = "", census = false }) {
+  function showQuestion({ where, group_by = "" }) {
     box.set(where);
-    [byInput.value, censusInput.checked] = [group_by, census];
+    byInput.value = group_by;
   }
 
   if (id) {

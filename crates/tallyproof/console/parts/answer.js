@@ -4,10 +4,10 @@ import { file, get, mayAsk, post, session } from "../api.js";
 import { button, download, fill, h, link, withCode } from "../dom.js";
 import { csv, moment, number, percent, plural, roughly, sentence } from "../format.js";
 import * as explain from "../explain.js";
-import { censusView, exportHosts } from "./census.js";
 import { fixButton, slip } from "./editor.js";
 import { groupsView } from "./groups.js";
 import { hostsView, nameList, placesOf } from "./hosts.js";
+import { exportHosts, listsView } from "./lists.js";
 import { namingForm } from "./questions.js";
 
 const NAMES_SHOWN = 12;
@@ -28,25 +28,22 @@ export function answerView(answer, reword) {
       accountView(answer),
       h("p.advice", advice, answer.status === "suspect" && whoIsSilent()),
       warningsView(answer, reword),
-      explain.failsNearlyEverywhere(answer) && likelyMistakes(answer, reword),
+      explain.failsTooOften(answer) && likelyMistakes(answer, reword),
       breakdown(answer),
       h("p.asked", h("span.quiet", "Asked "), h("code", answer.where), optionBadges(answer)),
       actions(answer),
     ),
     groupsView(answer),
-    hasLists(answer) && censusView(answer),
     trouble(answer),
-    !hasLists(answer) && answer.hosts.length > 0 && hostsView(answer),
+    answer.hosts.length > 0 && hostsView(answer),
+    hasLists(answer) && listsView(answer),
   ];
 }
 
-const hasLists = ({ census, saved }) => census && saved;
+const hasLists = (answer) => explain.hasFullLists(answer) && answer.saved;
 
-export function optionBadges({ census, group_by }) {
-  return [
-    census && [" ", h("span.badge", "census")],
-    group_by && [" ", h("span.quiet", "by "), h("code", group_by)],
-  ];
+export function optionBadges({ group_by }) {
+  return group_by && [" ", h("span.quiet", "by "), h("code", group_by)];
 }
 
 export function refusalView(refusal) {
@@ -130,7 +127,7 @@ function breakdown(answer) {
  * suspect answer, so the interval is left out.
  */
 function certainty(answer) {
-  const { status, count, interval, exact, matching_receipts: receipts } = answer;
+  const { status, count, interval, matching_receipts: receipts } = answer;
   if (count == null || !interval) return "no count";
   const [low, high] = interval;
   const remarks = [
@@ -140,7 +137,7 @@ function certainty(answer) {
       : low < high && `${number(low)} to ${number(high)}, 95% sure`,
   ].filter(Boolean);
   if (remarks.length) return remarks.map((remark) => h("div", remark));
-  if (exact) return "an exact count";
+  if (explain.isWhole(answer)) return "an exact count";
   return receipts == null ? "estimated from a sample" : "by their receipts";
 }
 

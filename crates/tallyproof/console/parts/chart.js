@@ -35,10 +35,11 @@ function draw(points, width, { describe = headline, threshold }) {
   const x = (point) => LEFT + 12 + ((time(point) - start) / span) * (right - LEFT - 24);
 
   // A suspect interval can reach the size of the fleet, so it is cut off and does not set the scale.
+  // Nor do the hosts on which the question failed.
   const isVerified = (point) => point.status === "verified";
   const highest = Math.max(
     threshold || 1,
-    ...points.map((p) => (isVerified(p) ? p.interval[1] : (p.count ?? 0))),
+    ...points.map((p) => (isVerified(p) ? p.interval[1] - (p.failed_count ?? 0) : (p.count ?? 0))),
   );
   const step = roundStep(highest / 5);
   const steps = Math.floor(highest / step) + 1;

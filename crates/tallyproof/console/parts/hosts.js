@@ -3,7 +3,7 @@
 import { post } from "../api.js";
 import { button, fill, h, link } from "../dom.js";
 import { number, plural } from "../format.js";
-import { listsOnlySome } from "../explain.js";
+import { isSample, listsOnlySome } from "../explain.js";
 
 const STORES_SHOWN = 5;
 const HOSTS_SHOWN = 3;
@@ -33,7 +33,8 @@ export function hostsView(answer) {
   const oninput = ({ target }) => show(target.value.toLowerCase());
   show("");
 
-  const sample = `${number(hosts.length)} of about ${number(count)}, drawn at random. A host that is not here may still match.`;
+  const total = `${isSample(answer) ? "about " : ""}${number(count)}`;
+  const sample = `${number(hosts.length)} of ${total}, drawn at random. A host that is not here may still match.`;
   const [badge, remark] = sampled
     ? ["sample", sample]
     : answer.exact
@@ -55,8 +56,8 @@ export function hostsView(answer) {
     sampled &&
       h(
         "a",
-        { href: link("ask", { where: answer.where, census: true, by: "region" }) },
-        "For every host, and each region’s count, ask for a census",
+        { href: link("ask", { where: answer.where, by: "region" }) },
+        "For each region’s count, group by region",
       ),
     regions,
   );

@@ -70,12 +70,10 @@ test("a verified answer names its hosts, has a link, and has evidence that verif
   await see(".headline", "12 hosts match");
 });
 
-test("a common answer has an interval, and its hosts are labelled as a sample", async () => {
-  assert.match(await ask("n >= 100"), /^About 1,\d\d\d hosts match$/);
+test("a common answer has its exact count, and its hosts are labelled as a sample", async () => {
+  assert.equal(await ask("n >= 100"), "1,100 hosts match");
   assert.deepEqual(await figures(), ["1,100", "100", "0", "0", "0"]);
-  // Now and then the sample gives exactly the receipt count, and the interval has no width.
-  const isSpotOn = (await page.locator(".headline").textContent()).includes("1,100");
-  await see("[data-part=matched]", isSpotOn ? "by their receipts" : /\d to 1,\d\d\d, 95% sure/);
+  await see("[data-part=matched]", "an exact count");
   await see(".hosts h2", "sample");
   await see(".regions h3", /^east\d\d% of the sample$/);
   assert.equal(await page.locator(".regions dt .quiet").count(), 0);
@@ -91,7 +89,7 @@ test("groups are a bar chart, in which an estimate never looks like a count", as
   await see(".breakdown", "Counted host by host");
   await photograph(page, "groups");
 
-  await page.getByLabel("Group by").fill("region");
+  await page.getByLabel("Group by").fill("n % 2");
   await ask("true");
   assert.match((await shown(".figure")).join(), /^≈ \d+,≈ \d+$/);
   assert.match((await shown(".range")).join(), /^\d+ to \d+,\d+ to \d+$/);
@@ -102,16 +100,16 @@ test("groups are a bar chart, in which an estimate never looks like a count", as
   await see(".advice", "In group_by");
 });
 
-test("a census is exact, says what rests on the querier, and finds and exports any host", async () => {
+test("an answer says what rests on the querier, and finds and exports any host", async () => {
   await ask("n >= 100 || missing");
-  await page.getByRole("link", { name: "ask for a census" }).click();
+  await page.getByRole("link", { name: "group by region" }).click();
   await page.locator(".answer").waitFor({ state: "detached" });
   assert.equal(await ask("n >= 100 || missing"), "1,100 hosts match");
   assert.deepEqual(await page.locator(".groups .figure").allTextContents(), ["552", "548"]);
-  await see(".census", /Of the 1,100 matches, 512 signed.*querier’s word.*first 60 of 1,100/);
-  await photograph(page, "census");
+  await see(".lists", /Of the 1,100 matches, 512 signed.*querier’s word.*first 60 of 1,100/);
+  await photograph(page, "lists");
   await page.getByLabel("Find a host").fill("till-1199");
-  await see(".census .names", /^till-1199$/);
+  await see(".lists .names", /^till-1199$/);
 
   const lines = async (label) =>
     readFileSync(await download(label), "utf8")

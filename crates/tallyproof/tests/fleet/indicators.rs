@@ -96,9 +96,9 @@ fn a_host_that_has_not_finished_is_never_clean_and_a_slow_rule_holds_up_no_other
         answer = await_verdicts(&rig, "indicators.endless", &[], 1);
         answer["complement"] == 3
     });
-    let warning = answer["warnings"][0].as_str().unwrap();
+    let warning = answer["warnings"][1].as_str().unwrap();
     assert!(warning.starts_with("2 hosts are not scanned yet"), "{warning}");
-    assert!(!rig.run(&["ask", "indicators.endless"]).contains("No host matches"));
+    assert_eq!((rig.ask("indicators.endless").0, &answer["interval"]), (4, &json!([0, 2])));
     for question in
         ["'endless' in indicators && indicators.endless", "indicators.exists(n, indicators[n])"]
     {

@@ -33,7 +33,8 @@ pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Re
     print(client.into_iter().flat_map(|client| likely_mistakes(client, answer)))?;
     print(bar(answer))?;
     print(groups::chart(answer, in_full))?;
-    match client.filter(|_| explain::has_full_lists(answer) && answer.saved) {
+    let has_more = has_more_matches(answer) || (answer.saved && answer.failed_count > 0);
+    match client.filter(|_| has_more) {
         Some(client) if in_full => return saved_lists(answer, client),
         _ => print(hosts(answer, client, limit))?,
     }

@@ -108,7 +108,9 @@ struct Trend(Option<Level>);
 #[derive(Clone, Copy)]
 struct Level {
     low: u64,
+    /// Without the hosts on which the question failed, which would mask every change.
     high: u64,
+    failed: u64,
     is_verified: bool,
 }
 
@@ -119,20 +121,23 @@ impl Level {
         // Unheard hosts raise the upper end, which would mask a rise among the hosts that are
         // heard.
         let heard = answer.matching_receipts.unwrap_or(count + count.saturating_sub(low));
-        let high = if is_verified { high } else { heard.max(count) };
-        Some(Self { low, high, is_verified })
+        let failed = answer.failed_count;
+        let high = if is_verified { high.saturating_sub(failed) } else { heard.max(count) };
+        Some(Self { low, high, failed, is_verified })
     }
 }
 
 impl Trend {
     /// Every match is proven, so any answer can show a rise. Only a verified one can show a fall,
-    /// since hosts that go silent are not hosts that were cured.
+    /// since hosts that go silent or begin to fail are not hosts that were cured.
     fn follow(&mut self, answer: &Answer) -> &'static str {
         let Some(now) = Level::of(answer) else { return "" };
         let earlier = *self.0.get_or_insert(now);
         let change = if now.low > earlier.high {
             if earlier.is_verified { "up" } else { "up, or newly heard" }
-        } else if now.is_verified && now.high < earlier.low {
+        } else if now.is_verified
+            && now.high + now.failed.saturating_sub(earlier.failed) < earlier.low
+        {
             "down"
         } else {
             ""
@@ -182,6 +187,17 @@ mod tests {
             })
         });
         assert_eq!(changes, ["", ""]);
+    }
+
+    #[test]
+    fn hosts_that_fail_neither_mask_a_change_nor_pass_for_cured() {
+        let mut trend = Trend::default();
+        let changes = [(3, 9000), (40, 9000), (0, 9040), (0, 9000)].map(|(count, failed_count)| {
+            let interval = Some([count, count + failed_count]);
+            let (status, count) = (Status::Verified, Some(count));
+            trend.follow(&Answer { status, count, interval, failed_count, ..Answer::default() })
+        });
+        assert_eq!(changes, ["", "up", "", "down"]);
     }
 
     #[test]

@@ -1,12 +1,13 @@
-// The full lists of a saved census. A list may hold the whole fleet, so each is fetched only when
+// The full lists of a saved answer. A list may hold the whole fleet, so each is fetched only when
 // it is chosen.
 
 import { file, get } from "../api.js";
 import { button, download, fill, h } from "../dom.js";
 import { number, sentence } from "../format.js";
-import { censusBasis, split } from "../explain.js";
+import { basis, split } from "../explain.js";
 
 const NAMES_SHOWN = 60;
+const FETCHED_AT_ONCE = 20_000;
 
 /** Downloads the hosts in one state, or in all. */
 export async function exportHosts(id, format, state) {
@@ -14,14 +15,16 @@ export async function exportHosts(id, format, state) {
   download(`${state ?? "hosts"}-${id}.${format}`, await file(`/v1/queries/${id}/export?${query}`));
 }
 
-export function censusView(answer) {
+export function listsView(answer) {
   const { matched, failed, unheard, switchedOff } = split(answer);
   const states = [
     ["matched", "Matched", matched],
     ["failed", "Failed", failed],
     ["unheard", "Unheard", unheard],
+    answer.away > 0 && ["away", "Unheard and away", answer.away],
+    answer.cut_off > 0 && ["cut_off", "Unheard and cut off", answer.cut_off],
     ["switched_off", "Switched off", switchedOff],
-  ];
+  ].filter(Boolean);
   const option = ([value, title, hosts]) => h("option", { value }, `${title} (${number(hosts)})`);
   const state = h("select", { "aria-label": "Which hosts", onchange: show }, states.map(option));
   const filter = h("input", {
@@ -50,14 +53,17 @@ export function censusView(answer) {
     );
     fill(note, message ? h("span.problem", sentence(message)) : howMany(found.length));
   }
-  show();
+  // The first list can be megabytes, so a large one waits until somebody wants it.
+  const load = () => button("", `List all ${number(matched)} matches`, show);
+  if (matched <= FETCHED_AT_ONCE) show();
+  else fill(note, load());
 
   const save = (title, format) =>
     button("", title, () => exportHosts(answer.id, format, state.value));
   return h(
-    "section.card.census",
-    h("h2", "Every host", h("span.badge", "census")),
-    h("p.quiet", censusBasis(answer)),
+    "section.card.lists",
+    h("h2", "Every host"),
+    h("p.quiet", basis(answer)),
     h("div.row", state, filter, save("CSV", "csv"), save("JSON lines", "jsonl")),
     list,
     note,
