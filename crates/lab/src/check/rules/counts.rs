@@ -1,5 +1,5 @@
-//! Duplicates, retries and replays never change a result. With honest relays, 95% of answers are
-//! within 15%.
+//! Duplicates, retries and replays never change a result. A count lacks no more matches than it
+//! has hosts missing. With honest relays, 95% of counts and of estimates are within 15%.
 
 use std::collections::{HashMap, HashSet};
 
@@ -13,8 +13,13 @@ pub fn rule(record: &Record) -> Finding {
     for (ask, told) in record.answers().filter(|(_, told)| seen.insert(&told.shown.id)) {
         let (id, truth, count) = (&told.shown.id, ask.truth, told.shown.count.unwrap_or(0));
         let listed = told.hosts.iter().collect::<HashSet<_>>().len();
-        if listed != told.hosts.len() || told.exact && (count != listed as u64 || count > truth) {
+        if listed != told.hosts.len() || told.exact && count != listed as u64 {
             let what = format!("{id} counts {count} from {listed} hosts, when {truth} match");
+            finding.add(&ask.exchange, what);
+        }
+        let missing = told.unheard_count + told.switched_off;
+        if count > truth || count + missing < truth {
+            let what = format!("{id} counts {count} with {missing} missing, when {truth} match");
             finding.add(&ask.exchange, what);
         }
         // Only verified counts are checked. Any other status already says that the count is
@@ -24,13 +29,16 @@ pub fn rule(record: &Record) -> Finding {
             && !injected_faults.any(|injected| matches!(injected.fault_kind, FaultKind::Hostile(_)))
         {
             counted += 1;
-            if count.abs_diff(truth) * 100 > truth * 15 {
-                far.add(&ask.exchange, format!("{id} counts {count}, when {truth} match"));
+            let estimate = told.estimate.unwrap_or(count);
+            if [count, estimate].iter().any(|it| it.abs_diff(truth) * 100 > truth * 15) {
+                let what = format!("{id} counts {count} and estimates {estimate}, of {truth}");
+                far.add(&ask.exchange, what);
             }
         }
     }
     let close = counted - far.violations.len();
-    finding.basis = format!("{repeats} repeats; {close} of {counted} verified counts within 15%");
+    finding.basis =
+        format!("{repeats} repeats; {close} of {counted} verified counts and estimates within 15%");
     finding.allow_one_in_twenty(far, counted);
     finding
 }

@@ -61,6 +61,11 @@ pub struct Told {
     #[serde(flatten)]
     pub shown: Shown,
     pub exact: bool,
+    pub estimate: Option<u64>,
+    #[serde(default)]
+    pub unheard_count: u64,
+    #[serde(default)]
+    pub switched_off: u64,
     pub hosts: Vec<String>,
     pub named_relays: Vec<Named>,
     pub saved: bool,

@@ -92,7 +92,10 @@ fn a_second_answer_under_one_key_breaks_the_second_promise() {
 fn a_host_counted_twice_or_many_poor_counts_break_the_second_promise() {
     assert_eq!(broken([ask("x", 100, json!({"hosts": ["h1", "h1"]}))]), [2]);
     assert_eq!(broken([ask("x", 100, json!({"exact": true, "hosts": ["h1"]}))]), [2]);
-    let poor = |id| ask(id, 100, json!({"count": 116}));
+    assert_eq!(broken([ask("x", 100, json!({"count": 101}))]), [2]);
+    assert_eq!(broken([ask("x", 100, json!({"count": 98, "unheard_count": 1}))]), [2]);
+    assert_eq!(broken([ask("x", 100, json!({"count": 98, "unheard_count": 2}))]), [0; 0]);
+    let poor = |id| ask(id, 100, json!({"estimate": 116}));
     assert_eq!(broken([poor("x")]), [0; 0]);
     assert_eq!(broken([poor("x"), poor("y")]), [2]);
 }
