@@ -161,14 +161,15 @@ fn matches_that_fail_the_question_or_switch_off_in_numbers_are_no_recovery() {
     let rig = Rig::with_inventory(&["--loss", "0"]);
     let path = rig.dir.path().join("matches.jsonl");
     let strike = |fault: &str, facts: Value| {
-        fs::write(&path, (0..150).map(|n| host(n, facts.clone())).collect::<String>()).unwrap();
+        fs::write(&path, (0..149).map(|n| host(n, facts.clone())).collect::<String>()).unwrap();
         rig.fault(&[fault, path.to_str().unwrap()]);
     };
     let events = || -> Vec<_> {
         let history = get(&rig, "/v1/monitors/outbreak/history");
         list(&history["events"]).iter().map(|it| it["type"].clone()).collect()
     };
-    infect(&rig, 150);
+    // One more would be three quarters of the fleet, and make the answers incomplete.
+    infect(&rig, 149);
     put(&rig, "outbreak", json!({ "where": "infected", "every_s": 1, "above": 120 }));
     await_checks(&rig, "outbreak", 2);
     // An answer lists only 100 of the earlier matches that are off, which is under the threshold.
@@ -176,7 +177,7 @@ fn matches_that_fail_the_question_or_switch_off_in_numbers_are_no_recovery() {
         strike(fault, json!({}));
         await_checks(&rig, "outbreak", 4);
         let check = get(&rig, "/v1/monitors/outbreak")["last_check"].take();
-        assert_eq!(json!([check["count"], check["at_most"]]), json!([0, 150]), "{fault}: {check}");
+        assert_eq!(json!([check["count"], check["at_most"]]), json!([0, 149]), "{fault}: {check}");
         assert!(!events().contains(&json!("monitor.recovered")), "{fault}");
     }
     rig.fault(&["heal"]);
