@@ -79,6 +79,8 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | [host-facts](host-facts.md) | A thread for each source, and packed facts | 21 MB among 3,000 processes, against 30. |
 | [fresh-facts](fresh-facts.md) | Reading again only the processes that have run | A new process is seen in 3.3 s, against 215 s, for 0.41% of a core. |
 | [monitors](monitors.md) | Firing on receipts, with a margin for recovery | A steady count near its threshold fires once in a week, against up to 2,569 times. |
+| [monitor-matches](monitor-matches.md) | A monitor's matches in the ledger, over the querier's memory | An unplugged match and a killed leader gave a false recovery, and now give none. |
+| [monitor-owners](monitor-owners.md) | The last to set a monitor owns it, and owners take turns | One analyst could take 200 places, and now 20. |
 | [census-and-groups](census-and-groups.md) | Keeping a sweep's receipts, and a group value in each witness's seal | A census of 387,000 matches takes 0.6 s. 99.7% of the groups' intervals hold the truth. |
 | [indicators](indicators.md) | Agents fetch a signed list, and scan in a child process | All 400,000 were served in 40 s. |
 | [console](console.md) | A sentence before the count, and no framework | Chosen from screenshots. |

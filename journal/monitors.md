@@ -39,7 +39,7 @@ just when "answers have stopped" matters. So there each querier calls by itself,
 ## What is kept
 
 An answer with its evidence takes 60 KB, so 20 monitors at a check a minute would add 1.7 GB a day to each querier. A check is about 150 bytes, and each monitor keeps 1,440.
-Only an answer that causes an event is saved whole. The price is that the other queriers learn a monitor's matches only from those answers, so a new leader may not know the latest.
+Only an answer that causes an event is saved whole. The price is that the other queriers learn a monitor's matches only from those answers, so a new leader may not know the latest. **Corrected:** that gave false recoveries, and [the matches are now in the ledger](monitor-matches.md).
 
 ## What was run
 

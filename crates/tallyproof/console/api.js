@@ -118,7 +118,8 @@ export function refuse(reply) {
 }
 
 async function json(method, path, options) {
-  return JSON.parse(await send(method, path, options));
+  const text = await send(method, path, options);
+  return text ? JSON.parse(text) : null;
 }
 
 async function send(method, path, { body } = {}) {

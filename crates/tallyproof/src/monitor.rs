@@ -67,6 +67,11 @@ pub struct Monitor {
     pub firing_since: Option<Timestamp>,
     pub health: Health,
     pub last_check: Option<Check>,
+    /// Up to 100 hosts that matched before, and are now unheard, switched off or fail the question.
+    /// Each counts against recovery until it says no, or is revoked.
+    pub unconfirmed_hosts: Vec<String>,
+    /// The last answer's warnings, such as that the question failed on many hosts.
+    pub warnings: Vec<String>,
     /// How many events the webhook has yet to accept.
     pub pending_calls: usize,
     /// Why the webhook has not accepted the oldest pending event.
@@ -105,6 +110,9 @@ pub struct Check {
 pub enum EventType {
     #[serde(rename = "monitor.firing")]
     Firing,
+    /// It was already firing, and the count has doubled.
+    #[serde(rename = "monitor.spread")]
+    Spread,
     #[serde(rename = "monitor.recovered")]
     Recovered,
     #[serde(rename = "monitor.suspect")]

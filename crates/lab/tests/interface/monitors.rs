@@ -127,8 +127,9 @@ fn an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call() {
     assert_eq!(receiver.calls(&secret), []);
 
     // The receiver has the call and has not replied, so the leader dies without knowing whether it
-    // was delivered.
-    infect(&rig, 40);
+    // was delivered. A sweep may see only part of the outbreak, and 21 is less than twice any part
+    // that fires, so no `spread` event is due.
+    infect(&rig, 21);
     eventually("the webhook is called", || !receiver.calls(&secret).is_empty());
     rig.fault(&["kill", &leader(&rig)]);
     receiver.reply_with(204);
@@ -145,7 +146,7 @@ fn an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call() {
 
     let fired = &calls[0].1["data"];
     let answer = get(&rig, &format!("/v1/queries/{}", text(&fired["answer_id"])));
-    assert!(fired["count"].as_u64().is_some_and(|count| (11..=40).contains(&count)), "{fired}");
+    assert!(fired["count"].as_u64().is_some_and(|count| (11..=21).contains(&count)), "{fired}");
     assert_eq!(answer["matching_receipts"], fired["count"]);
     assert_eq!(answer["asked_by"], "monitor:outbreak");
 

@@ -12,6 +12,7 @@ const CHECKS_DRAWN = 240;
 const HEALTH = { suspect: "Suspect answers", stopped: "No answers" };
 const EVENTS = {
   "monitor.firing": ["bad", "Fired"],
+  "monitor.spread": ["bad", "Spread"],
   "monitor.recovered": ["good", "Recovered"],
   "monitor.suspect": ["warn", "Suspect"],
   "monitor.stopped": ["warn", "Stopped"],
@@ -148,6 +149,13 @@ function detailView(monitor, { checks, events }, actions) {
         webhook ? `It calls ${host(webhook)}. ` : "It has no webhook. ",
         firing_since && last_check?.count <= above && stillFiring(last_check, above),
       ),
+      monitor.warnings.map((warning) => h("p.notable", sentence(warning))),
+      monitor.unconfirmed_hosts.length > 0 &&
+        h(
+          "p.notable",
+          "These matched, and count until they say no or are revoked: ",
+          monitor.unconfirmed_hosts.join(", "),
+        ),
       last_check?.reason && h("p.notable", sentence(last_check.reason)),
       webhook_error && h("p.problem", `${sentence(webhook_error)} ${waiting}`),
       points.length > 0 && [

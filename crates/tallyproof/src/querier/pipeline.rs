@@ -119,7 +119,7 @@ pub async fn collect(service: &Service, request: &Request) -> Result<Counted, Re
 pub async fn save(
     service: &Service,
     request: &Request,
-    Counted { mut answer, evidence, .. }: Counted,
+    Counted { mut answer, evidence }: Counted,
 ) -> Result<Bytes, Refusal> {
     let collected = Instant::now();
     answer.asked_by = Some(request.asker.clone());

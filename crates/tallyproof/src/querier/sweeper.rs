@@ -41,8 +41,6 @@ pub struct Counted {
     pub answer: Answer,
     /// The evidence, encoded as JSON.
     pub evidence: Bytes,
-    /// How many hosts matched this question before, and have now said neither yes nor no.
-    pub unconfirmed_matches: u64,
 }
 
 /// A call to the leader. Each reply is an `Option`, which is `None` if the leader cannot serve it.
@@ -240,10 +238,9 @@ async fn count_here(
     let collected = service.overlay.ask(expression, options, held, until).await?;
     service.metrics.collected(collected.trips());
     let conclude = || {
-        let unconfirmed_matches = collected.unconfirmed_matches();
         let (answer, evidence) = collected.conclude();
         let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
-        Counted { answer, evidence, unconfirmed_matches }
+        Counted { answer, evidence }
     };
     Ok(run_blocking(conclude).await)
 }

@@ -366,6 +366,19 @@ test("an admin sees that a revoked host can read questions, and rotates the keys
   assert.equal(await ask('patch == "7.2"'), "12 hosts match");
 });
 
+test("an admin marks a fact as sensitive, and unmarks it", async () => {
+  await page.getByRole("link", { name: "Fleet", exact: true }).click();
+  await see(".sensitive", "processes.command");
+  await page.getByLabel("A fact to mark as sensitive").fill("till.pin");
+  await page.getByRole("button", { name: "Mark", exact: true }).click();
+  await see(".sensitive", "till.pin");
+  assert.match((await lab.tallyproof("sensitive", "list")).stdout, /till\.pin/);
+  await photograph(page, "sensitive");
+  const row = page.locator(".sensitive .row", { hasText: "till.pin" });
+  await row.getByRole("button", { name: "Unmark" }).click();
+  await row.waitFor({ state: "detached" });
+});
+
 test("a forger is named, its proof is a click away, and an admin can lift its quarantine", async () => {
   const [forger] = lab.stores[0].relays;
   await lab.fault("corrupt", "forge", forger);

@@ -62,6 +62,7 @@ test("a watch becomes a monitor, which fires and recovers with signed calls", as
     await see(".headline", `${infected} hosts match`);
   }
   await see(".events tr", /Fired.*11 hosts match, which is above 10.*Delivered/);
+  await see(".events tr", /Spread.*at least twice as many.*Delivered/);
   await photograph(page, "monitor");
 
   status = 500;
@@ -73,9 +74,9 @@ test("a watch becomes a monitor, which fires and recovers with signed calls", as
   status = 204;
   await see(".events tr", /Recovered.*Delivered/);
   const types = events().map(({ type }) => type);
-  assert.deepEqual(types.slice(0, 2), ["monitor.firing", "monitor.test"]);
-  assert.deepEqual(new Set(types.slice(2)), new Set(["monitor.recovered"]));
-  assert.equal(new Set(calls.map(({ headers }) => headers["webhook-id"])).size, 3);
+  assert.deepEqual(types.slice(0, 3), ["monitor.firing", "monitor.spread", "monitor.test"]);
+  assert.deepEqual(new Set(types.slice(3)), new Set(["monitor.recovered"]));
+  assert.equal(new Set(calls.map(({ headers }) => headers["webhook-id"])).size, 4);
 
   await page.getByRole("link", { name: "Answer" }).last().click();
   await see(".answer", "monitor:skimmer");

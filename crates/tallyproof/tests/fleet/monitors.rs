@@ -1,9 +1,10 @@
 use std::thread;
 
-use serde_json::json;
+use rustix::process::Signal;
+use serde_json::{Value, json};
 use tallyproof::client::Client;
 
-use crate::rig::Rig;
+use crate::rig::{QUESTION, Rig, eventually};
 
 const ANALYST: &[&str] = &["--role", "analyst"];
 
@@ -59,4 +60,95 @@ fn analysts_cannot_use_up_the_monitors_even_by_racing() {
     let made = others.map(|name| fill(name, &rig.client_for(name, ANALYST)));
     assert_eq!(made, [20, 20, 20, 20, 20, 20, 10, 0]);
     assert_eq!(fill("admin", &rig.client), 50);
+}
+
+/// A fleet of ten, in which one silent host leaves answers verified, with a monitor that is firing.
+fn outbreak() -> Rig {
+    let rig = Rig::start(3, 3, 10);
+    rig.run(&["settings", "--tolerated-offline", "0.12"]);
+    eventually("the facts are read", || rig.ask(QUESTION).1["count"] == 2);
+    rig.run(&["monitor", "set", "m", QUESTION, "--every", "1s"]);
+    await_count(&rig, 2);
+    rig
+}
+
+fn patch(rig: &Rig, hosts: &[&str], patch: &str) {
+    hosts.iter().for_each(|host| rig.set_facts(host, json!({ "patch": patch })));
+}
+
+/// Null while the queriers cannot say.
+fn history(rig: &Rig) -> Value {
+    let reply = rig.client.get("/v1/monitors/m/history?limit=1440");
+    reply.and_then(|reply| reply.success()?.json()).unwrap_or_default()
+}
+
+fn await_count(rig: &Rig, count: u64) {
+    eventually("the monitor has the count", || history(rig)["checks"][0]["count"] == count);
+}
+
+/// The events so far, oldest first, after three more checks that were verified.
+fn settled_events(rig: &Rig) -> Vec<String> {
+    let list = |name| history(rig)[name].as_array().cloned().unwrap_or_default();
+    let verified = || list("checks").iter().filter(|it| it["status"] == "verified").count();
+    let mut before = 0;
+    eventually("the history can be read", || {
+        before = verified();
+        before > 0
+    });
+    eventually("the monitor is checked", || verified() >= before + 3);
+    let types = list("events").into_iter().rev().map(|it| it["type"].as_str().unwrap().to_owned());
+    let of_health = ["suspect", "stopped", "resumed"];
+    types.map(|it| it.replace("monitor.", "")).filter(|it| !of_health.contains(&&**it)).collect()
+}
+
+#[test]
+fn an_unplugged_match_keeps_a_monitor_firing_through_failover_restart_and_rewording() {
+    let mut rig = outbreak();
+    // No event comes of this host, so no saved answer has it.
+    patch(&rig, &["h2"], "7.2");
+    await_count(&rig, 3);
+    patch(&rig, &["h0", "h1"], "7.3");
+    await_count(&rig, 1);
+    rig.stop("h2", Signal::KILL);
+    await_count(&rig, 0);
+
+    let leader = rig.get("/v1/status")["leader"].as_str().unwrap().to_owned();
+    rig.stop(&leader, Signal::KILL);
+    assert_eq!(settled_events(&rig), ["firing"]);
+
+    rig.launch(&leader);
+    ["q1", "q2", "q3"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    ["q1", "q2", "q3"].iter().for_each(|querier| rig.launch(querier));
+    assert_eq!(settled_events(&rig), ["firing"]);
+
+    rig.run(&["monitor", "set", "m", "patch in ['7.2']", "--every", "1s"]);
+    assert_eq!(settled_events(&rig), ["firing"]);
+    assert_eq!(rig.get("/v1/monitors/m")["unconfirmed_hosts"], json!(["h2"]));
+
+    rig.run(&["host", "revoke", "h2"]);
+    eventually("it recovers", || settled_events(&rig) == ["firing", "recovered"]);
+}
+
+#[test]
+fn a_monitor_calls_again_when_the_outbreak_has_doubled() {
+    let rig = outbreak();
+    patch(&rig, &["h2", "h3"], "7.2");
+    await_count(&rig, 4);
+    assert_eq!(settled_events(&rig), ["firing", "spread"]);
+}
+
+#[test]
+fn a_monitor_whose_question_fails_says_so() {
+    let rig = Rig::start(3, 1, 4);
+    let monitor = |name: &str, question: &str| {
+        rig.run(&["monitor", "set", name, question, "--every", "1d"]);
+        let read = || rig.get(&format!("/v1/monitors/{name}"));
+        eventually("it is checked", || read()["last_check"].is_object());
+        read()
+    };
+    let in_scope = monitor("scoped", "store == 's1' && no_such_fact == 1");
+    assert_eq!(in_scope["health"], "stopped", "{in_scope}");
+    eventually("the facts are read", || rig.ask("patch != ''").1["count"] == 4);
+    let half = monitor("half", "patch == '7.2' && no_such_fact == 1");
+    assert!(half["warnings"][0].as_str().is_some_and(|it| it.contains("failed")), "{half}");
 }

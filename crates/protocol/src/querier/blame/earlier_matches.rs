@@ -195,16 +195,6 @@ impl EarlierMatches {
         self.0.iter().rev().flat_map(|asked| asked.spoiled.iter().copied())
     }
 
-    /// How many of a question's earlier matches are still in the fleet, but failed or sent no
-    /// receipt.
-    pub fn unconfirmed(&self, (expression, query): (&str, usize), receipts: &Receipts) -> usize {
-        let is_unconfirmed = |&agent: &AgentId| match receipts.verdicts(agent) {
-            Some(verdicts) => verdicts.get(query) == Verdict::Error,
-            None => receipts.presence(agent).is_some(),
-        };
-        self.find(expression).map_or(0, |asked| asked.listed().filter(is_unconfirmed).count())
-    }
-
     /// The earlier matches that are unheard or away, and those that are switched off. Only hosts
     /// that `could_match` the present question count.
     pub fn missing(

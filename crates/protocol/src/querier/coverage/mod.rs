@@ -109,11 +109,6 @@ impl Collected {
         (self.receipts.counts(), heard.filter(|&it| verdict(it) == Some(Verdict::Error)).collect())
     }
 
-    /// How many hosts matched this question before, and now fail it, or were not heard.
-    pub fn unconfirmed_matches(&self) -> u64 {
-        self.earlier.unconfirmed((&self.asked.expression, self.asked.index), &self.receipts) as u64
-    }
-
     pub fn conclude(mut self) -> (Answer, Evidence) {
         let topology = Arc::clone(&self.receipts.topology);
         let (registry, scope) = (&*topology.registry, scope(&topology, &self.asked.expression));

@@ -73,7 +73,7 @@ impl Ask {
             return Ok(ExitCode::from(REFUSED));
         };
         if self.json {
-            display::warnings(&answer).iter().for_each(|line| eprintln!("{line}"));
+            display::warnings(&answer.warnings).iter().for_each(|line| eprintln!("{line}"));
             display::likely_mistakes(&client, &answer).iter().for_each(|line| eprintln!("{line}"));
             display::partial_hosts(&answer).iter().for_each(|line| eprintln!("{line}"));
             display::unsaved(&answer).iter().for_each(|line| eprintln!("{line}"));

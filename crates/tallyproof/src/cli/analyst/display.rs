@@ -29,7 +29,7 @@ pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Re
     let limit = if in_full { usize::MAX } else { NAMES_SHOWN };
     // Print the count first, so that it does not wait for the API lookups below.
     print(summary(answer))?;
-    print(warnings(answer))?;
+    print(warnings(&answer.warnings))?;
     print(client.into_iter().flat_map(|client| likely_mistakes(client, answer)))?;
     print(bar(answer))?;
     print(groups::chart(answer, in_full))?;
@@ -108,9 +108,9 @@ pub fn count(answer: &Answer) -> String {
 }
 
 /// Not wrapped, so that a fix can be copied whole.
-pub fn warnings(answer: &Answer) -> Vec<String> {
+pub fn warnings(texts: &[String]) -> Vec<String> {
     let line = |text: &String| format!("{} {}", paint(YELLOW.bold(), "warning:"), harmless(text));
-    answer.warnings.iter().map(line).collect()
+    texts.iter().map(line).collect()
 }
 
 /// Lists unknown fact names, if the question or its `group_by` failed on too many hosts.

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::display;
 use super::terminal::{
     BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, heading, local_time, number, paint, print,
-    print_json, table,
+    print_json, table, wrap,
 };
 use crate::cli::{Connection, escaped, seconds};
 use crate::client::Client;
@@ -170,6 +170,12 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
         format!("It is {}. It belongs to {}.", rule(&monitor), harmless(&monitor.owner)),
     ];
     lines.extend(monitor.webhook.map(|url| format!("It calls {}", harmless(&url))));
+    lines.extend(display::warnings(&monitor.warnings));
+    if !monitor.unconfirmed_hosts.is_empty() {
+        lines.push("These matched, and count until they say no or are revoked:".into());
+        let hosts: Vec<_> = monitor.unconfirmed_hosts.iter().map(|host| harmless(host)).collect();
+        lines.extend(wrap("  ", hosts.iter().map(String::as_str)));
+    }
 
     let mut events = vec![heading(["EVENT AT", "CALL", "WHAT HAPPENED"])];
     events.extend(history.events.into_iter().map(|event| {

@@ -58,7 +58,7 @@ impl Watch {
                 if worth_repeating { continue } else { break }
             };
             if std::mem::take(&mut first) {
-                display::warnings(&answer).iter().for_each(|line| eprintln!("{line}"));
+                display::warnings(&answer.warnings).iter().for_each(|line| eprintln!("{line}"));
                 display::likely_mistakes(&client, &answer)
                     .iter()
                     .for_each(|line| eprintln!("{line}"));

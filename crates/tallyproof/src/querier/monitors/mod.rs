@@ -6,6 +6,7 @@
 //! event twice.
 
 mod delivery;
+mod matches;
 mod outage;
 mod owners;
 mod schedule;
@@ -31,6 +32,8 @@ use crate::token::{Role, Token};
 const DEFINITIONS: &str = "monitors";
 /// A [`State`] by name.
 const STATES: &str = "monitor-states";
+/// The set of its [`matches`] by name. A row changes only together with that monitor's state.
+const MATCHES: &str = "monitor-matches";
 /// Checks and events are keyed by [`numbered`].
 const CHECKS: &str = "monitor-checks";
 const EVENTS: &str = "monitor-events";
@@ -110,8 +113,13 @@ pub async fn set(
         match old {
             None => owners::take_place(ledger, by, change),
             Some(old) if old.definition.expression == new.expression => Ok(change),
-            // The old question's counts would mislead.
+            // The old question's counts would mislead. Its matches stay if they are what keeps the
+            // monitor firing, or rewording the question would end the alert.
             Some(old) => {
+                let change = match old.state.firing_since {
+                    Some(_) => change,
+                    None => change.delete(MATCHES, name),
+                };
                 let state = State { last_check: None, ..old.state.clone() };
                 clear(ledger, change.put(STATES, name, tables::encode(&state)), CHECKS, name)
             }
@@ -128,7 +136,7 @@ pub async fn delete(service: &Service, by: &Token, name: &str) -> Result<(), Ref
     change(service, by, name, |old| {
         old.ok_or_else(|| missing(name))?;
         let change = tables::audited(&by.name, "monitor.delete", name);
-        let change = change.delete(DEFINITIONS, name).delete(STATES, name);
+        let change = change.delete(DEFINITIONS, name).delete(STATES, name).delete(MATCHES, name);
         let clear = |change, table| clear(&service.ledger, change, table, name);
         [CHECKS, EVENTS, OUTBOX].into_iter().try_fold(change, clear)
     })
@@ -296,7 +304,9 @@ impl Stored {
             set_by: definition.set_by,
             set_at: definition.set_at,
             firing_since: state.firing_since,
-            health: state.health,
+            health: state.shown_health(),
+            warnings: state.warnings,
+            unconfirmed_hosts: state.unconfirmed_hosts,
             last_check: state.last_check,
             pending_calls: pending.len(),
             webhook_error: oldest.and_then(|event| event.delivery?.error),

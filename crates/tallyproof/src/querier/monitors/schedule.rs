@@ -6,16 +6,19 @@ use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
 use tallyproof_ledger::{Change, Changed, Revision};
-use tallyproof_sketch::{Answer, Verdicts};
+use tallyproof_sketch::{AgentSet, Answer, Verdicts};
 use tokio::task::JoinSet;
 
+use super::matches::Matches;
 use super::{
-    CHECKS, DEFINITIONS, EVENTS, KEPT_CHECKS, KEPT_EVENTS, OUTBOX, STATES, Stored, numbered,
-    read_all, state, webhook,
+    CHECKS, DEFINITIONS, EVENTS, KEPT_CHECKS, KEPT_EVENTS, MATCHES, OUTBOX, STATES, Stored,
+    numbered, read_all, state, webhook,
 };
 use crate::monitor::{Delivery, Event};
 use crate::querier::sweeper::Counted;
-use crate::querier::{REPLY_WITHIN, Refusal, Service, ledger_deadline, pipeline, tables};
+use crate::querier::{
+    REPLY_WITHIN, Refusal, Service, ledger_deadline, pipeline, run_blocking, tables,
+};
 
 /// Three quarters of what a sweep carries, so that analysts' questions can still join it.
 const MAX_TOGETHER: usize = Verdicts::MAX_QUERIES * 3 / 4;
@@ -88,21 +91,27 @@ fn next_group(mut monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
 
 async fn check(service: Arc<Service>, monitor: Stored, at: Timestamp) -> Result<(), Refusal> {
     let (definition, name) = (&monitor.definition, &monitor.definition.name);
-    let counted = pipeline::collect(&service, &request(ASKER.into(), &definition.expression)).await;
-    let mut check = match &counted {
-        Ok(counted) => state::answered(at, &counted.answer, counted.unconfirmed_matches),
-        Err(refusal) => state::refused(at, refusal.reason.clone()),
+    let (mut change, mut state) = (monitor.expected_by(Change::new()), monitor.state.clone());
+    let before: AgentSet = tables::get(&service.ledger, MATCHES, name)?.unwrap_or_default();
+    let (mut check, counted) = match ask(&service, &definition.expression, before.clone()).await {
+        Ok((counted, matches)) => {
+            if matches.all != before {
+                change = change.put(MATCHES, name, tables::encode(&matches.all));
+            }
+            state.unconfirmed_hosts = matches.unconfirmed_hosts;
+            state.warnings = counted.answer.warnings.clone();
+            (state::answered(at, &counted.answer, matches.unconfirmed), Some(counted))
+        }
+        Err(refusal) => (state::refused(at, refusal.reason), None),
     };
-    let mut state = monitor.state.clone();
     let events = state.update(check.clone(), definition.above);
 
     let mut hosts = Vec::new();
-    if let Some(counted) = counted.ok().filter(|_| !events.is_empty()) {
+    if let Some(counted) = counted.filter(|_| !events.is_empty()) {
         hosts = counted.answer.hosts.clone();
         check.answer_id = save(&service, &monitor, counted).await;
     }
 
-    let mut change = monitor.expected_by(Change::new());
     change = change.put(CHECKS, &numbered(name, state.checks), tables::encode(&check));
     if let Some(oldest) = state.checks.checked_sub(KEPT_CHECKS) {
         change = change.delete(CHECKS, &numbered(name, oldest));
@@ -131,6 +140,20 @@ async fn check(service: Arc<Service>, monitor: Stored, at: Timestamp) -> Result<
         events.iter().for_each(|event| tracing::info!(monitor = name, ?event, "a monitor changed"));
     }
     Ok(())
+}
+
+async fn ask(
+    service: &Service,
+    expression: &str,
+    before: AgentSet,
+) -> Result<(Counted, Matches), Refusal> {
+    let counted = pipeline::collect(service, &request(ASKER.into(), expression)).await?;
+    let registry = service.fleet.registry();
+    run_blocking(move || {
+        let matches = Matches::after(&before, &counted.evidence, &registry)?;
+        Ok((counted, matches))
+    })
+    .await
 }
 
 /// Returns the answer's ID if it was saved. An alarm goes out even if it was not.

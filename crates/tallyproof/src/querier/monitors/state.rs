@@ -1,8 +1,9 @@
 //! When a monitor is due, fires and recovers.
 //!
-//! A monitor uses the receipt count and not the sampled count, so the only noise comes from unheard
-//! hosts. It fires as soon as more than `above` hosts are known to match. It recovers when at most
+//! The count has no sampling error, so the only noise comes from unheard hosts. A monitor
+//! fires as soon as more than `above` hosts are known to match. It recovers when at most
 //! `above` could match, allowing for the missing hosts. In between, its state does not change.
+//! While it is firing, it calls again whenever the outbreak has doubled.
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -20,9 +21,21 @@ const CONFIRM_WITHIN_S: u32 = 30;
 /// a count just above the threshold flapped within a week.
 const STANDARD_ERRORS: f64 = 5.0;
 
+/// An outbreak has spread when it is this many times its `least_size`.
+const SPREAD: u64 = 2;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct State {
     pub firing_since: Option<Timestamp>,
+    /// The count at the last `firing` or `spread` event, or less if the outbreak has surely shrunk
+    /// since. Otherwise one host that is never cured would mask a new outbreak.
+    pub least_size: u64,
+    /// These two are from the last check that had an answer.
+    pub unconfirmed_hosts: Vec<String>,
+    pub warnings: Vec<String>,
+    /// Whether `last_check` is the only one of this question.
+    pub is_first_check: bool,
     pub health: Health,
     pub last_check: Option<Check>,
     /// The revision of the definition that the last check used.
@@ -45,20 +58,35 @@ impl State {
         period(now) != period(last.at)
     }
 
+    /// A question is not shown as healthy before it has once been verified, although the event
+    /// still waits for a second check.
+    pub fn shown_health(&self) -> Health {
+        let first = self.last_check.as_ref().filter(|_| self.is_first_check);
+        first.filter(|_| self.health == Health::Verified).map_or(self.health, Check::health)
+    }
+
     /// Takes in a check, and returns the events that it causes.
     pub fn update(&mut self, check: Check, above: u32) -> Vec<EventType> {
         let mut events = Vec::new();
         let before = self.last_check.as_ref();
 
         // Receipts cannot be forged, so even a suspect answer can show a rise.
-        if self.firing_since.is_none() && check.count > Some(above.into()) {
-            self.firing_since = Some(check.at);
-            events.push(EventType::Firing);
-        } else if is_clear(&check, above)
-            && before.is_some_and(|before| is_clear(before, above))
-            && self.firing_since.take().is_some()
-        {
-            events.push(EventType::Recovered);
+        let (count, fires_at) = (check.count.unwrap_or(0), u64::from(above) + 1);
+        let surely_at_most = before.and_then(ceiling).zip(ceiling(&check)).map(|(a, b)| a.max(b));
+        if self.firing_since.is_none() {
+            if count >= fires_at {
+                (self.firing_since, self.least_size) = (Some(check.at), count);
+                events.push(EventType::Firing);
+            }
+        } else if count >= SPREAD * self.least_size.max(fires_at) {
+            self.least_size = count;
+            events.push(EventType::Spread);
+        } else if let Some(most) = surely_at_most {
+            self.least_size = self.least_size.min(most);
+            if most < fires_at {
+                self.firing_since = None;
+                events.push(EventType::Recovered);
+            }
         }
 
         // Alternating suspect and refused answers also confirm that the monitor is no longer
@@ -75,7 +103,7 @@ impl State {
                 Health::Stopped => EventType::Stopped,
             });
         }
-        self.last_check = Some(check);
+        self.is_first_check = self.last_check.replace(check).is_none();
         events
     }
 }
@@ -86,7 +114,7 @@ impl State {
 pub fn answered(at: Timestamp, answer: &Answer, unconfirmed: u64) -> Check {
     // An incomplete answer's count of 0 is treated as unknown, since it would read as good news.
     let is_known = |&count: &u64| count > 0 || answer.status != Status::Incomplete;
-    let count = answer.count.and(answer.matching_receipts).filter(is_known);
+    let count = answer.count.filter(is_known);
     Check {
         at,
         status: answer.status,
@@ -103,7 +131,12 @@ pub fn refused(at: Timestamp, reason: String) -> Check {
 }
 
 fn is_clear(check: &Check, above: u32) -> bool {
-    check.status == Status::Verified && check.at_most.is_some_and(|most| most <= above.into())
+    ceiling(check).is_some_and(|most| most <= above.into())
+}
+
+/// Only a verified answer can show that there are no more matches than this.
+fn ceiling(check: &Check) -> Option<u64> {
+    check.at_most.filter(|_| check.status == Status::Verified)
 }
 
 /// An upper bound on the matches among missing hosts. They are assumed to match as often as the
@@ -129,9 +162,8 @@ mod tests {
     const FLEET: u64 = 400_000;
 
     fn answer(status: Status, receipts: u64, unheard_count: u64) -> Answer {
-        let (count, matching_receipts) = (Some(receipts), Some(receipts));
-        let registered = FLEET;
-        Answer { status, count, matching_receipts, unheard_count, registered, ..Answer::default() }
+        let (count, registered) = (Some(receipts), FLEET);
+        Answer { status, count, unheard_count, registered, ..Answer::default() }
     }
 
     fn verified(receipts: u64) -> Answer {
@@ -150,14 +182,47 @@ mod tests {
 
     #[test]
     fn a_monitor_fires_at_the_first_count_above_and_recovers_at_the_second_clear_check() {
-        let counts = [0, 10, 11, 40, 10, 12, 3, 3, 0, 11];
+        let counts = [0, 10, 11, 21, 10, 12, 3, 3, 0, 11];
         assert_eq!(events(10, counts.map(verified)), [(2, Firing), (7, Recovered), (9, Firing)]);
+    }
+
+    #[test]
+    fn a_firing_monitor_calls_again_each_time_the_outbreak_doubles() {
+        let counts = [3, 5, 6, 11, 100, 199, 200];
+        assert_eq!(
+            events(0, counts.map(verified)),
+            [(0, Firing), (2, Spread), (4, Spread), (6, Spread)]
+        );
+    }
+
+    #[test]
+    fn a_host_that_is_never_cured_does_not_mask_the_next_outbreak() {
+        assert_eq!(events(0, [900, 1, 1, 30].map(verified)), [(0, Firing), (3, Spread)]);
+    }
+
+    #[test]
+    fn matches_that_return_after_a_dip_a_night_or_hiding_are_no_spread() {
+        let night = Answer { switched_off: FLEET * 8 / 10, ..verified(600) };
+        let hidden = answer(Status::Suspect, 600, 2400);
+        for low in [vec![verified(600)], vec![night; 3], vec![hidden; 3]] {
+            let answers = [vec![verified(3000)], low, vec![verified(3000)]].concat();
+            assert!(events(0, answers).iter().all(|&(_, kind)| kind != Spread));
+        }
+    }
+
+    #[test]
+    fn a_question_that_fails_from_the_start_is_never_shown_as_healthy() {
+        let mut state = State::default();
+        for _ in 0..3 {
+            state.update(answered(Timestamp::UNIX_EPOCH, &answer(Status::Incomplete, 0, 0), 0), 0);
+            assert_eq!(state.shown_health(), Health::Stopped);
+        }
     }
 
     #[test]
     fn the_sampled_count_is_ignored() {
         let noisy = [2600, 3400, 2700, 2800, 3300].map(Some);
-        let with = |receipts| noisy.map(|count| Answer { count, ..verified(receipts) });
+        let with = |receipts| noisy.map(|estimate| Answer { estimate, ..verified(receipts) });
         assert_eq!(events(3000, with(3000)), []);
         assert_eq!(events(3000, with(3001)), [(0, Firing)]);
     }

@@ -75,6 +75,9 @@ pub(super) fn payload(
     let reason = check.and_then(|check| check.reason.as_deref()).unwrap_or_default();
     let text = match kind {
         EventType::Firing => format!("{name} is firing: {matching}, which is above {above}"),
+        EventType::Spread => {
+            format!("{name} is spreading: {matching}, at least twice as many as before")
+        }
         EventType::Recovered => format!("{name} has recovered: {matching}"),
         EventType::Suspect => format!("{name} gets suspect answers, which may be low: {reason}"),
         EventType::Stopped => format!("{name} gets no answers: {reason}"),
