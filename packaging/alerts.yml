@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "{{ $value }} stores are unheard, and their hosts are in no count. If a store's link is up, run `tallyproof store move`."
 
+      - alert: TallyproofHostsCloned
+        expr: max(tallyproof_cloned_hosts) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} hosts have clones, which are in no count and make small counts suspect. Run `tallyproof host clones`."
+
       - alert: TallyproofRelaysAccused
         expr: min(tallyproof_named_relays - tallyproof_quarantined_relays) > 0
         for: 30m

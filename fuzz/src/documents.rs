@@ -202,7 +202,8 @@ pub const ENROLMENT: Target = Target {
             }),
             json!(CheckIn {
                 identity: Identity::of(AgentId(0), &fleet::REGISTRY, std::slice::from_ref(key(0))),
-                again_in_s: 600
+                again_in_s: 600,
+                latest_notice: None
             }),
         ];
         let signature =

@@ -20,6 +20,10 @@ pub struct AgentApplication {
     /// The agent's Ed25519 public key, in hex.
     #[schema(value_type = String, pattern = "^[0-9a-f]{64}$")]
     pub key: PublicKey,
+    /// Whether to move or rename the host, if this key is already enrolled. Without it, a copy of a
+    /// host's disk would take the host's place by enrolling.
+    #[serde(default)]
+    pub moves: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -84,7 +88,7 @@ pub enum Member {
 
 impl AgentApplication {
     pub fn new(key: &SecretKey, host: String, store: String, region: String) -> Self {
-        Self { host, store, region, key: key.public() }
+        Self { host, store, region, key: key.public(), moves: false }
     }
 
     /// What a [`Certificate`] for this application covers.

@@ -6,6 +6,7 @@ pub mod agent;
 mod background_fetch;
 pub mod cli;
 pub mod client;
+pub mod clones;
 pub mod config;
 pub mod enrolment;
 mod files;

@@ -3,8 +3,12 @@
 //! A host's notices are numbered, and the queriers take only the next number, so a slow one cannot
 //! undo a later one. They reply to a wrong number with the right one, so an agent needs neither a
 //! clock nor a disk.
+//!
+//! A notice also names the *run* of the agent that gave it, by a random number. That is how two
+//! agents with one key find out about each other. See [`crate::clones`].
 
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
@@ -17,9 +21,14 @@ use crate::enrolment::Member;
 /// One try to learn the serial, one to use it, and two more in case the agent's own requests race.
 const MAX_TRIES: usize = 4;
 
+/// Queriers take an agent that is [`Power::Starting`] to be silent for this long after it last said so.
+pub const LISTENING_LAPSES: Duration = Duration::from_secs(7);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Power {
+    /// On, unless another agent is answering with this key. The sender is silent until it knows.
+    Starting,
     On,
     Off,
 }
@@ -30,6 +39,9 @@ pub struct Notice {
     /// One more than the serial of this host's last notice. The first is 1.
     #[schema(maximum = 4294967295u32)]
     pub serial: u32,
+    /// A random number, which the agent draws when it starts.
+    #[schema(maximum = 4294967295u32)]
+    pub run: u32,
 }
 
 /// The part of a reply that an agent needs, whether its notice was taken or had the wrong number.
@@ -43,31 +55,48 @@ pub struct NextSerial {
 pub struct Notifier {
     agent: AgentId,
     key: SecretKey,
+    run: u32,
+    state: Mutex<State>,
+}
+
+struct State {
     /// What the next notice will say, and its serial.
-    next: Mutex<(Power, u32)>,
+    power: Power,
+    serial: u32,
+    /// The serial of the latest notice of ours that was taken.
+    taken: Option<u32>,
 }
 
 impl Notifier {
     pub fn new(agent: AgentId, key: SecretKey) -> Self {
-        Self { agent, key, next: Mutex::new((Power::On, 1)) }
+        let state = Mutex::new(State { power: Power::On, serial: 1, taken: None });
+        Self { agent, key, run: rand::random(), state }
     }
 
     /// Every notice made from now on says `power`, even by a thread that is already sending. So a
     /// slow "on" cannot overtake the "off" that followed it.
     pub fn set(&self, power: Power) {
-        self.next().0 = power;
+        self.state().power = power;
+    }
+
+    /// Whether the host's `latest` notice is from another agent, and displaced one of ours.
+    pub fn is_displaced_by(&self, latest: &Notice) -> bool {
+        latest.run != self.run && self.state().taken.is_some_and(|own| latest.serial >= own)
     }
 
     /// Gives notice over the connections of `client`, trying the queriers in turn from `first`.
     /// The reply is 200 once the notice is in the ledger, and 401 if the host has been revoked.
+    /// To [`Power::Starting`] it may also be 202 for "ask again", or 423 for "you are a clone".
     pub fn send(&self, client: &Client, first: usize) -> Result<Reply> {
         let client = client.with_token(&Member::Agent(self.agent).token()).signing(&self.key);
         client.prefer(first);
         for _ in 0..MAX_TRIES {
-            let (power, serial) = *self.next();
-            let reply = client.post("/v1/notices", &Notice { power, serial })?;
+            let State { power, serial, .. } = *self.state();
+            let reply = client.post("/v1/notices", &Notice { power, serial, run: self.run })?;
             if matches!(reply.status, 200 | 409) {
-                self.next().1 = reply.json::<NextSerial>()?.next_serial;
+                let mut state = self.state();
+                state.serial = reply.json::<NextSerial>()?.next_serial;
+                state.taken = state.taken.max((reply.status == 200).then_some(serial));
             }
             if reply.status != 409 {
                 return Ok(reply);
@@ -76,7 +105,7 @@ impl Notifier {
         bail!("something else is giving notice with this host's key: is the host a clone?")
     }
 
-    fn next(&self) -> MutexGuard<'_, (Power, u32)> {
-        self.next.lock().expect("nothing panics while holding the next notice")
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics while holding the next notice")
     }
 }

@@ -179,7 +179,7 @@ impl Request {
         match client.get(&path) {
             Ok(reply) if reply.status == 401 => (self.reason, None, LONGEST_PAUSE),
             reply => match reply.and_then(|it| it.success()?.json()) {
-                Ok(CheckIn { identity, again_in_s }) => {
+                Ok(CheckIn { identity, again_in_s, .. }) => {
                     let pause = Duration::from_secs(again_in_s.into()).min(LONGEST_PAUSE);
                     (self.reason, Some(identity.credentials), pause)
                 }

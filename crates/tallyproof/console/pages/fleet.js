@@ -3,6 +3,7 @@
 import { get, readiness, session } from "../api.js";
 import { fill, form, h, link, sleep } from "../dom.js";
 import { clock, number, plural, sentence } from "../format.js";
+import { clonesView } from "../parts/clones.js";
 import { detailView, troubleView } from "../parts/fleet-detail.js";
 import { fleetMap } from "../parts/fleet-map.js";
 import { keysView } from "../parts/keys.js";
@@ -16,6 +17,7 @@ export function fleetPage(chosen, left) {
   const freshness = h("span.quiet.end", "Loading…");
   const notFound = h("span.problem", { role: "alert" });
   const map = fleetMap(choose);
+  const clones = clonesView();
   let fleet = { relay: new Map(), store: new Map() };
   let shown;
 
@@ -42,6 +44,7 @@ export function fleetPage(chosen, left) {
 
   async function refresh() {
     const lists = await Promise.all([get("/v1/relays"), get("/v1/stores")]);
+    await clones.refresh();
     const queriers = await Promise.all(session.configured.map(querier));
     fill(freshness, `As of ${clock(Date.now())}`);
     // Redraw only when the data has changed, because redrawing takes away the keyboard focus.
@@ -84,7 +87,7 @@ export function fleetPage(chosen, left) {
     h(
       "div.fleet",
       h("section.card", form(".row", find, name, notFound, freshness), map.element),
-      h("aside.stack", detail, trouble, keysView(left), sensitiveView()),
+      h("aside.stack", detail, clones.element, trouble, keysView(left), sensitiveView()),
     ),
   ];
 }

@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 use crate::config::AgentConfig;
 use crate::enrolment::{AgentApplication, Certificate, Readmission};
 use crate::files;
+use crate::notice::Notice;
 
 /// What the querier gives an agent that enrols or checks in.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -34,6 +35,8 @@ pub struct CheckIn {
     /// Seconds until the next check-in. The period grows with the fleet, to keep the queriers' load
     /// constant, and is short for an unlinked agent.
     pub again_in_s: u32,
+    /// The host's latest notice, from which an agent learns that another has started with its key.
+    pub latest_notice: Option<Notice>,
 }
 
 impl Identity {

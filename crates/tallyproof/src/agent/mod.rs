@@ -4,7 +4,9 @@ mod guard;
 mod identity;
 mod indicators;
 mod lan;
+mod machine;
 mod notices;
+mod standing_by;
 mod store_config;
 mod window;
 
@@ -21,29 +23,58 @@ pub use self::identity::{CheckIn, Identity};
 use self::indicators::IndicatorUpdater;
 pub use self::indicators::SignedDelta;
 use self::lan::LanLink;
+pub(crate) use self::machine::Machine;
 use self::notices::Notices;
+use self::standing_by::{enrolled_at, stand_by};
 use self::store_config::StoreConfigUpdater;
 use self::window::WindowFile;
+use crate::background_fetch::Caller;
+use crate::clones::Sign;
 use crate::config::AgentConfig;
 use crate::files;
 use crate::stop::Stop;
 
+const READMISSION: &str = "/v1/readmissions/hosts";
+
+/// Why an agent is no longer answering.
+enum Ended {
+    Stopped,
+    /// It must start afresh, with this identity.
+    Changed(Box<Identity>),
+    IsClone(Sign, Box<Caller>),
+}
+
 /// Answers until SIGTERM or SIGINT, and then gives notice that it is switching off.
 pub fn run(config: AgentConfig) -> Result<()> {
-    let key = files::read_key(&config.key_file)?;
+    let mut was_enrolled_at = enrolled_at(&config);
+    let mut key = files::read_key(&config.key_file)?;
     let mut identity = Identity::load(&config, &key)?;
     let mut link = UdpLink::bind(config.listen_udp)
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
     let stop = Stop::on_signal(&link.waker())?;
     let (waker, mut driver) = (link.waker(), Driver::new(LanLink::new(link, &config)));
-    while let Some(next) = answer_as(identity, &config, &key, &mut driver, &waker, &stop)? {
-        identity = next;
+    while !stop.requested() {
+        match answer_as(identity.clone(), &config, &key, &mut driver, &waker, &stop)? {
+            Ended::Stopped => {}
+            Ended::Changed(next) => identity = *next,
+            Ended::IsClone(sign, caller) => {
+                driver.link().reset();
+                let next =
+                    stand_by(sign, (&identity, was_enrolled_at), &config, *caller, (&waker, &stop));
+                if let Some(next) = next {
+                    identity = next;
+                } else if !stop.requested() {
+                    was_enrolled_at = enrolled_at(&config);
+                    key = files::read_key(&config.key_file)?;
+                    identity = Identity::load(&config, &key)?;
+                }
+            }
+        }
     }
     Ok(())
 }
 
-/// Returns early with a new identity if the host is moved or renamed, or the registry restored.
 fn answer_as(
     identity: Identity,
     config: &AgentConfig,
@@ -51,11 +82,15 @@ fn answer_as(
     driver: &mut Driver<LanLink>,
     waker: &Waker,
     stop: &Stop,
-) -> Result<Option<Identity>> {
+) -> Result<Ended> {
     let mut updater = StoreConfigUpdater::new(config, key, identity.clone(), waker.clone());
     let Identity { host, store, region, credentials, .. } = identity;
     let notices = Notices::new(config, key, &credentials);
-    tracing::info!(host, store, "answering");
+    let machine = Machine::read(&config.facts.root);
+    if machine.is_foreign_to(key.public(), config) {
+        return Ok(Ended::IsClone(Sign::OtherHardware, updater.caller().clone().into()));
+    }
+    machine.keep(key.public(), config);
 
     config.facts.check()?;
     let mut indicators = IndicatorUpdater::new(config, &credentials, waker.clone());
@@ -69,6 +104,12 @@ fn answer_as(
         }
     };
 
+    let mut window = WindowFile::open(&config.data_dir)?;
+    if !notices.switch_on(stop) {
+        return Ok(Ended::IsClone(Sign::HeardElsewhere, updater.caller().clone().into()));
+    }
+    tracing::info!(host, store, "answering");
+
     let host = new_facts().expect("the first call always gives facts");
     let mut agent = Agent::new(
         key.clone(),
@@ -78,10 +119,8 @@ fn answer_as(
         rand::random(),
         driver.now(),
     );
-    let mut window = WindowFile::open(&config.data_dir)?;
     agent.restore_replay_window(window.saved());
     driver.link().reset();
-    notices.switch_on();
     while !stop.requested() {
         let now = driver.now();
         driver.link().update(&mut agent, updater.credentials(), now);
@@ -89,13 +128,13 @@ fn answer_as(
         let due = updater.due().into_iter().chain(indicators.due()).min();
         driver.run_once_until(&mut node, due).context("the agent's socket failed")?;
         indicators.update(agent.indicator_hint(), updater.credentials(), updater.caller());
-        if let Some(next) = updater.update(&mut agent) {
-            return Ok(Some(next));
+        if let Some(next) = updater.update(&mut agent, &notices) {
+            return Ok(Ended::Changed(next.into()));
         }
     }
     match notices.switch_off() {
         Ok(()) => tracing::info!("gave notice of switching off"),
         Err(error) => tracing::warn!("cannot give notice, so this host will be unheard: {error:#}"),
     }
-    Ok(None)
+    Ok(Ended::Stopped)
 }

@@ -7,7 +7,8 @@ use tallyproof_net::Waker;
 use tallyproof_protocol::{Agent, MissingKeys};
 use tallyproof_registry::{Credentials, SecretKey};
 
-use super::{CheckIn, Identity};
+use super::notices::Notices;
+use super::{CheckIn, Identity, READMISSION};
 use crate::background_fetch::{BackgroundFetch, Caller, Fetched, get_or_ask_back_in};
 use crate::client::Client;
 use crate::config::AgentConfig;
@@ -76,9 +77,9 @@ impl StoreConfigUpdater {
         self.fetcher.due()
     }
 
-    /// Returns the agent's new identity, if it has one. The caller must then replace both this
-    /// updater and `agent`.
-    pub fn update(&mut self, agent: &mut Agent) -> Option<Identity> {
+    /// Returns an identity if the agent must start afresh as that: it is a new one, or another agent
+    /// has started with this one. The caller must then replace both this updater and `agent`.
+    pub fn update(&mut self, agent: &mut Agent, notices: &Notices) -> Option<Identity> {
         let has_relays = !self.identity.credentials.store_config.relays.is_empty();
         // Relays that answer hellos and pass on no sweeps are of no more use than dead ones.
         let linked = agent.is_linked() && !agent.is_idle() && has_relays;
@@ -101,13 +102,13 @@ impl StoreConfigUpdater {
             let path = format!("/v1/card?have={}&unlinked={unlinked}", self.identity.version());
             let readmission = self.identity.readmission(&caller.key);
             move |client: &Client| {
-                let readmission = readmission.map(|it| ("/v1/readmissions/hosts", it));
+                let readmission = readmission.map(|it| (READMISSION, it));
                 let (Fetched::Got(reply) | Fetched::Readmitted(reply)) =
                     get_or_ask_back_in(client, &path, readmission)?;
                 Ok((reply.json()?, unlinked, lacked_keys))
             }
         };
-        let (CheckIn { identity, again_in_s }, was_unlinked, lacked_keys) =
+        let (CheckIn { identity, again_in_s, latest_notice }, was_unlinked, lacked_keys) =
             match self.fetcher.poll(request)? {
                 Ok(reply) => reply,
                 Err(error) => {
@@ -132,7 +133,12 @@ impl StoreConfigUpdater {
         }
         // Ignore an older identity: it comes from a querier that lags, or that was restored from a
         // backup and is about to publish a newer version.
-        (identity.version() >= self.identity.version()).then(|| self.adopt(identity, agent))?
+        let is_current = identity.version() >= self.identity.version();
+        is_current.then(|| self.adopt(identity, agent)).flatten().or_else(|| {
+            latest_notice.filter(|latest| notices.is_displaced_by(latest))?;
+            tracing::warn!("another agent has given notice with this key: listening for it");
+            Some(self.identity.clone())
+        })
     }
 
     fn adopt(&mut self, mut new: Identity, agent: &mut Agent) -> Option<Identity> {

@@ -7,6 +7,7 @@ use clap::{Args, Subcommand};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::clones::Clones;
 use super::host_list::HostList;
 use super::{Connection, escaped, seconds};
 
@@ -29,6 +30,8 @@ enum HostAction {
     List(HostList),
     /// Print a host's enrolment, state and last check-in, as JSON
     Show { host: String },
+    /// List the machines that run with another host's key, such as copies of one disk image
+    Clones(Clones),
     /// Remove hosts from the fleet. Returns once their keys are refused
     Revoke {
         #[arg(required = true)]
@@ -86,6 +89,7 @@ impl Host {
         let path = |host: &str| format!("/v1/hosts/{}", escaped(host));
         match self.action {
             HostAction::List(list) => list.run(&client)?,
+            HostAction::Clones(clones) => clones.run(&client)?,
             HostAction::Show { host } => {
                 println!("{:#}", client.get(&path(&host))?.success()?.json::<Value>()?);
             }

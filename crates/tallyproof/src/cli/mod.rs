@@ -2,6 +2,7 @@
 
 mod access;
 mod analyst;
+mod clones;
 mod facts;
 mod host_list;
 mod keys;

@@ -9,7 +9,7 @@ use tallyproof_registry::{MAX_PATHS, QuerierEntry, Registry, SecretKey, Settings
 
 use super::Connection;
 use crate::config::ClientConfig;
-use crate::setup::{self, QuerierSite, any_address};
+use crate::setup::{self, OldKey, QuerierSite, any_address};
 
 const DEFAULT_PORT: u16 = 7441;
 /// Leaves room for several queriers on one machine, on ports in a row.
@@ -84,7 +84,7 @@ pub struct Enrol {
 
 #[derive(Subcommand)]
 enum NodeKind {
-    /// Enrol this host, or move or rename it. Needs a token with the agent role
+    /// Enrol this host. Needs a token with the agent role
     Agent {
         /// The host's name in the fleet [default: this machine's host name]
         #[arg(long)]
@@ -95,6 +95,12 @@ enum NodeKind {
         /// Needed only for the first host of a store [default: the store's, or else "default"]
         #[arg(long)]
         region: Option<String>,
+        /// This host is already enrolled, and has a new name, store or hardware
+        #[arg(long = "move")]
+        moves: bool,
+        /// This machine is a copy of an enrolled host. Give it a key of its own
+        #[arg(long, conflicts_with = "moves")]
+        new_identity: bool,
     },
     /// Enrol a relay. Needs a token with the relay role
     Relay {
@@ -175,10 +181,15 @@ impl Enrol {
             .unwrap_or_else(|| format!("/var/lib/tallyproof/{role}").into());
         let dir = self.dir.unwrap_or_else(|| format!("/etc/tallyproof/{role}").into());
         let config = match self.role {
-            NodeKind::Agent { host, store, region } => {
+            NodeKind::Agent { host, store, region, moves, new_identity } => {
                 let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
                 let labels = [host.unwrap_or_else(own_name), store, region.unwrap_or_default()];
-                let (config, it) = setup::enrol_agent(&dir, &data_dir, &fleet, labels)?;
+                let old_key = match (moves, new_identity) {
+                    (true, _) => OldKey::Move,
+                    (_, true) => OldKey::Replace,
+                    _ => OldKey::Keep,
+                };
+                let (config, it) = setup::enrol_agent(&dir, &data_dir, &fleet, labels, old_key)?;
                 println!("This host is {}, in store {}, region {}.", it.host, it.store, it.region);
                 config
             }
@@ -186,7 +197,10 @@ impl Enrol {
                 setup::enrol_relay(&dir, &data_dir, &fleet, name, address)?
             }
         };
-        println!("Enrolled. Start it now: tallyproof {role} --config {}", config.display());
+        println!(
+            "Enrolled. Start or restart it now: tallyproof {role} --config {}",
+            config.display()
+        );
         Ok(())
     }
 }

@@ -10,7 +10,7 @@ use prometheus::{
 
 use tallyproof_protocol::Querier;
 
-use super::{Service, monitors, quarantine, sweeper};
+use super::{Service, clones, monitors, quarantine, sweeper};
 use crate::monitor::{Health, Monitor};
 use crate::token::Role;
 
@@ -124,6 +124,8 @@ pub async fn render(service: &Service) -> String {
     gauge("registered_hosts", "Hosts that count.", fleet.registered_in(fleet.version).into());
     let switched_off = service.leases.switched_off().borrow().len() as u64;
     gauge("switched_off_hosts", "Hosts whose notice of switching off is in force.", switched_off);
+    let cloned = clones::list(service).chunk_by(|a, b| a.0 == b.0).count() as u64;
+    gauge("cloned_hosts", "Hosts whose key is in use on another machine.", cloned);
     gauge("relays", "Relays in service.", fleet.serving().count() as u64);
     if let Ok(names) = quarantine::names(service) {
         gauge("quarantined_relays", "Relays shut out on proof.", names.len() as u64);

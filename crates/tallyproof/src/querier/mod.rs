@@ -4,6 +4,7 @@ mod admission;
 mod api;
 mod challenges;
 mod check_ins;
+mod clones;
 mod downloads;
 mod edits;
 mod enrolment_request;
@@ -50,6 +51,7 @@ pub use self::api::openapi;
 use self::challenges::Challenges;
 use self::check_ins::CheckIns;
 pub use self::check_ins::period_s as check_in_period_s;
+use self::clones::Clones;
 use self::downloads::Downloads;
 use self::edits::Backlog;
 use self::fleet::Fleet;
@@ -105,6 +107,7 @@ struct Service {
     fleet: Fleet,
     challenges: Challenges,
     check_ins: CheckIns,
+    clones: Clones,
     indicators: Indicators,
     leases: Leases,
     downloads: Downloads,
@@ -184,6 +187,7 @@ async fn serve<L: Link>(
         fleet: Fleet::new(keys, registry),
         challenges: Challenges::default(),
         check_ins: CheckIns::default(),
+        clones: Clones::default(),
         indicators: Indicators::default(),
         leases,
         downloads: Downloads::default(),

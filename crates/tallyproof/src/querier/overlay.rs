@@ -82,7 +82,10 @@ impl Overlay {
         self.send(Command::Run(Box::new(action))).await;
     }
 
-    pub async fn read<T: Send + 'static>(&self, read: fn(&Querier) -> T) -> Result<T, Refusal> {
+    pub async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Querier) -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
         let (reply, value) = oneshot::channel();
         self.tell(move |querier, _, _| drop(reply.send(read(querier)))).await;
         value.await.map_err(|_| stopped())

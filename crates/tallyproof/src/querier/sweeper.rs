@@ -18,6 +18,7 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, AskOptions, Evidence};
 use tokio::sync::mpsc;
 
+use super::clones::{self, Finding, Newcomer};
 use super::overlay::unix_ms;
 use super::{Refusal, Service, handover, ledger_deadline, run_blocking, run_queued};
 
@@ -51,6 +52,7 @@ enum Call {
     LastHeard,
     Reach { from: NodeId, stores: usize },
     VersionInForce,
+    Listen(Newcomer),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -131,6 +133,15 @@ pub async fn last_heard(service: &Service) -> Result<LastHeard, Refusal> {
         Some(last_heard) => Ok(last_heard),
         None => service.overlay.read(|querier| querier.last_heard().clone()).await,
     }
+}
+
+/// Asks the leader, whose sweeps would show it, whether another agent has a newcomer's key.
+pub async fn listen(service: &Service, newcomer: Newcomer) -> Result<Finding, Refusal> {
+    if service.ledger.is_leader() {
+        return clones::listen(service, newcomer).await;
+    }
+    let finding = forward(service, &Call::Listen(newcomer), ledger_deadline()).await;
+    finding.ok_or_else(|| Refusal::unavailable("the leader is out of reach: try again"))
 }
 
 /// Whether new questions use this registry version, or a later one. Each querier puts a version in
@@ -235,10 +246,13 @@ async fn count_here(
             .tell(move |querier, _, _| querier.learn_matches(unix_ms(), &statement))
             .await;
     }
-    let collected = service.overlay.ask(expression, options, held, until).await?;
+    let mut collected = service.overlay.ask(expression, options, held, until).await?;
     service.metrics.collected(collected.trips());
+    let doubts = clones::doubts(service);
     let conclude = || {
-        let (answer, evidence) = collected.conclude();
+        let warning = doubts.apply(&mut collected);
+        let (mut answer, evidence) = collected.conclude();
+        answer.warnings.extend(warning);
         let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
         Counted { answer, evidence }
     };
@@ -263,6 +277,7 @@ async fn reply(service: &Service, call: Call) -> Bytes {
         }
         Call::Health => encode(service.overlay.read(Querier::health).await.ok()),
         Call::LastHeard => encode(service.overlay.read(|it| it.last_heard().clone()).await.ok()),
+        Call::Listen(newcomer) => encode(clones::listen(service, newcomer).await.ok()),
         Call::VersionInForce => encode(service.fleet.in_force()),
     }
 }

@@ -32,6 +32,8 @@ pub const DNS_NAMES: &str = "relay-dns-names";
 pub const CHECK_INS: &str = "check-ins";
 /// Batches of notices of switching off and on, in the order of writing. These rows are postcard.
 pub const NOTICES: &str = "notices";
+/// Clones' reports of themselves, by their key and run. See [`super::clones`].
+pub const CLONES: &str = "clones";
 /// Indicators and their definitions, both by the indicator's name.
 pub const INDICATORS: &str = "indicators";
 pub const INDICATOR_DEFINITIONS: &str = "indicator-definitions";

@@ -11,7 +11,7 @@ use tallyproof_registry::{Registry, SecretKey};
 
 use self::certificates::Authority;
 pub(crate) use self::enrol::any_address;
-pub use self::enrol::{enrol_agent, enrol_relay};
+pub use self::enrol::{OldKey, enrol_agent, enrol_relay};
 use crate::config::{self, ClientConfig, Peer, QuerierConfig};
 use crate::{files, token};
 

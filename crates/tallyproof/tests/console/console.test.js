@@ -379,6 +379,20 @@ test("an admin marks a fact as sensitive, and unmarks it", async () => {
   await row.waitFor({ state: "detached" });
 });
 
+test("a clone is on the fleet page, with what to do, until an admin says that it is gone", async (t) => {
+  await lab.tallyproof("enrol", "agent", "--host", "imaged", "--store", "s0", "--dir", "imaged");
+  const agents = [lab.agent("imaged"), lab.agent("imaged")];
+  const unplug = () => agents.forEach((agent) => agent.kill("SIGKILL"));
+  t.after(unplug);
+  await page.getByRole("link", { name: "Fleet" }).click();
+  await see(".clones", /imaged.*Another agent is answering with its key.*--new-identity/);
+  await photograph(page, "clones");
+  unplug();
+  await press("It is unplugged");
+  await page.locator(".clones").waitFor({ state: "hidden" });
+  await lab.tallyproof("host", "revoke", "imaged");
+});
+
 test("a forger is named, its proof is a click away, and an admin can lift its quarantine", async () => {
   const [forger] = lab.stores[0].relays;
   await lab.fault("corrupt", "forge", forger);

@@ -48,6 +48,12 @@ export async function startLab(hosts) {
     stopHosts: (how, entries) => fault(how, inventory(`${how}.jsonl`, entries)),
     setFacts: (entries) => fault("facts", inventory("changed.jsonl", entries)),
     tallyproof: (...words) => run(join(PROGRAMS, "tallyproof"), words, { env, cwd: dir }),
+    /** Runs the agent that was enrolled in this directory. */
+    agent: (name) =>
+      spawn(join(PROGRAMS, "tallyproof"), ["agent", "--config", `${name}/agent.toml`], {
+        cwd: dir,
+        stdio: "ignore",
+      }),
     async stop() {
       up.kill();
       await ended;

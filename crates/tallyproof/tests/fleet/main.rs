@@ -2,6 +2,7 @@
 
 mod access;
 mod asking;
+mod clones;
 mod failover;
 mod fresh_facts;
 mod history;

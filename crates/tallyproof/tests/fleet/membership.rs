@@ -68,7 +68,7 @@ fn an_enrolment_token_cannot_take_a_hosts_name_or_secret() {
 
 /// Enrols the agent in directory `h0` again, as `host`.
 fn again<'a>(host: &'a str, place: &[&'a str]) -> Vec<&'a str> {
-    [&["enrol", "agent", "--dir", "h0", "--host", host], place].concat()
+    [&["enrol", "agent", "--move", "--dir", "h0", "--host", host], place].concat()
 }
 
 #[test]

@@ -72,7 +72,7 @@ fn replayed_and_forged_notices_are_refused_by_every_querier() {
     eventually("every host is on", || in_state(&rig, "on").len() == 2);
     rig.stop("h0", Signal::KILL);
     let client = rig.client_as("h0");
-    let notice = |power, serial| Notice { power, serial };
+    let notice = |power, serial| Notice { power, serial, run: 1 };
     let post = |notice: &Notice| client.post("/v1/notices", notice).unwrap();
 
     let early = post(&notice(Power::Off, 1000));

@@ -96,7 +96,7 @@ fn hosts_and_relays_that_a_restore_forgot_come_back_by_themselves() {
     let mut rig = Rig::start(3, 1, 2);
     ledger(&rig, "backup");
     rig.add(&["r1".into(), "r2".into(), "h2".into()]);
-    rig.run(&["enrol", "agent", "--dir", "h0", "--host", "till", "--store", "s1"]);
+    rig.run(&["enrol", "agent", "--move", "--dir", "h0", "--host", "till", "--store", "s1"]);
     await_honestly(&rig, &["h1", "h2", "till"]);
 
     // While these relays are frozen, a new relay is given one of their IDs.

@@ -114,7 +114,11 @@ fn a_signed_request_cannot_be_altered_and_a_notice_cannot_be_kept_for_later() {
     rig.stop("h0", rustix::process::Signal::KILL);
     let key = rig.key("h0/agent.key");
     let notice = |power: &str, serial: &Value| {
-        Request::new("/v1/notices", "agent_0", json!({ "power": power, "serial": serial }))
+        Request::new(
+            "/v1/notices",
+            "agent_0",
+            json!({ "power": power, "serial": serial, "run": 1 }),
+        )
     };
     let (_, reply) = notice("off", &json!(1000)).signed(&rig, &key).send(&rig, 0);
     let serial = &serde_json::from_slice::<Value>(&reply).unwrap()["next_serial"];

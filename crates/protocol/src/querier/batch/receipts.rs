@@ -104,6 +104,15 @@ impl Receipts {
         self.excused[part] = seats;
     }
 
+    /// Forgets a host's receipt and its notice. Only for one query's own copy of the receipts.
+    pub fn disregard(&mut self, agent: AgentId) {
+        if let Some(Place { part, seat }) = self.topology.place(agent) {
+            let seat = Seats::from_iter([seat]);
+            self.heard[part as usize] -= seat;
+            self.noticed[part as usize] -= seat;
+        }
+    }
+
     pub fn seats(&self, part: usize, presence: Presence) -> Seats {
         let silent = || self.topology.parts[part].seats - self.heard[part] - self.noticed[part];
         match presence {

@@ -1,5 +1,7 @@
 //! Turns what a sweep collected for one query into its answer and evidence.
 
+mod clones;
+
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
@@ -30,6 +32,8 @@ pub struct Collected {
     sampled: Sampled,
     receipts: Arc<Receipts>,
     earlier: EarlierMatches,
+    /// How many hosts in scope have clones, and did not say that they match.
+    distrusted: u32,
     /// The parts whose receipts the query did not wait for. Their hosts that are outside its scope,
     /// and were not heard, count as not asked. Those in its scope are unheard all the same.
     pub(super) parts_not_awaited: Vec<usize>,
@@ -89,6 +93,7 @@ impl Collected {
             sampled,
             receipts,
             earlier,
+            distrusted: 0,
             parts_not_awaited: Vec::new(),
             complete: false,
             trips: 0,
@@ -210,7 +215,8 @@ impl Collected {
         let missed = Missed::estimate(&stores, baseline);
         let hidden = f64::from(missed.hidden).max(silent.unexplained.values().sum());
         coverage.possibly_missed = missed.at_most;
-        coverage.probably_hidden = (hidden.round() as u32).min(coverage.scope.silent() as u32);
+        coverage.probably_hidden =
+            (hidden.round() as u32 + self.distrusted).min(coverage.scope.silent() as u32);
         coverage
     }
 

@@ -65,3 +65,18 @@ fn a_match_without_a_witness_is_withheld_only_if_it_was_waited_for() {
     assert_eq!((answer.count, answer.exact, answer.not_awaited), (Some(10), false, 99));
     assert_eq!(answer.withheld_hosts, ["s0-0"]);
 }
+
+#[test]
+fn a_cloned_host_counts_if_it_matches_and_is_otherwise_unheard_and_a_likely_match() {
+    let with_clones = |count: usize| {
+        let mut collected = collected("store == 's0' && infected");
+        (10..100).for_each(|n| collected.sampled.complement.insert(AgentId(n)));
+        let non_matches = collected.sampled.complement.iter().take(count);
+        let cloned = non_matches.chain([AgentId(0), AgentId(399)]).collect();
+        assert_eq!(collected.distrust(cloned).len(), count + 1);
+        let Answer { count, unheard_count, status, .. } = answer(collected);
+        (count, unheard_count, status)
+    };
+    assert_eq!(with_clones(1), (Some(10), 1, Status::Verified));
+    assert_eq!(with_clones(2), (Some(10), 2, Status::Suspect));
+}

@@ -96,7 +96,8 @@ pub async fn store_config(
         false => usual_s,
     };
     let identity = newest.identity(agent)?;
-    Ok(encrypted_json(key, &CheckIn { identity, again_in_s }))
+    let latest_notice = service.leases.latest(agent).map(|entry| entry.notice());
+    Ok(encrypted_json(key, &CheckIn { identity, again_in_s, latest_notice }))
 }
 
 fn not_yours() -> Refusal {

@@ -40,6 +40,7 @@ const FILES: &[(&str, &str)] = files![
     "pages/watch.js",
     "parts/answer.js",
     "parts/chart.js",
+    "parts/clones.js",
     "parts/editor.js",
     "parts/fleet-detail.js",
     "parts/fleet-map.js",

@@ -20,7 +20,7 @@ const READMIT_RELAY: &str = "relay.readmit";
 
 /// Enrol, move or rename a host
 ///
-/// Needs the agent role, and a signature by the host's key. A key that is already enrolled takes the new name and store. Repeat the
+/// Needs the agent role, and a signature by the host's key. With `moves`, a key that is already enrolled takes the new name and store. Repeat the
 /// request until the reply is no longer 202.
 #[utoipa::path(post, path = "/v1/hosts", tag = "enrolment", operation_id = "enrol_host",
     request_body = AgentApplication,
@@ -33,8 +33,21 @@ pub async fn agent(
     Body(application): Body<AgentApplication>,
 ) -> Result<Response, Refusal> {
     let key = applicant(&service, &signed, application.key)?;
-    let enrolment_request = enrolment_request(application)?;
+    let (moves, enrolment_request) = (application.moves, enrolment_request(application)?);
     let known = Subject::look_up(&service, "host", &enrolment_request.host).await?;
+    let newest = service.fleet.newest();
+    if let EnrolmentState::New { replaces: Some(id), .. } =
+        enrolment_request.state(&service.fleet, &newest)?
+        && !moves
+    {
+        let old = &newest.registry.agents[id.index()];
+        return Err(Refusal::conflict(format!(
+            "this key is enrolled as {} in {}: add --new-identity if this machine is a copy of that \
+             host, or --move to move or rename the host itself",
+            old.host,
+            newest.registry.stores[old.store.index()].name
+        )));
+    }
     let Some(id) = admit(&service, &known, enrolment_request, token.name, "host.enrol").await?
     else {
         return Ok(pending());
@@ -83,7 +96,7 @@ pub async fn readmit_agent(
     let Some(id) = id else { return Ok(pending()) };
     let identity = service.fleet.newest().identity(id)?;
     let again_in_s = check_ins::period_s(newest.registered);
-    Ok(encrypted_json(key, &CheckIn { identity, again_in_s }))
+    Ok(encrypted_json(key, &CheckIn { identity, again_in_s, latest_notice: None }))
 }
 
 /// Enrol or move a relay

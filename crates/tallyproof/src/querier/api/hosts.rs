@@ -12,12 +12,14 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Body, Query, Reader};
 use super::signed::Enrolled;
-use super::{App, LISTING_WAIT};
+use super::{App, LISTING_WAIT, pending};
+use crate::clones::Sign;
 use crate::enrolment::Member;
-use crate::notice::{NextSerial, Notice};
+use crate::notice::{NextSerial, Notice, Power};
+use crate::querier::clones::{Finding, Newcomer};
 use crate::querier::leases::{self, Outcome};
 use crate::querier::presence::{HostState, Presence, Snapshot};
-use crate::querier::{Refusal, run_queued};
+use crate::querier::{Refusal, run_queued, sweeper};
 
 const MAX_PAGE: usize = 10_000;
 /// The most hosts examined for one page. Finding a host's state may take a disk read, so this
@@ -109,6 +111,8 @@ pub async fn list(
 /// For agents, which sign the request.
 #[utoipa::path(post, path = "/v1/notices", tag = "enrolment", request_body = Notice,
     responses((status = 200, description = "The notice is saved.", body = NextSerial),
+        (status = 202, description = "A sweep has yet to show whether another agent has this key.", body = Object),
+        (status = 423, description = "Another agent is answering with this key.", body = Refusal),
         (status = 409, description = "The notice has the wrong serial.", body = WrongSerial)))]
 pub async fn notice(
     State(service): App,
@@ -118,10 +122,34 @@ pub async fn notice(
     let Member::Agent(agent) = member else {
         return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents give notice"));
     };
-    let Outcome { taken, next_serial } = service.leases.submit(agent, notice).await?;
-    if taken {
-        return Ok(Json(NextSerial { next_serial }).into_response());
+    let latest = service.leases.latest(agent);
+    if notice.power == Power::Starting {
+        // What follows is decided on this querier's copy of the log, so insist on the serial that
+        // follows from that copy. If the copy is stale, the notice is then refused.
+        let next_serial = latest.map_or(1, |latest| latest.serial.saturating_add(1));
+        if notice.serial != next_serial {
+            return Ok(wrong_serial(next_serial));
+        }
+        if let Some(other) = latest.filter(|it| it.lease_s == 0 && it.run != notice.run) {
+            let newcomer = Newcomer { agent, run: notice.run, other_started_s: other.at_s };
+            match sweeper::listen(&service, newcomer).await? {
+                Finding::Alone => {}
+                Finding::NotYetKnown => return Ok(pending()),
+                Finding::HeardElsewhere => {
+                    return Err(Refusal::new(StatusCode::LOCKED, Sign::HeardElsewhere.reason()));
+                }
+            }
+        }
     }
+    let Outcome { taken, next_serial } = service.leases.submit(agent, notice).await?;
+    Ok(if taken {
+        Json(NextSerial { next_serial }).into_response()
+    } else {
+        wrong_serial(next_serial)
+    })
+}
+
+fn wrong_serial(next_serial: u32) -> Response {
     let refusal = Refusal::conflict("a notice is used only once: send one with `next_serial`");
-    Ok((refusal.code, Json(WrongSerial { refusal, next_serial })).into_response())
+    (refusal.code, Json(WrongSerial { refusal, next_serial })).into_response()
 }

@@ -201,6 +201,6 @@ fn still_enrolling(name: &str) -> Refusal {
     Refusal::unavailable(format!("{name} is enrolling at this moment: try again in a few seconds"))
 }
 
-fn unknown(kind: &str, name: &str) -> Refusal {
+pub fn unknown(kind: &str, name: &str) -> Refusal {
     Refusal::not_found(format!("no {kind} has ever been named {name:?}"))
 }

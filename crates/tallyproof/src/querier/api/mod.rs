@@ -3,6 +3,7 @@
 mod access;
 mod answer_hosts;
 mod check_in;
+mod clones;
 mod console;
 mod enrol;
 mod extract;
@@ -99,6 +100,8 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(members::remove_relay))
         .routes(routes!(hosts::list, enrol::agent))
         .routes(routes!(hosts::notice))
+        .routes(routes!(clones::list, clones::report))
+        .routes(routes!(clones::dismiss))
         .routes(routes!(members::host, members::revoke_host))
         .routes(routes!(members::expire_hosts))
         .routes(routes!(members::move_querier))

@@ -51,7 +51,8 @@ pub struct Connections(Arc<Mutex<Table>>);
 /// Gives up its place when dropped.
 pub struct Connection {
     connections: Connections,
-    source: IpAddr,
+    /// The caller's address, or for IPv6 its network.
+    pub source: IpAddr,
     state: Mutex<State>,
     evicted: Arc<Notify>,
 }

@@ -10,7 +10,7 @@ use crate::querier::tables::NOTICES;
 /// A row this old is rewritten without its superseded entries. So the log holds one entry for each
 /// host, and an hour's notices.
 const COMPACT_AFTER_S: i64 = 3600;
-/// About 200 KB, which is small enough not to delay an answer that is saved behind it.
+/// About 300 KB, which is small enough not to delay an answer that is saved behind it.
 pub const MAX_ENTRIES_PER_ROW: usize = 16_384;
 
 #[derive(Serialize, Deserialize)]
@@ -24,9 +24,12 @@ pub fn append(change: Change, entries: Vec<Entry>, now_s: i64) -> Change {
 }
 
 pub fn decode(row: &Row) -> Result<Batch, Refusal> {
-    postcard::from_bytes(&row.value).map_err(|error| {
+    let (mut batch, rest): (Batch, _) = postcard::take_from_bytes(&row.value).map_err(|error| {
         Refusal::unavailable(format!("cannot read notices ({error}): upgrade this querier"))
-    })
+    })?;
+    let runs: Vec<u32> = postcard::from_bytes(rest).unwrap_or_default();
+    batch.entries.iter_mut().zip(runs).for_each(|(entry, run)| entry.run = run);
+    Ok(batch)
 }
 
 /// One step of compaction: rows to delete, and those of their entries that must be written again.
@@ -65,8 +68,10 @@ impl Compaction {
     }
 }
 
+/// The runs follow the batch, since rows from earlier releases have none.
 fn encode(entries: Vec<Entry>, written_s: i64) -> Vec<u8> {
-    postcard::to_stdvec(&Batch { written_s, entries }).expect("a batch always encodes")
+    let runs: Vec<_> = entries.iter().map(|entry| entry.run).collect();
+    postcard::to_stdvec(&(Batch { written_s, entries }, runs)).expect("a batch always encodes")
 }
 
 #[cfg(test)]
@@ -79,7 +84,13 @@ mod tests {
 
     #[test]
     fn compaction_drops_only_superseded_entries_of_old_rows() {
-        let entry = |agent, serial| Entry { agent: AgentId(agent), serial, at_s: 0, lease_s: 9 };
+        let entry = |agent, serial| Entry {
+            agent: AgentId(agent),
+            serial,
+            at_s: 0,
+            lease_s: 9,
+            run: agent,
+        };
         let row = |key: &str, written_s, entries| Row {
             key: key.into(),
             value: encode(entries, written_s).into(),

@@ -6,6 +6,8 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::AgentId;
 
+use crate::notice::{Notice, Power};
+
 /// A host's power state, from a notice or from the end of a lease. The ledger holds it as postcard.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -15,6 +17,9 @@ pub struct Entry {
     pub at_s: i64,
     /// How long the host counts as switched off from `at_s`. 0 means that the host is on.
     pub lease_s: u32,
+    /// The run of the agent that gave the notice. The log keeps these apart: see [`super::log`].
+    #[serde(skip)]
+    pub run: u32,
 }
 
 /// Keeps each host's entry of highest precedence, so neither the order of merging nor duplicates
@@ -30,13 +35,18 @@ impl Entry {
         self.lease_s > 0 && now_s < self.ends_s()
     }
 
+    pub fn notice(&self) -> Notice {
+        let power = if self.lease_s > 0 { Power::Off } else { Power::On };
+        Notice { power, serial: self.serial, run: self.run }
+    }
+
     pub fn ends_s(&self) -> i64 {
         self.at_s + i64::from(self.lease_s)
     }
 
     /// The higher serial wins. Within one serial "on" wins, so a receipt can end a lease without
     /// affecting a later one. After that the earlier entry wins, so that a copy sent to a second
-    /// querier does not extend the lease.
+    /// querier does not extend the lease. Of equal entries, the first in the log stands.
     fn precedence(&self) -> impl Ord + use<> {
         (self.serial, self.lease_s == 0, Reverse((self.at_s, self.lease_s)))
     }
@@ -62,7 +72,8 @@ impl Table {
     }
 
     pub fn is_superseded(&self, entry: &Entry) -> bool {
-        self.get(entry.agent).is_some_and(|held| held.precedence() > entry.precedence())
+        self.get(entry.agent)
+            .is_some_and(|held| held != *entry && held.precedence() >= entry.precedence())
     }
 
     /// The leases in force, in order of agent ID.
@@ -92,7 +103,7 @@ mod tests {
     const AGENT: AgentId = AgentId(3);
 
     fn entry(serial: u32, at_s: i64, lease_s: u32) -> Entry {
-        Entry { agent: AGENT, serial, at_s, lease_s }
+        Entry { agent: AGENT, serial, at_s, lease_s, run: 0 }
     }
 
     #[test]

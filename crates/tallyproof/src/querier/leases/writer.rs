@@ -35,7 +35,8 @@ pub async fn write(service: Arc<Service>, mut inbox: mpsc::Receiver<Request>) {
             let Request::Notice { agent, notice, reply } = request else { continue };
             let says_the_same = |entry: Option<Entry>| {
                 let is_off = notice.power == Power::Off;
-                entry.is_some_and(|it| (it.serial, it.lease_s > 0) == (notice.serial, is_off))
+                let says = (notice.serial, is_off, notice.run);
+                entry.is_some_and(|it| (it.serial, it.lease_s > 0, it.run) == says)
             };
             let outcome = saved.as_ref().map_err(Refusal::clone).map(|saved| {
                 let table = service.leases.table();
@@ -74,10 +75,10 @@ fn entries(service: &Service, requests: &[Request]) -> BTreeMap<AgentId, Entry> 
     let mut entries = BTreeMap::new();
     for request in requests {
         match *request {
-            Request::Notice { agent, notice: Notice { power, serial, .. }, .. } => {
+            Request::Notice { agent, notice: Notice { power, serial, run }, .. } => {
                 let lease_s = if power == Power::Off { service.config.off_lease_s } else { 0 };
                 if serial == table.next_serial(agent) {
-                    entries.insert(agent, Entry { agent, serial, at_s, lease_s });
+                    entries.insert(agent, Entry { agent, serial, at_s, lease_s, run });
                 }
             }
             Request::Heard { ref agents, sweep_began } => {

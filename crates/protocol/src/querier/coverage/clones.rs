@@ -1,0 +1,47 @@
+//! Hosts whose key is on several machines, of which at most one has answered.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tallyproof_registry::AgentId;
+use tallyproof_sketch::{Sketch, Verdict};
+
+use super::{Collected, Presence, Receipts, scope};
+
+impl Collected {
+    /// Whether the query was asked after this time, and heard the host.
+    pub fn heard_after(&self, agent: AgentId, unix_ms: u64) -> bool {
+        self.asked.times[0] > unix_ms && self.receipts.verdicts(agent).is_some()
+    }
+
+    /// Takes only a match from these hosts. Any other that is in scope counts as unheard, and as
+    /// probably matching. Returns those that are in scope.
+    pub fn distrust(&mut self, cloned: BTreeSet<AgentId>) -> Vec<AgentId> {
+        if cloned.is_empty() {
+            return Vec::new();
+        }
+        let (topology, index) = (Arc::clone(&self.receipts.topology), self.asked.index);
+        let scope = scope(&topology, &self.asked.expression);
+        let is_in_scope = |&agent: &AgentId| {
+            topology.place(agent).is_some_and(|it| scope[it.part as usize].contains(it.seat))
+        };
+        let matches = |receipts: &Receipts, agent| {
+            receipts.verdicts(agent).is_some_and(|it| it.get(index) == Verdict::Match)
+        };
+        let in_scope: Vec<_> = cloned.iter().copied().filter(is_in_scope).collect();
+        let receipts = Arc::make_mut(&mut self.receipts);
+        for &agent in &in_scope {
+            if !matches(receipts, agent) {
+                receipts.disregard(agent);
+                self.distrusted += 1;
+            }
+        }
+        // The complement must be full, so the next hosts in rank take their places.
+        let complement = &mut self.sampled.complement;
+        if complement.iter().any(|agent| cloned.contains(&agent)) {
+            *complement = Sketch::new(complement.key, Sketch::NON_MATCHES);
+            let others = receipts.agents(Presence::Heard).filter(|&it| !matches(receipts, it));
+            others.for_each(|agent| complement.insert(agent));
+        }
+        in_scope
+    }
+}

@@ -1,0 +1,213 @@
+//! Agents whose directory was copied to another machine, as from a disk image.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tallyproof::config::AgentConfig;
+
+use crate::rig::{Rig, eventually};
+
+/// Matches the copy alone.
+const QUESTION: &str = r#"patch == "infected""#;
+/// Enough that one unheard host does not by itself make an answer suspect.
+const HOSTS: usize = 6;
+
+fn configure(rig: &Rig, host: &str, change: impl FnOnce(&mut AgentConfig)) {
+    let path = rig.path(host).join("agent.toml");
+    let mut config = AgentConfig::load(&path).unwrap();
+    change(&mut config);
+    config.save(&path).unwrap();
+}
+
+/// Copies all of `h0` to `copy`, and infects that.
+fn copy(rig: &Rig) {
+    let cp = Command::new("cp").args(["-a", "h0", "copy"]).current_dir(rig.path("")).status();
+    assert!(cp.unwrap().success());
+    let config = fs::read_to_string(rig.path("copy/agent.toml")).unwrap();
+    fs::write(rig.path("copy/agent.toml"), config.replace("/h0/", "/copy/")).unwrap();
+    rig.set_facts("copy", json!({ "patch": "infected" }));
+}
+
+/// Puts a host on a machine whose one network card has this address.
+fn install(rig: &Rig, host: &str, address: &str) {
+    let root = rig.path(host).join("root");
+    let card = root.join("sys/class/net/eth0");
+    fs::create_dir_all(card.join("device")).unwrap();
+    fs::write(card.join("addr_assign_type"), "0\n").unwrap();
+    fs::write(card.join("address"), address).unwrap();
+    configure(rig, host, |config| config.facts.root = root);
+}
+
+fn clones(rig: &Rig) -> Vec<Value> {
+    let lines = rig.run(&["host", "clones", "--json"]);
+    lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn await_clone(rig: &Rig) -> Value {
+    eventually("the clone is listed", || clones(rig).len() == 1);
+    clones(rig).remove(0)
+}
+
+fn enrol_copy<'a>(host: &'a str, flags: &[&'a str]) -> Vec<&'a str> {
+    [&["enrol", "agent", "--dir", "copy", "--store", "s0", "--host", host], flags].concat()
+}
+
+/// Asks, and fails on a verified 0 or on evidence that does not verify.
+fn assert_not_clean(rig: &Rig) -> Value {
+    let (_, answer) = rig.ask(QUESTION);
+    assert!(answer["status"] != "verified" || answer["count"] == 1, "{answer}");
+    let id = answer["id"].as_str().unwrap();
+    rig.run(&["evidence", id, "--output", "evidence.json", "--fleet", "fleet.json"]);
+    rig.run(&["verify", "evidence.json", "--fleet", "fleet.json"]);
+    answer
+}
+
+fn await_cure(rig: &Rig) {
+    rig.await_hosts(0, HOSTS + 1);
+    eventually("no clone is listed", || clones(rig).is_empty());
+    // The leader doubts a host for some seconds after its clone last asked to start.
+    eventually("the copy's match is verified, with no warning", || {
+        let (code, answer) = rig.ask(QUESTION);
+        (code, &answer["hosts"], &answer["warnings"]) == (0, &json!(["till"]), &json!([]))
+    });
+    assert_eq!(rig.ask(r#"patch == "7.2""#).1["hosts"], json!(["h0", "h1"]));
+}
+
+/// Waits until the queriers have had the first request of an agent that has just been launched.
+fn await_first_request(rig: &Rig, host: &str) {
+    eventually("it has asked to start", || {
+        fs::read_to_string(rig.path(&format!("{host}.log")))
+            .unwrap()
+            .contains("waiting for a sweep")
+    });
+}
+
+#[test]
+fn an_exact_copy_is_never_clean_and_is_counted_once_it_has_its_own_identity() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy(&rig);
+    rig.launch("copy");
+    await_first_request(&rig, "copy");
+    eventually("the clone is listed", || {
+        let answer = assert_not_clean(&rig);
+        assert!(answer["warnings"].to_string().contains("clones of h0"), "{answer}");
+        assert_eq!(
+            [&answer["unheard_hosts"], &answer["interval"]],
+            [&json!(["h0"]), &json!([0, 1])]
+        );
+        !clones(&rig).is_empty()
+    });
+    let clone = await_clone(&rig);
+    assert_eq!([&clone["host"], &clone["sign"]], ["h0", "heard_elsewhere"]);
+    assert!(rig.run(&["audit"]).contains("host.clone"));
+    let metrics = String::from_utf8(rig.client.get("/metrics").unwrap().body).unwrap();
+    assert!(metrics.contains("tallyproof_cloned_hosts 1"));
+    // The original's matches still count, and questions about other hosts are not touched.
+    assert_eq!(rig.ask(r#"patch == "7.2""#).1["hosts"], json!(["h0", "h1"]));
+    assert_eq!(rig.ask(&format!(r#"store == "s1" && {QUESTION}"#)).0, 0);
+
+    let names = ["q1", "q2", "q3"];
+    names.iter().for_each(|name| _ = rig.stop(name, Signal::KILL));
+    names.iter().for_each(|name| rig.launch(name));
+    rig.await_hosts(0, HOSTS);
+    assert_not_clean(&rig);
+
+    assert!(rig.refusal(&enrol_copy("till", &[])).contains("--new-identity"));
+    assert!(rig.refusal(&enrol_copy("h0", &["--new-identity"])).contains("another key"));
+    assert_eq!(rig.key("copy/agent.key").public(), rig.key("h0/agent.key").public());
+    rig.run(&enrol_copy("till", &["--new-identity"]));
+    await_cure(&rig);
+}
+
+#[test]
+fn a_copy_that_is_enrolled_while_it_waits_to_start_takes_its_new_identity() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy(&rig);
+    rig.launch("copy");
+    await_first_request(&rig, "copy");
+    rig.signal("copy", Signal::STOP);
+    rig.run(&enrol_copy("till", &["--new-identity"]));
+    rig.signal("copy", Signal::CONT);
+    await_cure(&rig);
+}
+
+#[test]
+fn of_two_copies_that_start_together_one_answers_and_the_other_takes_over_when_that_stops() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    rig.stop("h0", Signal::TERM);
+    copy(&rig);
+    ["h0", "copy"].iter().for_each(|host| rig.launch(host));
+    await_clone(&rig);
+    assert_not_clean(&rig);
+
+    // Whichever of the two was answering, this is all that the operator does.
+    rig.run(&enrol_copy("till", &["--new-identity"]));
+    rig.stop("copy", Signal::TERM);
+    rig.launch("copy");
+    await_cure(&rig);
+}
+
+#[test]
+fn a_copy_that_starts_while_the_original_is_frozen_is_found_when_that_checks_in() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy(&rig);
+    rig.signal("h0", Signal::STOP);
+    rig.launch("copy");
+    eventually("the copy answers", || rig.ask(QUESTION).1["count"] == 1);
+    rig.signal("h0", Signal::CONT);
+    eventually("the clone is listed", || rig.ask("true").0 < 5 && !clones(&rig).is_empty());
+    assert_not_clean(&rig);
+}
+
+#[test]
+fn a_copy_on_other_hardware_never_answers_as_the_original_even_if_that_is_off() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    rig.stop("h0", Signal::TERM);
+    fs::remove_file(rig.path("h0/data/machine.json")).unwrap();
+    install(&rig, "h0", "02:00:00:00:00:01");
+    rig.launch("h0");
+    rig.await_hosts(0, HOSTS);
+    rig.stop("h0", Signal::TERM);
+    copy(&rig);
+    install(&rig, "copy", "02:00:00:00:00:02");
+    rig.launch("copy");
+    let clone = await_clone(&rig);
+    assert_eq!(clone["sign"], "other_hardware");
+    assert!(clone["machine"].as_str().unwrap().ends_with("02:00:00:00:00:02"));
+    assert_eq!(assert_not_clean(&rig)["count"], 0);
+    assert!(rig.refusal(&enrol_copy("h0", &[])).contains("other hardware"));
+
+    // An unplugged clone can be dismissed, by an admin alone.
+    rig.stop("copy", Signal::KILL);
+    let analyst = rig.client_with(&rig.run(&["token", "create", "ann", "--role", "analyst"]));
+    assert_eq!(analyst.delete("/v1/clones/h0").unwrap().status, 403);
+    assert_eq!(rig.run(&["host", "clones", "--dismiss", "h0"]), "");
+    assert_eq!(rig.ask(QUESTION).0, 0);
+
+    // It turns out to be the original's disk, in a new till.
+    rig.launch("copy");
+    await_clone(&rig);
+    rig.run(&enrol_copy("h0", &["--move"]));
+    eventually("it answers", || rig.ask(QUESTION).1["hosts"] == json!(["h0"]));
+    assert!(clones(&rig).is_empty());
+}
+
+#[test]
+fn a_host_that_crashes_or_loses_its_data_is_not_taken_for_a_clone() {
+    let mut rig = Rig::start(3, 3, 2);
+    for loses_data in [false, true, false] {
+        rig.stop("h0", Signal::KILL);
+        if loses_data {
+            fs::remove_dir_all(rig.path("h0/data")).unwrap();
+        }
+        rig.launch("h0");
+        eventually("it answers", || {
+            let (_, answer) = rig.ask("true");
+            assert_eq!(answer["warnings"], json!([]));
+            answer["count"] == 2
+        });
+    }
+    assert!(!rig.run(&["audit"]).contains("host.clone"));
+}
