@@ -42,20 +42,19 @@ fn only_its_owner_or_an_admin_changes_a_monitor() {
 fn analysts_cannot_use_up_the_monitors_even_by_racing() {
     let rig = Rig::start(3, 0, 0);
     let ann = rig.client_for("ann", ANALYST);
-    assert!((0..19).all(|n| set(&ann, &format!("ann-{n}")) == 200));
-    let mut raced = thread::scope(|scope| {
-        let ann = &ann;
-        let racers =
-            [0; 8].map(|_| scope.spawn(move || set(ann, &rand::random::<u64>().to_string())));
-        racers.map(|racer| racer.join().unwrap())
-    });
-    raced.sort();
-    assert_eq!(raced, [200, 409, 409, 409, 409, 409, 409, 409]);
-    assert_eq!(set(&ann, "ann-0"), 200, "replacing a monitor takes no new place");
-
     let fill = |name: &str, client: &Client| {
         (0..).take_while(|n| set(client, &format!("{name}-{n}")) == 200).count()
     };
+    assert_eq!(set(&ann, "first"), 200);
+    thread::scope(|scope| {
+        for racer in 0..16 {
+            let ann = &ann;
+            scope.spawn(move || fill(&format!("racer-{racer}"), ann));
+        }
+    });
+    assert_eq!(rig.get("/v1/monitors")["monitors"].as_array().unwrap().len(), 20);
+    assert_eq!(set(&ann, "first"), 200, "replacing a monitor takes no new place");
+
     let others = ["b", "c", "d", "e", "f", "g", "h", "i"];
     let made = others.map(|name| fill(name, &rig.client_for(name, ANALYST)));
     assert_eq!(made, [20, 20, 20, 20, 20, 20, 10, 0]);
