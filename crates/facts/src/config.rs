@@ -61,7 +61,7 @@ pub struct YaraConfig {
     /// The pause between one scan and the next.
     #[serde(default = "default_scan_interval_s")]
     pub interval_s: NonZeroU32,
-    /// Larger files are not scanned.
+    /// Larger files are read in pieces.
     #[serde(default = "default_max_file_bytes")]
     pub max_file_bytes: u64,
     /// Has no effect. The scanner used to be a program of its own.

@@ -212,6 +212,7 @@ fn describe(finding: Option<&Finding>) -> Value {
         Some(Some(Outcome::Clean)) => ("clean", ""),
         Some(Some(Outcome::Unreadable(path))) => ("unreadable", &**path),
         Some(Some(Outcome::OutsideLimits(path))) => ("outside_limits", &**path),
+        Some(Some(Outcome::TooLarge(path))) => ("too_large", &**path),
         Some(Some(Outcome::OutOfTime)) => ("out_of_time", ""),
     };
     json!({ "state": state, "path": path })
@@ -247,9 +248,9 @@ mod tests {
         let mut state = State::default();
         state.set(&list(&[("a", "/a")]));
         assert_eq!(verdicts(&state), json!({}));
-        let (unreadable, outside) =
-            (Outcome::Unreadable("/a".into()), Outcome::OutsideLimits("/a".into()));
-        for unfinished in [None, Some(Outcome::OutOfTime), Some(unreadable), Some(outside)] {
+        let gaps = [Outcome::Unreadable, Outcome::OutsideLimits, Outcome::TooLarge];
+        let gaps = gaps.map(|gap| Some(gap("/a".into())));
+        for unfinished in [None, Some(Outcome::OutOfTime)].into_iter().chain(gaps) {
             finish_next(&mut state, Some(Outcome::Clean));
             finish_next(&mut state, unfinished);
             assert_eq!(verdicts(&state), json!({}));

@@ -16,7 +16,7 @@ pub struct Limits {
     pub name_paths: Vec<PathBuf>,
     /// Patterns for the files and directories that are left alone.
     pub exclude: Vec<String>,
-    /// Larger files are not read.
+    /// Larger files are read in pieces.
     pub max_file_bytes: u64,
     /// Of one core, on average.
     pub cpu_percent: u8,

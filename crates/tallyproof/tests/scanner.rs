@@ -1,13 +1,14 @@
 //! Real scans for indicators, through `tallyproof indicator try`, on a host that is a directory.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{FileExt, symlink};
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 
+const MIB: u64 = 1 << 20;
 const RULE: &str = r#"rule Skimmer { strings: $a = "track2=" condition: $a }"#;
 const ENDLESS: &str = "rule Endless { condition: for all i in (0..9999999999) : \
     (for all j in (0..9999999999) : (i + j + filesize >= 0)) }";
@@ -31,6 +32,14 @@ impl Host {
     fn plant(&self, path: &str, contents: impl AsRef<[u8]>) {
         fs::create_dir_all(self.path(path).parent().unwrap()).unwrap();
         fs::write(self.path(path), contents).unwrap();
+    }
+
+    /// A file of zeros, with `marks` at their offsets.
+    fn plant_sparse(&self, path: &str, bytes: u64, marks: &[(u64, &str)]) {
+        self.plant(path, "");
+        let file = fs::File::options().write(true).open(self.path(path)).unwrap();
+        file.set_len(bytes).unwrap();
+        marks.iter().for_each(|(at, mark)| file.write_all_at(mark.as_bytes(), *at).unwrap());
     }
 
     fn scan(&self, arguments: &[&str]) -> String {
@@ -74,15 +83,80 @@ fn a_rule_each_kind_of_hash_and_a_path_all_find_the_file_and_only_while_it_is_th
 }
 
 #[test]
-fn nothing_is_read_outside_the_hosts_paths_or_above_its_size() {
-    let host = Host::new("exclude = ['/opt/*/keys']\nmax_file_bytes = 100");
+fn nothing_is_read_outside_the_hosts_paths() {
+    let host = Host::new("exclude = ['/opt/*/keys']");
     host.plant("etc/shadow", "track2=");
     host.plant("opt/till/keys/a", "track2=");
-    host.plant("opt/large", "track2=".repeat(100));
     symlink(host.path("etc/shadow"), host.path("opt/link")).unwrap();
     symlink(host.path("etc"), host.path("opt/directory")).unwrap();
     assert_eq!(host.scan_with(RULE), "clean");
     assert!(Host::new("paths = []").scan_with(RULE).contains("not scanned"));
+}
+
+#[test]
+fn a_file_larger_than_the_scanners_memory_is_searched_and_hashed_to_its_end() {
+    let host =
+        Host::new("cpu_percent = 100\nmax_file_bytes = 1000000\nmax_memory_bytes = 32000000");
+    host.plant_sparse("opt/large", 65 * MIB, &[]);
+    assert_eq!(host.scan_with(RULE), "clean");
+    // From `head -c 65M /dev/zero | md5sum`, and the others likewise.
+    for hash in [
+        "0a9739d8f171bb3a216168a2b7376e2e",
+        "0b9e7b513b645c75fc070d5edb6537209f79f2de",
+        "25631f11bd18756ec0029380ec886af0c8824dc6b2706bbdb1d9451c7cf45f42",
+    ] {
+        assert_eq!(host.scan(&["--hash", hash]), "found /opt/large");
+    }
+    for at in [0, 8 * MIB - 3, 9 * MIB - 3, 65 * MIB - 7] {
+        host.plant_sparse("opt/large", 65 * MIB, &[(at, "track2=")]);
+        assert_eq!(host.scan_with(RULE), "found /opt/large", "at {at}");
+    }
+}
+
+#[test]
+fn in_pieces_a_rule_gives_the_verdict_that_it_would_on_the_whole_file_or_none() {
+    let [whole, pieces] = ["", "max_file_bytes = 1000"]
+        .map(|limit| Host::new(&format!("cpu_percent = 100\n{limit}")));
+    let marks = [(0, "MZ"), (8 * MIB - 2, "once"), (8 * MIB + 9, "overlap"), (16 * MIB, "late")];
+    for host in [&whole, &pieces] {
+        fs::remove_file(host.path("opt/till/receipt")).unwrap();
+        host.plant_sparse("opt/large", 17 * MIB, &marks);
+    }
+    for (strings, condition, is_decided) in [
+        ("$a = \"once\" $b = \"late\"", "all of them", true),
+        ("$a = \"once\" $b = \"never\"", "2 of them", true),
+        ("$a = \"once\"", "not $a", true),
+        ("$a = /ov.{1,9}p/", "$a at 8388617 and uint32be(8388606) == 0x6f6e6365", true),
+        ("$a = \"late\"", "$a in (filesize - 2MB..filesize) and uint16(0) == 0x5a4d", true),
+        ("$a = \"late\"", "$a and (filesize)<1MB", true),
+        ("$a = \"late\"", "not (filesize < 1MB) and $a", true),
+        ("$a = \"overlap\"", "#a == 1", false),
+        ("$a = \"overlap\"", "not(#a>1)", false),
+        ("$a = \"overlap\"", "#a > 1 and filesize < 1MB", true),
+        ("$a = \"overlap\"", "#a > 1 or $a", true),
+        ("$a = \"never\"", "$a and math.entropy(0, filesize) < 1", true),
+        ("$a = \"late\"", "$a and math.mode() == 0", false),
+        ("$a = /^late/", "$a", false),
+        ("$a = \"late\"", "$a and not Twice", false),
+    ] {
+        let rule = format!(
+            "import \"math\" private rule Twice {{ strings: $a = \"overlap\" condition: #a == 2 }} \
+             rule R {{ strings: {strings} condition: {condition} }}"
+        );
+        let (truth, verdict) = (whole.scan_with(&rule), pieces.scan_with(&rule));
+        assert!(["clean", "found /opt/large"].contains(&&*truth), "{condition}: {truth}");
+        let expected = if is_decided { &*truth } else { "/opt/large is too large" };
+        assert!(verdict.contains(expected), "{condition}: {verdict}, and whole it is {truth}");
+    }
+}
+
+#[test]
+fn a_file_that_takes_all_the_time_leaves_the_host_unscanned_and_hides_no_other_file() {
+    let host = Host::new("time_limit_s = 3\npaths = ['/tmp', '/opt']");
+    host.plant_sparse("tmp/endless", 1 << 40, &[]);
+    assert!(host.scan_with(RULE).contains("ran out of time"));
+    host.plant("opt/skimmer", "track2=");
+    assert_eq!(host.scan_with(RULE), "found /opt/skimmer");
 }
 
 #[test]

@@ -42,11 +42,14 @@ fn a_matching_file_gives_its_rule_and_cve_for_as_long_as_it_is_there() {
 }
 
 #[test]
-fn links_and_large_files_are_passed_over() {
+fn links_are_passed_over_and_large_files_are_not() {
     let host = host();
     symlink(host.path().join("rules/pos.yar"), host.path().join("files/link")).unwrap();
     fs::write(host.path().join("files/large"), "stratum+tcp".repeat(100)).unwrap();
-    assert_eq!(signatures(host.path()), Some(json!([])));
+    assert_eq!(signatures(host.path()), Some(json!(["Miner"])));
+    let counting = r#"rule Many { strings: $a = "tcp" condition: #a > 5 }"#;
+    fs::write(host.path().join("rules/many.yar"), counting).unwrap();
+    assert_eq!(signatures(host.path()), None);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Limits the scanner to its share of a core, and tells it when to stop.
 
 use std::io::{self, Read};
+use std::sync::Mutex;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,11 +12,12 @@ use rustix::time::{ClockId, clock_gettime};
 /// unable to kill it.
 const EXIT_AFTER: Duration = Duration::from_secs(3);
 
+#[derive(Debug)]
 pub struct Budget {
     started: Instant,
     cpu_percent: u8,
     /// Disconnects when the scanner's input closes.
-    stop: Receiver<()>,
+    stop: Mutex<Receiver<()>>,
 }
 
 impl Budget {
@@ -27,10 +29,10 @@ impl Budget {
             thread::sleep(EXIT_AFTER);
             std::process::exit(1);
         })?;
-        Ok(Self { started: Instant::now(), cpu_percent, stop })
+        Ok(Self { started: Instant::now(), cpu_percent, stop: stop.into() })
     }
 
-    /// Call it between files. It sleeps until the CPU time so far is within the share, and returns
+    /// Call it between files and pieces. It sleeps until the CPU time so far is within the share, and returns
     /// whether the scan may go on.
     pub fn rest(&self) -> bool {
         let used = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
@@ -38,6 +40,8 @@ impl Budget {
         let pause = earned_at.saturating_sub(self.started.elapsed());
         // Waking up costs CPU too, so pauses under 20 ms are deferred until they add up.
         let pause = if pause < Duration::from_millis(20) { Duration::ZERO } else { pause };
-        self.stop.recv_timeout(pause) == Err(RecvTimeoutError::Timeout)
+        self.stop
+            .lock()
+            .is_ok_and(|stop| stop.recv_timeout(pause) == Err(RecvTimeoutError::Timeout))
     }
 }

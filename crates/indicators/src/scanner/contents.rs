@@ -1,6 +1,6 @@
 //! Looks for a file that matches an indicator's YARA rules or hashes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,16 +8,17 @@ use walkdir::{DirEntry, WalkDir};
 
 use super::budget::Budget;
 use super::cleared::Cleared;
-use super::files::{self, Scope};
+use super::files::{self, Contents, Scope};
+use super::pieces::LargeFile;
 use super::rules::Rules;
-use super::{Outcome, Scan};
+use super::{Gap, Outcome, Scan};
 
-/// The time limit for one file. The scanner pauses only between files, so this is also the longest
-/// that it uses a whole core.
-const MAX_TIME_PER_FILE: Duration = Duration::from_secs(10);
+/// The time limit for the rules, on a file that is read at once or for each piece of a larger one.
+const MAX_TIME_PER_PIECE: Duration = Duration::from_secs(10);
 
 struct Search<'a> {
     scope: &'a Scope,
+    budget: &'a Budget,
     max_file_bytes: u64,
     rules: Option<Rules>,
     hashes: BTreeSet<Vec<u8>>,
@@ -33,8 +34,9 @@ pub fn search(scan: &Scan, scope: &Scope, budget: &Budget) -> Result<Outcome> {
         definition.hashes.iter().map(hex::decode).collect::<Result<_, _>>()?;
     let mut search = Search {
         scope,
+        budget,
         max_file_bytes: limits.max_file_bytes,
-        rules: rules.map(|rules| rules.within(MAX_TIME_PER_FILE)),
+        rules: rules.map(|rules| rules.within(MAX_TIME_PER_PIECE)),
         hash_lengths: hashes.iter().map(Vec::len).collect(),
         hashes,
         cleared: Cleared::load(&scan.cleared),
@@ -44,7 +46,8 @@ pub fn search(scan: &Scan, scope: &Scope, budget: &Budget) -> Result<Outcome> {
         walk.filter_entry(|entry| !scope.excludes(entry.path()))
     };
     let (mut outcome, mut has_looked, mut is_whole_walk) = (Outcome::Clean, false, true);
-    for entry in limits.paths.iter().map(AsRef::as_ref).flat_map(walk) {
+    let entries = limits.paths.iter().map(AsRef::as_ref).flat_map(walk);
+    for entry in large_last(entries, limits.max_file_bytes) {
         has_looked |= entry.is_ok();
         outcome = outcome.then(match entry {
             Ok(entry) => search.examine(&entry),
@@ -61,6 +64,24 @@ pub fn search(scan: &Scan, scope: &Scope, budget: &Budget) -> Result<Outcome> {
     search.cleared.save(&scan.cleared, is_whole_walk);
     // If none of the configured paths could be visited, the host must not be reported clean.
     Ok(if has_looked { outcome } else { outcome.then(Outcome::OutsideLimits("/".into())) })
+}
+
+/// Puts off the large files, and then takes the smallest first, so that one that takes all the time
+/// keeps no other from being read.
+fn large_last(
+    entries: impl Iterator<Item = walkdir::Result<DirEntry>>,
+    max_bytes: u64,
+) -> impl Iterator<Item = walkdir::Result<DirEntry>> {
+    let (mut entries, mut large) = (entries.fuse().enumerate(), BTreeMap::new());
+    std::iter::from_fn(move || {
+        for (number, entry) in entries.by_ref() {
+            match entry.as_ref().ok().and_then(|it| it.metadata().ok()).map(|it| it.len()) {
+                Some(bytes) if bytes > max_bytes => _ = large.insert((bytes, number), entry),
+                _ => return Some(entry),
+            }
+        }
+        large.pop_first().map(|(_, entry)| entry)
+    })
 }
 
 impl Search<'_> {
@@ -81,22 +102,46 @@ impl Search<'_> {
                 self.cleared.add(&metadata);
                 Outcome::Clean
             }
-            Err(_) => Outcome::OutOfTime,
+            Err(Gap::Unreadable) => Outcome::Unreadable(self.scope.shown(entry.path())),
+            Err(Gap::TooLarge) => Outcome::TooLarge(self.scope.shown(entry.path())),
+            Err(Gap::OutOfTime) => Outcome::OutOfTime,
         }
     }
 
-    fn matches(&self, contents: &[u8]) -> Result<bool> {
-        if self.hash_lengths.iter().any(|&length| self.hashes.contains(&hash(length, contents))) {
-            return Ok(true);
+    fn matches(&self, contents: &Contents) -> Result<bool, Gap> {
+        for &length in &self.hash_lengths {
+            if self.hashes.contains(&self.hash(length, contents)?) {
+                return Ok(true);
+            }
         }
-        self.rules.as_ref().map_or(Ok(false), |rules| Ok(!rules.matching(contents)?.is_empty()))
+        let Some(rules) = &self.rules else { return Ok(false) };
+        let matches = rules.matching(contents, self.budget);
+        if matches.names.is_empty() { matches.gap.map_or(Ok(false), Err) } else { Ok(true) }
     }
-}
 
-fn hash(length: usize, contents: &[u8]) -> Vec<u8> {
-    match length {
-        16 => <md5::Md5 as md5::Digest>::digest(contents).to_vec(),
-        20 => <sha1::Sha1 as sha1::Digest>::digest(contents).to_vec(),
-        _ => <sha2::Sha256 as sha2::Digest>::digest(contents).to_vec(),
+    fn hash(&self, length: usize, contents: &Contents) -> Result<Vec<u8>, Gap> {
+        macro_rules! digest {
+            ($library:ident::$function:ident) => {{
+                use $library::Digest;
+                let mut hasher = $library::$function::new();
+                self.feed(contents, &mut |bytes| hasher.update(bytes))?;
+                hasher.finalize().to_vec()
+            }};
+        }
+        Ok(match length {
+            16 => digest!(md5::Md5),
+            20 => digest!(sha1::Sha1),
+            _ => digest!(sha2::Sha256),
+        })
+    }
+
+    fn feed(&self, contents: &Contents, take: &mut dyn FnMut(&[u8])) -> Result<(), Gap> {
+        match *contents {
+            Contents::Whole(ref bytes) => take(bytes),
+            Contents::Large(ref file, bytes) => {
+                LargeFile { file, bytes, budget: self.budget }.for_each_piece(take)?;
+            }
+        }
+        Ok(())
     }
 }

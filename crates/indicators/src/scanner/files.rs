@@ -13,6 +13,12 @@ use crate::Limits;
 
 const MAX_SHOWN_BYTES: usize = 256;
 
+pub enum Contents {
+    Whole(Vec<u8>),
+    /// To be read in pieces, up to this many bytes.
+    Large(File, usize),
+}
+
 /// The host's file system, less what its config excludes.
 pub struct Scope {
     root: PathBuf,
@@ -54,21 +60,28 @@ pub fn is_file(entry: &DirEntry) -> bool {
     entry.file_type().is_file() || (entry.depth() == 0 && entry.path().is_file())
 }
 
-/// Reads a file. `None` if it is too large, or no longer a regular file.
+/// Opens a file, and reads it if it has at most `max_bytes`. `None` if it is no longer a regular file.
 ///
 /// The owner may replace the file with a pipe or a link, or truncate it. So it is opened with
 /// `O_NONBLOCK` and `O_NOFOLLOW`, and is copied instead of memory-mapped.
-pub fn read(entry: &DirEntry, max_bytes: u64) -> io::Result<Option<(Metadata, Vec<u8>)>> {
+pub fn read(entry: &DirEntry, max_bytes: u64) -> io::Result<Option<(Metadata, Contents)>> {
     let mut flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY;
     flags.set(OFlags::NOFOLLOW, entry.depth() > 0);
     let file = File::from(rustix::fs::open(entry.path(), flags, Mode::empty())?);
     let metadata = file.metadata()?;
-    if !metadata.is_file() || metadata.len() > max_bytes {
+    if !metadata.is_file() {
         return Ok(None);
     }
-    let mut contents = Vec::with_capacity(metadata.len() as usize);
-    file.take(max_bytes).read_to_end(&mut contents)?;
-    Ok(Some((metadata, contents)))
+    if metadata.len() <= max_bytes {
+        let mut contents = Vec::with_capacity(metadata.len() as usize);
+        if (&file).take(max_bytes + 1).read_to_end(&mut contents)? as u64 <= max_bytes {
+            return Ok(Some((metadata, Contents::Whole(contents))));
+        }
+    }
+    // It may have grown meanwhile. Or it is like the files in `/proc`, whose length means nothing.
+    let bytes = Some(file.metadata()?.len()).filter(|&bytes| bytes > max_bytes);
+    let bytes = bytes.and_then(|it| it.try_into().ok()).ok_or(ErrorKind::FileTooLarge)?;
+    Ok(Some((metadata, Contents::Large(file, bytes))))
 }
 
 pub fn is_gone(error: &io::Error) -> bool {

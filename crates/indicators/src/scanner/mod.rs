@@ -12,6 +12,8 @@ mod cleared;
 mod contents;
 mod files;
 mod names;
+mod pieces;
+mod piecewise;
 mod rules;
 mod signatures;
 
@@ -69,6 +71,16 @@ pub enum Outcome {
     Unreadable(String),
     /// The first path at which the indicator asks for more than the limits allow.
     OutsideLimits(String),
+    /// The first file that is too large to read at once, and that a rule cannot judge in pieces.
+    TooLarge(String),
+    OutOfTime,
+}
+
+/// Why a file has no verdict.
+#[derive(Clone, Copy, Debug)]
+enum Gap {
+    Unreadable,
+    TooLarge,
     OutOfTime,
 }
 
@@ -106,7 +118,7 @@ pub fn scan(scan: Scan, is_wanted: &dyn Fn() -> bool) -> Result<Outcome> {
     result.map_err(|JobError(complaint)| anyhow!(complaint))
 }
 
-/// The names and CVEs of the rules that match. It fails if any file cannot be read.
+/// The names and CVEs of the rules that match. It fails if any file cannot be read or judged.
 pub fn signatures(job: Signatures, within: Duration) -> Result<BTreeSet<String>> {
     let result = run(&Job::Signatures(job), within, &|| true)?.context("the scan took too long")?;
     result.map_err(|JobError(complaint)| anyhow!(complaint))

@@ -1,18 +1,44 @@
 //! YARA rules, compiled and run by `boreal`.
 
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+use std::fs;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use boreal::compiler::CompilerParams;
-use boreal::scanner::ScanParams;
+use boreal::scanner::{ScanError, ScanParams, ScanResult};
 use boreal::{Compiler, MetadataValue, Scanner};
 use walkdir::WalkDir;
+
+use super::Gap;
+use super::budget::Budget;
+use super::files::Contents;
+use super::pieces::{LargeFile, PIECE_BYTES};
+use super::piecewise::{self, FILESIZE, HOPEFUL};
 
 /// As in YARA itself. Rules count matches, so a lower limit would change what they mean.
 const MAX_MATCHES_PER_STRING: u32 = 1_000_000;
 
-pub struct Rules(Scanner);
+pub struct Rules {
+    whole: Scanner,
+    time_per_piece: Option<Duration>,
+    /// Each has a namespace of its own.
+    sources: Vec<String>,
+    /// Compiled for the first large file. `None` if these rules cannot be rewritten.
+    piecewise: OnceCell<Option<Scanner>>,
+}
+
+/// The rules that surely match a file.
+#[derive(Default)]
+pub struct Matches {
+    /// A rule's name cannot hold a hyphen, so its `cve` metadata is listed too.
+    pub names: BTreeSet<String>,
+    /// Why others may match as well.
+    pub gap: Option<Gap>,
+}
 
 impl Rules {
     /// Compiles published rules. `include` is disabled, since it would read the querier's or the
@@ -28,14 +54,14 @@ impl Rules {
             let column = before.rsplit('\n').next().unwrap_or_default().chars().count() + 1;
             anyhow!("line {line}, column {column}: {}", diagnostic.message)
         })?;
-        let rules = Self(compiler.finalize());
+        let rules = Self::new(compiler, vec![source.into()]);
         ensure!(rules.names().next().is_some(), "there is no rule that is not `private`");
         Ok(rules)
     }
 
     /// Rule files, or directories of `*.yar` and `*.yara` files.
     pub fn in_files(paths: &[PathBuf]) -> Result<Self> {
-        let mut compiler = Compiler::new();
+        let (mut compiler, mut sources) = (Compiler::new(), Vec::new());
         for entry in paths.iter().flat_map(|path| WalkDir::new(path).follow_links(true)) {
             let entry = entry.context("cannot list the rules")?;
             let path = entry.path();
@@ -43,38 +69,109 @@ impl Rules {
             if path.is_file() && (is_named_as_rules || entry.depth() == 0) {
                 let added = compiler.add_rules_file_in_namespace(path, path.to_string_lossy());
                 added.map_err(|error| anyhow!("{error}"))?;
+                sources.push(
+                    fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?,
+                );
             }
         }
-        let rules = Self(compiler.finalize());
+        let rules = Self::new(compiler, sources);
         ensure!(rules.names().next().is_some(), "there are no rules in {paths:?}");
         Ok(rules)
     }
 
-    pub fn within(mut self, time_per_file: Duration) -> Self {
-        let params = ScanParams::default().string_max_nb_matches(MAX_MATCHES_PER_STRING);
-        self.0.set_scan_params(params.match_max_length(0).timeout_duration(Some(time_per_file)));
+    fn new(compiler: Compiler, sources: Vec<String>) -> Self {
+        Self {
+            whole: compiler.finalize(),
+            time_per_piece: None,
+            sources,
+            piecewise: OnceCell::new(),
+        }
+    }
+
+    /// A file that is read at once counts as one piece.
+    pub fn within(mut self, time_per_piece: Duration) -> Self {
+        self.time_per_piece = Some(time_per_piece);
+        self.whole.set_scan_params(self.params(1));
         self
     }
 
     /// The names of the rules that are not `private`.
     pub fn names(&self) -> impl Iterator<Item = &str> {
-        self.0.rules().filter(|rule| !rule.is_private).map(|rule| rule.name)
+        self.whole.rules().filter(|rule| !rule.is_private).map(|rule| rule.name)
     }
 
-    /// Each matching rule's name. A name cannot hold a hyphen, so its `cve` metadata is listed too.
-    pub fn matching(&self, contents: &[u8]) -> Result<Vec<String>> {
-        let result = self.0.scan_mem(contents).map_err(|(error, _)| error)?;
-        let mut names = Vec::new();
-        for rule in result.rules {
-            names.push(rule.name.into());
-            for metadata in rule.metadatas {
-                if self.0.get_string_symbol(metadata.name).eq_ignore_ascii_case("cve")
-                    && let MetadataValue::Bytes(cve) = metadata.value
-                {
-                    names.push(String::from_utf8_lossy(self.0.get_bytes_symbol(cve)).into());
-                }
+    pub fn matching(&self, contents: &Contents, budget: &Budget) -> Matches {
+        let matches = match *contents {
+            Contents::Whole(ref bytes) => names_in(&self.whole, self.whole.scan_mem(bytes))
+                .map(|names| Matches { names, gap: None }),
+            Contents::Large(ref file, bytes) => {
+                self.matching_pieces(LargeFile { file, bytes, budget })
+            }
+        };
+        matches.unwrap_or_else(|gap| Matches { gap: Some(gap), ..Matches::default() })
+    }
+
+    /// Most files cannot match whatever is guessed, and are read only once.
+    fn matching_pieces(&self, file: LargeFile<'_>) -> Result<Matches, Gap> {
+        let compiled = self.piecewise.get_or_init(|| self.compile_piecewise().ok());
+        let mut scanner = compiled.clone().ok_or(Gap::TooLarge)?;
+        scanner.set_scan_params(self.params(file.bytes.div_ceil(PIECE_BYTES)));
+        scanner.define_symbol(FILESIZE, file.bytes as i64).expect("it was compiled in");
+        let mut scan = |is_hopeful: bool| {
+            scanner.define_symbol(HOPEFUL, is_hopeful).expect("it was compiled in");
+            let gap = OnceLock::new();
+            let names = names_in(&scanner, scanner.scan_fragmented(file.pieces(&gap)));
+            gap.into_inner().map_or(names, Err)
+        };
+        let possible = scan(true)?;
+        let names = if possible.is_empty() { BTreeSet::new() } else { scan(false)? };
+        Ok(Matches { gap: (names != possible).then_some(Gap::TooLarge), names })
+    }
+
+    fn compile_piecewise(&self) -> Result<Scanner> {
+        let [mut original, mut rewritten] = [true, false].map(|with_statistics| {
+            let (mut compiler, params) = (Compiler::new(), CompilerParams::default());
+            compiler.set_params(params.disable_includes(true).compute_statistics(with_statistics));
+            compiler
+        });
+        rewritten.define_symbol(FILESIZE, 0);
+        rewritten.define_symbol(HOPEFUL, false);
+        for (number, source) in self.sources.iter().enumerate() {
+            let add = |compiler: &mut Compiler, source: &str| {
+                let added = compiler.add_rules_str_in_namespace(source, number.to_string());
+                added.map_err(|error| anyhow!("{error}"))
+            };
+            // `boreal` calls a pattern raw if it runs it over all the bytes, and not around a literal.
+            let added = add(&mut original, source)?;
+            let unbounded = (added.statistics())
+                .filter(|rule| rule.strings.iter().any(|it| it.matching_algo == "Raw"))
+                .map(|rule| rule.name.to_string());
+            add(&mut rewritten, &piecewise::rewrite(source, &unbounded.collect())?)?;
+        }
+        Ok(rewritten.finalize())
+    }
+
+    fn params(&self, pieces: usize) -> ScanParams {
+        let timeout = self.time_per_piece.map(|time| time.saturating_mul(pieces as u32));
+        let params = ScanParams::default().string_max_nb_matches(MAX_MATCHES_PER_STRING);
+        params.match_max_length(0).timeout_duration(timeout)
+    }
+}
+
+fn names_in(
+    scanner: &Scanner,
+    result: Result<ScanResult<'_>, (ScanError, ScanResult<'_>)>,
+) -> Result<BTreeSet<String>, Gap> {
+    let mut names = BTreeSet::new();
+    for rule in result.map_err(|_| Gap::OutOfTime)?.rules {
+        names.insert(rule.name.into());
+        for metadata in rule.metadatas {
+            if scanner.get_string_symbol(metadata.name).eq_ignore_ascii_case("cve")
+                && let MetadataValue::Bytes(cve) = metadata.value
+            {
+                names.insert(String::from_utf8_lossy(scanner.get_bytes_symbol(cve)).into());
             }
         }
-        Ok(names)
     }
+    Ok(names)
 }

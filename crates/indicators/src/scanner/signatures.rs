@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use walkdir::WalkDir;
 
 use super::Signatures;
 use super::budget::Budget;
 use super::files::{self, is_gone};
-use super::rules::Rules;
+use super::rules::{Matches, Rules};
 
 const MAX_TIME_PER_FILE: Duration = Duration::from_secs(60);
 
@@ -24,9 +24,10 @@ pub fn scan(job: &Signatures, budget: &Budget) -> Result<BTreeSet<String>> {
         };
         let path = entry.path();
         match files::is_file(&entry).then(|| files::read(&entry, job.max_file_bytes)) {
-            Some(Ok(Some((_, contents)))) => signatures.extend(
-                rules.matching(&contents).with_context(|| format!("cannot scan {path:?}"))?,
-            ),
+            Some(Ok(Some((_, contents)))) => match rules.matching(&contents, budget) {
+                Matches { names, gap: None } => signatures.extend(names),
+                Matches { gap: Some(gap), .. } => bail!("cannot scan {path:?}: {gap:?}"),
+            },
             Some(Err(error)) if !is_gone(&error) => {
                 return Err(error).with_context(|| format!("cannot read {path:?}"));
             }

@@ -195,6 +195,12 @@ fn try_here(wanted: Wanted, agent_config: Option<&Path>) -> Result<()> {
         Outcome::OutsideLimits(path) => {
             bail!("not scanned: `facts.indicators` does not allow {}", harmless(&path))
         }
+        Outcome::TooLarge(path) => {
+            bail!(
+                "not scanned: {} is too large for these rules, so raise `max_file_bytes`",
+                harmless(&path)
+            )
+        }
         Outcome::OutOfTime => bail!("not scanned: it ran out of time"),
     };
     Ok(print([verdict])?)
