@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::layout::{UNPLACED, WAITING};
 use crate::{
     AgentEntry, AgentId, PublicKey, QuerierEntry, QuerierId, Registry, RelayEntry, RelayId,
     Rotation, RotationStep, Settings, StoreEntry, StoreId,
@@ -21,11 +22,14 @@ pub enum Edit {
         key: PublicKey,
     },
     RemoveAgent(AgentId),
+    /// The relay waits for [`Self::PlaceRelay`].
     AddRelay {
         name: String,
         key: PublicKey,
         address: SocketAddr,
     },
+    /// Gives a waiting relay a place in the mesh.
+    PlaceRelay(RelayId),
     RemoveRelay(RelayId),
     MoveRelay(RelayId, SocketAddr),
     MoveQuerier(QuerierId, SocketAddr),
@@ -125,8 +129,10 @@ impl Registry {
                 self.agents[agent.index()].until.get_or_insert(self.version);
             }
             Edit::AddRelay { name, key, address } => {
-                self.add_relay(name, key, address);
+                let relay = self.add_relay(name, key, address);
+                self.relays[relay.index()].layer = WAITING;
             }
+            Edit::PlaceRelay(relay) => self.relays[relay.index()].layer = UNPLACED,
             Edit::RemoveRelay(relay) => self.relays[relay.index()].removed = true,
             Edit::MoveRelay(relay, address) => self.relays[relay.index()].address = address,
             Edit::MoveQuerier(querier, address) => self.queriers[querier.index()].address = address,

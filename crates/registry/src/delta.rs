@@ -132,7 +132,9 @@ mod tests {
         let mut rng = StdRng::seed_from_u64(7);
         let mut registry = Registry::new(fleet().public(), Settings::default());
         let mut next = |_| {
-            let edits: Vec<_> = (0..12).map(|_| random_edit(&registry, &mut rng)).collect();
+            let mut edits: Vec<_> = (0..12).map(|_| random_edit(&registry, &mut rng)).collect();
+            let waiting = registry.serving().filter(|(_, relay)| relay.is_waiting());
+            edits.extend(waiting.map(|(id, _)| Edit::PlaceRelay(id)));
             registry.amend(registry.amendment(&edits));
             (registry.clone(), TopologyIndex::new(&registry))
         };

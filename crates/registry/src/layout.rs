@@ -1,12 +1,19 @@
 //! Lays out the mesh, in which every store and relay reports to `paths` relays of the layer above.
 
-use std::{cmp::Reverse, collections::BinaryHeap, hash::Hasher};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, HashMap},
+    hash::Hasher,
+};
 
 use siphasher::sip::SipHasher13;
 
 use crate::{MAX_PATHS, Registry, RelayId, StoreId};
 
-pub(crate) const UNPLACED: u8 = u8::MAX;
+/// The layer of a relay that layouts leave out, because it has not been seen to work.
+pub(crate) const WAITING: u8 = u8::MAX;
+/// The layer of a relay that the next layout will place.
+pub(crate) const UNPLACED: u8 = u8::MAX - 1;
 
 impl Registry {
     /// Gives every store and relay its paths, and keeps those that exist where it can. The same
@@ -35,16 +42,22 @@ impl Registry {
         }
     }
 
-    /// Assigns relays to layers, from the top. Relays stay in their present layer where possible.
+    /// Assigns relays to layers, from the top. Where possible, those that serve stores end up in
+    /// the lowest, since agents are slow to follow a move, and the others stay where they are.
     fn place_relays(&mut self, paths: usize) -> Vec<Vec<RelayId>> {
-        let mut waiting: Vec<_> = self.serving().map(|(id, relay)| (id, relay.layer)).collect();
+        let paths_at = |at: usize| {
+            self.stores.iter().filter_map(move |it| Some((*it.relays.get(at)?, MAX_PATHS - at)))
+        };
+        // Highest for a relay that is some store's first, and absent for one that serves none.
+        let needs: HashMap<_, _> = (0..MAX_PATHS).rev().flat_map(paths_at).collect();
+        let mut left: Vec<_> = self.placed().map(|(id, relay)| (id, relay.layer)).collect();
         let mut layers = Vec::new();
-        let widths = widths(waiting.len(), paths, self.settings.max_children.into());
+        let widths = widths(left.len(), paths, self.settings.max_children.into());
         for (layer, width) in (0..).zip(widths) {
             // Fill a gap with a new relay if there is one: that changes no path, while promoting a
             // relay from below changes several.
-            waiting.sort_by_key(|&(id, was)| (was != layer, Reverse(was), id));
-            let mut chosen: Vec<_> = waiting.drain(..width).map(|(id, _)| id).collect();
+            left.sort_by_key(|&(id, was)| (needs.get(&id), was != layer, Reverse(was), id));
+            let mut chosen: Vec<_> = left.drain(..width).map(|(id, _)| id).collect();
             chosen.sort_unstable();
             chosen.iter().for_each(|id| self.relays[id.index()].layer = layer);
             layers.push(chosen);
@@ -87,17 +100,21 @@ fn spread(
     }
 
     // A relay that joins an existing layout would stay idle, so take one child from the busiest
-    // relay for each idle one.
+    // relay for each idle one. A child keeps its first parent, however many relays join, so that
+    // agents are heard while they have yet to learn of the others.
+    let kept = usize::from(paths > 1);
     for _ in 0..loads.iter().filter(|&&load| load == 0).count() {
-        let busiest = (0..above.len()).max_by_key(|&slot| loads[slot]).expect("one is idle");
-        let served = (0..parents.len()).filter(|&child| parents[child].contains(&above[busiest]));
-        match served.min_by_key(|&child| weights[child]) {
-            Some(child) if weights[child] < loads[busiest] => {
-                parents[child].retain(|&relay| relay != above[busiest]);
-                loads[busiest] -= weights[child];
-            }
-            _ => break,
-        }
+        let movable = (0..parents.len()).flat_map(|child| {
+            parents[child].iter().skip(kept).filter_map(slot).map(move |slot| (slot, child))
+        });
+        let movable = movable.filter(|&(slot, child)| weights[child] < loads[slot]);
+        let Some((busiest, child)) =
+            movable.max_by_key(|&(slot, child)| (loads[slot], Reverse(weights[child])))
+        else {
+            break;
+        };
+        parents[child].retain(|&relay| relay != above[busiest]);
+        loads[busiest] -= weights[child];
     }
 
     // Ties are broken by a hash, so that relays which share one child rarely share the next.
@@ -192,6 +209,49 @@ mod tests {
             let relays = &registry.stores[1].relays;
             assert_eq!(relays.len(), 3);
             assert_eq!(relays.iter().filter(|id| !old.contains(id)).count(), usable.min(3));
+        }
+    }
+
+    fn enrol(registry: &mut Registry, relays: u32) -> Vec<RelayId> {
+        let (key, address, first) =
+            (registry.fleet_key, ([127, 0, 0, 1], 1).into(), registry.relays.len() as u32);
+        let add = |n| Edit::AddRelay { name: format!("new{n}"), key, address };
+        registry.amend(registry.amendment(&Vec::from_iter((0..relays).map(add))));
+        (first..first + relays).map(RelayId).collect()
+    }
+
+    #[test]
+    fn a_waiting_relay_is_on_no_path_even_when_a_store_is_added_or_a_relay_removed() {
+        for relays in [0, 3, 12] {
+            let before = laid(relays, 4);
+            let mut after = before.clone();
+            let waiting = enrol(&mut after, 9);
+            assert_eq!(moved(&before, &after), 0);
+
+            after.add_store("new".into());
+            after.relays[0].removed = true;
+            after.lay_paths();
+            let paths = after.stores.iter().flat_map(|store| &store.relays);
+            let mut paths = paths.chain(after.relays.iter().flat_map(|relay| &relay.parents));
+            assert!(paths.all(|relay| !waiting.contains(relay)));
+            assert!(after.lowest_relays().iter().all(|relay| !waiting.contains(relay)));
+        }
+    }
+
+    #[test]
+    fn a_store_keeps_a_relay_that_its_agents_know_however_many_join() {
+        for (stores, at_once) in [(2, 1), (2, 9), (2, 30), (40, 1), (40, 4), (40, 30)] {
+            let before = laid(3, stores);
+            let mut after = before.clone();
+            for batch in enrol(&mut after, 30).chunks(at_once) {
+                let edits = Vec::from_iter(batch.iter().copied().map(Edit::PlaceRelay));
+                after.amend(after.amendment(&edits));
+            }
+            assert_eq!(after.placed().count(), 33);
+            for (old, new) in before.stores.iter().zip(&after.stores) {
+                assert!(new.relays.iter().any(|it| old.relays.contains(it)), "{at_once}: {new:?}");
+            }
+            assert!(after.stores.iter().any(|store| store.relays.iter().any(|it| it.0 >= 3)));
         }
     }
 

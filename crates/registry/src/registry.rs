@@ -49,7 +49,8 @@ pub struct RelayEntry {
     pub name: String,
     pub key: PublicKey,
     pub address: SocketAddr,
-    /// Layer 0 reports to the queriers. The highest-numbered layer serves stores.
+    /// Layer 0 reports to the queriers. The highest-numbered layer serves stores. See also
+    /// [`Self::is_waiting`].
     pub layer: u8,
     pub parents: Vec<RelayId>,
     pub removed: bool,
@@ -75,6 +76,13 @@ pub struct AgentEntry {
     pub since: u32,
     /// The first version that no longer does.
     pub until: Option<u32>,
+}
+
+impl RelayEntry {
+    /// Whether it has enrolled and has not yet been seen to work. It then has no layer and no paths.
+    pub fn is_waiting(&self) -> bool {
+        self.layer == crate::layout::WAITING
+    }
 }
 
 impl AgentEntry {
@@ -158,9 +166,14 @@ impl Registry {
         self.agents.iter().filter(|agent| agent.counts_in(version)).count() as u32
     }
 
-    /// The relays that are in service.
+    /// The relays that are enrolled, including those that are waiting.
     pub fn serving(&self) -> impl Iterator<Item = (RelayId, &RelayEntry)> {
         (0..).map(RelayId).zip(&self.relays).filter(|(_, relay)| !relay.removed)
+    }
+
+    /// The relays that make up the mesh.
+    pub fn placed(&self) -> impl Iterator<Item = (RelayId, &RelayEntry)> {
+        self.serving().filter(|(_, relay)| !relay.is_waiting())
     }
 
     pub fn relay_named(&self, name: &str) -> Option<RelayId> {
@@ -173,7 +186,7 @@ impl Registry {
 
     /// The relays that can serve stores, which are those of the layer furthest from the queriers.
     pub fn lowest_relays(&self) -> Vec<RelayId> {
-        let lowest = self.serving().map(|(_, relay)| relay.layer).max();
+        let lowest = self.placed().map(|(_, relay)| relay.layer).max();
         self.serving().filter(|(_, relay)| Some(relay.layer) == lowest).map(|(id, _)| id).collect()
     }
 

@@ -37,6 +37,7 @@ struct Link {
     answered: u64,
     /// The value of `sent` when the relay was last heard.
     heard_after: u64,
+    has_answered: bool,
 }
 
 impl Pings {
@@ -59,13 +60,21 @@ impl Pings {
         let link = self.links.get_mut(&top)?;
         let is_new = link.answered < number && number <= self.sent;
         (is_new && topology.relay_key(top)?.verifies(frame)).then_some(())?;
-        *link = Link { answered: number, heard_after: self.sent };
+        *link = Link { answered: number, heard_after: self.sent, has_answered: true };
         Some(())
     }
 }
 
 impl Querier {
-    /// Pings every top relay. Call it at a steady rate, which decides how soon a loss is noticed.
+    /// The relays that have answered a ping, and are still in reach.
+    pub fn relays_answering_pings(&self) -> Vec<RelayId> {
+        let pings = &self.fleet.pings;
+        let answered = pings.links.iter().filter(|(_, link)| link.has_answered);
+        answered.map(|(&id, _)| id).filter(|&id| pings.is_in_reach(id)).collect()
+    }
+
+    /// Pings every relay without parents: the top ones, and those that are waiting for a place. Call
+    /// it at a steady rate, which decides how soon a loss is noticed.
     pub fn ping(&mut self, out: &mut Outbox) {
         let hears_nobody = self.hears_nobody();
         let (pings, own) = (&mut self.fleet.pings, self.first_trip.next_serial.querier);
@@ -75,7 +84,11 @@ impl Querier {
         for (id, relay) in self.topology.registry.serving().filter(|(_, it)| it.parents.is_empty())
         {
             let Some(key) = self.topology.relay_key(id) else { continue };
-            pings.links.entry(id).or_insert(Link { answered: before, heard_after: before });
+            pings.links.entry(id).or_insert(Link {
+                answered: before,
+                heard_after: before,
+                has_answered: false,
+            });
             out.write(relay.address, COPIES, |buffer| {
                 key.write(buffer, Kind::FromQuerier, own.0.into(), &Down::Ping(pings.sent), &[]);
             });

@@ -8,10 +8,12 @@ import { reach } from "./fleet-map.js";
 import { nameList } from "./hosts.js";
 
 const CHIPS_SHOWN = 18;
-const TONES = { ok: "good", unheard: "warn", accused: "warn", quarantined: "bad" };
+const TONES = { ok: "good", unheard: "warn", waiting: "warn", accused: "warn", quarantined: "bad" };
 const MEANINGS = {
   unheard:
     "None of its hosts is heard, so answers say nothing about them. If its link is up, give it other relays with `tallyproof store move`.",
+  waiting:
+    "It has enrolled, and gets no paths until it has been seen to work. If it is running, check that the queriers can reach its address over UDP.",
   accused: `It ${OFFENCES.dropped_witnesses}. A store’s outage looks the same. Nothing is proven, so it stays in service.`,
   quarantined: `It ${OFFENCES.forged_witness}. Answers are built from the other paths.`,
 };
@@ -30,6 +32,7 @@ export function troubleView(fleet, choose) {
   const lists = [
     list("quarantined", "Quarantined relays"),
     list("accused", "Accused relays"),
+    list("waiting", "Waiting relays"),
     list("unheard", "Unheard stores"),
   ];
   const calm = h("p.quiet", "Nothing. Choose any cell to see its paths.");
@@ -42,7 +45,8 @@ export function troubleView(fleet, choose) {
 
 /** `changed` is called after a quarantine has been lifted. */
 export function detailView(node, choose, changed) {
-  const parents = node.above.length ? chips(node.above, choose) : "the queriers";
+  const top = node.layer === 0 ? "the queriers" : "None yet";
+  const parents = node.above.length ? chips(node.above, choose) : top;
   const stores = [...reach(node, "below")].filter(({ kind }) => kind === "store");
   const hosts = stores.reduce((sum, store) => sum + store.agents, 0);
   const facts =

@@ -39,7 +39,7 @@ export function fleetMap(choose) {
     cells = new Map();
     const groups = (kind, key) =>
       [...Map.groupBy(fleet[kind].values(), (node) => node[key])].sort(([a], [b]) =>
-        a < b ? -1 : 1,
+        (a ?? Infinity) < (b ?? Infinity) ? -1 : 1,
       );
     const band = (title, remark, content) =>
       h("section", h("h3", title, h("span.quiet", remark)), content);
@@ -49,7 +49,11 @@ export function fleetMap(choose) {
         state === "ready" ? name : `${name} ${state}`,
       );
     const layer = ([depth, relays]) =>
-      band(`Layer ${depth + 1}`, plural(relays.length, "relay"), grid(relays, relays.length));
+      band(
+        depth === null ? "Waiting" : `Layer ${depth + 1}`,
+        plural(relays.length, "relay"),
+        grid(relays, relays.length),
+      );
     const region = ([name, stores]) =>
       band(name, plural(stores.length, "store"), grid(stores, fleet.store.size));
     fill(

@@ -51,7 +51,10 @@ impl StoreConfigUpdater {
             queriers: config.queriers.clone(),
             ca_cert: config.ca_cert.clone(),
         };
-        let fetcher = BackgroundFetch::new(caller, waker, FIRST_CHECK_IN_WITHIN);
+        // An agent that enrolled before any relay had a place has nothing else to wake it.
+        let has_relays = !identity.credentials.store_config.relays.is_empty();
+        let within = if has_relays { FIRST_CHECK_IN_WITHIN } else { UNLINKED_TIMEOUT };
+        let fetcher = BackgroundFetch::new(caller, waker, within);
         let path = Identity::saved_in(config);
         Self {
             fetcher,

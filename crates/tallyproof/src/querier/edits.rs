@@ -245,6 +245,9 @@ fn still_applies(registry: &Registry, edit: &Edit) -> bool {
         Edit::RemoveRelay(id) => {
             registry.relays.get(id.index()).is_some_and(|relay| !relay.removed)
         }
+        Edit::PlaceRelay(id) => {
+            registry.serving().any(|(it, relay)| it == *id && relay.is_waiting())
+        }
         Edit::MoveRelay(id, address) => registry.relays[id.index()].address != *address,
         Edit::MoveQuerier(id, address) => registry.queriers[id.index()].address != *address,
     }

@@ -126,7 +126,10 @@ pub async fn render(service: &Service) -> String {
     gauge("switched_off_hosts", "Hosts whose notice of switching off is in force.", switched_off);
     let cloned = clones::list(service).chunk_by(|a, b| a.0 == b.0).count() as u64;
     gauge("cloned_hosts", "Hosts whose key is in use on another machine.", cloned);
-    gauge("relays", "Relays in service.", fleet.serving().count() as u64);
+    let placed = fleet.placed().count() as u64;
+    gauge("relays", "Relays in service.", placed);
+    let waiting = fleet.serving().count() as u64 - placed;
+    gauge("waiting_relays", "Relays that have enrolled, and have not been seen to work.", waiting);
     if let Ok(names) = quarantine::names(service) {
         gauge("quarantined_relays", "Relays shut out on proof.", names.len() as u64);
     }

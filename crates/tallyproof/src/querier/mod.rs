@@ -17,6 +17,7 @@ mod keys;
 mod leases;
 mod metrics;
 mod monitors;
+mod new_relays;
 mod outbound;
 mod overlay;
 mod pipeline;

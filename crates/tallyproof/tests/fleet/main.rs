@@ -10,6 +10,7 @@ mod indicators;
 mod keys;
 mod membership;
 mod monitors;
+mod new_relays;
 mod notices;
 mod relay_addresses;
 mod replay;

@@ -50,8 +50,23 @@ impl Rig {
 
     /// Enrols and starts relays and agents, which are told apart by their first letter.
     pub fn add(&mut self, names: &[String]) {
-        thread::scope(|scope| names.iter().for_each(|name| drop(scope.spawn(|| self.enrol(name)))));
+        self.enrol_all(names);
         names.iter().for_each(|name| self.launch(name));
+        names.iter().filter(|name| name.starts_with('r')).for_each(|name| self.await_placed(name));
+    }
+
+    pub fn enrol_all(&self, names: &[String]) {
+        thread::scope(|scope| names.iter().for_each(|name| drop(scope.spawn(|| self.enrol(name)))));
+    }
+
+    /// A relay's entry in `/v1/relays`.
+    pub fn relay(&self, name: &str) -> Value {
+        let relays = self.get("/v1/relays")["relays"].take();
+        relays.as_array().unwrap().iter().find(|it| it["name"] == name).cloned().unwrap_or_default()
+    }
+
+    pub fn await_placed(&self, relay: &str) {
+        eventually("a relay has a place", || self.relay(relay)["layer"].is_u64());
     }
 
     pub fn launch(&mut self, name: &str) {

@@ -15,10 +15,10 @@ use super::{display, explain};
 use crate::cli::{Connection, escaped};
 use crate::client::Client;
 
-/// List relays that are accused or quarantined
+/// List relays that are accused, quarantined or waiting
 ///
 /// A relay is quarantined on proof that it lied. An accused relay may just be down, or serve a
-/// store that is down.
+/// store that is down. A waiting relay has enrolled, and has not yet been seen to work.
 #[derive(Args)]
 #[command(after_help = "Examples:
   tallyproof relays
@@ -61,6 +61,7 @@ struct Listing {
 struct Relay {
     name: String,
     address: String,
+    layer: Option<u8>,
     parents: Vec<String>,
     state: String,
     offence: Option<Offence>,
@@ -88,13 +89,16 @@ impl Relays {
             let count = |state| all.iter().filter(|relay| relay.state == state).count();
             let (quarantined, accused) = (count("quarantined"), count("accused"));
             format!(
-                "{} relays: {quarantined} quarantined, {accused} accused",
-                number(all.len() as u64)
+                "{} relays: {quarantined} quarantined, {accused} accused, {} waiting",
+                number(all.len() as u64),
+                count("waiting")
             )
         };
         let row = |relay: Relay| {
-            let parents =
-                if relay.parents.is_empty() { "queriers".into() } else { relay.parents.join(" ") };
+            let parents = match relay.layer {
+                Some(0) => "queriers".into(),
+                _ => relay.parents.join(" "),
+            };
             let offence = relay.offence.map(explain::offence).unwrap_or_default().into();
             let (name, state) = ((BOLD, relay.name), state(relay.state));
             [name, state, (PLAIN, relay.address), (PLAIN, parents), (PLAIN, offence)]

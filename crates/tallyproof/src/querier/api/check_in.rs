@@ -12,7 +12,7 @@ use super::extract::Query;
 use super::signed::{Enrolled, encrypted_json};
 use crate::agent::CheckIn;
 use crate::enrolment::{Member, RelayViewUpdate};
-use crate::querier::{Refusal, check_ins, edits, restore, run_queued};
+use crate::querier::{Refusal, check_ins, edits, new_relays, restore, run_queued};
 use crate::signed_request::ENCRYPTED;
 
 /// The rate at which all relays together poll for a new relay view.
@@ -58,6 +58,7 @@ pub async fn relay_view(
     let newest = service.fleet.newest();
     let usual_s =
         (newest.registry.relays.len() as u32 / VIEW_CHECKS_PER_S).max(LOOK_AT_MOST_EVERY_S);
+    let usual_s = new_relays::try_out(&service, &newest.registry, relay).await.unwrap_or(usual_s);
     let again_in_s = if have > version { WHEN_AHEAD_S } else { usual_s };
     let draw = move || {
         let old = newest

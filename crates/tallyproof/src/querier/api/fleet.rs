@@ -29,8 +29,8 @@ pub struct Relay {
     address: String,
     /// The `HOST:PORT` that `address` follows, if it was given by name.
     dns_name: Option<String>,
-    /// Layer 0 reports to the queriers, and the highest layer serves stores.
-    layer: u8,
+    /// Layer 0 reports to the queriers, and the highest layer serves stores. Null while it is waiting.
+    layer: Option<u8>,
     parents: Vec<String>,
     state: RelayState,
     #[schema(value_type = Option<String>, example = "forged_witness")]
@@ -41,6 +41,8 @@ pub struct Relay {
 #[serde(rename_all = "snake_case")]
 pub enum RelayState {
     Ok,
+    /// Enrolled, but not yet seen to work, so it has no paths.
+    Waiting,
     /// Named without proof: replies do not come through it, or it serves an unheard store.
     Accused,
     /// Shut out of the fleet on proof that it lied. `/v1/quarantine/{relay}` has the proof.
@@ -96,7 +98,7 @@ pub async fn registry(State(service): App, _: Reader) -> Response {
 
 /// List relays and their state
 #[utoipa::path(get, path = "/v1/relays", tag = "fleet",
-    responses((status = 200, description = "The relays in service.", body = Relays)))]
+    responses((status = 200, description = "The relays that are enrolled.", body = Relays)))]
 pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refusal> {
     catch_up(&service).await;
     let named = crate::querier::sweeper::health(&service).await?.named_relays;
@@ -110,6 +112,7 @@ pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refu
                 (RelayState::Quarantined, Some(Offence::ForgedWitness))
             }
             Some(&offence) => (RelayState::Accused, Some(offence)),
+            None if entry.is_waiting() => (RelayState::Waiting, None),
             None => (RelayState::Ok, None),
         };
         let (name, address) = (entry.name.clone(), entry.address.to_string());
@@ -118,7 +121,7 @@ pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refu
             name,
             address,
             dns_name: dns_names.of(entry),
-            layer: entry.layer,
+            layer: (!entry.is_waiting()).then_some(entry.layer),
             parents,
             state,
             offence,

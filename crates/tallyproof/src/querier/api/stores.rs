@@ -87,6 +87,7 @@ pub async fn move_store(
         let problem = match registry.relay_named(relay) {
             None => "is not a relay of this fleet",
             Some(id) if relays.contains(&id) => "is named twice",
+            Some(id) if registry.relays[id.index()].is_waiting() => "has not been seen to work",
             Some(id) if !lowest.contains(&id) => "serves other relays, and not stores",
             Some(_) if quarantined.contains(relay) => "is in quarantine",
             Some(id) => {
