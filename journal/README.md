@@ -65,6 +65,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | [compacting-the-registry](compacting-the-registry.md) | A snapshot, over replaying every change | After a day, a backup of 65 MB against 366, and a start in under 1 s against 4. |
 | [restoring-the-registry](restoring-the-registry.md) | Secrets tied to keys, and versions to the clock | A restore no longer convicts honest relays. |
 | [moving-a-store](moving-a-store.md) | Check-ins at a pace that the queriers set | Every 30 s, against up to ten minutes. |
+| [new-relays](new-relays.md) | A place for a relay only once it answers pings | With nine that never started, 10 of 10 hosts were heard, against none. |
 | [connections](connections.md) | Four bounded pools, over quotas by address | 10,000 stalled connections take 62 MiB, against 4,120. |
 | [rotating-keys](rotating-keys.md) | One rotation for every secret, and a sweep that says when to switch | 258 of 258 verified through a rotation at 400,000 hosts. |
 | [clones](clones.md) | Listening for a twin before answering, over a token on disk | False `verified` zeros about a copy: 51 of 80, then 0. |
@@ -84,6 +85,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | [monitor-owners](monitor-owners.md) | The last to set a monitor owns it, and owners take turns | One analyst could take 200 places, and now 20. |
 | [census-and-groups](census-and-groups.md) | Keeping a sweep's receipts, and a group value in each witness's seal | A census of 387,000 matches takes 0.6 s. 99.7% of the groups' intervals hold the truth. |
 | [indicators](indicators.md) | Agents fetch a signed list, and scan in a child process | All 400,000 were served in 40 s. |
+| [large-files](large-files.md) | Scanning in pieces, with rules that admit what they cannot tell | A marker in 65 MiB was called clean. One in 2 GiB is found within 18 MB. |
 | [console](console.md) | A sentence before the count, and no framework | Chosen from screenshots. |
 
 ## Attacks and audits
@@ -111,6 +113,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | Entry | What won | By how much |
 |---|---|---|
 | [rig](rig.md) | Delivering on 5 ms ticks, over 1 ms | About a sixth less CPU. |
+| [uneven-lab](uneven-lab.md) | An uplink for each store, with one queue and shared outages | The old protocol overfilled DSL queues until they dropped 56%. |
 | [simulator](simulator.md) | Seeded faults on virtual time, with real signatures | At first 92 of 200 seeds failed. The first 10,000 now pass, and later ones found six more faults. |
 | [checking](checking.md) | Recording first, and judging afterwards | It caught a querier that was weakened on purpose, within 75 faults. |
 | [judging-counts](judging-counts.md) | Holding every count against the truth | `bench` had passed exact counts that lacked 9 of 80. |
