@@ -202,8 +202,11 @@ pub const ENROLMENT: Target = Target {
             }),
             json!(CheckIn {
                 identity: Identity::of(AgentId(0), &fleet::REGISTRY, std::slice::from_ref(key(0))),
-                again_in_s: 600,
-                latest_notice: None
+                latest_notice: None,
+                period_s: 900,
+                recorded: true,
+                again_in_s: Some(600),
+                registered: 1
             }),
         ];
         let signature =

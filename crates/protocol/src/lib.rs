@@ -19,7 +19,8 @@ pub mod wire;
 pub use agent::{Agent, MissingKeys, Subnet, SweepCache, key_check};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
-    Collected, Controllers, Event, Health, LastHeard, Overloaded, Querier, Ticket, Topology,
+    Collected, Controllers, EarlierMatches, Event, Health, LastHeard, Overloaded, Querier, Ticket,
+    Topology,
 };
 pub use relay::{Contact, Relay};
 pub use wire::addressee;

@@ -16,6 +16,7 @@ enum Extension {
     NoLanIn(StoreId),
     Shunned((StoreId, RelayId)),
     Rotation(Rotation),
+    CheckInS(u32),
 }
 
 pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
@@ -32,8 +33,15 @@ pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
         shunned,
         rotations,
     } = registry;
-    let Settings { paths, max_children, tolerated_offline, keepalive_s, tolerated_absent, lan } =
-        *settings;
+    let Settings {
+        paths,
+        max_children,
+        tolerated_offline,
+        keepalive_s,
+        tolerated_absent,
+        lan,
+        check_in_s,
+    } = *settings;
 
     let mut extensions = Vec::new();
     if tolerated_absent != unstated_ceiling() {
@@ -45,6 +53,9 @@ pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
     extensions.extend(without_lan.iter().copied().map(Extension::NoLanIn));
     extensions.extend(shunned.iter().copied().map(Extension::Shunned));
     extensions.extend(rotations.iter().copied().map(Extension::Rotation));
+    if check_in_s != Settings::default().check_in_s {
+        extensions.push(Extension::CheckInS(check_in_s));
+    }
 
     let settings = (paths, max_children, tolerated_offline, keepalive_s);
     let bytes =
@@ -76,6 +87,7 @@ pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Registry> {
             Extension::NoLanIn(store) => _ = registry.without_lan.insert(store),
             Extension::Shunned(path) => _ = registry.shunned.insert(path),
             Extension::Rotation(rotation) => registry.rotations.push(rotation),
+            Extension::CheckInS(period_s) => registry.settings.check_in_s = period_s,
         }
     }
     Ok(registry)

@@ -197,7 +197,6 @@ impl Registry {
     }
 
     /// Every relay on some path from `store` to the queriers, in order of ID.
-    #[cfg(feature = "test-hooks")]
     pub fn relays_above(&self, store: StoreId) -> Vec<RelayId> {
         let mut found = self.stores[store.index()].relays.clone();
         let mut next = 0;

@@ -35,9 +35,11 @@ pub struct Settings {
     pub tolerated_absent: f64,
     /// When false, no store uses its LAN. See [`Registry::uses_lan`](crate::Registry::uses_lan).
     pub lan: bool,
+    /// Every running agent checks in at least this often. A host that misses two periods is away.
+    pub check_in_s: u32,
 }
 
-/// Signed registries omit `lan` when it has its default value, so that default can never change.
+/// Signed registries omit `lan` and `check_in_s` at their defaults, so those can never change.
 impl Default for Settings {
     fn default() -> Self {
         Self {
@@ -47,6 +49,7 @@ impl Default for Settings {
             keepalive_s: 100,
             tolerated_absent: 0.9,
             lan: true,
+            check_in_s: 900,
         }
     }
 }
@@ -63,6 +66,8 @@ pub enum SettingsError {
          to 1, not {given}"
     )]
     Ceiling { given: f64, least: f64 },
+    #[error("the check-in period is from 10 to 86400 seconds, not {0}")]
+    CheckIn(u32),
 }
 
 impl Settings {
@@ -84,6 +89,9 @@ impl Settings {
         }
         if !(least..=1.0).contains(&given) {
             return Err(SettingsError::Ceiling { given, least });
+        }
+        if !(10..=86_400).contains(&self.check_in_s) {
+            return Err(SettingsError::CheckIn(self.check_in_s));
         }
         Ok(())
     }

@@ -72,6 +72,11 @@ impl<T: Send + 'static> BackgroundFetch<T> {
         }
     }
 
+    /// Cuts any rest or backoff short at `latest`.
+    pub fn no_later_than(&mut self, latest: Instant) {
+        (self.due, self.not_before) = (self.due.min(latest), self.not_before.min(latest));
+    }
+
     /// Starts the request that `prepare` makes if one is due, and returns its outcome once that has
     /// come. The caller must then say how it went, with [`Self::rest`] or [`Self::back_off`].
     pub fn poll<R>(&mut self, prepare: impl FnOnce(&Caller) -> R) -> Option<Result<T>>

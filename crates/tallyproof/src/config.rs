@@ -47,6 +47,11 @@ pub struct QuerierConfig {
     /// How long a host counts as switched off once it has given notice here.
     #[serde(default = "default_off_lease_s")]
     pub off_lease_s: u32,
+    /// The networks from which hosts reach this querier while they are in a store, backup links
+    /// included. A silent host that checks in from elsewhere is away, and not cut off. Without any,
+    /// every address is a store's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub store_networks: Vec<ipnet::IpNet>,
     /// Where people open the console, if that is not at a querier's own `url`.
     pub console_url: Option<String>,
     /// The certificate authorities to trust for webhooks and sign-on. Defaults to the public ones.

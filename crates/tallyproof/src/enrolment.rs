@@ -64,10 +64,9 @@ pub struct RelayIdentity {
     pub address: SocketAddr,
 }
 
-/// The time over which agents spread their fetches of staged keys, given the usual check-in period.
-/// In a large fleet this comes to 2,000 fetches a second.
-pub fn key_spread(check_in_period_s: u32) -> Duration {
-    Duration::from_secs(check_in_period_s.into()) / 40
+/// The time over which a fleet's agents spread their fetches of staged keys, at 2,000 a second.
+pub fn key_spread(registered: u32) -> Duration {
+    Duration::from_secs(registered.max(3000).into()) / 2000
 }
 
 /// The reply to a relay that asks whether its view has changed. It travels as postcard.

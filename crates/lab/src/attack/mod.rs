@@ -33,7 +33,7 @@ const CHURN: f64 = 1.0;
 
 #[derive(clap::Args)]
 pub struct Settings {
-    /// Which trials to run [default: all]
+    /// Which trials to run [default: all but the last three, which take hours]
     #[arg(value_name = "TRIAL")]
     trials: Vec<Trial>,
     /// The targets are set for the default
@@ -55,6 +55,9 @@ pub struct Settings {
     /// Questions a minute, in the trials that have no rate of their own
     #[arg(long, value_name = "N", default_value = "200")]
     rate: NonZero<u32>,
+    /// How long `honest-hour` lasts
+    #[arg(long, value_name = "N", default_value_t = 60, value_parser = value_parser!(u32).range(1..=1440))]
+    minutes: u32,
     /// The modes of `grid` and `lone-relay` [default: all]
     #[arg(long, value_name = "MODE,...", value_delimiter = ',')]
     modes: Vec<Mode>,
@@ -87,12 +90,12 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     let kind = if settings.simulated { "simulated" } else { "running" };
     println!("{} agents, {kind}, --paths {}, --seed {}", settings.agents, settings.paths, seed.0);
     let trials = match settings.trials.is_empty() {
-        true => Trial::value_variants(),
-        false => &settings.trials,
+        true => Trial::value_variants().iter().copied().filter(|it| !it.is_long()).collect(),
+        false => settings.trials.clone(),
     };
     let mut running = (!settings.simulated).then(|| Running::start(settings, seed)).transpose()?;
     let mut all_met = true;
-    for &trial in trials {
+    for trial in trials {
         let started = Instant::now();
         let figures = match &mut running {
             Some(rig) => settings.run_on(rig, trial, seed)?,
@@ -127,7 +130,7 @@ impl Settings {
             let link_model = self.link_model(seed);
             let plan =
                 FleetSpec::larkspur(self.agents as usize, None, self.paths, link_model, seed);
-            let plan = FleetSpec { churn: CHURN, ..plan };
+            let plan = FleetSpec { churn: CHURN, ..plan }.with_check_in_s(self.profile.check_in_s);
             World::run(&plan, threads.div_ceil(self.fleets.get()), |world| {
                 self.run_on(&mut Simulated::new(world), trial, seed)
             })

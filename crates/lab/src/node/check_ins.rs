@@ -1,15 +1,18 @@
-//! The check-ins of one process's agents, by which they follow a rotation of keys or a store's move.
+//! The check-ins of one process's agents.
 //!
-//! Each agent makes its own request to the real API, signed with its own key, and only for a reason that
-//! a shipped agent has. They share two threads and their connections, so the queriers are spared the
-//! TLS handshakes. They keep nothing on disk, and make no routine check-ins.
+//! Each agent makes its own request to the real API, signed with its own key, at the times and for
+//! the reasons that a shipped agent would. If sharing is on, they share connections, so the queriers
+//! are spared the TLS handshakes. They keep nothing on disk.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeSet, BinaryHeap},
-    sync::mpsc::{self, Receiver, Sender},
+    sync::{
+        Arc, Mutex,
+        mpsc::{self, Receiver, Sender},
+    },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -19,84 +22,104 @@ use tallyproof::{
     client::Client,
     config::ClientConfig,
     enrolment::{Member, key_spread},
-    querier::check_in_period_s,
 };
+use tallyproof_presence::{Period, Routine};
 use tallyproof_protocol::{Agent, MissingKeys, Time};
 use tallyproof_registry::{AgentId, Credentials, Secret, SecretKey};
 
-const THREADS: usize = 2;
+const THREADS: usize = 4;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// As for a shipped agent whose relays are failing it.
 const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// The pause for an agent whose key is refused, and the longest pause for an unlinked agent.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+/// A real agent that waits for a hung querier holds up no other agent. So a thread avoids a querier
+/// that took this long, for a while.
+const HUNG: Duration = Duration::from_secs(2);
+const AVOID_FOR: Duration = Duration::from_secs(60);
 
-/// Where the agents check in, and how many the whole fleet has.
+/// Where and how often the agents check in, and how many the whole fleet has.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Queriers {
     pub client: ClientConfig,
     pub registered: u32,
+    pub check_in_s: u32,
 }
 
 pub(super) struct CheckIns {
-    client: Client,
     key_spread: Duration,
     /// The gap between unlinked agents' check-ins, so that the fleet's rate is no higher than when
     /// it fetches keys.
     unlinked_gap: Duration,
     next_unlinked: Time,
-    /// The seats with a check-in scheduled or in flight, and which keys each lacked. `None` means
-    /// that the agent is unlinked.
-    waiting: BTreeSet<(usize, Option<MissingKeys>)>,
-    due: BinaryHeap<Reverse<(Time, usize, Option<MissingKeys>)>>,
-    workers: Vec<Sender<Request>>,
-    replies: (Sender<Reply>, Receiver<Reply>),
+    /// By seat.
+    routines: Vec<Routine<Time>>,
+    /// The check-ins that are scheduled or in flight, other than routine ones.
+    waiting: BTreeSet<(usize, Reason)>,
+    due: BinaryHeap<Reverse<(Time, usize, Reason)>>,
+    requests: Sender<Request>,
+    replies: Receiver<Reply>,
     in_flight: usize,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    Routine,
+    Unlinked,
+    Lacks(MissingKeys),
+}
+
 struct Request {
-    reason: (usize, Option<MissingKeys>),
+    seat: usize,
+    reason: Reason,
     agent: AgentId,
     key_seed: Secret,
     have: u32,
 }
 
-/// The credentials if any came, and how long to wait before coming again for the same reason.
-type Reply = ((usize, Option<MissingKeys>), Option<Credentials>, Duration);
+/// A failure holds how long to wait before coming again.
+type Reply = (usize, Reason, Result<CheckIn, Duration>);
 
 impl CheckIns {
-    pub fn new(Queriers { client, registered }: &Queriers, agents: usize) -> Result<Self> {
-        let key_spread = key_spread(check_in_period_s(*registered));
+    pub fn new(queriers: &Queriers, agents: usize, is_sharing: bool) -> Result<Self> {
+        let (key_spread, period) = (key_spread(queriers.registered), Period(queriers.check_in_s));
+        let ((requests, inbox), (outbox, replies)) = (mpsc::channel(), mpsc::channel());
+        let inbox = Arc::new(Mutex::new(inbox));
+        let shared = is_sharing.then(|| Client::new(&queriers.client)).transpose()?;
+        for _ in 0..THREADS {
+            let worker = Worker { config: queriers.client.clone(), shared: shared.clone() };
+            let (inbox, outbox) = (inbox.clone(), outbox.clone());
+            thread::spawn(move || worker.run(&inbox, &outbox));
+        }
+        let routine = |_| Routine::new(Time::default(), period, &mut rand::rng());
+        let routines: Vec<_> = (0..agents).map(routine).collect();
+        let first = |(seat, it): (usize, &Routine<Time>)| Reverse((it.due, seat, Reason::Routine));
         Ok(Self {
-            client: Client::new(client)?,
             key_spread,
             unlinked_gap: key_spread / agents.max(1) as u32,
             next_unlinked: Time::default(),
+            due: routines.iter().enumerate().map(first).collect(),
+            routines,
             waiting: BTreeSet::new(),
-            due: BinaryHeap::new(),
-            workers: Vec::new(),
-            replies: mpsc::channel(),
+            requests,
+            replies,
             in_flight: 0,
         })
     }
 
     pub fn note_missing_keys(&mut self, now: Time, seat: usize, agent: &Agent) {
-        let Some(missing_keys) = agent.lacks_keys() else { return };
-        if self.waiting.insert((seat, Some(missing_keys))) {
-            let within =
-                if missing_keys == MissingKeys::Staged { self.key_spread } else { Duration::ZERO };
-            self.due.push(Reverse((
-                now + within.mul_f64(rand::random()),
-                seat,
-                Some(missing_keys),
-            )));
+        let Some(keys) = agent.lacks_keys() else { return };
+        if self.waiting.insert((seat, Reason::Lacks(keys))) {
+            let within = if keys == MissingKeys::Staged { self.key_spread } else { Duration::ZERO };
+            let at = now + within.mul_f64(rand::random());
+            self.due.push(Reverse((at, seat, Reason::Lacks(keys))));
         }
     }
 
     pub fn notice_unlinked(&mut self, now: Time, seat: usize, agent: &Agent) {
-        if is_unlinked(agent) && self.waiting.insert((seat, None)) {
-            self.due.push(Reverse((now + UNLINKED_TIMEOUT, seat, None)));
+        if is_unlinked(agent) && self.waiting.insert((seat, Reason::Unlinked)) {
+            self.due.push(Reverse((now + UNLINKED_TIMEOUT, seat, Reason::Unlinked)));
         }
     }
 
@@ -105,86 +128,118 @@ impl CheckIns {
         due.into_iter().chain((self.in_flight > 0).then(|| now + LOOK_EVERY)).min()
     }
 
-    /// `running` gives a seat's agent and the seed of its key, unless the host is off.
+    /// `running` gives a seat's agent and the seed of its key, unless the host is off. `crosses`
+    /// says whether its store's uplink has room for a check-in.
     pub fn send_due<'a>(
         &mut self,
         now: Time,
         running: impl Fn(usize) -> Option<(&'a Agent, Secret)>,
+        mut crosses: impl FnMut(usize) -> bool,
     ) {
-        while let Some(&Reverse((_, seat, missing_keys))) =
-            self.due.peek().filter(|next| next.0.0 <= now)
-        {
+        while let Some(&Reverse((at, seat, reason))) = self.due.peek().filter(|it| it.0.0 <= now) {
             self.due.pop();
-            let has_reason = |(agent, _): &(&Agent, _)| match missing_keys {
-                Some(_) => agent.lacks_keys().is_some(),
-                None => is_unlinked(agent),
+            let has_reason = |(agent, _): &(&Agent, _)| match reason {
+                Reason::Routine => true,
+                Reason::Unlinked => is_unlinked(agent),
+                Reason::Lacks(_) => agent.lacks_keys().is_some(),
             };
-            let Some((agent, key_seed)) = running(seat).filter(has_reason) else {
-                self.waiting.remove(&(seat, missing_keys));
-                continue;
-            };
-            if missing_keys.is_none() {
-                if now < self.next_unlinked {
-                    self.due.push(Reverse((
-                        now + UNLINKED_TIMEOUT.mul_f64(rand::random()) + LOOK_EVERY,
-                        seat,
-                        None,
-                    )));
-                    continue;
+            match running(seat).filter(has_reason) {
+                // A new period has replaced this entry.
+                _ if reason == Reason::Routine && at != self.routines[seat].due => {}
+                None if reason == Reason::Routine => self.finish_routine(now, seat, false),
+                None => _ = self.waiting.remove(&(seat, reason)),
+                Some(_) if reason == Reason::Unlinked && now < self.next_unlinked => {
+                    let later = now + UNLINKED_TIMEOUT.mul_f64(rand::random()) + LOOK_EVERY;
+                    self.due.push(Reverse((later, seat, reason)));
                 }
-                self.next_unlinked = now + self.unlinked_gap;
+                Some(_) if !crosses(seat) => _ = self.finish(now, (seat, reason, Err(RETRY_AFTER))),
+                Some((agent, key_seed)) => {
+                    if reason == Reason::Unlinked {
+                        self.next_unlinked = now + self.unlinked_gap;
+                    }
+                    let it = agent.credentials();
+                    let (agent, have) = (it.agent, it.store_config.version);
+                    let request = Request { seat, reason, agent, key_seed, have };
+                    self.requests.send(request).expect("workers never end");
+                    self.in_flight += 1;
+                }
             }
-            let it = agent.credentials();
-            let (agent, have) = (it.agent, it.store_config.version);
-            self.send(Request { reason: (seat, missing_keys), agent, key_seed, have });
         }
     }
 
     /// The next seat whose credentials have come.
     pub fn receive(&mut self, now: Time) -> Option<(usize, Credentials)> {
         while self.in_flight > 0 {
-            let ((seat, missing_keys), credentials, pause) = self.replies.1.try_recv().ok()?;
+            let reply @ (seat, ..) = self.replies.try_recv().ok()?;
             self.in_flight -= 1;
-            match credentials.is_some() && missing_keys.is_some() {
-                true => _ = self.waiting.remove(&(seat, missing_keys)),
-                false => self.due.push(Reverse((now + pause, seat, missing_keys))),
-            }
-            if let Some(credentials) = credentials {
+            if let Some(credentials) = self.finish(now, reply) {
                 return Some((seat, credentials));
             }
         }
         None
     }
 
-    fn send(&mut self, request: Request) {
-        while self.workers.len() < THREADS {
-            let (sender, requests) = mpsc::channel::<Request>();
-            let (client, replies) = (self.client.clone(), self.replies.0.clone());
-            thread::spawn(move || {
-                requests.iter().try_for_each(|it| replies.send(it.make(&client)).ok())
-            });
-            self.workers.push(sender);
+    /// Schedules the next check-in for the same reason.
+    fn finish(&mut self, now: Time, (seat, reason, reply): Reply) -> Option<Credentials> {
+        let pause = match &reply {
+            Ok(reply) => Duration::from_secs(reply.again_in_s.unwrap_or(1).into()),
+            Err(pause) => *pause,
+        };
+        match reason {
+            Reason::Routine => {
+                self.finish_routine(now, seat, reply.as_ref().is_ok_and(|it| it.recorded))
+            }
+            Reason::Lacks(_) if reply.is_ok() => _ = self.waiting.remove(&(seat, reason)),
+            _ => self.due.push(Reverse((now + pause.min(LONGEST_PAUSE), seat, reason))),
         }
-        self.in_flight += 1;
-        self.workers[request.reason.0 % THREADS].send(request).expect("workers never end");
+        let (reply, routine) = (reply.ok()?, &mut self.routines[seat]);
+        let was_due = routine.due;
+        routine.set_period(now, Period(reply.period_s), &mut rand::rng());
+        self.due.extend((routine.due != was_due).then_some(Reverse((
+            routine.due,
+            seat,
+            Reason::Routine,
+        ))));
+        Some(reply.identity.credentials)
+    }
+
+    fn finish_routine(&mut self, now: Time, seat: usize, was_recorded: bool) {
+        self.routines[seat].advance(now, was_recorded, &mut rand::rng());
+        self.due.push(Reverse((self.routines[seat].due, seat, Reason::Routine)));
     }
 }
 
-impl Request {
-    fn make(self, client: &Client) -> Reply {
-        let key = SecretKey::from_seed(self.key_seed.0);
-        let client = client.with_token(&Member::Agent(self.agent).token()).signing(&key);
-        client.prefer(rand::random::<u8>().into());
-        let path = format!("/v1/card?have={}&unlinked={}", self.have, self.reason.1.is_none());
-        match client.get(&path) {
-            Ok(reply) if reply.status == 401 => (self.reason, None, LONGEST_PAUSE),
-            reply => match reply.and_then(|it| it.success()?.json()) {
-                Ok(CheckIn { identity, again_in_s, .. }) => {
-                    let pause = Duration::from_secs(again_in_s.into()).min(LONGEST_PAUSE);
-                    (self.reason, Some(identity.credentials), pause)
-                }
-                Err(_) => (self.reason, None, RETRY_AFTER),
-            },
+struct Worker {
+    config: ClientConfig,
+    shared: Option<Client>,
+}
+
+impl Worker {
+    fn run(self, requests: &Mutex<Receiver<Request>>, replies: &Sender<Reply>) -> Option<()> {
+        let mut avoided_until = vec![Instant::now(); self.config.url.len()];
+        loop {
+            let request = requests.lock().ok()?.recv().ok()?;
+            let began = Instant::now();
+            let querier = (0..avoided_until.len())
+                .min_by_key(|&it| (avoided_until[it] > began, rand::random::<u32>()))?;
+            let reply = self.make(&request, querier);
+            if began.elapsed() > HUNG {
+                avoided_until[querier] = began + AVOID_FOR;
+            }
+            replies.send((request.seat, request.reason, reply)).ok()?;
+        }
+    }
+
+    fn make(&self, request: &Request, querier: usize) -> Result<CheckIn, Duration> {
+        let Request { reason, agent, key_seed, have, .. } = request;
+        let client = self.shared.clone().map_or_else(|| Client::new(&self.config), Ok);
+        let client = client.map_err(|_| RETRY_AFTER)?.with_token(&Member::Agent(*agent).token());
+        let client = client.signing(&SecretKey::from_seed(key_seed.0));
+        client.prefer(querier);
+        let [unlinked, routine] = [Reason::Unlinked, Reason::Routine].map(|it| it == *reason);
+        match client.get(&format!("/v1/card?have={have}&unlinked={unlinked}&routine={routine}")) {
+            Ok(reply) if reply.status == 401 => Err(LONGEST_PAUSE),
+            reply => reply.and_then(|it| it.success()?.json()).map_err(|_| RETRY_AFTER),
         }
     }
 }

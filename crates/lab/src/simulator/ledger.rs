@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use tallyproof_presence::{CheckIns, Silences};
 use tallyproof_protocol::{Querier, Time, Topology};
 use tallyproof_registry::{AgentId, QuerierId, RelayId};
 use tallyproof_sketch::{Evidence, Proof};
@@ -16,6 +17,8 @@ pub struct Ledger {
     pub quarantine: BTreeMap<RelayId, Proof>,
     /// When each host gave notice that it is off, until it restarts or a later sweep hears it.
     pub notices: BTreeMap<AgentId, Time>,
+    pub check_ins: CheckIns,
+    pub silences: Silences,
     /// The querier that sweeps the fleet, and to which the service forwards questions.
     pub leader: Option<QuerierId>,
     pub topology: Arc<Topology>,
@@ -29,7 +32,8 @@ pub struct Ledger {
 impl Ledger {
     pub(super) fn new(topology: Arc<Topology>) -> Self {
         let (quarantine, notices, leader, saved, saves, read) = Default::default();
-        Self { quarantine, notices, leader, topology, saved, saves, read }
+        let (check_ins, silences) = Default::default();
+        Self { quarantine, notices, check_ins, silences, leader, topology, saved, saves, read }
     }
 
     pub(super) fn save(&mut self, asked_at_ms: u64, evidence: Evidence) {
@@ -38,11 +42,12 @@ impl Ledger {
         self.saves += 1;
     }
 
-    /// Gives a querier the registry, the quarantine and the notices.
+    /// Gives a querier the registry, the quarantine, the notices and the silent hosts' states.
     pub(super) fn tell(&self, querier: &mut Querier) {
         querier.set_topology(Arc::clone(&self.topology));
         querier.set_quarantine(self.quarantine.values().cloned().collect());
         querier.set_switched_off(Arc::new(self.notices.keys().copied().collect()));
+        self.silences.tell(querier);
     }
 
     pub(super) fn has_unread(&self, id: QuerierId) -> bool {

@@ -13,7 +13,7 @@ use std::{
 use anyhow::Result;
 use serde_json::Value;
 use tallyproof::{client::Client, config::QuerierConfig, querier, setup};
-use tallyproof_ledger::Operator;
+use tallyproof_ledger::{Change, Operator};
 use tallyproof_registry::Registry;
 
 use super::prepare::Layout;
@@ -58,6 +58,15 @@ impl Import {
         }
     }
 
+    pub fn registry(&self) -> Result<Registry> {
+        self.job.registry()
+    }
+
+    /// Writes straight to the ledger, as the import does.
+    pub fn change(&self, change: Change) -> Result<()> {
+        self.job.change(vec![change])
+    }
+
     /// Whether the imported registry is in force at this querier.
     pub fn is_in_force_at(&self, querier: usize) -> bool {
         let status = self.job.client.get_at(querier, "/v1/status");
@@ -79,10 +88,18 @@ impl Job {
         {
             return Ok(());
         }
+        self.change(querier::first_snapshot(&self.registry()?))
+    }
+
+    fn registry(&self) -> Result<Registry> {
+        Ok(Registry::from_bytes(&fs::read(&self.file)?)?)
+    }
+
+    fn change(&self, changes: impl IntoIterator<Item = Change>) -> Result<()> {
         let ledger = querier::ledger_config(&self.querier)?;
         let operator = Operator::new(ledger.peers, ledger.tls);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        for change in querier::first_snapshot(&Registry::from_bytes(&fs::read(&self.file)?)?) {
+        for change in changes {
             runtime.block_on(operator.change(change))?;
         }
         Ok(())

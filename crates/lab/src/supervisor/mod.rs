@@ -1,5 +1,6 @@
 //! `up`: starts this machine's part of a fleet, and looks after it until told to stop.
 
+mod absent;
 mod faults;
 mod fleet;
 mod hosts;
@@ -78,6 +79,11 @@ pub(crate) fn run(dir: &Path, options: &Options) -> Result<()> {
         if let Some(share) = options.tolerance {
             tolerance::set(&fleet.client, fleet.plan.queriers, share)?;
         }
+        if let Some(period_s) = options.profile.check_in_s.filter(|_| has_past) {
+            let change = serde_json::json!({ "check_in_s": period_s });
+            fleet.client.until_done(|client| client.put("/v1/settings", &change))?;
+        }
+        fleet.start_absent_hosts_away()?;
         forward_calls(control, fleet.manifest.token.clone(), sender);
         fleet.publish()?;
         let file = dir.join(manifest::FILE);

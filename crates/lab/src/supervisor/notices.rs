@@ -31,6 +31,8 @@ impl Fleet {
         let agents = hosts.iter().map(|entry| self.labels.agent(&entry.host));
         let mut agents = agents.collect::<Result<Vec<_>>>()?;
         agents.retain(|agent| self.plan.own_agents().contains(&agent.index()));
+        // Hosts that are down for good give no notice.
+        agents.retain(|&agent| !self.plan.link_model.uneven.is_absent(agent));
         self.change(|_, role, faults| {
             if role == Role::Agents {
                 faults.switched_off.extend(&agents);

@@ -137,6 +137,7 @@ fn first_registry(plan: &Plan, fleet_key: &SecretKey) -> Registry {
     let settings = Settings {
         paths: plan.paths as u8,
         max_children: plan.max_children,
+        check_in_s: plan.check_in_s,
         ..Settings::default()
     };
     let mut registry = Registry::new(fleet_key.public(), settings);

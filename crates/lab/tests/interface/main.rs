@@ -14,6 +14,7 @@ mod ledger;
 mod lifecycle;
 mod links;
 mod monitors;
+mod presence;
 mod real_agent;
 mod rig;
 mod switch_off;

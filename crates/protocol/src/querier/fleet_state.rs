@@ -11,7 +11,7 @@ use tallyproof_sketch::Proof;
 use super::{
     Topology,
     batch::{Absences, Batch, Presence},
-    blame::Droppers,
+    blame::{CutOffStores, Droppers},
     pings::Pings,
     trip_loss::TripLoss,
 };
@@ -41,6 +41,7 @@ pub struct FleetState {
     pub failed_relays: HashMap<PartId, [Option<RelayId>; 2]>,
     pub trip_loss: TripLoss,
     pub droppers: Droppers,
+    pub cut_off_stores: CutOffStores,
     pub pings: Pings,
 }
 

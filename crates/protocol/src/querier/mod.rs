@@ -26,7 +26,7 @@ use tallyproof_sketch::{AskOptions, Proof, Serial, Statement};
 
 use self::{
     batch::{Batch, LINGER, Outcome},
-    blame::{Accusations, EarlierMatches, withheld_stores},
+    blame::{Accusations, withheld_stores},
     first_trip::FirstTrip,
     fleet_state::FleetState,
     pacer::Pacer,
@@ -34,6 +34,7 @@ use self::{
     queue::{Queue, Request},
 };
 pub use self::{
+    blame::EarlierMatches,
     coverage::Collected,
     fleet_state::LastHeard,
     health::{Controllers, Health},

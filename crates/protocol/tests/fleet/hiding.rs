@@ -133,6 +133,38 @@ fn a_lone_host_that_goes_silent_after_its_witness_was_withheld_is_not_taken_for_
 }
 
 #[test]
+fn one_match_that_crashes_before_it_testifies_puts_only_its_own_question_in_doubt() {
+    for (question, reworded) in [("n == 60", "60 == n"), ("n >= 60 && n < 63", "n < 63 && n > 59")]
+    {
+        let mut world = fleet(14);
+        world.withhold(&world.store_relays(0));
+        assert_eq!(world.ask(question).withheld_hosts, ["h60"]);
+        world.heal();
+        world.unplug(|n| n == 60);
+        assert_exactly(&world.ask("n == 700"), 1);
+        assert_exactly(&world.ask("n == 9000"), 0);
+        assert_eq!([question, reworded].map(|it| world.ask(it).status), [Status::Suspect; 2]);
+    }
+}
+
+#[test]
+fn a_querier_that_restores_the_saved_matches_notices_that_they_are_hidden() {
+    let mut world = fleet(15);
+    assert_exactly(&world.ask("n < 40"), 40);
+    let (saved, nothing) = (world.querier.earlier_matches().clone(), Default::default());
+    assert!(saved.changes_since(&saved).is_empty());
+    let rows = saved.changes_since(&nothing).into_values().flatten();
+    let rows = Vec::from_iter(rows.map(|it| postcard::to_stdvec(it).unwrap()));
+
+    world.restart_querier(9);
+    world
+        .querier
+        .restore_matches(rows.iter().map(|it| postcard::from_bytes(it).unwrap()).collect());
+    world.unplug(|n| n < 40);
+    assert_eq!(world.ask("n <= 39").status, Status::Suspect);
+}
+
+#[test]
 fn earlier_matches_in_a_dark_store_put_in_doubt_only_the_questions_that_overlap_theirs() {
     let mut world = fleet(5);
     assert_exactly(&world.ask("n % 60 < 2 && n < 1200"), 40);

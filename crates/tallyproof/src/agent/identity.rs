@@ -32,9 +32,15 @@ pub struct CheckIn {
     /// restored.
     #[schema(value_type = Object)]
     pub identity: Identity,
-    /// Seconds until the next check-in. The period grows with the fleet, to keep the queriers' load
-    /// constant, and is short for an unlinked agent.
-    pub again_in_s: u32,
+    /// The fleet's check-in period.
+    pub period_s: u32,
+    /// False if this querier cannot pass the check-in on to the others, so that it does not count.
+    pub recorded: bool,
+    /// When to check in again, if not just by routine: for an agent that is unlinked, or whose store
+    /// config is newer than this querier's.
+    pub again_in_s: Option<u32>,
+    /// The fleet's size, by which agents spread their fetches of new keys.
+    pub registered: u32,
     /// The host's latest notice, from which an agent learns that another has started with its key.
     pub latest_notice: Option<Notice>,
 }

@@ -1,11 +1,13 @@
-//! Checking in with the queriers, which keeps an agent's store config current and its host from expiring.
+//! Checking in with the queriers, which shows that the host is running and keeps its store config
+//! current.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tallyproof_net::Waker;
+use tallyproof_presence::{Period, Routine};
 use tallyproof_protocol::{Agent, MissingKeys};
-use tallyproof_registry::{Credentials, SecretKey};
+use tallyproof_registry::{Credentials, SecretKey, Settings};
 
 use super::notices::Notices;
 use super::{CheckIn, Identity, READMISSION};
@@ -18,7 +20,8 @@ use crate::files;
 /// On a lossy link a relay may take a few tries to answer. After this long without a link, the
 /// agent checks in, in case its relays have been replaced.
 const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
-const FIRST_CHECK_IN_WITHIN: Duration = Duration::from_secs(60);
+/// The first check-in tells the agent the fleet's period.
+const FIRST_CHECK_IN_WITHIN: Duration = Duration::from_secs(10);
 /// An unlinked agent waits between check-ins as long as the querier last said, up to this limit.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 /// How soon an agent checks in when it comes back and finds that it lacks keys. Agents learn this
@@ -29,9 +32,10 @@ const AT_ONCE: Duration = Duration::from_millis(100);
 const MISSING_KEYS_BACKOFF: Duration = Duration::from_secs(10);
 
 pub struct StoreConfigUpdater {
-    /// The two flags say whether the agent was unlinked, and whether it lacked keys, when the
-    /// request began.
-    fetcher: BackgroundFetch<(CheckIn, bool, bool)>,
+    fetcher: BackgroundFetch<CheckIn>,
+    routine: Routine<Instant>,
+    /// Why the latest request was made.
+    reasons: Reasons,
     path: PathBuf,
     identity: Identity,
     /// When the agent lost its last working relay.
@@ -41,6 +45,13 @@ pub struct StoreConfigUpdater {
     missing_keys_after: Instant,
     /// The time over which the fleet's agents fetch staged keys.
     key_spread: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Reasons {
+    routine: bool,
+    unlinked: bool,
+    lacks_keys: bool,
 }
 
 impl StoreConfigUpdater {
@@ -55,9 +66,11 @@ impl StoreConfigUpdater {
         let has_relays = !identity.credentials.store_config.relays.is_empty();
         let within = if has_relays { FIRST_CHECK_IN_WITHIN } else { UNLINKED_TIMEOUT };
         let fetcher = BackgroundFetch::new(caller, waker, within);
-        let path = Identity::saved_in(config);
+        let (path, period) = (Identity::saved_in(config), Period(Settings::default().check_in_s));
         Self {
             fetcher,
+            routine: Routine::new(Instant::now(), period, &mut rand::rng()),
+            reasons: Reasons::default(),
             path,
             identity,
             unlinked_since: None,
@@ -100,34 +113,24 @@ impl StoreConfigUpdater {
                 if missing_keys == MissingKeys::Staged { self.key_spread } else { AT_ONCE };
             self.fetcher.expedite(within, self.key_spread.max(MISSING_KEYS_BACKOFF));
         }
-        let lacked_keys = self.missing_keys.is_some();
         let request = |caller: &Caller| {
-            let path = format!("/v1/card?have={}&unlinked={unlinked}", self.identity.version());
+            let (have, routine) = (self.identity.version(), Instant::now() >= self.routine.due);
+            self.reasons = Reasons { routine, unlinked, lacks_keys: self.missing_keys.is_some() };
+            let path = format!("/v1/card?have={have}&unlinked={unlinked}&routine={routine}");
             let readmission = self.identity.readmission(&caller.key);
             move |client: &Client| {
                 let readmission = readmission.map(|it| (READMISSION, it));
                 let (Fetched::Got(reply) | Fetched::Readmitted(reply)) =
                     get_or_ask_back_in(client, &path, readmission)?;
-                Ok((reply.json()?, unlinked, lacked_keys))
+                reply.json()
             }
         };
-        let (CheckIn { identity, again_in_s, latest_notice }, was_unlinked, lacked_keys) =
-            match self.fetcher.poll(request)? {
-                Ok(reply) => reply,
-                Err(error) => {
-                    tracing::warn!("cannot check in: {error:#}");
-                    self.fetcher.back_off();
-                    return None;
-                }
-            };
-        let again = Duration::from_secs(again_in_s.into());
-        if was_unlinked {
-            self.fetcher.back_off_up_to(again);
-        } else {
-            self.key_spread = key_spread(again_in_s);
-            self.fetcher.rest(again);
-        }
-        if lacked_keys {
+        let outcome = self.fetcher.poll(request)?;
+        let reply = outcome.inspect_err(|error| tracing::warn!("cannot check in: {error:#}")).ok();
+        self.schedule(reply.as_ref());
+        let CheckIn { identity, registered, latest_notice, .. } = reply?;
+        self.key_spread = key_spread(registered);
+        if self.reasons.lacks_keys {
             self.missing_keys = None;
             if identity.credentials.all_keys().eq(self.identity.credentials.all_keys()) {
                 self.missing_keys_after =
@@ -142,6 +145,24 @@ impl StoreConfigUpdater {
             tracing::warn!("another agent has given notice with this key: listening for it");
             Some(self.identity.clone())
         })
+    }
+
+    /// Sets the time of the next check-in, after one that got this reply or failed. Whatever else
+    /// happens, it is no later than the routine says.
+    fn schedule(&mut self, reply: Option<&CheckIn>) {
+        let (now, mut rng) = (Instant::now(), rand::rng());
+        if self.reasons.routine {
+            self.routine.advance(now, reply.is_some_and(|it| it.recorded), &mut rng);
+        }
+        if let Some(reply) = reply {
+            self.routine.set_period(now, Period(reply.period_s), &mut rng);
+        }
+        match reply.map(|it| it.again_in_s.map(|again_s| Duration::from_secs(again_s.into()))) {
+            None => self.fetcher.back_off(),
+            Some(Some(again)) if self.reasons.unlinked => self.fetcher.back_off_up_to(again),
+            Some(again) => self.fetcher.rest(again.unwrap_or(2 * (self.routine.due - now))),
+        }
+        self.fetcher.no_later_than(self.routine.due);
     }
 
     fn adopt(&mut self, mut new: Identity, agent: &mut Agent) -> Option<Identity> {

@@ -9,6 +9,7 @@ mod keys;
 mod ledger;
 mod manual;
 mod members;
+mod outages;
 mod sensitive;
 mod settings;
 mod setup;

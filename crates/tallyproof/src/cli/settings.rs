@@ -5,7 +5,7 @@ use clap::{Args, Subcommand, ValueEnum};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{Connection, escaped};
+use super::{Connection, escaped, outages};
 use crate::client::Client;
 
 /// Show the fleet's settings as JSON, after changing any that are given
@@ -23,13 +23,18 @@ pub struct Settings {
     /// Whether agents may talk to each other on their stores' LANs. Off overrides every store
     #[arg(long)]
     lan: Option<Switch>,
+    /// How often every agent checks in over HTTPS. A host that misses two periods is away
+    #[arg(long, value_name = "SECONDS")]
+    check_in_s: Option<u32>,
     #[command(flatten)]
     connection: Connection,
 }
 
-/// Move a store to other relays, or turn its LAN off or on
+/// List and confirm outages, move a store to other relays, or turn its LAN off or on
 #[derive(Args)]
 #[command(after_help = "Examples:
+  tallyproof store outages
+  tallyproof store confirm-outage s0017
   tallyproof store move s0017
   tallyproof store move s0017 --to r0042,r0977,r2310
   tallyproof store lan s0017 off")]
@@ -42,6 +47,21 @@ pub struct Store {
 
 #[derive(Subcommand)]
 enum StoreAction {
+    /// List the stores that are silent, or have hosts cut off
+    Outages {
+        #[arg(long)]
+        json: bool,
+    },
+    /// Say that stores really are down, so that their unheard hosts count as away
+    ///
+    /// Confirm only what you know by other means: a relay can silence a store by flooding its uplink.
+    ConfirmOutage {
+        #[arg(required_unless_present = "region")]
+        stores: Vec<String>,
+        /// Every store of this region that is silent now
+        #[arg(long)]
+        region: Option<String>,
+    },
     /// Give a store other relays. Its agents follow by themselves
     Move {
         store: String,
@@ -67,13 +87,15 @@ struct Relays {
 
 impl Settings {
     pub fn run(self) -> Result<()> {
-        let Self { tolerated_offline, tolerated_absent, lan, connection } = self;
+        let Self { tolerated_offline, tolerated_absent, lan, check_in_s, connection } = self;
         let client = connection.client()?;
-        if tolerated_offline.or(tolerated_absent).is_some() || lan.is_some() {
+        if tolerated_offline.or(tolerated_absent).is_some() || lan.is_some() || check_in_s.is_some()
+        {
             let change = json!({
                 "tolerated_offline": tolerated_offline,
                 "tolerated_absent": tolerated_absent,
                 "lan": lan.map(|lan| lan == Switch::On),
+                "check_in_s": check_in_s,
             });
             client.until_done(|client| client.put("/v1/settings", &change))?;
         }
@@ -87,6 +109,10 @@ impl Store {
         let client = self.connection.client()?;
         let path = |store: &str, part: &str| format!("/v1/stores/{}/{part}", escaped(store));
         match self.action {
+            StoreAction::Outages { json } => outages::list(&client, json)?,
+            StoreAction::ConfirmOutage { stores, region } => {
+                outages::confirm(&client, stores, region)?
+            }
             StoreAction::Move { store, to } => {
                 let to = match to.is_empty() {
                     true => client.get(&path(&store, "spare-relays"))?.success()?.json()?,

@@ -50,6 +50,9 @@ pub struct Init {
     #[arg(long, default_value_t = Settings::default().keepalive_s, value_name = "SECONDS",
         value_parser = clap::value_parser!(u16).range(1..))]
     keepalive_s: u16,
+    /// How often every agent checks in over HTTPS. A host that misses two periods is away
+    #[arg(long, default_value_t = Settings::default().check_in_s, value_name = "SECONDS")]
+    check_in_s: u32,
 }
 
 /// Give a querier a new HTTPS certificate and key
@@ -116,9 +119,16 @@ impl Init {
     pub fn run(self) -> Result<()> {
         let Self { paths, max_children, tolerated_offline, tolerated_absent, keepalive_s, .. } =
             self;
-        let lan = !self.no_lan;
-        let settings =
-            Settings { paths, max_children, tolerated_offline, keepalive_s, tolerated_absent, lan };
+        let (lan, check_in_s) = (!self.no_lan, self.check_in_s);
+        let settings = Settings {
+            paths,
+            max_children,
+            tolerated_offline,
+            keepalive_s,
+            tolerated_absent,
+            lan,
+            check_in_s,
+        };
         settings.check()?;
         let key = SecretKey::generate();
         let mut registry = Registry::new(key.public(), settings);

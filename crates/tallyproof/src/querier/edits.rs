@@ -16,9 +16,7 @@ use tallyproof_registry::{AgentId, Edit, PublicKey, Registry};
 use super::enrolment_request::{EnrolmentRequest, EnrolmentState};
 use super::fleet::LoadedRegistry;
 use super::tables::{self, AMENDMENTS, PENDING};
-use super::{
-    Refusal, Service, check_ins, history, keys, ledger_deadline, restore, run_blocking, run_queued,
-};
+use super::{Refusal, Service, history, keys, ledger_deadline, restore, run_blocking, run_queued};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The time between versions, for each relay that must fetch them.
@@ -176,14 +174,10 @@ fn plan(service: &Service, loaded: &LoadedRegistry, rows: &[Row]) -> Result<Chan
     if batch.edits.is_empty() {
         return Ok(change);
     }
-    let mut new_agents = (registry.agents.len() as u32..).map(AgentId);
     for edit in &batch.edits {
-        change = match edit {
-            Edit::AddAgent { .. } => new_agents.next().into_iter().fold(change, check_ins::note),
-            Edit::RemoveAgent(agent) => check_ins::forget(change, *agent),
-            Edit::Rotate(step) => keys::discard_unused(change, registry, *step),
-            _ => change,
-        };
+        if let Edit::Rotate(step) = edit {
+            change = keys::discard_unused(change, registry, *step);
+        }
     }
     let amendment = registry.amendment_from(restore::least_version(), &batch.edits);
     Ok(history::append(change, registry, &amendment))

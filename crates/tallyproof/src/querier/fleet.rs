@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use super::keys::{KeyFiles, Secrets};
 use super::{Refusal, run_blocking};
-use crate::agent::Identity;
+use crate::agent::{CheckIn, Identity};
 
 /// A relay that is more versions behind than this is sent its whole relay view.
 const TOPOLOGY_INDEXES_KEPT: usize = 16;
@@ -140,6 +140,11 @@ impl LoadedRegistry {
         Some(&self.registry.agents[first.index()].region)
     }
 
+    /// How many hosts are registered in the store.
+    pub fn size_of(&self, store: StoreId) -> usize {
+        self.topology_indexes[0].agents_in(store).len()
+    }
+
     /// The agent's identity and secrets. Membership is checked against the same version that the
     /// secrets come from. Otherwise a host could get the keys that were staged together with its
     /// revocation.
@@ -148,6 +153,18 @@ impl LoadedRegistry {
             return Err(Refusal::unauthorized("this host has just been taken out of the fleet"));
         }
         Ok(Identity::of(agent, &self.registry, &self.secrets.accepted))
+    }
+
+    /// The reply to a check-in that is not recorded, and needs no sequel.
+    pub fn check_in(&self, agent: AgentId) -> Result<CheckIn, Refusal> {
+        Ok(CheckIn {
+            identity: self.identity(agent)?,
+            period_s: self.registry.settings.check_in_s,
+            recorded: false,
+            again_in_s: None,
+            registered: self.registered,
+            latest_notice: None,
+        })
     }
 
     pub fn new(

@@ -8,9 +8,10 @@ use prometheus::{
     Gauge, Histogram, HistogramOpts, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder,
 };
 
+use tallyproof_presence::State;
 use tallyproof_protocol::Querier;
 
-use super::{Service, clones, monitors, quarantine, sweeper};
+use super::{OutageState, Service, clones, monitors, presence, quarantine, sweeper};
 use crate::monitor::{Health, Monitor};
 use crate::token::Role;
 
@@ -24,6 +25,7 @@ pub struct Metrics {
     answers: IntCounterVec,
     responses: IntCounterVec,
     webhook_calls: IntCounterVec,
+    check_ins: IntCounterVec,
     answer_seconds: Histogram,
     save_seconds: Histogram,
     query_trips: Histogram,
@@ -47,12 +49,15 @@ impl Metrics {
             answers.with_label_values(&[status, "false"]).reset();
         }
         let webhook_calls = counter("webhook_calls_total", "Calls made here.", &["accepted"]);
-        for accepted in ["true", "false"] {
-            webhook_calls.with_label_values(&[accepted]).reset();
+        let check_ins = counter("check_ins_total", "Agents' check-ins here.", &["recorded"]);
+        for outcome in ["true", "false"] {
+            webhook_calls.with_label_values(&[outcome]).reset();
+            check_ins.with_label_values(&[outcome]).reset();
         }
         Self {
             answers,
             webhook_calls,
+            check_ins,
             responses: counter("http_responses_total", "Replies sent.", &["route", "code"]),
             answer_seconds: histogram(
                 "answer_seconds",
@@ -85,6 +90,10 @@ impl Metrics {
 
     pub fn called_webhook(&self, accepted: bool) {
         self.webhook_calls.with_label_values(&[&accepted.to_string()]).inc();
+    }
+
+    pub fn checked_in(&self, recorded: bool) {
+        self.check_ins.with_label_values(&[&recorded.to_string()]).inc();
     }
 
     pub fn responded(&self, route: &str, code: StatusCode) {
@@ -126,6 +135,10 @@ pub async fn render(service: &Service) -> String {
     gauge("switched_off_hosts", "Hosts whose notice of switching off is in force.", switched_off);
     let cloned = clones::list(service).chunk_by(|a, b| a.0 == b.0).count() as u64;
     gauge("cloned_hosts", "Hosts whose key is in use on another machine.", cloned);
+    let hosts = |state| service.presence.silences().in_state(state).count() as u64;
+    gauge("away_hosts", "Silent hosts that have stopped checking in.", hosts(State::Away));
+    gauge("cut_off_hosts", "Silent hosts that still check in.", hosts(State::CutOff));
+    gauge("check_in_period_seconds", "The fleet's setting.", fleet.settings.check_in_s.into());
     let placed = fleet.placed().count() as u64;
     gauge("relays", "Relays in service.", placed);
     let waiting = fleet.serving().count() as u64 - placed;
@@ -154,9 +167,14 @@ pub async fn render(service: &Service) -> String {
         );
     }
     if let Ok(health) = sweeper::health(service).await {
-        let help = "Hosts that the last sweep did not hear, and that gave no notice.";
+        let help = "Hosts that the last sweep did not hear, and that are not off or away.";
         gauge("unheard_hosts", help, health.unheard_hosts.into());
         gauge("unheard_stores", "Stores with no host heard.", health.unheard_stores.len() as u64);
+        let outages = presence::outages(service, &health.unheard_stores);
+        let stores = |state| outages.iter().filter(|it| it.state == state).count() as u64;
+        gauge("cut_off_stores", "Unheard stores that still check in.", stores(OutageState::CutOff));
+        let help = "Unheard stores that do not check in, and are not confirmed to be down.";
+        gauge("silent_stores", help, stores(OutageState::Silent));
         gauge(
             "named_relays",
             "Relays accused, with proof or not.",

@@ -3,9 +3,9 @@
 mod admission;
 mod api;
 mod challenges;
-mod check_ins;
 mod clones;
 mod downloads;
+mod earlier_matches;
 mod edits;
 mod enrolment_request;
 mod fleet;
@@ -49,9 +49,8 @@ use self::admission::Admission;
 pub use self::api::hosts::{HostPage, ListedHost};
 pub use self::api::keys::{KeyState, KeyStatus, RotationBegun};
 pub use self::api::openapi;
+pub use self::api::outages::{Confirmed, Outages};
 use self::challenges::Challenges;
-use self::check_ins::CheckIns;
-pub use self::check_ins::period_s as check_in_period_s;
 use self::clones::Clones;
 use self::downloads::Downloads;
 use self::edits::Backlog;
@@ -66,7 +65,8 @@ use self::leases::Leases;
 use self::metrics::Metrics;
 use self::outbound::Outbound;
 use self::overlay::Overlay;
-pub use self::presence::HostState;
+use self::presence::Presence;
+pub use self::presence::{HostState, Outage, OutageState, write as write_silences};
 use self::refusal::Refusal;
 use self::restore::Renewal;
 use self::sign_on::SignOn;
@@ -107,8 +107,8 @@ struct Service {
     handover: Handover,
     fleet: Fleet,
     challenges: Challenges,
-    check_ins: CheckIns,
     clones: Clones,
+    presence: Presence,
     indicators: Indicators,
     leases: Leases,
     downloads: Downloads,
@@ -187,8 +187,8 @@ async fn serve<L: Link>(
         handover: Handover::default(),
         fleet: Fleet::new(keys, registry),
         challenges: Challenges::default(),
-        check_ins: CheckIns::default(),
         clones: Clones::default(),
+        presence: Presence::default(),
         indicators: Indicators::default(),
         leases,
         downloads: Downloads::default(),
@@ -206,7 +206,7 @@ async fn serve<L: Link>(
     tokio::spawn(keys::advance(service.clone()));
     tokio::spawn(relay_addresses::follow(service.clone()));
     tokio::spawn(history::compact(service.clone()));
-    tokio::spawn(check_ins::save(service.clone()));
+    presence::start(&service);
     tokio::spawn(indicators::follow(service.clone()));
     tokio::spawn(leases::follow(service.clone()));
     tokio::spawn(leases::write(service.clone(), notices));
@@ -214,6 +214,7 @@ async fn serve<L: Link>(
     tokio::spawn(quarantine::record(service.clone(), findings.proofs));
     tokio::spawn(sweeper::follow_leases(service.clone(), findings.back_on));
     tokio::spawn(sweeper::follow(service.clone()));
+    tokio::spawn(earlier_matches::save(service.clone()));
     tokio::spawn(handover::ping(service.clone()));
     tokio::spawn(handover::report(service.clone()));
     sweeper::serve(&service);

@@ -12,7 +12,7 @@ use tokio::time::{sleep, sleep_until};
 
 use super::fleet::LoadedRegistry;
 use super::tables::AMENDMENTS;
-use super::{Refusal, Service, history, leases, run_blocking};
+use super::{Refusal, Service, earlier_matches, history, leases, presence, run_blocking};
 
 /// The time from announcing a version to using it.
 const GRACE: Duration = Duration::from_secs(3);
@@ -30,6 +30,10 @@ pub async fn follow(service: Arc<Service>, first: Arc<Topology>) {
     let mut revisions = service.ledger.watch(AMENDMENTS);
     advance(&service).await;
     leases::catch_up(&service).await;
+    presence::catch_up(&service).await;
+    if let Err(refusal) = earlier_matches::restore(&service).await {
+        tracing::warn!(refusal.reason, "cannot read the earlier matches");
+    }
     let mut in_force = put_in_force(&service, service.fleet.newest(), &first).await;
     drop(first);
 

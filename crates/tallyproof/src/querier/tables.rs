@@ -1,6 +1,8 @@
 //! The ledger's small tables, mostly of JSON rows, and the audit log that records changes to them.
 
 use jiff::Timestamp;
+use miniz_oxide::deflate::compress_to_vec_zlib;
+use miniz_oxide::inflate::decompress_to_vec_zlib;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Changed, Ledger, Row, Scan};
@@ -28,8 +30,12 @@ pub const PENDING: &str = "pending-edits";
 pub const KEYS: &str = "keys";
 /// The `HOST:PORT` of each relay that is given by name. See [`super::relay_addresses`].
 pub const DNS_NAMES: &str = "relay-dns-names";
-/// When each agent last checked in, by its ID.
-pub const CHECK_INS: &str = "check-ins";
+/// The last two periods' batches of check-ins, in the order of writing. These rows are packed.
+pub const CHECK_INS: &str = "check-in-batches";
+/// One packed row, with the state of every host that is silent without notice.
+pub const SILENCES: &str = "silences";
+/// What is remembered of each recent question's matches, packed, by the hash of its text.
+pub const EARLIER_MATCHES: &str = "earlier-matches";
 /// Batches of notices of switching off and on, in the order of writing. These rows are postcard.
 pub const NOTICES: &str = "notices";
 /// Clones' reports of themselves, by their key and run. See [`super::clones`].
@@ -90,9 +96,21 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Refusal> {
-    serde_json::from_slice(&row.value).map_err(|error| {
-        Refusal::unavailable(format!("cannot read {:?} ({error}): upgrade this querier", row.key))
-    })
+    serde_json::from_slice(&row.value).map_err(|error| unreadable(row, error))
+}
+
+/// For rows that list many hosts: postcard, compressed with zlib.
+pub fn pack(value: &impl Serialize) -> Vec<u8> {
+    compress_to_vec_zlib(&postcard::to_stdvec(value).expect("a row always encodes"), 3)
+}
+
+pub fn unpack<T: DeserializeOwned>(row: &Row) -> Result<T, Refusal> {
+    let bytes = decompress_to_vec_zlib(&row.value).map_err(|error| unreadable(row, error))?;
+    postcard::from_bytes(&bytes).map_err(|error| unreadable(row, error))
+}
+
+fn unreadable(row: &Row, error: impl std::fmt::Display) -> Refusal {
+    Refusal::unavailable(format!("cannot read {:?} ({error}): upgrade this querier", row.key))
 }
 
 /// To the second, which is all that a person reading a log wants.

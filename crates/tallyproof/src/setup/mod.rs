@@ -72,6 +72,7 @@ pub fn create_fleet(
             tls_key: "tls.key".into(),
             first_token_hash: token::hash(&token),
             max_in_flight: config::default_max_in_flight(),
+            store_networks: Vec::new(),
             off_lease_s: config::default_off_lease_s(),
             console_url: None,
             outbound_ca_cert: None,

@@ -4,7 +4,7 @@ mod simulated;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use tallyproof_registry::{AgentId, Registry, RelayId};
+use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::{Answer, Statement};
 
 pub use self::{running::Running, simulated::Simulated};
@@ -27,6 +27,12 @@ pub trait Rig {
 
     /// Ends every harm, and lifts the quarantine.
     fn heal(&mut self) -> Result<()>;
+
+    /// Kills the querier that leads, and starts it again.
+    fn restart_leader(&mut self) -> Result<()>;
+
+    /// Does what an operator would for stores that are down.
+    fn confirm_outage(&mut self, stores: &[StoreId]) -> Result<()>;
 
     /// Has the queriers forget the earlier matches, if that can be done.
     fn forget(&mut self) {}

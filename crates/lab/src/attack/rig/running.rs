@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use serde_json::{Value, json, value::to_raw_value};
 use tallyproof::client::{Client, Reply};
-use tallyproof_registry::{AgentId, Registry, RelayId};
+use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::{Answer, Evidence};
 use tempfile::TempDir;
 
@@ -151,6 +151,21 @@ impl Rig for Running {
             self.lab.fault(Fault::Start { nodes: std::mem::take(&mut self.killed) })?;
         }
         self.lab.fault(Fault::Heal)
+    }
+
+    fn restart_leader(&mut self) -> Result<()> {
+        let status: Value = self.client.get("/v1/status")?.success()?.json()?;
+        let nodes = vec![status["leader"].as_str().context("no querier leads")?.to_owned()];
+        self.lab.fault(Fault::Kill { nodes: nodes.clone() })?;
+        self.lab.fault(Fault::Start { nodes })
+    }
+
+    fn confirm_outage(&mut self, stores: &[StoreId]) -> Result<()> {
+        let names = Vec::from_iter(stores.iter().map(|it| &self.registry.stores[it.index()].name));
+        if !names.is_empty() {
+            self.client.post("/v1/outages", &json!({ "stores": names }))?.success()?;
+        }
+        Ok(())
     }
 
     fn set_tolerance(&mut self, share: f64) -> Result<()> {

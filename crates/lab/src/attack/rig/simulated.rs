@@ -2,7 +2,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use tallyproof_protocol::Time;
-use tallyproof_registry::{AgentId, Registry, RelayId};
+use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::Answer;
 
 use super::{Asked, FaultKind, Rig, flood_mbit_s};
@@ -67,6 +67,17 @@ impl Rig for Simulated<'_, '_> {
         self.heal_steps.drain(..).for_each(|(nodes, cure)| self.world.change(&nodes, cure));
         self.world.wait(SETTLE);
         self.world.lift_quarantine();
+        Ok(())
+    }
+
+    fn restart_leader(&mut self) -> Result<()> {
+        let leader = [NodeId::Querier(self.world.ledger.leader.context("no querier leads")?)];
+        [Change::Kill, RESTART].into_iter().for_each(|change| self.world.change(&leader, change));
+        Ok(())
+    }
+
+    fn confirm_outage(&mut self, stores: &[StoreId]) -> Result<()> {
+        self.world.confirm_outage(stores);
         Ok(())
     }
 

@@ -164,7 +164,7 @@ impl Range<'_> {
         self.figures.most(what, Target::None, [suspected.len()]);
     }
 
-    fn ever_named(&self, observations: &[Observation], proven: bool) -> Coalition {
+    pub(super) fn ever_named(&self, observations: &[Observation], proven: bool) -> Coalition {
         let names: BTreeSet<_> =
             observations.iter().flat_map(|observation| observation.named(proven)).collect();
         names.into_iter().filter_map(|name| self.registry.relay_named(name)).collect()

@@ -2,6 +2,7 @@ mod blame;
 mod grid;
 mod hiding;
 mod honest;
+mod presence;
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -63,6 +64,18 @@ pub enum Trial {
     AllModes,
     /// A tenth of the relays forge or replay
     Forgers,
+    /// No liars, through store outages, a region losing power, a leader killed, and a night
+    HonestHour,
+    /// Relays hide an eighth, a fifth, and 3% for ten periods. It takes 31 of --check-in-s
+    HiddenByDay,
+    /// The same, with four hosts in five switched off
+    HiddenByNight,
+}
+
+impl Trial {
+    pub fn is_long(self) -> bool {
+        matches!(self, Self::HonestHour | Self::HiddenByDay | Self::HiddenByNight)
+    }
 }
 
 /// A fleet, for the length of one trial.
@@ -96,7 +109,7 @@ impl<'a> Range<'a> {
         if let Some(share) = self.settings.tolerance {
             self.rig.set_tolerance(share)?;
         }
-        let rounds = if matches!(trial, Trial::Grid | Trial::Erase) {
+        let rounds = if matches!(trial, Trial::Grid | Trial::Erase) || trial.is_long() {
             1
         } else {
             self.questions.div_ceil(QUESTIONS_PER_ROUND)
@@ -124,6 +137,9 @@ impl<'a> Range<'a> {
                 Trial::Frame => self.tenth_hostile(&[Mode::Frame]),
                 Trial::AllModes => self.tenth_hostile(Mode::value_variants()),
                 Trial::Forgers => self.tenth_hostile(&[Mode::Forge, Mode::Replay]),
+                Trial::HonestHour => self.honest_hour(),
+                Trial::HiddenByDay => self.long_hiding(false),
+                Trial::HiddenByNight => self.long_hiding(true),
             }?;
             self.heal()?;
         }

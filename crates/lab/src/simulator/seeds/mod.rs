@@ -64,7 +64,7 @@ mod tests {
     #[test]
     fn a_seed_replays_exactly() {
         for profile in [FleetProfile::Uniform, FleetProfile::Uneven] {
-            let profile = ProfileOptions { profile: Some(profile), uneven: Vec::new() };
+            let profile = ProfileOptions { profile: Some(profile), ..ProfileOptions::default() };
             assert_eq!(play(3, &profile, false), play(3, &profile, false));
         }
     }

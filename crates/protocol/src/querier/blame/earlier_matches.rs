@@ -7,6 +7,7 @@ use std::{
     sync::Arc,
 };
 
+use serde::{Deserialize, Serialize};
 use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{HostCounts, Statement, Tolerance, Verdict, chance_of_at_least};
@@ -34,12 +35,13 @@ const MIN_HEARD_FOR_OVERLAP: usize = 5;
 
 /// The matches of recent questions, least recently asked first. Cloning is cheap.
 #[derive(Clone, Default)]
-pub struct EarlierMatches(VecDeque<Arc<Asked>>);
+pub struct EarlierMatches(pub(super) VecDeque<Arc<Asked>>);
 
-#[derive(Clone, Default)]
-struct Asked {
-    expression: String,
-    unix_ms: u64,
+/// What is remembered of one question. The ledger holds it as postcard.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Asked {
+    pub(super) expression: String,
+    pub(super) unix_ms: u64,
     /// `matches` and `decoys` both list the most recent hosts first.
     matches: Vec<AgentId>,
     decoys: Vec<AgentId>,
@@ -185,7 +187,7 @@ impl EarlierMatches {
         self.0.drain(..self.0.len().saturating_sub(MAX_QUESTIONS));
     }
 
-    fn find(&self, expression: &str) -> Option<&Arc<Asked>> {
+    pub(super) fn find(&self, expression: &str) -> Option<&Arc<Asked>> {
         self.0.iter().rfind(|asked| asked.expression == expression)
     }
 
@@ -292,14 +294,20 @@ impl Asked {
             .filter_map(|&it| receipts.verdicts(it));
         let heard: Vec<_> = heard.map(|verdicts| verdicts.get(present.index)).collect();
         let matching = heard.iter().filter(|&&verdict| verdict == Verdict::Match).count();
-        let may_be_same = self.expression == present.expression
-            || (matching >= present.matched as usize
-                && self.reads_no_more_than(present.expression));
-        let overlap = if may_be_same || heard.len() < MIN_HEARD_FOR_OVERLAP {
-            1.0
-        } else {
-            matching as f64 / heard.len() as f64
+        let overlap = matching as f64 / heard.len().max(1) as f64;
+        let may_be_same = match receipts.count(&self.matches).absent() {
+            // One host may simply have crashed, so it takes more to hold it against another question.
+            ..=1 => {
+                self.reads_no_more_than(present.expression)
+                    && constants(&self.expression).is_subset(&constants(present.expression))
+            }
+            _ if heard.len() < MIN_HEARD_FOR_OVERLAP => true,
+            _ => {
+                matching >= present.matched as usize && self.reads_no_more_than(present.expression)
+            }
         };
+        let overlap =
+            if may_be_same || self.expression == present.expression { 1.0 } else { overlap };
         overlap * (f64::from(self.matched) / self.matches.len().max(1) as f64).max(1.0)
     }
 
@@ -311,6 +319,13 @@ impl Asked {
         };
         own.zip(other).is_some_and(reads)
     }
+}
+
+/// The strings and numbers in a question. A rewording keeps them.
+fn constants(expression: &str) -> BTreeSet<&str> {
+    let pieces = || expression.split(['"', '\'']);
+    let numbers = pieces().step_by(2).flat_map(|code| code.split(|it: char| !it.is_ascii_digit()));
+    numbers.chain(pieces().skip(1).step_by(2)).filter(|it| !it.is_empty()).collect()
 }
 
 /// The probability that at least this many of `some` hosts have this presence, if each host has it

@@ -1,7 +1,10 @@
 //! What the querier remembers in order to detect hidden hosts and to name suspected relays.
 
+mod cut_off_stores;
 mod earlier_matches;
 mod relays;
+mod saved_matches;
 
+pub use cut_off_stores::CutOffStores;
 pub use earlier_matches::{EarlierMatches, Missing, Present};
 pub use relays::{Accusations, Droppers, withheld_stores};

@@ -165,6 +165,7 @@ impl<'a> Accusations<'a> {
             .collect();
 
         let above = stores.iter().flat_map(|it| above_unheard_stores(topology, it));
+        let above = above.chain(fleet.cut_off_stores.named(&fleet.unheard_stores));
         let suspected: BTreeSet<_> = fleet.droppers.named(registry).chain(above).collect();
         let unproven = suspected.difference(&proven).filter_map(|&relay| serving(relay));
         Self { proofs, suspected: unproven.map(|relay| relay.name.clone()).collect() }

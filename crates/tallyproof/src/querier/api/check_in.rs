@@ -1,6 +1,8 @@
 //! The routes by which enrolled agents and relays learn of changes.
 
-use axum::extract::State;
+use std::sync::Arc;
+
+use axum::extract::{Extension, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
@@ -12,7 +14,8 @@ use super::extract::Query;
 use super::signed::{Enrolled, encrypted_json};
 use crate::agent::CheckIn;
 use crate::enrolment::{Member, RelayViewUpdate};
-use crate::querier::{Refusal, check_ins, edits, new_relays, restore, run_queued};
+use crate::querier::https::Connection;
+use crate::querier::{Refusal, edits, new_relays, presence, restore, run_queued};
 use crate::signed_request::ENCRYPTED;
 
 /// The rate at which all relays together poll for a new relay view.
@@ -38,6 +41,9 @@ pub struct AgentState {
     /// Whether the agent has no working relay.
     #[serde(default)]
     unlinked: bool,
+    /// Whether the check-in is due by the agent's own timer.
+    #[serde(default)]
+    routine: bool,
 }
 
 /// Fetch changes to the caller's relay view
@@ -84,21 +90,22 @@ pub async fn relay_view(
 pub async fn store_config(
     State(service): App,
     Enrolled(member, key): Enrolled,
-    Query(AgentState { have, unlinked }): Query<AgentState>,
+    Extension(connection): Extension<Arc<Connection>>,
+    Query(AgentState { have, unlinked, routine }): Query<AgentState>,
 ) -> Result<Response, Refusal> {
     let Member::Agent(agent) = member else { return Err(not_yours()) };
-    service.check_ins.record(agent);
+    let recorded = presence::record(&service, agent, connection.source, routine);
     restore::renew_if_lost(&service, have).await?;
     let newest = service.fleet.newest();
-    let usual_s = check_ins::period_s(newest.registered);
-    let again_in_s = match unlinked {
-        _ if have > newest.registry.version => WHEN_AHEAD_S,
-        true => service.check_ins.record_unlinked(agent).min(usual_s),
-        false => usual_s,
+    let again_in_s = match have > newest.registry.version {
+        true => Some(WHEN_AHEAD_S),
+        false => unlinked.then(|| service.presence.record_unlinked(agent)),
     };
-    let identity = newest.identity(agent)?;
     let latest_notice = service.leases.latest(agent).map(|entry| entry.notice());
-    Ok(encrypted_json(key, &CheckIn { identity, again_in_s, latest_notice }))
+    Ok(encrypted_json(
+        key,
+        &CheckIn { recorded, again_in_s, latest_notice, ..newest.check_in(agent)? },
+    ))
 }
 
 fn not_yours() -> Refusal {

@@ -9,11 +9,10 @@ use tallyproof_registry::{AgentId, Edit, PublicKey, RelayId};
 use super::extract::{Body, Claimed, NewAgent, NewRelay, check_name};
 use super::signed::{Signed, encrypted_json};
 use super::{App, json_bytes, pending};
-use crate::agent::CheckIn;
 use crate::enrolment::{AgentApplication, Certificate, Member, RelayApplication, RelayIdentity};
 use crate::querier::edits::{Pending, Subject};
 use crate::querier::enrolment_request::{EnrolmentRequest, EnrolmentState};
-use crate::querier::{Refusal, Service, check_ins, relay_addresses, run_queued};
+use crate::querier::{Refusal, Service, relay_addresses, run_queued};
 use crate::signed_request::ENCRYPTED;
 
 const READMIT_RELAY: &str = "relay.readmit";
@@ -94,9 +93,7 @@ pub async fn readmit_agent(
         }
     };
     let Some(id) = id else { return Ok(pending()) };
-    let identity = service.fleet.newest().identity(id)?;
-    let again_in_s = check_ins::period_s(newest.registered);
-    Ok(encrypted_json(key, &CheckIn { identity, again_in_s, latest_notice: None }))
+    Ok(encrypted_json(key, &service.fleet.newest().check_in(id)?))
 }
 
 /// Enrol or move a relay

@@ -18,13 +18,12 @@ use crate::enrolment::Member;
 use crate::notice::{NextSerial, Notice, Power};
 use crate::querier::clones::{Finding, Newcomer};
 use crate::querier::leases::{self, Outcome};
-use crate::querier::presence::{HostState, Presence, Snapshot};
+use crate::querier::presence::{HostPresence, HostState, Snapshot};
 use crate::querier::{Refusal, run_queued, sweeper};
 
 const MAX_PAGE: usize = 10_000;
-/// The most hosts examined for one page. Finding a host's state may take a disk read, so this
-/// bounds the page's time.
-const MAX_JUDGED: usize = 50_000;
+/// The most hosts examined for one page, which bounds its time.
+const MAX_JUDGED: usize = 1_000_000;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -55,7 +54,7 @@ pub struct ListedHost {
     pub store: String,
     pub region: String,
     #[serde(flatten)]
-    pub presence: Presence,
+    pub presence: HostPresence,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -88,22 +87,21 @@ pub async fn list(
             .filter(|(_, agent)| store.is_none_or(|store| agent.store.index() == store));
         let mut hosts = Vec::new();
         for (id, agent) in agents.by_ref().take(MAX_JUDGED) {
-            if filter.state.is_none() || filter.state == Some(snapshot.state(&service, id, agent)?)
-            {
+            if filter.state.is_none_or(|state| state == snapshot.state(&service, id, agent)) {
                 hosts.push(ListedHost {
                     host: agent.host.clone(),
                     store: registry.stores[agent.store.index()].name.clone(),
                     region: agent.region.clone(),
-                    presence: snapshot.presence(&service, id, agent)?,
+                    presence: snapshot.presence(&service, id, agent),
                 });
             }
             if hosts.len() == limit {
                 break;
             }
         }
-        Ok(Json(HostPage { hosts, next: agents.next().map(|(id, _)| id.0), current }))
+        Json(HostPage { hosts, next: agents.next().map(|(id, _)| id.0), current })
     };
-    run_queued(page).await
+    Ok(run_queued(page).await)
 }
 
 /// Give notice that the caller is switching off, or is on again

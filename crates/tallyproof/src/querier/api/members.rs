@@ -14,9 +14,9 @@ use utoipa::ToSchema;
 use super::extract::{Admin, Body, Path, Reader};
 use super::{App, done_from, pending};
 use crate::querier::edits::{self, Pending, Subject};
-use crate::querier::presence::{Presence, Snapshot};
+use crate::querier::presence::{self, HostPresence, Snapshot};
 use crate::querier::tables::{self, PENDING};
-use crate::querier::{Refusal, check_ins, leases, ledger_deadline, run_blocking};
+use crate::querier::{Refusal, leases, ledger_deadline, run_blocking};
 
 const MAX_EXPIRED_AT_ONCE: usize = 10_000;
 
@@ -30,15 +30,13 @@ pub struct Host {
     since: u32,
     /// The first registry version that no longer includes the host.
     until: Option<u32>,
-    #[schema(value_type = Option<String>, format = DateTime)]
-    checked_in_at: Option<Timestamp>,
     #[serde(flatten)]
-    presence: Presence,
+    presence: HostPresence,
 }
 
 #[derive(Deserialize, ToSchema)]
 pub struct Expiry {
-    /// Seconds without a check-in. It must be at least three times the fleet's check-in period.
+    /// Seconds without a receipt or a check-in. It must be at least three times the fleet's check-in period.
     #[schema(maximum = 4294967295u32)]
     unseen_for_s: u32,
     /// List the hosts without removing them.
@@ -66,7 +64,7 @@ pub async fn host(State(service): App, _: Reader, Path(host): Path) -> Result<Js
     let id = *known.agents.last().ok_or_else(|| unknown("host", &host))?;
     let agent = &known.registry.agents[id.index()];
     leases::refresh(&service).await?;
-    let presence = Snapshot::take(&service).await?.presence(&service, id, agent)?;
+    let presence = Snapshot::take(&service).await?.presence(&service, id, agent);
     Ok(Json(Host {
         host,
         store: known.registry.stores[agent.store.index()].name.clone(),
@@ -74,7 +72,6 @@ pub async fn host(State(service): App, _: Reader, Path(host): Path) -> Result<Js
         key: agent.key.0.to_string(),
         since: agent.since,
         until: agent.until,
-        checked_in_at: check_ins::last(&service, id)?,
         presence,
     }))
 }
@@ -119,16 +116,17 @@ pub async fn expire_hosts(
     Admin(admin): Admin,
     Body(expiry): Body<Expiry>,
 ) -> Result<Json<Expired>, Refusal> {
-    let least_s = 3 * check_ins::period_s(service.fleet.newest().registered);
+    let least_s = 3 * presence::period(&service).0;
     if expiry.unseen_for_s < least_s {
         let reason = format!("healthy hosts would expire too: allow at least {least_s} seconds");
         return Err(Refusal::bad_request(reason));
     }
     service.ledger.sync(ledger_deadline()).await?;
     leases::refresh(&service).await?;
+    presence::refresh(&service).await?;
     let cutoff = Timestamp::now() - SignedDuration::from_secs(expiry.unseen_for_s.into());
     let shared = service.clone();
-    let unseen = run_blocking(move || check_ins::unseen_since(&shared, cutoff)).await?;
+    let unseen = run_blocking(move || presence::unseen_since(&shared, cutoff)).await;
 
     let registry = edits::current(&service).await;
     let (mut change, mut hosts) = (Change::new(), Vec::new());

@@ -14,6 +14,7 @@ mod indicators;
 pub mod keys;
 mod members;
 mod monitors;
+pub mod outages;
 mod places;
 mod queries;
 mod question_help;
@@ -111,6 +112,7 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(enrol::readmit_agent))
         .routes(routes!(enrol::readmit_relay))
         .routes(routes!(fleet::stores))
+        .routes(routes!(outages::list, outages::confirm))
         .routes(routes!(stores::spare_relays))
         .routes(routes!(stores::move_store))
         .routes(routes!(stores::use_lan))

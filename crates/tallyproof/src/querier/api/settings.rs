@@ -25,6 +25,9 @@ pub struct SettingsChange {
     tolerated_absent: Option<f64>,
     /// When false, no store uses its LAN.
     lan: Option<bool>,
+    /// How often every agent checks in. Agents learn of a change when they next do.
+    #[schema(minimum = 10, maximum = 86400)]
+    check_in_s: Option<u32>,
 }
 
 /// Read the fleet's settings
@@ -53,6 +56,7 @@ pub async fn change(
         tolerated_offline: change.tolerated_offline.unwrap_or(old.tolerated_offline),
         tolerated_absent: change.tolerated_absent.unwrap_or(old.tolerated_absent),
         lan: change.lan.unwrap_or(old.lan),
+        check_in_s: change.check_in_s.unwrap_or(old.check_in_s),
         ..old
     };
     new.check().map_err(|error| Refusal::bad_request(error.to_string()))?;

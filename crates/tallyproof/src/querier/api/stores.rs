@@ -131,7 +131,7 @@ pub async fn use_lan(
     Ok(pending())
 }
 
-fn find(registry: &Registry, name: &str) -> Result<StoreId, Refusal> {
+pub fn find(registry: &Registry, name: &str) -> Result<StoreId, Refusal> {
     (registry.store_named(name))
         .ok_or_else(|| Refusal::not_found(format!("no store is named {name:?}")))
 }

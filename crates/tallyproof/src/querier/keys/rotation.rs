@@ -18,7 +18,7 @@ use super::{Salted, row_key, salted};
 use crate::enrolment::key_spread;
 use crate::querier::edits::{Pending, Subject};
 use crate::querier::tables::{self, KEYS};
-use crate::querier::{REPLY_WITHIN, Refusal, Service, check_ins, ledger_deadline, run_blocking};
+use crate::querier::{REPLY_WITHIN, Refusal, Service, ledger_deadline, run_blocking};
 
 /// All rotation steps share this edit subject, so only one can be pending at a time.
 pub const SUBJECT: (&str, &str) = ("registry", "keys");
@@ -107,7 +107,7 @@ pub async fn advance(service: Arc<Service>) {
         let is_due = service.ledger.is_leader() && Instant::now() >= next_check;
         let Some((rotation, since)) = seen.filter(|_| is_due) else { continue };
 
-        let spread = key_spread(check_ins::period_s(service.fleet.newest().registered));
+        let spread = key_spread(service.fleet.newest().registered);
         let outcome = match rotation.since {
             None => {
                 next_check = Instant::now() + CHECK_AT_MOST_EVERY.max(spread / CHECKS_PER_SPREAD);

@@ -1,15 +1,16 @@
 //! Each host's state and when it was last heard, from its receipts, notices and check-ins.
 
-use jiff::{SignedDuration, Timestamp};
+use std::sync::Arc;
+
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use tallyproof_presence::{Silences, State};
 use tallyproof_protocol::LastHeard;
 use tallyproof_registry::{AgentEntry, AgentId};
 use utoipa::ToSchema;
 
-use super::{Refusal, Service, check_ins, sweeper};
-
-/// A host that no sweep has asked is on until it has missed this many check-ins.
-const MISSED_CHECK_INS: i64 = 3;
+use super::{lock, refresh};
+use crate::querier::{Refusal, Service, sweeper};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
@@ -22,16 +23,28 @@ pub enum HostState {
     SwitchedOff,
     /// The host is silent, and has no notice of switching off in force
     Unheard,
+    /// The host is unheard, and has checked in since it fell silent: a firewall, or an attack
+    #[value(alias = "cut-off")]
+    CutOff,
+    /// The host has been neither heard nor checked in for two periods, is outside its store, or is
+    /// in a store whose outage was confirmed
+    Away,
     /// The host was revoked, or expired
     Revoked,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
-pub struct Presence {
+pub struct HostPresence {
     pub state: HostState,
-    /// The time of the host's latest receipt, notice or check-in, or else of its enrolment.
+    /// The time of the host's latest receipt, notice or check-in, if that is known.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub last_heard_at: Option<Timestamp>,
+    /// Its latest check-in. Those of a host that is on are forgotten after two periods.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub checked_in_at: Option<Timestamp>,
+    /// When the host was first missed, if it is unheard, cut off or away.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub silent_since: Option<Timestamp>,
     /// When the host's notice expires, if it is switched off.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub off_until: Option<Timestamp>,
@@ -51,64 +64,67 @@ struct Swept {
 pub struct Snapshot {
     swept: LastHeard,
     now: Timestamp,
-    check_in_due: Timestamp,
+    silences: Arc<Silences>,
 }
 
 impl Snapshot {
-    pub async fn take(service: &Service) -> Result<Self, Refusal> {
+    pub async fn take(service: &Arc<Service>) -> Result<Self, Refusal> {
+        refresh(service).await?;
         let (swept, now) = (sweeper::last_heard(service).await?, Timestamp::now());
-        let period_s = i64::from(check_ins::period_s(service.fleet.newest().registered));
-        let check_in_due = now - SignedDuration::from_secs(MISSED_CHECK_INS * period_s);
-        Ok(Self { swept, now, check_in_due })
+        Ok(Self { swept, now, silences: service.presence.silences() })
     }
 
-    /// Reads the ledger only for a host that no sweep has asked.
-    pub fn state(
-        &self,
-        service: &Service,
-        id: AgentId,
-        agent: &AgentEntry,
-    ) -> Result<HostState, Refusal> {
+    pub fn state(&self, service: &Service, id: AgentId, agent: &AgentEntry) -> HostState {
         let notice = service.leases.latest(id);
         if agent.until.is_some() {
-            return Ok(HostState::Revoked);
+            return HostState::Revoked;
         }
         if notice.is_some_and(|notice| notice.is_off_at(self.now.as_second())) {
-            return Ok(HostState::SwitchedOff);
+            return HostState::SwitchedOff;
         }
         let noticed_at = notice.and_then(|notice| timestamp(notice.at_s));
         let started_at = noticed_at.filter(|_| notice.is_some_and(|notice| notice.lease_s == 0));
         let (silent_since, heard_at) = match self.swept(id, agent) {
             Some(Swept { heard: true, asked_at, .. }) => (None, Some(asked_at)),
             Some(Swept { asked_at, .. }) => (Some(asked_at), None),
-            None => (Some(self.check_in_due), check_ins::last(service, id)?),
+            None => (self.silent_since(id), self.checked_in_at(service, id)),
         };
         // A receipt or check-in from before the host's last notice does not show that it is on now.
         // A notice's time is rounded down to the second, so one from the same second may be earlier.
         let heard_at = heard_at.filter(|at| timestamp(at.as_second()) > noticed_at);
-        let is_on = started_at.max(heard_at) > silent_since;
-        Ok(if is_on { HostState::On } else { HostState::Unheard })
+        match self.silences.get(id).map(|it| it.state) {
+            _ if started_at.max(heard_at) > silent_since => HostState::On,
+            Some(State::Away) => HostState::Away,
+            Some(State::CutOff) => HostState::CutOff,
+            Some(State::Unheard) | None => HostState::Unheard,
+        }
     }
 
-    pub fn presence(
-        &self,
-        service: &Service,
-        id: AgentId,
-        agent: &AgentEntry,
-    ) -> Result<Presence, Refusal> {
-        let (state, notice) = (self.state(service, id, agent)?, service.leases.latest(id));
-        let last_heard_at = check_ins::last(service, id)?
+    pub fn presence(&self, service: &Service, id: AgentId, agent: &AgentEntry) -> HostPresence {
+        let (state, notice) = (self.state(service, id, agent), service.leases.latest(id));
+        let checked_in_at = self.checked_in_at(service, id);
+        let receipt_at = self.swept(id, agent).and_then(|it| it.last_receipt_at);
+        let last_heard_at = checked_in_at
             .max(notice.and_then(|notice| timestamp(notice.at_s)))
-            .max(
-                self.swept(id, agent)
-                    .and_then(|swept| timestamp(swept.last_receipt_at?.as_second())),
-            );
+            .max(receipt_at.and_then(|at| timestamp(at.as_second())));
         let lease = notice.filter(|_| state == HostState::SwitchedOff);
-        Ok(Presence {
+        let is_silent = matches!(state, HostState::Unheard | HostState::CutOff | HostState::Away);
+        HostPresence {
             state,
             last_heard_at,
+            checked_in_at,
+            silent_since: self.silent_since(id).filter(|_| is_silent),
             off_until: lease.and_then(|it| timestamp(it.ends_s())),
-        })
+        }
+    }
+
+    fn checked_in_at(&self, service: &Service, id: AgentId) -> Option<Timestamp> {
+        let recent_s = lock(&service.presence.log).check_ins.last_s(id);
+        timestamp(recent_s.max(self.silences.get(id).and_then(|it| it.checked_in_s))?.into())
+    }
+
+    fn silent_since(&self, id: AgentId) -> Option<Timestamp> {
+        timestamp(self.silences.get(id)?.missed_s.into())
     }
 
     /// `None` for a host that no sweep has asked, which is judged by its check-ins and notices.
@@ -121,6 +137,18 @@ impl Snapshot {
             None => Swept { last_receipt_at: Some(asked_at), asked_at, heard: true },
         })
     }
+}
+
+/// The hosts that have been neither heard nor checked in since `cutoff`. Hosts that are switched
+/// off are not expected to do either, and are left out.
+pub fn unseen_since(service: &Service, cutoff: Timestamp) -> Vec<AgentId> {
+    let (silences, cutoff_s) = (service.presence.silences(), cutoff.as_second());
+    let log = lock(&service.presence.log);
+    let unseen = silences.iter().filter(|&(agent, silence)| {
+        i64::from(log.check_ins.last_s(agent).unwrap_or(0).max(silence.last_seen_s())) < cutoff_s
+            && service.leases.latest(agent).is_none_or(|notice| notice.at_s < cutoff_s)
+    });
+    unseen.map(|(agent, _)| agent).collect()
 }
 
 fn timestamp(unix_s: i64) -> Option<Timestamp> {

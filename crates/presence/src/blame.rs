@@ -1,0 +1,64 @@
+//! Which relays are to blame for stores that check in and are not heard.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyproof_registry::{Registry, RelayId, StoreId};
+
+/// The relays that have two or more `cut_off` stores which their parents do not explain, each with
+/// those stores. One store accuses nobody, since its own firewall looks the same.
+pub(crate) fn suspects(
+    registry: &Registry,
+    cut_off: &[StoreId],
+    heard: &[StoreId],
+) -> Vec<(RelayId, Vec<StoreId>)> {
+    if cut_off.len() < 2 {
+        return Vec::new();
+    }
+    let mesh = Mesh(registry);
+    let in_use = mesh.all_above(heard);
+    let mut behind = BTreeMap::<_, Vec<_>>::new();
+    for &store in cut_off {
+        // A relay with no heard store below it explains the silence of all that is below it.
+        let is_dark = |relay: &RelayId| !in_use.contains(relay);
+        let mut suspects = BTreeSet::from_iter(mesh.relays_of(store));
+        suspects.extend(mesh.all_above(&[store]).into_iter().filter(is_dark));
+        suspects.into_iter().for_each(|relay| behind.entry(relay).or_default().push(store));
+    }
+    behind.retain(|&relay, stores| stores.len() >= 2 && !mesh.explains(relay, stores, heard));
+    behind.into_iter().collect()
+}
+
+#[derive(Clone, Copy)]
+struct Mesh<'a>(&'a Registry);
+
+impl Mesh<'_> {
+    /// Whether the silence of `stores` could be the work of some layer above `relay` alone. It
+    /// cannot if a store is heard whose every path crosses the same relays of that layer. Above the
+    /// top layer is the querier's own link, which any heard store clears.
+    fn explains(self, relay: RelayId, stores: &[StoreId], heard: &[StoreId]) -> bool {
+        let above = self.all_above(stores);
+        let layer_of = |relay: RelayId| self.0.relays[relay.index()].layer;
+        let could_be_layer = |layer| {
+            let is_blocked = |relay| layer_of(relay) == layer && above.contains(&relay);
+            heard
+                .iter()
+                .all(|&store| self.relays_of(store).any(|it| self.leads_up(it, &is_blocked)))
+        };
+        heard.is_empty() || (0..layer_of(relay)).any(could_be_layer)
+    }
+
+    /// Whether some path from `relay` to the queriers avoids the blocked relays.
+    fn leads_up(self, relay: RelayId, is_blocked: &impl Fn(RelayId) -> bool) -> bool {
+        let parents = &self.0.relays[relay.index()].parents;
+        !is_blocked(relay)
+            && (parents.is_empty() || parents.iter().any(|&it| self.leads_up(it, is_blocked)))
+    }
+
+    fn relays_of(self, store: StoreId) -> impl Iterator<Item = RelayId> {
+        self.0.stores[store.index()].relays.iter().copied()
+    }
+
+    fn all_above(self, stores: &[StoreId]) -> BTreeSet<RelayId> {
+        stores.iter().flat_map(|&store| self.0.relays_above(store)).collect()
+    }
+}
