@@ -24,11 +24,40 @@ groups:
           summary: A relay signed an invalid report. The proof is at /v1/quarantine.
 
       - alert: TallyproofStoresUnheard
-        expr: min(tallyproof_unheard_stores) > 0
+        expr: min(tallyproof_silent_stores) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} stores are unheard, and their hosts are in no count. If a store's link is up, run `tallyproof store move`."
+          summary: "{{ $value }} stores neither answer nor check in. If they are down, run `tallyproof store confirm-outage`."
+
+      - alert: TallyproofStoresCutOff
+        expr: min(tallyproof_cut_off_stores) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} stores check in and are not heard: a firewall, or an attack. See `tallyproof store outages`."
+
+      - alert: TallyproofHostsCutOff
+        expr: min(tallyproof_cut_off_hosts / tallyproof_registered_hosts) > 0.001
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: Hosts check in and are not heard. `tallyproof host list --state cut_off` lists them.
+
+      # Answers are suspect once the away and the unheard together pass a tenth of the fleet.
+      - alert: TallyproofManyHostsAway
+        expr: min(tallyproof_away_hosts / tallyproof_registered_hosts) > 0.07
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Repair the hosts that are away, or remove them with `tallyproof host expire`.
+
+      # The window must be longer than the check-in period.
+      - alert: TallyproofNoCheckIns
+        expr: sum(increase(tallyproof_check_ins_total{recorded="true"}[30m])) == 0 and max(tallyproof_registered_hosts) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: No agent checks in, so hosts that die stay unheard. Can stores reach the queriers over HTTPS?
 
       - alert: TallyproofHostsCloned
         expr: max(tallyproof_cloned_hosts) > 0
@@ -42,7 +71,7 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: Relays are down, drop replies, or serve an unheard store. `tallyproof relays` lists them.
+          summary: Relays are down, drop replies, or serve stores that are cut off. `tallyproof relays` lists them.
 
       # Keep this a little under `tallyproof settings --tolerated-absent`, which is 0.9 by default.
       - alert: TallyproofMostHostsSwitchedOff

@@ -8,6 +8,9 @@ const NEARLY_ALL = 0.9;
 /** A share of the fleet below this is shown as a number of hosts instead of a percentage. */
 const NOTABLE_SHARE = 0.01;
 
+/** Up to this share of the fleet, hosts that are away do not explain a suspect answer. */
+const USUAL_SILENCE = 0.1;
+
 /** An answer's lists of example hosts are cut off at this length. */
 const MAX_LISTED_HOSTS = 100;
 
@@ -17,7 +20,7 @@ export const OFFENCES = {
 };
 
 export const UNHEARD_STORES =
-  "Any of their hosts may match. If a store’s link is up, give it other relays with `tallyproof store move STORE`.";
+  "Any of their hosts may match. The Outages page says which are down and which are cut off.";
 
 /** The registered hosts, by what their receipts said. */
 export function split(answer) {
@@ -71,7 +74,8 @@ export const failsTooOften = (answer) =>
 
 export function tone(answer) {
   if (answer.status === "refused") return "bad";
-  return answer.status === "verified" && !failsTooOften(answer) ? "good" : "warn";
+  const isComplete = !failsTooOften(answer) && answer.unheard_stores.length === 0;
+  return answer.status === "verified" && isComplete ? "good" : "warn";
 }
 
 /** The count in a table, where there is no room for words. */
@@ -99,7 +103,8 @@ export function headline(answer) {
   if (status === "incomplete") {
     return count ? `Time ran out; so far, ${matches}` : "Time ran out before any match was proven";
   }
-  if (count) return matches[0].toUpperCase() + matches.slice(1);
+  if (count) return matches[0].toUpperCase() + matches.slice(1) + lackingStores(answer);
+  if (answer.unheard_stores.length) return `No match was found${lackingStores(answer)}`;
   return gaps(answer).length ? "No match among the hosts that could answer" : "No host matches";
 }
 
@@ -118,8 +123,7 @@ export function advice(answer) {
     if (isMuchWithheld(answer)) {
       return "Relays may be hiding an outbreak. Treat the withheld hosts as matches.";
     }
-    const later = answer.switched_off > answer.unheard_count ? " Ask again when more are on." : "";
-    return `Treat the missing hosts as unknown, not as clean.${later}`;
+    return "Treat the missing hosts as unknown, not as clean.";
   }
   if (failsTooOften(answer)) return "A host that fails is not a host that said no.";
   if (answer.status !== "verified") return "Do not rely on this count.";
@@ -155,6 +159,11 @@ export function trend(answers) {
   return { direction, first, last };
 }
 
+function lackingStores({ unheard_stores: { length } }) {
+  if (length === 0) return "";
+  return `, but ${plural(length, "whole store")} ${length === 1 ? "was" : "were"} not heard`;
+}
+
 function matchesInWords(answer) {
   const { count } = answer;
   if (count === 0 && failsNearlyEverywhere(answer))
@@ -164,6 +173,10 @@ function matchesInWords(answer) {
   const bound = isWhole(answer) ? "" : "at least ";
   return `${bound}${plural(count, "host")} ${count === 1 ? "matches" : "match"}`;
 }
+
+/** How many of the unheard hosts are away, and how many cut off. */
+export const unheardKinds = ({ away, cut_off }) =>
+  [away && `${number(away)} away`, cut_off && `${number(cut_off)} cut off`].filter(Boolean);
 
 function gaps(answer) {
   const { failed, unheard, switchedOff } = split(answer);
@@ -178,6 +191,7 @@ function gaps(answer) {
     return (count || detail) && `${hosts(count)} ${what}${detail && ` (${detail})`}`;
   };
   const stores = answer.unheard_stores.length;
+  const kinds = [...unheardKinds(answer), stores && plural(stores, "whole store")];
   // A count from receipts includes the withheld matches.
   const withheld = !hasFullLists(answer) && answer.withheld_hosts?.length;
   // In answers from the first release the estimated parts may not add up, so a remainder counts as
@@ -188,7 +202,7 @@ function gaps(answer) {
       (isSample(answer)
         ? `${percent(withheldShare(answer))} of the matches withheld`
         : `${plural(withheld, "matching host")} withheld`),
-    part(silent, "unheard", stores && plural(stores, "whole store"), earlier(answer.silent_hosts)),
+    part(silent, "unheard", ...kinds, earlier(answer.silent_hosts)),
     part(switchedOff, "switched off", earlier(answer.switched_off_hosts)),
     part(failed, "on which the question failed"),
   ].filter(Boolean);
@@ -217,7 +231,9 @@ function absence(answer) {
   if (off > unheard && (absent > 0.5 || unheard === 0)) {
     return `${percent(absent)} of the fleet is switched off or unheard`;
   }
-  if (silent_share >= NOTABLE_SHARE) return `No answer from ${percent(silent_share)} of the fleet`;
+  const away = answer.away ?? 0;
+  if (silent_share - away / Math.max(1, registered) >= NOTABLE_SHARE || silent_share > USUAL_SILENCE)
+    return `No answer from ${percent(silent_share)} of the fleet`;
   if (unheard === 0 || answer.silent_hosts?.length)
     return "No answer from hosts that matched before";
   return `No answer from ${plural(unheard, "host")}`;

@@ -11,6 +11,7 @@ import { fleetPage } from "./pages/fleet.js";
 import { historyPage } from "./pages/history.js";
 import { indicatorsPage } from "./pages/indicators.js";
 import { monitorsPage } from "./pages/monitors.js";
+import { outagesPage } from "./pages/outages.js";
 import { signInPage } from "./pages/sign-in.js";
 import { watchPage } from "./pages/watch.js";
 import { finishSignOn } from "./sign-on.js";
@@ -22,6 +23,7 @@ const PAGES = new Map([
   ["history", { title: "History", render: historyPage }],
   ["indicators", { title: "Indicators", render: indicatorsPage }],
   ["fleet", { title: "Fleet", render: fleetPage }],
+  ["outages", { title: "Outages", render: outagesPage }],
 ]);
 const THEMES = ["auto", "light", "dark"];
 

@@ -65,7 +65,7 @@ impl Statement {
     fn status(&self, tally: &Tally, has_count: bool) -> (Status, Option<String>) {
         let effect = if has_count { "the count may be low" } else { "there is no count" };
         if let Some(alarm) = tally.alarm {
-            (Status::Suspect, Some(format!("{alarm}, so {effect}")))
+            (Status::Suspect, Some(self.reason(alarm, effect)))
         } else if !self.complete {
             let cause = "time ran out before the fleet had answered";
             (Status::Incomplete, Some(format!("{cause}, so {effect}; ask again")))

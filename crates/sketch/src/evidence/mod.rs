@@ -5,6 +5,7 @@ mod checks;
 mod host_sets;
 mod hosts;
 mod proof_sketch;
+mod reason;
 mod v1;
 mod v2;
 

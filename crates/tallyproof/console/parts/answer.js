@@ -14,7 +14,7 @@ const NAMES_SHOWN = 12;
 
 /** `reword` puts another expression in the box. */
 export function answerView(answer, reword) {
-  const advice = [answer.reason && `${sentence(answer.reason)} `, explain.advice(answer)];
+  const advice = [answer.reason && withCode(`${sentence(answer.reason)} `), explain.advice(answer)];
   return [
     h(
       `article.card.answer.${explain.tone(answer)}`,
@@ -106,9 +106,10 @@ function breakdown(answer) {
     tile("matched", "Matched", matched, certainty(answer), explain.count(answer)),
     tile("notMatched", "Did not match", notMatched),
   ];
+  const kinds = explain.unheardKinds(answer).map((kind) => h("div", kind));
   const unknown = [
     tile("failed", "Failed", failed),
-    tile("unheard", "Unheard", unheard),
+    tile("unheard", "Unheard", unheard, [share(unheard), ...kinds]),
     hasReceipts && tile("switchedOff", "Switched off", switchedOff),
   ];
   const group = (title, tiles) => h("section", h("h3", title), h("dl", tiles));
@@ -160,7 +161,7 @@ function provenance({ asked_at, answered_at, asked_by, witnesses, registered, fa
 }
 
 function whoIsSilent() {
-  return [" ", h("a", { href: link("fleet") }, "See who is out of reach"), "."];
+  return [" ", h("a", { href: link("outages") }, "See who is out of reach"), "."];
 }
 
 function likelyMistakes(answer, reword) {
@@ -239,7 +240,7 @@ function trouble(answer) {
     ({ offence, proven }) =>
       proven
         ? `Proven: ${explain.OFFENCES[offence] ?? offence}. Choose one to see the proof.`
-        : `Unproven: ${explain.OFFENCES[offence] ?? offence}. A store’s outage looks the same.`,
+        : `Unproven: ${explain.OFFENCES[offence] ?? offence}. A firewall can look the same.`,
   );
   const sections = [
     names(

@@ -14,7 +14,7 @@ const MEANINGS = {
     "None of its hosts is heard, so answers say nothing about them. If its link is up, give it other relays with `tallyproof store move`.",
   waiting:
     "It has enrolled, and gets no paths until it has been seen to work. If it is running, check that the queriers can reach its address over UDP.",
-  accused: `It ${OFFENCES.dropped_witnesses}. A store’s outage looks the same. Nothing is proven, so it stays in service.`,
+  accused: `It ${OFFENCES.dropped_witnesses}. A firewall can look the same. Nothing is proven, so it stays in service.`,
   quarantined: `It ${OFFENCES.forged_witness}. Answers are built from the other paths.`,
 };
 

@@ -15,7 +15,7 @@ const BROWSERS = ["chromium", "chromium-browser", "google-chrome"];
 
 const run = promisify(execFile);
 
-export async function startLab(hosts) {
+export async function startLab(hosts, ...options) {
   const dir = mkdtempSync(join(tmpdir(), "tallyproof-console-"));
   const [program, manifestFile] = [join(PROGRAMS, "tallyproof-lab"), join(dir, "lab.json")];
   const inventory = (name, entries) => {
@@ -24,7 +24,7 @@ export async function startLab(hosts) {
   };
   const flags = ["--dir", dir, "--inventory", inventory("hosts.jsonl", hosts), "--relays", "24"];
   // Use no loss, since loss leaves a host unheard now and then, and the tests check exact figures.
-  const up = spawn(program, ["up", ...flags, "--loss", "0"], {
+  const up = spawn(program, ["up", ...flags, "--loss", "0", ...options], {
     stdio: ["ignore", "ignore", "inherit"],
   });
   const ended = once(up, "exit");

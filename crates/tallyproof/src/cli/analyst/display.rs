@@ -18,9 +18,9 @@ use crate::client::Client;
 const NAMES_SHOWN: usize = 10;
 const BAR_CELLS: u64 = 60;
 
-pub const UNHEARD_STORES: &str = "Any of their hosts may match. If a store's link is up, give it \
-    other relays with `tallyproof store move STORE`.";
-const UNPROVEN_RELAYS: &str = "Unproven: a dead relay or a store's outage looks the same. \
+pub const UNHEARD_STORES: &str = "Any of their hosts may match. `tallyproof store outages` says \
+    which are down and which are cut off.";
+const UNPROVEN_RELAYS: &str = "Unproven: a dead relay or a firewall can look the same. \
     `tallyproof stores` shows which unheard stores use them.";
 
 /// Prints a whole answer. With a client, it also looks up the hosts' stores and regions, and any
@@ -88,7 +88,11 @@ pub fn unsaved(answer: &Answer) -> Option<String> {
 
 pub fn tone(answer: &Answer) -> Style {
     match answer.status {
-        Status::Verified if !explain::fails_too_often(answer) => GREEN,
+        Status::Verified
+            if !explain::fails_too_often(answer) && answer.unheard_stores.is_empty() =>
+        {
+            GREEN
+        }
         Status::Refused => RED,
         _ => YELLOW,
     }
@@ -196,6 +200,10 @@ fn bar(answer: &Answer) -> Vec<String> {
         };
         let share = paint(DIM, format!("{:>7}", percent(hosts as f64 / registered as f64)));
         legend.push(format!("  {} {label:<14}{figure:>10} {share}", paint(style, mark)));
+        let kinds = [("away", answer.away), ("cut off", answer.cut_off)];
+        for (kind, hosts) in kinds.into_iter().filter(|it| it.1 > 0 && label == "unheard") {
+            legend.push(paint(DIM, format!("      {kind:<12}{:>10}", number(hosts))));
+        }
     }
     bar += &paint(DIM, format!(" {} hosts", number(answer.registered)));
     [vec![String::new(), bar], legend].concat()

@@ -10,6 +10,9 @@ const NEARLY_ALL: f64 = 0.9;
 /// A share of the fleet below this is shown as a number of hosts instead of a percentage.
 const NOTABLE_SHARE: f64 = 0.01;
 
+/// Up to this share of the fleet, hosts that are away do not explain a suspect answer.
+const USUAL_SILENCE: f64 = 0.1;
+
 /// The registered hosts, by what their receipts said.
 #[derive(Debug, PartialEq)]
 pub struct Split {
@@ -121,9 +124,20 @@ pub fn headline(answer: &Answer) -> String {
         }
         Status::Incomplete if count == 0 => "Time ran out before any match was proven".into(),
         Status::Incomplete => format!("Time ran out; so far, {matches}"),
-        _ if count > 0 => matches[..1].to_uppercase() + &matches[1..],
+        _ if count > 0 => matches[..1].to_uppercase() + &matches[1..] + &lacking_stores(answer),
+        _ if !answer.unheard_stores.is_empty() => {
+            format!("No match was found{}", lacking_stores(answer))
+        }
         _ if gaps(answer).is_empty() => "No host matches".into(),
         _ => "No match among the hosts that could answer".into(),
+    }
+}
+
+fn lacking_stores(answer: &Answer) -> String {
+    match answer.unheard_stores.len() as u64 {
+        0 => String::new(),
+        1 => ", but 1 whole store was not heard".into(),
+        stores => format!(", but {} whole stores were not heard", number(stores)),
     }
 }
 
@@ -150,6 +164,8 @@ fn gaps(answer: &Answer) -> Vec<String> {
     };
     let stores = answer.unheard_stores.len() as u64;
     let stores = (stores > 0).then(|| plural(stores, "whole store"));
+    let [away, cut_off] = [(answer.away, "away"), (answer.cut_off, "cut off")]
+        .map(|(hosts, state)| (hosts > 0).then(|| format!("{} {state}", number(hosts))));
     let part = |count, what, details: &[Option<String>]| {
         let details = details.iter().flatten().cloned().collect::<Vec<_>>().join(", ");
         match (count, details.is_empty()) {
@@ -170,7 +186,7 @@ fn gaps(answer: &Answer) -> Vec<String> {
     });
     let parts = [
         withheld,
-        part(unheard, "unheard", &[stores, earlier(&answer.silent_hosts)]),
+        part(unheard, "unheard", &[away, cut_off, stores, earlier(&answer.silent_hosts)]),
         part(switched_off, "switched off", &[earlier(&answer.switched_off_hosts)]),
         part(failed, "on which the question failed", &[]),
     ];
@@ -200,9 +216,10 @@ fn withholding(answer: &Answer) -> String {
 fn absence(answer: &Answer) -> String {
     let Answer { registered, switched_off, unheard_count: unheard, silent_share, .. } = *answer;
     let absent = (switched_off + unheard) as f64 / registered.max(1) as f64;
+    let away = answer.away as f64 / registered.max(1) as f64;
     if switched_off > unheard && (absent > 0.5 || unheard == 0) {
         format!("{} of the fleet is switched off or unheard", percent(absent))
-    } else if silent_share >= NOTABLE_SHARE {
+    } else if silent_share - away >= NOTABLE_SHARE || silent_share > USUAL_SILENCE {
         format!("No answer from {} of the fleet", percent(silent_share))
     } else if unheard == 0 || !answer.silent_hosts.is_empty() {
         "No answer from hosts that matched before".into()
@@ -215,9 +232,6 @@ pub fn advice(answer: &Answer) -> &'static str {
     match answer.status {
         Status::Suspect if is_much_withheld(answer) => {
             "Relays may be hiding an outbreak. Treat the withheld hosts as matches."
-        }
-        Status::Suspect if answer.switched_off > answer.unheard_count => {
-            "Treat the missing hosts as unknown, not as clean. Ask again when more are on."
         }
         Status::Suspect => "Treat the missing hosts as unknown, not as clean.",
         _ if fails_too_often(answer) => "A host that fails is not a host that said no.",

@@ -36,6 +36,7 @@ const FILES: &[(&str, &str)] = files![
     "pages/history.js",
     "pages/indicators.js",
     "pages/monitors.js",
+    "pages/outages.js",
     "pages/sign-in.js",
     "pages/watch.js",
     "parts/answer.js",

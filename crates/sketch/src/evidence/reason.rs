@@ -1,0 +1,35 @@
+//! The one sentence that says why an answer is suspect, and what to do next.
+
+use super::Statement;
+use crate::Alarm;
+
+impl Statement {
+    pub(super) fn reason(&self, alarm: Alarm, effect: &str) -> String {
+        let (cut_off, stores) = (self.hosts.cut_off.len(), self.unheard_stores.len());
+        let (detail, step) = match alarm {
+            Alarm::Unheard { unheard, .. } if 2 * cut_off >= unheard.into() => (
+                format!(", and {cut_off} of them still check in"),
+                "a firewall or a relay is blocking them, and `tallyproof store outages` shows where",
+            ),
+            Alarm::Unheard { .. } | Alarm::UnheardInScope { .. } if stores > 0 => (
+                format!(", with {stores} whole {}", if stores == 1 { "store" } else { "stores" }),
+                "see `tallyproof store outages`, and confirm those that are really down",
+            ),
+            Alarm::Unheard { .. } | Alarm::UnheardInScope { .. } => (
+                String::new(),
+                "ask again, since within two check-in periods each will be heard, away or cut off",
+            ),
+            Alarm::Silent { .. } | Alarm::SilentInScope { .. } => (
+                String::new(),
+                "repair the hosts that are away, or remove them with `tallyproof host expire`",
+            ),
+            Alarm::Absent { .. } => (String::new(), "ask again when more are on"),
+            Alarm::Withheld { .. } => (
+                String::new(),
+                "treat them as matches, and if it happens again run `tallyproof store move`",
+            ),
+            Alarm::Hidden { .. } => (String::new(), "look at the first unheard hosts directly"),
+        };
+        format!("{alarm}{detail}, so {effect}; {step}")
+    }
+}
