@@ -295,7 +295,7 @@ impl Asked {
         let heard: Vec<_> = heard.map(|verdicts| verdicts.get(present.index)).collect();
         let matching = heard.iter().filter(|&&verdict| verdict == Verdict::Match).count();
         let overlap = matching as f64 / heard.len().max(1) as f64;
-        let may_be_same = match receipts.count(&self.matches).absent() {
+        let may_be_same = match receipts.count(&Vec::from_iter(self.listed())).absent() {
             // One host may simply have crashed, so it takes more to hold it against another question.
             ..=1 => {
                 self.reads_no_more_than(present.expression)
