@@ -145,7 +145,8 @@ export function trend(answers) {
     Math.max(answer.count, answer.matching_receipts ?? 2 * answer.count - low(answer));
   // So would the hosts on which the question fails.
   const failed = (answer) => answer.failed_count ?? 0;
-  const high = (answer) => (isVerified(answer) ? answer.interval[1] - failed(answer) : heard(answer));
+  const high = (answer) =>
+    isVerified(answer) ? answer.interval[1] - failed(answer) : heard(answer);
   const later = (known, next) => (isVerified(next) || low(next) >= low(known) ? next : known);
   const last = counted.reduce(later, counted[0]);
   const earlier = counted.slice(0, counted.indexOf(last));
@@ -232,7 +233,10 @@ function absence(answer) {
     return `${percent(absent)} of the fleet is switched off or unheard`;
   }
   const away = answer.away ?? 0;
-  if (silent_share - away / Math.max(1, registered) >= NOTABLE_SHARE || silent_share > USUAL_SILENCE)
+  if (
+    silent_share - away / Math.max(1, registered) >= NOTABLE_SHARE ||
+    silent_share > USUAL_SILENCE
+  )
     return `No answer from ${percent(silent_share)} of the fleet`;
   if (unheard === 0 || answer.silent_hosts?.length)
     return "No answer from hosts that matched before";

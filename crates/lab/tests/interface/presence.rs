@@ -1,4 +1,7 @@
-use std::fs;
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
 
 use serde_json::{Value, json};
 
@@ -72,4 +75,21 @@ fn absent_hosts_are_away_from_the_first_answer() {
     let absent = fs::read_to_string(text(&rig.manifest()["absent"])).unwrap().lines().count();
     let (code, answer) = rig.ask("n < 0");
     assert_eq!((code, &answer["away"]), (0, &json!(absent)), "{answer}");
+}
+
+/// A querier that starts reads only the last thousand answers.
+#[test]
+fn earlier_matches_are_remembered_after_a_thousand_answers_and_a_restart_of_every_querier() {
+    let rig = Rig::with_inventory(&[]);
+    assert_eq!(rig.verified("n < 3")["count"], 3);
+    let (client, began) = (rig.client(), Instant::now());
+    let ask = || (0..50).for_each(|_| drop(client.ask("n < 0").unwrap().success().unwrap()));
+    thread::scope(|scope| (0..21).for_each(|_| drop(scope.spawn(ask))));
+    // The leader saves its memory every 10 s.
+    thread::sleep(Duration::from_secs(25).saturating_sub(began.elapsed()));
+
+    restart_every_querier(&rig);
+    unplug(&rig, 0..3);
+    let answer = rig.ask("n < 3").1;
+    assert_eq!(answer["silent_hosts"], json!(["h0", "h1", "h2"]), "{answer}");
 }

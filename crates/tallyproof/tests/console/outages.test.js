@@ -24,7 +24,7 @@ test("a store that is down is told from one that is hidden, and can be confirmed
   await page.keyboard.press("Enter");
 
   await lab.fault("offline", down.name);
-  await page.locator("textarea").fill("n % 60 == 59");
+  await page.locator("#where").fill("n % 60 == 59");
   await page.keyboard.press("Enter");
   const headline = await page.locator(".headline").textContent();
   assert.equal(headline, "10 hosts match, but 1 whole store was not heard");

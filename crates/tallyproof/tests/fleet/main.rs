@@ -12,6 +12,7 @@ mod membership;
 mod monitors;
 mod new_relays;
 mod notices;
+mod presence;
 mod relay_addresses;
 mod replay;
 mod restore;

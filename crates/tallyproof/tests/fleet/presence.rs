@@ -1,0 +1,61 @@
+use rustix::process::Signal;
+use serde_json::Value;
+use tallyproof::config::QuerierConfig;
+
+use crate::rig::{Rig, eventually};
+
+fn host(rig: &Rig, name: &str) -> Value {
+    rig.get(&format!("/v1/hosts/{name}"))
+}
+
+fn await_state(rig: &Rig, name: &str, state: &str) {
+    eventually(&format!("{name} is {state}"), || {
+        rig.ask("false");
+        host(rig, name)["state"] == state
+    });
+}
+
+#[test]
+fn a_killed_agent_is_away_and_expires_and_agents_that_lose_their_relay_never_do() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.run(&["settings", "--check-in-s", "10"]);
+    rig.add(&Vec::from_iter((0..6).map(|n| format!("h{n}"))));
+    rig.await_hosts(0, 6);
+    rig.stop("h0", Signal::KILL);
+    await_state(&rig, "h0", "away");
+
+    rig.stop("r0", Signal::KILL);
+    await_state(&rig, "h1", "cut_off");
+    let expire = || rig.run(&["host", "expire", "--unseen-for", "60s", "--dry-run"]);
+    eventually("the killed host would expire", || !expire().is_empty());
+    assert_eq!(expire().trim(), "h0");
+    let outages = rig.get("/v1/outages");
+    assert_eq!([&outages["cut_off"], &outages["away"]], [5, 1], "{outages}");
+}
+
+#[test]
+fn a_check_in_ends_a_lease_and_one_from_outside_the_stores_makes_a_silent_host_away() {
+    let mut rig = Rig::start(3, 1, 6);
+    let names = Vec::from_iter((0..6).map(|n| format!("h{n}")));
+    eventually("all have checked in", || {
+        names.iter().all(|name| host(&rig, name)["checked_in_at"].is_string())
+    });
+    let path = rig.path("fleet/q1/querier.toml");
+    let store_networks = vec!["10.0.0.0/8".parse().unwrap()];
+    QuerierConfig { store_networks, ..QuerierConfig::load(&path).unwrap() }.save(&path).unwrap();
+    rig.stop("q1", Signal::TERM);
+    rig.launch("q1");
+    rig.await_ready(0);
+    rig.stop("h0", Signal::TERM);
+    await_state(&rig, "h0", "switched_off");
+
+    let client = rig.client_as("h0");
+    for (querier, state) in [(0, "away"), (1, "cut_off")] {
+        eventually(state, || {
+            client.prefer(querier);
+            client.get("/v1/card").unwrap();
+            rig.ask("false");
+            host(&rig, "h0")["state"] == state
+        });
+    }
+}
