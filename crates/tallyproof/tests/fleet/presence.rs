@@ -35,11 +35,16 @@ fn a_killed_agent_is_away_and_expires_and_agents_that_lose_their_relay_never_do(
 
 #[test]
 fn a_check_in_ends_a_lease_and_one_from_outside_the_stores_makes_a_silent_host_away() {
-    let mut rig = Rig::start(3, 1, 6);
+    let mut rig = Rig::start(3, 1, 0);
+    rig.run(&["settings", "--check-in-s", "600"]);
     let names = Vec::from_iter((0..6).map(|n| format!("h{n}")));
+    rig.add(&names);
+    rig.await_hosts(0, 6);
     eventually("all have checked in", || {
         names.iter().all(|name| host(&rig, name)["checked_in_at"].is_string())
     });
+    // The others are frozen, so that none of them calls from outside too.
+    names[1..].iter().for_each(|name| rig.signal(name, Signal::STOP));
     let path = rig.path("fleet/q1/querier.toml");
     let store_networks = vec!["10.0.0.0/8".parse().unwrap()];
     QuerierConfig { store_networks, ..QuerierConfig::load(&path).unwrap() }.save(&path).unwrap();

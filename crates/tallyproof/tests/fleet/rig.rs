@@ -33,6 +33,7 @@ impl Rig {
         let dir = tempfile::tempdir().unwrap();
         let mut init = Command::new(env!("CARGO_BIN_EXE_tallyproof"));
         init.current_dir(&dir).args(["init", "fleet", "--data-dir", "data", "--keepalive-s", "2"]);
+        init.args(["--check-in-s", "60"]);
         init.args((0..queriers).map(|_| format!("127.0.0.1:{}", free_port())));
         succeeded(init.output().unwrap());
         let config = ClientConfig::load(&dir.path().join("fleet/client.toml")).unwrap();
