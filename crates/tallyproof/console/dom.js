@@ -1,5 +1,7 @@
 // The only way that anything gets onto the page. Strings become text nodes and never markup.
 
+import { sentence } from "./format.js";
+
 /** Control and invisible formatting characters, with which one name could pose as another. */
 const DECEPTIVE = /[^\P{C}\n\t]/gu;
 
@@ -85,6 +87,17 @@ export function sleep(ms, signal) {
     signal.addEventListener("abort", wake);
     setTimeout(wake, signal.aborted ? 0 : ms);
   });
+}
+
+/** Calls `refresh` now, and then every `ms` while the page is seen. `status` says how it went. */
+export async function keepFresh(refresh, ms, status, left) {
+  const complain = (error) =>
+    fill(status, h("span.problem", `Out of date. ${sentence(error.message)}`));
+  let isShown = false;
+  while (!left.aborted) {
+    if (!isShown || !document.hidden) await refresh().then(() => (isShown = true), complain);
+    await sleep(ms, left);
+  }
 }
 
 function build(create, selector, children) {

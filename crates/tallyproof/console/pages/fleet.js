@@ -1,8 +1,8 @@
 // Every querier, relay and store, and which of them are in trouble.
 
 import { get, readiness, session } from "../api.js";
-import { fill, form, h, link, sleep } from "../dom.js";
-import { clock, number, plural, sentence } from "../format.js";
+import { fill, form, h, keepFresh, link } from "../dom.js";
+import { clock, number, plural } from "../format.js";
 import { clonesView } from "../parts/clones.js";
 import { detailView, troubleView } from "../parts/fleet-detail.js";
 import { fleetMap } from "../parts/fleet-map.js";
@@ -65,16 +65,7 @@ export function fleetPage(chosen, left) {
     showChoice();
   }
 
-  async function keepFresh() {
-    const complain = (error) =>
-      fill(freshness, h("span.problem", `Out of date. ${sentence(error.message)}`));
-    while (!left.aborted) {
-      if (!shown || !document.hidden) await refresh().catch(complain);
-      await sleep(REFRESH_MS, left);
-    }
-  }
-
-  keepFresh();
+  keepFresh(refresh, REFRESH_MS, freshness, left);
   const name = h("input", {
     name: "name",
     type: "search",

@@ -1,8 +1,8 @@
 // Hosts and stores that are not heard, by what their check-ins say.
 
 import { get, post, session } from "../api.js";
-import { button, fill, h, link, sleep, table } from "../dom.js";
-import { clock, moment, number, plural, sentence } from "../format.js";
+import { button, fill, h, keepFresh, link, table } from "../dom.js";
+import { clock, moment, number, plural } from "../format.js";
 import { nameList } from "../parts/hosts.js";
 
 const REFRESH_MS = 5_000;
@@ -50,16 +50,7 @@ export function outagesPage(_, left) {
     );
   }
 
-  async function keepFresh() {
-    const complain = (error) =>
-      fill(freshness, h("span.problem", `Out of date. ${sentence(error.message)}`));
-    while (!left.aborted) {
-      if (!shown || !document.hidden) await refresh().catch(complain);
-      await sleep(REFRESH_MS, left);
-    }
-  }
-
-  keepFresh();
+  keepFresh(refresh, REFRESH_MS, freshness, left);
   return [h("h1.unseen", "Outages"), summary, lists, freshness];
 }
 
