@@ -24,7 +24,21 @@ pub(crate) fn suspects(
         suspects.extend(mesh.all_above(&[store]).into_iter().filter(is_dark));
         suspects.into_iter().for_each(|relay| behind.entry(relay).or_default().push(store));
     }
-    behind.retain(|&relay, stores| stores.len() >= 2 && !mesh.explains(relay, stores, heard));
+    behind.retain(|_, stores| stores.len() >= 2);
+    let explained = behind.iter().filter(|&(&relay, stores)| mesh.explains(relay, stores, heard));
+    let explained = BTreeSet::from_iter(explained.map(|it| *it.0));
+    // If the layer above were the cause, it would explain every relay of a layer. Where it fails for
+    // half of them, it fits the rest by chance.
+    let mut votes = BTreeMap::<_, i32>::new();
+    for relay in behind.keys() {
+        *votes.entry(mesh.layer_of(*relay)).or_default() +=
+            if explained.contains(relay) { 1 } else { -1 };
+    }
+    behind.retain(|relay, _| {
+        let has_way_up =
+            registry.relays[relay.index()].parents.iter().any(|it| in_use.contains(it));
+        !explained.contains(relay) || (has_way_up && votes[&mesh.layer_of(*relay)] <= 0)
+    });
     behind.into_iter().collect()
 }
 
@@ -37,14 +51,13 @@ impl Mesh<'_> {
     /// top layer is the querier's own link, which any heard store clears.
     fn explains(self, relay: RelayId, stores: &[StoreId], heard: &[StoreId]) -> bool {
         let above = self.all_above(stores);
-        let layer_of = |relay: RelayId| self.0.relays[relay.index()].layer;
         let could_be_layer = |layer| {
-            let is_blocked = |relay| layer_of(relay) == layer && above.contains(&relay);
+            let is_blocked = |relay| self.layer_of(relay) == layer && above.contains(&relay);
             heard
                 .iter()
                 .all(|&store| self.relays_of(store).any(|it| self.leads_up(it, &is_blocked)))
         };
-        heard.is_empty() || (0..layer_of(relay)).any(could_be_layer)
+        heard.is_empty() || (0..self.layer_of(relay)).any(could_be_layer)
     }
 
     /// Whether some path from `relay` to the queriers avoids the blocked relays.
@@ -52,6 +65,10 @@ impl Mesh<'_> {
         let parents = &self.0.relays[relay.index()].parents;
         !is_blocked(relay)
             && (parents.is_empty() || parents.iter().any(|&it| self.leads_up(it, is_blocked)))
+    }
+
+    fn layer_of(self, relay: RelayId) -> u8 {
+        self.0.relays[relay.index()].layer
     }
 
     fn relays_of(self, store: StoreId) -> impl Iterator<Item = RelayId> {

@@ -94,7 +94,10 @@ impl Silences {
                     store.away += u32::from(silence.state == State::Away);
                     silent.push((agent, entry.store, silence));
                 }
-            } else if entry.counts_in(sweep.registry_version) {
+            } else if !entry.counts_in(sweep.registry_version) {
+                // The sweep is from before the host enrolled, and says nothing of it.
+                silent.extend(earlier.get(&agent).map(|&silence| (agent, entry.store, silence)));
+            } else {
                 store.heard += 1;
                 store.neighbours += u32::from(!latest.is_outside);
                 store.punctual += u32::from(!latest.is_outside && latest.routine_s[1] >= since_s);

@@ -219,6 +219,16 @@ fn a_host_that_is_switched_off_has_no_state_and_starts_afresh() {
 }
 
 #[test]
+fn a_sweep_from_before_a_host_enrolled_leaves_its_state_alone() {
+    let mut fleet = small();
+    fleet.run(3 * PERIOD, |n| n == 0, |n| n != 0);
+    fleet.sweep(|_| false);
+    fleet.sweep.registry_version = 0;
+    fleet.review(&[]);
+    assert_eq!(fleet.hosts(State::Away), [0]);
+}
+
+#[test]
 fn laptops_outside_their_store_are_away_unless_most_of_the_store_calls_from_outside() {
     let mut fleet = small();
     fleet.run(2, |n| n % STORE < 5, |_| false);
@@ -273,6 +283,22 @@ fn no_honest_relay_is_named_for_what_the_top_layer_or_the_queriers_own_link_expl
         assert!(fleet.named().iter().all(|it| hostile.contains(it)), "{:?}", fleet.named());
         assert!(paths > 1 || fleet.named() == hostile);
     }
+}
+
+#[test]
+fn every_relay_that_owns_two_stores_of_a_hidden_fifth_is_named_in_a_large_fleet() {
+    let mut fleet = Fleet::new(2100, 3000, 3);
+    let stores = fleet.registry.stores.iter().step_by(6);
+    let hostile = Vec::from_iter(stores.flat_map(|it| it.relays.clone()));
+    let dark = fleet.behind(&hostile);
+    fleet.run(2 * PERIOD, |n| dark.binary_search(&(n / STORE)).is_ok(), |_| true);
+    let mut paths = Vec::from_iter(
+        dark.iter().flat_map(|&it| fleet.registry.stores[it as usize].relays.clone()),
+    );
+    paths.sort_unstable();
+    let owners = paths.chunk_by(|a, b| a == b).filter(|it| it.len() >= 2).map(|it| it[0]);
+    assert!(fleet.named().len() > 50);
+    assert_eq!(fleet.named(), Vec::from_iter(owners));
 }
 
 #[test]
