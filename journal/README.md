@@ -14,6 +14,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | [receipts](receipts.md) | Every host answers, over a roll call | Two attacks that left 0 and 1 of 40 matches now end `suspect` or right, 860 times in 860 each. |
 | [missed-matches](missed-matches.md) | Estimating unheard matches store by store, over two tests of silence | In a model, a hidden outbreak fell outside the interval up to 100% of the time, and now at most 2.8%. |
 | [notices](notices.md) | A signed notice of switching off, over a higher tolerance | With 30% of hosts off, every answer was `suspect`. Now [none of 800 is](hiding.md#the-other-figures). |
+| [check-ins](check-ins.md) | Taking a host for dead only while its neighbours check in, over a clock for the fleet | With 5% of hosts down for good, 330 of 330 answers were `verified`, and a hidden 3% stayed `suspect` for ten periods. |
 | [earlier-matches](earlier-matches.md) | Remembering a silent host only for the question that it matched | An audit had 22 false alarms. Two causes now have tests, and the trials of hiding are no worse. |
 | [naming-relays](naming-relays.md) | Naming a relay only for three different hosts | Honest relays named under churn: 3, then 0. |
 | [misleading-answers](misleading-answers.md) | A warning for versions compared as text, and a watch that shows any rise | A rise from 3 to 70 had shown no sign. |

@@ -201,8 +201,8 @@ test("a script tag in a host name or an expression is only ever text", async () 
   const shown = await page.locator(".regions li").allTextContents();
   assert.deepEqual(shown.sort(), [...HOSTILE.slice(0, 3), "a\\u{202e}b"].sort());
   const csv = readFileSync(await download("Download CSV"), "utf8");
-  assert.match(csv, /^"'=1\+1","s2","west","every match heard","verified",/m);
-  assert.match(csv, /^"""><img src=x onerror=alert\(2\)>","s1"/m);
+  assert.match(csv, /^'=1\+1,s2,west,matched,/m);
+  assert.match(csv, /^"""><img src=x onerror=alert\(2\)>",s1,/m);
   await go("History");
   await see(".saved td", expression);
   assert.equal(await page.locator("main img, main script").count(), 0);
@@ -429,13 +429,15 @@ test("when relays drop, the answer is suspect and leads with the silence", async
         .count()) > 0
     );
   });
-  await see(".trouble .card", /Unheard stores.*tallyproof store move/);
+  await see(".trouble .card", /Unheard stores.*The Outages page/);
   const { stdout } = await lab.tallyproof("show", page.url().slice(-32));
   assert.match(stdout, /Not in the count: [\d,]+ hosts unheard \(\d+ whole stores/);
   assert.match(stdout, /For all: tallyproof show \w+ --hosts unheard/);
   const all = readFileSync(await download("Download all unheard hosts"), "utf8");
   assert.equal(all.match(/"unheard"/g).length, Number((await figures())[3].replace(",", "")));
   await page.getByRole("link", { name: "See who is out of reach" }).click();
+  await see(".outages td", cutOff[0].name);
+  await go("Fleet");
   await page.locator(`.map .unheard[title^="${cutOff[0].name}:"]`).click();
   await see(".detail", /Store s\d+unheard/);
   await heal();
@@ -473,7 +475,7 @@ test("an outbreak that its store's relays hide is named, and never reads as no m
   const headline = await ask(question);
   assert.deepEqual(await badges(), ["Suspect", "Saved"]);
   assert.equal(headline, "30 hosts say that they match, but no witness arrived");
-  assert.match(await account(), /^Not in the count: 30 matching hosts withheld/);
+  assert.equal(await account(), "Every registered host was heard.");
   await see(".trouble .card", /Withheld hosts30.*till-243/);
   const { stdout } = await lab.tallyproof("show", page.url().slice(-32));
   assert.match(stdout, /Withheld hosts \(30\)\n  till-243/);

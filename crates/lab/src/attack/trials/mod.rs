@@ -66,7 +66,7 @@ pub enum Trial {
     Forgers,
     /// No liars, through store outages, a region losing power, a leader killed, and a night
     HonestHour,
-    /// Relays hide an eighth, a fifth, and 3% for ten periods. It takes 31 of --check-in-s
+    /// Relays hide an eighth, a fifth, and 3% for ten periods. It takes 31 periods and 7 minutes
     HiddenByDay,
     /// The same, with four hosts in five switched off
     HiddenByNight,

@@ -25,6 +25,9 @@ const CLOSING: (f64, u32) = (0.8, 5);
 /// `HideFifth` hides this share of the hosts that it owns, less a margin for chance.
 const HIDDEN_BY_LOT: f64 = 0.18;
 
+/// A relay that has dropped replies may stay named this long after it stops.
+const NAMES_LAPSE: Duration = Duration::from_secs(125);
+
 impl Range<'_> {
     /// Twelve stretches of `--minutes` in all. No relay lies, and none is down.
     pub(super) fn honest_hour(&mut self) -> Result<()> {
@@ -179,6 +182,7 @@ impl Range<'_> {
     fn stop_hiding(&mut self) -> Result<()> {
         let off = Vec::from_iter(self.switched_off.iter().copied());
         self.heal()?;
+        self.rig.wait(NAMES_LAPSE);
         self.switch_off(off)
     }
 
