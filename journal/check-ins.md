@@ -1,0 +1,91 @@
+# Down is not hidden
+
+A silent host is taken for dead only after two periods without a check-in, and only while the rest of its store is checking in as usual.
+A relay is named for silence only when two of its stores go on checking in and are not heard.
+
+## The problem
+
+Every fleet has hosts that are broken or long gone. They counted against the same 2% as hidden hosts, so a fleet with 5% down never had a `verified` answer.
+Raising the tolerance would have let relays hide as many. And a store that lost power had its three honest relays named: 42 namings in one small run of the honest trial below.
+
+Agents already checked in over HTTPS, where no relay is, but only every two hours at 400,000 hosts, and each check-in was a row in the ledger.
+
+## When does a missing check-in mean anything?
+
+Not while the queriers are down or apart, and not while a relay floods the store's uplink. We first planned a rule for each: a fleet clock that stops, and a hold on stores that are mostly silent.
+On paper, that lost to a relay that hides a quarter of a store and floods only between sweeps. The store is heard, the fleet's check-ins arrive, and the quarter goes away.
+
+So there is one rule, and no clock: the host's heard neighbours must have got through. To choose how many, relays hid 250 hosts in 50 stores of 20, and let each check-in through at random.
+
+    cargo test -p tallyproof-presence -- --nocapture relays_that_let
+
+| Most hidden hosts that were away, when this share got through | 2% | 5% | 10% | 20% | 30% | 50% |
+|---|--:|--:|--:|--:|--:|--:|
+| No neighbour need check in | 190 | 109 | 59 | 10 | 4 | 0 |
+| Half must, twice in two periods | 0 | 2 | 8 | 9 | 4 | 0 |
+| **Nine in ten must** | 0 | 0 | 0 | 1 | 1 | 0 |
+
+The first two also made hidden hosts away after an outage of the queriers.
+
+Only *routine* check-ins vouch for a store. A relay can make chosen agents call at once, by unlinking them, and could lift its flood for just that moment.
+
+These were weighed on paper, and lost.
+
+| Option | Why not |
+|---|---|
+| Send check-ins to the leader, which saves only the states | Relays can move the lead, and each move would lose check-ins that agents think are recorded. |
+| Count a store's check-ins, and not who made them | One stolen agent could make them all. |
+| Learn a store's addresses from its heard hosts, to tell laptops | Relays choose who is heard. An admin lists the networks instead. |
+| Label hosts as laptops | Relays could hide those while they are in the store. |
+
+## Naming
+
+A cut-off store has lost all its paths, but its own relays may be honest, and the layer above hostile. That is ruled out if another store is heard which depends wholly on the same upper relays.
+With 24 top relays there often is no such store, so this alone named 134 of the 193 relays that owned two stores of a hidden fifth, among 2,100 stores.
+But a hostile upper layer would explain every suspect. So once it fails for half of them, all are named: 172 of 172 in another draw.
+
+A host must check in over half a period before it counts. Otherwise stores whose power came back for a moment would accuse their relays.
+
+## What it costs
+
+    tallyproof-lab up --dir lab --agents 20000 --check-in-s 45 --no-sharing
+
+That is as many check-ins as 400,000 hosts make in a period of 900 s, each with its own TLS handshake. The figures are from a development build on a busy machine.
+
+| | Five queriers, together |
+|---|--:|
+| Check-ins a second | 469 |
+| Cores, with them and without | 0.64 and 0.08 |
+| Ledger writes in each sixtieth of a period | 5, and the leader's when a state has changed |
+| One review of 400,000 hosts, with 5.7% silent | 11 ms, and a row of 97 KB |
+| The same with a fifth hidden too | 45 ms, and 529 KB |
+
+## The trials, at a small size
+
+    tallyproof-lab attack --simulated --agents 10000 --uneven absent --check-in-s 60 --minutes 12 --rate 30 --seed 1 honest-hour
+    tallyproof-lab attack --simulated --agents 20000 --uneven absent --check-in-s 60 --questions 30 --seed 3 hidden-by-day
+    tallyproof-lab attack --simulated --agents 10000 --uneven absent --check-in-s 60 --questions 30 --seed 2 hidden-by-night
+
+| | Honest | By day | By night |
+|---|--:|--:|--:|
+| `verified`, while no tolerance was exceeded | 330 of 330 | | |
+| `suspect`, with an eighth or a fifth hidden | | 60 of 60 | 60 of 60 |
+| `suspect`, with 3% hidden for ten periods, at once or gradually | | 120 of 120 | 120 of 120 |
+| Running hosts that passed for away | | 0 | 0 |
+| Droppers with two stores, named within two periods | | 37 of 37 | 18 of 18 |
+| Honest relays named | 0 | 0 | 0 |
+
+The honest run was made with the old naming of silent stores taken out, as it now is.
+
+## One crashed match
+
+A match that crashed between its receipt and its witness counted against every question, if its own had under five other matches. Now one missing host counts only against questions
+that overlap its own, or that have all the same facts, strings and numbers. Two or more count as before. So a lone match can be hidden from a rewording that changes a constant, which still lists it.
+
+The memory of matches is now saved by question. A new leader used to rebuild it from the last thousand answers, which is five minutes at 200 a minute.
+
+## Wrong guesses
+
+- **That check-ins would end the rule that excuses crashed matches after a cure.** Those hosts all go away together, which is just what an attack looks like, so the rule stays.
+- **That a sweep speaks for every host.** One from before a host enrolled cleared its state. The small tests missed it, and a lab of 20,000 lost all its away hosts at start.
+- **That the hostile trial named 10 honest relays.** They were the droppers of its previous round, whose names take two minutes to lapse.
