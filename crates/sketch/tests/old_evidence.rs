@@ -1,0 +1,86 @@
+//! Evidence that earlier releases wrote must verify for as long as anyone keeps it.
+//!
+//! The files in `round-1/` were made by the programs at commit 511407e, on a lab of 30 hosts that
+//! was asked `n < 7`: as it was, with a forging relay, and with four of its ten stores offline.
+//! Those in `round-2/` are from commit bcc8b30, on 600 hosts of which two were unplugged and three
+//! switched off: a sampled count with groups, a census by region, and two stores offline.
+//! Each `.answer.json` is what that release's `tallyproof verify --json` printed.
+
+use std::{fs, path::Path};
+
+use serde_json::{Value, json};
+use tallyproof_registry::Registry;
+use tallyproof_sketch::{HostLists, HostState, Rejection, verify};
+
+/// `name` begins with its folder.
+fn read(name: &str) -> Vec<u8> {
+    fs::read(Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/{name}.json"))).unwrap()
+}
+
+fn value(name: &str) -> Value {
+    serde_json::from_slice(&read(name)).unwrap()
+}
+
+fn registry(name: &str) -> Registry {
+    let (folder, _) = name.split_once('/').unwrap();
+    Registry::from_signed_json(&read(&format!("{folder}/fleet"))).unwrap()
+}
+
+fn rejection(name: &str, alter: impl FnOnce(&mut Value)) -> Rejection {
+    let mut evidence = value(name);
+    alter(&mut evidence);
+    verify(evidence.to_string().as_bytes(), &registry(name)).unwrap_err()
+}
+
+#[test]
+fn old_evidence_gives_the_answer_that_it_gave_then() {
+    let first = ["round-1/verified", "round-1/suspect", "round-1/proof"];
+    for name in first.into_iter().chain(["round-2/sampled", "round-2/census", "round-2/suspect"]) {
+        let now = json!(verify(&read(name), &registry(name)).unwrap());
+        for (field, then) in value(&format!("{name}.answer")).as_object().unwrap() {
+            assert_eq!(&now[field], then, "{field} of {name}");
+        }
+    }
+}
+
+#[test]
+fn old_evidence_cannot_be_altered() {
+    let unsigned = rejection("round-1/suspect", |it| it["silent"] = json!([]));
+    assert_eq!(unsigned, Rejection::BadSignature);
+    let misquoted = rejection("round-1/verified", |it| it["where"] = json!("true"));
+    assert!(matches!(misquoted, Rejection::InvalidWitness(_)));
+    let framed = rejection("round-1/proof", |it| it["proofs"][0]["report"]["relay"] = json!(0));
+    assert_eq!(framed, Rejection::InvalidProof(0));
+    let relabelled = rejection("round-1/verified", |it| it["version"] = json!(2));
+    assert!(matches!(relabelled, Rejection::Malformed(_)));
+
+    let recounted = rejection("round-2/sampled", |it| it["coverage"]["matched"] = json!(600));
+    assert_eq!(recounted, Rejection::BadSignature);
+    let emptied = rejection("round-2/census", |it| it["census"]["matched"] = json!([]));
+    assert_eq!(emptied, Rejection::WrongCoverage);
+}
+
+#[test]
+fn old_evidence_lists_its_hosts_and_says_that_its_silence_is_a_sample() {
+    let (lists, registry) =
+        (HostLists::from_evidence(&read("round-1/suspect")).unwrap(), registry("round-1/"));
+    let list = |state| lists.get(&registry, state).unwrap().unwrap().named(&registry);
+    assert_eq!(
+        json!(list(HostState::Matched)),
+        json!({"hosts": ["h4", "h5", "h6"], "sampled": false})
+    );
+    let unheard = list(HostState::Unheard);
+    assert!(unheard.sampled && unheard.hosts.len() == 12, "{unheard:?}");
+}
+
+#[test]
+fn version_2_has_every_list_only_for_a_census() {
+    let size = |name, state| {
+        let list = HostLists::from_evidence(&read(name)).unwrap().get(&registry(name), state);
+        list.unwrap().map(|it| (it.agents.len(), it.sampled))
+    };
+    let states = [HostState::Matched, HostState::Failed, HostState::Unheard];
+    let sizes = |name| states.map(|state| size(name, state));
+    assert_eq!(sizes("round-2/sampled"), [Some((512, true)), None, Some((2, false))]);
+    assert_eq!(sizes("round-2/census"), [Some((25, false)), Some((170, false)), Some((2, false))]);
+}
