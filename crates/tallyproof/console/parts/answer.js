@@ -190,7 +190,9 @@ function actions(answer) {
       button("", "Copy link", copyLink),
     ],
     button("", "Download CSV", () =>
-      hasLists(answer) ? exportHosts(id, "csv") : downloadCsv(answer),
+      hasLists(answer) && explain.listsOnlySome(answer)
+        ? exportHosts(id, "csv")
+        : downloadCsv(answer),
     ),
     saved &&
       button("", "Download evidence", save(`evidence-${id}.json`, `/v1/queries/${id}/evidence`)),
