@@ -12,6 +12,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | Entry | What won | By how much |
 |---|---|---|
 | [receipts](receipts.md) | Every host answers, over a roll call | Two attacks that left 0 and 1 of 40 matches now end `suspect` or right, 860 times in 860 each. |
+| [exact-count](exact-count.md) | Counting receipts and saving every host's state, over scaling up a sample | 4,081 matches had read as 3,897 to 4,303. A saved answer grew from 64 KB to 72. |
 | [missed-matches](missed-matches.md) | Estimating unheard matches store by store, over two tests of silence | In a model, a hidden outbreak fell outside the interval up to 100% of the time, and now at most 2.8%. |
 | [notices](notices.md) | A signed notice of switching off, over a higher tolerance | With 30% of hosts off, every answer was `suspect`. Now [none of 800 is](hiding.md#the-other-figures). |
 | [check-ins](check-ins.md) | Taking a host for dead only while its neighbours check in, over a clock for the fleet | With 5% of hosts down for good, 330 of 330 answers were `verified`, and a hidden 3% stayed `suspect` for ten periods. |

@@ -152,7 +152,12 @@ impl Receipts {
     /// The seats of a part whose hosts have said that they match, or that the question failed.
     pub fn said(&self, part: usize, query: usize, verdict: Verdict) -> Seats {
         let Part { first, seats, .. } = self.topology.parts[part];
-        let all = seats.iter().zip(&self.verdicts[first..]);
+        let verdicts = &self.verdicts[first..][..seats.len()];
+        // Most parts have no such host, and this is much quicker than walking their seats.
+        if verdicts.iter().all(|it| it.get(query) != verdict) {
+            return Seats::default();
+        }
+        let all = seats.iter().zip(verdicts);
         let said: Seats = all.filter(|(_, it)| it.get(query) == verdict).map(|it| it.0).collect();
         said & self.heard[part]
     }
