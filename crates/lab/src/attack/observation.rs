@@ -13,6 +13,8 @@ pub struct Observation {
     /// `None` if it was refused, or there was no reply.
     pub answered: Option<(Answer, Statement)>,
     pub wait: Duration,
+    /// Agents that may give any verdict on their own host.
+    pub stolen: Vec<AgentId>,
 }
 
 /// The first of these that is true of an answer.
@@ -44,7 +46,7 @@ impl Observation {
         let is_counted =
             |agent| answered.as_ref().is_some_and(|(_, it)| it.hosts.matched.contains(agent));
         matches.retain(|&agent| is_counted(agent) || !is_excused(agent));
-        Self { matches, answered, wait }
+        Self { matches, answered, wait, stolen: Vec::new() }
     }
 
     pub fn answer(&self) -> Option<&Answer> {
@@ -90,11 +92,13 @@ impl Observation {
     }
 
     /// Whether `count` is the number of true matches that the answer heard. A host that was heard
-    /// and is counted wrongly, either way, fails this.
+    /// and is counted wrongly, either way, fails this, unless its agent is stolen.
     pub fn counts_what_it_heard(&self) -> bool {
         self.answered.as_ref().is_some_and(|(answer, Statement { hosts, .. })| {
-            let heard = || self.matches.iter().copied().filter(|&it| hosts.verdict(it).is_some());
-            hosts.matched.iter().eq(heard()) && answer.count.unwrap_or(0) == heard().count() as u64
+            let is_honest = |it: &AgentId| !self.stolen.contains(it);
+            let heard = self.matches.iter().copied().filter(|&it| hosts.verdict(it).is_some());
+            hosts.matched.iter().filter(is_honest).eq(heard.filter(is_honest))
+                && answer.count.unwrap_or(0) == hosts.matched.len()
         })
     }
 

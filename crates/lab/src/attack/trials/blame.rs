@@ -115,7 +115,9 @@ impl Range<'_> {
             let theirs = theirs.map(|it| AgentId(it as u32)).collect();
             self.rig.inject(FaultKind::CorruptAgents(mode, theirs))?;
         }
-        let observations = self.ask(&[200, all / 10], self.questions, self.settings.gap());
+        let mut observations = self.ask(&[200, all / 10], self.questions, self.settings.gap());
+        let stolen = Vec::from_iter(stolen.iter().map(|it| AgentId(it as u32)));
+        observations.iter_mut().for_each(|it| it.stolen.clone_from(&stolen));
         self.note_good(95, &observations);
         self.note_waits("p99", 0.99, Target::None, &observations);
         let convicted = self.ever_named(&observations, true).len();
@@ -129,7 +131,7 @@ impl Range<'_> {
             let agent = AgentId(self.rng.random_range(0..self.settings.agents));
             self.rig.inject(FaultKind::CorruptAgents(mode, vec![agent]))?;
             let name = mode.to_possible_value().expect("no mode is hidden");
-            self.lone(name.get_name(), modes.len(), &Coalition::new())?;
+            self.lone(name.get_name(), modes.len(), &Coalition::new(), &[agent])?;
         }
         Ok(())
     }
@@ -140,15 +142,22 @@ impl Range<'_> {
             let relay = Mesh(&self.registry).relays(Some(layer), &mut self.rng)[0];
             self.corrupt(mode, [&relay])?;
             let forgers = forges(mode).then_some(relay).into_iter().collect();
-            self.lone(&mode.to_string(), modes.len() * layers.len(), &forgers)?;
+            self.lone(&mode.to_string(), modes.len() * layers.len(), &forgers, &[])?;
         }
         Ok(())
     }
 
     /// Asks this liar's share of the questions.
-    fn lone(&mut self, mode: &str, liars: usize, forgers: &Coalition) -> Result<()> {
-        let observations =
+    fn lone(
+        &mut self,
+        mode: &str,
+        liars: usize,
+        forgers: &Coalition,
+        stolen: &[AgentId],
+    ) -> Result<()> {
+        let mut observations =
             self.ask(&LONE_COUNTS, self.questions.div_ceil(liars), self.settings.gap());
+        observations.iter_mut().for_each(|it| it.stolen = stolen.into());
         let convicted = &self.ever_named(&observations, true) - forgers;
         self.note_good(97, &observations);
         self.figures.total("honest relays named as proven", AtMost(0), convicted.len());
