@@ -19,7 +19,8 @@ On `bcc8b30`, a lab of 8,000 hosts at 20% loss was asked these. The same lab, wi
 
 The answer that the old programs had saved read back byte for byte, and verified.
 
-RESULTS
+`tallyproof-lab simulate --agents 400000 --churn 1 --matches 40,600,4081,0.1,0.9 --questions 200` gave 1,000 `verified` answers. In every one, `count` was the matches that were heard, and `estimate` was within 15%.
+`attack --simulated --agents 20000 grid` had no miss in 1,300 answers, before or after. Writing an answer took 16 to 47 ms of one thread on a busy machine, against 4 to 13 before. That is not the thread that sweeps.
 
 ## How a set is written
 
@@ -64,4 +65,5 @@ count references to shared rows. It was not built.
 
 - With failed hosts in the interval, `watch` could never show a change on a question that often fails. It now sets them aside, and takes no host that begins to fail for cured.
 - Drawing the non-matches by rank changed the order of the querier's random numbers, and a test of route changes then failed. It had passed by luck: two hostile relays could pass a part back and forth for as long as a coin fell their way. A random move now avoids the last two that failed.
+- A stolen agent that claims to match and never signs now adds one to the count. It is listed as withheld, and `estimate` leaves it out.
 - An indicator is judged by the hosts on which the question fails. In `indicators["x"] && os == "windows"`, an unscanned Linux host says no, and rightly does not count as unscanned.
