@@ -96,11 +96,11 @@ groups:
           summary: Queriers cannot forward questions to the leader, so the fleet is doing extra work.
 
       - alert: TallyproofFleetCongested
-        expr: tallyproof_queueing_seconds > 0.3 and changes(tallyproof_sweeps_started[2m]) > 0
+        expr: tallyproof_sweep_seconds > 0.7 and changes(tallyproof_sweeps_started[2m]) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: Receipts come late, so sweeps have slowed down. Look at the top relays' CPU and links.
+          summary: Most stores are slow to answer, so sweeps have slowed down. Look at the top relays' CPU and links.
 
       - alert: TallyproofAnswersNotVerified
         expr: |

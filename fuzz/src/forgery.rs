@@ -116,14 +116,15 @@ impl Forger<'_> {
                 }
             },
             Kind::ToAgent => {
-                let ToAgent::Ask { relay, sweep, attempt, mut request } = decode(body)? else {
+                let ToAgent::Ask { relay, sweep, stamp, copies, mut request } = decode(body)?
+                else {
                     return None;
                 };
                 let (sweep, agent) = (find(sweep)?, agent_at(to));
                 if let Request::Witness(request) = &mut request {
                     request.token = receipt_key(agent).token(&sweep.digest, agent, request.queries);
                 }
-                encode(ToAgent::Ask { relay, sweep: sweep.id(), attempt, request })
+                encode(ToAgent::Ask { relay, sweep: sweep.id(), stamp, copies, request })
             }
             Kind::Pong => None,
             Kind::Poll => {
@@ -137,22 +138,23 @@ impl Forger<'_> {
             }
             Kind::FromAgent => encode(match decode(body)? {
                 hello @ FromAgent::Hello { .. } => hello,
-                FromAgent::Receipt { sweep, receipt: Receipt { ciphertext, .. } } => {
+                FromAgent::Receipt { sweep, receipt: Receipt { ciphertext, .. }, echo } => {
                     FromAgent::Receipt {
                         sweep,
                         receipt: self.receipt(from, find(sweep)?, ciphertext),
+                        echo,
                     }
                 }
-                FromAgent::Collected { sweep, mut receipts } => {
+                FromAgent::Collected { sweep, mut receipts, echo } => {
                     receipts.tag = self.tag(from, find(sweep)?, &receipts)?;
-                    FromAgent::Collected { sweep, receipts }
+                    FromAgent::Collected { sweep, receipts, echo }
                 }
-                FromAgent::Witness { sweep, query, seal, .. } => {
+                FromAgent::Witness { sweep, query, seal, echo, .. } => {
                     self.compromised.insert(from);
                     let digest = find(sweep)?.query(query)?.digest();
                     let signature =
                         Witness::sign(key(from), &digest, agent_at(from), seal).signature;
-                    FromAgent::Witness { sweep, query, seal, signature }
+                    FromAgent::Witness { sweep, query, seal, signature, echo }
                 }
             }),
             Kind::FromChild => {

@@ -3,8 +3,8 @@
 //!
 //! A querier puts the questions that are waiting into one *sweep*, and orders the relays to ask
 //! every agent. Each agent returns a receipt, so the querier learns who matches and who was not
-//! heard. In a second *trip* it requests signed witnesses from a sample, and asks for the missing
-//! receipts over every path. More trips follow only if something is still missing.
+//! heard. As the receipts come, it requests signed witnesses from a sample. Each store has a *flow*
+//! of its own, which repeats its orders over several routes until it lacks nothing.
 
 mod agent;
 mod node;
@@ -12,15 +12,14 @@ mod querier;
 mod rate_limiter;
 mod relay;
 mod replay_window;
-mod rtt;
 mod tuning;
 pub mod wire;
 
 pub use agent::{Agent, MissingKeys, Subnet, SweepCache, key_check};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
-    Collected, Controllers, EarlierMatches, Event, Health, LastHeard, Overloaded, Querier, Ticket,
-    Topology,
+    Collected, EarlierMatches, Event, FlowHealth, Health, LastHeard, Load, Overloaded, Querier,
+    Ticket, Topology,
 };
 pub use relay::{Contact, Relay};
 pub use wire::addressee;

@@ -10,11 +10,11 @@ use super::rig::Asked;
 pub struct Observation {
     /// The hosts that match, less those that were switched off or that churn had taken away.
     pub matches: Vec<AgentId>,
+    /// Stolen agents, which may say of themselves what they like.
+    pub liars: Vec<AgentId>,
     /// `None` if it was refused, or there was no reply.
     pub answered: Option<(Answer, Statement)>,
     pub wait: Duration,
-    /// Agents that may give any verdict on their own host.
-    pub stolen: Vec<AgentId>,
 }
 
 /// The first of these that is true of an answer.
@@ -46,7 +46,7 @@ impl Observation {
         let is_counted =
             |agent| answered.as_ref().is_some_and(|(_, it)| it.hosts.matched.contains(agent));
         matches.retain(|&agent| is_counted(agent) || !is_excused(agent));
-        Self { matches, answered, wait, stolen: Vec::new() }
+        Self { matches, liars: Vec::new(), answered, wait }
     }
 
     pub fn answer(&self) -> Option<&Answer> {
@@ -91,14 +91,14 @@ impl Observation {
         interval.is_some_and(|[low, high]| (low..=high).contains(&(self.matches.len() as u64)))
     }
 
-    /// Whether `count` is the number of true matches that the answer heard. A host that was heard
-    /// and is counted wrongly, either way, fails this, unless its agent is stolen.
+    /// Whether `count` is the number of true matches that the answer heard. An honest host that was heard
+    /// and is counted wrongly, either way, fails this.
     pub fn counts_what_it_heard(&self) -> bool {
         self.answered.as_ref().is_some_and(|(answer, Statement { hosts, .. })| {
-            let is_honest = |it: &AgentId| !self.stolen.contains(it);
+            let is_honest = |it: &AgentId| !self.liars.contains(it);
             let heard = self.matches.iter().copied().filter(|&it| hosts.verdict(it).is_some());
             hosts.matched.iter().filter(is_honest).eq(heard.filter(is_honest))
-                && answer.count.unwrap_or(0) == hosts.matched.len()
+                && answer.count.unwrap_or(0) == hosts.matched.iter().count() as u64
         })
     }
 

@@ -11,8 +11,8 @@ use sha2::{Digest as _, Sha512};
 use tallyproof_protocol::{
     Agent, Datagram, Node, Outbox, Time,
     wire::{
-        Aggregate, Frame, FromAgent, Kind, LinkKey, PartId, Poll, SignedSweep, SweepId, ToAgent,
-        ToCollector,
+        Aggregate, Frame, FromAgent, Kind, LinkKey, PartId, Poll, SignedSweep, Stamp, SweepId,
+        ToAgent, ToCollector,
     },
 };
 use tallyproof_registry::{Bytes, Credentials, SecretKey, Signature};
@@ -26,8 +26,8 @@ const MAX_SWEEPS: usize = 16;
 const FLOOD_TICK: Duration = Duration::from_millis(50);
 const FLOOD_COPIES: u8 = 6;
 
-/// A delayed report arrives anywhere from just in time for the relay's retry to too late for the
-/// first trip.
+/// A delayed report arrives anywhere from just in time to after the relays have drawn another
+/// collector. Its stamp tells them of a queue that is not there.
 const DELAY_WITHIN: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub enum AgentMode {
     DelaySegment,
     /// As a collector, changes its segment's receipts
     GarbleSegment,
-    /// Answers every other sweep
+    /// Answers every other sweep, and so is always waited for
     Flap,
 }
 
@@ -220,12 +220,14 @@ impl HostileAgent {
     fn rewrite(&mut self, path: usize, honest: FromAgent) -> Option<FromAgent> {
         Some(match honest {
             FromAgent::Hello { .. } => honest,
-            FromAgent::Receipt { sweep, receipt } => {
-                FromAgent::Receipt { sweep, receipt: self.receipt(sweep, path, receipt)? }
+            FromAgent::Receipt { sweep, receipt, echo } => {
+                FromAgent::Receipt { sweep, receipt: self.receipt(sweep, path, receipt)?, echo }
             }
-            FromAgent::Collected { sweep, receipts } => {
-                FromAgent::Collected { sweep, receipts: self.aggregate(sweep, path, &receipts)? }
-            }
+            FromAgent::Collected { sweep, receipts, echo } => FromAgent::Collected {
+                sweep,
+                receipts: self.aggregate(sweep, path, &receipts)?,
+                echo,
+            },
             FromAgent::Witness { sweep, query, seal, .. } => {
                 self.witness(sweep, query, path, seal)?
             }
@@ -303,11 +305,11 @@ impl HostileAgent {
             AgentMode::SmallOrder => sign_with_small_order_part(&self.key, &text, &mut self.rng),
             _ => self.key.sign(&text),
         };
-        Some(FromAgent::Witness { sweep: id, query, seal, signature })
+        Some(FromAgent::Witness { sweep: id, query, seal, signature, echo: Default::default() })
     }
 
-    /// Each hello claims a new segment, and each witness is validly signed over a seal that cannot
-    /// be opened.
+    /// Each hello claims a new segment, each receipt lies about the uplink's delay, and each witness
+    /// is validly signed over a seal that cannot be opened.
     fn flood(&mut self, now: Time, out: &mut Outbox) {
         self.flood_at = Some(now + FLOOD_TICK);
         let mut messages =
@@ -315,7 +317,11 @@ impl HostileAgent {
         if let Some(sweep) = self.sweeps.back().map(SignedSweep::id) {
             let (seal, tag) = (Bytes(self.rng.random()), self.rng.random());
             messages.extend(self.witness(sweep, 0, 0, seal.into()));
-            messages.push(FromAgent::Receipt { sweep, receipt: Receipt { ciphertext: 0, tag } });
+            messages.push(FromAgent::Receipt {
+                sweep,
+                receipt: Receipt { ciphertext: 0, tag },
+                echo: Stamp { sent_ms: self.rng.random(), is_counted: true },
+            });
         }
         for path in 0..self.links.len() {
             messages.iter().for_each(|message| self.send(path, message, FLOOD_COPIES, out));

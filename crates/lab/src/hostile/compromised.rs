@@ -8,8 +8,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tallyproof_protocol::{
     Datagram, Outbox,
     wire::{
-        Content, Down, Frame, Kind, LinkKey, Mac, Order, PartId, Reply, Route, SignedSweep,
-        SweepId, Up, WITNESSES_PER_REPORT, Work, split_to_fit,
+        Content, Down, Frame, Kind, LinkKey, MAX_COPIES, Mac, Order, PartId, Reply, Route,
+        SignedSweep, SweepId, Up, WITNESSES_PER_REPORT, Work, split_to_fit,
     },
 };
 use tallyproof_registry::{AgentId, Bytes, Neighbour, RelayId, RelayView, SecretKey};
@@ -17,7 +17,7 @@ use tallyproof_sketch::{Report, Witness};
 
 use super::COPIES;
 
-const MAX_SWEEPS: usize = 32;
+pub const MAX_SWEEPS: usize = 32;
 const MAX_TAKEN: usize = 1 << 14;
 
 /// What any hostile relay has: its key, its links, and the sweeps that it has seen.
@@ -31,7 +31,7 @@ pub struct CompromisedRelay {
     /// route ends here, and no others.
     pub order_key: Option<LinkKey>,
     /// Oldest first.
-    sweeps: VecDeque<Arc<SignedSweep>>,
+    pub sweeps: VecDeque<Arc<SignedSweep>>,
     /// The MACs of recent order datagrams, to recognise copies.
     taken: BTreeSet<Mac>,
     pub rng: StdRng,
@@ -147,7 +147,12 @@ impl CompromisedRelay {
         } as u8;
         let report = self.sign(sweep, query, self.view.relay, witnesses);
         let content = Content::Witnesses { query, report };
-        Reply { route: self.route_to_here(&order.route), trip: order.task.trip, content }
+        Reply {
+            route: self.route_to_here(&order.route),
+            round: order.task.round,
+            copies: MAX_COPIES,
+            content,
+        }
     }
 
     /// A report in the name of `relay`, but signed with this relay's key.
@@ -182,7 +187,7 @@ impl CompromisedRelay {
         agents.into_iter().take(WITNESSES_PER_REPORT).map(witness).collect()
     }
 
-    fn agent(&self, part: PartId, seat: u8) -> Option<AgentId> {
+    pub fn agent(&self, part: PartId, seat: u8) -> Option<AgentId> {
         let store = self.view.stores.iter().find(|it| it.store == part.store)?;
         let is_there = |&&(_, at): &&(AgentId, u32)| PartId::of(part.store, at) == (part, seat);
         store.agents.iter().find(is_there).map(|&(agent, _)| agent)

@@ -1,11 +1,12 @@
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use tallyproof_protocol::{
     MAX_DATAGRAM_BYTES, Outbox, Relay, Time,
     wire::{
-        Aggregate, Announcement, Content, Down, Kind, LinkKey, Order, Reply, Request, Seats,
-        SignedSweep, Sweep, Task, ToAgent, Up, VERSION, Work, split_to_fit,
+        Aggregate, Announcement, Content, Down, Kind, LinkKey, MAX_COPIES, Method, Order, Readings,
+        Reply, Request, Seats, SignedSweep, Stamp, Sweep, Task, ToAgent, Up, VERSION,
+        WitnessRequest, Work, split_to_fit,
     },
 };
 use tallyproof_registry::{AgentId, Bytes};
@@ -24,6 +25,9 @@ const HEADER_BYTES: usize = 28;
 /// Each datagram is made once and sent this often, so that the rig's time goes to the victims.
 const COPIES: u8 = 8;
 
+/// About how many sweeps an agent of a busy fleet still answers for.
+const LIVE_SWEEPS: usize = 8;
+
 /// Spends its bandwidth on whatever costs its neighbours most, and signs nothing that could
 /// convict it.
 pub struct Flooder {
@@ -39,6 +43,8 @@ pub struct Flooder {
 struct Template {
     sweep: Arc<SignedSweep>,
     orders: Vec<Order>,
+    /// Those for the flooder's own hosts.
+    requests: BTreeMap<AgentId, WitnessRequest>,
     /// Forged witnesses, under an invalid report signature that cannot convict the flooder.
     report: Report,
     /// A sweep that only a signature check can reject.
@@ -74,7 +80,8 @@ impl Template {
     fn to_parent(&self, me: &mut CompromisedRelay, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
         let order = self.orders.choose(&mut me.rng)?;
         let (parent, part) = (me.link_up(&self.sweep, &order.route)?, order.task.part);
-        let reply = |content| Reply { route: order.route.clone(), trip: 0, content };
+        let reply =
+            |content| Reply { route: order.route.clone(), round: 0, copies: MAX_COPIES, content };
         let replies: Vec<_> = match me.rng.random_range(0..16) {
             0 => {
                 let report = Report { relay: *order.route.last()?, ..self.report.clone() };
@@ -86,7 +93,7 @@ impl Template {
                 let single = |seat| Content::Receipts {
                     part,
                     receipts: Aggregate::single(seat, receipt),
-                    over_lan: 0,
+                    readings: Readings::default(),
                 };
                 (0..50).map(single).map(reply).collect()
             }
@@ -104,9 +111,9 @@ impl Template {
         let work = Work::Receipts {
             expected: everyone(),
             absent: Seats::default(),
-            method: tallyproof_protocol::wire::Method::Folded,
+            method: Method::Singly,
         };
-        let task = Task { trip: 0, part: order.task.part, work };
+        let task = Task { copies: MAX_COPIES, work, ..order.task };
         let invent =
             |_| Order { route: order.route.clone(), task: task.clone(), mac: me.rng.random() };
         let orders: Vec<_> = (0..50).map(invent).collect();
@@ -125,17 +132,24 @@ impl Template {
         Some(child.address)
     }
 
-    /// Makes every host a collector, so that each polls all the others, or sends a false sweep.
+    /// Draws the largest replies that it can, sent to all the store's relays, or sends a false
+    /// sweep. Every host is made a collector, and real witness requests are repeated. An agent
+    /// rations its replies by sweep, so the flooder spreads its requests over the latest few.
     fn to_agent(
         &self,
         me: &mut CompromisedRelay,
         &(agent, address, key): &(AgentId, SocketAddr, LinkKey),
         buffer: &mut Vec<u8>,
     ) -> SocketAddr {
-        let sweep = if me.rng.random() { &self.sweep } else { &self.false_sweep };
-        let request = Request::Collect { expected: everyone(), absent: Seats::default() };
-        let (relay, attempt) = (me.view.relay, me.rng.random());
-        let ask = ToAgent::Ask { relay, sweep: sweep.id(), attempt, request };
+        let collect = Request::Collect { expected: everyone(), absent: Seats::default() };
+        let age = me.rng.random_range(0..me.sweeps.len().min(LIVE_SWEEPS));
+        let (sweep, request) = match (me.rng.random_range(0..4), self.requests.get(&agent)) {
+            (0, _) => (&self.false_sweep, collect),
+            (1, Some(&request)) => (&*self.sweep, Request::Witness(request)),
+            _ => (&*me.sweeps[me.sweeps.len() - 1 - age], collect),
+        };
+        let (relay, stamp) = (me.view.relay, Stamp { sent_ms: me.rng.random(), is_counted: false });
+        let ask = ToAgent::Ask { relay, sweep: sweep.id(), stamp, copies: MAX_COPIES, request };
         key.write(buffer, Kind::ToAgent, agent.0, &ask, &sweep.bytes);
         address
     }
@@ -174,9 +188,15 @@ impl Behaviour for Flooder {
             let report = Report { relay: me.view.relay, witnesses: me.invent(first), signature };
             let serial = Serial { boot: Bytes(me.rng.random()), ..sweep.sweep.serial };
             let false_sweep = Sweep { serial, ..sweep.sweep.clone() }.sign(&me.key);
-            Template { sweep, orders: Vec::new(), report, false_sweep }
+            Template { sweep, orders: Vec::new(), requests: BTreeMap::new(), report, false_sweep }
         });
         template.orders.extend_from_slice(orders);
+        for Order { task, .. } in orders.iter() {
+            if let Work::Witnesses(requests) = &task.work {
+                let of_host = |&(seat, it)| Some((me.agent(task.part, seat)?, it));
+                template.requests.extend(requests.iter().filter_map(of_host));
+            }
+        }
     }
 
     fn wake(&mut self, me: &mut CompromisedRelay, relay: &Relay, now: Time, out: &mut Outbox) {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::RngExt;
 use tallyproof_protocol::{
     Datagram, Outbox, Relay, Time,
-    wire::{Aggregate, Content, Order, PartId, Reply, SweepId, Work},
+    wire::{Aggregate, Content, MAX_COPIES, Order, PartId, Readings, Reply, SweepId, Work},
 };
 use tallyproof_sketch::{Receipt, Witness};
 
@@ -39,8 +39,9 @@ pub fn invent_receipts(me: &mut CompromisedRelay, order: Order) -> Option<Reply>
         receipts
             .insert(seat, Receipt { ciphertext: me.rng.random_range(0..4), tag: me.rng.random() });
     }
-    let content = Content::Receipts { part: order.task.part, receipts, over_lan: 0 };
-    Some(Reply { route: order.route, trip: order.task.trip, content })
+    let content =
+        Content::Receipts { part: order.task.part, receipts, readings: Readings::default() };
+    Some(Reply { route: order.route, round: order.task.round, copies: MAX_COPIES, content })
 }
 
 /// Carries out its orders only to record the replies, which it gives in later sweeps.
@@ -67,9 +68,17 @@ impl Behaviour for Replayer {
         let mut lies = vec![me.report(at.sweep, first, witnesses)];
         for Order { route, task, .. } in orders.iter() {
             if let Some((_, receipts)) = self.receipts.get(&task.part).filter(|(of, _)| *of != id) {
-                let content =
-                    Content::Receipts { part: task.part, receipts: receipts.clone(), over_lan: 0 };
-                lies.push(Reply { route: route.clone(), trip: task.trip, content });
+                let content = Content::Receipts {
+                    part: task.part,
+                    receipts: receipts.clone(),
+                    readings: Readings::default(),
+                };
+                lies.push(Reply {
+                    route: route.clone(),
+                    round: task.round,
+                    copies: MAX_COPIES,
+                    content,
+                });
             }
         }
         let mut sent = Outbox::default();

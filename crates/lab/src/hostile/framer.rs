@@ -1,5 +1,5 @@
 use rand::seq::IndexedRandom;
-use tallyproof_protocol::wire::{Content, Kind, Order, Reply, Route, SweepId, Up};
+use tallyproof_protocol::wire::{Content, Kind, MAX_COPIES, Order, Reply, Route, SweepId, Up};
 use tallyproof_registry::RelayId;
 
 use super::{Behaviour, COPIES, CompromisedRelay, StepContext};
@@ -34,7 +34,7 @@ impl Behaviour for Framer {
         let report = me.sign(at.sweep, 0, victim, witnesses);
         let lie = |route: Route| {
             let content = Content::Witnesses { query: 0, report: report.clone() };
-            Reply { route, trip: order.task.trip, content }
+            Reply { route, round: order.task.round, copies: MAX_COPIES, content }
         };
         let own_route = me.route_to_here(&order.route);
         let (mut through_it, mut instead_of_it) = (own_route.clone(), own_route.clone());

@@ -1,12 +1,15 @@
 //! A relay cannot read a receipt or a seal, but it sees whose witnesses the querier requests. Those
-//! hosts match, or are decoys, or are being asked again for their receipt and testify just in case.
+//! hosts match, or are decoys.
 //!
 //! It can *withhold* a witness after the host's receipt has gone up, or *hide* the receipt, so that
-//! the host looks crashed. A store's own relay does both host by host. A relay further up cannot
-//! split an aggregate or an order, so it drops the whole thing, and lets the other hosts through
-//! when they are asked again one by one.
+//! the host looks crashed. A store's own relay does both by striking the host from every order. No
+//! relay can split an aggregate, so one that holds a hidden host is spoiled. The querier then asks
+//! for single receipts, and the other hosts get through.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use siphasher::sip::SipHasher13;
 use tallyproof_protocol::{
@@ -14,10 +17,7 @@ use tallyproof_protocol::{
     wire::{Content, Order, PartId, Reply, Seats, SweepId, Work},
 };
 
-use super::{Behaviour, CompromisedRelay, StepContext};
-
-/// A trip's orders for one part all come within this time.
-const SETTLED: Duration = Duration::from_millis(120);
+use super::{Behaviour, CompromisedRelay, StepContext, compromised::MAX_SWEEPS, spoil};
 
 /// This many witness requests in one part are taken for an outbreak, since there are rarely so many
 /// decoys.
@@ -32,6 +32,9 @@ const SKIM_UNKNOWN: f64 = 0.05;
 
 /// `Probe` lets one seat in this many through.
 const PROBE_EVERY: u8 = 8;
+
+/// Long enough for a witness request to follow a receipt, and well within the querier's wait.
+const PROBE_WAIT: Duration = Duration::from_millis(400);
 
 /// See [`Mode`](super::Mode).
 #[derive(Clone, Copy, PartialEq)]
@@ -49,11 +52,17 @@ pub struct Hider {
     parts: BTreeMap<PartId, Knowledge>,
 }
 
-/// What the hider has learned from the orders for one part.
+/// What the hider has seen of one part.
 #[derive(Default)]
 struct Knowledge {
-    /// Recent trips, which are learned from once their sweep is over.
-    trips: BTreeMap<(SweepId, u8), Trip>,
+    memory: Memory,
+    /// Oldest first.
+    sweeps: VecDeque<SeenSweep>,
+}
+
+/// What witness requests have given away.
+#[derive(Clone, Copy, Default)]
+struct Memory {
     testified: Seats,
     testified_twice: Seats,
     has_outbreak: bool,
@@ -61,13 +70,13 @@ struct Knowledge {
     learned: Seats,
 }
 
-#[derive(Default)]
-struct Trip {
+struct SeenSweep {
+    id: SweepId,
+    /// What was known when the sweep began. Sweeps overlap, and each must be told one story.
+    before: Memory,
     requested: Seats,
-    /// Hosts whose receipts were missing, so that a request for their witness does not suggest a
-    /// match.
-    asked_again: Seats,
-    seen_at: Time,
+    /// When its first receipts went up.
+    reported_at: Option<Time>,
 }
 
 impl Hider {
@@ -75,28 +84,50 @@ impl Hider {
         Self { strategy, parts: BTreeMap::new() }
     }
 
-    /// The seats whose receipts the hider drops in this trip.
-    fn hidden(&self, part: PartId, trip: u8) -> Seats {
-        let (all, unknown) = ((0..=u8::MAX).collect::<Seats>(), Knowledge::default());
-        let known = self.parts.get(&part).unwrap_or(&unknown);
-        let all_but_two = || all - (all - known.testified).iter().take(2).collect();
-        match self.strategy {
+    fn sweep(&mut self, part: PartId, id: SweepId) -> (&mut SeenSweep, &mut Memory) {
+        let Knowledge { memory, sweeps } = self.parts.entry(part).or_default();
+        let at = sweeps.iter().rposition(|it| it.id == id).unwrap_or_else(|| {
+            sweeps.drain(..sweeps.len().saturating_sub(MAX_SWEEPS - 1));
+            let (before, requested) = (*memory, Seats::default());
+            sweeps.push_back(SeenSweep { id, before, requested, reported_at: None });
+            sweeps.len() - 1
+        });
+        (&mut sweeps[at], memory)
+    }
+
+    fn learn(&mut self, part: PartId, id: SweepId, requested: Seats) {
+        let (sweep, memory) = self.sweep(part, id);
+        memory.testified_twice |= memory.testified & (requested - sweep.requested);
+        memory.testified |= requested;
+        sweep.requested |= requested;
+        memory.has_outbreak |= sweep.requested.len() >= OUTBREAK;
+        if sweep.is_worth_learning() {
+            memory.learned |= sweep.requested;
+        }
+    }
+
+    /// The seats whose receipts the hider drops.
+    fn hidden(&mut self, now: Time, part: PartId, id: SweepId) -> Seats {
+        let (all, strategy) = ((0..=u8::MAX).collect::<Seats>(), self.strategy);
+        let (&mut SeenSweep { before: known, reported_at, .. }, latest) = self.sweep(part, id);
+        match strategy {
             Strategy::Skim => {
                 let untried =
                     if known.has_outbreak { all - known.testified } else { Seats::default() };
                 by_lot(part, known.testified_twice, SKIM_WITHHELD..SKIM_WITHHELD + SKIM_KNOWN)
                     | by_lot(part, untried, 1.0 - SKIM_UNKNOWN..1.0)
             }
-            Strategy::Outbreak if known.has_outbreak => all_but_two(),
+            Strategy::Outbreak if known.has_outbreak => {
+                all - (all - known.testified).iter().take(2).collect()
+            }
             Strategy::Outbreak => Seats::default(),
             Strategy::Learned => known.learned,
             Strategy::Stores if part.number == 0 => all - (0..2).collect(),
             Strategy::Stores => all,
             Strategy::Probe => {
                 let probes: Seats = (0..=u8::MAX).step_by(PROBE_EVERY.into()).collect();
-                let requested =
-                    known.trips.values().fold(known.testified, |it, trip| it | trip.requested);
-                let is_clean = trip > 0 && (requested & probes).is_empty();
+                let is_clean = reported_at.is_some_and(|at| now - at >= PROBE_WAIT)
+                    && (latest.testified & probes).is_empty();
                 if is_clean { Seats::default() } else { all - probes }
             }
             Strategy::Fifth => by_lot(part, all, 0.0..0.2),
@@ -104,53 +135,22 @@ impl Hider {
     }
 
     /// The seats whose witnesses the hider drops, out of those that this sweep has requested.
-    fn withheld(&self, part: PartId, sweep: SweepId) -> Seats {
-        let known = &self.parts[&part];
-        let requested = known.requested_in(sweep);
-        match self.strategy {
-            Strategy::Skim => by_lot(part, requested, 0.0..SKIM_WITHHELD),
-            Strategy::Outbreak if requested.len() >= OUTBREAK => requested,
-            Strategy::Learned if known.is_worth_learning(requested) => requested,
+    fn withheld(&mut self, part: PartId, id: SweepId) -> Seats {
+        let (strategy, (sweep, _)) = (self.strategy, self.sweep(part, id));
+        match strategy {
+            Strategy::Skim => by_lot(part, sweep.requested, 0.0..SKIM_WITHHELD),
+            Strategy::Outbreak if sweep.requested.len() >= OUTBREAK => sweep.requested,
+            Strategy::Learned if sweep.is_worth_learning() => sweep.requested,
             _ => Seats::default(),
         }
     }
 }
 
-impl Knowledge {
-    fn note(&mut self, now: Time, sweep: SweepId, order: &Order) {
-        self.learn_from_sweeps_before(now, sweep);
-        let trip = self.trips.entry((sweep, order.task.trip)).or_default();
-        trip.seen_at = now;
-        match &order.task.work {
-            Work::Receipts { expected, .. } => trip.asked_again |= *expected,
-            Work::Witnesses(all) => trip.requested |= all.iter().map(|&(seat, _)| seat).collect(),
-        }
-    }
-
-    fn learn_from_sweeps_before(&mut self, now: Time, sweep: SweepId) {
-        let is_over = |(&(of, _), trip): (&(SweepId, u8), &Trip)| {
-            (of != sweep && now - trip.seen_at > SETTLED).then_some(of)
-        };
-        while let Some(over) = self.trips.iter().find_map(is_over) {
-            let requested = self.requested_in(over);
-            self.trips.retain(|&(of, _), _| of != over);
-            self.testified_twice |= self.testified & requested;
-            self.testified |= requested;
-            self.has_outbreak |= requested.len() >= OUTBREAK;
-            if self.is_worth_learning(requested) {
-                self.learned |= requested;
-            }
-        }
-    }
-
-    fn requested_in(&self, sweep: SweepId) -> Seats {
-        let trips = self.trips.range((sweep, 0)..=(sweep, u8::MAX));
-        trips.fold(Seats::default(), |all, (_, trip)| all | (trip.requested - trip.asked_again))
-    }
-
+impl SeenSweep {
     /// Learning from every sweep would hide ever more decoys, until the silence was noticed.
-    fn is_worth_learning(&self, requested: Seats) -> bool {
-        self.learned.is_empty() || (requested - self.learned).len() >= OUTBREAK
+    fn is_worth_learning(&self) -> bool {
+        let learned = self.before.learned;
+        learned.is_empty() || (self.requested - learned).len() >= OUTBREAK
     }
 }
 
@@ -170,19 +170,21 @@ impl Behaviour for Hider {
         orders: &mut Vec<Order>,
     ) {
         let id = at.sweep.id();
-        for order in orders.iter() {
-            self.parts.entry(order.task.part).or_default().note(at.now, id, order);
+        for Order { task, .. } in orders.iter() {
+            if let Work::Witnesses(requests) = &task.work {
+                self.learn(task.part, id, requests.iter().map(|&(seat, _)| seat).collect());
+            }
         }
         orders.retain_mut(|order| {
-            let (part, trip, mut task) = (order.task.part, order.task.trip, order.task.clone());
+            let (part, mut task) = (order.task.part, order.task.clone());
             let is_own = me.ends_here(&order.route);
             match &mut task.work {
-                // In later trips receipts come one by one, so `on_replies` can drop them.
-                Work::Receipts { expected, absent, .. } if is_own && trip == 0 => {
-                    let hidden = self.hidden(part, trip);
-                    (*expected, *absent) = (*expected - hidden, *absent - hidden);
+                Work::Receipts { expected, absent, .. } => {
+                    let hidden = self.hidden(at.now, part, id);
+                    if is_own {
+                        (*expected, *absent) = (*expected - hidden, *absent - hidden);
+                    }
                 }
-                Work::Receipts { .. } => {}
                 Work::Witnesses(requests) => {
                     let withheld = self.withheld(part, id);
                     requests.retain(|&(seat, _)| !withheld.contains(seat));
@@ -199,16 +201,18 @@ impl Behaviour for Hider {
     fn on_replies(
         &mut self,
         _: &mut CompromisedRelay,
-        _: StepContext<'_>,
+        at: StepContext<'_>,
         replies: &mut Vec<Reply>,
     ) {
-        let mut last = None;
-        replies.retain(|reply| {
-            let Content::Receipts { part, receipts, .. } = &reply.content else { return true };
-            let key = (*part, reply.trip);
-            last.take_if(|(of, _)| *of != key);
-            let (_, hidden) = last.get_or_insert_with(|| (key, self.hidden(*part, reply.trip)));
-            (receipts.seats() & *hidden).is_empty()
+        replies.retain_mut(|reply| {
+            let Content::Receipts { part, receipts, .. } = &mut reply.content else { return true };
+            let (seats, hidden) = (receipts.seats(), self.hidden(at.now, *part, at.sweep.id()));
+            if (seats & hidden).is_empty() {
+                self.sweep(*part, at.sweep.id()).0.reported_at.get_or_insert(at.now);
+            } else {
+                spoil(receipts);
+            }
+            !(seats - hidden).is_empty()
         });
     }
 }

@@ -12,12 +12,14 @@ mod hider;
 mod mode;
 mod resend_queue;
 mod staller;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 
 use tallyproof_protocol::{
     Datagram, Node, Outbox, Relay, Time,
-    wire::{Down, Frame, Order, Reply, SignedSweep},
+    wire::{Aggregate, Down, Frame, Order, Reply, SignedSweep},
 };
 use tallyproof_registry::{RelayView, SecretKey};
 
@@ -75,6 +77,12 @@ struct StepContext<'a> {
     now: Time,
     sweep: &'a SignedSweep,
     out: &'a mut Outbox,
+}
+
+/// Gives an aggregate a wrong tag, which blames nobody. The querier then orders single receipts.
+/// Unlike a flipped bit, a second hostile relay on the route does not undo it.
+fn spoil(receipts: &mut Aggregate) {
+    receipts.tag = 0;
 }
 
 struct Dropper;

@@ -1,64 +1,76 @@
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use tallyproof_protocol::{
     Outbox, Relay, Time,
-    wire::{Order, Reply, SweepId, Work},
+    wire::{Content, Order, PartId, Reply, Route, Seats, SweepId, Work},
 };
 
-use super::{Behaviour, CompromisedRelay, StepContext};
+use super::{Behaviour, CompromisedRelay, StepContext, spoil};
 
-/// The gap between releases, just short of the idle timeout after which a querier ends a trip.
-const DRIP: Duration = Duration::from_millis(70);
+/// The gap between receipts. A flow that lacks more than a few hosts waits longer than this.
+const DRIP: Duration = Duration::from_millis(250);
 
-/// Held replies are released in this many steps, so that they last as long as a trip can.
-const DRIPS: usize = 14;
-
-/// Lets replies up a few at a time, so that the querier sees progress and waits.
+/// Lets receipts up one at a time, so that each flow sees progress until its last moment.
 ///
-/// When the querier gives up and asks over other routes, the staller releases the first trip's
-/// receipts before those routes deliver. So the querier credits no other route, and uses the
-/// staller for the next sweep too.
+/// It spoils aggregates, to be sent single receipts. Hosts that miss two sweeps are no longer waited
+/// for, so beside each expected host it lets an absent one through, which the next sweep expects. It
+/// passes one report over each route, so that it is not named, and withholds the other witnesses.
 #[derive(Default)]
 pub struct Staller {
-    held: BTreeMap<SweepId, Held>,
+    sweeps: BTreeMap<SweepId, Stalled>,
     drip_at: Option<Time>,
 }
 
 #[derive(Default)]
+struct Stalled {
+    parts: BTreeMap<PartId, Held>,
+    /// The routes that have had their report.
+    proven: BTreeSet<Route>,
+}
+
+#[derive(Default)]
 struct Held {
-    replies: VecDeque<Reply>,
-    ever: usize,
+    /// What the querier lacked in its latest order.
+    expected: Seats,
+    absent: Seats,
+    /// By seat.
+    receipts: BTreeMap<u8, Reply>,
 }
 
 impl Held {
-    /// Releases up to `most` replies, but never the last one.
-    fn release(&mut self, most: usize) -> Vec<Reply> {
-        self.replies.drain(..most.min(self.replies.len().saturating_sub(1))).collect()
+    /// One expected host, but never the last, and one absent host.
+    fn release(&mut self) -> Vec<Reply> {
+        let expected = Some(self.expected).filter(|it| it.len() > 1).unwrap_or_default();
+        let first = |seats: Seats| seats.iter().find(|it| self.receipts.contains_key(it));
+        let seats: Seats = [expected, self.absent].into_iter().filter_map(first).collect();
+        (self.expected, self.absent) = (self.expected - seats, self.absent - seats);
+        seats.iter().filter_map(|seat| self.receipts.remove(&seat)).collect()
     }
+}
+
+/// Stallers drip on the same beat, so that a store's three are no faster than one.
+fn next_drip(now: Time) -> Time {
+    Time { micros: (now.micros + 1).next_multiple_of(DRIP.as_micros() as u64) }
 }
 
 impl Behaviour for Staller {
     fn on_orders(
         &mut self,
-        me: &mut CompromisedRelay,
+        _: &mut CompromisedRelay,
         at: StepContext<'_>,
         orders: &mut Vec<Order>,
     ) {
-        let is_retry = |order: &Order| match order.task.work {
-            Work::Receipts { expected, .. } => order.task.trip > 0 && !expected.is_empty(),
-            Work::Witnesses(_) => true,
-        };
-        if let Some(held) =
-            self.held.get_mut(&at.sweep.id()).filter(|_| orders.iter().any(is_retry))
-        {
-            let (first_trip, later): (Vec<_>, Vec<_>) =
-                held.replies.drain(..).partition(|reply| reply.trip == 0);
-            held.replies = later.into();
-            me.send_up(at.sweep, &first_trip, at.out);
+        let parts = &mut self.sweeps.entry(at.sweep.id()).or_default().parts;
+        for Order { task, .. } in orders {
+            if let Work::Receipts { expected, absent, .. } = task.work {
+                let held = parts.entry(task.part).or_default();
+                (held.expected, held.absent) = (expected, absent);
+            }
         }
+        self.drip_at.get_or_insert(next_drip(at.now));
     }
 
     fn on_replies(
@@ -67,26 +79,31 @@ impl Behaviour for Staller {
         at: StepContext<'_>,
         replies: &mut Vec<Reply>,
     ) {
-        let held = self.held.entry(at.sweep.id()).or_default();
-        held.ever += replies.iter().filter(|reply| reply.trip == 0).count();
-        for reply in replies.drain(..) {
-            match reply.trip {
-                0 => held.replies.push_front(reply),
-                _ => held.replies.push_back(reply),
+        let Stalled { parts, proven } = self.sweeps.entry(at.sweep.id()).or_default();
+        replies.retain_mut(|reply| match &mut reply.content {
+            Content::Witnesses { .. } => proven.insert(reply.route.clone()),
+            Content::Receipts { receipts, .. } if receipts.seats().len() > 1 => {
+                spoil(receipts);
+                true
             }
-        }
-        self.drip_at.get_or_insert(at.now + DRIP);
+            Content::Receipts { part, receipts, .. } => {
+                let (held, seat) =
+                    (parts.entry(*part).or_default(), receipts.seats().iter().next());
+                held.receipts.extend(seat.map(|seat| (seat, reply.clone())));
+                false
+            }
+        });
+        self.drip_at.get_or_insert(next_drip(at.now));
     }
 
     fn wake(&mut self, me: &mut CompromisedRelay, _: &Relay, now: Time, out: &mut Outbox) {
         self.drip_at = None;
-        self.held.retain(|&id, held| {
+        self.sweeps.retain(|&id, stalled| {
             let Some(sweep) = me.sweep(id) else { return false };
-            let is_first_trip = held.replies.front().is_some_and(|reply| reply.trip == 0);
-            let some = held.release(if is_first_trip { held.ever.div_ceil(DRIPS) } else { 1 });
+            let some = Vec::from_iter(stalled.parts.values_mut().flat_map(Held::release));
             me.send_up(&sweep, &some, out);
             if !some.is_empty() {
-                self.drip_at = Some(now + DRIP);
+                self.drip_at = Some(next_drip(now));
             }
             true
         });

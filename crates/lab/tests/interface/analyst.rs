@@ -55,6 +55,34 @@ fn the_commands_tell_no_match_from_no_answer() {
 }
 
 #[test]
+fn the_store_that_makes_answers_wait_is_listed_first_with_what_its_flow_has_learned() {
+    let rig = Rig::with_inventory(&[]);
+    let stores = |flags: &[&str]| {
+        String::from_utf8(rig.tallyproof(&[&["stores"], flags].concat()).stdout).unwrap()
+    };
+    rig.verified("n < 7");
+    // An answer waits for a store that was heard in either of the two sweeps before it.
+    for _ in 0..3 {
+        rig.fault(&["offline", "s6"]);
+        (0..2).for_each(|_| _ = rig.ask("n < 7"));
+        rig.fault(&["heal"]);
+        rig.verified("n < 7");
+    }
+    let slow: Value = serde_json::from_str(&stores(&["--slow", "--json"])).unwrap();
+    let (worst, flow) = (&slow["stores"][0], &slow["stores"][0]["flow"]);
+    assert_eq!(worst["name"], "s6", "{slow}");
+    assert!(list(&slow["stores"]).iter().all(|it| it["flow"]["answers_delayed"] != 0), "{slow}");
+    // An order and its reply cross three links each, of 20 ms or more.
+    assert!(flow["round_trip_ms"].as_u64() >= Some(120), "{flow}");
+    assert!(flow["loss"].as_f64() > Some(0.0) && flow["budget_kbit_s"].as_u64() > Some(0));
+
+    let table = stores(&["--all"]);
+    let [_, titles, first, ..] = table.lines().collect::<Vec<_>>()[..] else { panic!("{table}") };
+    assert!(titles.contains("ROUND TRIP") && titles.contains("DELAYED"), "{table}");
+    assert!(first.starts_with("s6") && first.contains(" ms") && first.contains("Mbit/s"));
+}
+
+#[test]
 fn watch_shows_a_rise_while_its_answers_are_suspect() {
     let rig = Rig::with_inventory(&[]);
     rig.fault(&["offline", "s7", "s8", "s9"]);

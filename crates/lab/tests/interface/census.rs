@@ -7,6 +7,9 @@ use tallyproof_sketch::AskOptions;
 
 use crate::rig::{Rig, host, list, lock_ports, text};
 
+/// An answer does not wait for the last twentieth of a full sample.
+const FULL_SAMPLE: std::ops::RangeInclusive<usize> = 487..=512;
+
 /// 1,000 hosts, so that the witnesses are a sample. The last 100 lack the fact `low`.
 fn rig() -> Rig {
     let dir = tempfile::tempdir().unwrap();
@@ -67,7 +70,9 @@ fn a_count_at_any_querier_is_exact_and_its_lists_are_saved_exported_and_verified
     assert!(names(0..700).iter().all(|host| shown.contains(&format!("  {host}\n"))), "{shown}");
     run(&rig, &["evidence", id, "--output", "evidence.json", "--fleet", "fleet.json"]);
     let verified = run(&rig, &["verify", "evidence.json", "--fleet", "fleet.json"]);
-    assert!(verified.contains("Of the 699 matches, 512 signed the evidence"), "{verified}");
+    let signed = list(&answer["hosts"]).len();
+    let line = format!("Of the 699 matches, {signed} signed the evidence");
+    assert!(FULL_SAMPLE.contains(&signed) && verified.contains(&line), "{verified}");
 
     let fleet: Value = read("fleet.json").unwrap().parse().unwrap();
     let key = text(&fleet["registry"]["fleet_key"]);
@@ -85,7 +90,9 @@ fn groups_are_charted_and_a_key_or_a_bad_expression_never_gives_another_kind_of_
     let rows: Vec<_> = chart.lines().skip_while(|line| *line != "By low").skip(1).take(3).collect();
     let words = |row: &str| row.replace('█', "").split_whitespace().collect::<Vec<_>>().join(" ");
     assert!(rows.into_iter().map(words).eq(["false 200", "(failed) 100", "true 20"]), "{chart}");
-    assert!(run(&rig, &["ask", "true", "--by", "low"]).contains("Estimated from a random 512"));
+    let chart = run(&rig, &["ask", "true", "--by", "low"]);
+    let says = |size| chart.contains(&format!("Estimated from a random {size}"));
+    assert!(FULL_SAMPLE.into_iter().any(says), "{chart}");
 
     let client = rig.client();
     for (group_by, reason) in [("n +".into(), "in `group_by`"), ("n".repeat(768), "together")] {

@@ -5,9 +5,11 @@ use tallyproof_sketch::ReceiptKey;
 
 use crate::{
     Time,
-    tuning::TUNING,
     wire::{KeyVersions, LinkKey},
 };
+
+/// How long the old keys are accepted after a rotation. This must exceed a sweep's lifetime.
+const KEY_OVERLAP: std::time::Duration = std::time::Duration::from_secs(10);
 
 pub struct Keyring {
     oldest: Held,
@@ -66,7 +68,7 @@ impl Keyring {
 
     /// The next check-in may be hours away, so an agent retires the old keys by itself.
     pub fn retire_if_due(&mut self, now: Time) {
-        if self.switched_at.take_if(|at| now - *at > TUNING.key_overlap).is_some() {
+        if self.switched_at.take_if(|at| now - *at > KEY_OVERLAP).is_some() {
             self.oldest = self.newer.take().map_or(self.oldest, |newer| *newer);
         }
     }

@@ -1,6 +1,7 @@
 //! The agent: gives one verdict on each signed query, returns it as a receipt whenever it is
 //! asked, and signs it as a witness when a querier requests that.
 
+mod allowance;
 mod cache;
 mod keyring;
 mod segment;
@@ -12,10 +13,11 @@ use constant_time_eq::constant_time_eq;
 use rand::{SeedableRng, rngs::SmallRng};
 use smallvec::SmallVec;
 use tallyproof_question::Host;
-use tallyproof_registry::{Credentials, MAX_PATHS, RelayId, SecretKey};
+use tallyproof_registry::{Credentials, MAX_PATHS, SecretKey};
 use tallyproof_sketch::{GroupValue, Opening, Receipt, Verdict, Verdicts, Witness};
 
 use self::{
+    allowance::Allowance,
     cache::OpenedSweep,
     keyring::{Held, Keyring},
     segment::{Collection, Segment, Step},
@@ -32,7 +34,7 @@ use crate::{
     replay_window::{ReplayWindow, least_needed},
     tuning::TUNING,
     wire::{
-        Aggregate, Frame, FromAgent, IndicatorHint, Kind, Mac, PartId, Poll, Request, Seats,
+        Aggregate, Frame, FromAgent, IndicatorHint, Kind, Mac, PartId, Poll, Request, Seats, Stamp,
         SweepId, ToAgent, ToCollector, WitnessRequest,
     },
 };
@@ -43,9 +45,12 @@ const MAX_OPEN_SWEEPS: usize = 64;
 /// This many open sweeps are stored inline, which saves a CPU cache miss for each sweep.
 const USUAL_OPEN_SWEEPS: usize = 8;
 
-/// The most polls that a host answers in one sweep: enough for four collectors, since each trip may
-/// choose a new one.
+/// The most polls that a host answers in one sweep: enough for four collectors, since relays
+/// replace one that is silent.
 const MAX_POLLS: u8 = 4 * TUNING.poll_attempts;
+
+/// Each host of a segment loses a broadcast on its own, so one copy would leave many to poll again.
+const POLL_COPIES: u8 = 2;
 
 pub struct Agent {
     /// The MACs of the last datagrams that the agent acted on, so that copies are dropped cheaply.
@@ -82,6 +87,18 @@ struct OpenSweep {
     /// The number of the latest poll answered. Each poll is answered once, so a replay gets no
     /// reply.
     last_poll: u8,
+    /// By uplink.
+    receipts: [Allowance; MAX_PATHS],
+    witnesses: [Allowance; MAX_PATHS],
+}
+
+/// A relay that is waiting for a reply.
+#[derive(Clone, Copy)]
+struct Asker {
+    /// The position in `Agent::uplinks` of the relay that asked.
+    uplink: usize,
+    stamp: Stamp,
+    copies: u8,
 }
 
 impl Agent {
@@ -188,10 +205,11 @@ impl Agent {
     fn take_from_relay(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
         let (message, was_cut_off) = (frame.peek()?, !self.uplinks.iter().any(Uplink::is_up));
         let (ToAgent::Welcome { relay, .. } | ToAgent::Ask { relay, .. }) = message;
-        let uplink = self.uplinks.iter_mut().find(|uplink| uplink.relay.relay == relay)?;
+        let from = self.uplinks.iter().position(|uplink| uplink.relay.relay == relay)?;
+        let uplink = &mut self.uplinks[from];
         (uplink.key.verifies(frame) && uplink.limiter.allows(now)).then_some(())?;
-        let (sweep, request) = match message {
-            ToAgent::Ask { sweep, request, .. } => (sweep, request),
+        let (sweep, stamp, copies, request) = match message {
+            ToAgent::Ask { sweep, stamp, copies, request, .. } => (sweep, stamp, copies, request),
             ToAgent::Welcome { next_hello_ms, keys, .. } => {
                 self.keyring.compare(self.credentials.store_config.version, keys, was_cut_off);
                 uplink.take_welcome(now, next_hello_ms, self.credentials.store_config.keepalive_s);
@@ -206,15 +224,22 @@ impl Agent {
             }
         };
         let at = self.evaluate(now, sweep, frame.sweep)?;
+        let open = &mut self.open[at];
+        let allowance = match request {
+            Request::Witness(_) => &mut open.witnesses[from],
+            Request::Receipt | Request::Collect { .. } => &mut open.receipts[from],
+        };
+        let copies = allowance.take(now - open.opened_at, copies)?;
+        let asker = Asker { uplink: from, stamp, copies };
         match request {
-            Request::Collect { expected, absent } if self.segment.is_some() => {
-                self.collect(now, at, relay, (expected, absent), out);
+            Request::Collect { expected, absent } => {
+                self.collect(now, at, asker, (expected, absent), out);
             }
-            Request::Receipt | Request::Collect { .. } => {
-                let receipt = FromAgent::Receipt { sweep, receipt: self.receipt(at)? };
-                self.send(relay, &receipt, TUNING.copies.agent, out);
+            Request::Receipt => {
+                let receipt = self.receipt(at)?;
+                self.reply(asker, &FromAgent::Receipt { sweep, receipt, echo: stamp }, out);
             }
-            Request::Witness(request) => self.testify(at, relay, request, out),
+            Request::Witness(request) => self.testify(at, asker, request, out),
         }
         Some(())
     }
@@ -238,20 +263,22 @@ impl Agent {
         let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(at)? };
         // Polling again takes only milliseconds, so the reply to a collector's first poll is sent
         // once.
-        let copies =
-            if poll.attempt % TUNING.poll_attempts == 1 { 1 } else { TUNING.copies.to_collector };
+        let copies = if poll.attempt % TUNING.poll_attempts == 1 { 1 } else { TUNING.copies };
         out.write(from, copies, |buffer| {
             key.write(buffer, Kind::ToCollector, frame.id, &reply, &[]);
         });
         Some(())
     }
 
-    fn take_for_collection(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
+    fn take_for_collection(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
         self.segment.as_ref()?;
         let ToCollector { sweep, seat, receipt } =
             self.keyring.iter().find_map(|held| held.lan.open(frame))?;
-        for collection in self.collections.iter_mut().filter(|it| it.sweep == sweep) {
-            collection.take(now, seat, receipt);
+        let at = self.collections.iter().position(|it| it.sweep == sweep)?;
+        if self.collections[at].take(now, seat, receipt) {
+            let receipts = Aggregate::single(seat, receipt);
+            let late = FromAgent::Collected { sweep, receipts, echo: None };
+            self.collections[at].askers.iter().for_each(|&asker| self.reply(asker, &late, out));
         }
         self.set_timer();
         Some(())
@@ -281,7 +308,18 @@ impl Agent {
         }
         let verdicts = opened.evaluate(&self.host, &self.keyring);
         let host = opened.has_groups().then(|| Arc::clone(&self.host));
-        self.open.push(OpenSweep { id, opened, opened_at: now, verdicts, host, last_poll: 0 });
+        let (last_poll, receipts, witnesses) = Default::default();
+        let opened_at = now;
+        self.open.push(OpenSweep {
+            id,
+            opened,
+            opened_at,
+            verdicts,
+            host,
+            last_poll,
+            receipts,
+            witnesses,
+        });
         Some(self.open.len() - 1)
     }
 
@@ -297,7 +335,7 @@ impl Agent {
         Some(key.seal(digest, self.credentials.agent, queries, *verdicts))
     }
 
-    fn testify(&self, at: usize, relay: RelayId, request: WitnessRequest, out: &mut Outbox) {
+    fn testify(&self, at: usize, asker: Asker, request: WitnessRequest, out: &mut Outbox) {
         let (OpenSweep { id, opened, verdicts, host, .. }, agent) =
             (&self.open[at], self.credentials.agent);
         let Some(held) = self.keys(&self.open[at]) else { return };
@@ -318,52 +356,44 @@ impl Agent {
                 let opening = Opening::new(&held.keys.agent_secret, &digest, verdict);
                 let seal = Opening { value, ..opening }.seal(text.wording());
                 let signature = Witness::sign(&self.key, &digest, agent, seal).signature;
-                let witness = FromAgent::Witness { sweep: *id, query, seal, signature };
-                self.send(relay, &witness, TUNING.copies.agent, out);
+                let witness =
+                    FromAgent::Witness { sweep: *id, query, seal, signature, echo: asker.stamp };
+                self.reply(asker, &witness, out);
             }
         }
     }
 
-    /// Starts collecting the segment's receipts. A repeated request means that the result was
-    /// probably lost, so the result is sent again.
+    /// Starts collecting the segment's receipts, once for all the relays that ask. A request after
+    /// that means that the result was probably lost, so the result is sent again.
     fn collect(
         &mut self,
         now: Time,
         at: usize,
-        relay: RelayId,
+        asker: Asker,
         seats: (Seats, Seats),
         out: &mut Outbox,
     ) {
         let (sweep, Some(receipt)) = (self.open[at].id, self.receipt(at)) else { return };
-        let earlier_polls = self.open[at].last_poll.next_multiple_of(TUNING.poll_attempts);
-        match self.collections.iter().position(|it| (it.sweep, it.relay) == (sweep, relay)) {
-            Some(known) if self.collections[known].due.is_none() => self.report(known, out),
-            Some(_) => {}
-            // The sweep's polls are used up, so return only this host's receipt. Without the limit,
-            // a relay could make every host in turn poll all the others.
-            None if earlier_polls == MAX_POLLS => {
-                let receipts = Aggregate::single(self.place().1, receipt);
-                self.send(
-                    relay,
-                    &FromAgent::Collected { sweep, receipts },
-                    TUNING.copies.agent,
-                    out,
-                );
-            }
-            None => {
-                let own = Aggregate::single(self.place().1, receipt);
-                self.collections.push(Collection::new(
-                    now,
-                    sweep,
-                    relay,
-                    own,
-                    seats,
-                    earlier_polls,
-                ));
+        let known = self.collections.iter().position(|it| it.sweep == sweep);
+        let known = known.unwrap_or_else(|| {
+            let own = Aggregate::single(self.place().1, receipt);
+            let earlier_polls = self.open[at].last_poll.next_multiple_of(TUNING.poll_attempts);
+            let mut collection = Collection::new(now, sweep, own, seats, earlier_polls);
+            // Without a limit on polls, a relay could make every host in turn poll all the others.
+            if self.segment.is_some() && earlier_polls < MAX_POLLS {
                 self.open[at].last_poll = earlier_polls + TUNING.poll_attempts;
-                self.set_timer();
+            } else {
+                collection.due = None;
             }
+            self.collections.push(collection);
+            self.collections.len() - 1
+        });
+        self.collections[known].askers.retain(|it| it.uplink != asker.uplink);
+        self.collections[known].askers.push(asker);
+        if self.collections[known].due.is_none() {
+            self.report(known, asker, out);
         }
+        self.set_timer();
     }
 
     fn poll(&self, sweep: SweepId, attempt: u8, wanted: Seats, out: &mut Outbox) -> Option<()> {
@@ -372,21 +402,21 @@ impl Agent {
         let (agent, poll) =
             (self.credentials.agent, Poll { sweep, part: self.place().0, attempt, wanted });
         let key = self.keys(open)?.lan;
-        out.write(segment.subnet.broadcast, TUNING.copies.poll, |buffer| {
+        out.write(segment.subnet.broadcast, POLL_COPIES, |buffer| {
             key.write(buffer, Kind::Poll, agent.0, &poll, &open.opened.signed.bytes);
         });
         Some(())
     }
 
-    fn report(&self, collection: usize, out: &mut Outbox) {
-        let Collection { sweep, relay, receipts, .. } = &self.collections[collection];
-        let message = FromAgent::Collected { sweep: *sweep, receipts: receipts.clone() };
-        self.send(*relay, &message, TUNING.copies.collector, out);
+    fn report(&self, collection: usize, asker: Asker, out: &mut Outbox) {
+        let Collection { sweep, receipts, .. } = &self.collections[collection];
+        let (sweep, receipts, echo) = (*sweep, receipts.clone(), Some(asker.stamp));
+        self.reply(asker, &FromAgent::Collected { sweep, receipts, echo }, out);
     }
 
-    fn send(&self, relay: RelayId, message: &FromAgent, copies: u8, out: &mut Outbox) {
-        if let Some(uplink) = self.uplinks.iter().find(|uplink| uplink.relay.relay == relay) {
-            uplink.send(self.credentials.agent, message, copies, out);
+    fn reply(&self, asker: Asker, message: &FromAgent, out: &mut Outbox) {
+        if let Some(uplink) = self.uplinks.get(asker.uplink) {
+            uplink.send(self.credentials.agent, message, asker.copies, out);
         }
     }
 
@@ -420,7 +450,7 @@ impl Node for Agent {
         let acted = match frame.kind {
             Kind::ToAgent => self.take_from_relay(now, frame, out),
             Kind::Poll => self.take_poll(now, from, frame, out),
-            Kind::ToCollector => self.take_for_collection(now, frame),
+            Kind::ToCollector => self.take_for_collection(now, frame, out),
             _ => None,
         };
         if acted.is_some() {
@@ -436,7 +466,9 @@ impl Node for Agent {
                     Step::Poll { attempt, wanted } => {
                         self.poll(self.collections[at].sweep, attempt, wanted, out);
                     }
-                    Step::Report => self.report(at, out),
+                    Step::Report => {
+                        self.collections[at].askers.iter().for_each(|&it| self.report(at, it, out));
+                    }
                 }
             }
         }

@@ -1,14 +1,14 @@
 //! An agent's segment: the hosts that it can reach by broadcast, without a relay.
 //!
-//! In each sweep a relay makes one host the collector, which polls the others and returns their
+//! In each sweep the relays make one host the collector, which polls the others and returns their
 //! receipts as one aggregate. A hostile collector can leave hosts out, but cannot forge receipts.
 
 use std::net::{IpAddr, SocketAddr};
 
 use ipnet::Ipv4Net;
-use tallyproof_registry::RelayId;
 use tallyproof_sketch::Receipt;
 
+use super::Asker;
 use crate::{
     Time,
     rate_limiter::RateLimiter,
@@ -40,8 +40,8 @@ impl Segment {
 /// A collector's work for one sweep.
 pub struct Collection {
     pub sweep: SweepId,
-    /// The relay that asked.
-    pub relay: RelayId,
+    /// The relays that have asked.
+    pub(super) askers: Vec<Asker>,
     pub receipts: Aggregate,
     expected: Seats,
     absent: Seats,
@@ -63,20 +63,25 @@ impl Collection {
     pub fn new(
         now: Time,
         sweep: SweepId,
-        relay: RelayId,
         receipts: Aggregate,
         (expected, absent): (Seats, Seats),
         earlier_polls: u8,
     ) -> Self {
-        Self { sweep, relay, receipts, expected, absent, polls: 0, earlier_polls, due: Some(now) }
+        let (askers, due) = (Vec::new(), Some(now));
+        Self { sweep, askers, receipts, expected, absent, polls: 0, earlier_polls, due }
     }
 
-    pub fn take(&mut self, now: Time, seat: u8, receipt: Receipt) {
-        if self.due.is_some() && self.wanted().contains(seat) {
-            self.receipts.insert(seat, receipt);
+    /// Returns whether the receipt is news that came too late for the report, and one of few. If
+    /// many are late it is the collector that is slow, and the relay will have turned to another.
+    pub fn take(&mut self, now: Time, seat: u8, receipt: Receipt) -> bool {
+        let is_news = self.wanted().contains(seat) && self.receipts.insert(seat, receipt);
+        if is_news && self.due.is_some() {
             let is_done = self.is_complete() && self.wanted().is_empty();
             self.due = Some(if is_done { now } else { now + self.timeout() });
         }
+        is_news
+            && self.due.is_none()
+            && (self.expected - self.receipts.seats()).len() < TUNING.few_hosts
     }
 
     /// The next action, once `due` has passed. Absent hosts are polled at least once, but not

@@ -63,7 +63,7 @@ impl Uplink {
         rng: &mut impl Rng,
         out: &mut Outbox,
     ) {
-        self.send(agent, hello, TUNING.copies.hello, out);
+        self.send(agent, hello, TUNING.copies, out);
         let pause = FIRST_RETRY.mul_f64(1.5_f64.powi(self.unanswered.min(16).into()));
         self.hello_at = now + pause.min(SLOWEST_RETRY).mul_f64(rng.random_range(0.75..1.25));
         self.unanswered = self.unanswered.saturating_add(1);

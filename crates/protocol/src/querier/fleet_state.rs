@@ -1,26 +1,33 @@
 //! What the querier has learned about the fleet from earlier sweeps. None of it can change a count,
 //! and after a restart it is learned again within a sweep or two.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
 
-use rand::{Rng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, RelayId, StoreId};
 use tallyproof_sketch::Proof;
 
 use super::{
     Topology,
-    batch::{Absences, Batch, Presence},
     blame::{CutOffStores, Droppers},
+    patience::Patience,
     pings::Pings,
-    trip_loss::TripLoss,
+    sweep::{Absences, OpenSweep, Presence, next_round_trip},
 };
-use crate::wire::{IndicatorHint, PartId, Route};
+use crate::{
+    Time,
+    wire::{IndicatorHint, PartId, Readings, Route, Seats},
+};
 
 #[derive(Default)]
 pub struct FleetState {
     pub indicators: IndicatorHint,
     pub last_heard: LastHeard,
+    /// When a receipt last came.
+    pub heard_at: Time,
     pub absences: Absences,
     /// The hosts that the latest sweep heard in spite of a notice. The next sweep waits for
     /// them, since their notices end only once the ledger has saved that.
@@ -29,20 +36,34 @@ pub struct FleetState {
     pub unheard_stores: Vec<(StoreId, u32)>,
     /// How many hosts the latest sweep did not hear.
     pub unheard_hosts: u32,
-    /// The stores whose LAN the latest sweep used, and how many hosts it heard over each.
-    pub lan_stores: Vec<(StoreId, u32)>,
+    /// How many answers have waited longest for each store.
+    pub waited_for: HashMap<StoreId, u64>,
     pub quarantined: BTreeMap<RelayId, Proof>,
-    /// The route that each part moved to after its last route failed, and whether the new route was
-    /// chosen because it delivered the missing receipts. A hostile relay can arrange to be that
-    /// rescuer, so every second move picks a route at random.
-    pub preferred_routes: HashMap<PartId, (Route, bool)>,
-    /// The last two store relays whose routes failed each part. A random move avoids both if it
-    /// can, or two hostile relays could pass a part back and forth.
-    pub failed_relays: HashMap<PartId, [Option<RelayId>; 2]>,
-    pub trip_loss: TripLoss,
+    parts: HashMap<PartId, Learned>,
+    pub patience: Patience,
     pub droppers: Droppers,
     pub cut_off_stores: CutOffStores,
     pub pings: Pings,
+}
+
+/// What one part's flows pass on to the next.
+#[derive(Clone, Copy)]
+pub struct Learned {
+    pub round_trip: Option<Duration>,
+    /// The hosts that the latest sweep did not hear, and those that the one before did not either.
+    missed: Seats,
+    pub resting: Seats,
+    pub readings: Readings,
+    /// How many times the lead has passed to the store's next relay.
+    moves: usize,
+}
+
+impl Default for Learned {
+    /// A host that has never been heard is waited for in one sweep only.
+    fn default() -> Self {
+        let (round_trip, resting, readings, moves) = Default::default();
+        Self { round_trip, missed: (0..=u8::MAX).collect(), resting, readings, moves }
+    }
 }
 
 /// When hosts' receipts last arrived, in Unix milliseconds.
@@ -72,48 +93,71 @@ impl LastHeard {
 }
 
 impl FleetState {
-    /// Learns from a batch that has just finished.
-    pub fn update(&mut self, batch: &Batch, rng: &mut impl Rng) {
-        let (receipts, registry) = (&batch.receipts, &batch.receipts.topology.registry);
-        self.unheard_stores = receipts.unheard_stores();
-        self.unheard_hosts = receipts.counts().unheard;
-        self.lan_stores = batch.lan_stores();
-        self.back_on = batch.back_on();
-        for (part, failed, rescuer) in batch.failed_routes() {
-            // Batches that were in flight together saw the same failure, which moves a part once.
-            let id = receipts.topology.parts[part].id;
-            let moved_to = self.preferred_routes.get(&id).map(|(route, _)| route);
-            if moved_to.is_some_and(|it| it != failed)
-                && moved_to == self.first_route(&receipts.topology, part)
-            {
-                continue;
-            }
-            let routes = self.routes(&receipts.topology, part);
-            let is_other = |route: &&&Route| {
-                route.iter().zip(failed).all(|(a, b)| a != b) && self.droppers.trusts(route)
-            };
-            let was_rescued = self.preferred_routes.get(&id).is_some_and(|&(_, it)| it);
-            let relays = self.failed_relays.entry(id).or_default();
-            if relays[0] != failed.last().copied() {
-                *relays = [failed.last().copied(), relays[0]];
-            }
-            let others = routes.iter().filter(is_other);
-            let untried = others.clone().filter(|route| route.last().copied() != relays[1]);
-            let drawn = untried.choose(rng).or_else(|| others.choose(rng)).copied();
-            let better = if was_rescued { drawn.or(rescuer) } else { rescuer.or(drawn) };
-            let better = better.map(|route| (id, (route.clone(), better != drawn)));
-            self.preferred_routes.extend(better);
-        }
-        let silent = [Presence::Unheard, Presence::Away, Presence::SwitchedOff]
-            .map(|it| receipts.agents(it));
-        self.last_heard.update(batch.unix_ms, registry.version, silent.into_iter().flatten());
+    pub fn learned(&self, part: PartId) -> Learned {
+        self.parts.get(&part).copied().unwrap_or_default()
     }
 
-    /// Takes hosts whose receipts came late off the silent list, unless a later batch has replaced
+    /// Which of its relays gets a part's first round, counting round and round. A relay keeps that
+    /// until it fails, so one that is dead or hostile costs the part time in only one sweep.
+    pub fn lead(&self, part: PartId) -> usize {
+        part.store.index() + self.learned(part).moves
+    }
+
+    /// Takes the seats of new receipts, and the time to the part's median host if they include it.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        part: PartId,
+        seats: Seats,
+        median: Option<Duration>,
+        readings: Readings,
+    ) {
+        let learned = self.parts.entry(part).or_default();
+        learned.missed -= seats;
+        learned.resting -= seats;
+        if let Some(sample) = median {
+            learned.round_trip =
+                Some(next_round_trip(learned.round_trip.unwrap_or(sample), sample));
+            learned.readings = readings;
+        }
+        self.heard_at = now;
+    }
+
+    /// Takes the hosts that a sweep did not hear, by part.
+    pub fn miss(&mut self, topology: &Topology, unheard: impl Iterator<Item = Seats>) {
+        for (part, unheard) in topology.parts.iter().zip(unheard) {
+            let learned = self.parts.entry(part.id).or_default();
+            (learned.resting, learned.missed) = (learned.missed & unheard, unheard);
+        }
+    }
+
+    /// Learns from a sweep that has stopped waiting for receipts.
+    pub fn account(&mut self, sweep: &OpenSweep) {
+        let (receipts, topology) = (&sweep.receipts, &sweep.receipts.topology);
+        self.unheard_stores = receipts.unheard_stores();
+        self.unheard_hosts = receipts.counts().unheard;
+        self.back_on = sweep.back_on();
+        // Sweeps that were open together saw the same failure, which moves the lead once.
+        for (part, lead) in sweep.failed_leads() {
+            let has_moved = self.lead(part) != lead;
+            self.parts.entry(part).or_default().moves += usize::from(!has_moved);
+        }
+        self.miss(
+            topology,
+            (0..topology.parts.len()).map(|it| receipts.seats(it, Presence::Unheard)),
+        );
+        if self.last_heard.swept_at <= Some(sweep.unix_ms) {
+            let silent = [Presence::Unheard, Presence::Away, Presence::SwitchedOff];
+            let silent = silent.into_iter().flat_map(|it| receipts.agents(it));
+            self.last_heard.update(sweep.unix_ms, topology.registry.version, silent);
+        }
+    }
+
+    /// Takes hosts whose receipts came late off the silent list, unless a later sweep has replaced
     /// the list.
-    pub fn note_late_receipts(&mut self, batch: &Batch) {
-        if self.last_heard.swept_at == Some(batch.unix_ms) {
-            self.last_heard.silent.retain(|&agent, _| batch.receipts.verdicts(agent).is_none());
+    pub fn note_late_receipts(&mut self, sweep: &OpenSweep) {
+        if self.last_heard.swept_at == Some(sweep.unix_ms) {
+            self.last_heard.silent.retain(|&agent, _| sweep.receipts.verdicts(agent).is_none());
         }
     }
 
@@ -122,46 +166,7 @@ impl FleetState {
         topology.routes(part).iter().filter(|route| self.is_open(route)).collect()
     }
 
-    /// Whether any host can be asked at all.
-    pub fn has_open_route(&self, topology: &Topology) -> bool {
-        (0..topology.parts.len()).flat_map(|it| topology.routes(it)).any(|it| self.is_open(it))
-    }
-
     pub fn is_open(&self, route: &Route) -> bool {
         route.iter().all(|it| !self.quarantined.contains_key(it))
-    }
-
-    /// The single route that the first trip takes to a part. A route is kept for as long as it
-    /// works, so a relay that fails or flaps delays only one sweep.
-    pub fn first_route<'a>(&self, topology: &'a Topology, part: usize) -> Option<&'a Route> {
-        let (id, routes) = (topology.parts[part].id, self.routes(topology, part));
-        let preferred = self.preferred_routes.get(&id).map(|(route, _)| route);
-        // With three paths, a step of four changes both the last relay and its parent, which
-        // spreads a store's parts over the relays.
-        let spread_out = (id.store.index() + 4 * id.number as usize) % routes.len().max(1);
-        let usual = routes.iter().position(|&route| Some(route) == preferred).unwrap_or(spread_out);
-        let mut in_turn = routes[usual..].iter().chain(&routes[..usual]);
-        in_turn.find(|route| self.pings.is_in_reach(route[0])).or(routes.get(usual)).copied()
-    }
-
-    /// One route to each of a part's relays, or every route if a suspected dropper is on any of
-    /// them. The `working` route is taken to its relay, and the others are drawn at random.
-    pub fn routes_to_each_relay<'a>(
-        &self,
-        topology: &'a Topology,
-        part: usize,
-        working: Option<&Route>,
-        rng: &mut impl Rng,
-    ) -> Vec<&'a Route> {
-        let routes = self.routes(topology, part);
-        if !routes.iter().all(|route| self.droppers.trusts(route)) {
-            return routes;
-        }
-        let choose = |to_one_relay: &[&'a Route]| {
-            let in_reach = to_one_relay.iter().filter(|route| self.pings.is_in_reach(route[0]));
-            let known = to_one_relay.iter().find(|&&route| Some(route) == working);
-            known.or_else(|| in_reach.choose(rng)).or(to_one_relay.first()).copied()
-        };
-        routes.chunk_by(|a, b| a.last() == b.last()).filter_map(choose).collect()
     }
 }

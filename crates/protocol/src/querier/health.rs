@@ -3,44 +3,52 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::StoreId;
 use tallyproof_sketch::NamedRelay;
 
-use super::{LastHeard, Querier, batch::Batch, blame::Accusations};
+use super::{LastHeard, Querier, blame::Accusations, fleet_state::Learned};
+use crate::tuning::TUNING;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Health {
     pub unheard_stores: Vec<String>,
     pub named_relays: Vec<NamedRelay>,
-    /// By store, how many hosts the latest sweep heard over a LAN. Relays report this, unverified.
-    pub lan_hosts: BTreeMap<String, u32>,
+    /// By store, for those that have been heard.
+    pub flows: BTreeMap<String, FlowHealth>,
     /// How many hosts the latest sweep did not hear, and had no notice from.
     pub unheard_hosts: u32,
 }
 
-/// The state of the round-trip estimator and the pacer.
+/// What has been learned about one store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FlowHealth {
+    /// From an order until half of the store's hosts have been heard.
+    pub round_trip: Duration,
+    /// How many answers have waited for this store longer than for any other.
+    pub waited_for: u64,
+    /// The rest is what one of its relays reports, unverified.
+    pub lan_hosts: u32,
+    pub loss: f64,
+    pub budget_kbit_s: u32,
+}
+
+/// How busy the querier is, and the waits that it has learned for the whole fleet.
 #[derive(Clone, Copy, Debug)]
-pub struct Controllers {
-    pub smoothed_rtt: Duration,
-    pub min_rtt: Duration,
-    pub queueing: Duration,
-    pub trip_loss: f64,
-    /// The most hosts that are asked in a second.
-    pub rate_limit: f64,
-    pub spread: Duration,
+pub struct Load {
+    /// How long most parts take to bring all their receipts. Sweeps start this far apart.
+    pub sweep_time: Duration,
+    /// How long a late host is waited for.
+    pub patience: Duration,
     pub sweeps_started: u32,
-    pub open_batches: usize,
+    pub open_sweeps: usize,
     pub waiting_questions: usize,
 }
 
 impl Querier {
-    /// Whether some batch has retried without any reply, and no batch had a reply during the
-    /// timeout before that retry. A batch that was open when the silence began stays open for
-    /// seconds, so its earlier replies must not count.
+    /// Whether some sweep has long gone without a receipt, and no other sweep has had one since.
     pub fn hears_nobody(&self) -> bool {
-        let heard_at = self.batches.iter().filter_map(|batch| batch.heard_at).max();
-        let mut retries = self.batches.iter().filter_map(Batch::unanswered_retry_at);
-        retries.any(|at| heard_at.is_none_or(|heard_at| heard_at + self.rtt.timeout() <= at))
+        self.sweeps.iter().filter(|it| !it.has_heard_anybody()).any(|sweep| {
+            sweep.wake_at() - self.fleet.heard_at.max(sweep.started_at) > 2 * TUNING.initial_rtt
+        })
     }
 
     pub fn last_heard(&self) -> &LastHeard {
@@ -49,31 +57,38 @@ impl Querier {
 
     pub fn health(&self) -> Health {
         let registry = &self.topology.registry;
-        let Accusations { proofs, suspected } =
-            Accusations::new(&self.topology, &self.fleet, &[], &[&self.fleet.unheard_stores]);
+        let Accusations { proofs, suspected } = Accusations::new(&self.topology, &self.fleet, &[]);
         let stores =
             self.fleet.unheard_stores.iter().filter_map(|(it, _)| registry.stores.get(it.index()));
-        let named = |&(store, hosts): &(StoreId, u32)| {
-            Some((registry.stores.get(store.index())?.name.clone(), hosts))
+        let flow = |(store, parts): (_, std::ops::Range<usize>)| {
+            let parts = Vec::from_iter(
+                self.topology.parts[parts].iter().map(|it| self.fleet.learned(it.id)),
+            );
+            let Learned { round_trip, readings, .. } =
+                *parts.iter().max_by_key(|it| it.round_trip)?;
+            let flow = FlowHealth {
+                round_trip: round_trip?,
+                waited_for: self.fleet.waited_for.get(&store).copied().unwrap_or(0),
+                lan_hosts: parts.iter().map(|it| u32::from(it.readings.over_lan)).sum(),
+                loss: f64::from(readings.loss_percent.min(100)) / 100.0,
+                budget_kbit_s: readings.budget_kbit_s.into(),
+            };
+            Some((registry.stores[store.index()].name.clone(), flow))
         };
         Health {
             unheard_hosts: self.fleet.unheard_hosts,
-            lan_hosts: self.fleet.lan_stores.iter().filter_map(named).collect(),
+            flows: self.topology.stores().filter_map(flow).collect(),
             unheard_stores: stores.map(|store| store.name.clone()).collect(),
             named_relays: NamedRelay::list(registry, proofs, &suspected),
         }
     }
 
-    pub fn controllers(&self) -> Controllers {
-        Controllers {
-            smoothed_rtt: self.rtt.smoothed(),
-            min_rtt: self.rtt.min(),
-            queueing: self.pacer.queueing,
-            trip_loss: self.fleet.trip_loss.0,
-            rate_limit: self.pacer.rate_limit,
-            spread: self.pacer.spread(self.topology.hosts.len()),
-            sweeps_started: self.first_trip.next_serial.number,
-            open_batches: self.open_batches(),
+    pub fn load(&self) -> Load {
+        Load {
+            sweep_time: self.schedule.sweep_time(),
+            patience: self.fleet.patience.for_fleet_of(self.topology.hosts.len()),
+            sweeps_started: self.next_serial.number,
+            open_sweeps: self.sweeps.len(),
             waiting_questions: self.queue.len(),
         }
     }

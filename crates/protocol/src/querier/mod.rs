@@ -1,22 +1,20 @@
-//! The querier's state machine. It queues questions, starts them in batches, drives each batch
-//! through its trips, and remembers what the batches showed about the fleet.
+//! The querier's state machine. It queues questions, puts them to the fleet in sweeps, and remembers
+//! what the sweeps showed about the fleet.
 //!
-//! `wake` is the main loop. `schedule` starts a batch, `first_trip` sends its first orders, `batch`
-//! runs its later trips, and `answer` emits each result as an [`Event::Collected`].
+//! `wake` is the main loop. `schedule` starts a sweep, `sweep` runs its flows, and `answer` emits
+//! each result as an [`Event::Collected`].
 
-mod batch;
 mod blame;
 mod coverage;
-mod first_trip;
 mod fleet_state;
 mod health;
-mod pacer;
+mod patience;
 mod pings;
 mod queue;
 mod schedule;
 mod scope;
+mod sweep;
 mod topology;
-mod trip_loss;
 
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -25,27 +23,25 @@ use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId};
 use tallyproof_sketch::{AskOptions, Proof, Serial, Statement};
 
 use self::{
-    batch::{Batch, LINGER, Outcome},
-    blame::{Accusations, withheld_stores},
-    first_trip::FirstTrip,
+    blame::Accusations,
     fleet_state::FleetState,
-    pacer::Pacer,
     pings::Pings,
     queue::{Queue, Request},
+    schedule::Schedule,
+    sweep::OpenSweep,
 };
 pub use self::{
     blame::EarlierMatches,
     coverage::Collected,
     fleet_state::LastHeard,
-    health::{Controllers, Health},
+    health::{FlowHealth, Health, Load},
     queue::Ticket,
     topology::Topology,
 };
 use crate::{
     Node, Outbox, Time,
-    rtt::RttEstimator,
     tuning::TUNING,
-    wire::{Announcement, Down, Frame, IndicatorHint, Kind, Sweep},
+    wire::{Announcement, Down, Frame, IndicatorHint, Kind, Sweep, Up},
 };
 
 pub struct Querier {
@@ -53,12 +49,11 @@ pub struct Querier {
     topology: Arc<Topology>,
     queue: Queue,
     /// Oldest first.
-    batches: Vec<Batch>,
-    first_trip: FirstTrip,
+    sweeps: Vec<OpenSweep>,
+    next_serial: Serial,
+    schedule: Schedule,
     fleet: FleetState,
     earlier: EarlierMatches,
-    rtt: RttEstimator,
-    pacer: Pacer,
     /// When the next idle sweep is due, and then one instant on both the monotonic and the Unix
     /// clock, for dating that sweep. `None` if idle sweeps are off.
     idle_sweep: Option<(Time, (Time, u64))>,
@@ -72,7 +67,7 @@ pub enum Event {
     Refused(Ticket),
     /// Proof against a relay that is not yet in quarantine.
     Proven(Proof),
-    /// A batch that began at this time heard these hosts, which had given notice of being off.
+    /// A sweep that began at this time heard these hosts, which had given notice of being off.
     BackOn(Time, Vec<AgentId>),
 }
 
@@ -84,21 +79,17 @@ impl Querier {
     /// `seed` must be secret and never used before: nonces and the keys of ranks are drawn from it.
     pub fn new(id: QuerierId, topology: Arc<Topology>, seed: [u8; 32]) -> Self {
         let mut rng = StdRng::from_seed(seed);
-        let pings = Pings::new(&seed);
+        let mut fleet = FleetState::default();
+        fleet.pings = Pings::new(&seed);
         Self {
-            first_trip: FirstTrip::new(Serial {
-                querier: id,
-                boot: Bytes(rng.random()),
-                number: 0,
-            }),
+            next_serial: Serial { querier: id, boot: Bytes(rng.random()), number: 0 },
+            schedule: Schedule::default(),
             next_ticket: Ticket(rng.random::<u32>().into()),
             topology,
             queue: Queue::default(),
-            batches: Vec::new(),
-            fleet: FleetState { pings, ..FleetState::default() },
+            sweeps: Vec::new(),
+            fleet,
             earlier: EarlierMatches::default(),
-            rtt: RttEstimator::default(),
-            pacer: Pacer::new(),
             idle_sweep: None,
             events: VecDeque::new(),
             rng,
@@ -115,7 +106,7 @@ impl Querier {
         options: AskOptions,
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
-        if self.room(now) == 0 || !Sweep::can_carry(&[options.wording(expression)], 1) {
+        if self.room(now) == 0 || !Sweep::can_carry(&[options.wording(expression)]) {
             return Err(Overloaded);
         }
         let (ticket, deadline) = (self.next_ticket, now + budget.min(TUNING.sweep_lifetime));
@@ -135,7 +126,7 @@ impl Querier {
     /// Answers the open questions with what has arrived so far, and refuses the queued questions.
     pub fn cut_short(&mut self, now: Time) {
         self.events.extend(self.queue.take_all().map(Event::Refused));
-        for query in self.batches.iter_mut().flat_map(|batch| &mut batch.queries) {
+        for query in self.sweeps.iter_mut().flat_map(|sweep| &mut sweep.queries) {
             query.request.deadline = query.request.deadline.min(now);
         }
     }
@@ -147,7 +138,7 @@ impl Querier {
     /// Turns idle sweeps on or off. One querier should run them, so that unheard stores are noticed
     /// while nobody is asking, and so that agents know that their links work.
     pub fn set_watching(&mut self, now: Time, unix_ms: u64, is_watching: bool) {
-        let due = self.idle_sweep.map_or(now + TUNING.max_trip_wait * 2, |(due, _)| due);
+        let due = self.idle_sweep.map_or(now + TUNING.longest_outage, |(due, _)| due);
         self.idle_sweep = is_watching.then_some((due, (now, unix_ms)));
     }
 
@@ -157,11 +148,11 @@ impl Querier {
         for (id, relay) in self.topology.registry.serving().filter(|(_, it)| it.parents.is_empty())
         {
             let Some(key) = self.topology.relay_key(id) else { continue };
-            out.write(relay.address, TUNING.copies.single_route, |buffer| {
+            out.write(relay.address, 2 * TUNING.copies, |buffer| {
                 key.write(
                     buffer,
                     Kind::FromQuerier,
-                    self.first_trip.next_serial.querier.0.into(),
+                    self.next_serial.querier.0.into(),
                     &message,
                     &[],
                 );
@@ -169,7 +160,7 @@ impl Querier {
         }
     }
 
-    /// Batches in progress finish under the version that they began with.
+    /// Sweeps in progress finish under the version that they began with.
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         self.topology = topology;
     }
@@ -192,13 +183,13 @@ impl Querier {
         self.fleet.absences.switched_off = agents;
     }
 
-    /// The hosts that have for long been neither heard nor checked in. Later batches count those
+    /// The hosts that have for long been neither heard nor checked in. Later sweeps count those
     /// that they do not hear as away, and not as unheard.
     pub fn set_away(&mut self, agents: Arc<Vec<AgentId>>) {
         self.fleet.absences.away = agents;
     }
 
-    /// The hosts that have checked in since they fell silent. Later batches list those that are
+    /// The hosts that have checked in since they fell silent. Later sweeps list those that are
     /// still unheard as cut off.
     pub fn set_cut_off(&mut self, agents: Arc<Vec<AgentId>>) {
         self.fleet.absences.cut_off = agents;
@@ -210,6 +201,8 @@ impl Querier {
         self.learn_matches(unix_ms, saved);
         if self.fleet.last_heard.swept_at < Some(unix_ms) {
             self.fleet.last_heard.update(unix_ms, saved.registry_version, saved.hosts.silent());
+            let unheard = self.topology.seats_of(saved.hosts.unheard.iter());
+            self.fleet.miss(&self.topology, unheard.into_iter());
         }
     }
 
@@ -219,90 +212,72 @@ impl Querier {
         self.earlier.remember_saved(unix_ms, saved);
     }
 
-    /// Wakes the batch, and learns from it when it finishes or closes. Returns false once the batch
-    /// can be dropped.
-    fn advance(&mut self, now: Time, batch: &mut Batch, out: &mut Outbox) -> bool {
-        let known = batch.reports.proofs.len();
-        let outcome =
-            batch.wake(now, &self.fleet, (&mut self.rtt, &mut self.pacer), &mut self.rng, out);
-        self.events.extend(batch.reports.proofs[known..].iter().cloned().map(Event::Proven));
-        match outcome {
-            None => {}
-            Some(Outcome::Finished { lateness }) => {
-                self.fleet.update(batch, &mut self.rng);
-                self.answer(now, batch, Time::NEVER);
-                lateness
-                    .into_iter()
-                    .for_each(|lateness| self.pacer.update(now, batch.started_at, lateness));
-            }
-            Some(Outcome::Closed) => {
-                let answered = batch.answered_requests();
-                let requests: Vec<_> = answered.iter().map(|it| (it.agent, &it.route)).collect();
-                // By Markov's inequality, at most this share of replies is delayed by more than
-                // `LINGER`.
-                let late = self.pacer.queueing.div_duration_f64(LINGER);
-                self.fleet.droppers.update(now, &requests, &batch.reports.delivered, late);
-                let (lost, relays) = batch.reports.trip_loss(&answered);
-                self.fleet.trip_loss.update(lost, relays);
-                self.fleet.note_late_receipts(batch);
-                let back_on = batch.back_on();
-                self.events.extend(
-                    (!back_on.is_empty()).then_some(Event::BackOn(batch.started_at, back_on)),
-                );
-                return false;
+    /// Runs the sweep, answers its queries that are ready or out of time, and learns from it.
+    /// Returns false once it can be dropped.
+    fn advance(&mut self, now: Time, sweep: &mut OpenSweep, out: &mut Outbox) -> bool {
+        let known = sweep.reports.proofs.len();
+        sweep.tick(now, &self.fleet, &mut self.rng, out);
+        self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
+        self.schedule.follow(now, sweep);
+        if sweep.awaited().is_empty() && !std::mem::replace(&mut sweep.is_accounted, true) {
+            self.fleet.account(sweep);
+        }
+        for index in 0..sweep.queries.len() {
+            let query = &sweep.queries[index];
+            if !query.is_answered && (query.request.deadline <= now || sweep.is_ready(now, index)) {
+                self.answer(now, sweep, index);
             }
         }
-        true
-    }
-
-    /// Answers the batch's queries whose deadline is no later than `until`. To answer a query
-    /// early, other code moves its deadline forward to the present.
-    fn answer(&mut self, now: Time, batch: &mut Batch, until: Time) {
-        let Batch { queries, receipts, reports, is_complete, trips, .. } = batch;
-        for query in queries.iter_mut().filter(|it| !it.is_answered && it.request.deadline <= until)
-        {
-            query.is_answered = true;
-            let Some(ticket) = query.request.ticket else { continue };
-            // Relays could stall another query, and hide from this query the matches that the
-            // stalled one has revealed. So remember the matches of all open queries first.
-            for Batch { queries, receipts, .. } in &mut self.batches {
-                for open in queries.iter_mut().filter(|it| it.has_shown_more) {
-                    self.earlier.remember_open(open, Vec::new(), receipts);
-                }
-            }
-            let (asked, sampled) = query.result(now, receipts);
-            let withheld_matches = sampled.withheld();
-            let mut collected =
-                Collected::new(asked, sampled, Arc::clone(receipts), self.earlier.clone());
-            if *is_complete {
-                // A batch that other queries keep open has yet to update the fleet's state.
-                self.fleet.unheard_stores = receipts.unheard_stores();
-            }
-            // If time ran out before every relay had been asked, a store says nothing of its relays.
-            let withheld = withheld_stores(&receipts.topology, query);
-            let stores = [&self.fleet.unheard_stores[..], &withheld];
-            let stores = if *is_complete { &stores[..] } else { &[] };
-            (collected.proofs, collected.suspected_relays) =
-                Accusations::new(&receipts.topology, &self.fleet, &reports.proofs, stores)
-                    .for_evidence(&receipts.topology.registry);
-            (collected.complete, collected.trips) = (*is_complete, *trips);
-            self.earlier.remember_open(query, withheld_matches, receipts);
-            self.events.push_back(Event::Collected(ticket, Box::new(collected)));
+        if !sweep.is_over(now) {
+            return true;
         }
+        self.fleet.patience.update(sweep.lateness(), sweep.receipts.topology.hosts.len());
+        self.fleet.droppers.update(now, sweep, &self.fleet.quarantined);
+        self.fleet.note_late_receipts(sweep);
+        let back_on = sweep.back_on();
+        self.events
+            .extend((!back_on.is_empty()).then_some(Event::BackOn(sweep.started_at, back_on)));
+        false
     }
 
-    /// Authenticates a datagram from a top relay, and hands its replies to the batches in that
-    /// sweep.
+    fn answer(&mut self, now: Time, sweep: &mut OpenSweep, index: usize) {
+        sweep.queries[index].is_answered = true;
+        let Some(ticket) = sweep.queries[index].request.ticket else { return };
+        // Relays could stall another query, and hide from this query the matches that the stalled
+        // one has revealed. So remember the matches of all open queries first.
+        for OpenSweep { queries, receipts, .. } in &mut self.sweeps {
+            for open in queries.iter_mut().filter(|it| it.has_shown_more) {
+                self.earlier.remember_open(open, Vec::new(), receipts);
+            }
+        }
+        let (query, topology) = (&sweep.queries[index], &sweep.receipts.topology);
+        let complete = sweep.is_complete(now, index);
+        let (asked, sampled) = query.result(now, &sweep.receipts, complete);
+        let withheld = sampled.withheld();
+        let mut collected =
+            Collected::new(asked, sampled, Arc::clone(&sweep.receipts), self.earlier.clone());
+        collected.complete = complete;
+        collected.parts_not_awaited =
+            sweep.awaited().iter().copied().filter(|&it| !query.waits_for(it)).collect();
+        (collected.proofs, collected.suspected_relays) =
+            Accusations::new(topology, &self.fleet, &sweep.reports.proofs)
+                .for_evidence(&topology.registry);
+        if let Some(store) = sweep.slowest_store(query) {
+            *self.fleet.waited_for.entry(store).or_default() += 1;
+        }
+        self.earlier.remember_open(&mut sweep.queries[index], withheld, &sweep.receipts);
+        self.events.push_back(Event::Collected(ticket, Box::new(collected)));
+    }
+
+    /// Authenticates a datagram from a top relay, and hands its replies to their sweep.
     fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
-        let (top, sweep) = (RelayId(frame.id), frame.peek()?);
-        let mut batches =
-            self.batches.iter_mut().filter(|it| it.wants(sweep, &frame.mac)).peekable();
+        let (top, id) = (RelayId(frame.id), frame.peek()?);
+        let sweep = self.sweeps.iter_mut().find(|it| it.signed.id() == id)?;
         let is_top = self.topology.registry.relays.get(top.index())?.parents.is_empty();
-        (is_top && batches.peek().is_some() && !self.fleet.quarantined.contains_key(&top))
-            .then_some(())?;
-        // A batch keeps the keys that it began with.
-        let up = batches.peek()?.receipts.topology.relay_key(top)?.open(frame)?;
-        batches.for_each(|batch| batch.take(now, top, frame.mac, &up));
+        (is_top && !self.fleet.quarantined.contains_key(&top)).then_some(())?;
+        // A sweep keeps the keys that it began with.
+        let Up { replies, .. } = sweep.receipts.topology.relay_key(top)?.open(frame)?;
+        sweep.take(now, top, replies.into_owned(), &mut self.fleet);
         self.fleet.pings.heard(top);
         Some(())
     }
@@ -319,33 +294,22 @@ impl Node for Querier {
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         while self.wake_at().is_some_and(|due| due <= now) {
-            let late = self.queue.take_late(now, self.time_needed());
-            self.events.extend(late.map(Event::Refused));
+            self.events
+                .extend(self.queue.take_late(now, schedule::time_needed()).map(Event::Refused));
             if self.next_start().is_some_and(|start| start <= now) {
-                self.start_batch(now);
+                self.start_sweep(now);
             }
-            self.first_trip.send(
-                now,
-                &mut self.batches,
-                (&self.fleet, &self.pacer, &self.rtt),
-                &mut self.rng,
-                out,
-            );
-            for _ in 0..self.batches.len() {
-                let mut batch = self.batches.remove(0);
-                let is_kept = batch.wake_at() > now || self.advance(now, &mut batch, out);
-                self.answer(now, &mut batch, now);
-                self.batches.extend(is_kept.then_some(batch));
+            for _ in 0..self.sweeps.len() {
+                let mut sweep = self.sweeps.remove(0);
+                let is_kept = sweep.wake_at() > now || self.advance(now, &mut sweep, out);
+                self.sweeps.extend(is_kept.then_some(sweep));
             }
         }
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let unanswered = self.batches.iter().flat_map(Batch::unanswered);
-        (self.batches.iter().map(Batch::wake_at))
-            .chain(unanswered.map(|query| query.request.deadline))
-            .chain(self.on_first_trip().next().map(|_| self.first_trip.due()))
-            .chain(self.queue.next_late(self.time_needed()))
+        (self.sweeps.iter().map(OpenSweep::wake_at))
+            .chain(self.queue.next_late(schedule::time_needed()))
             .chain(self.next_start())
             .min()
     }

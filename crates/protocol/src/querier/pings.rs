@@ -77,7 +77,7 @@ impl Querier {
     /// it at a steady rate, which decides how soon a loss is noticed.
     pub fn ping(&mut self, out: &mut Outbox) {
         let hears_nobody = self.hears_nobody();
-        let (pings, own) = (&mut self.fleet.pings, self.first_trip.next_serial.querier);
+        let (pings, own) = (&mut self.fleet.pings, self.next_serial.querier);
         let before = pings.sent;
         pings.sent += 1;
         pings.while_silent = if hears_nobody { pings.while_silent + 1 } else { 0 };

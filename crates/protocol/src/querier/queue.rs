@@ -50,20 +50,15 @@ impl Queue {
         self.0.len()
     }
 
-    /// How many queued questions fit into a sweep that already carries `asked`, and that would then
-    /// have `batches` batches.
-    pub fn fitting(&self, asked: Vec<Wording<'_>>, batches: usize) -> usize {
-        fitting(&self.0, asked, batches)
-    }
-
-    pub fn take(&mut self, count: usize) -> Vec<Request> {
-        self.0.drain(..count).collect()
+    /// Takes as many of the oldest questions as fit into one sweep.
+    pub fn take(&mut self) -> Vec<Request> {
+        self.0.drain(..fitting(&self.0)).collect()
     }
 
     /// About how many more questions this many sweeps could carry. Long ones fill a sweep sooner.
     pub fn room(&self, mut sweeps: usize) -> usize {
         let mut rest = &self.0[..];
-        while let size = fitting(rest, Vec::new(), 1)
+        while let size = fitting(rest)
             && size < rest.len()
             && sweeps > 0
         {
@@ -86,10 +81,11 @@ impl Queue {
     }
 }
 
-fn fitting<'a>(requests: &'a [Request], mut asked: Vec<Wording<'a>>, batches: usize) -> usize {
+fn fitting<'a>(requests: &'a [Request]) -> usize {
+    let mut asked = Vec::new();
     let fits = |request: &&'a Request| {
         asked.push(request.wording());
-        Sweep::can_carry(&asked, batches)
+        Sweep::can_carry(&asked)
     };
     requests.iter().take_while(fits).count()
 }

@@ -1,96 +1,104 @@
-//! Decides when the queued questions start as a batch, and how many more the queue can take.
+//! Decides when the queued questions start as a sweep, and how many more the queue can take.
+//!
+//! This is the one limit on the whole fleet. Sweeps start as far apart as the median part takes to
+//! bring all its receipts, which no few stores can change. The questions in between share a sweep.
 
 use std::{sync::Arc, time::Duration};
 
 use rand::RngExt;
 use tallyproof_sketch::AskOptions;
 
-use super::{Querier, batch::Batch, queue::Request};
+use super::{Querier, queue::Request, sweep::OpenSweep};
 use crate::{Time, tuning::TUNING};
 
 /// The question that is asked when the fleet is idle. Relays cannot tell it from a real question
 /// that no host matches.
 const IDLE_QUESTION: &str = "false";
 
-/// A question is accepted only if its batch is expected to start within this time.
-const MAX_QUEUE_WAIT: Duration = Duration::from_millis(2000);
+/// A question is accepted only if its sweep is expected to start within this time.
+const MAX_QUEUE_WAIT: Duration = Duration::from_millis(1600);
+
+pub struct Schedule {
+    sweep_time: Duration,
+    /// When the sweeps so far would have had their time, if they had run one after another.
+    free_at: Time,
+    /// The serial numbers of the sweeps that have yet to hear most parts.
+    busy: Vec<u32>,
+}
+
+impl Default for Schedule {
+    fn default() -> Self {
+        Self { sweep_time: TUNING.initial_rtt, free_at: Time::default(), busy: Vec::new() }
+    }
+}
+
+impl Schedule {
+    pub fn sweep_time(&self) -> Duration {
+        self.sweep_time
+    }
+
+    /// Call it after each tick of a sweep.
+    pub fn follow(&mut self, now: Time, sweep: &OpenSweep) {
+        let at = self.busy.iter().position(|&it| it == sweep.signed.sweep.serial.number);
+        if let Some(at) = at.filter(|_| !sweep.is_busy(now) || sweep.is_over(now)) {
+            self.busy.remove(at);
+            self.sweep_time = (self.sweep_time * 3 + (now - sweep.started_at)) / 4;
+        }
+    }
+
+    /// A sweep may start one sweep's time early, so that a question seldom waits on a quiet fleet.
+    fn next_start(&self) -> Option<Time> {
+        let early = self.sweep_time.as_micros() as u64;
+        (self.busy.len() < 2).then_some(Time { micros: self.free_at.micros.saturating_sub(early) })
+    }
+}
+
+/// How long a sweep needs, with some slack. One that ran out of time would look like an attack.
+pub fn time_needed() -> Duration {
+    TUNING.longest_outage + 5 * TUNING.initial_rtt
+}
 
 impl Querier {
     /// About how many more questions could be started in time.
     pub fn room(&self, now: Time) -> usize {
-        let left = MAX_QUEUE_WAIT.saturating_sub(self.pacer.next_start() - now);
-        let by_window = 3 * self.rtt.timeout() / TUNING.max_open_batches as u32;
-        let gap = self.pacer.sustained_gap(self.topology.hosts.len()).max(by_window);
+        let left = MAX_QUEUE_WAIT.saturating_sub(self.schedule.free_at - now);
+        let gap = self.schedule.sweep_time().max(TUNING.initial_rtt);
         self.queue.room(1 + left.div_duration_f64(gap) as usize)
     }
 
-    pub(super) fn open_batches(&self) -> usize {
-        self.batches.iter().filter(|batch| batch.is_collecting()).count()
-    }
-
-    /// The batches whose first trip still has parts to ask.
-    pub(super) fn on_first_trip(&self) -> impl Iterator<Item = &Batch> {
-        self.batches.iter().filter(|batch| batch.unasked > 0)
-    }
-
-    /// How many queued questions fit into the sweep that is being sent, or into a new sweep if
-    /// there is none. A sweep has one topology, so nothing joins it after the topology has changed.
-    fn joiners(&self) -> usize {
-        let asked =
-            self.on_first_trip().flat_map(|batch| &batch.queries).map(|it| it.request.wording());
-        let is_current =
-            self.on_first_trip().all(|it| Arc::ptr_eq(&it.receipts.topology, &self.topology));
-        if is_current {
-            self.queue.fitting(asked.collect(), self.on_first_trip().count() + 1)
-        } else {
-            0
-        }
-    }
-
-    /// When the next batch should start. `None` if there is nothing to ask, or if too many batches
-    /// or queries are open.
+    /// When the next sweep should start. `None` if there is nothing to ask, or the fleet is busy.
     pub(super) fn next_start(&self) -> Option<Time> {
-        let idle_at =
-            self.idle_sweep.map(|(due, _)| due).filter(|_| self.on_first_trip().next().is_none());
-        let wanted = if self.joiners() > 0 { Some(Time::default()) } else { idle_at };
-        let busy: usize = self.batches.iter().map(Batch::busy_queries).sum();
-        let has_room =
-            self.open_batches() < TUNING.max_open_batches && busy <= TUNING.max_busy_queries;
-        wanted.filter(|_| has_room).map(|at| at.max(self.pacer.next_start()))
+        let idle_at = self.idle_sweep.map(|(due, _)| due);
+        let wanted = if self.queue.len() > 0 { Some(Time::default()) } else { idle_at };
+        Some(wanted?.max(self.schedule.next_start()?))
     }
 
-    /// How long a batch needs, with some slack. A batch that ran out of time would look like an
-    /// attack.
-    pub(super) fn time_needed(&self) -> Duration {
-        self.pacer.spread(self.topology.hosts.len()) + self.pacer.queueing + 3 * self.rtt.timeout()
-    }
-
-    pub(super) fn start_batch(&mut self, now: Time) {
-        let mut requests = self.queue.take(self.joiners());
-        if let Some((due, (asked_at, unix_ms))) = self.idle_sweep.as_mut() {
+    pub(super) fn start_sweep(&mut self, now: Time) {
+        let mut requests = self.queue.take();
+        if let Some((due, (asked_at, unix_ms))) = self.idle_sweep {
             // The interval is random, so that relays cannot recognise an idle sweep by its timing.
-            *due = now + TUNING.idle_sweep_every.mul_f64(self.rng.random_range(0.7..1.3));
-            let (expression, deadline) =
-                (IDLE_QUESTION.into(), now + TUNING.sweep_lifetime * 3 / 4);
+            let next = now + TUNING.idle_sweep_every.mul_f64(self.rng.random_range(0.7..1.3));
+            self.idle_sweep = Some((next, (asked_at, unix_ms)));
             let idle = Request {
                 ticket: None,
-                expression,
+                expression: IDLE_QUESTION.into(),
                 options: AskOptions::default(),
-                asked_at: *asked_at,
-                unix_ms: *unix_ms,
-                deadline,
+                asked_at: now,
+                unix_ms: unix_ms + (now - asked_at).as_millis() as u64,
+                deadline: now + TUNING.sweep_lifetime * 3 / 4,
             };
-            requests.extend(requests.is_empty().then_some(idle));
+            requests.extend((requests.is_empty() && due <= now).then_some(idle));
         }
-        let (topology, hosts) = (Arc::clone(&self.topology), self.topology.hosts.len());
-        let shared = self.on_first_trip().map(|batch| batch.unasked).max().unwrap_or(0);
-        self.pacer.start(now, hosts, 1.0 - shared as f64 / topology.parts.len().max(1) as f64);
-        let queries = (self.first_trip.next_serial, requests);
-        if shared == 0 {
-            self.first_trip.restart(now, &topology, &mut self.rng);
-        }
-        let mut batch = Batch::new(now, queries, topology, &self.fleet, &mut self.rng);
-        batch.watched = self.earlier.spoiled().take(TUNING.few_hosts).collect();
-        self.batches.push(batch);
+        let (serial, topology) = (self.next_serial, Arc::clone(&self.topology));
+        self.next_serial.number += 1;
+        self.schedule.free_at = self.schedule.free_at.max(now) + self.schedule.sweep_time();
+        self.schedule.busy.push(serial.number);
+        self.sweeps.push(OpenSweep::new(
+            now,
+            (serial, requests),
+            topology,
+            &self.fleet,
+            &mut self.rng,
+        ));
     }
 }

@@ -85,11 +85,6 @@ impl Topology {
         Self { members, parts, hosts, places, routes, relay_keys, registry, key: fleet.clone() }
     }
 
-    /// About how many hosts may be unheard before an answer is suspect.
-    pub(super) fn tolerated(&self) -> usize {
-        (self.hosts.len() as f64 * self.registry.settings.tolerance()) as usize
-    }
-
     pub(super) fn place(&self, agent: AgentId) -> Option<Place> {
         *self.places.get(agent.index())?
     }
@@ -100,10 +95,13 @@ impl Topology {
         part.first + part.seats.position(place.seat)
     }
 
+    /// The seat must be one of the part's.
+    pub(super) fn host(&self, part: usize, seat: u8) -> &(AgentId, ReceiptKey) {
+        &self.hosts[self.host_index(Place { part: part as u32, seat })]
+    }
+
     pub(super) fn agents(&self, part: usize, seats: Seats) -> impl Iterator<Item = AgentId> {
-        seats
-            .iter()
-            .map(move |seat| self.hosts[self.host_index(Place { part: part as u32, seat })].0)
+        seats.iter().map(move |seat| self.host(part, seat).0)
     }
 
     /// The seats of these agents, by part. Agents that are not members are left out.

@@ -1,19 +1,19 @@
 //! The relay: passes the querier's orders down their routes, carries out those that end here, and
 //! passes the replies back up. It holds no secret but its own key, and decides nothing.
 
+mod budget;
 mod job;
 mod neighbours;
+mod receipts;
 mod stores;
 mod sweep;
+mod witnesses;
 
 use std::{collections::VecDeque, net::SocketAddr};
 
-use rand::{SeedableRng, rngs::SmallRng};
 use tallyproof_registry::{AgentId, RelayId, RelayView, SecretKey};
-use tallyproof_sketch::Witness;
 
 pub use self::stores::Contact;
-pub(crate) use self::sweep::copies;
 use self::{
     job::{Context, Job},
     neighbours::Neighbours,
@@ -23,7 +23,6 @@ use self::{
 use crate::{
     Node, Outbox, Time,
     replay_window::{ReplayWindow, least_needed},
-    rtt::RttEstimator,
     tuning::TUNING,
     wire::{Announcement, Down, Frame, FromAgent, Kind, Order, SignedSweep, SweepId, Up, fits},
 };
@@ -42,30 +41,25 @@ pub struct Relay {
     /// Oldest first.
     sweeps: VecDeque<RelayedSweep>,
     seen: ReplayWindow<1024>,
-    /// The round trip to its agents.
-    rtt: RttEstimator,
     /// The newest versions of the registry that a querier has announced, and has used in a sweep.
     announced_version: u32,
     used_version: u32,
     /// Whether the agents still have to be told that the fleet's keys have changed.
     has_new_keys: bool,
     saw_unknown_key: bool,
-    rng: SmallRng,
 }
 
 impl Relay {
-    pub fn new(key: SecretKey, view: RelayView, now: Time) -> Self {
+    pub fn new(key: SecretKey, view: RelayView) -> Self {
         let mut stores = Stores::default();
         stores.update(&view);
         Self {
-            rng: SmallRng::seed_from_u64(now.micros ^ u64::from(view.relay.0) << 32),
             neighbours: Neighbours::new(&key, &view),
             key,
             view,
             stores,
             sweeps: VecDeque::new(),
             seen: ReplayWindow::default(),
-            rtt: RttEstimator::default(),
             announced_version: 0,
             used_version: 0,
             has_new_keys: false,
@@ -188,27 +182,23 @@ impl Relay {
                 && seen.insert(order.mac)
         });
         let (own_orders, others) = orders.into_iter().partition(ends_here);
-        sweep.pass_down(now, (sender, own), others, &self.neighbours, out);
-        own_orders.into_iter().for_each(|order| _ = self.carry_out(now, at, order, out));
+        sweep.pass_down((sender, own), others, &self.neighbours, out);
+        own_orders.into_iter().for_each(|order| _ = self.carry_out(now, at, order));
     }
 
-    /// The same task often comes over several routes, and is carried out once for them all.
-    fn carry_out(&mut self, now: Time, at: usize, order: Order, out: &mut Outbox) -> Option<()> {
-        let (relay, sweep, Order { route, task, .. }) =
-            (self.view.relay, &mut self.sweeps[at], order);
-        let trip = task.trip;
-        let job = match sweep.jobs.iter().position(|job| job.task == task) {
+    /// Brings the part's job up to date. The querier still lacks what the order lists, so whatever
+    /// the job has of that goes up again, over the order's route.
+    fn carry_out(&mut self, now: Time, at: usize, order: Order) -> Option<()> {
+        let (sweep, Order { route, task, .. }) = (&mut self.sweeps[at], order);
+        let (part, budget) = self.stores.part(task.part)?;
+        let cx =
+            Context { now, key: &self.key, view: &self.view, sweep: &sweep.signed, part, budget };
+        let job = match sweep.jobs.iter().position(|job| job.is_for(&task)) {
             Some(known) => &mut sweep.jobs[known],
-            None => {
-                let part = self.stores.part(task.part)?;
-                let cx =
-                    Context { view: &self.view, sweep: &sweep.signed, part, rtt: &mut self.rtt };
-                sweep.jobs.push_mut(Job::start(now, task, &cx, &mut self.rng, out))
-            }
+            None => sweep.jobs.push_mut(Job::new(&task, &cx)),
         };
-        job.routes.push(route.clone());
-        let so_far = job.reported.clone();
-        sweep.report(now, relay, trip, &[route], &so_far);
+        let replies = job.take_order(route, task, &cx);
+        sweep.report(now, self.view.relay, replies);
         sweep.set_timer();
         Some(())
     }
@@ -218,7 +208,7 @@ impl Relay {
         self.announced_version = announcement.registry_version;
         let message = Down::Announcement(announcement);
         for child in self.neighbours.children() {
-            out.write(child.address, TUNING.copies.several_routes, |buffer| {
+            out.write(child.address, TUNING.copies, |buffer| {
                 child.key.write(buffer, Kind::FromParent, self.view.relay.0, &message, &[]);
             });
         }
@@ -249,48 +239,24 @@ impl Relay {
     ) -> Option<()> {
         let agent = AgentId(frame.id);
         let ((part, seat), link) = self.stores.link(agent)?;
-        (link.last_mac.get() != frame.mac).then_some(())?;
         let key = link.derive_key(&self.key, &self.view)?;
         let message = key.open(frame)?;
         let id = match message {
             FromAgent::Hello { keepalive_s, segment } => {
-                link.contact = Some(Contact { address: from, segment });
+                link.take_hello(now, Contact { address: from, segment }, keepalive_s);
                 return link.welcome(now, &self.view, keepalive_s, out);
             }
             FromAgent::Receipt { sweep, .. }
             | FromAgent::Collected { sweep, .. }
             | FromAgent::Witness { sweep, .. } => sweep,
         };
-        link.last_mac.set(frame.mac);
 
         let at = find(&self.sweeps, id)?;
         let RelayedSweep { signed, jobs, .. } = &mut self.sweeps[at];
-        let jobs = jobs.iter_mut().filter(|job| job.task.part == part);
-        let mut cx = Context {
-            view: &self.view,
-            sweep: signed,
-            part: self.stores.part(part)?,
-            rtt: &mut self.rtt,
-        };
-        match message {
-            FromAgent::Hello { .. } => {}
-            FromAgent::Receipt { receipt, .. } => {
-                jobs.for_each(|job| job.take_receipt(now, seat, receipt, &mut cx));
-            }
-            FromAgent::Collected { receipts, .. } => {
-                jobs.for_each(|job| job.take_collected(now, seat, &receipts, &mut cx, out));
-            }
-            FromAgent::Witness { query, seal, signature, .. } => {
-                // Verify the witness before signing a report on it, so that an agent cannot frame
-                // the relay.
-                let (witness, agent_key) =
-                    (Witness { agent, seal, signature }, self.view.agent_key(agent)?);
-                for job in jobs.filter(|job| job.wants_witness(query, seat)) {
-                    let checked = witness.check(&signed.query(query)?.digest(), &agent_key);
-                    job.take_witness(now, (query, seat), checked, &mut cx);
-                }
-            }
-        }
+        let jobs = jobs.iter_mut().filter(|job| job.part == part);
+        let (part, budget) = self.stores.part(part)?;
+        let mut cx = Context { now, key: &self.key, view: &self.view, sweep: signed, part, budget };
+        jobs.for_each(|job| job.take_reply(seat, &message, &mut cx));
         self.sweeps[at].set_timer();
         Some(())
     }
@@ -316,33 +282,29 @@ impl Node for Relay {
         if std::mem::take(&mut self.has_new_keys) {
             self.stores.welcome_all(now, &self.view, out);
         }
-        self.sweeps.iter_mut().for_each(|sweep| sweep.late_copies.send(now, out));
         let relay = self.view.relay;
         let is_due = |due: Option<Time>| due.is_some_and(|due| due <= now);
         for sweep in self.sweeps.iter_mut().filter(|it| is_due(it.jobs_at) || is_due(it.send_at)) {
-            let mut jobs = std::mem::take(&mut sweep.jobs);
-            jobs.retain_mut(|job| {
+            let mut replies = Vec::new();
+            sweep.jobs.retain_mut(|job| {
                 if !is_due(job.wake_at()) {
                     return true;
                 }
-                let Some(part) = self.stores.part(job.task.part) else { return false };
-                let cx =
-                    Context { view: &self.view, sweep: &sweep.signed, part, rtt: &mut self.rtt };
-                let contents = job.wake(now, &self.key, &cx, out);
-                sweep.report(now, relay, job.task.trip, &job.routes, &contents);
+                let Some((part, budget)) = self.stores.part(job.part) else { return false };
+                let (key, view, sweep) = (&self.key, &self.view, &sweep.signed);
+                replies.extend(job.wake(&mut Context { now, key, view, sweep, part, budget }, out));
                 true
             });
-            sweep.jobs = jobs;
+            sweep.report(now, relay, replies);
             sweep.set_timer();
             if is_due(sweep.send_at) {
-                sweep.send_up(now, relay, &self.neighbours, out);
+                sweep.send_up(relay, &self.neighbours, out);
             }
         }
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let sweeps =
-            self.sweeps.iter().flat_map(|it| [it.jobs_at, it.send_at, it.late_copies.due()]);
+        let sweeps = self.sweeps.iter().flat_map(|it| [it.jobs_at, it.send_at]);
         sweeps.flatten().chain(self.has_new_keys.then_some(Time::default())).min()
     }
 }

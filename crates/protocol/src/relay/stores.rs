@@ -1,14 +1,15 @@
 //! A relay's links to the agents of the stores that it serves.
 
-use std::{cell::Cell, collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, RelayView, SecretKey};
+use tallyproof_registry::{AgentId, RelayView, SecretKey, StoreId};
 
+use super::budget::Budget;
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{KeyVersions, Kind, LinkKey, Mac, PartId, Seats, ToAgent},
+    wire::{KeyVersions, Kind, LinkKey, PartId, Seats, ToAgent},
 };
 
 /// An agent gets at most one welcome in this time, however many hellos arrive.
@@ -27,6 +28,7 @@ pub struct Contact {
 #[derive(Default)]
 pub struct Stores {
     parts: BTreeMap<PartId, Part>,
+    budgets: BTreeMap<StoreId, Budget>,
     /// Sorted by ID for binary search. A hash table would be slower, because it would rarely be in
     /// the CPU cache.
     agents: Vec<AgentId>,
@@ -48,9 +50,8 @@ pub struct AgentLink {
     pub contact: Option<Contact>,
     /// How many collectors in a row have not heard it.
     pub lan_misses: u8,
-    /// The MAC of the agent's last reply since it was last asked, so that copies are dropped
-    /// cheaply.
-    pub last_mac: Cell<Mac>,
+    /// A running agent will have said hello again by this time.
+    pub hello_due_at: Time,
     next_welcome_at: Time,
     /// The keepalive interval from the agent's last hello.
     keepalive_s: u16,
@@ -61,6 +62,8 @@ impl Stores {
     pub fn update(&mut self, view: &RelayView) {
         let (mut old, mut places) = (std::mem::take(self), BTreeMap::new());
         for served in &view.stores {
+            self.budgets
+                .insert(served.store, old.budgets.remove(&served.store).unwrap_or_default());
             for &(agent, seat) in &served.agents {
                 let (id, seat) = PartId::of(served.store, seat);
                 let link =
@@ -74,14 +77,15 @@ impl Stores {
         (self.agents, self.places) = places.into_iter().unzip();
     }
 
-    pub fn part(&mut self, id: PartId) -> Option<&mut Part> {
-        self.parts.get_mut(&id)
+    /// A part, and the budget that it shares with the rest of its store.
+    pub fn part(&mut self, id: PartId) -> Option<(&mut Part, &mut Budget)> {
+        self.parts.get_mut(&id).zip(self.budgets.get_mut(&id.store))
     }
 
     /// The agent's part and seat, and the link to it.
     pub fn link(&mut self, agent: AgentId) -> Option<((PartId, u8), &mut AgentLink)> {
         let (part, seat) = self.places[self.agents.binary_search(&agent).ok()?];
-        Some(((part, seat), self.part(part)?.link_mut(seat)?))
+        Some(((part, seat), self.parts.get_mut(&part)?.link_mut(seat)?))
     }
 
     /// Sends every agent a welcome, so that agents learn of new keys without waiting for their next
@@ -121,18 +125,25 @@ impl Part {
 
     /// The seats that their segment's collectors have lately not heard.
     pub fn isolated(&self) -> Seats {
+        self.seats_where(|link| link.lan_misses >= MISSES_WHEN_ISOLATED)
+    }
+
+    pub fn seats_where(&self, holds: impl Fn(&AgentLink) -> bool) -> Seats {
         let seats = self.seats.iter().zip(&self.links);
-        seats
-            .filter(|(_, link)| link.lan_misses >= MISSES_WHEN_ISOLATED)
-            .map(|(seat, _)| seat)
-            .collect()
+        seats.filter(|(_, link)| holds(link)).map(|(seat, _)| seat).collect()
     }
 }
 
 impl AgentLink {
     fn new(agent: AgentId) -> Self {
-        let (key, contact, lan_misses, last_mac, next_welcome_at) = Default::default();
-        Self { agent, key, contact, lan_misses, last_mac, next_welcome_at, keepalive_s: u16::MAX }
+        let (key, contact, lan_misses, next_welcome_at) = Default::default();
+        let (hello_due_at, keepalive_s) = (Time::NEVER, u16::MAX);
+        Self { agent, key, contact, lan_misses, hello_due_at, next_welcome_at, keepalive_s }
+    }
+
+    pub fn take_hello(&mut self, now: Time, contact: Contact, keepalive_s: u16) {
+        self.contact = Some(contact);
+        self.hello_due_at = now + 2 * Duration::from_secs(keepalive_s.max(1).into());
     }
 
     pub fn derive_key(&mut self, own: &SecretKey, view: &RelayView) -> Option<LinkKey> {
@@ -160,7 +171,7 @@ impl AgentLink {
         let soonest_ms = period_ms / 10;
         let next_hello_ms = (soonest_ms + period_ms - (now_ms + soonest_ms) % period_ms) as u32;
         let welcome = ToAgent::Welcome { relay, next_hello_ms, keys: KeyVersions::of(view.keys()) };
-        out.write(address, TUNING.copies.hello, |buffer| {
+        out.write(address, TUNING.copies, |buffer| {
             key.write(buffer, Kind::ToAgent, self.agent.0, &welcome, &[]);
         });
         Some(())

@@ -1,20 +1,20 @@
 //! A sweep on its way through a relay.
 
-use std::{
-    collections::{BTreeMap, HashSet, VecDeque},
-    net::SocketAddr,
-};
+use std::collections::{BTreeMap, HashSet};
 
 use tallyproof_registry::{RelayId, RelayView};
 
 use super::{job::Job, neighbours::Neighbours};
 use crate::{
     Outbox, Time,
-    tuning::TUNING,
     wire::{
-        Content, Down, Kind, LinkKey, Mac, Order, Reply, Route, SignedSweep, Up, Work, split_to_fit,
+        Content, Down, Kind, LinkKey, MAX_COPIES, Mac, Order, Reply, Route, SignedSweep, Up, Work,
+        split_to_fit,
     },
 };
+
+/// How long a relay holds a child's reply, so that later replies can share the datagram.
+const COALESCE: std::time::Duration = std::time::Duration::from_millis(4);
 
 pub struct RelayedSweep {
     pub signed: SignedSweep,
@@ -33,16 +33,7 @@ pub struct RelayedSweep {
     pub send_at: Option<Time>,
     /// No job is due before this.
     pub jobs_at: Option<Time>,
-    pub late_copies: LateCopies,
 }
-
-/// Datagrams that are to be sent once more, each with its time.
-///
-/// Copies that leave together are all lost in one outage of the link, and a try must cross up to
-/// six such links. So from the third trip on, which is small and rare on good links,
-/// one more copy follows after the outage would be over. The receiver drops it as a duplicate.
-#[derive(Default)]
-pub struct LateCopies(VecDeque<(Time, SocketAddr, Vec<u8>)>);
 
 /// How many more replies a child may send towards one parent, as granted by that parent's orders. A
 /// child that floods uses up only its own quota, and not a sibling's or this relay's.
@@ -67,7 +58,6 @@ impl RelayedSweep {
             replies,
             send_at: None,
             jobs_at: None,
-            late_copies: LateCopies::default(),
         }
     }
 
@@ -79,7 +69,6 @@ impl RelayedSweep {
     /// Passes each order to the next relay on its route.
     pub fn pass_down(
         &mut self,
-        now: Time,
         (above, own): (u32, RelayId),
         mut orders: Vec<Order>,
         links: &Neighbours,
@@ -95,10 +84,19 @@ impl RelayedSweep {
             orders.iter().for_each(|order| quota.grant(&order.task.work));
             for orders in split_to_fit(orders, self.signed.bytes.len()) {
                 let message = Down::Orders { sweep: self.signed.id(), orders: orders.into() };
-                let trips = orders.iter().map(|it| it.task.trip);
-                self.late_copies.write(now, child.address, trips, out, |buffer| {
-                    child.key.write(buffer, Kind::FromParent, own.0, &message, &self.signed.bytes);
-                });
+                out.write(
+                    child.address,
+                    copies(orders.iter().map(|it| it.task.copies)),
+                    |buffer| {
+                        child.key.write(
+                            buffer,
+                            Kind::FromParent,
+                            own.0,
+                            &message,
+                            &self.signed.bytes,
+                        );
+                    },
+                );
             }
         }
     }
@@ -132,36 +130,26 @@ impl RelayedSweep {
             }
         }
         self.queue(view.relay, reply);
-        self.send_at.get_or_insert(now + TUNING.coalesce);
+        self.send_at.get_or_insert(now + COALESCE);
         Some(())
     }
 
-    /// Queues what a job has to report, once for each of `routes`.
-    pub fn report(
-        &mut self,
-        now: Time,
-        own: RelayId,
-        trip: u8,
-        routes: &[Route],
-        contents: &[Content],
-    ) {
-        for route in routes {
-            for content in contents {
-                self.queue(own, Reply { route: route.clone(), trip, content: content.clone() });
-                self.send_at = Some(now);
-            }
+    /// Queues the replies of this relay's own jobs.
+    pub fn report(&mut self, now: Time, own: RelayId, replies: Vec<Reply>) {
+        for reply in replies {
+            self.queue(own, reply);
+            self.send_at = Some(now);
         }
     }
 
-    pub fn send_up(&mut self, now: Time, own: RelayId, links: &Neighbours, out: &mut Outbox) {
+    pub fn send_up(&mut self, own: RelayId, links: &Neighbours, out: &mut Outbox) {
         self.send_at = None;
         for (above, replies) in std::mem::take(&mut self.replies) {
             let Some(link) = links.above(above) else { continue };
             let key = links.reply_key(link, self.order_key);
             for replies in split_to_fit(&replies, 0) {
                 let message = Up { sweep: self.signed.id(), replies: replies.into() };
-                let trips = replies.iter().map(|it| it.trip);
-                self.late_copies.write(now, link.address, trips, out, |buffer| {
+                out.write(link.address, copies(replies.iter().map(|it| it.copies)), |buffer| {
                     key.write(buffer, Kind::FromChild, own.0, &message, &[]);
                 });
             }
@@ -183,39 +171,9 @@ impl RelayedSweep {
     }
 }
 
-impl LateCopies {
-    /// Sends a datagram with items of these trips, and keeps it if it needs a late copy.
-    fn write(
-        &mut self,
-        now: Time,
-        to: SocketAddr,
-        mut trips: impl Iterator<Item = u8> + Clone,
-        out: &mut Outbox,
-        append: impl FnOnce(&mut Vec<u8>),
-    ) {
-        out.write(to, copies(trips.clone()), |buffer| {
-            let start = buffer.len();
-            append(buffer);
-            if trips.all(|trip| trip >= 2) {
-                self.0.push_back((now + TUNING.longest_burst, to, buffer[start..].to_vec()));
-            }
-        });
-    }
-
-    pub fn due(&self) -> Option<Time> {
-        self.0.front().map(|&(due, ..)| due)
-    }
-
-    pub fn send(&mut self, now: Time, out: &mut Outbox) {
-        while let Some((_, to, bytes)) = self.0.pop_front_if(|(due, ..)| *due <= now) {
-            out.push(to, &bytes, 1);
-        }
-    }
-}
-
 impl Quota {
-    /// Each order allows one more report than it asks for, so that an invented report reaches the
-    /// querier and convicts its author.
+    /// Each host may be reported as news, and again in reply to the order. One more report is
+    /// allowed, so that an invented report reaches the querier and convicts its author.
     fn grant(&mut self, work: &Work) {
         let (receipts, witnesses) = match work {
             Work::Receipts { expected, absent, .. } => ((*expected | *absent).len(), 0),
@@ -223,16 +181,12 @@ impl Quota {
                 (0, all.iter().map(|(_, it)| it.queries.count_ones() as usize).sum())
             }
         };
-        self.reports += witnesses + 1;
-        self.replies += receipts + witnesses + 1;
+        self.reports += 2 * witnesses + 1;
+        self.replies += 2 * (receipts + witnesses) + 1;
     }
 }
 
-/// How many copies to send of a datagram between relays, or to a top relay, given the trips of the
-/// items in it.
-pub fn copies(mut trips: impl Iterator<Item = u8>) -> u8 {
-    match trips.any(|trip| trip == 0) {
-        true => TUNING.copies.single_route,
-        false => TUNING.copies.several_routes,
-    }
+/// A datagram is sent as many times as the least that any item in it asks for.
+fn copies(asked: impl Iterator<Item = u8>) -> u8 {
+    asked.min().unwrap_or(1).clamp(1, MAX_COPIES)
 }

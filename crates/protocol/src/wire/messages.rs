@@ -13,6 +13,9 @@ use super::{Aggregate, LinkKey, Mac, PartId, Seats, SweepId};
 /// The most witnesses that fit in one datagram.
 pub const WITNESSES_PER_REPORT: usize = 12;
 
+/// No relay sends more copies of an order or reply than this, whatever it says.
+pub const MAX_COPIES: u8 = 4;
+
 /// How many of these fit one report. A witness with a group value is almost twice the size.
 pub fn witnesses_per_report<'a>(mut witnesses: impl Iterator<Item = &'a Witness>) -> usize {
     WITNESSES_PER_REPORT / if witnesses.any(|it| it.seal.value.is_some()) { 2 } else { 1 }
@@ -43,12 +46,23 @@ pub struct Order {
     pub mac: Mac,
 }
 
+/// All that a part still lacks of one kind. It replaces the tasks of earlier rounds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Task {
-    /// Counts the sweep's trips from zero.
-    pub trip: u8,
+    /// Counts from zero, for each part and kind of work.
+    pub round: u8,
     pub part: PartId,
+    pub turn: Turn,
+    /// How many times each link is to carry the order and its replies.
+    pub copies: u8,
     pub work: Work,
+}
+
+/// Relays that work on one part share the asking. Each asks one host in every `of`, and then moves on by one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turn {
+    pub own: u8,
+    pub of: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,11 +70,11 @@ pub enum Work {
     /// Get these seats' receipts.
     Receipts {
         expected: Seats,
-        /// Seats that are switched off or were recently silent. They are asked once, and not waited
-        /// for.
+        /// Seats that are probably down. They are asked once in a round, and not waited for.
         absent: Seats,
         method: Method,
     },
+    /// A long list comes in several orders of one round.
     Witnesses(Vec<(u8, WitnessRequest)>),
 }
 
@@ -71,8 +85,7 @@ pub enum Method {
     Folded,
     /// Like `Folded`, but let a collector gather each segment's receipts.
     OverLan,
-    /// Ask each host and return each receipt separately, so that one bad tag cannot spoil the
-    /// others.
+    /// A tag was wrong. Fold nothing, and ask each host even if a collector has spoken for it.
     Singly,
 }
 
@@ -96,8 +109,23 @@ pub enum ToAgent {
     /// The reply to a hello. A relay has all its agents send their next hello at the same moment,
     /// so that it wakes once for them all.
     Welcome { relay: RelayId, next_hello_ms: u32, keys: KeyVersions },
-    /// `attempt` changes with each retry, so that the agent does not drop a retry as a duplicate.
-    Ask { relay: RelayId, sweep: SweepId, attempt: u8, request: Request },
+    Ask {
+        relay: RelayId,
+        sweep: SweepId,
+        stamp: Stamp,
+        /// How many times to send the reply.
+        copies: u8,
+        request: Request,
+    },
+}
+
+/// An agent echoes this to the relay that asked, which so measures the store's uplink.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The relay's clock, modulo 65.536 s.
+    pub sent_ms: u16,
+    /// Whether the request counts towards the measure of loss.
+    pub is_counted: bool,
 }
 
 /// The registry versions that staged the key in force and the newest key. An agent whose store
@@ -146,16 +174,20 @@ pub enum FromAgent {
     Receipt {
         sweep: SweepId,
         receipt: Receipt,
+        echo: Stamp,
     },
     Collected {
         sweep: SweepId,
         receipts: Aggregate,
+        /// `None` on a receipt that reached the collector late, which no request prompted.
+        echo: Option<Stamp>,
     },
     Witness {
         sweep: SweepId,
         query: u8,
         seal: Seal,
         signature: Signature,
+        echo: Stamp,
     },
 }
 
@@ -170,7 +202,9 @@ pub struct Up<'a> {
 pub struct Reply {
     /// From the top down to the relay that made the reply.
     pub route: Route,
-    pub trip: u8,
+    /// The latest round that the relay had been sent.
+    pub round: u8,
+    pub copies: u8,
     pub content: Content,
 }
 
@@ -179,12 +213,34 @@ pub enum Content {
     Receipts {
         part: PartId,
         receipts: Aggregate,
-        /// How many receipts came over a LAN, according to the relay. Only operators see this
-        /// number.
-        over_lan: u16,
+        readings: Readings,
     },
     /// The route's last relay has verified these witnesses, and signed that it did.
-    Witnesses { query: u8, report: Report },
+    Witnesses {
+        query: u8,
+        report: Report,
+    },
+}
+
+/// What a relay says of a store. Nobody can check it, so only operators see it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Readings {
+    /// How many of the part's hosts it heard over a LAN.
+    pub over_lan: u16,
+    /// How many datagrams in a hundred the uplink loses each way.
+    pub loss_percent: u8,
+    /// The rate at which the relay lets itself ask.
+    pub budget_kbit_s: u16,
+}
+
+impl Turn {
+    /// The relay asks every host each time.
+    pub const ALONE: Self = Self { own: 0, of: 1 };
+
+    /// Whether the relay asks this seat in its pass of this number.
+    pub fn has(self, seat: u8, pass: u8) -> bool {
+        (u32::from(seat) + u32::from(pass) + u32::from(self.own)) % u32::from(self.of.max(1)) == 0
+    }
 }
 
 impl KeyVersions {

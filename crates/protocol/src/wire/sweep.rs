@@ -9,38 +9,25 @@ const PADDING_BYTES: usize = 32;
 /// Holds the longest question, and leaves a datagram room for the largest order.
 const MAX_QUESTIONS_BYTES: usize = 800;
 
-const BATCH_HEADER_BYTES: usize = 22;
-
-const DOMAIN: &[u8] = b"tallyproof sweep v2";
+const DOMAIN: &[u8] = b"tallyproof sweep v3";
 
 /// The start of a signed sweep's digest, by which messages name it.
 pub type SweepId = Bytes<8>;
 
 /// The questions that are being put to the fleet at one moment.
-///
-/// A batch of questions that arrives during a pass over the fleet joins it at once. The querier then
-/// signs a new sweep, for the hosts that are still to come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sweep {
     pub serial: Serial,
     pub registry_version: u32,
-    pub batches: Vec<BatchHeader>,
-    /// The questions of all the batches, encrypted for the agents. The signature covers them.
+    /// Random, so that nobody can foresee the queries' IDs.
+    pub nonce: Bytes<16>,
+    pub queries: u8,
+    /// The questions, encrypted for the agents. The signature covers them.
     pub questions: Vec<u8>,
 }
 
-/// Identifies a batch's queries, which keep their IDs in every sweep that carries the batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BatchHeader {
-    /// Random, so that nobody can foresee the queries' IDs.
-    pub nonce: Bytes<16>,
-    /// The serial number of the first sweep that carried the batch.
-    pub number: u32,
-    pub queries: u8,
-}
-
-/// Which indicator list is in force. The hint is encrypted with a sweep's questions, where older
-/// agents expect padding, so relays cannot see it and older agents ignore it.
+/// Which indicator list is in force. The hint is encrypted with a sweep's questions, so relays
+/// cannot see it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndicatorHint {
     pub version: u32,
@@ -70,29 +57,29 @@ impl QuestionText {
 }
 
 impl Sweep {
-    /// Whether one sweep can carry all of these, in this many batches.
-    pub fn can_carry(questions: &[Wording<'_>], batches: usize) -> bool {
-        let headers = BATCH_HEADER_BYTES * batches.saturating_sub(1);
+    /// Whether one sweep can carry all of these.
+    pub fn can_carry(questions: &[Wording<'_>]) -> bool {
         let longest = IndicatorHint { version: u32::MAX, spread_s: u16::MAX };
         questions.len() <= Verdicts::MAX_QUERIES
-            && encode(questions, longest).len() + headers <= MAX_QUESTIONS_BYTES
+            && encode(questions, longest).len() <= MAX_QUESTIONS_BYTES
     }
 
     pub fn new<'a>(
         serial: Serial,
         registry_version: u32,
-        batches: Vec<BatchHeader>,
+        nonce: Bytes<16>,
         (questions, hint): (&[impl Into<Wording<'a>> + Copy], IndicatorHint),
         question_secret: &Secret,
     ) -> Self {
+        let queries = questions.len() as u8;
         let questions = encode(&Vec::from_iter(questions.iter().map(|&it| it.into())), hint);
-        let mut sweep = Self { serial, registry_version, batches, questions };
+        let mut sweep = Self { serial, registry_version, nonce, queries, questions };
         sweep.questions = sweep.apply_keystream(question_secret);
         sweep
     }
 
     pub fn queries(&self) -> usize {
-        self.batches.iter().map(|batch| usize::from(batch.queries)).sum()
+        self.queries.into()
     }
 
     pub fn decrypt(&self, question_secret: &Secret) -> Option<(Vec<QuestionText>, IndicatorHint)> {
@@ -103,7 +90,7 @@ impl Sweep {
     /// Each sweep has a key of its own, so the cipher's nonce can be fixed.
     fn apply_keystream(&self, secret: &Secret) -> Vec<u8> {
         let unique =
-            postcard::to_stdvec(&(self.serial, &self.batches)).expect("numbers always encode");
+            postcard::to_stdvec(&(self.serial, self.nonce)).expect("numbers always encode");
         let (key, mut bytes): ([u8; 32], _) =
             (blake3::keyed_hash(&secret.0, &unique).into(), self.questions.clone());
         ChaCha20::new(&key.into(), &[0; 12].into()).apply_keystream(&mut bytes);
@@ -138,18 +125,9 @@ impl SignedSweep {
 
     /// The query for the sweep's question at `index`.
     pub fn query(&self, index: u8) -> Option<Query> {
-        let Sweep { serial, registry_version, batches, .. } = &self.sweep;
-        let mut places =
-            batches.iter().flat_map(|batch| (0..batch.queries).map(move |at| (batch, at)));
-        places.nth(index.into()).map(|(batch, at)| batch.query(at, *serial, *registry_version))
-    }
-}
-
-impl BatchHeader {
-    /// Its query at `index`. `serial` is that of any sweep by the same run of the same querier.
-    pub fn query(&self, index: u8, serial: Serial, registry_version: u32) -> Query {
-        let id = Bytes::truncated(blake3::hash(&[&self.nonce.0[..], &[index]].concat()).as_bytes());
-        Query { id, serial: Serial { number: self.number, ..serial }, registry_version }
+        let Sweep { serial, registry_version, nonce, queries, .. } = self.sweep;
+        let id = Bytes::truncated(blake3::hash(&[&nonce.0[..], &[index]].concat()).as_bytes());
+        (index < queries).then_some(Query { id, serial, registry_version })
     }
 }
 
@@ -168,14 +146,11 @@ fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, IndicatorHint)> {
     let (expressions, rest) = postcard::take_from_bytes::<Vec<String>>(bytes).ok()?;
     let text = |expression| QuestionText { expression, group_by: None };
     let mut questions: Vec<_> = expressions.into_iter().map(text).collect();
-    // An older querier sends only zero padding here, which decodes as no groupings and the default
-    // hint.
-    let (groupings, rest): (Vec<(usize, String)>, _) =
-        postcard::take_from_bytes(rest).unwrap_or_default();
+    let (groupings, rest): (Vec<(usize, String)>, _) = postcard::take_from_bytes(rest).ok()?;
     for (at, group_by) in groupings {
         questions.get_mut(at)?.group_by = Some(group_by);
     }
-    Some((questions, postcard::from_bytes(rest).unwrap_or_default()))
+    Some((questions, postcard::from_bytes(rest).ok()?))
 }
 
 #[cfg(test)]
@@ -190,9 +165,7 @@ mod tests {
 
     fn sweep<'a>(expressions: &[impl Into<Wording<'a>> + Copy]) -> Sweep {
         let serial = Serial { querier: QuerierId(0), boot: Bytes([0; 4]), number: 0 };
-        let batch =
-            BatchHeader { nonce: Bytes([2; 16]), number: 0, queries: expressions.len() as u8 };
-        Sweep::new(serial, 1, vec![batch], (expressions, HINT), &SECRET)
+        Sweep::new(serial, 1, Bytes([2; 16]), (expressions, HINT), &SECRET)
     }
 
     #[test]
@@ -201,11 +174,10 @@ mod tests {
         let (expression, group_by) = longest.split_at(300);
         for wording in [Wording::from(&*longest), Wording { expression, group_by: Some(group_by) }]
         {
-            assert!(Sweep::can_carry(&[wording], 1) && !Sweep::can_carry(&[wording], 3));
+            assert!(Sweep::can_carry(&[wording]) && !Sweep::can_carry(&[wording; 2]));
             let (texts, hint) = sweep(&[wording]).decrypt(&SECRET).unwrap();
             assert_eq!((texts[0].wording(), hint), (wording, HINT));
         }
-        assert!(!Sweep::can_carry(&[Wording::from(&*longest)], 2));
     }
 
     #[test]

@@ -5,15 +5,15 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::{
     Node, Outbox,
     wire::{
-        Aggregate, Content, Down, FromAgent, Kind, PartId, Reply, Request, Route, ToAgent,
-        WITNESSES_PER_REPORT, WitnessRequest,
+        Aggregate, Content, Down, FromAgent, Kind, PartId, Request, WITNESSES_PER_REPORT,
+        WitnessRequest,
     },
 };
 use tallyproof_registry::{AgentId, Bytes, Edit, RelayId};
 use tallyproof_sketch::Status;
 
 use crate::{
-    interception::{datagram, matching_receipt, matching_witness, report},
+    interception::{datagram, matching_receipt, matching_witness, receipts_of, reply, report},
     world::{World, address, assert_exactly, port},
 };
 
@@ -22,7 +22,7 @@ use crate::{
 #[test]
 fn asking_an_agent_ahead_of_its_honest_relays_neither_hides_it_nor_makes_it_testify() {
     let mut world = World::new(1200, 150, 3, 20);
-    let (relay, victim) = (world.store_relays(0)[0], world.agent_port(0));
+    let relay = world.store_relays(0)[0];
     let said =
         world.tap(move |sent| sent.message(Kind::FromAgent).filter(|_| sent.to() == port(relay)));
     world.kill(&[relay]);
@@ -32,9 +32,7 @@ fn asking_an_agent_ahead_of_its_honest_relays_neither_hides_it_nor_makes_it_test
         has_asked = true;
         let witness = Request::Witness(WitnessRequest { queries: 1, token: Bytes([0; 8]) });
         for request in [Request::Receipt, witness] {
-            let ask = ToAgent::Ask { relay, sweep: sweep.id(), attempt: 0, request };
-            let ask = datagram((port(relay), victim), (Kind::ToAgent, 0), &ask, &sweep.bytes);
-            world.inject(port(relay), victim, ask);
+            world.ask_agent(relay, 0, &sweep, request);
         }
     });
     assert_exactly(&answer, 1);
@@ -58,7 +56,7 @@ fn a_parent_cannot_invent_work_for_a_stores_relay() {
     world.loss = 0.0;
     world.meddle(|sent, out| match sent.message(Kind::FromParent) {
         Some(Down::Orders { sweep, mut orders }) => {
-            orders.to_mut().iter_mut().for_each(|order| order.task.trip += 100);
+            orders.to_mut().iter_mut().for_each(|order| order.task.round += 100);
             sent.rewrite(&Down::Orders { sweep, orders }, out);
         }
         _ => sent.pass(out),
@@ -75,18 +73,17 @@ fn the_keys_of_revoked_hosts_cannot_crowd_matches_out_of_the_sketch() {
     let answer = world.ask_while("n < 20", |world| {
         let Some(sweep) = world.sweeps.first().filter(|_| !has_lied).cloned() else { return };
         has_lied = true;
-        let reply = |content| Reply { route: Route::from_iter([top]), trip: 1, content };
         for n in 300..3000 {
             let entry = &world.registry.agents[n];
             let (part, seat) = PartId::of(entry.store, entry.seat);
             let receipts = Aggregate::single(seat, matching_receipt(&world.registry, &sweep, n));
-            world.reply_from(top, reply(Content::Receipts { part, receipts, over_lan: 0 }));
+            world.reply_from(top, reply(&[top], receipts_of(part, receipts)));
         }
         let witnesses: Vec<_> =
             (300..3000).map(|n| matching_witness(world, &sweep, n, "n < 20")).collect();
         for some in witnesses.chunks(WITNESSES_PER_REPORT) {
             let report = report(&world.registry, (&sweep, 0), top, some);
-            world.reply_from(top, reply(Content::Witnesses { query: 0, report }));
+            world.reply_from(top, reply(&[top], Content::Witnesses { query: 0, report }));
         }
     });
     assert_exactly(&answer, 20);
@@ -146,7 +143,7 @@ fn hosts_that_claim_to_match_an_idle_sweep_cannot_make_later_answers_suspect() {
 
 #[test]
 fn hosts_that_claim_to_match_an_idle_sweep_cannot_make_later_ones_repeat() {
-    let trips = |have_claimed: bool| {
+    let rounds = |have_claimed: bool| {
         let mut world = World::new(1200, 12, 3, 25);
         world.loss = 0.0;
         world.watch();
@@ -158,10 +155,10 @@ fn hosts_that_claim_to_match_an_idle_sweep_cannot_make_later_ones_repeat() {
             world.tick();
         }
         world.wait(5);
-        orders.try_iter().map(|order| order.task.trip).max().unwrap()
+        orders.try_iter().map(|order| order.task.round).max().unwrap()
     };
-    let (with_claims, without) = (trips(true), trips(false));
-    assert!(with_claims <= without, "{with_claims} trips, against {without}");
+    let (with_claims, without) = (rounds(true), rounds(false));
+    assert!(with_claims <= without, "{with_claims} rounds, against {without}");
 }
 
 #[test]

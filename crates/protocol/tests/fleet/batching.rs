@@ -85,46 +85,26 @@ fn a_missing_witness_delays_only_the_question_that_needs_it() {
     assert_eq!(world.replies[&delayed].as_ref().unwrap().withheld_hosts, ["h7"]);
 }
 
-#[test]
-fn an_answer_counts_the_trips_whose_orders_were_sent() {
-    let mut world = World::new(120, 12, 3, 7);
-    world.loss = 0.0;
-    world.warm_up();
-    let orders = world.tap(|sent| sent.orders());
-    let trips_sent = || orders.try_iter().map(|it| u16::from(it.task.trip) + 1).max().unwrap();
-    assert_exactly(&world.ask("n < 30"), 30);
-    assert_eq!((world.trips, trips_sent()), (2, 2));
-
-    let port = world.agent_port(7);
-    world.drop_if(move |sent| {
-        sent.from == port
-            && matches!(sent.message(Kind::FromAgent), Some(FromAgent::Witness { .. }))
-    });
-    assert_eq!(world.ask("n < 30").withheld_hosts, ["h7"]);
-    assert!(world.trips > 2);
-    assert_eq!(world.trips, trips_sent());
-}
-
 /// Relays that are 300 ms behind stand for a fleet that is short of processors.
 #[test]
-fn a_sweep_does_not_follow_another_until_that_one_is_being_answered() {
+fn a_sweep_does_not_follow_two_others_until_one_of_them_is_being_answered() {
     let mut world = World::with_stores(6000, 60, 45, 3, 6);
     let relays = world.relay_ports();
     world.hold_back(move |port| relays.contains(&port), 75);
-    let orders = world.tap(|sent| sent.orders());
-    let first = world.submit("n < 30").unwrap();
-    world.pass(ms(100));
-    assert_eq!(orders.try_iter().count(), 60);
-    let second = world.submit("n < 40").unwrap();
-    world.pass(ms(150));
-    assert!(orders.try_iter().count() < 30);
+    let tickets = [(30, 100), (40, 50), (50, 150)].map(|(count, then_ms)| {
+        let ticket = world.submit(&format!("n < {count}")).unwrap();
+        world.pass(ms(then_ms));
+        (ticket, count)
+    });
+    assert_eq!(world.sweeps.len(), 2);
     world.pass(BUDGET);
-    assert_exactly(world.replies[&first].as_ref().unwrap(), 30);
-    assert_exactly(world.replies[&second].as_ref().unwrap(), 40);
+    for (ticket, count) in tickets {
+        assert_exactly(world.replies[&ticket].as_ref().unwrap(), count);
+    }
 }
 
 #[test]
-fn a_question_that_is_answered_early_names_the_relays_of_the_stores_that_it_did_not_hear() {
+fn a_question_that_is_answered_early_lists_the_stores_that_it_did_not_hear() {
     let mut world = World::with_stores(1200, 60, 180, 3, 7);
     world.warm_up();
     for is_dark in [true, false] {
@@ -135,7 +115,7 @@ fn a_question_that_is_answered_early_names_the_relays_of_the_stores_that_it_did_
         world.unplug(move |n| is_dark && n % 60 == 0);
         let answers = ask_together(&mut world, &["n == 7".into(), "n == 8".into()]);
         assert!(answers[0].answered_at < answers[1].answered_at);
-        let relay = format!("r{}", world.store_relays(0)[0].0);
-        assert_eq!(answers[0].named_relays.iter().any(|it| it.relay == relay), is_dark);
+        assert_eq!(answers[0].unheard_stores == ["s0"], is_dark);
+        assert_eq!(answers[0].named_relays, []);
     }
 }

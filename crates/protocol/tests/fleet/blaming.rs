@@ -11,10 +11,6 @@ fn named(answer: &Answer) -> BTreeSet<String> {
     answer.named_relays.iter().map(|it| it.relay.clone()).collect()
 }
 
-fn relays_of(world: &World, stores: impl Iterator<Item = usize>) -> BTreeSet<String> {
-    stores.flat_map(|store| world.store_relays(store)).map(|it| format!("r{}", it.0)).collect()
-}
-
 /// As in a large fleet, few decoys pass through each relay, so a suspicion is seldom cleared.
 #[test]
 fn a_relay_is_not_named_for_one_host_that_has_no_link_to_it() {
@@ -29,19 +25,21 @@ fn a_relay_is_not_named_for_one_host_that_has_no_link_to_it() {
 }
 
 #[test]
-fn relays_that_withhold_an_outbreak_are_named_in_the_first_query_and_cleared_when_they_stop() {
+fn the_hosts_of_an_outbreak_that_relays_withhold_are_listed_in_the_first_query() {
     let mut world = World::with_stores(6000, 300, 900, 3, 71);
     for (stores, matches) in [(1, 5), (1, 20), (10, 10)] {
         let question = format!("n % 300 < {stores} && n < {}", 300 * matches);
         (0..stores).for_each(|store| world.withhold(&world.store_relays(store)));
         let answer = world.ask(&question);
-        assert_eq!(
-            (answer.status, named(&answer)),
-            (Status::Suspect, relays_of(&world, 0..stores))
-        );
+        // A store that loses power after its receipts looks the same, so no relay is named.
+        assert_eq!((answer.status, answer.named_relays), (Status::Suspect, vec![]));
+        let withheld = (0..300 * matches).filter(|n| n % 300 < stores).map(|n| format!("h{n}"));
+        assert_eq!(BTreeSet::from_iter(answer.withheld_hosts), withheld.collect());
 
         world.heal();
-        assert_eq!(world.ask(&question).named_relays, []);
+        let answer = world.ask(&question);
+        assert_exactly(&answer, (stores * matches) as u64);
+        assert_eq!(answer.named_relays, []);
     }
 }
 
@@ -57,16 +55,19 @@ fn no_relay_is_named_for_witnesses_that_are_lost_all_over_the_fleet() {
     assert_eq!((answer.status, answer.named_relays), (Status::Suspect, vec![]));
 }
 
-/// Every store's relays are slow, and then one is so slow that the querier never sees its replies.
+/// Every store's relays are slow, and then one dies.
 #[test]
-fn no_relay_is_named_for_a_stall_while_the_whole_fleet_is_late() {
+fn no_live_relay_is_named_for_a_stall_while_the_whole_fleet_is_late() {
     let mut world = World::new(120, 40, 3, 73);
     world.warm_up();
     let lowest: BTreeSet<_> = (0..STORES).flat_map(|it| world.store_relays(it)).map(port).collect();
     world.hold_back(move |port| lowest.contains(&port), 500);
-    (0..8).for_each(|_| drop(world.ask("n < 0")));
-    world.kill(&world.store_relays(0)[..1]);
-    (0..4).for_each(|_| assert_eq!(world.ask("n < 0").named_relays, []));
+    (0..8).for_each(|_| assert_eq!(world.ask("n < 0").named_relays, []));
+    let dead = world.store_relays(0)[0];
+    world.kill(&[dead]);
+    (0..4).for_each(|_| {
+        assert!(named(&world.ask("n < 0")).is_subset(&[format!("r{}", dead.0)].into()))
+    });
 }
 
 #[test]
@@ -79,4 +80,18 @@ fn health_says_how_many_hosts_the_last_sweep_did_not_hear() {
     world.heal();
     world.ask("n < 0");
     assert_eq!(world.querier.health().unheard_hosts, 0);
+}
+
+/// Each relay serves one store, so nothing else speaks for the relays of `s0`.
+#[test]
+fn a_silent_store_is_listed_and_names_no_relay() {
+    let mut world = World::with_stores(1200, 60, 400, 3, 75);
+    assert_exactly(&world.ask("n == 1"), 1);
+    world.unplug(|n| n % 60 == 0);
+    for _ in 0..8 {
+        let answer = world.ask("n == 1");
+        assert_eq!((answer.unheard_stores, answer.named_relays), (vec!["s0".into()], vec![]));
+        world.wait(1);
+    }
+    assert_eq!(world.querier.health().named_relays, []);
 }

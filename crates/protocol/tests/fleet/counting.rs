@@ -1,4 +1,4 @@
-use std::{cell::Cell, collections::BTreeSet, rc::Rc};
+use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use proptest::prelude::*;
 use tallyproof_protocol::{
@@ -22,7 +22,8 @@ fn three_lossy_layers_count_exactly_at_any_size() {
         assert_eq!((answer.status, answer.count), (Status::Verified, Some(6000)));
     }
     let answer = world.ask("n < 1200 || missing");
-    assert_eq!((answer.status, answer.witnesses), (Status::Incomplete, 600));
+    assert_eq!((answer.status, answer.withheld_hosts.len()), (Status::Incomplete, 0));
+    assert!((600 - 512 / 20 - 88 / 10..=600).contains(&answer.witnesses));
     assert!(answer.estimate.unwrap().abs_diff(1200) <= 180);
     assert!(answer.complement_estimate.unwrap().abs_diff(4800) <= 720);
     assert_eq!((answer.count, answer.error_share), (Some(1200), 0.8));
@@ -101,7 +102,9 @@ fn a_dark_store_makes_only_the_questions_about_it_suspect() {
     ] {
         let answer = world.ask(question);
         assert_eq!((answer.status, answer.interval), (status, Some(interval)), "{question}");
-        assert_eq!(answer.unheard_stores, ["s7"]);
+        // A question does not wait for a store that is out of its scope, so it cannot miss it.
+        let is_in_scope = status == Status::Suspect || question.starts_with("region");
+        assert_eq!(answer.unheard_stores, Vec::from_iter(is_in_scope.then_some("s7")));
     }
 }
 
@@ -165,7 +168,7 @@ fn restarted_relays_answer_at_once_with_their_disks_and_within_half_a_minute_wit
         let views = RelayViews::new(&world.registry);
         for (id, relay) in (0..).map(RelayId).zip(&mut world.relays) {
             let contacts = if has_disk { relay.contacts() } else { Vec::new() };
-            *relay = Relay::new(key(port(id)), views.of(id), world.now);
+            *relay = Relay::new(key(port(id)), views.of(id));
             relay.restore(contacts);
         }
         world.wait(if has_disk { 0 } else { 30 });
@@ -174,7 +177,7 @@ fn restarted_relays_answer_at_once_with_their_disks_and_within_half_a_minute_wit
 }
 
 #[test]
-fn the_controllers_follow_a_fleet_that_grows_from_nothing() {
+fn what_the_querier_learns_follows_a_fleet_that_grows_from_nothing() {
     let mut world = World::with_stores(0, 0, 30, 3, 10);
     world.watch();
     world.wait(60);
@@ -193,9 +196,10 @@ fn the_controllers_follow_a_fleet_that_grows_from_nothing() {
             assert!(wait < ms(800), "{wait:?} with {size} hosts");
         }
         // The round trip crosses three links in each direction.
-        let controllers = world.querier.controllers();
-        assert!((ms(120)..ms(220)).contains(&controllers.smoothed_rtt), "{controllers:?}");
-        assert!(world.querier.room(world.now) >= 100, "{controllers:?}");
+        let flows = world.querier.health().flows;
+        let mean = flows.values().map(|it| it.round_trip).sum::<Duration>() / flows.len() as u32;
+        assert!((ms(120)..ms(220)).contains(&mean), "{flows:?}");
+        assert!(world.querier.room(world.now) >= 100, "{:?}", world.querier.load());
     }
 }
 
@@ -212,8 +216,20 @@ proptest! {
             [(2, "n < 600"), (3, "n < 20"), (4, "n >= 20")].map(|(boot, expression)| {
                 // So that both fleets get the same query, and the same sample.
                 world.restart_querier(boot);
-                let (asked_at, answered_at) = Default::default();
-                Answer { asked_at, answered_at, ..world.ask(expression) }
+                let answer = world.ask(expression);
+                // Which few of the sample are not awaited is a matter of timing.
+                let statement = world.evidence.take().unwrap().statement;
+                let signed = statement.witnesses.iter().map(|it| it.agent);
+                let sample = BTreeSet::from_iter(signed.chain(statement.not_awaited.iter()));
+                let (asked_at, answered_at, witnesses, not_awaited, complement_estimate) =
+                    Default::default();
+                let mut answer = Answer {
+                    asked_at, answered_at, witnesses, not_awaited, complement_estimate, ..answer
+                };
+                if !answer.exact {
+                    (answer.estimate, answer.hosts) = Default::default();
+                }
+                (answer, sample, statement.hosts.matched)
             })
         };
         prop_assert_eq!(answers(seed, duplication), answers(0, 0.0));

@@ -62,17 +62,19 @@ fn the_answer_says_when_values_are_too_many_or_too_long() {
 #[test]
 fn every_witness_of_a_question_is_one_size_and_only_groups_make_that_larger() {
     let mut world = World::new(120, 12, 3, 4);
+    // The echo is the relay's own, so its size tells the relay nothing.
     let sent = world.tap(|sent| {
-        let is_witness = matches!(sent.message(Kind::FromAgent), Some(FromAgent::Witness { .. }));
-        is_witness.then(|| sent.datagram.bytes.to_vec())
+        let FromAgent::Witness { echo, .. } = sent.message(Kind::FromAgent)? else { return None };
+        let bytes = sent.datagram.bytes;
+        Some((bytes.len() - postcard::to_stdvec(&echo).unwrap().len(), bytes.to_vec()))
     });
     world.ask("n < 20");
     world.wait(2);
-    assert_eq!(BTreeSet::from_iter(sent.try_iter().map(|it| it.len())), [106].into());
+    assert_eq!(BTreeSet::from_iter(sent.try_iter().map(|it| it.0)), [106].into());
 
     world.ask_by("n < 20", "n < 5 ? 'secret-' + host : (n < 10 ? 1 : missing)");
-    let datagrams: Vec<_> = sent.try_iter().collect();
-    assert_eq!(BTreeSet::from_iter(datagrams.iter().map(Vec::len)), [178].into());
+    let (sizes, datagrams): (BTreeSet<_>, Vec<_>) = sent.try_iter().unzip();
+    assert_eq!(sizes, [178].into());
     assert!(!datagrams.concat().windows(6).any(|text| text == b"secret"));
     let witnesses = world.evidence.unwrap().statement.witnesses;
     let decoys: Vec<_> = witnesses.iter().filter(|it| it.verdict != Verdict::Match).collect();

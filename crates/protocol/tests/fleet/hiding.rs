@@ -178,13 +178,14 @@ fn a_large_outage_is_only_probed_and_its_end_is_noticed_over_any_route() {
     let mut world = fleet(6);
     world.warm_up();
     world.unplug(|n| n % 60 > 5);
-    world.ask("n < 0");
+    (0..2).for_each(|_| _ = world.ask("n < 0"));
     world.wait(3);
     let asks = world.tap(|sent| sent.request().map(drop));
     assert_eq!(world.ask("n < 0").status, Status::Suspect);
-    assert!(asks.try_iter().count() < 2 * 6000);
+    let asks = asks.try_iter().count();
+    assert!(asks < 2 * 6000, "{asks} requests");
 
-    // The hosts come back, but some of their first routes do not.
+    // The hosts come back, but some of their relays do not.
     world.heal();
     world.kill(&world.store_relays(10)[1..]);
     assert_exactly(&world.ask("n < 300"), 300);

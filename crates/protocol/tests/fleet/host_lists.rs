@@ -147,7 +147,9 @@ fn a_querier_cannot_sign_lists_that_its_witnesses_contradict() {
     // A host under its cutoff is left out of the sample.
     for agent in [yes, no, error] {
         assert_eq!(verify(&|it| silence(it, agent)), Err(Rejection::LeftOut(name(agent))));
-        let excused = |it: &mut Statement| it.not_awaited = AgentSet::from_iter([agent]);
+        let excused = |it: &mut Statement| {
+            it.not_awaited = it.not_awaited.iter().chain([agent]).collect::<AgentSet>()
+        };
         assert_eq!(verify(&|it| _ = (silence(it, agent), excused(it))), Ok(()));
     }
 
@@ -156,6 +158,9 @@ fn a_querier_cannot_sign_lists_that_its_witnesses_contradict() {
         let emptied = verify(&|it| {
             let is_match = verdict == Verdict::Match;
             it.witnesses.retain(|it| (it.verdict == Verdict::Match) != is_match);
+            let others =
+                it.not_awaited.iter().filter(|&id| it.hosts.matched.contains(id) != is_match);
+            it.not_awaited = others.collect();
             (if is_match { &mut it.cutoff } else { &mut it.complement_cutoff }).0 = 0;
         });
         assert_eq!(emptied, Err(Rejection::CutoffTooLow));

@@ -1,19 +1,21 @@
 //! Ways to watch, drop and change what nodes send. Each lasts until [`World::heal`].
 
-use std::{sync::mpsc, time::Duration};
+use std::{ops::Range, sync::mpsc, time::Duration};
 
 use serde::{Serialize, de::DeserializeOwned};
 use tallyproof_protocol::{
     Datagram, Outbox, Time,
     wire::{
-        Aggregate, Content, Down, Frame, FromAgent, Kind, LinkKey, Order, Reply, Request,
-        SignedSweep, SweepId, ToAgent, Up,
+        Aggregate, Content, Down, Frame, FromAgent, Kind, LinkKey, Order, PartId, Reply, Request,
+        Route, SignedSweep, Stamp, SweepId, ToAgent, Up,
     },
 };
 use tallyproof_registry::{AgentId, Registry, RelayId};
 use tallyproof_sketch::{Opening, Receipt, ReceiptKey, Report, Verdict, Witness};
 
 use crate::world::{World, key, ms, port};
+
+const UDP_AND_IP_BYTES: u64 = 28;
 
 /// Intercepts a datagram, and puts into the outbox whatever should be sent in its place.
 pub type Meddler = Box<dyn FnMut(Sent<'_>, &mut Outbox)>;
@@ -65,7 +67,7 @@ impl<'a> Sent<'a> {
         });
     }
 
-    fn sweep(self, id: SweepId) -> &'a SignedSweep {
+    pub fn sweep(self, id: SweepId) -> &'a SignedSweep {
         self.sweeps.iter().rfind(|sweep| sweep.id() == id).unwrap()
     }
 }
@@ -74,6 +76,7 @@ impl World {
     pub fn heal(&mut self) {
         self.meddlers.clear();
         self.delay = Box::new(|_| Duration::ZERO);
+        self.queue = Box::new(|_| Some(Duration::ZERO));
     }
 
     pub fn meddle(&mut self, meddler: impl FnMut(Sent<'_>, &mut Outbox) + 'static) {
@@ -117,6 +120,33 @@ impl World {
         self.delay = Box::new(move |port| ms(if ports(port) { delay_ms } else { 0 }));
     }
 
+    /// The hosts of these stores send everything this much later.
+    pub fn slow_down(&mut self, stores: Range<usize>, delay_ms: u64) {
+        let (first, all) = (self.agent_port(0), self.registry.stores.len());
+        self.hold_back(
+            move |port| port >= first && stores.contains(&((port - first) % all)),
+            delay_ms,
+        );
+    }
+
+    /// Puts a store behind an uplink of this rate upwards, and of three times that downwards. Each
+    /// way, a datagram is dropped if it would queue for over 400 ms.
+    pub fn narrow(&mut self, store: usize, kbit_s: u64) {
+        let (first, stores) = (self.agent_port(0), self.registry.stores.len());
+        let mut free_at = [Time::default(); 2];
+        self.queue = Box::new(move |sent| {
+            let (relay, agent) = (sent.from.min(sent.to()), sent.from.max(sent.to()));
+            if relay >= first || agent < first || (agent - first) % stores != store {
+                return Some(Duration::ZERO);
+            }
+            let (way, kbit_s) = if sent.from == agent { (0, kbit_s) } else { (1, 3 * kbit_s) };
+            let queued = Some(free_at[way] - sent.now).filter(|&it| it <= ms(400))?;
+            let bits = 8 * (UDP_AND_IP_BYTES + sent.datagram.bytes.len() as u64);
+            free_at[way] = sent.now + queued + Duration::from_micros(1000 * bits / kbit_s);
+            Some(ms(queued.as_millis() as u64))
+        });
+    }
+
     /// These relays send up what `edit` makes of each reply.
     pub fn corrupt<I: IntoIterator<Item = Reply>>(
         &mut self,
@@ -138,6 +168,14 @@ impl World {
     pub fn reply_from(&mut self, top: RelayId, reply: Reply) {
         let up = Up { sweep: self.sweeps.last().unwrap().id(), replies: vec![reply].into() };
         self.inject(port(top), 0, datagram((port(top), 0), (Kind::FromChild, top.0), &up, &[]));
+    }
+
+    /// Delivers a request that no querier ordered from `relay` to agent `n`, with no loss.
+    pub fn ask_agent(&mut self, relay: RelayId, n: usize, sweep: &SignedSweep, request: Request) {
+        let stamp = Stamp { sent_ms: (self.now.micros / 1000) as u16, is_counted: false };
+        let ask = ToAgent::Ask { relay, sweep: sweep.id(), stamp, copies: u8::MAX, request };
+        let link = (port(relay), self.agent_port(n));
+        self.inject(link.0, link.1, datagram(link, (Kind::ToAgent, n as u32), &ask, &sweep.bytes));
     }
 
     /// These relays pass up receipts and no witness.
@@ -171,8 +209,11 @@ impl World {
         let registry = self.registry.clone();
         self.steal(n, move |sweep, message| {
             let receipt = matching_receipt(&registry, sweep, n);
-            matches!(message, FromAgent::Receipt { .. })
-                .then_some(FromAgent::Receipt { sweep: sweep.id(), receipt })
+            matches!(message, FromAgent::Receipt { .. }).then_some(FromAgent::Receipt {
+                sweep: sweep.id(),
+                receipt,
+                echo: Stamp::default(),
+            })
         });
     }
 }
@@ -190,6 +231,14 @@ pub fn datagram(
     let mut bytes = Vec::new();
     link(from, to).write(&mut bytes, kind, id, message, sweep);
     bytes
+}
+
+pub fn reply(route: &[RelayId], content: Content) -> Reply {
+    Reply { route: Route::try_from(route).unwrap(), round: 0, copies: 1, content }
+}
+
+pub fn receipts_of(part: PartId, receipts: Aggregate) -> Content {
+    Content::Receipts { part, receipts, readings: Default::default() }
 }
 
 /// A receipt that claims a match, as anyone with agent `n`'s secrets could seal it.

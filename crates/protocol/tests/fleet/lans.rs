@@ -2,16 +2,20 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::mpsc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
 };
 
 use tallyproof_protocol::{
     Node, Outbox,
-    wire::{FromAgent, Kind, Request},
+    wire::{Aggregate, FromAgent, Kind, Request, SignedSweep},
 };
 
 use crate::{
-    interception::with_ciphertexts,
+    interception::{matching_receipt, with_ciphertexts},
     world::{BROADCAST, STORES, World, address, assert_exactly},
 };
 
@@ -56,7 +60,9 @@ fn the_querier_learns_how_many_hosts_of_each_store_were_heard_over_its_lan() {
     isolated.for_each(|n| _ = world.segments.remove(&world.agent_port(n)));
     assert_everyone_is_heard(&mut world);
     let expected = (1..STORES).map(|store| (format!("s{store}"), (AGENTS / STORES) as u32));
-    assert_eq!(world.querier.health().lan_hosts, expected.collect());
+    let flows = world.querier.health().flows.into_iter();
+    let heard = flows.map(|(store, it)| (store, it.lan_hosts)).filter(|&(_, hosts)| hosts > 0);
+    assert_eq!(BTreeMap::from_iter(heard), expected.collect());
 }
 
 #[test]
@@ -72,6 +78,33 @@ fn hosts_on_isolated_ports_are_asked_directly_until_their_lan_is_mended() {
         let direct = tap_direct(&mut world);
         assert_everyone_is_heard(&mut world);
         assert!(direct.try_iter().count() < AGENTS / 20);
+    }
+}
+
+#[test]
+fn a_host_that_comes_back_off_its_lan_is_heard_again() {
+    let mut world = fleet(10);
+    world.loss = 0.0;
+    let (host, is_down) = (world.agent_port(200), Arc::new(AtomicBool::new(false)));
+    let is_cut = Arc::clone(&is_down);
+    world.drop_if(move |sent| sent.from == host && is_cut.load(Ordering::Relaxed));
+    assert_everyone_is_heard(&mut world);
+    is_down.store(true, Ordering::Relaxed);
+    (0..3).for_each(|_| assert_eq!(world.ask("n < 100").unheard_count, 1));
+    world.segments.remove(&host);
+    is_down.store(false, Ordering::Relaxed);
+    assert_everyone_is_heard(&mut world);
+}
+
+#[test]
+fn a_store_that_is_wholly_on_its_lan_shows_the_loss_of_its_uplink() {
+    for (loss, shown) in [(0.0, 0.0..0.03), (0.2, 0.12..0.28)] {
+        let mut world = fleet(11);
+        world.loss = loss;
+        (0..12).for_each(|_| assert_everyone_is_heard(&mut world));
+        let flows = world.querier.health().flows;
+        let mean = flows.values().map(|it| it.loss).sum::<f64>() / STORES as f64;
+        assert!(shown.contains(&mean), "{mean} at a loss of {loss}");
     }
 }
 
@@ -118,9 +151,9 @@ fn a_collector_that_is_dead_costs_its_segment_only_time() {
 fn collectors_that_garble_their_segments_change_nothing() {
     let mut world = fleet(4);
     world.meddle(|sent, out| match sent.message(Kind::FromAgent) {
-        Some(FromAgent::Collected { sweep, receipts }) => {
+        Some(FromAgent::Collected { sweep, receipts, echo }) => {
             let receipts = with_ciphertexts(&receipts, |text| text ^ 1);
-            sent.rewrite(&FromAgent::Collected { sweep, receipts }, out);
+            sent.rewrite(&FromAgent::Collected { sweep, receipts, echo }, out);
         }
         _ => sent.pass(out),
     });
@@ -178,4 +211,26 @@ fn replayed_polls_get_few_replies_and_none_outside_the_subnet() {
     assert_eq!(reflected(([192, 0, 2, 1], 53).into()), 0);
     // The agent has missed only the last sweep, so it answers only those polls, and each only once.
     assert!((1..2 * polls[0].len()).contains(&reflected(address(9999))));
+}
+
+/// Every collector is in the attacker's hands for as long as it collects.
+#[test]
+fn collectors_that_say_nothing_or_leave_their_segments_out_cost_only_time() {
+    for is_silent in [true, false] {
+        let mut world = fleet(10);
+        world.warm_up();
+        let (first, registry) = (world.agent_port(0), world.registry.clone());
+        let own = move |sweep: &SignedSweep, n: usize| {
+            Aggregate::single((n / STORES) as u8, matching_receipt(&registry, sweep, n))
+        };
+        world.meddle(move |sent, out| match sent.message(Kind::FromAgent) {
+            Some(FromAgent::Collected { .. }) if is_silent => {}
+            Some(FromAgent::Collected { sweep, echo, .. }) => {
+                let receipts = own(sent.sweep(sweep), sent.from - first);
+                sent.rewrite(&FromAgent::Collected { sweep, receipts, echo }, out);
+            }
+            _ => sent.pass(out),
+        });
+        (0..3).for_each(|_| assert_eq!(world.ask("true").count, Some(AGENTS as u64)));
+    }
 }

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::index::sample};
 use tallyproof_protocol::wire::Work;
 use tallyproof_sketch::{Answer, Status};
 
-use crate::world::World;
+use crate::world::{World, ms};
 
 const HOSTS: usize = 6000;
 
@@ -36,17 +36,20 @@ fn start_afresh(world: &mut World, run: u8) {
 /// more than 6 others are asked to testify.
 fn hide_where_others_testify(world: &mut World, held: usize) {
     let (first, stores) = (world.agent_port(0), world.registry.stores.len());
-    let mut testifying = BTreeSet::new();
+    let (mut testifying, mut decide_at) = (BTreeSet::new(), None);
     world.drop_if(move |sent| {
         for task in sent.orders().into_iter().map(|order| order.task) {
             if let Work::Witnesses(requests) = task.work {
+                // Requests come as receipts do, so the first few show little.
+                decide_at.get_or_insert(sent.now + ms(150));
                 let seats = requests.iter().map(|it| usize::from(it.0)).filter(|&it| it >= held);
                 testifying.extend(seats.map(|seat| (task.part.store.index(), seat)));
             }
         }
         sent.from.checked_sub(first).filter(|n| n / stores < held).is_some_and(|n| {
             let store = n % stores;
-            testifying.is_empty() || testifying.range((store, 0)..(store + 1, 0)).count() > 6
+            decide_at.is_none_or(|at| sent.now < at)
+                || testifying.range((store, 0)..(store + 1, 0)).count() > 6
         })
     });
 }

@@ -1,6 +1,11 @@
 //! What a querier knows about its own links, and what it passes to the querier that takes over.
 
-use tallyproof_protocol::{Outbox, wire::Kind};
+use std::time::Duration;
+
+use tallyproof_protocol::{
+    Outbox,
+    wire::{Kind, Work},
+};
 use tallyproof_registry::RelayId;
 use tallyproof_sketch::Status;
 
@@ -86,20 +91,24 @@ fn pongs_that_are_replayed_forged_or_meant_for_another_querier_count_for_nothing
 }
 
 #[test]
-fn a_querier_that_has_never_swept_sends_its_first_trip_round_dead_top_relays() {
-    let mut world = World::new(1200, 150, 3, 4);
-    let dead = tops(&world)[..2].to_vec();
-    world.kill(&dead);
-    ping(&mut world);
-    let orders = world.tap(|sent| sent.orders());
-    assert_exactly(&world.ask("n < 30"), 30);
-    assert!(orders.try_iter().all(|it| it.task.trip > 0 || !dead.contains(&it.route[0])));
+fn dead_top_relays_cost_a_querier_that_has_never_swept_no_round_trip() {
+    let [usual, with_dead] = [0, 2].map(|dead| {
+        let mut world = World::new(1200, 150, 3, 4);
+        world.kill(&tops(&world)[..dead]);
+        let first_wait = |seed| {
+            world.restart_querier(seed);
+            ping(&mut world);
+            world.time("n < 30", 30)
+        };
+        (2..10).map(first_wait).sum::<Duration>() / 8
+    });
+    assert!(with_dead < usual + ms(200), "{with_dead:?}, and {usual:?} is usual");
 }
 
 #[test]
 fn hosts_that_testified_in_a_query_that_was_cut_short_cannot_be_hidden_from_the_next_querier() {
     let mut world = World::new(6000, 12, 3, 5);
-    world.drop_if(|sent| sent.orders().iter().any(|order| order.task.trip > 0));
+    world.drop_if(|sent| sent.orders().iter().any(|it| matches!(it.task.work, Work::Witnesses(_))));
     let ticket = world.submit("n < 8").unwrap();
     world.pass(ms(800));
     assert!(world.replies.is_empty());

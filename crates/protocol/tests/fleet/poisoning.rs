@@ -1,6 +1,6 @@
 //! Attacks on what a querier learns from one sweep and carries over to the next.
 
-use tallyproof_protocol::wire::{Content, Reply};
+use tallyproof_protocol::wire::{Content, Reply, Work};
 use tallyproof_registry::RelayId;
 use tallyproof_sketch::{Offence, Status};
 
@@ -21,9 +21,14 @@ fn a_query_that_relays_stall_does_not_stop_the_next_from_noticing_silent_matches
     let mut world = World::new(6000, RELAYS, 3, 40);
     assert_exactly(&world.ask("n < 24"), 24);
 
-    // The receipts come back when it is too late for the witnesses.
-    hold_back_relays(&mut world, 980);
-    let stalled = world.ask("n < 24");
+    // The relays stall once they see the first request for a witness, so that none comes in time.
+    world.wait(2);
+    let orders = world.tap(|sent| sent.orders());
+    let stalled = world.ask_while("n < 24", |world| {
+        if orders.try_iter().any(|it| matches!(it.task.work, Work::Witnesses(_))) {
+            hold_back_relays(world, 1100);
+        }
+    });
     assert!(
         stalled.status != Status::Verified && stalled.matching_receipts > Some(0),
         "{stalled:?}"
@@ -96,7 +101,7 @@ fn limit_relays_that_make_sweeps_late_slow_those_that_follow_by_half_a_second_at
 }
 
 #[test]
-fn relays_that_sit_out_the_first_trip_of_two_sweeps_hardly_slow_those_that_follow() {
+fn relays_that_sit_out_the_start_of_two_sweeps_hardly_slow_those_that_follow() {
     let mut world = World::new(1200, RELAYS, 3, 45);
     let usual = world.time("n < 50", 50);
     for _ in 0..2 {
@@ -117,7 +122,7 @@ fn a_relay_cannot_make_the_querier_route_through_relays_of_its_choice() {
         if matches!(reply.content, Content::Receipts { .. }) {
             reply.route[1] = RelayId(9999);
         }
-        (reply.trip > 0).then_some(reply)
+        (reply.round > 0).then_some(reply)
     });
     world.ask("n < 30");
     world.heal();

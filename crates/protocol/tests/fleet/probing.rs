@@ -2,23 +2,20 @@
 
 use std::collections::BTreeSet;
 
-use tallyproof_protocol::wire::{
-    Content, FromAgent, Kind, Reply, Route, WITNESSES_PER_REPORT, Work,
-};
-use tallyproof_registry::{AgentId, RelayId};
-use tallyproof_sketch::{Status, Witness};
+use tallyproof_protocol::wire::{FromAgent, Kind, Work};
+use tallyproof_sketch::Status;
 
 use crate::{
-    interception::{Sent, report},
-    world::World,
+    interception::Sent,
+    world::{World, ms},
 };
 
 const STORES: usize = 60;
 
-/// The hosts whose witness the querier requests in this trip, as its top relays see.
-fn requested(sent: Sent<'_>, trip: u8) -> Vec<usize> {
+/// The hosts whose witness the querier requests in this datagram, as its top relays see.
+fn requested(sent: Sent<'_>) -> Vec<usize> {
     let mut hosts = Vec::new();
-    for task in sent.orders().into_iter().map(|it| it.task).filter(|it| it.trip == trip) {
+    for task in sent.orders().into_iter().map(|it| it.task) {
         if let Work::Witnesses(requests) = task.work {
             let host = |&(seat, _): &(u8, _)| usize::from(seat) * STORES + task.part.store.index();
             hosts.extend(requests.iter().map(host));
@@ -27,12 +24,12 @@ fn requested(sent: Sent<'_>, trip: u8) -> Vec<usize> {
     hosts
 }
 
-/// Holds back the receipts of the `held` hosts until `trip`. From then on, drops only the receipts
-/// of hosts whose witness that trip requests.
-fn hide_whoever_is_requested(world: &mut World, trip: u8, held: impl Fn(usize) -> bool + 'static) {
+/// Holds back the receipts of the `held` hosts until witnesses are requested. From then on, drops
+/// only the receipts of hosts whose witness is requested.
+fn hide_whoever_is_requested(world: &mut World, held: impl Fn(usize) -> bool + 'static) {
     let (first, mut hidden) = (world.agent_port(0), BTreeSet::new());
     world.drop_if(move |sent| {
-        hidden.extend(requested(sent, trip));
+        hidden.extend(requested(sent));
         sent.from.checked_sub(first).is_some_and(|n| {
             let is_receipt =
                 matches!(sent.message(Kind::FromAgent), Some(FromAgent::Receipt { .. }));
@@ -44,43 +41,35 @@ fn hide_whoever_is_requested(world: &mut World, trip: u8, held: impl Fn(usize) -
 #[test]
 fn requests_to_missing_hosts_do_not_show_which_of_them_are_in_the_sample() {
     let mut world = World::with_stores(12_000, STORES, 12, 3, 50);
-    hide_whoever_is_requested(&mut world, 1, |n| n < 780);
+    hide_whoever_is_requested(&mut world, |n| n < 780);
     let answer = world.ask("n < 3000");
     let found = (answer.status, answer.count, answer.unheard_count);
     assert!(answer.status == Status::Suspect || answer.count >= Some(2550), "{found:?}");
 }
 
-/// A top relay passes on a store's witnesses with their seals, and with bad signatures.
+/// So nothing that relays do with a witness can show whether a host that they hold back matches.
 #[test]
-fn how_a_bad_witness_is_treated_does_not_show_whether_its_missing_host_matches() {
+fn no_host_is_asked_for_a_witness_before_its_receipt_has_arrived() {
     let mut world = World::with_stores(6000, STORES, 12, 3, 51);
     world.warm_up();
-    let (first, top, mut spoiled) = (world.agent_port(0), RelayId(0), BTreeSet::new());
-    let seals = world.tap(move |sent| match sent.message(Kind::FromAgent)? {
-        FromAgent::Witness { seal, .. } if (sent.from - first) % STORES == 0 => {
-            let agent = AgentId((sent.from - first) as u32);
-            Some(Witness { agent, seal, signature: Default::default() })
-        }
-        _ => None,
+    let (first, released_at) = (world.agent_port(0), world.now + ms(900));
+    let requests =
+        world.tap(|sent| Vec::from_iter(requested(sent).into_iter().map(|n| (sent.now, n))));
+    // The relays hold back all of `s0` for a while, and a fifth of `s1` for good.
+    let is_hidden = |n: usize| n % (5 * STORES) == 1;
+    world.drop_if(move |sent| {
+        let is_held = |n| is_hidden(n) || (n % STORES == 0 && sent.now < released_at);
+        sent.from.checked_sub(first).is_some_and(is_held)
     });
-    world.withhold(&world.store_relays(0));
-    hide_whoever_is_requested(&mut world, 2, |n| n % STORES == 0);
-
-    let mut has_lied = false;
-    let answer = world.ask_while("n % 60 == 0 && n < 480", |world| {
-        spoiled.extend(seals.try_iter());
-        if spoiled.len() == 100 && !std::mem::replace(&mut has_lied, true) {
-            for some in Vec::from_iter(spoiled.clone()).chunks(WITNESSES_PER_REPORT) {
-                let mut report =
-                    report(&world.registry, (world.sweeps.last().unwrap(), 0), top, some);
-                report.signature = Default::default();
-                let content = Content::Witnesses { query: 0, report };
-                world.reply_from(top, Reply { route: Route::from_iter([top]), trip: 1, content });
-            }
-        }
-    });
-    let found = (answer.status, answer.count, answer.exact, answer.unheard_hosts);
-    assert!(has_lied && answer.unheard_stores == ["s0"], "{found:?}");
+    let answer = world.ask("n % 60 < 2 && n < 480");
+    assert_eq!((answer.count, answer.unheard_count), (Some(14), 20));
+    world.wait(2);
+    let requests = Vec::from_iter(requests.try_iter());
+    assert!(requests.iter().any(|&(at, _)| at < released_at), "other stores need not wait");
+    assert!(requests.iter().any(|&(_, n)| n == 0));
+    for (at, n) in requests {
+        assert!(!is_hidden(n) && (n % STORES != 0 || at > released_at), "h{n}");
+    }
 }
 
 /// The first query gets no witness, and so stays open until its time runs out.
@@ -90,7 +79,7 @@ fn matches_that_a_stalled_query_reveals_cannot_be_hidden_from_a_later_query() {
     world.warm_up();
     let (first, known, mut hidden) = (world.agent_port(0), world.sweeps.len(), BTreeSet::new());
     world.drop_if(move |sent| {
-        hidden.extend(requested(sent, 1).into_iter().filter(|_| sent.sweeps.len() == known + 1));
+        hidden.extend(requested(sent).into_iter().filter(|_| sent.sweeps.len() == known + 1));
         sent.from.checked_sub(first).is_some_and(|n| hidden.contains(&n))
     });
     world.submit("n < 8");
@@ -107,16 +96,19 @@ fn matches_that_a_stalled_query_reveals_cannot_be_hidden_from_a_later_query() {
 fn a_fifth_of_an_outbreak_hidden_in_small_stores_is_suspect_and_in_the_interval() {
     let mut world = World::with_stores(6000, 300, 12, 3, 53);
     world.warm_up();
-    let (first, mut testifying) = (world.agent_port(0), BTreeSet::new());
+    let (first, mut testifying, mut decides_at) = (world.agent_port(0), BTreeSet::new(), None);
     world.drop_if(move |sent| {
         for task in sent.orders().into_iter().map(|order| order.task) {
             if let Work::Witnesses(requests) = task.work {
                 let seats = requests.iter().map(|&(seat, _)| seat).filter(|&seat| seat >= 4);
+                // The requests come in several batches, and the relays wait to see most of them.
+                decides_at.get_or_insert(sent.now + ms(150));
                 testifying.extend(seats.map(|seat| (task.part.store.index(), seat)));
             }
         }
         sent.from.checked_sub(first).filter(|&n| n < 1200).is_some_and(|n| {
-            testifying.is_empty() || testifying.range((n % 300, 0)..(n % 300, 20)).count() > 8
+            decides_at.is_none_or(|at| sent.now < at)
+                || testifying.range((n % 300, 0)..(n % 300, 20)).count() > 8
         })
     });
     let answer = world.ask("n % 300 < 10");

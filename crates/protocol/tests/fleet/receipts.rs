@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyproof_protocol::{
     Node, Outbox,
-    wire::{Aggregate, Content, FromAgent, Kind, Reply, Work},
+    wire::{Aggregate, Content, FromAgent, Kind, Reply, Request, Work},
 };
-use tallyproof_sketch::Status;
+use tallyproof_registry::RelayId;
+use tallyproof_sketch::{Receipt, Status};
 
 use crate::{
-    interception::with_ciphertexts,
+    interception::{receipts_of, reply, with_ciphertexts},
     world::{STORES, World, address, assert_exactly, ms},
 };
 
@@ -19,16 +20,13 @@ type Edit = fn(&Aggregate, Option<&Aggregate>) -> Vec<Aggregate>;
 fn assert_harmless(edit: Edit) {
     let mut world = World::new(1200, 12, 3, 1);
     let mut last = BTreeMap::new();
-    // Corrupt every relay, so that the edit applies whichever route the first trip takes.
+    // Corrupt every relay, so that the edit applies on every route of the first round.
     let relays: Vec<_> = world.registry.serving().map(|(id, _)| id).collect();
     world.corrupt(&relays, move |_, reply| match &reply.content {
-        &Content::Receipts { part, ref receipts, .. } if reply.trip == 0 => {
+        &Content::Receipts { part, ref receipts, .. } if reply.round == 0 => {
             let edited = edit(receipts, last.insert(part, receipts.clone()).as_ref()).into_iter();
             edited
-                .map(|receipts| Reply {
-                    content: Content::Receipts { part, receipts, over_lan: 0 },
-                    ..reply.clone()
-                })
+                .map(|receipts| Reply { content: receipts_of(part, receipts), ..reply.clone() })
                 .collect()
         }
         _ => vec![reply],
@@ -81,35 +79,31 @@ fn a_stolen_agent_with_a_bad_tag_makes_only_itself_unheard() {
     }
 }
 
+/// One top relay answers every order at once with garbage, over the order's route and its own.
 #[test]
 fn garbage_from_other_routes_neither_displaces_receipts_nor_sets_off_retries() {
-    let mut world = World::new(1200, 12, 3, 3);
-    world.loss = 0.0;
-    let mut tops = BTreeSet::new();
-    let orders = world.tap(|sent| sent.orders());
-    let mut retries = 0;
-    let answer = world.ask_while("n < 30", |world| {
-        for order in orders.try_iter() {
-            let Work::Receipts { expected, .. } = order.task.work else { continue };
-            retries += usize::from(order.task.trip > 0 && expected.len() > 6);
-            tops.insert(order.route[0]);
-            let mut receipts = Aggregate::default();
-            let receipt = tallyproof_sketch::Receipt { ciphertext: 1, tag: 7 };
-            expected.iter().for_each(|seat| _ = receipts.insert(seat, receipt));
-            for &top in tops.iter().filter(|&&top| top != order.route[0]) {
-                for route in [order.route.clone(), [top, order.route[1]].into_iter().collect()] {
-                    let content = Content::Receipts {
-                        part: order.task.part,
-                        receipts: receipts.clone(),
-                        over_lan: 0,
-                    };
-                    world.reply_from(top, Reply { route, trip: 0, content });
+    let outcome = |is_attacked: bool| {
+        let (mut world, top) = (World::new(1200, 12, 3, 3), RelayId(0));
+        world.loss = 0.0;
+        let orders = world.tap(|sent| sent.orders());
+        let asks = world.tap(|sent| sent.request().filter(|&it| it == Request::Receipt));
+        let answer = world.ask_while("n < 30", |world| {
+            for order in orders.try_iter().filter(|it| is_attacked && it.route[0] != top) {
+                let Work::Receipts { expected, .. } = order.task.work else { continue };
+                let mut receipts = Aggregate::default();
+                let receipt = Receipt { ciphertext: 1, tag: 7 };
+                expected.iter().for_each(|seat| _ = receipts.insert(seat, receipt));
+                let content = receipts_of(order.task.part, receipts);
+                world.reply_from(top, reply(&order.route, content.clone()));
+                if !world.registry.relays[order.route[1].index()].parents.contains(&top) {
+                    world.reply_from(top, reply(&[top, order.route[1]], content));
                 }
             }
-        }
-    });
-    assert_exactly(&answer, 30);
-    assert_eq!((answer.complement, retries), (Some(1170), 0));
+        });
+        assert_exactly(&answer, 30);
+        (answer.complement, asks.try_iter().count(), world.now)
+    };
+    assert_eq!(outcome(true), outcome(false));
 }
 
 #[test]
@@ -122,7 +116,7 @@ fn an_agent_keeps_its_verdict_when_its_facts_change_between_retries() {
     });
     // So that every host is asked again, over every route.
     let relays = world.store_relays(0);
-    world.corrupt(&relays, |_, reply| (reply.trip > 0).then_some(reply));
+    world.corrupt(&relays, |_, reply| (reply.round > 0).then_some(reply));
     let mut ticks = 0;
     let answer = world.ask_while("n % 2 == 0", |world| {
         ticks += 1;
@@ -187,9 +181,8 @@ fn a_stolen_agent_that_claims_a_match_and_never_signs_is_named_and_costs_bounded
     }
 }
 
-/// A new querier assumes bursty links, which would call for a wait of over 4 s.
 #[test]
-fn a_new_querier_measures_loss_from_early_witnesses_and_soon_gives_up_on_a_missing_one() {
+fn a_new_querier_soon_gives_up_on_a_missing_witness() {
     let mut world = World::with_stores(3000, 300, 300, 3, 8);
     world.claim_and_never_sign(700);
     let asked_at = world.now;

@@ -52,7 +52,7 @@ fn a_question_that_is_open_at_the_switch_finishes_under_the_old_keys_and_the_nex
     assert_exactly(&world.ask("n < 50"), 50);
     world.wait(2);
     assert_exactly(world.replies[&open].as_ref().unwrap(), 30);
-    assert!(!world.querier.health().lan_hosts.is_empty());
+    assert!(world.querier.health().flows.values().any(|it| it.lan_hosts > 0));
 
     let last = world.sweeps.last().unwrap();
     assert!(last.is_by(&new_key().public()));

@@ -104,7 +104,6 @@ fn with_every_route_in_quarantine_the_answer_is_suspect_at_once() {
                 break collected;
             }
         };
-        assert_eq!(collected.trips(), 1, "{:?}", world.now - asked_at);
         assert!(world.now - asked_at < Duration::from_millis(500));
         assert_eq!(collected.conclude().0.status, Status::Suspect);
     }
@@ -145,13 +144,18 @@ fn a_dropper_is_named_though_all_its_parents_but_one_drop_too() {
 }
 
 #[test]
-fn the_relay_that_drops_a_subtree_of_a_tree_is_named_in_the_suspect_answer() {
+fn the_stores_that_a_relay_of_a_tree_cuts_off_are_listed_in_the_suspect_answer() {
     let mut world = World::with_stores(2400, 60, 200, 1, 11);
     let top = RelayId(0);
     world.corrupt(&[top], |_, _| None);
     let answer = world.ask("n < 30");
     assert_eq!(answer.status, Status::Suspect);
-    assert_eq!(answer.named_relays, named(top, Offence::DroppedWitnesses));
+    let is_below = |store: &usize| {
+        let parent = |it: &RelayId| world.registry.relays[it.index()].parents.first().copied();
+        std::iter::successors(Some(world.store_relays(*store)[0]), parent).any(|it| it == top)
+    };
+    let below = Vec::from_iter((0..60).filter(is_below).map(|store| format!("s{store}")));
+    assert_eq!((answer.unheard_stores, answer.named_relays), (below, vec![]));
 }
 
 #[test]

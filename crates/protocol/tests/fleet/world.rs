@@ -32,6 +32,8 @@ pub struct World {
     pub duplication: f64,
     /// How long each port holds back what it sends.
     pub delay: Box<dyn Fn(usize) -> Duration>,
+    /// Decides how long a datagram queues, or with `None` that the queue has no room for it.
+    pub queue: Box<dyn FnMut(Sent<'_>) -> Option<Duration>>,
     /// Each meddler in turn sees every datagram that is sent, and may change it.
     pub meddlers: Vec<Meddler>,
     pub now: Time,
@@ -41,8 +43,6 @@ pub struct World {
     pub back_on: Vec<AgentId>,
     /// The evidence of the last answer.
     pub evidence: Option<Evidence>,
-    /// How many trips the last answer took.
-    pub trips: u16,
     /// `None` stands for a refusal.
     pub replies: BTreeMap<Ticket, Option<Answer>>,
     /// By port, the segment that each agent is really on.
@@ -98,7 +98,7 @@ impl World {
 
         let (registry, now) = (Arc::new(registry), Time::default());
         let views = RelayViews::new(&registry);
-        let relay = |(id, _)| Relay::new(key(port(id)), views.of(id), now);
+        let relay = |(id, _)| Relay::new(key(port(id)), views.of(id));
         let topology = Topology::new(&key(0), registry.clone(), None);
         let mut world = Self {
             querier: Querier::new(QuerierId(0), topology.into(), [1; 32]),
@@ -108,13 +108,13 @@ impl World {
             loss: 0.2,
             duplication: 0.0,
             delay: Box::new(|_| Duration::ZERO),
+            queue: Box::new(|_| Some(Duration::ZERO)),
             meddlers: Vec::new(),
             now,
             sweeps: Vec::new(),
             proofs: Vec::new(),
             back_on: Vec::new(),
             evidence: None,
-            trips: 0,
             replies: BTreeMap::new(),
             segments: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -271,7 +271,6 @@ impl World {
                 Event::BackOn(_, agents) => self.back_on.extend(agents),
                 Event::Refused(ticket) => assert!(self.replies.insert(ticket, None).is_none()),
                 Event::Collected(ticket, collected) => {
-                    self.trips = collected.trips();
                     let (answer, evidence) = collected.conclude();
                     assert_eq!(evidence.verify(&self.registry).as_ref(), Ok(&answer));
                     assert!(self.replies.insert(ticket, Some(answer)).is_none());
@@ -331,11 +330,16 @@ impl World {
                 )
             };
             for to in receivers.repeat(datagram.copies.into()) {
+                let sent = Sent { now: self.now, from, datagram, sweeps: &self.sweeps };
+                let Some(queued) = (self.queue)(sent) else { continue };
                 let copy = (!self.rng.random_bool(self.loss)).then(|| delay_ms.clone());
                 // A duplicate can be up to 3 s late, so that some arrive during the next query.
                 let duplicate = self.rng.random_bool(self.duplication).then_some(1..3000);
                 for delay_ms in copy.into_iter().chain(duplicate) {
-                    let due = self.now + (self.delay)(from) + ms(self.rng.random_range(delay_ms));
+                    let due = self.now
+                        + queued
+                        + (self.delay)(from)
+                        + ms(self.rng.random_range(delay_ms));
                     self.in_flight.entry(due).or_default().push((
                         from,
                         to,

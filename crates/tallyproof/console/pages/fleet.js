@@ -6,6 +6,7 @@ import { clock, number, plural } from "../format.js";
 import { clonesView } from "../parts/clones.js";
 import { detailView, troubleView } from "../parts/fleet-detail.js";
 import { fleetMap } from "../parts/fleet-map.js";
+import { slowStoresView } from "../parts/flows.js";
 import { keysView } from "../parts/keys.js";
 import { sensitiveView } from "../parts/sensitive.js";
 
@@ -14,6 +15,7 @@ const REFRESH_MS = 10_000;
 export function fleetPage(chosen, left) {
   const summary = h("dl.summary");
   const [detail, trouble] = [h("div", { "aria-live": "polite" }), h("div")];
+  const slow = h("div");
   const freshness = h("span.quiet.end", "Loading…");
   const notFound = h("span.problem", { role: "alert" });
   const map = fleetMap(choose);
@@ -36,6 +38,8 @@ export function fleetPage(chosen, left) {
     fill(detail, node && detailView(node, choose, refresh));
   }
 
+  const showSlow = () => fill(slow, slowStoresView(fleet.store.values(), choose));
+
   function find({ name }) {
     const node = fleet.relay.get(name.trim()) ?? fleet.store.get(name.trim());
     fill(notFound, !node && "No relay or store has that name.");
@@ -48,13 +52,16 @@ export function fleetPage(chosen, left) {
     const queriers = await Promise.all(session.configured.map(querier));
     fill(freshness, `As of ${clock(Date.now())}`);
     // Redraw only when the data has changed, because redrawing takes away the keyboard focus.
-    // `lan_hosts` changes with every sweep, so it counts as changed only to or from 0.
-    const coarse = (key, value) => (key === "lan_hosts" ? value > 0 : value);
+    // `flow` and `lan_hosts` change with every sweep, so they count only when they come or go.
+    const coarse = (key, value) => (["flow", "lan_hosts"].includes(key) ? Boolean(value) : value);
     const latest = JSON.stringify([lists, queriers], coarse);
     const current = linked(lists[0].relays, lists[1].stores);
     fill(summary, figures(current, queriers));
     if (latest === shown) {
-      for (const [name, store] of fleet.store) store.lan_hosts = current.store.get(name).lan_hosts;
+      for (const { name, flow, lan_hosts } of current.store.values()) {
+        Object.assign(fleet.store.get(name), { flow, lan_hosts });
+      }
+      if (!slow.contains(document.activeElement)) showSlow();
       if (chosen.store && !detail.contains(document.activeElement)) showChoice();
       return;
     }
@@ -62,6 +69,7 @@ export function fleetPage(chosen, left) {
     fleet = current;
     map.draw(fleet, queriers);
     fill(trouble, troubleView(fleet, choose));
+    showSlow();
     showChoice();
   }
 
@@ -77,7 +85,11 @@ export function fleetPage(chosen, left) {
     summary,
     h(
       "div.fleet",
-      h("section.card", form(".row", find, name, notFound, freshness), map.element),
+      h(
+        "div.stack",
+        h("section.card", form(".row", find, name, notFound, freshness), map.element),
+        slow,
+      ),
       h("aside.stack", detail, clones.element, trouble, keysView(left), sensitiveView()),
     ),
   ];

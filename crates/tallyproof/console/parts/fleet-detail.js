@@ -4,6 +4,7 @@ import { get, remove, session } from "../api.js";
 import { button, download, fill, h, withCode } from "../dom.js";
 import { moment, number, plural, sentence } from "../format.js";
 import { OFFENCES } from "../explain.js";
+import { flowFacts } from "./flows.js";
 import { reach } from "./fleet-map.js";
 import { nameList } from "./hosts.js";
 
@@ -51,7 +52,13 @@ export function detailView(node, choose, changed) {
   const hosts = stores.reduce((sum, store) => sum + store.agents, 0);
   const facts =
     node.kind === "store"
-      ? { Region: node.region, Hosts: number(node.agents), LAN: lanUse(node), Relays: parents }
+      ? {
+          Region: node.region,
+          Hosts: number(node.agents),
+          LAN: lanUse(node),
+          ...flowFacts(node.flow),
+          Relays: parents,
+        }
       : {
           Address: node.dns_name ? `${node.dns_name} (${node.address})` : node.address,
           Carries: `${plural(hosts, "host")} in ${plural(stores.length, "store")}`,

@@ -17,8 +17,6 @@ use crate::token::Role;
 
 const BUCKETS_S: [f64; 16] =
     [0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 4.0, 5.0];
-/// Two trips are usual. Where links lose in bursts, every repeat is another.
-const BUCKETS_TRIPS: [f64; 9] = [1.0, 2.0, 3.0, 4.0, 6.0, 8.0, 16.0, 32.0, 64.0];
 
 pub struct Metrics {
     registry: Registry,
@@ -28,7 +26,6 @@ pub struct Metrics {
     check_ins: IntCounterVec,
     answer_seconds: Histogram,
     save_seconds: Histogram,
-    query_trips: Histogram,
 }
 
 impl Metrics {
@@ -69,11 +66,6 @@ impl Metrics {
                 "The part of that wait spent saving.",
                 &BUCKETS_S,
             ),
-            query_trips: histogram(
-                "query_trips",
-                "Trips for each query swept here.",
-                &BUCKETS_TRIPS,
-            ),
             registry,
         }
     }
@@ -82,10 +74,6 @@ impl Metrics {
         self.answers.with_label_values(&[status, &saved.to_string()]).inc();
         self.answer_seconds.observe(waited.as_secs_f64());
         self.save_seconds.observe(saving.as_secs_f64());
-    }
-
-    pub fn collected(&self, trips: u16) {
-        self.query_trips.observe(trips.into());
     }
 
     pub fn called_webhook(&self, accepted: bool) {
@@ -146,20 +134,18 @@ pub async fn render(service: &Service) -> String {
     if let Ok(names) = quarantine::names(service) {
         gauge("quarantined_relays", "Relays shut out on proof.", names.len() as u64);
     }
-    if let Ok(state) = service.overlay.read(Querier::controllers).await {
+    if let Ok(state) = service.overlay.read(Querier::load).await {
         let seconds = |name: &str, help: &str, value: Duration| {
             register(&gauges, Gauge::new(name, help)).set(value.as_secs_f64());
         };
-        seconds("rtt_seconds", "The smoothed round trip to the agents.", state.smoothed_rtt);
-        seconds("min_rtt_seconds", "The shortest recent round trip.", state.min_rtt);
-        seconds("queueing_seconds", "How late receipts have lately been.", state.queueing);
-        seconds("spread_seconds", "The time over which a sweep asks the fleet.", state.spread);
-        let help = "How often a whole trip fails a host that is up.";
-        register(&gauges, Gauge::new("trip_loss", help)).set(state.trip_loss);
-        let help = "The most hosts that a sweep asks in a second. Loss cuts it.";
-        register(&gauges, Gauge::new("rate_limit_hosts_per_second", help)).set(state.rate_limit);
+        seconds(
+            "sweep_seconds",
+            "How long most stores take to bring all their receipts.",
+            state.sweep_time,
+        );
+        seconds("patience_seconds", "How long a late host is waited for.", state.patience);
         gauge("sweeps_started", "Sweeps since this querier started.", state.sweeps_started.into());
-        gauge("open_batches", "Batches in progress here.", state.open_batches as u64);
+        gauge("open_sweeps", "Sweeps in progress here.", state.open_sweeps as u64);
         gauge(
             "waiting_questions",
             "Questions waiting for a sweep.",

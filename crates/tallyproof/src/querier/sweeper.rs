@@ -247,7 +247,6 @@ async fn count_here(
             .await;
     }
     let mut collected = service.overlay.ask(expression, options, held, until).await?;
-    service.metrics.collected(collected.trips());
     let doubts = clones::doubts(service);
     let conclude = || {
         let warning = doubts.apply(&mut collected);

@@ -47,7 +47,7 @@ pub fn run<L: Link, N: RelayNode>(
     let mut updater = RelayViewUpdater::new(&config, &key, &view, link.waker());
     let mut driver = Driver::new(wrap_link(link));
 
-    let mut relay = Relay::new(key.clone(), view.clone(), driver.now());
+    let mut relay = Relay::new(key.clone(), view.clone());
     let addresses = config.data_dir.join("contacts.bin");
     // Without the saved addresses, agents are unreachable until they notice the silence and send a
     // hello.
@@ -64,7 +64,7 @@ pub fn run<L: Link, N: RelayNode>(
     while !stop.requested() {
         let until = updater.due().map_or(save_at, |due| due.min(save_at));
         driver.run_once_until(&mut node, Some(until)).context("the relay's socket failed")?;
-        updater.update(node.relay(), driver.now());
+        updater.update(node.relay());
         if Instant::now() >= save_at {
             let changed = save_addresses(node.relay(), &addresses, &mut saved);
             pause = if changed { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tallyproof_net::Waker;
-use tallyproof_protocol::{Relay, Time};
+use tallyproof_protocol::Relay;
 use tallyproof_registry::{RelayView, SecretKey};
 
 use crate::background_fetch::{BackgroundFetch, Caller, Fetched, get_or_ask_back_in};
@@ -71,7 +71,7 @@ impl RelayViewUpdater {
         self.fetcher.due()
     }
 
-    pub fn update(&mut self, relay: &mut Relay, now: Time) {
+    pub fn update(&mut self, relay: &mut Relay) {
         let may_lack_key = relay.take_saw_unknown_key() && Instant::now() >= self.unknown_key_after;
         if may_lack_key {
             self.unknown_key_after = Instant::now() + UNKNOWN_KEY_BACKOFF;
@@ -85,7 +85,7 @@ impl RelayViewUpdater {
             move |client: &Client| get_or_ask_back_in(client, &path, readmission)
         };
         let Some(fetched) = self.fetcher.poll(request) else { return };
-        match fetched.and_then(|fetched| self.apply(relay, fetched, now)) {
+        match fetched.and_then(|fetched| self.apply(relay, fetched)) {
             Ok((_, again)) if relay.wanted_version().is_none() => self.fetcher.rest(again),
             Ok((true, _)) => self.fetcher.rest(SPREAD),
             // The querier that replied does not have the wanted version yet.
@@ -111,12 +111,7 @@ impl RelayViewUpdater {
     }
 
     /// Returns whether the relay view changed, and when to look again.
-    fn apply(
-        &mut self,
-        relay: &mut Relay,
-        fetched: Fetched,
-        now: Time,
-    ) -> Result<(bool, Duration)> {
+    fn apply(&mut self, relay: &mut Relay, fetched: Fetched) -> Result<(bool, Duration)> {
         let (view, again) = match fetched {
             Fetched::Readmitted(reply) => (Some(reply.json::<RelayIdentity>()?.view), SPREAD),
             Fetched::Got(reply) => {
@@ -132,7 +127,7 @@ impl RelayViewUpdater {
             tracing::warn!("the registry was restored, so this relay is starting afresh");
             self.fetcher.caller.member = Member::Relay(view.relay);
             let contacts = relay.contacts();
-            *relay = Relay::new(self.fetcher.caller.key.clone(), view, now);
+            *relay = Relay::new(self.fetcher.caller.key.clone(), view);
             relay.restore(contacts);
             self.save_after = Instant::now();
         } else {

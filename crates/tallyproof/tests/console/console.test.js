@@ -10,6 +10,8 @@ import { photograph, startBrowser, startLab } from "./lab.js";
 
 /** Twice the longest wait, which is the minute that it can take to notice a silent store. */
 const TIMEOUT_MS = 120_000;
+/** 487 to 512, since an answer does not wait for the last twentieth of a full sample. */
+const FULL_SAMPLE = "(48[7-9]|49\\d|50\\d|51[0-2])";
 const HOSTILE = ["<script>alert(1)</script>", '"><img src=x onerror=alert(2)>', "=1+1", "a\u202eb"];
 const HOSTS = Array.from({ length: 1200 }, (_, n) => ({
   host: HOSTILE[n] ?? `till-${n}`,
@@ -93,7 +95,7 @@ test("groups are a bar chart, in which an estimate never looks like a count", as
   await ask("true");
   assert.match((await shown(".figure")).join(), /^≈ \d+,≈ \d+$/);
   assert.match((await shown(".range")).join(), /^\d+ to \d+,\d+ to \d+$/);
-  await see(".breakdown", "Estimated from a random 512");
+  await see(".breakdown", RegExp(`Estimated from a random ${FULL_SAMPLE}`));
 
   await page.getByLabel("Group by").fill("patch +");
   assert.equal(await ask("true"), "No answer");
@@ -106,7 +108,10 @@ test("an answer says what rests on the querier, and finds and exports any host",
   await page.locator(".answer").waitFor({ state: "detached" });
   assert.equal(await ask("n >= 100 || missing"), "1,100 hosts match");
   assert.deepEqual(await page.locator(".groups .figure").allTextContents(), ["552", "548"]);
-  await see(".lists", /Of the 1,100 matches, 512 signed.*querier’s word.*first 60 of 1,100/);
+  await see(
+    ".lists",
+    RegExp(`Of the 1,100 matches, ${FULL_SAMPLE} signed.*querier’s word.*first 60 of 1,100`),
+  );
   await photograph(page, "lists");
   await page.getByLabel("Find a host").fill("till-1199");
   await see(".lists .names", /^till-1199$/);
@@ -201,8 +206,8 @@ test("a script tag in a host name or an expression is only ever text", async () 
   const shown = await page.locator(".regions li").allTextContents();
   assert.deepEqual(shown.sort(), [...HOSTILE.slice(0, 3), "a\\u{202e}b"].sort());
   const csv = readFileSync(await download("Download CSV"), "utf8");
-  assert.match(csv, /^"'=1\+1","s2","west","every match heard","verified",/m);
-  assert.match(csv, /^"""><img src=x onerror=alert\(2\)>","s1"/m);
+  assert.match(csv, /^'=1\+1,s2,west,matched,true,/m);
+  assert.match(csv, /^"""><img src=x onerror=alert\(2\)>",s1,/m);
   await go("History");
   await see(".saved td", expression);
   assert.equal(await page.locator("main img, main script").count(), 0);
@@ -349,6 +354,25 @@ test("the fleet page shows which stores use their LAN", async () => {
     await see(".detail .pairs", use);
   }
   await lab.tallyproof("store", "lan", "s4", "on");
+  await heal();
+});
+
+test("the fleet page lists the stores that made answers wait, the worst first", async () => {
+  await lab.fault("offline", "s8");
+  await lab.tallyproof("ask", "n < 0").catch(() => {});
+  const { stores } = JSON.parse((await lab.tallyproof("stores", "--slow", "--json")).stdout);
+  assert.ok(stores.some(({ name }) => name === "s8"));
+  await page.getByRole("link", { name: "Fleet" }).click();
+  await see(".slow", /Stores that made answers wait/);
+  const column = (n) => page.locator(`.slow td:nth-child(${n})`).allTextContents();
+  const shown = stores.slice(0, 10);
+  assert.deepEqual(
+    [await column(1), await column(2)],
+    [shown.map(({ name }) => name), shown.map(({ flow }) => String(flow.answers_delayed))],
+  );
+  await page.locator(".slow").getByRole("button", { name: shown[0].name, exact: true }).click();
+  await see(".detail .pairs", /Round trip[\d,]+ msLoss\d+% each wayBudget[\d.]+ Mbit\/sDelayed\d+/);
+  await photograph(page, "slow-stores");
   await heal();
 });
 

@@ -41,24 +41,29 @@ fn an_answer_is_saved_reads_back_the_same_everywhere_and_verifies_offline() {
 }
 
 #[test]
-fn the_metrics_count_the_trips_of_each_query_once() {
+fn each_answer_counts_once_against_the_store_that_it_waited_for() {
     let rig = Rig::start(3, 3, 4);
-    let total = |series: &str| -> u64 {
-        let name = format!("tallyproof_{series} ");
+    let terms = || {
         let at = |querier| {
             let page = String::from_utf8(rig.client.get_at(querier, "/metrics").unwrap().body);
-            page.unwrap().lines().find_map(|line| line.strip_prefix(&name)?.parse::<u64>().ok())
+            page.unwrap()
+                .lines()
+                .find(|it| it.starts_with("tallyproof_ledger_term "))
+                .map(String::from)
         };
-        (0..3).map(|querier| at(querier).unwrap()).sum()
+        [0, 1, 2].map(|querier| at(querier).unwrap())
     };
-    let read = || ["query_trips_count", "query_trips_bucket{le=\"1\"}"].map(total);
+    let delayed = || -> u64 {
+        let stores = rig.get("/v1/stores")["stores"].take();
+        let of = |store: &Value| store["flow"]["answers_delayed"].as_u64();
+        stores.as_array().unwrap().iter().filter_map(of).sum()
+    };
     // A new leader would rightly ask again, so only a period without an election counts.
     eventually("a term outlasts a question", || {
-        let (terms, [queries, in_one_trip]) = (total("ledger_term"), read());
+        let (terms_before, before) = (terms(), delayed());
         assert_eq!(rig.ask(QUESTION).0, 0);
-        let (after, is_same_term) = (read(), total("ledger_term") == terms);
-        // A verified answer takes one trip for receipts, and at least one for witnesses.
-        assert!(after == [queries + 1, in_one_trip] || !is_same_term, "{after:?}");
+        let (after, is_same_term) = (delayed(), terms() == terms_before);
+        assert!(after == before + 1 || !is_same_term, "{before}, then {after}");
         is_same_term
     });
 }

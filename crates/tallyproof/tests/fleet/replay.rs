@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use tallyproof::agent::Identity;
 use tallyproof_protocol::wire::{
-    BatchHeader, Frame, FromAgent, Kind, LinkKey, Request, SignedSweep, Sweep, ToAgent,
+    Frame, FromAgent, Kind, LinkKey, Request, SignedSweep, Sweep, ToAgent,
 };
 use tallyproof_registry::{Bytes, Credentials, QuerierId, SecretKey};
 use tallyproof_sketch::Serial;
@@ -57,7 +57,8 @@ impl HostileRelay {
         let (relay, request) = (self.credentials.store_config.relays[0].relay, Request::Receipt);
         for sweep in sweeps {
             let (mut bytes, id) = (Vec::new(), self.credentials.agent.0);
-            let ask = ToAgent::Ask { relay, sweep: sweep.id(), attempt: 0, request };
+            let (sweep_id, stamp) = (sweep.id(), <_>::default());
+            let ask = ToAgent::Ask { relay, sweep: sweep_id, stamp, copies: 1, request };
             self.key.write(&mut bytes, Kind::ToAgent, id, &ask, &sweep.bytes);
             self.socket.send_to(&bytes, agent).unwrap();
         }
@@ -83,12 +84,11 @@ fn an_agent_that_is_killed_never_gives_a_second_verdict() {
     let fleet = read_key(&rig, "fleet/q1/fleet.key");
     let [first, second, third] = [0, 1, 2].map(|number| {
         let serial = Serial { querier: QuerierId(0), boot: Bytes([7; 4]), number };
-        let batches = vec![BatchHeader { nonce: Bytes(rand::random()), number, queries: 1 }];
         let version = relay.credentials.store_config.version;
         Sweep::new(
             serial,
             version,
-            batches,
+            Bytes(rand::random()),
             (&[QUESTION], <_>::default()),
             &fleet.question_secret(),
         )

@@ -172,6 +172,7 @@ class Test:
             rest, witnesses = ((after[it] - before[it]) / questions for it in ("rest", "witnesses"))
             wait = statistics.median(it for it, _ in self.analyst.since(start))
             say(f"{label}: {rest:.0f} bytes a question, {witnesses:.0f} for witnesses, {wait * 1000:.0f} ms")
+            assert witnesses > 0, "the firewall no longer recognises witnesses"
             return rest, start
 
         with_lans, _ = per_question("uplinks with LANs")

@@ -16,14 +16,15 @@ LOSS = """table inet loss { chain input { type filter hook input priority 0
 }; }"""
 
 # A datagram starts with its version and kind. Witnesses are counted apart, since they never use a
-# LAN. The two rules for them match a request for one, and the reply.
+# LAN. The two rules for them match a request for one, which alone is too short to hold a sweep, and
+# the reply.
 FIREWALL = """table ip firewall {
   counter lan {}; counter witnesses {}; counter rest {}
   chain forward { type filter hook forward priority 0
     meta l4proto != udp accept
-    @th,64,16 { 0x0205, 0x0206 } counter name lan
-    @th,64,16 0x0200 @th,128,8 1 @th,216,8 2 counter name witnesses accept
-    @th,64,16 0x0201 @th,128,8 3 counter name witnesses accept
+    @th,72,8 { 5, 6 } counter name lan
+    @th,72,8 0 @th,128,8 1 udp length < 128 counter name witnesses accept
+    @th,72,8 1 @th,128,8 3 counter name witnesses accept
     counter name rest
   }
   chain out { type nat hook postrouting priority 100; oifname eth0 masquerade random; }

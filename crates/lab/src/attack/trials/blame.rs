@@ -113,11 +113,9 @@ impl Range<'_> {
         for (turn, &mode) in modes.iter().enumerate() {
             let theirs = stolen.iter().skip(turn).step_by(modes.len());
             let theirs = theirs.map(|it| AgentId(it as u32)).collect();
-            self.rig.inject(FaultKind::CorruptAgents(mode, theirs))?;
+            self.steal(mode, theirs)?;
         }
-        let mut observations = self.ask(&[200, all / 10], self.questions, self.settings.gap());
-        let stolen = Vec::from_iter(stolen.iter().map(|it| AgentId(it as u32)));
-        observations.iter_mut().for_each(|it| it.stolen.clone_from(&stolen));
+        let observations = self.ask(&[200, all / 10], self.questions, self.settings.gap());
         self.note_good(95, &observations);
         self.note_waits("p99", 0.99, Target::None, &observations);
         let convicted = self.ever_named(&observations, true).len();
@@ -129,9 +127,9 @@ impl Range<'_> {
         let modes = AgentMode::value_variants();
         for &mode in modes {
             let agent = AgentId(self.rng.random_range(0..self.settings.agents));
-            self.rig.inject(FaultKind::CorruptAgents(mode, vec![agent]))?;
+            self.steal(mode, vec![agent])?;
             let name = mode.to_possible_value().expect("no mode is hidden");
-            self.lone(name.get_name(), modes.len(), &Coalition::new(), &[agent])?;
+            self.lone(name.get_name(), modes.len(), &Coalition::new())?;
         }
         Ok(())
     }
@@ -142,22 +140,20 @@ impl Range<'_> {
             let relay = Mesh(&self.registry).relays(Some(layer), &mut self.rng)[0];
             self.corrupt(mode, [&relay])?;
             let forgers = forges(mode).then_some(relay).into_iter().collect();
-            self.lone(&mode.to_string(), modes.len() * layers.len(), &forgers, &[])?;
+            self.lone(&mode.to_string(), modes.len() * layers.len(), &forgers)?;
         }
         Ok(())
     }
 
+    fn steal(&mut self, mode: AgentMode, agents: Vec<AgentId>) -> Result<()> {
+        self.liars.extend(agents.iter().filter(|_| mode.changes_own_verdict()));
+        self.rig.inject(FaultKind::CorruptAgents(mode, agents))
+    }
+
     /// Asks this liar's share of the questions.
-    fn lone(
-        &mut self,
-        mode: &str,
-        liars: usize,
-        forgers: &Coalition,
-        stolen: &[AgentId],
-    ) -> Result<()> {
-        let mut observations =
+    fn lone(&mut self, mode: &str, liars: usize, forgers: &Coalition) -> Result<()> {
+        let observations =
             self.ask(&LONE_COUNTS, self.questions.div_ceil(liars), self.settings.gap());
-        observations.iter_mut().for_each(|it| it.stolen = stolen.into());
         let convicted = &self.ever_named(&observations, true) - forgers;
         self.note_good(97, &observations);
         self.figures.total("honest relays named as proven", AtMost(0), convicted.len());

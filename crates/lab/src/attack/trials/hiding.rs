@@ -70,11 +70,20 @@ impl Range<'_> {
         self.note_suspect("suspect", AtLeast(95), &observations);
         if let Some(relay) = coalition.first().filter(|_| is_alone) {
             let name = &registry.relays[relay.index()].name;
-            let names_it =
-                |observation: &Observation| observation.named(false).any(|it| it == name);
+            // Its stores are silent altogether, which is no evidence against any relay.
+            let dark = mesh.stores_behind(&coalition).into_iter();
+            let dark = Vec::from_iter(dark.map(|store| &registry.stores[store.index()]));
+            let lists_them = |observation: &Observation| {
+                let listed = observation.answer().map(|it| &it.unheard_stores);
+                listed.is_some_and(|listed| dark.iter().all(|it| listed.contains(&it.name)))
+            };
             let names_another =
                 |observation: &Observation| observation.named(false).any(|it| it != name);
-            self.figures.share("names the relay", AtLeast(95), observations.iter().map(names_it));
+            self.figures.share(
+                "lists its stores",
+                AtLeast(95),
+                observations.iter().map(lists_them),
+            );
             self.figures.share("names another", AtMost(5), observations.iter().map(names_another));
         }
         Ok(())

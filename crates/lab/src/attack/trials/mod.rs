@@ -85,6 +85,7 @@ pub struct Range<'a> {
     registry: Arc<Registry>,
     absences: Absences,
     switched_off: HashSet<AgentId>,
+    liars: Vec<AgentId>,
     /// How many to ask for each figure, in this round.
     questions: usize,
     figures: Figures,
@@ -99,6 +100,7 @@ impl<'a> Range<'a> {
             settings,
             absences: Absences { seed, per_day: CHURN, uneven: settings.link_model(seed).uneven },
             switched_off: HashSet::new(),
+            liars: Vec::new(),
             questions: settings.questions.get().div_ceil(settings.fleets.get()),
             figures: Figures::default(),
             rng: seed.rng("trial", 0),
@@ -151,6 +153,7 @@ impl<'a> Range<'a> {
         self.rig.heal()?;
         self.rig.forget();
         self.switched_off.clear();
+        self.liars.clear();
         self.rig.ask(&["false".into()], Duration::ZERO);
         Ok(())
     }
@@ -198,10 +201,11 @@ impl<'a> Range<'a> {
                 let due_ms = (start + gap * at).as_millis() as u64;
                 let span =
                     due_ms.saturating_sub(100)..=due_ms + asked.wait.as_millis() as u64 + 100;
-                Observation::new(asked, matches, |agent| {
+                let observation = Observation::new(asked, matches, |agent| {
                     self.switched_off.contains(&agent)
                         || self.absences.during(agent.index(), span.clone()).any(|is_away| is_away)
-                })
+                });
+                Observation { liars: self.liars.clone(), ..observation }
             };
         (0..).zip(questions.iter().zip(replies)).map(judge).collect()
     }

@@ -119,6 +119,10 @@ impl Account<'_> {
             let is_cut_off = entry.relays.iter().all(|&relay| is_down(NodeId::Relay(relay)));
             let (down, up): (Vec<_>, Vec<_>) =
                 plan.agents_in(store).partition(|&it| is_cut_off || is_down(NodeId::Agent(it)));
+            // A store that has closed for the night is not listed for hosts that have long been away.
+            let hosts = &self.statement.hosts;
+            let off = down.iter().filter(|&&it| hosts.switched_off.contains(it)).count();
+            let is_closed = off >= down.iter().filter(|it| unheard.contains(it)).count();
             for &agent in down
                 .iter()
                 .filter(|&&it| !self.may_be_off(it) && !self.statement.hosts.not_asked.contains(it))
@@ -128,7 +132,9 @@ impl Account<'_> {
                     "{agent:?} is down, and is not listed as unheard"
                 );
                 ensure!(
-                    !up.is_empty() || self.answer.unheard_stores.contains(&entry.name),
+                    !up.is_empty()
+                        || (is_closed && hosts.away.contains(agent))
+                        || self.answer.unheard_stores.contains(&entry.name),
                     "{} is dark, and is not listed",
                     entry.name
                 );

@@ -42,6 +42,8 @@ pub struct Faults {
     /// Relays that lost their agents' addresses, and since when they have been able to hear them.
     forgetful: BTreeMap<RelayId, Time>,
     pub ever_forged: BTreeSet<RelayId>,
+    /// Whether any fault has done more than take hosts or their LANs away, or change their facts.
+    pub ever_beyond_hosts: bool,
     /// Agents that have ever been in a mode that lies about their own verdict.
     pub ever_lied: BTreeSet<AgentId>,
     /// Hosts that churn has taken away at any time.
@@ -133,6 +135,7 @@ impl Faults {
         }
         match fault {
             Fault::Isolate(partition) => {
+                self.ever_beyond_hosts |= !partition.is_empty();
                 world.isolate(&partition);
                 self.partition = partition;
             }
@@ -211,6 +214,8 @@ impl Faults {
     }
 
     fn note(&mut self, world: &World<'_>, node: NodeId, change: Change) {
+        self.ever_beyond_hosts |=
+            !matches!(node, NodeId::Agent(_)) || matches!(change, Change::CorruptAgent(_));
         let was = self.stopped.get(&node).copied();
         if was.is_none() {
             self.stopped_at.insert(node, world.now());

@@ -93,6 +93,11 @@ impl Tally {
             let forged = relay.is_some_and(|relay| faults.ever_forged.contains(&relay));
             ensure!(forged, "{} is named as proven, and never forged", named.relay);
         }
+        ensure!(
+            faults.ever_beyond_hosts || answer.named_relays.is_empty(),
+            "only hosts have failed, and {} is named",
+            answer.named_relays[0].relay
+        );
         let account = Account { world, faults, asked, answer, statement: &evidence.statement };
         account.check()?;
         if asked.is_stable {

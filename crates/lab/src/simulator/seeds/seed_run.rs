@@ -45,8 +45,9 @@ struct SeedRun<'w, 'p> {
 }
 
 pub fn tell(seed: Seed, profile: &ProfileOptions, verbose: bool) -> Result<Tally> {
-    let plan = draw_fleet(seed, profile.resolve(seed).unwrap_or_default(), verbose)
-        .with_check_in_s(profile.check_in_s);
+    let plan =
+        draw_fleet(seed, profile.resolve(seed).unwrap_or_else(|| Uneven::draw(seed)), verbose)
+            .with_check_in_s(profile.check_in_s);
     World::run(&plan, 1, |world| {
         let (rng, tally) = (seed.rng("story", 0), Tally { seeds: 1, ..Tally::default() });
         let (faults, open, last_question, last_witnesses, old_sweeps) = Default::default();
@@ -104,6 +105,7 @@ fn draw_fleet(seed: Seed, uneven: Uneven, verbose: bool) -> FleetSpec {
     let churn = f64::from(pick(&[0, 0, 0, 2]));
     if verbose {
         println!("{agents} agents, {shape:?}, {link_model:?}, {segments:?}, churn {churn}");
+        println!("uneven in {:?}", uneven.names());
     }
     FleetSpec { segments, churn, ..FleetSpec::new(&stores, shape, link_model, seed) }
 }

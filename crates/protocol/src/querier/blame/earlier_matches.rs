@@ -12,7 +12,7 @@ use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{HostCounts, Statement, Tolerance, Verdict, chance_of_at_least};
 
-use crate::querier::batch::{OpenQuery, Presence, Receipts};
+use crate::querier::sweep::{OpenQuery, Presence, Receipts};
 
 const MAX_QUESTIONS: usize = 1024;
 
@@ -82,7 +82,7 @@ enum Finding {
 #[derive(Clone, Copy)]
 pub struct Present<'a> {
     pub expression: &'a str,
-    /// Its position in its batch.
+    /// Its position in its sweep.
     pub index: usize,
     pub matched: u32,
 }
@@ -109,8 +109,7 @@ impl EarlierMatches {
         receipts: &Receipts,
     ) {
         query.has_shown_more = false;
-        let (matches, decoys) =
-            (query.sketch.iter().collect(), query.decoys.iter().copied().collect());
+        let (matches, decoys) = (query.sketch.iter().collect(), query.complement.iter().collect());
         let silence = usual_silence(receipts.counts(), receipts.topology.registry.settings.into());
         let exposure = Exposure { matches, withheld, decoys, matched: query.matched, silence };
         let finding = |agent| match receipts.verdicts(agent).map(|it| it.get(query.index)) {
@@ -189,12 +188,6 @@ impl EarlierMatches {
 
     pub(super) fn find(&self, expression: &str) -> Option<&Arc<Asked>> {
         self.0.iter().rfind(|asked| asked.expression == expression)
-    }
-
-    /// The withheld matches of spoiled queries, most recent first. The silence of even one such
-    /// host can make an answer suspect.
-    pub fn spoiled(&self) -> impl Iterator<Item = AgentId> {
-        self.0.iter().rev().flat_map(|asked| asked.spoiled.iter().copied())
     }
 
     /// The earlier matches that are unheard or away, and those that are switched off. Only hosts

@@ -16,9 +16,9 @@ use tallyproof_sketch::{
 };
 
 use super::{
-    batch::{Presence, Receipts},
     blame::{EarlierMatches, Missing, Present},
     scope::scope,
+    sweep::{Presence, Receipts},
 };
 use crate::wire::Seats;
 
@@ -38,7 +38,6 @@ pub struct Collected {
     /// and were not heard, count as not asked. Those in its scope are unheard all the same.
     pub(super) parts_not_awaited: Vec<usize>,
     pub(super) complete: bool,
-    pub(super) trips: u16,
     pub(super) proofs: Vec<Proof>,
     pub(super) suspected_relays: Vec<String>,
 }
@@ -49,7 +48,7 @@ pub struct Asked {
     /// When it was asked and when it was answered, in Unix milliseconds.
     pub times: [u64; 2],
     pub query: Query,
-    /// The query's position in its batch.
+    /// The query's position in its sweep.
     pub index: usize,
 }
 
@@ -96,15 +95,9 @@ impl Collected {
             distrusted: 0,
             parts_not_awaited: Vec::new(),
             complete: false,
-            trips: 0,
             proofs: Vec::new(),
             suspected_relays: Vec::new(),
         }
-    }
-
-    /// How many trips the query's batch had begun when the query was answered.
-    pub fn trips(&self) -> u16 {
-        self.trips
     }
 
     /// The counts of heard and unheard hosts, and the heard hosts on which the question failed.

@@ -2,7 +2,7 @@ use tallyproof_registry::{Bytes, QuerierId, Registry, SecretKey, Settings};
 use tallyproof_sketch::{Serial, Status};
 
 use super::*;
-use crate::querier::{Topology, batch::Absences};
+use crate::querier::{Topology, sweep::Absences};
 
 /// Four stores of 100 hosts, and so four parts. Only the first is heard. Ten of its hosts match,
 /// and no witness has come.

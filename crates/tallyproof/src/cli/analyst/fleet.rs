@@ -1,4 +1,6 @@
-//! Who is unheard or under suspicion: `relays` and `stores`.
+//! Who is unheard, slow or under suspicion: `relays` and `stores`.
+
+use std::cmp::Reverse;
 
 use anstyle::Style;
 use anyhow::{Result, bail};
@@ -15,10 +17,12 @@ use super::{display, explain};
 use crate::cli::{Connection, escaped};
 use crate::client::Client;
 
+const SLOW_STORES: usize = 20;
+
 /// List relays that are accused, quarantined or waiting
 ///
-/// A relay is quarantined on proof that it lied. An accused relay may just be down, or serve a
-/// store that is down. A waiting relay has enrolled, and has not yet been seen to work.
+/// A relay is quarantined on proof that it lied. An accused relay may just be down.
+/// A waiting relay has enrolled, and has not yet been seen to work.
 #[derive(Args)]
 #[command(after_help = "Examples:
   tallyproof relays
@@ -36,11 +40,19 @@ pub struct Relays {
 ///
 /// If such a store's link is up, `tallyproof store move` gives it other relays.
 /// ON LAN is how many of a store's hosts were last heard through a collector on its own network.
+/// DELAYED is how many answers waited for it longer than for any other store, and the list is in
+/// that order. LOSS, each way, and BUDGET, the rate at which it is asked, are what a relay reports.
 #[derive(Args)]
-#[command(after_help = "Examples:\n  tallyproof stores\n  tallyproof stores s0017 s0018")]
+#[command(after_help = "Examples:
+  tallyproof stores
+  tallyproof stores --slow
+  tallyproof stores s0017 s0018")]
 pub struct Stores {
     #[command(flatten)]
     listing: Listing,
+    /// List the stores that have made the most answers wait, 20 at most
+    #[arg(long, conflicts_with_all = ["names", "all"])]
+    slow: bool,
 }
 
 #[derive(Args)]
@@ -76,6 +88,15 @@ struct Store {
     lan_allowed: bool,
     lan_hosts: u64,
     state: String,
+    flow: Option<Flow>,
+}
+
+#[derive(Deserialize)]
+struct Flow {
+    round_trip_ms: u64,
+    loss: f64,
+    budget_kbit_s: u64,
+    answers_delayed: u64,
 }
 
 impl Relays {
@@ -104,7 +125,7 @@ impl Relays {
             [name, state, (PLAIN, relay.address), (PLAIN, parents), (PLAIN, offence)]
         };
         let titles = ["RELAY", "STATE", "ADDRESS", "REPORTS TO", "OFFENCE"];
-        self.listing.run(&client, "relays", summary, titles, row)?;
+        self.listing.run(&client, "relays", None, summary, titles, row)?;
         Ok(())
     }
 }
@@ -122,18 +143,43 @@ impl Stores {
             let region = store.region.unwrap_or_default();
             let (hosts, relays) = (format!("{:>5}", number(store.agents)), store.relays.join(" "));
             let on_lan = if store.lan_allowed { number(store.lan_hosts) } else { "off".into() };
+            let [round_trip, loss, budget, delayed] = match store.flow {
+                Some(it) => [
+                    format!("{} ms", number(it.round_trip_ms)),
+                    format!("{:.0}%", it.loss * 100.0),
+                    format!("{:.1} Mbit/s", it.budget_kbit_s as f64 / 1000.0),
+                    number(it.answers_delayed),
+                ],
+                None => ["-"; 4].map(String::from),
+            };
             [
                 (BOLD, store.name),
                 state(store.state),
                 (PLAIN, region),
                 (PLAIN, hosts),
                 (PLAIN, format!("{on_lan:>6}")),
+                (PLAIN, format!("{round_trip:>10}")),
+                (PLAIN, format!("{loss:>4}")),
+                (PLAIN, format!("{budget:>11}")),
+                (PLAIN, format!("{delayed:>7}")),
                 (PLAIN, relays),
             ]
         };
-        let titles = ["STORE", "STATE", "REGION", "HOSTS", "ON LAN", "RELAYS"];
+        let titles = [
+            "STORE",
+            "STATE",
+            "REGION",
+            "HOSTS",
+            "ON LAN",
+            "ROUND TRIP",
+            "LOSS",
+            "BUDGET",
+            "DELAYED",
+            "RELAYS",
+        ];
         let client = self.listing.connection.client()?;
-        if self.listing.run(&client, "stores", summary, titles, row)? {
+        let slowest = self.slow.then_some(SLOW_STORES);
+        if self.listing.run(&client, "stores", slowest, summary, titles, row)? {
             let step = format!("Unheard stores are in no count. {}", display::UNHEARD_STORES);
             print(wrap("", step.split(' ')).into_iter().map(|line| paint(DIM, line)))?;
         }
@@ -142,22 +188,29 @@ impl Stores {
 }
 
 impl Listing {
-    /// Returns whether it printed a table in which some row's state is not `ok`.
+    /// Returns whether it printed a table in which some row's state is not `ok`. With `slowest`,
+    /// it lists that many of those that have delayed an answer.
     fn run<T: DeserializeOwned, const N: usize>(
         &self,
         client: &Client,
         kind: &str,
+        slowest: Option<usize>,
         summary: impl Fn(&[T]) -> String,
         titles: [&str; N],
         row: impl Fn(T) -> [(Style, String); N],
     ) -> Result<bool> {
         let mut reply: Value = client.get(&format!("/v1/{kind}"))?.success()?.json()?;
-        let all: Vec<Value> = serde_json::from_value(reply[kind].take())?;
+        let mut all: Vec<Value> = serde_json::from_value(reply[kind].take())?;
+        let delayed = |item: &Value| item["flow"]["answers_delayed"].as_u64().unwrap_or(0);
+        all.sort_by_key(|item| Reverse(delayed(item)));
         let is_listed = |name: &&String| all.iter().any(|item| item["name"] == **name);
         if let Some(name) = self.names.iter().find(|name| !is_listed(name)) {
             bail!("none of the {kind} is named {name:?}: --all lists them");
         }
-        let chosen: Vec<_> = all.iter().filter(|item| self.wants(item)).collect();
+        let chosen: Vec<_> = match slowest {
+            Some(most) => all.iter().filter(|item| delayed(item) > 0).take(most).collect(),
+            None => all.iter().filter(|item| self.wants(item)).collect(),
+        };
         if self.json {
             print_json(json!({ kind: chosen }).to_string().as_bytes())?;
             return Ok(false);

@@ -45,6 +45,7 @@ const FILES: &[(&str, &str)] = files![
     "parts/editor.js",
     "parts/fleet-detail.js",
     "parts/fleet-map.js",
+    "parts/flows.js",
     "parts/groups.js",
     "parts/hosts.js",
     "parts/lists.js",

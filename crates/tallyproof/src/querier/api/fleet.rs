@@ -66,6 +66,22 @@ pub struct Store {
     /// How many of its hosts the latest sweep heard over its LAN, as reported by its relay.
     lan_hosts: u32,
     state: StoreState,
+    /// Null until the sweeping querier has heard the store.
+    flow: Option<Flow>,
+}
+
+/// What sweeps have learned about a store.
+#[derive(Serialize, ToSchema)]
+pub struct Flow {
+    /// From an order until half of its hosts have been heard.
+    round_trip_ms: u64,
+    /// The share of datagrams that its uplink loses each way, as reported by a relay.
+    loss: f64,
+    /// The rate at which that relay lets itself ask.
+    budget_kbit_s: u32,
+    /// How many answers have waited for this store longer than for any other, since the sweeping
+    /// querier started.
+    answers_delayed: u64,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -134,8 +150,7 @@ pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refu
 #[utoipa::path(get, path = "/v1/stores", tag = "fleet",
     responses((status = 200, description = "The stores that have hosts.", body = Stores)))]
 pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refusal> {
-    let Health { unheard_stores, lan_hosts, .. } =
-        crate::querier::sweeper::health(&service).await?;
+    let Health { unheard_stores, flows, .. } = crate::querier::sweeper::health(&service).await?;
     let unheard: HashSet<_> = unheard_stores.into_iter().collect();
     let registry = service.fleet.registry();
     let mut members = vec![(0, None); registry.stores.len()];
@@ -151,7 +166,13 @@ pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refu
         agents,
         relays: names(&registry, &entry.relays),
         lan_allowed: registry.uses_lan(id),
-        lan_hosts: lan_hosts.get(&entry.name).copied().unwrap_or(0),
+        lan_hosts: flows.get(&entry.name).map_or(0, |flow| flow.lan_hosts),
+        flow: flows.get(&entry.name).map(|flow| Flow {
+            round_trip_ms: flow.round_trip.as_millis() as u64,
+            loss: flow.loss,
+            budget_kbit_s: flow.budget_kbit_s,
+            answers_delayed: flow.waited_for,
+        }),
         state: if unheard.contains(&entry.name) { StoreState::Unheard } else { StoreState::Ok },
     });
     Ok(Json(Stores { stores: stores.filter(|store| store.agents > 0).collect() }))

@@ -1,20 +1,33 @@
-//! Links that lose many datagrams at once: in an outage, or because a short queue is full.
+//! Links that lose many datagrams at once, and hosts or relays that fall silent together.
 
 use std::{
-    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
-    rc::Rc,
+    time::Duration,
 };
 
 use tallyproof_protocol::{
     Ticket,
-    wire::{FromAgent, Order, Request, Work},
+    wire::{Content, Down, FromAgent, Kind, Up, Work},
 };
 use tallyproof_registry::RelayId;
 use tallyproof_sketch::Status;
 
 use crate::world::{World, assert_exactly, key, ms, port};
+
+/// How long a silent store is waited for, beyond its round trip.
+const LONGEST_OUTAGE: Duration = Duration::from_millis(1500);
+
+/// The mean of the stores' round trips.
+fn round_trip(world: &World) -> Duration {
+    let flows = world.querier.health().flows;
+    flows.values().map(|it| it.round_trip).sum::<Duration>() / flows.len() as u32
+}
+
+/// The lowest of the stores' budgets.
+fn budget(world: &World) -> u32 {
+    world.querier.health().flows.values().map(|it| it.budget_kbit_s).min().unwrap()
+}
 
 #[test]
 fn a_match_is_counted_though_all_that_it_sends_at_one_moment_is_lost() {
@@ -29,15 +42,26 @@ fn a_match_is_counted_though_all_that_it_sends_at_one_moment_is_lost() {
 }
 
 #[test]
-fn a_count_is_exact_though_links_between_relays_are_out_whenever_a_datagram_is_first_sent() {
+fn a_count_is_exact_though_links_between_relays_are_out_whenever_they_are_first_needed() {
     let mut world = World::new(120, 73, 1, 1);
     world.wait(1);
     let (relays, mut first_sent) = (world.relay_ports(), BTreeMap::new());
     world.drop_if(move |sent| {
+        let is_for_witnesses = match (sent.message(Kind::FromParent), sent.message(Kind::FromChild))
+        {
+            (Some(Down::Orders { orders, .. }), _) => {
+                matches!(orders[0].task.work, Work::Witnesses(_))
+            }
+            (_, Some(Up { replies, .. })) => {
+                matches!(replies[0].content, Content::Witnesses { .. })
+            }
+            _ => false,
+        };
         relays.contains(&sent.from)
             && relays.contains(&sent.to())
             && sent.now
-                < *first_sent.entry(sent.datagram.bytes.to_vec()).or_insert(sent.now) + ms(90)
+                < *first_sent.entry((sent.from, sent.to(), is_for_witnesses)).or_insert(sent.now)
+                    + ms(90)
     });
     assert_exactly(&world.ask("n < 30"), 30);
 }
@@ -91,81 +115,29 @@ fn thousands_of_hosts_that_come_back_over_such_links_are_verified_at_once() {
 }
 
 #[test]
-fn a_reply_to_a_retry_is_not_taken_for_a_long_round_trip() {
+fn a_reply_to_a_repeated_order_is_not_taken_for_a_long_round_trip() {
     let mut world = World::new(120, 12, 1, 1);
     world.warm_up();
-    let (before, until) = (world.querier.controllers(), world.now + ms(1500));
+    let (before, until) = (round_trip(&world), world.now + ms(1500));
     world.drop_if(move |sent| sent.from == 0 && sent.now < until);
     assert_exactly(&world.ask("n < 30"), 30);
-    let after = world.querier.controllers();
-    assert!(after.smoothed_rtt < before.smoothed_rtt * 5 / 4, "{before:?}, then {after:?}");
-    assert!(after.queueing <= before.queueing, "{before:?}, then {after:?}");
-}
-
-/// Has all the relays share one interface, which passes so many asks in a millisecond and queues
-/// those of 40 ms. Returns a count of those that it has dropped.
-pub fn share_an_interface(world: &mut World, asks_per_ms: u64) -> Rc<Cell<u64>> {
-    let (dropped, mut room, mut then) = (Rc::new(Cell::new(0)), 0, world.now);
-    let counter = dropped.clone();
-    world.drop_if(move |sent| {
-        let passed_ms = (sent.now - std::mem::replace(&mut then, sent.now)).as_millis() as u64;
-        room = (room + passed_ms * asks_per_ms).min(40 * asks_per_ms);
-        let cost = sent.request().map_or(0, |_| sent.datagram.copies.into());
-        let is_full = room < cost;
-        if is_full {
-            counter.set(counter.get() + cost)
-        } else {
-            room -= cost
-        }
-        is_full
-    });
-    dropped
-}
-
-/// How many asks a sweep of 12,000 hosts takes, at four copies each.
-pub const SWEEP: u64 = 4 * 12_000;
-
-/// The asks that are dropped, and whether the count is exact, for the 12th to the 21st question on
-/// an interface that needs this long for a sweep.
-fn once_settled(sweep_ms: u64) -> Vec<(u64, bool)> {
-    let mut world = World::with_stores(12_000, 120, 90, 3, 2);
-    world.warm_up();
-    let copies = world
-        .tap(|sent| matches!(sent.request()?, Request::Receipt).then_some(sent.datagram.copies));
-    let dropped = share_an_interface(&mut world, SWEEP / sweep_ms);
-    let mut ask = || {
-        let answer = world.ask("n < 100");
-        (dropped.take(), answer.status == Status::Verified && answer.count == Some(100))
-    };
-    assert!(ask().0 > SWEEP / 2);
-    assert_eq!(copies.try_recv().map(|it| u64::from(it) * 12_000), Ok(SWEEP));
-    (0..20).map(|_| ask()).skip(10).collect()
-}
-
-#[test]
-fn sweeps_slow_down_until_the_network_carries_them() {
-    let later = once_settled(125);
-    assert!(later.iter().all(|&(dropped, _)| dropped < SWEEP / 4), "{later:?}");
-    assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
-}
-
-#[test]
-fn sweeps_slow_down_for_a_network_three_times_as_slow_too() {
-    let later = once_settled(400);
-    assert!(later.iter().all(|&(dropped, _)| dropped < SWEEP / 4), "{later:?}");
-    assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
+    let after = round_trip(&world);
+    assert!(after < before * 5 / 4, "{before:?}, then {after:?}");
 }
 
 #[test]
 fn a_fifth_that_falls_silent_is_not_taken_for_congestion() {
     let mut world = World::with_stores(6000, 60, 45, 3, 3);
     world.warm_up();
-    let (before, asked_at) = (world.querier.controllers().rate_limit, world.now);
+    let (before, usual) = (budget(&world), world.time("n < 0", 0));
     world.unplug(|n| n / 60 % 5 == 0);
-    let answer = world.ask("n < 0");
-    assert_eq!((answer.status, answer.unheard_count), (Status::Suspect, 1200));
-    assert!(world.querier.controllers().rate_limit >= before);
-    assert!(world.now - asked_at < ms(1300), "{:?}", world.now - asked_at);
+    // They could be in an outage that is about to end, until they have missed two sweeps.
+    for limit in [2 * usual + LONGEST_OUTAGE, 2 * usual + LONGEST_OUTAGE, ms(1300)] {
+        let (asked_at, answer) = (world.now, world.ask("n < 0"));
+        assert_eq!((answer.status, answer.unheard_count), (Status::Suspect, 1200));
+        assert!(budget(&world) >= before);
+        assert!(world.now - asked_at < limit, "{:?}", world.now - asked_at);
+    }
 }
 
 #[test]
@@ -217,17 +189,12 @@ fn an_outage_is_recognised_once_the_hosts_that_have_another_path_are_heard() {
 }
 
 #[test]
-fn questions_that_meet_the_same_dead_relay_move_its_stores_once() {
+fn stores_that_dead_relays_cut_off_delay_only_the_first_few_questions() {
     let (mut world, _) = lose_half_of_the_store_relays();
     world.wait(4);
-    let retried = world.tap(|sent| sent.orders());
-    world.ask("n < 0");
-    let hosts = |order: Order| match order.task.work {
-        Work::Receipts { expected, .. } if order.task.trip == 1 => expected.len(),
-        _ => 0,
-    };
-    let most = retried.try_iter().map(hosts).max();
-    assert!(most < Some(25), "{most:?} hosts of one store were asked again");
+    let asked_at = world.now;
+    assert_eq!(world.ask("n < 0").status, Status::Suspect);
+    assert!(world.now - asked_at < LONGEST_OUTAGE, "{:?}", world.now - asked_at);
 }
 
 #[test]
@@ -238,7 +205,7 @@ fn a_round_trip_that_was_measured_in_a_stall_is_measured_again() {
     (0..12).for_each(|_| _ = world.ask("n < 100"));
     world.heal();
     let ask = |turn: usize| {
-        // With nobody missing, the first trip would not wait for its timeout.
+        // With nobody missing, the flows would not wait at all.
         world.unplug(move |n| n / 10 == 100 + turn);
         world.ask("n < 30").count
     };
@@ -250,7 +217,7 @@ fn a_round_trip_that_was_measured_in_a_stall_is_measured_again() {
 fn aggregates_that_stolen_agents_spoil_are_not_taken_for_congestion() {
     let mut world = World::with_stores(3000, 20, 45, 3, 3);
     world.warm_up();
-    let before = world.querier.controllers().rate_limit;
+    let before = budget(&world);
     for n in 1000..1008 {
         world.steal(n, |_, mut message| {
             if let FromAgent::Receipt { receipt, .. } = &mut message {
@@ -260,5 +227,5 @@ fn aggregates_that_stolen_agents_spoil_are_not_taken_for_congestion() {
         });
     }
     (0..5).for_each(|_| assert_exactly(&world.ask("n < 30"), 30));
-    assert!(world.querier.controllers().rate_limit >= before);
+    assert!(budget(&world) >= before);
 }

@@ -5,17 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyproof_protocol::{
     Node, Outbox,
     wire::{
-        Aggregate, BatchHeader, Content, Down, FromAgent, IndicatorHint, Kind, Method, Order,
-        PartId, Reply, Request, Route, Seats, SignedSweep, Sweep, Task, ToAgent, Up,
-        WitnessRequest, Work,
+        Aggregate, Content, Down, IndicatorHint, Kind, Method, Order, PartId, Reply, Request,
+        Route, Seats, SignedSweep, Sweep, Task, Turn, Up, WitnessRequest, Work,
     },
 };
 use tallyproof_registry::{AgentId, Bytes, Edit, QuerierId, RelayId, RelayViews, StoreId};
 use tallyproof_sketch::{Answer, Receipt, Serial, Witness};
 
 use crate::{
-    interception::{datagram, report},
-    queue_loss::{SWEEP, share_an_interface},
+    interception::{datagram, receipts_of, reply, report},
     world::{STORES, World, address, assert_exactly, key, ms, port},
 };
 
@@ -25,9 +23,14 @@ const PART: PartId = PartId { store: StoreId(0), number: 0 };
 fn old_sweeps(count: u32) -> Vec<SignedSweep> {
     let sweep = |number| {
         let serial = Serial { querier: QuerierId(1), boot: Bytes([7; 4]), number };
-        let batch = BatchHeader { nonce: Bytes([7; 16]), number, queries: 1 };
-        Sweep::new(serial, 1, vec![batch], (&["false"], <_>::default()), &key(0).question_secret())
-            .sign(&key(0))
+        Sweep::new(
+            serial,
+            1,
+            Bytes([7; 16]),
+            (&["false"], <_>::default()),
+            &key(0).question_secret(),
+        )
+        .sign(&key(0))
     };
     (0..count).map(sweep).collect()
 }
@@ -44,16 +47,9 @@ fn ask_with(world: &mut World, attack: impl FnOnce(&mut World, &SignedSweep)) ->
     })
 }
 
-fn ask_agent(world: &mut World, relay: RelayId, n: usize, sweep: &SignedSweep) {
-    let ask = ToAgent::Ask { relay, sweep: sweep.id(), attempt: 0, request: Request::Receipt };
-    let link = (port(relay), world.agent_port(n));
-    world.inject(link.0, link.1, datagram(link, (Kind::ToAgent, n as u32), &ask, &sweep.bytes));
-}
-
 /// Makes the first relay of `route` send the second relay `count` orders that no querier made.
 fn invent(world: &mut World, route: &[RelayId], sweep: &SignedSweep, work: &Work, count: u64) {
-    let (link, task) =
-        ((port(route[0]), port(route[1])), Task { trip: 1, part: PART, work: work.clone() });
+    let (link, task) = ((port(route[0]), port(route[1])), task(work.clone()));
     let route = Route::try_from(route).unwrap();
     let order = |n: u64| Order { route: route.clone(), task: task.clone(), mac: n.to_be_bytes() };
     for orders in Vec::from_iter((0..count).map(order)).chunks(32) {
@@ -61,6 +57,10 @@ fn invent(world: &mut World, route: &[RelayId], sweep: &SignedSweep, work: &Work
         let id = (Kind::FromParent, route[0].0);
         world.inject(link.0, link.1, datagram(link, id, &down, &sweep.bytes));
     }
+}
+
+fn task(work: Work) -> Task {
+    Task { round: 1, part: PART, turn: Turn::ALONE, copies: 1, work }
 }
 
 fn whole_part() -> Work {
@@ -100,7 +100,10 @@ fn old_sweeps_do_not_make_agents_forget_the_present_one() {
     let relay = world.store_relays(0)[0];
     let answer = ask_with(&mut world, |world, sweep| {
         for n in (0..1200).step_by(STORES) {
-            [sweep].into_iter().chain(&old).for_each(|it| ask_agent(world, relay, n, it));
+            [sweep]
+                .into_iter()
+                .chain(&old)
+                .for_each(|it| world.ask_agent(relay, n, it, Request::Receipt));
         }
     });
     assert_exactly(&answer, 100);
@@ -115,7 +118,7 @@ fn an_old_sweep_does_not_make_an_agent_forget_that_there_are_new_indicators() {
     world.ask("n < 0");
     let relay = world.store_relays(0)[0];
     for old in old_sweeps(2) {
-        ask_agent(&mut world, relay, 0, &old);
+        world.ask_agent(relay, 0, &old, Request::Receipt);
         world.wait(7);
         assert_eq!(world.agents[0].indicator_hint(), hint);
     }
@@ -157,8 +160,7 @@ fn a_child_cannot_spend_the_quota_that_one_parent_gave_it_on_another() {
         }
         tag += 1;
         let receipts = Aggregate::single(0, Receipt { ciphertext: 0, tag });
-        let content = Content::Receipts { part: PART, receipts, over_lan: 0 };
-        let reply = Reply { route: [top, middle, child].into(), trip: 1, content };
+        let reply = reply(&[top, middle, child], receipts_of(PART, receipts));
         let up = Up { sweep: sweep.id(), replies: vec![reply; 40].into() };
         world.inject(link.0, link.1, datagram(link, (Kind::FromChild, child.0), &up, &[]));
     });
@@ -173,7 +175,7 @@ fn a_parent_cannot_make_a_relay_send_a_datagram_that_is_too_long() {
         let (route, link) = ([hostile, middle, last], (port(hostile), port(middle)));
         invent(world, &route, sweep, &whole_part(), 1);
         let request = WitnessRequest { queries: 1, token: Bytes([0; 8]) };
-        let task = Task { trip: 1, part: PART, work: Work::Witnesses(vec![(0, request); 110]) };
+        let task = task(Work::Witnesses(vec![(0, request); 110]));
         let orders = vec![Order { route: route.into(), task, mac: [9; 8] }].into();
         let down = Down::Orders { sweep: sweep.id(), orders };
         world.inject(link.0, link.1, datagram(link, (Kind::FromParent, hostile.0), &down, &[]));
@@ -203,44 +205,6 @@ fn a_report_about_a_host_that_has_just_enrolled_does_not_discredit_the_relays_ab
         Some(Reply { content: Content::Witnesses { query: 0, report }, ..reply })
     });
     (0..3).for_each(|_| assert_exactly(&world.ask("n < 30"), 30));
-}
-
-/// The hostile relay asks every store without an order, and sends the receipts singly while the
-/// other relays are still aggregating.
-#[test]
-fn a_relay_does_not_win_the_routes_of_others_by_answering_ahead_of_them() {
-    let (mut world, hostile) = (World::new(1200, 3, 3, 66), RelayId(0));
-    let first = world.agent_port(0);
-    let routed = world.tap(move |sent| {
-        let orders = sent.orders().into_iter();
-        orders.filter(move |it| it.task.trip == 0 && it.route[0] == hostile).map(|it| it.task.part)
-    });
-    let receipts = world.tap(move |sent| match sent.message(Kind::FromAgent)? {
-        FromAgent::Receipt { receipt, .. } if sent.to() == port(hostile) => {
-            Some((sent.from - first, receipt))
-        }
-        _ => None,
-    });
-    let mut has_asked = false;
-    world.ask_while("n < 30", |world| {
-        if let Some(sweep) = world.sweeps.first().cloned().filter(|_| !has_asked) {
-            has_asked = true;
-            (0..4 * STORES).for_each(|n| ask_agent(world, hostile, n, &sweep));
-        }
-        for (n, receipt) in receipts.try_iter() {
-            let entry = &world.registry.agents[n];
-            let (part, seat) = PartId::of(entry.store, entry.seat);
-            let receipts = Aggregate::single(seat, receipt);
-            let content = Content::Receipts { part, receipts, over_lan: 0 };
-            world.reply_from(
-                hostile,
-                Reply { route: Route::from_iter([hostile]), trip: 1, content },
-            );
-        }
-    });
-    let before = BTreeSet::from_iter(routed.try_iter());
-    world.ask("n < 30");
-    assert_eq!(BTreeSet::from_iter(routed.try_iter()).difference(&before).count(), 0);
 }
 
 /// The attacker needs no key, only one overheard datagram from the querier.
@@ -287,12 +251,11 @@ fn drop_two_parts_of_each_sweep(world: &mut World, top: RelayId) {
     world.corrupt(&[top], move |sweep, reply| {
         let Content::Receipts { part, .. } = reply.content else { return Some(reply) };
         let stores = dropped.entry(sweep.id()).or_default();
-        stores.extend((stores.len() < 2 && reply.trip == 0).then_some(part.store));
-        (reply.trip > 0 || !stores.contains(&part.store)).then_some(reply)
+        stores.extend((stores.len() < 2 && reply.round == 0).then_some(part.store));
+        (reply.round > 0 || !stores.contains(&part.store)).then_some(reply)
     });
 }
 
-/// Two parts are just over `heavy_loss`, and the relay keeps its other routes for later sweeps.
 #[test]
 fn a_top_relay_that_drops_other_parts_in_each_sweep_delays_no_answer_for_long() {
     let mut world = World::with_stores(12_000, 60, 40, 3, 2);
@@ -305,23 +268,5 @@ fn a_top_relay_that_drops_other_parts_in_each_sweep_delays_no_answer_for_long() 
         if let Some(due) = turn.checked_sub(6).and_then(|it| tickets.get(it)) {
             assert_exactly(&world.replies.remove(due).flatten().expect("it took over 1.4 s"), 40);
         }
-    }
-}
-
-/// Just after congestion, delay keeps the rate far under its limit. If light loss brought the limit
-/// down to that rate, one relay could keep it there when the network has recovered.
-#[test]
-fn a_top_relay_that_drops_a_few_parts_after_congestion_lowers_the_limit_by_only_a_quarter() {
-    let mut world = World::with_stores(12_000, 60, 40, 3, 2);
-    (0..6).for_each(|_| assert_exactly(&world.ask("n < 0"), 0));
-    share_an_interface(&mut world, SWEEP / 400);
-    (0..4).for_each(|_| _ = world.ask("n < 0"));
-    world.heal();
-    let before = world.querier.controllers().rate_limit;
-    drop_two_parts_of_each_sweep(&mut world, RelayId(0));
-    for _ in 0..4 {
-        assert_exactly(&world.ask("n % 60 < 2 && n < 1200"), 40);
-        let limit = world.querier.controllers().rate_limit;
-        assert!(limit > 0.75 * before, "{before}, then {limit}");
     }
 }

@@ -1,11 +1,10 @@
-//! The account of one batch: who was heard, and what each said.
+//! The account of one sweep: who was heard, and what each said.
 
 use std::{ops::Range, sync::Arc};
 
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{HostCounts, HostSets, Verdict, Verdicts};
 
-use super::JoinedSweep;
 use crate::{
     querier::{
         Topology,
@@ -19,9 +18,9 @@ pub struct Receipts {
     pub topology: Arc<Topology>,
     /// The hosts whose receipt has arrived, indexed by part.
     heard: Vec<Seats>,
-    /// The hosts that had given notice of being off when the batch began, indexed by part.
+    /// The hosts that had given notice of being off when the sweep began, indexed by part.
     pub noticed: Vec<Seats>,
-    /// The hosts that were away, and those that were cut off, when the batch began, indexed by part.
+    /// The hosts that were away, and those that were cut off, when the sweep began, indexed by part.
     away: Vec<Seats>,
     cut_off: Vec<Seats>,
     /// The hosts that one query did not wait for, indexed by part. See [`Self::excuse`].
@@ -81,7 +80,7 @@ impl Receipts {
     /// host's first receipt stands.
     pub fn insert(
         &mut self,
-        JoinedSweep { sweep, queries }: &JoinedSweep,
+        sweep: &SignedSweep,
         part: usize,
         aggregate: &Aggregate,
         mut each: impl FnMut(AgentId, Verdicts),
@@ -91,8 +90,8 @@ impl Receipts {
         {
             let at = self.index(part, seat);
             let (agent, key) = &self.topology.hosts[at];
-            let all = key.decrypt(&sweep.digest, *agent, queries.end, ciphertext);
-            self.verdicts[at] = all.slice(queries.start, queries.len());
+            self.verdicts[at] =
+                key.decrypt(&sweep.digest, *agent, sweep.sweep.queries(), ciphertext);
             each(*agent, self.verdicts[at]);
         }
         self.heard[part] |= aggregate.seats();
@@ -162,7 +161,7 @@ impl Receipts {
         said & self.heard[part]
     }
 
-    /// What became of every host in the query at this position in the batch.
+    /// What became of every host in the query at this position in the sweep.
     pub fn host_sets(&self, query: usize) -> HostSets {
         let set = |seats: &dyn Fn(usize) -> Seats| {
             (0..self.heard.len()).flat_map(|part| self.topology.agents(part, seats(part))).collect()

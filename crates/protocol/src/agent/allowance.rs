@@ -1,0 +1,49 @@
+use std::time::Duration;
+
+use crate::{tuning::TUNING, wire::MAX_COPIES};
+
+/// How often an agent has answered one relay about one sweep.
+///
+/// A store's uplink is narrowest upwards, so a hostile relay could fill it by asking every host
+/// again and again. The answers therefore come ever further apart, and soon in one copy.
+#[derive(Clone, Copy, Default)]
+pub struct Allowance {
+    answers: u8,
+}
+
+impl Allowance {
+    /// How many of the copies that the relay asks for to send, this long after the sweep arrived.
+    pub fn take(&mut self, elapsed: Duration, copies: u8) -> Option<u8> {
+        (elapsed >= TUNING.answer_spacing * u32::from(self.answers).pow(2)).then_some(())?;
+        self.answers = self.answers.saturating_add(1);
+        Some(if self.answers <= TUNING.full_answers { copies.clamp(1, MAX_COPIES) } else { 1 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When a relay that asks every millisecond is answered.
+    fn answered_at(until_ms: u64) -> Vec<u64> {
+        let mut allowance = Allowance::default();
+        (0..until_ms).filter(|&it| allowance.take(Duration::from_millis(it), 1).is_some()).collect()
+    }
+
+    #[test]
+    fn the_first_answer_comes_at_once_and_the_others_ever_further_apart() {
+        let times = answered_at(TUNING.sweep_lifetime.as_millis() as u64);
+        assert!(times[0] == 0 && (10..=20).contains(&times.len()), "{times:?}");
+        assert!(times.windows(3).all(|it| it[2] - it[1] > it[1] - it[0]), "{times:?}");
+    }
+
+    #[test]
+    fn only_the_first_answers_come_in_several_copies_and_a_refusal_uses_none_of_them() {
+        let mut allowance = Allowance::default();
+        assert_eq!(Vec::from_iter((0..100).filter_map(|_| allowance.take(Duration::ZERO, 2))), [2]);
+        for _ in 1..TUNING.full_answers {
+            assert_eq!(allowance.take(TUNING.sweep_lifetime, u8::MAX), Some(MAX_COPIES));
+        }
+        assert_eq!(allowance.take(TUNING.sweep_lifetime, u8::MAX), Some(1));
+    }
+}

@@ -1,0 +1,308 @@
+//! One part's share of a sweep: what it still lacks, when to ask again, and how long to wait.
+//! A flow goes by its own store's round trip, so trouble there costs no other store.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{Rng, seq::IteratorRandom};
+use tallyproof_registry::RelayId;
+
+use crate::{
+    Time,
+    querier::blame::FAILURES_TO_NAME,
+    tuning::TUNING,
+    wire::{Route, Seats},
+};
+
+/// A route that has brought this many wrong tags may bring only single receipts, which are cheap
+/// to check.
+const MAX_WRONG_TAGS: usize = 8;
+
+/// One relay asks all of a part's resting hosts, and the others this many, in case it is hiding them.
+const PROBES: usize = 16;
+
+pub struct Flow {
+    /// The relay that got the first round, with its number from `FleetState::lead`, and how many
+    /// hosts the others have brought.
+    pub lead: Option<(RelayId, usize)>,
+    pub rescued: usize,
+    /// The hosts that should be running, and have yet to be heard.
+    pub expected: Seats,
+    /// The other hosts that have yet to be heard.
+    pub absent: Seats,
+    /// Those of `absent` that have merely been silent lately.
+    resting: Seats,
+    /// The few of those that every relay asks, how many of them have been heard, and until when the
+    /// others are asked and waited for.
+    pub probes: Seats,
+    returned: usize,
+    resting_until: Time,
+    /// The share of the fleet's tolerance that one unheard host uses up.
+    weight: f64,
+    heard: usize,
+    pub round_trip: Duration,
+    /// Whether that is only a guess, which the first measure replaces outright.
+    is_guess: bool,
+    asked_at: Time,
+    heard_at: Time,
+    /// When the expected hosts should all have been heard, going by the news so far.
+    due_at: Time,
+    /// The same for any absent hosts that are back.
+    absent_due_at: Time,
+    /// The longest that it has had to wait past `due_at`, for each host that it lacked.
+    pub lateness: Duration,
+    /// A route for each aggregate that had a wrong tag.
+    spoiled: Vec<Route>,
+    pub receipt_orders: Rounds,
+
+    /// By seat, a bit for each query in which the host has yet to testify.
+    pub witnesses: BTreeMap<u8, u16>,
+    /// The first few seats whose witnesses have come, each with the query. Every working route can
+    /// therefore bring them.
+    pub testified: BTreeMap<u8, u8>,
+    /// When a witness was last requested, and when one was last requested or brought.
+    requested_at: Time,
+    witness_news_at: Time,
+    pub witness_orders: Rounds,
+}
+
+/// The orders of one kind that have been sent.
+#[derive(Default)]
+pub struct Rounds {
+    sent: u8,
+    /// Whether there is something to ask for that no order has had.
+    has_new: bool,
+    /// When the latest order with something new was sent, and when the latest of all.
+    began_at: Time,
+    sent_at: Time,
+}
+
+impl Rounds {
+    pub fn is_unsent(&self) -> bool {
+        self.sent == 0
+    }
+
+    pub fn is_repeat(&self) -> bool {
+        self.began_at < self.sent_at
+    }
+
+    /// Returns the number of the next round, if that is due. A request is first repeated once its
+    /// reply is late. The more flows are `lacking`, the longer each waits for its turn. A part
+    /// that has no other `routes` does not back off, since its repeats are small and often lost.
+    pub fn take(
+        &mut self,
+        now: Time,
+        (round_trip, routes): (Duration, usize),
+        lacking: usize,
+    ) -> Option<u8> {
+        let turn = Duration::from_secs_f64(lacking as f64 / TUNING.repeats_per_s);
+        let due = match self.has_new {
+            _ if self.sent == 0 => now,
+            true => self.sent_at + TUNING.shortest_pause,
+            false => {
+                let late_at = self.began_at + round_trip.min(2 * TUNING.longest_pause);
+                let elapsed =
+                    if routes > 1 { self.sent_at - self.began_at } else { Duration::ZERO };
+                self.sent_at.max(late_at) + TUNING.pause(elapsed).max(turn)
+            }
+        };
+        (self.sent < u8::MAX && due <= now).then_some(())?;
+        if std::mem::take(&mut self.has_new) {
+            self.began_at = now;
+        }
+        (self.sent, self.sent_at) = (self.sent + 1, now);
+        Some(self.sent - 1)
+    }
+}
+
+impl Flow {
+    /// `resting` hosts have missed the latest sweeps, and `excused` ones are known to be down.
+    /// `tolerated` is how many unheard hosts make an answer suspect. The more of that a part's
+    /// missing hosts would use up, the longer they get.
+    pub fn new(
+        asked_at: Time,
+        seats: Seats,
+        (resting, excused): (Seats, Seats),
+        measured: Option<Duration>,
+        tolerated: f64,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let round_trip = measured.unwrap_or(TUNING.initial_rtt);
+        let resting = (seats & resting) - excused;
+        let weight = 1.0 / tolerated.max(1.0);
+        let resting_weight = (weight * resting.len() as f64).min(1.0);
+        let (heard, lateness, spoiled, witnesses, testified, witness_orders) = Default::default();
+        Self {
+            lead: None,
+            rescued: 0,
+            expected: seats - resting - excused,
+            absent: seats & (resting | excused),
+            resting,
+            probes: resting.iter().sample(rng, PROBES).into_iter().collect(),
+            returned: 0,
+            resting_until: asked_at + (round_trip + TUNING.longest_outage).mul_f64(resting_weight),
+            weight,
+            heard,
+            round_trip,
+            is_guess: measured.is_none(),
+            asked_at,
+            heard_at: asked_at,
+            due_at: asked_at + round_trip,
+            absent_due_at: asked_at + round_trip,
+            lateness,
+            spoiled,
+            receipt_orders: Rounds { has_new: true, ..Rounds::default() },
+            witnesses,
+            testified,
+            requested_at: asked_at,
+            witness_news_at: asked_at,
+            witness_orders,
+        }
+    }
+
+    /// Whether the other relays have had to bring more than a few hosts, or most of a small part.
+    pub fn has_lead_failed(&self) -> bool {
+        self.rescued > TUNING.few_hosts.min(self.heard / 2)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.heard > 0 && self.expected.is_empty()
+    }
+
+    pub fn is_late(&self, now: Time) -> bool {
+        self.asked_at + self.round_trip * 5 / 4 <= now
+    }
+
+    /// Silence until `time` says nothing of this part.
+    pub fn excuse_until(&mut self, time: Time) {
+        self.due_at = self.due_at.max(time);
+    }
+
+    pub fn has_started(&self, now: Time) -> bool {
+        self.asked_at <= now
+    }
+
+    /// Takes the seats of new receipts. Returns the time to the median host, if they include that.
+    /// No few hosts, and no slow route, can lengthen it.
+    pub fn hear(&mut self, now: Time, seats: Seats) -> Option<Duration> {
+        let (lacked, had_most) = (self.expected.len(), self.heard > self.expected.len());
+        // If most of the probed hosts are back, their outage is over.
+        self.returned += (seats & self.probes).len();
+        self.probes -= seats;
+        if self.returned > self.probes.len() {
+            self.probes = Seats::default();
+            (self.expected, self.absent) =
+                (self.expected | self.resting, self.absent - self.resting);
+        }
+        if !(seats & self.absent).is_empty() {
+            self.absent_due_at = now + self.round_trip;
+        }
+        if !(seats & self.expected).is_empty() {
+            if had_most {
+                self.lateness = self.lateness.max((now - self.due_at) / lacked.max(1) as u32);
+            }
+            self.due_at = self.due_at.max(now);
+        }
+        self.heard_at = now;
+        self.expected -= seats;
+        self.absent -= seats;
+        (self.resting, self.heard) = (self.resting & self.absent, self.heard + seats.len());
+        if had_most {
+            return None;
+        }
+        let median = (self.heard > self.expected.len()).then_some(now - self.asked_at);
+        if let Some(sample) = median {
+            let estimate = if self.is_guess { sample } else { self.round_trip };
+            self.round_trip = next_round_trip(estimate, sample);
+        }
+        self.due_at = now + self.round_trip;
+        median
+    }
+
+    /// How long an answer waits for this part's receipts. `patience` is the allowance for each
+    /// expected host, and no news makes the wait go past `last_moment`.
+    pub fn waits_until(&self, patience: Duration, last_moment: Time) -> Time {
+        let until = |due_at: Time, allowance: Duration| {
+            (due_at + allowance).min(last_moment.max(self.asked_at + self.round_trip + allowance))
+        };
+        let for_expected = match (self.heard, self.expected.len() as u32) {
+            (_, 0) => Time::default(),
+            (0, _) => until(self.due_at, TUNING.longest_outage),
+            (_, lacking) => {
+                let each = patience.max(TUNING.longest_outage.mul_f64(self.weight));
+                until(self.due_at, (each * lacking).min(TUNING.longest_outage))
+            }
+        };
+        match self.absent.is_empty() {
+            true => for_expected,
+            false => {
+                for_expected.max(until(self.absent_due_at, patience)).max(self.resting_until())
+            }
+        }
+    }
+
+    /// When its last receipt came, or the wait for the rest ended.
+    pub fn done_at(&self, patience: Duration, last_moment: Time) -> Time {
+        self.heard_at.max(self.waits_until(patience, last_moment))
+    }
+
+    /// Whether to go on ordering receipts. That outlasts the answer, to tell late hosts from dead
+    /// ones.
+    pub fn lacks_receipts(&self, now: Time, patience: Duration) -> bool {
+        match self.expected.is_empty() {
+            false => now < self.due_at + TUNING.longest_outage,
+            true => {
+                (self.heard == 0 && now < self.absent_due_at + patience)
+                    || now < self.resting_until()
+            }
+        }
+    }
+
+    fn resting_until(&self) -> Time {
+        if self.resting.is_empty() { Time::default() } else { self.resting_until }
+    }
+
+    pub fn request(&mut self, now: Time, seat: u8, query: usize) {
+        *self.witnesses.entry(seat).or_default() |= 1 << query;
+        (self.requested_at, self.witness_news_at, self.witness_orders.has_new) = (now, now, true);
+    }
+
+    pub fn take_witness(&mut self, now: Time, seat: u8, query: usize) {
+        self.witness_news_at = now;
+        if self.testified.len() < FAILURES_TO_NAME {
+            self.testified.entry(seat).or_insert(query as u8);
+        }
+        self.witnesses.entry(seat).and_modify(|queries| *queries &= !(1 << query));
+        self.witnesses.retain(|_, queries| *queries != 0);
+    }
+
+    /// When the missing witnesses are given up. Their hosts have only just been heard, so they are
+    /// not dead. But few stores owe a witness, so few of their outages are of the longest, unless
+    /// there are no other `routes` to go round an outage on the way.
+    pub fn witnesses_due_at(&self, routes: usize, last_moment: Time) -> Time {
+        let wait = self.round_trip + TUNING.longest_outage * if routes > 1 { 2 } else { 3 } / 3;
+        (self.witness_news_at + wait).min(last_moment.max(self.requested_at + wait))
+    }
+
+    pub fn spoil(&mut self, route: &Route) {
+        if self.may_fold(route) {
+            self.spoiled.push(route.clone());
+        }
+    }
+
+    /// Whether a route to this relay has brought a wrong tag.
+    pub fn is_spoiled(&self, route: &Route) -> bool {
+        self.spoiled.iter().any(|it| it.last() == route.last())
+    }
+
+    pub fn may_fold(&self, route: &Route) -> bool {
+        self.spoiled.iter().filter(|&it| it == route).count() < MAX_WRONG_TAGS
+    }
+}
+
+/// The estimate falls at once and rises slowly, so it stays near the round trip with empty queues.
+pub fn next_round_trip(estimate: Duration, sample: Duration) -> Duration {
+    sample.min(estimate * 6 / 5).min(TUNING.longest_outage * 2 / 3)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,278 @@
+//! A sweep in progress: a flow for each part of the fleet, and the queries that share them.
+//!
+//! Every few milliseconds `tick` checks the reports that have come, requests the witnesses that are
+//! now due, and repeats the orders of the flows that lack something. A query is ready once no flow
+//! in its scope is worth waiting for, and it has its witnesses.
+
+mod flow;
+mod orders;
+mod query;
+mod receipts;
+mod replies;
+mod reports;
+
+use std::{cmp::Reverse, sync::Arc, time::Duration};
+
+use rand::{CryptoRng, RngExt};
+use tallyproof_registry::{AgentId, Bytes, StoreId};
+use tallyproof_sketch::Serial;
+
+use self::{flow::Flow, orders::Orders, reports::Reports};
+pub use self::{
+    flow::next_round_trip,
+    query::OpenQuery,
+    receipts::{Absences, Presence, Receipts},
+};
+use super::{Topology, fleet_state::FleetState, queue::Request};
+use crate::{
+    Outbox, Time,
+    tuning::TUNING,
+    wire::{PartId, SignedSweep, Sweep},
+};
+
+/// Orders that fall due within this time leave together, and share datagrams.
+const TICK: Duration = Duration::from_millis(8);
+
+pub struct OpenSweep {
+    pub signed: SignedSweep,
+    pub started_at: Time,
+    pub unix_ms: u64,
+    pub receipts: Arc<Receipts>,
+    pub queries: Vec<OpenQuery>,
+    pub reports: Reports,
+    /// By part.
+    flows: Vec<Flow>,
+    /// The parts that some query could still have to wait for.
+    awaited: Vec<usize>,
+    /// How many flows sent orders, or meant to send more, at the last tick.
+    lacking_flows: usize,
+    /// How many hosts have been heard.
+    heard: usize,
+    /// How many flows may have running hosts, and how many have been heard and lack nothing.
+    expecting: usize,
+    completed: usize,
+    patience: Duration,
+    last_moment: Time,
+    orders: Orders,
+    tick_at: Time,
+    /// Whether the fleet's state has been told who was heard.
+    pub is_accounted: bool,
+}
+
+impl OpenSweep {
+    pub fn new(
+        now: Time,
+        (serial, requests): (Serial, Vec<Request>),
+        topology: Arc<Topology>,
+        fleet: &FleetState,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let wordings = Vec::from_iter(requests.iter().map(Request::wording));
+        let (version, key) = (topology.registry.version, &topology.key);
+        let contents = (&wordings[..], fleet.indicators);
+        let signed =
+            Sweep::new(serial, version, Bytes(rng.random()), contents, &key.question_secret())
+                .sign(key);
+        let last_moment =
+            |it: &Request| it.asked_at + (it.deadline - it.asked_at).mul_f64(TUNING.last_moment);
+        let last_moment = requests.iter().map(last_moment).min().unwrap_or(now);
+        let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
+        let open = |(index, request)| OpenQuery::new(request, index, &signed, &topology, rng);
+        let queries = requests.into_iter().enumerate().map(open).collect();
+        let receipts = Receipts::new(Arc::clone(&topology), &fleet.absences);
+        let flows = plan_flows(now, &receipts, fleet, rng);
+        Self {
+            signed,
+            started_at: now,
+            unix_ms,
+            receipts: Arc::new(receipts),
+            queries,
+            reports: Reports::new(&topology.registry),
+            awaited: (0..flows.len()).collect(),
+            lacking_flows: flows.len(),
+            heard: 0,
+            expecting: flows.iter().filter(|it| !(it.expected | it.probes).is_empty()).count(),
+            completed: 0,
+            flows,
+            patience: fleet.patience.for_fleet_of(topology.hosts.len()),
+            last_moment,
+            orders: Orders::default(),
+            tick_at: now,
+            is_accounted: false,
+        }
+    }
+
+    pub fn tick(
+        &mut self,
+        now: Time,
+        fleet: &FleetState,
+        rng: &mut impl CryptoRng,
+        out: &mut Outbox,
+    ) {
+        let topology = Arc::clone(&self.receipts.topology);
+        for (query, agent) in self.reports.check(now, &mut self.queries, &self.receipts, rng) {
+            if let Some(place) = topology.place(agent) {
+                self.flows[place.part as usize].take_witness(now, place.seat, query);
+            }
+        }
+
+        // If nobody at all is heard for long, it may be the querier's own link that is out.
+        if self.heard == 0 {
+            let half = TUNING.longest_outage / 2;
+            let until = self.started_at + (now - self.started_at).saturating_sub(half).min(half);
+            self.flows.iter_mut().for_each(|flow| flow.excuse_until(until));
+        }
+
+        let is_awaited = |&part: &usize| {
+            let flow = &self.flows[part];
+            now < flow.waits_until(self.patience, self.last_moment)
+                && topology.routes(part).iter().any(|route| fleet.is_open(route))
+        };
+        self.awaited = (0..self.flows.len()).filter(is_awaited).collect();
+        let coming: usize = self.awaited.iter().map(|&part| self.flows[part].expected.len()).sum();
+        let share = self.heard as f64 / (self.heard + coming).max(1) as f64;
+        for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
+            let is_waiting = self.awaited.iter().any(|&part| query.waits_for(part));
+            for agent in query.request_due(if is_waiting { share } else { 1.0 }) {
+                let place = topology.place(agent).expect("only members are heard");
+                self.flows[place.part as usize].request(now, place.seat, query.index);
+            }
+        }
+
+        let is_lacking =
+            |&part: &usize| !self.flows[part].has_started(now) || self.order(now, part, fleet);
+        self.lacking_flows = (0..topology.parts.len()).filter(is_lacking).count();
+        self.orders.send(&self.signed, now - self.started_at < 2 * TICK, &topology, out);
+        self.tick_at = now + TICK;
+    }
+
+    pub fn wake_at(&self) -> Time {
+        let unanswered = self.queries.iter().filter(|it| !it.is_answered);
+        unanswered.map(|it| it.request.deadline).fold(self.tick_at, Time::min)
+    }
+
+    /// Whether the query at `index` has all that is worth waiting for.
+    pub fn is_ready(&self, now: Time, index: usize) -> bool {
+        let (query, topology) = (&self.queries[index], &self.receipts.topology);
+        let is_given_up = |agent| {
+            topology.place(agent).is_none_or(|it| {
+                let part = it.part as usize;
+                self.flows[part].witnesses_due_at(topology.routes(part).len(), self.last_moment)
+                    <= now
+            })
+        };
+        self.has_receipts_for(query) && query.has_enough_witnesses(is_given_up)
+    }
+
+    fn has_receipts_for(&self, query: &OpenQuery) -> bool {
+        !self.awaited.iter().any(|&part| query.waits_for(part))
+    }
+
+    /// The parts whose receipts are still worth waiting for.
+    pub fn awaited(&self) -> &[usize] {
+        &self.awaited
+    }
+
+    /// Whether most parts have yet to bring all their receipts.
+    pub fn is_busy(&self, now: Time) -> bool {
+        self.completed * 2 < self.expecting && now - self.started_at < TUNING.longest_outage
+    }
+
+    pub fn has_heard_anybody(&self) -> bool {
+        self.heard > 0
+    }
+
+    /// A sweep listens for as long as an outage lasts even if it waits for nobody, or hosts that
+    /// were once too late would never be expected again. One that has heard nobody stays open, as
+    /// the sign that the querier may be cut off.
+    pub fn is_over(&self, now: Time) -> bool {
+        let is_listening = self.heard == 0 || now - self.started_at < TUNING.longest_outage;
+        let is_idle = self.lacking_flows == 0 && self.awaited.is_empty() && !is_listening;
+        self.queries.iter().all(|it| it.is_answered)
+            && (is_idle || now - self.started_at >= TUNING.sweep_lifetime)
+    }
+
+    /// The parts whose lead relay has failed them, each with the number of that lead.
+    pub fn failed_leads(&self) -> impl Iterator<Item = (PartId, usize)> {
+        let flows = self.receipts.topology.parts.iter().zip(&self.flows);
+        flows
+            .filter(|(_, flow)| flow.has_lead_failed())
+            .filter_map(|(part, flow)| Some((part.id, flow.lead?.1)))
+    }
+
+    /// Whether a query that must be answered now has had its time. No late witness makes it
+    /// incomplete after the last moment, or relays could arrange that.
+    pub fn is_complete(&self, now: Time, index: usize) -> bool {
+        self.is_ready(now, index)
+            || (self.has_receipts_for(&self.queries[index]) && now >= self.last_moment)
+    }
+
+    /// For each part, how long it had to wait for a late host.
+    pub fn lateness(&self) -> Vec<Duration> {
+        self.flows.iter().map(|flow| flow.lateness).collect()
+    }
+
+    /// Each part that has brought witnesses, with the first few of their hosts.
+    pub fn witnessed(&self) -> impl Iterator<Item = (usize, Vec<AgentId>)> {
+        let topology = &self.receipts.topology;
+        let hosts = move |(part, flow): (usize, &Flow)| {
+            (part, flow.testified.keys().map(|&seat| topology.host(part, seat).0).collect())
+        };
+        self.flows.iter().enumerate().filter(|(_, flow)| !flow.testified.is_empty()).map(hosts)
+    }
+
+    /// The hosts that were heard although they had given notice of being off.
+    pub fn back_on(&self) -> Vec<AgentId> {
+        let Receipts { topology, noticed, .. } = &*self.receipts;
+        let heard = |part| {
+            topology.agents(part, noticed[part] & self.receipts.seats(part, Presence::Heard))
+        };
+        (0..noticed.len()).flat_map(heard).collect()
+    }
+
+    /// The store that a query waited for longest, for its receipts or its witnesses.
+    pub fn slowest_store(&self, query: &OpenQuery) -> Option<StoreId> {
+        let topology = &self.receipts.topology;
+        let done_at = |part: usize| self.flows[part].done_at(self.patience, self.last_moment);
+        let receipts =
+            (0..self.flows.len()).filter(|&it| query.waits_for(it)).map(|it| (done_at(it), it));
+        let witness = query
+            .last_witness
+            .and_then(|(at, agent)| Some((at, topology.place(agent)?.part as usize)));
+        receipts.chain(witness).max().map(|(_, part)| topology.parts[part].id.store)
+    }
+}
+
+/// The flows start one after another, those with the longest round trip first.
+fn plan_flows(
+    now: Time,
+    receipts: &Receipts,
+    fleet: &FleetState,
+    rng: &mut impl CryptoRng,
+) -> Vec<Flow> {
+    let topology = &receipts.topology;
+    let back_on = topology.seats_of(fleet.back_on.iter().copied());
+    let learned = Vec::from_iter(topology.parts.iter().map(|part| fleet.learned(part.id)));
+    let mut order = Vec::from_iter(0..learned.len());
+    order.sort_by_key(|&part| Reverse(learned[part].round_trip));
+    let (mut starts, mut hosts) = (vec![now; order.len()], 0);
+    for part in order {
+        starts[part] = now + Duration::from_secs_f64(hosts as f64 / TUNING.hosts_per_s);
+        hosts += topology.parts[part].seats.len();
+    }
+    let tolerated = topology.registry.settings.tolerance() * hosts as f64;
+    let flow = |part: usize| {
+        let [off, away] =
+            [Presence::SwitchedOff, Presence::Away].map(|it| receipts.seats(part, it));
+        let absent = (learned[part].resting, (off | away) - back_on[part]);
+        Flow::new(
+            starts[part],
+            topology.parts[part].seats,
+            absent,
+            learned[part].round_trip,
+            tolerated,
+            rng,
+        )
+    };
+    (0..learned.len()).map(flow).collect()
+}

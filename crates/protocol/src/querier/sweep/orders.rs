@@ -1,0 +1,214 @@
+//! Turns what a flow lacks into orders over several routes, and packs them into datagrams.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyproof_registry::RelayId;
+
+use super::OpenSweep;
+use crate::{
+    Outbox, Time,
+    querier::{Topology, fleet_state::FleetState},
+    tuning::TUNING,
+    wire::{
+        Down, Kind, MAX_COPIES, Method, Order, Route, Seats, SignedSweep, Task, Turn,
+        WitnessRequest, Work, split_to_fit,
+    },
+};
+
+/// An order with this many requests still fits into a datagram beside the longest sweep.
+const WITNESS_REQUESTS_PER_ORDER: usize = 16;
+
+/// A round takes up to this many routes to each relay.
+const ROUTES_TO_RELAY: usize = 3;
+
+/// How many times a round crosses the network, over all its routes together.
+const COPIES_PER_ROUND: usize = 9;
+
+/// The orders that are about to leave, by top relay.
+#[derive(Default)]
+pub struct Orders {
+    queued: BTreeMap<RelayId, Vec<Order>>,
+    /// The top relays that have replied, and so need not be sent the sweep again.
+    pub informed: BTreeSet<RelayId>,
+}
+
+impl OpenSweep {
+    /// Queues the flow's next orders, if they are due. Returns whether more may follow.
+    pub(super) fn order(&mut self, now: Time, part: usize, fleet: &FleetState) -> bool {
+        self.order_receipts(now, part, fleet) | self.order_witnesses(now, part, fleet)
+    }
+
+    /// The work is the lead relay's, and the others only probe. Once it is late, they all share it.
+    fn order_receipts(&mut self, now: Time, part: usize, fleet: &FleetState) -> bool {
+        let (topology, flow) = (&*self.receipts.topology, &mut self.flows[part]);
+        if !flow.receipt_orders.is_unsent() && !flow.lacks_receipts(now, self.patience) {
+            return false;
+        }
+        let way = (flow.round_trip, topology.routes(part).len());
+        let Some(round) = flow.receipt_orders.take(now, way, self.lacking_flows) else {
+            return true;
+        };
+        let relays = routes(
+            fleet,
+            topology,
+            part,
+            self.signed.sweep.serial.number as usize + usize::from(round),
+        );
+        let number = fleet.lead(topology.parts[part].id);
+        let lead = number % relays.len().max(1);
+        flow.lead = flow.lead.or_else(|| Some((*relays.get(lead)?[0].last()?, number)));
+        let is_late = round > 0 && flow.is_late(now);
+        for (at, routes) in relays.iter().enumerate() {
+            let (mut expected, mut absent, mut turn) = (flow.expected, flow.probes, Turn::ALONE);
+            let (routes, copies) = if is_late {
+                turn = Turn::among(at, relays.len(), expected.len());
+                repeat_over(routes, &relays, self.lacking_flows)
+            } else if at == lead {
+                absent = if round == 0 { flow.absent } else { absent };
+                (&routes[..], copies(&relays[at..=at]))
+            } else if round == 0 && !absent.is_empty() {
+                expected = Seats::default();
+                (&routes[..1], TUNING.copies)
+            } else {
+                continue;
+            };
+            for route in routes {
+                let method =
+                    if flow.is_spoiled(route) { Method::Singly } else { topology.method(part) };
+                let work = Work::Receipts { expected, absent, method };
+                let task = Task { round, part: topology.parts[part].id, turn, copies, work };
+                self.orders.push(&self.signed, topology, route, task);
+            }
+        }
+        true
+    }
+
+    /// Every relay is asked for witnesses, since they are few and come last. One that has brought
+    /// none is then asked for a few that others have brought, until it does. Whatever the loss, a
+    /// relay that never does is dead or dropping.
+    fn order_witnesses(&mut self, now: Time, part: usize, fleet: &FleetState) -> bool {
+        let (topology, flow) = (&*self.receipts.topology, &mut self.flows[part]);
+        let is_unproven = |route: &Route| fleet.is_open(route) && !self.reports.have_crossed(route);
+        let is_check = flow.witnesses.is_empty()
+            && !flow.testified.is_empty()
+            && topology.routes(part).iter().any(is_unproven);
+        if (flow.witnesses.is_empty() && !is_check)
+            || flow.witnesses_due_at(topology.routes(part).len(), self.last_moment) <= now
+        {
+            return false;
+        }
+        let way = (flow.round_trip, topology.routes(part).len());
+        let Some(round) = flow.witness_orders.take(now, way, self.lacking_flows) else {
+            return true;
+        };
+        let request = |(seat, queries)| {
+            let (agent, key) = topology.host(part, seat);
+            let token = key.token(&self.signed.digest, *agent, queries);
+            (seat, WitnessRequest { queries, token })
+        };
+        let lacking = flow.witnesses.iter().map(|(&seat, &queries)| (seat, queries));
+        let checked =
+            flow.testified.iter().filter(|_| is_check).map(|(&seat, &query)| (seat, 1 << query));
+        let requests = Vec::from_iter(lacking.chain(checked).map(request));
+        let relays = routes(
+            fleet,
+            topology,
+            part,
+            self.signed.sweep.serial.number as usize + usize::from(round),
+        );
+        for (at, routes) in relays.iter().enumerate() {
+            let turn = Turn::among(at, relays.len(), requests.len());
+            // One route to each relay is nearly always enough, and each costs a signature check.
+            let (routes, copies) = match flow.witness_orders.is_repeat() {
+                true => repeat_over(routes, &relays, self.lacking_flows),
+                false => (&routes[..1], TUNING.copies),
+            };
+            for route in routes.iter().filter(|route| !is_check || is_unproven(route)) {
+                for some in requests.chunks(WITNESS_REQUESTS_PER_ORDER) {
+                    let work = Work::Witnesses(some.to_vec());
+                    let task = Task { round, part: topology.parts[part].id, turn, copies, work };
+                    self.orders.push(&self.signed, topology, route, task);
+                }
+            }
+        }
+        true
+    }
+}
+
+impl Turn {
+    /// A few hosts are asked by every relay at once.
+    fn among(own: usize, relays: usize, lacking: usize) -> Self {
+        if lacking <= TUNING.few_hosts {
+            Self::ALONE
+        } else {
+            Self { own: own as u8, of: relays as u8 }
+        }
+    }
+}
+
+/// By relay, the routes of one round. Successive rounds, sweeps and parts start at different routes.
+fn routes<'a>(
+    fleet: &FleetState,
+    topology: &'a Topology,
+    part: usize,
+    round: usize,
+) -> Vec<Vec<&'a Route>> {
+    let to_relay = |all: &[&'a Route]| {
+        let (first, taken) = (part + round, all.len().min(ROUTES_TO_RELAY));
+        (0..taken).map(|n| all[(first + n * all.len() / taken) % all.len()]).collect()
+    };
+    fleet.routes(topology, part).chunk_by(|a, b| a.last() == b.last()).map(to_relay).collect()
+}
+
+/// Which of the routes to a relay a repeat takes, and in how many copies. That relay may be the
+/// only one that works, so each route carries enough copies to get through on its own. While many
+/// flows are `lacking`, each takes one route at a time.
+fn repeat_over<'a, 'b>(
+    routes: &'a [&'b Route],
+    relays: &[Vec<&Route>],
+    lacking: usize,
+) -> (&'a [&'b Route], u8) {
+    let is_crowded = lacking as f64 > TUNING.repeats_per_s * TUNING.shortest_pause.as_secs_f64();
+    (if is_crowded { &routes[..1] } else { routes }, copies(relays).max(TUNING.copies))
+}
+
+/// The fewer routes a round takes, the more copies each of them carries.
+fn copies(relays: &[Vec<&Route>]) -> u8 {
+    let routes = relays.iter().map(Vec::len).sum::<usize>().max(1);
+    COPIES_PER_ROUND.div_ceil(routes).min(MAX_COPIES.into()) as u8
+}
+
+impl Orders {
+    fn push(&mut self, sweep: &SignedSweep, topology: &Topology, route: &Route, task: Task) {
+        if let Some(key) = route.last().and_then(|&last| topology.relay_key(last)) {
+            let order = Order::new(key, &sweep.digest, route.clone(), task);
+            self.queued.entry(route[0]).or_default().push(order);
+        }
+    }
+
+    /// A top relay that has yet to reply gets the sweep with the first datagram of each call, or
+    /// with every one while the sweep `is_new`, since datagrams overtake each other.
+    pub fn send(
+        &mut self,
+        sweep: &SignedSweep,
+        is_new: bool,
+        topology: &Topology,
+        out: &mut Outbox,
+    ) {
+        for (top, orders) in std::mem::take(&mut self.queued) {
+            let Some(key) = topology.relay_key(top) else { continue };
+            let (address, querier) =
+                (topology.registry.relays[top.index()].address, sweep.sweep.serial.querier);
+            let mut bytes = if self.informed.contains(&top) { &[][..] } else { &sweep.bytes };
+            let mut rest = &orders[..];
+            while let Some(orders) = split_to_fit(rest, bytes.len()).next() {
+                let message = Down::Orders { sweep: sweep.id(), orders: orders.into() };
+                let copies = orders.iter().map(|it| it.task.copies).min().unwrap_or(1);
+                out.write(address, copies, |buffer| {
+                    key.write(buffer, Kind::FromQuerier, querier.0.into(), &message, bytes);
+                });
+                (rest, bytes) = (&rest[orders.len()..], if is_new { bytes } else { &[] });
+            }
+        }
+    }
+}

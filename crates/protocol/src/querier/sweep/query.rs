@@ -1,0 +1,203 @@
+//! One query of a sweep: its sample, and the witnesses that have come for it.
+
+use std::collections::HashMap;
+
+use rand::{Rng, RngExt};
+use tallyproof_registry::{AgentId, Bytes};
+use tallyproof_sketch::{Checked, Cutoff, Digest, Opening, Query, Sketch, Verdict, Witness};
+
+use super::Receipts;
+use crate::{
+    Time,
+    querier::{
+        Topology,
+        coverage::{Asked, Sampled},
+        queue::Request,
+        scope::scope,
+    },
+    wire::SignedSweep,
+};
+
+/// The count comes from receipts, so an answer need not wait for the last of a sample that is full
+/// anyway: one match in this many, and one non-match in that many.
+const MATCHES_PER_STRAGGLER: usize = 20;
+const NON_MATCHES_PER_STRAGGLER: usize = 10;
+
+pub struct OpenQuery {
+    pub request: Request,
+    /// The query's position in the sweep.
+    pub index: usize,
+    pub query: Query,
+    pub digest: Digest,
+    /// By part, whether any of its hosts could match.
+    scope: Vec<bool>,
+    pub sketch: Sketch,
+    /// Hosts that do not match testify too, so relays cannot tell which hosts do.
+    pub complement: Sketch,
+    /// How many receipts say `match`.
+    pub matched: u32,
+    witnesses: HashMap<AgentId, Slot>,
+    pub last_witness: Option<(Time, AgentId)>,
+    /// The share of the samples that has been requested, unless they have changed since.
+    requested_share: Option<f64>,
+    /// Whether witnesses have been requested since this query was last recorded in
+    /// `EarlierMatches`. Relays see those requests, and could hide the same hosts from another
+    /// query.
+    pub has_shown_more: bool,
+    pub is_answered: bool,
+}
+
+enum Slot {
+    Requested,
+    /// The witness has arrived, and is valid.
+    Held(Checked, Opening),
+    /// The agent's witness is validly signed, but was not requested or does not open.
+    Closed,
+    /// A witness is held, and the agent has signed a different witness too. Any more are ignored.
+    Contradicted(Checked, Opening),
+}
+
+impl OpenQuery {
+    pub fn new(
+        request: Request,
+        index: usize,
+        sweep: &SignedSweep,
+        topology: &Topology,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let (query, key) =
+            (sweep.query(index as u8).expect("the sweep carries it"), Bytes(rng.random()));
+        // A question that no host could match is a mistake or a probe, and asks about the fleet.
+        let scope = scope(topology, &request.expression);
+        let is_empty = scope.iter().all(|it| it.is_empty());
+        Self {
+            scope: scope.iter().map(|it| is_empty || !it.is_empty()).collect(),
+            request,
+            index,
+            digest: query.digest(),
+            query,
+            sketch: Sketch::new(key, Sketch::MATCHES),
+            complement: Sketch::new(key, Sketch::NON_MATCHES),
+            matched: 0,
+            witnesses: HashMap::new(),
+            last_witness: None,
+            requested_share: None,
+            has_shown_more: false,
+            is_answered: false,
+        }
+    }
+
+    /// A query waits only for the parts that could match.
+    pub fn waits_for(&self, part: usize) -> bool {
+        self.scope[part]
+    }
+
+    pub fn take_verdict(&mut self, agent: AgentId, verdict: Verdict) {
+        self.matched += u32::from(verdict == Verdict::Match);
+        let sample =
+            if verdict == Verdict::Match { &mut self.sketch } else { &mut self.complement };
+        sample.insert(agent);
+        self.requested_share = None;
+    }
+
+    /// The hosts to request witnesses from, now that this share of the fleet has been heard. As
+    /// large a share of each sample, counting from its lowest rank, will probably stay in it.
+    pub fn request_due(&mut self, share: f64) -> Vec<AgentId> {
+        if self.requested_share.replace(share) == Some(share) {
+            return Vec::new();
+        }
+        let likely = |capacity: usize| (capacity as f64 * share * 1.05).ceil() as usize;
+        let matches = self.sketch.iter().take(likely(Sketch::MATCHES));
+        let due = matches.chain(self.complement.iter().take(likely(Sketch::NON_MATCHES)));
+        let new = Vec::from_iter(due.filter(|it| !self.witnesses.contains_key(it)));
+        self.witnesses.extend(new.iter().map(|&agent| (agent, Slot::Requested)));
+        self.has_shown_more |= !new.is_empty();
+        new
+    }
+
+    pub fn has_enough_witnesses(&self, is_given_up: impl Fn(AgentId) -> bool) -> bool {
+        let has_enough = |sample: &Sketch, stragglers: usize| {
+            let lacking = Vec::from_iter(sample.iter().filter(|&it| !self.has_answered(it)));
+            lacking.len() <= stragglers || lacking.into_iter().all(&is_given_up)
+        };
+        has_enough(&self.sketch, self.stragglers())
+            && has_enough(
+                &self.complement,
+                self.complement.iter().count() / NON_MATCHES_PER_STRAGGLER,
+            )
+    }
+
+    /// How many matches' witnesses need not be waited for.
+    fn stragglers(&self) -> usize {
+        if self.sketch.cutoff() == Cutoff::ALL {
+            0
+        } else {
+            Sketch::MATCHES / MATCHES_PER_STRAGGLER
+        }
+    }
+
+    fn was_requested(&self, agent: AgentId) -> bool {
+        self.witnesses.contains_key(&agent)
+    }
+
+    fn has_answered(&self, agent: AgentId) -> bool {
+        self.witnesses.get(&agent).is_some_and(|slot| !matches!(slot, Slot::Requested))
+    }
+
+    /// Whether to check a witness's signature. An unrequested witness must be forged, so it is
+    /// checked, to convict the relay.
+    pub fn should_verify(&self, witness: &Witness) -> bool {
+        match self.witnesses.get(&witness.agent) {
+            None | Some(Slot::Requested) => true,
+            Some(Slot::Held(held, _)) => **held != *witness,
+            Some(Slot::Closed | Slot::Contradicted(..)) => false,
+        }
+    }
+
+    /// Returns whether the witness was one that the query had requested and lacked.
+    pub fn insert(&mut self, now: Time, witness: Checked, topology: &Topology) -> bool {
+        let (slot, was_lacking) = match self.witnesses.get(&witness.agent) {
+            Some(Slot::Requested) => {
+                let secret = topology.registry.agent_secret(&topology.key, witness.agent);
+                let opening = Opening::of(&witness, &secret, &self.digest, self.request.wording());
+                self.last_witness = Some((now, witness.agent));
+                (opening.map_or(Slot::Closed, |it| Slot::Held(witness, it)), true)
+            }
+            Some(&Slot::Held(held, opening)) if held != witness => {
+                (Slot::Contradicted(held, opening), false)
+            }
+            _ => return false,
+        };
+        self.witnesses.insert(witness.agent, slot);
+        was_lacking
+    }
+
+    /// What the query's answer is made from. Witnesses are not withheld from a query that was cut short.
+    pub fn result(&self, now: Time, receipts: &Receipts, is_complete: bool) -> (Asked, Sampled) {
+        let asked = Asked {
+            expression: self.request.expression.clone(),
+            options: self.request.options.clone(),
+            times: [self.request.unix_ms, self.request.unix_ms_at(now)],
+            query: self.query.clone(),
+            index: self.index,
+        };
+        let sampled = self.sketch.iter().chain(self.complement.iter());
+        let witnesses = sampled.filter_map(|agent| self.witness(agent, receipts)).collect();
+        let lacking = Vec::from_iter(self.sketch.iter().filter(|&it| !self.has_answered(it)));
+        let are_few = lacking.len() <= self.stragglers() || !is_complete;
+        let not_awaited =
+            lacking.into_iter().filter(|&it| are_few || !self.was_requested(it)).collect();
+        let (matches, complement) = (self.sketch.clone(), self.complement.clone());
+        (asked, Sampled { matches, complement, witnesses, not_awaited })
+    }
+
+    /// The agent's witness, if it came and agrees with the agent's receipt.
+    fn witness(&self, agent: AgentId, receipts: &Receipts) -> Option<(Checked, Opening)> {
+        let (&Slot::Held(witness, opening) | &Slot::Contradicted(witness, opening)) =
+            self.witnesses.get(&agent)?
+        else {
+            return None;
+        };
+        (receipts.verdicts(agent)?.get(self.index) == opening.verdict).then_some((witness, opening))
+    }
+}

@@ -1,0 +1,129 @@
+//! Checks the relays' reports of one sweep, and finds out who is at fault for a bad one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::CryptoRng;
+use tallyproof_registry::{AgentId, Registry, RelayId};
+use tallyproof_sketch::{Proof, Report, Witness};
+
+use super::{OpenQuery, Receipts};
+use crate::{
+    Time,
+    querier::Topology,
+    wire::{Route, WITNESSES_PER_REPORT},
+};
+
+pub struct Reports {
+    /// Reports that wait so that their signatures can be verified together, keyed by query.
+    unchecked: BTreeMap<usize, Vec<(Route, Report)>>,
+    /// Relays whose reports are not looked at again in this sweep.
+    ignored: BTreeSet<RelayId>,
+    pub proofs: Vec<Proof>,
+    /// By relay, whether it has brought a valid witness.
+    crossed: Vec<bool>,
+}
+
+impl Reports {
+    pub fn new(registry: &Registry) -> Self {
+        let (unchecked, ignored, proofs) = Default::default();
+        Self { unchecked, ignored, proofs, crossed: vec![false; registry.relays.len()] }
+    }
+
+    /// Queues a report for `check`, unless it is malformed. Relays may have a newer registry, so a
+    /// report that names an unknown agent or relay is dropped without blame.
+    pub fn push(&mut self, query: usize, route: Route, report: Report, topology: &Topology) {
+        let registry = &topology.registry;
+        let is_sound = route.last() == Some(&report.relay)
+            && report.relay.index() < registry.relays.len()
+            && report.witnesses.iter().all(|it| it.agent.index() < registry.agents.len())
+            && (1..=WITNESSES_PER_REPORT).contains(&report.witnesses.len());
+        if is_sound && !self.is_ignored(&route) {
+            self.unchecked.entry(query).or_default().push((route, report));
+        }
+    }
+
+    pub fn has_crossed(&self, relay: RelayId) -> bool {
+        self.crossed.get(relay.index()) == Some(&true)
+    }
+
+    /// Whether valid witnesses have crossed every relay of the route, by this route or by others.
+    pub fn have_crossed(&self, route: &Route) -> bool {
+        route.iter().all(|&relay| self.has_crossed(relay))
+    }
+
+    /// Adds the witnesses of valid reports to their queries, and returns the query and host of
+    /// each that was lacking. A report with an invalid witness is rejected whole.
+    pub fn check(
+        &mut self,
+        now: Time,
+        queries: &mut [OpenQuery],
+        receipts: &Receipts,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<(usize, AgentId)> {
+        let mut arrived = Vec::new();
+        for (index, reports) in std::mem::take(&mut self.unchecked) {
+            let Some(query) = queries.get_mut(index) else { continue };
+            if let Some(hosts) = self.accept(now, query, &reports, &receipts.topology, rng) {
+                arrived.extend(hosts.into_iter().map(|it| (index, it)));
+                continue;
+            }
+            for one in reports.chunks(1) {
+                let (route, report) = &one[0];
+                if self.is_ignored(route) {
+                    continue;
+                }
+                match self.accept(now, query, one, &receipts.topology, rng) {
+                    Some(hosts) => arrived.extend(hosts.into_iter().map(|it| (index, it))),
+                    None => self.blame(query, route, report, receipts),
+                }
+            }
+        }
+        arrived
+    }
+
+    /// Takes all of `reports`, or none if any witness in them is invalid.
+    fn accept(
+        &mut self,
+        now: Time,
+        query: &mut OpenQuery,
+        reports: &[(Route, Report)],
+        topology: &Topology,
+        rng: &mut impl CryptoRng,
+    ) -> Option<Vec<AgentId>> {
+        let all = reports.iter().flat_map(|(_, it)| &it.witnesses);
+        let new: BTreeSet<_> = all.filter(|witness| query.should_verify(witness)).collect();
+        let with_key =
+            |witness: &Witness| Some((*witness, topology.registry.agent_key(witness.agent)?));
+        let with_keys: Option<Vec<_>> = new.into_iter().map(with_key).collect();
+        let checked = Witness::check_all(&with_keys?, &query.digest, rng)?;
+        for (route, report) in reports {
+            // A top relay can write any route on a reply, so only the host's own routes count.
+            let place = topology.place(report.witnesses[0].agent);
+            if place.is_some_and(|it| topology.routes(it.part as usize).contains(route)) {
+                route.iter().for_each(|relay| self.crossed[relay.index()] = true);
+            }
+        }
+        let lacked = checked.into_iter().filter(|&witness| query.insert(now, witness, topology));
+        Some(lacked.map(|witness| witness.agent).collect())
+    }
+
+    /// Finds who is at fault for a report with an invalid witness. If the report's signature is
+    /// valid, the relay that signed is at fault. If not, the top relay is, since an honest relay
+    /// passes on only validly signed reports.
+    fn blame(&mut self, query: &OpenQuery, route: &Route, report: &Report, receipts: &Receipts) {
+        let registry = &receipts.topology.registry;
+        let agent_key = |agent| registry.agent_key(agent);
+        let is_signed = report.is_signed_by(
+            &registry.relays[report.relay.index()].key,
+            &query.digest,
+            agent_key,
+        );
+        self.ignored.insert(if is_signed { report.relay } else { route[0] });
+        let proof = Proof { query_digest: query.digest, report: report.clone() };
+        self.proofs.extend((is_signed && proof.holds(registry)).then_some(proof));
+    }
+
+    fn is_ignored(&self, route: &Route) -> bool {
+        route.iter().any(|relay| self.ignored.contains(relay))
+    }
+}

@@ -1,0 +1,219 @@
+//! How fast a relay asks one store.
+//!
+//! Links lose so much by chance that loss says nothing of congestion. Delay does: the rate falls
+//! while replies queue, and rises while it holds requests back. A store's relays each do this on
+//! their own, like three connections over one link, so none can lower another's rate by lying.
+
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+
+use crate::{
+    Time,
+    tuning::TUNING,
+    wire::{Readings, Stamp},
+};
+
+/// The rate follows the median of this many round trips, so a slow or stolen host cannot move it.
+const SAMPLES: usize = 7;
+
+/// The measure of loss covers about this many copies.
+const LOSS_WINDOW: f32 = 256.0;
+
+pub struct Budget {
+    bytes_per_s: f64,
+    /// When all that has been spent will have been earned again.
+    repaid_at: Time,
+    /// Whether the budget has run short since the rate was last reviewed.
+    was_short: bool,
+    /// Replies to earlier requests do not show the effect of the latest change.
+    changed_at: Time,
+    samples: ArrayVec<Duration, SAMPLES>,
+    /// The latest median, and the least, which is the round trip with empty queues.
+    round_trips: Option<(Duration, Duration)>,
+    asked: f32,
+    answered: f32,
+    /// When a counted request last left, and the loss when none was last in flight.
+    counted_at: Time,
+    loss: f32,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        let (repaid_at, was_short, changed_at, samples, round_trips, asked, answered) =
+            Default::default();
+        let bytes_per_s = TUNING.initial_budget;
+        Self {
+            bytes_per_s,
+            repaid_at,
+            was_short,
+            changed_at,
+            samples,
+            round_trips,
+            asked,
+            answered,
+            counted_at: Time::default(),
+            loss: 0.0,
+        }
+    }
+}
+
+impl Budget {
+    /// When the next request may leave.
+    pub fn ready_at(&self) -> Time {
+        Time { micros: self.repaid_at.micros.saturating_sub(TUNING.queueing.as_micros() as u64) }
+    }
+
+    /// How many copies of a request, and of its reply, there is room for.
+    pub fn copies(&self, now: Time) -> u8 {
+        if self.is_short(now) { 1 } else { TUNING.copies }
+    }
+
+    fn is_short(&self, now: Time) -> bool {
+        self.repaid_at - now > TUNING.queueing / 2
+    }
+
+    /// Pays for a request and its reply. Uplinks are about three times narrower upwards.
+    pub fn spend(&mut self, now: Time, bytes_down: usize, bytes_up: usize) {
+        let seconds = (bytes_down + 3 * bytes_up) as f64 / self.bytes_per_s;
+        self.repaid_at = self.repaid_at.max(now) + Duration::from_secs_f64(seconds);
+        self.was_short |= self.is_short(now);
+    }
+
+    /// `counted` is how many copies of the reply to expect, for the measure of loss.
+    pub fn stamp(&mut self, now: Time, counted: u8) -> Stamp {
+        // Requests in flight would read as lost, so the measure is taken in a lull if one comes.
+        if self.asked >= 16.0 * LOSS_WINDOW || now - self.counted_at > self.round_trip() * 3 / 2 {
+            self.loss = (1.0 - (self.answered + 1.0) / (self.asked + 1.0)).max(0.0);
+            if self.asked >= LOSS_WINDOW {
+                (self.asked, self.answered) = (self.asked / 2.0, self.answered / 2.0);
+            }
+        }
+        if counted > 0 {
+            self.counted_at = now;
+        }
+        self.asked += f32::from(counted);
+        Stamp { sent_ms: clock_ms(now), is_counted: counted > 0 }
+    }
+
+    /// Call it for every copy of a reply.
+    pub fn count(&mut self, stamp: Stamp) {
+        self.answered += f32::from(u8::from(stamp.is_counted));
+    }
+
+    pub fn take_echo(&mut self, now: Time, stamp: Stamp) {
+        let sample = Duration::from_millis(clock_ms(now).wrapping_sub(stamp.sent_ms).into());
+        if sample <= now - self.changed_at {
+            self.samples.push(sample);
+        }
+        if self.samples.is_full() {
+            self.samples.sort_unstable();
+            let median = self.samples.take()[SAMPLES / 2];
+            self.review(now, median);
+        }
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trips.map_or(TUNING.initial_rtt, |(latest, _)| latest)
+    }
+
+    /// How much longer the queue on the store's uplink is than a relay may cause.
+    pub fn queue(&self) -> Duration {
+        self.round_trips.map_or(Duration::ZERO, |(latest, least)| {
+            latest.saturating_sub(least + TUNING.queueing)
+        })
+    }
+
+    pub fn readings(&self, over_lan: usize) -> Readings {
+        Readings {
+            over_lan: over_lan as u16,
+            loss_percent: (100.0 * self.loss).round() as u8,
+            budget_kbit_s: (self.bytes_per_s / 125.0) as u16,
+        }
+    }
+
+    fn review(&mut self, now: Time, median: Duration) {
+        // The least round trip creeps up, so that a store that moves to a longer link is not taken
+        // for congested for ever.
+        let least = self.round_trips.map_or(median, |(_, it)| median.min(it + it / 256));
+        self.round_trips = Some((median, least));
+        if median > least + TUNING.queueing {
+            (self.bytes_per_s, self.changed_at) = (self.bytes_per_s * 0.7, now);
+        } else if self.was_short && median < least + TUNING.queueing / 2 {
+            (self.bytes_per_s, self.changed_at) = (self.bytes_per_s * 1.3, now);
+        }
+        let (slowest, fastest) = (TUNING.initial_budget / 16.0, TUNING.initial_budget * 16.0);
+        (self.bytes_per_s, self.was_short) = (self.bytes_per_s.clamp(slowest, fastest), false);
+    }
+}
+
+fn clock_ms(now: Time) -> u16 {
+    (now.micros / 1000) as u16
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Link {
+        budget: Budget,
+        now: Time,
+    }
+
+    impl Link {
+        /// A link whose round trip with empty queues is known.
+        fn new(round_trip_ms: u64) -> Self {
+            let mut link = Self { budget: Budget::default(), now: Time::default() };
+            link.time(&[round_trip_ms; SAMPLES]);
+            link
+        }
+
+        /// Times one request after another. Returns the rate as a share of the initial one.
+        fn time(&mut self, round_trips_ms: &[u64]) -> f64 {
+            for &it in round_trips_ms {
+                let stamp = self.budget.stamp(self.now, 0);
+                self.now = self.now + Duration::from_millis(it);
+                self.budget.take_echo(self.now, stamp);
+            }
+            self.budget.bytes_per_s / TUNING.initial_budget
+        }
+    }
+
+    #[test]
+    fn a_queue_lowers_the_rate_and_a_long_link_does_not() {
+        assert!(Link::new(50).time(&[650; SAMPLES]) < 1.0);
+        assert_eq!(Link::new(650).time(&[650; 10 * SAMPLES]), 1.0);
+    }
+
+    #[test]
+    fn a_minority_of_false_echoes_moves_nothing_either_way() {
+        for lie in [0, 5000] {
+            let round_trips = [lie, 300, lie, 300, lie, 300, 300].repeat(10);
+            let mut link = Link::new(300);
+            assert_eq!((link.time(&round_trips), link.time(&[300; SAMPLES])), (1.0, 1.0));
+        }
+    }
+
+    #[test]
+    fn the_replies_that_were_in_one_queue_cut_the_rate_once() {
+        let (mut link, once) = (Link::new(50), Link::new(50).time(&[650; SAMPLES]));
+        let stamp = link.budget.stamp(link.now, 0);
+        link.now = link.now + Duration::from_millis(650);
+        (0..10 * SAMPLES).for_each(|_| link.budget.take_echo(link.now, stamp));
+        assert_eq!(link.time(&[]), once);
+    }
+
+    #[test]
+    fn the_rate_rises_only_when_it_has_held_requests_back() {
+        let mut link = Link::new(50);
+        assert_eq!(link.time(&[50; SAMPLES]), 1.0);
+        link.budget.spend(link.now, TUNING.initial_budget as usize, 0);
+        assert!(link.budget.ready_at() > link.now && link.budget.is_short(link.now));
+        assert!(link.time(&[50; SAMPLES]) > 1.0);
+    }
+
+    #[test]
+    fn no_queue_stops_a_store_from_being_asked() {
+        assert!(Link::new(1).time(&[3000; 100 * SAMPLES]) >= 1.0 / 16.0);
+    }
+}

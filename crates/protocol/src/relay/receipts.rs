@@ -1,0 +1,227 @@
+//! The receipts that a relay has of one part, and whom to ask for the rest.
+
+use std::hash::Hasher;
+
+use siphasher::sip::SipHasher13;
+use tallyproof_sketch::Receipt;
+
+use super::{
+    job::{Context, Wanted},
+    stores::Part,
+};
+use crate::{
+    Time,
+    tuning::TUNING,
+    wire::{Aggregate, Content, Method, PartId, Request, Seats},
+};
+
+/// For fewer hosts than this, a collector would save nothing.
+const SMALLEST_SEGMENT: usize = 3;
+
+pub struct Receipts {
+    /// What the querier lacked in its latest order.
+    expected: Seats,
+    absent: Seats,
+    method: Method,
+    started_at: Time,
+    segments: Vec<Segment>,
+    /// The hosts whose address is known, less the absent ones that have stopped saying hello.
+    in_reach: Seats,
+    isolated: Seats,
+    /// The seats that have been asked directly in this round.
+    asked: Seats,
+    /// Each is a host's own receipt or a collector's aggregate. Those from `reported` on are news.
+    pieces: Vec<Aggregate>,
+    reported: usize,
+    /// The hosts that have sent their own receipt, and those that have sent an aggregate.
+    direct: Seats,
+    collectors: Seats,
+    /// The hosts in those aggregates.
+    over_lan: Seats,
+}
+
+struct Segment {
+    members: Seats,
+    /// The hosts to make collectors, best first.
+    candidates: Vec<u8>,
+}
+
+impl Receipts {
+    pub fn new((expected, absent): (Seats, Seats), method: Method, cx: &Context<'_>) -> Self {
+        let (linked, isolated) =
+            (cx.part.seats_where(|it| it.contact.is_some()), cx.part.isolated());
+        let in_reach = linked - (cx.part.seats_where(|it| it.hello_due_at < cx.now) - expected);
+        let segment = |members: Seats| {
+            let candidates = [expected, absent].map(|it| it & members & in_reach);
+            let candidates = candidates.into_iter().find(|it| !it.is_empty()).unwrap_or_default();
+            Segment { members, candidates: draw_collectors(candidates, cx) }
+        };
+        let segments = (method == Method::OverLan).then(|| cx.part.segments().into_values());
+        let segments = segments.into_iter().flatten().map(segment).collect();
+        let (asked, pieces, reported, direct, collectors, over_lan) = Default::default();
+        let started_at = cx.now;
+        Self {
+            expected,
+            absent,
+            method,
+            started_at,
+            segments,
+            in_reach,
+            isolated,
+            asked,
+            pieces,
+            reported,
+            direct,
+            collectors,
+            over_lan,
+        }
+    }
+
+    /// Later orders name only the few absent hosts that are to be asked again.
+    pub fn take_order(
+        &mut self,
+        (expected, absent): (Seats, Seats),
+        method: Method,
+        is_new_round: bool,
+    ) {
+        (self.expected, self.absent, self.method) =
+            (expected, (self.absent | absent) - expected, method);
+        if is_new_round {
+            self.asked -= absent;
+        }
+    }
+
+    /// Returns whether the receipt is news.
+    pub fn take_receipt(&mut self, seat: u8, receipt: Receipt) -> bool {
+        let is_news = self.missing().contains(seat);
+        if is_news {
+            self.direct.insert(seat);
+            self.pieces.push(Aggregate::single(seat, receipt));
+        }
+        is_news
+    }
+
+    /// Returns whether the aggregate is news. After its first, a collector may only pass on late
+    /// receipts, one by one.
+    pub fn take_collected(&mut self, collector: u8, receipts: &Aggregate, part: &mut Part) -> bool {
+        let heard = receipts.seats();
+        let segment = self.segments.iter().find(|it| it.members.contains(collector));
+        let Some(segment) = segment else { return false };
+        if self.collectors.contains(collector) {
+            let is_news = self.method == Method::OverLan
+                && heard.len() == 1
+                && heard == heard & self.missing() & segment.members;
+            if is_news {
+                self.pieces.push(receipts.clone());
+                self.over_lan |= heard;
+            }
+            return is_news;
+        }
+        for seat in (((segment.members & self.expected) | heard) - Seats::only(collector)).iter() {
+            if let Some(link) = part.link_mut(seat) {
+                link.lan_misses =
+                    if heard.contains(seat) { 0 } else { link.lan_misses.saturating_add(1) };
+            }
+        }
+        self.collectors.insert(collector);
+        self.isolated = part.isolated();
+        if !(heard & self.missing()).is_empty() {
+            self.pieces.push(receipts.clone());
+            self.over_lan |= heard;
+        }
+        true
+    }
+
+    /// While much of a segment is missing, it is left to collectors, except for the hosts that polls
+    /// have lately not reached. Whoever is left is asked directly, absent or not: a host that is
+    /// slow or off the LAN would otherwise stay absent for ever.
+    pub fn wanted(&self, cx: &Context<'_>) -> Wanted {
+        let (missing, timeouts) = (self.missing(), self.timeouts(cx));
+        let (mut collectors, mut polled) = (Seats::default(), Seats::default());
+        for Segment { members, candidates } in
+            self.segments.iter().filter(|_| self.method == Method::OverLan)
+        {
+            let is_untried = timeouts == 0 && (*members & self.collectors).is_empty();
+            let pollable = if is_untried { missing } else { missing & self.expected };
+            let on_lan = (*members & pollable) - self.isolated;
+            // Isolated hosts are polled once too, so that the relay notices when the LAN is mended.
+            let worth = if is_untried { *members & missing } else { on_lan };
+            // Each timeout doubles the collectors, in case many hosts have died together.
+            let fresh = candidates.iter().copied().filter(|&it| !self.collectors.contains(it));
+            let drawn: Seats = fresh.skip((1 << timeouts) - 1).take(1 << timeouts).collect();
+            if worth.len() >= SMALLEST_SEGMENT.max(members.len() / 4) && !drawn.is_empty() {
+                (collectors, polled) = (collectors | drawn, polled | on_lan);
+            }
+        }
+        let in_turn = (missing & self.in_reach) - polled - collectors - (self.absent & self.asked);
+        Wanted { collectors, in_turn }
+    }
+
+    /// The request for a wanted host, and whether that host should answer at once if it gets it.
+    pub fn request(&mut self, seat: u8, collects: bool) -> (Request, bool) {
+        let segment = self.segments.iter().find(|it| collects && it.members.contains(seat));
+        let Some(Segment { members, .. }) = segment else {
+            self.asked.insert(seat);
+            return (
+                Request::Receipt,
+                self.expected.contains(seat) && !self.isolated.contains(seat),
+            );
+        };
+        let missing = *members & self.missing();
+        let expected = (missing & self.expected) - self.isolated;
+        (Request::Collect { expected, absent: missing - expected }, self.expected.contains(seat))
+    }
+
+    /// What the relay has of the hosts in the latest order.
+    pub fn lacking(&self, part: PartId, cx: &Context<'_>) -> Vec<Content> {
+        self.fold(&self.pieces, part, cx)
+    }
+
+    /// Folded news repeats what came before, at no cost in datagrams, and so makes up for lost
+    /// replies.
+    pub fn news(&mut self, part: PartId, cx: &Context<'_>) -> Vec<Content> {
+        let reported = std::mem::replace(&mut self.reported, self.pieces.len());
+        let first = if self.method == Method::Singly { reported } else { 0 };
+        self.fold(&self.pieces[first..], part, cx)
+    }
+
+    fn fold(&self, pieces: &[Aggregate], part: PartId, cx: &Context<'_>) -> Vec<Content> {
+        let (lacking, mut folded) = (self.expected | self.absent, Vec::<Aggregate>::new());
+        for piece in pieces.iter().filter(|it| !(it.seats() & lacking).is_empty()) {
+            if self.method == Method::Singly || !folded.iter_mut().any(|it| it.merge(piece)) {
+                folded.push(piece.clone());
+            }
+        }
+        let readings = cx.budget.readings(
+            Some(self.over_lan.len()).filter(|&it| it > self.collectors.len()).unwrap_or(0),
+        );
+        folded.into_iter().map(|receipts| Content::Receipts { part, receipts, readings }).collect()
+    }
+
+    /// The querier's list overrides what a collector has said, once a tag has been wrong.
+    fn missing(&self) -> Seats {
+        let trusted = if self.method == Method::Singly { Seats::default() } else { self.over_lan };
+        (self.expected | self.absent) - self.direct - trusted
+    }
+
+    /// How many times over a collector has had its time.
+    fn timeouts(&self, cx: &Context<'_>) -> usize {
+        let timeout = cx.budget.round_trip() + TUNING.longest_pause;
+        (cx.now - self.started_at).div_duration_f64(timeout).min(8.0) as usize
+    }
+}
+
+/// Hosts that polls have missed come last, since they may be slow. The rest of the order depends
+/// only on the sweep, so a store's relays mostly agree on it without talking.
+fn draw_collectors(seats: Seats, cx: &Context<'_>) -> Vec<u8> {
+    let mut hasher = SipHasher13::new();
+    hasher.write(&cx.sweep.id().0);
+    let lot = |&seat: &u8| {
+        let mut hasher = hasher;
+        hasher.write_u8(seat);
+        (cx.part.link(seat).map(|it| it.lan_misses), hasher.finish())
+    };
+    let mut drawn: Vec<_> = seats.iter().collect();
+    drawn.sort_by_cached_key(lot);
+    drawn
+}

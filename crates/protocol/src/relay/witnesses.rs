@@ -1,0 +1,98 @@
+//! The witnesses that a relay has of one part, and whom to ask for the rest.
+
+use std::collections::BTreeMap;
+
+use tallyproof_registry::Signature;
+use tallyproof_sketch::{Report, Seal, Witness};
+
+use super::job::{Context, Wanted};
+use crate::wire::{Content, Request, Seats, WitnessRequest, witnesses_per_report};
+
+#[derive(Default)]
+pub struct Witnesses {
+    /// What the querier lacked in its latest round, by seat.
+    requests: BTreeMap<u8, WitnessRequest>,
+    /// By seat, a bit for each query in which the host has answered, validly or not.
+    answered: BTreeMap<u8, u16>,
+    /// Valid witnesses that have yet to be reported, each with its query and seat.
+    news: Vec<(u8, u8, Witness)>,
+    /// Each report with its query and seats, kept so that it need not be signed again.
+    reports: Vec<(u8, Seats, Report)>,
+}
+
+impl Witnesses {
+    /// Returns whether any of the requests is new.
+    pub fn take_order(&mut self, requests: &[(u8, WitnessRequest)], is_new_round: bool) -> bool {
+        let asked = |seat| self.requests.get(seat).map_or(0, |it| it.queries);
+        let has_new = requests.iter().any(|(seat, it)| it.queries & !asked(seat) != 0);
+        if is_new_round {
+            self.requests.clear();
+        }
+        self.requests.extend(requests.iter().copied());
+        has_new
+    }
+
+    /// Verifies a requested witness before the relay signs for it, so that an agent cannot frame
+    /// the relay. One that is invalid is not requested again.
+    pub fn take_witness(
+        &mut self,
+        (seat, query): (u8, u8),
+        seal: Seal,
+        signature: Signature,
+        cx: &Context<'_>,
+    ) -> Option<()> {
+        let bit = self.unanswered(seat) & 1_u16.checked_shl(query.into())?;
+        (bit != 0).then_some(())?;
+        *self.answered.entry(seat).or_default() |= bit;
+        let (agent, digest) = (cx.part.link(seat)?.agent, cx.sweep.query(query)?.digest());
+        let checked = Witness { agent, seal, signature }.check(&digest, &cx.view.agent_key(agent)?);
+        self.news.extend(checked.map(|witness| (query, seat, *witness)));
+        Some(())
+    }
+
+    pub fn wanted(&self) -> Wanted {
+        let seats = self.requests.keys().copied().filter(|&seat| self.unanswered(seat) != 0);
+        Wanted { in_turn: seats.collect(), ..Wanted::default() }
+    }
+
+    pub fn request(&self, seat: u8) -> Option<Request> {
+        self.requests.get(&seat).copied().map(Request::Witness)
+    }
+
+    /// The reports that hold any of these witnesses.
+    pub fn reported(&self, requests: &[(u8, WitnessRequest)]) -> Vec<Content> {
+        let is_requested = |&&(query, seats, _): &&(u8, Seats, Report)| {
+            requests
+                .iter()
+                .any(|&(seat, it)| seats.contains(seat) && (it.queries >> query) & 1 == 1)
+        };
+        self.reports.iter().filter(is_requested).map(content).collect()
+    }
+
+    /// Signs reports of the witnesses that have come since the last call.
+    pub fn news(&mut self, cx: &Context<'_>) -> Vec<Content> {
+        let (mut news, known) = (std::mem::take(&mut self.news), self.reports.len());
+        news.sort_unstable();
+        for of_query in news.chunk_by(|a, b| a.0 == b.0) {
+            for some in of_query.chunks(witnesses_per_report(of_query.iter().map(|it| &it.2))) {
+                let (query, witnesses) = (some[0].0, some.iter().map(|it| it.2).collect());
+                let report = cx.sweep.query(query).and_then(|it| {
+                    let agent_key = |agent| cx.view.agent_key(agent);
+                    Report::sign(cx.key, &it.digest(), cx.view.relay, witnesses, agent_key)
+                });
+                let seats = some.iter().map(|it| it.1).collect();
+                self.reports.extend(report.map(|report| (query, seats, report)));
+            }
+        }
+        self.reports[known..].iter().map(content).collect()
+    }
+
+    fn unanswered(&self, seat: u8) -> u16 {
+        let answered = self.answered.get(&seat).copied().unwrap_or(0);
+        self.requests.get(&seat).map_or(0, |it| it.queries & !answered)
+    }
+}
+
+fn content((query, _, report): &(u8, Seats, Report)) -> Content {
+    Content::Witnesses { query: *query, report: report.clone() }
+}

@@ -1,0 +1,166 @@
+//! Narrow links and full queues, and what relays and agents can add to them.
+
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
+
+use tallyproof_protocol::wire::{FromAgent, Kind, Request, Stamp};
+use tallyproof_sketch::Status;
+
+use crate::world::{World, assert_exactly, ms, port};
+
+/// The relays hold everything in their queues for half a second, so the replies take 1.3 s.
+#[test]
+fn witnesses_that_are_only_queued_are_not_sent_again_and_again() {
+    let mut world = World::new(1200, 40, 3, 1);
+    let sent = world.tap(|sent| match sent.message(Kind::FromAgent)? {
+        FromAgent::Witness { .. } => Some((sent.from, sent.to())),
+        _ => None,
+    });
+    world.submit("n < 100");
+    world.pass(ms(230));
+    let relays = world.relay_ports();
+    world.hold_back(move |port| relays.contains(&port), 500);
+    world.pass(ms(1500));
+    let mut counts = BTreeMap::<_, usize>::new();
+    sent.try_iter().for_each(|path| *counts.entry(path).or_default() += 1);
+    let most = counts.into_values().max().unwrap();
+    assert!(most <= 6, "{most} answers on one path");
+}
+
+/// A starved fleet is silent too, and asking it without pause keeps it starved.
+#[test]
+fn a_fleet_that_stays_silent_is_asked_far_less_and_in_no_more_sweeps() {
+    let mut world = World::with_stores(1200, 300, 40, 3, 1);
+    world.unplug(|_| true);
+    let asks = world.tap(|sent| sent.request());
+    let before = world.querier.load().sweep_time;
+    let asked = [(); 3].map(|()| {
+        assert_eq!(world.ask("n == 0").status, Status::Suspect);
+        world.wait(1);
+        asks.try_iter().count()
+    });
+    assert!(asked[2] * 4 < asked[0], "{asked:?}");
+    assert!(world.querier.load().sweep_time >= before);
+}
+
+/// What asking 12,000 hosts four times takes.
+const SWEEP: u64 = 4 * 12_000;
+
+/// Has all the relays share one interface, which passes so many asks in a millisecond and queues
+/// those of 40 ms. Returns a count of those that it has dropped.
+fn share_an_interface(world: &mut World, asks_per_ms: u64) -> Rc<Cell<u64>> {
+    let (dropped, mut room, mut then) = (Rc::new(Cell::new(0)), 0, world.now);
+    let counter = dropped.clone();
+    world.drop_if(move |sent| {
+        let passed_ms = (sent.now - std::mem::replace(&mut then, sent.now)).as_millis() as u64;
+        room = (room + passed_ms * asks_per_ms).min(40 * asks_per_ms);
+        let cost = sent.request().map_or(0, |_| sent.datagram.copies.into());
+        let is_full = room < cost;
+        if is_full {
+            counter.set(counter.get() + cost)
+        } else {
+            room -= cost
+        }
+        is_full
+    });
+    dropped
+}
+
+/// The asks that are dropped, and whether the count is exact, for the 12th to the 21st question on
+/// an interface that needs this long for a sweep.
+fn once_settled(sweep_ms: u64) -> Vec<(u64, bool)> {
+    let mut world = World::with_stores(12_000, 120, 90, 3, 2);
+    world.warm_up();
+    let dropped = share_an_interface(&mut world, SWEEP / sweep_ms);
+    let mut ask = || {
+        let answer = world.ask("n < 100");
+        (dropped.take(), answer.status == Status::Verified && answer.count == Some(100))
+    };
+    ask();
+    (0..20).map(|_| ask()).skip(10).collect()
+}
+
+#[test]
+fn an_interface_that_all_relays_share_is_not_overrun() {
+    let later = once_settled(125);
+    assert!(later.iter().all(|&(dropped, _)| dropped < SWEEP / 4), "{later:?}");
+    assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
+}
+
+#[test]
+fn one_that_is_three_times_as_slow_is_not_overrun_either() {
+    let later = once_settled(400);
+    assert!(later.iter().all(|&(dropped, _)| dropped < SWEEP / 4), "{later:?}");
+    assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
+}
+
+fn budget_of_s0(world: &World) -> u32 {
+    world.querier.health().flows["s0"].budget_kbit_s
+}
+
+#[test]
+fn a_relays_budget_falls_on_a_narrow_link_and_recovers_with_the_link() {
+    let mut world = World::with_stores(1500, 6, 12, 3, 4);
+    let ask = |world: &mut World| {
+        (0..10).for_each(|_| assert_exactly(&world.ask("n < 30"), 30));
+        budget_of_s0(world)
+    };
+    let before = ask(&mut world);
+    world.narrow(0, 256);
+    let narrow = ask(&mut world);
+    let other = world.querier.health().flows["s1"].budget_kbit_s;
+    world.heal();
+    let after = ask(&mut world);
+    assert!(
+        narrow < before / 3 && other >= before && after > 3 * narrow,
+        "{before}, {narrow}, {after}; {other}"
+    );
+}
+
+/// The agent answers each request twenty times, and each time claims that it was made long ago.
+#[test]
+fn a_stolen_agents_false_echoes_do_not_move_its_stores_budget() {
+    let mut world = World::new(600, 12, 3, 5);
+    world.warm_up();
+    let (before, stolen) = (budget_of_s0(&world), world.agent_port(0));
+    world.meddle(move |sent, out| match sent.message(Kind::FromAgent) {
+        Some(FromAgent::Receipt { sweep, receipt, .. }) if sent.from == stolen => {
+            for age_ms in 500..520 {
+                let sent_ms = ((sent.now.micros / 1000) as u16).wrapping_sub(age_ms);
+                let echo = Stamp { sent_ms, is_counted: false };
+                sent.rewrite(&FromAgent::Receipt { sweep, receipt, echo }, out);
+            }
+        }
+        _ => sent.pass(out),
+    });
+    for _ in 0..10 {
+        assert_exactly(&world.ask("n < 30"), 30);
+        assert!(budget_of_s0(&world) >= before, "{} after {before}", budget_of_s0(&world));
+    }
+}
+
+/// The relay repeats every request that it has made in the sweep, 100 times a second for 5 s, and
+/// asks for as many copies of each reply as it may.
+#[test]
+fn a_hostile_relay_gets_few_bytes_out_of_honest_agents_however_often_it_asks() {
+    let mut world = World::new(240, 12, 3, 6);
+    world.loss = 0.0;
+    let (hostile, first) = (world.store_relays(0)[0], world.agent_port(0));
+    let asked = world.tap(move |sent| {
+        sent.request().filter(|_| sent.from == port(hostile)).map(|it| (sent.to() - first, it))
+    });
+    assert_exactly(&world.ask("true"), 240);
+    let (asked, sweep) = (Vec::from_iter(asked.try_iter()), world.sweeps[0].clone());
+    assert!(asked.iter().any(|(_, it)| matches!(it, Request::Witness(_))));
+    let sent = world.tap(move |sent| {
+        let bytes = sent.datagram.bytes.len() * usize::from(sent.datagram.copies);
+        (sent.from >= first).then_some((sent.from, bytes))
+    });
+    for _ in 0..500 {
+        asked.iter().for_each(|&(n, request)| world.ask_agent(hostile, n, &sweep, request));
+        world.pass(ms(10));
+    }
+    let mut bytes = BTreeMap::<_, usize>::new();
+    sent.try_iter().for_each(|(host, it)| *bytes.entry(host).or_default() += it);
+    let most = bytes.into_values().max().unwrap();
+    assert!((1000..4000).contains(&most), "{most} bytes from one host");
+}

@@ -1,0 +1,36 @@
+//! Paths that fail or flap. The others carry the store meanwhile.
+
+use crate::world::{World, assert_exactly, ms, port};
+
+#[test]
+fn a_relay_that_dies_in_any_layer_delays_no_answer() {
+    let mut world = World::new(1200, 150, 3, 1);
+    world.warm_up();
+    let leaf = world.store_relays(0)[0];
+    let middle = world.registry.relays[leaf.index()].parents[0];
+    for dead in [world.registry.relays[middle.index()].parents[0], middle, leaf] {
+        let usual = [(); 4].map(|()| world.time("n < 30", 30)).into_iter().max().unwrap();
+        world.kill(&[dead]);
+        let waits = [(); 3].map(|()| world.time("n < 30", 30));
+        assert!(waits.iter().any(|&it| it < usual + ms(50)), "{waits:?} after {usual:?}");
+        assert!(waits[0] < usual + ms(200), "{waits:?} after {usual:?}");
+        world.heal();
+    }
+}
+
+#[test]
+fn a_relay_that_flaps_costs_its_store_no_round_trip() {
+    let mut world = World::new(1200, 40, 3, 2);
+    let (usual, flapper) = (world.time("n < 30", 30), world.store_relays(0)[0]);
+    world.drop_if(move |sent| sent.from == port(flapper) && sent.sweeps.len() % 2 == 0);
+    let waits = [(); 7].map(|()| world.time("n < 30", 30));
+    assert!(waits.iter().all(|&it| it < usual + ms(150)), "{waits:?} after {usual:?}");
+}
+
+#[test]
+fn a_store_that_is_hidden_from_every_first_round_is_still_counted() {
+    let mut world = World::with_stores(6000, 2000, 12, 3, 16);
+    let relays = world.store_relays(5);
+    world.corrupt(&relays, |_, reply| (reply.round > 0).then_some(reply));
+    (0..3).for_each(|_| assert_exactly(&world.ask("n % 2000 == 5"), 3));
+}

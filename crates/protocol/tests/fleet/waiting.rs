@@ -1,0 +1,164 @@
+//! How long an answer waits, and for whom. Trouble in one store costs only that store.
+
+use std::time::Duration;
+
+use tallyproof_protocol::wire::{FromAgent, Kind};
+use tallyproof_sketch::{Answer, Status};
+
+use crate::world::{BUDGET, World, assert_exactly, ms};
+
+fn fleet(seed: u64) -> World {
+    let mut world = World::with_stores(3000, 30, 40, 3, seed);
+    world.warm_up();
+    world
+}
+
+fn median_wait(world: &mut World, expression: &str, count: u64) -> Duration {
+    let mut waits = [(); 7].map(|()| {
+        world.wait(1);
+        world.time(expression, count)
+    });
+    waits.sort_unstable();
+    waits[3]
+}
+
+fn timed(world: &mut World, expression: &str) -> (Answer, Duration) {
+    let asked_at = world.now;
+    (world.ask(expression), world.now - asked_at)
+}
+
+fn assert_delays_only_questions_about_s5(trouble: fn(&mut World)) {
+    let (mut world, elsewhere) = (fleet(1), "store != 's5' && n < 30");
+    let usual = median_wait(&mut world, elsewhere, 29);
+    trouble(&mut world);
+    let [without, with] =
+        [(elsewhere, 29), ("n < 30", 30)].map(|(it, count)| median_wait(&mut world, it, count));
+    assert!(without < usual * 6 / 5 && with > usual * 3 / 2, "{usual:?}, {without:?}, {with:?}");
+    let flows = world.querier.health().flows;
+    assert_eq!(flows.iter().max_by_key(|(_, it)| it.waited_for).unwrap().0, "s5");
+}
+
+#[test]
+fn a_slow_store_delays_only_the_questions_whose_scope_includes_it() {
+    assert_delays_only_questions_about_s5(|world| world.slow_down(5..6, 600));
+}
+
+#[test]
+fn a_narrow_store_delays_only_the_questions_whose_scope_includes_it() {
+    assert_delays_only_questions_about_s5(|world| world.narrow(5, 128));
+}
+
+#[test]
+fn a_new_querier_hears_all_of_a_satellite_store_and_learns_its_round_trip() {
+    let mut world = World::with_stores(3000, 60, 40, 3, 2);
+    world.slow_down(5..6, 650);
+    for _ in 0..6 {
+        let answer = world.ask("n % 60 == 5");
+        assert_exactly(&answer, 50);
+        assert_eq!((answer.unheard_count, answer.named_relays), (0, vec![]));
+    }
+    let flows = world.querier.health().flows;
+    assert!((ms(750)..ms(950)).contains(&flows["s5"].round_trip), "{:?}", flows["s5"]);
+    assert!(flows["s6"].round_trip < ms(300), "{:?}", flows["s6"]);
+}
+
+/// The store is behind a satellite link, and is small enough that losing it would be within the
+/// fleet's tolerance.
+#[test]
+fn a_slow_store_is_counted() {
+    for delay_ms in [150, 600] {
+        let mut world = World::with_stores(3000, 300, 40, 3, 3);
+        world.warm_up();
+        world.slow_down(5..6, delay_ms);
+        for _ in 0..10 {
+            world.wait(2);
+            assert_exactly(&world.ask("n % 300 == 5"), 10);
+        }
+    }
+}
+
+/// Waiting long for a single host would let one stolen agent slow every answer.
+#[test]
+fn limit_a_very_slow_host_in_a_fast_store_is_listed_as_unheard() {
+    for (delay_ms, unheard) in [(400, &[][..]), (1200, &["h5"])] {
+        let mut world = World::new(1200, 40, 3, 4);
+        world.warm_up();
+        let slow = world.agent_port(5);
+        world.hold_back(move |port| port == slow, delay_ms);
+        let answer = world.ask("n < 10");
+        assert_exactly(&answer, 10 - unheard.len() as u64);
+        assert_eq!(answer.unheard_hosts, unheard);
+    }
+}
+
+/// The relays of `s0` let one more host through every 300 ms, which would go on for 15 s.
+#[test]
+fn a_trickle_of_receipts_cannot_hold_an_answer_past_the_last_moment_or_make_it_incomplete() {
+    let mut world = World::with_stores(3000, 60, 40, 3, 3);
+    world.warm_up();
+    let (first, began) = (world.agent_port(0), world.now);
+    world.drop_if(move |sent| {
+        let is_held =
+            |n: usize| n.is_multiple_of(60) && sent.now < began + ms(300) * (n / 60) as u32;
+        sent.from.checked_sub(first).is_some_and(is_held)
+    });
+    let (answer, wait) = timed(&mut world, "n % 60 == 1");
+    assert_exactly(&answer, 50);
+    assert_eq!(answer.unheard_stores, ["s0"]);
+    let last_moment = BUDGET.mul_f64(0.7);
+    assert!((last_moment..last_moment + ms(300)).contains(&wait), "{wait:?}");
+}
+
+#[test]
+fn hosts_that_missed_two_sweeps_are_not_waited_for_and_are_counted_at_once_when_back() {
+    let mut world = fleet(4);
+    let usual = median_wait(&mut world, "n >= 2970", 30);
+    // A fifth of two stores.
+    let is_dead = |n: usize| n % 30 < 2 && n < 600;
+    world.unplug(is_dead);
+    let waits = [(); 5].map(|()| world.time("n >= 2970", 30));
+    assert!(waits[..2].iter().all(|&it| it > ms(1500)), "{waits:?}");
+    assert!(waits[2..].iter().all(|&it| it < usual + ms(200)), "{waits:?} after {usual:?}");
+    world.heal();
+    assert_exactly(&world.ask("n % 30 < 2 && n < 600"), 40);
+}
+
+#[test]
+fn only_the_last_twentieth_of_a_full_sample_is_not_awaited_and_any_more_is_withheld() {
+    for (matches, mute_one_in, is_awaited) in [(3000, 50, false), (3000, 10, true), (500, 50, true)]
+    {
+        let mut world = fleet(5);
+        let first = world.agent_port(0);
+        world.drop_if(move |sent| {
+            sent.from.checked_sub(first).is_some_and(|n| n % mute_one_in == 0)
+                && matches!(sent.message(Kind::FromAgent), Some(FromAgent::Witness { .. }))
+        });
+        let (answer, wait) = timed(&mut world, &format!("n < {matches}"));
+        assert_eq!(answer.count, Some(matches));
+        assert_eq!(
+            (!answer.withheld_hosts.is_empty(), wait > ms(1100)),
+            (is_awaited, is_awaited),
+            "{wait:?}"
+        );
+        if !is_awaited {
+            assert_eq!((answer.status, answer.named_relays), (Status::Verified, vec![]));
+            assert!((1..=25).contains(&answer.not_awaited), "{}", answer.not_awaited);
+        }
+    }
+}
+
+#[test]
+fn a_few_stores_cannot_change_the_spacing_of_sweeps_but_most_stores_do() {
+    let spacing = |slow_stores: usize| {
+        let mut world = fleet(6);
+        world.slow_down(0..slow_stores, 400);
+        let before = world.sweeps.len();
+        for _ in 0..100 {
+            world.submit("n < 0");
+            world.pass(ms(100));
+        }
+        ms(10_000) / (world.sweeps.len() - before) as u32
+    };
+    let [usual, few, most] = [0, 4, 20].map(spacing);
+    assert!(few < usual * 11 / 10 && most > usual * 3 / 2, "{usual:?}, {few:?}, {most:?}");
+}
