@@ -94,6 +94,16 @@ fn nothing_is_read_outside_the_hosts_paths() {
 }
 
 #[test]
+fn a_file_system_that_is_mounted_under_a_path_is_searched() {
+    // Linux mounts `/dev/shm` under `/dev`, so this needs no privileges.
+    let (host, mounted) =
+        (Host::new("paths = ['/dev']"), tempfile::tempdir_in("/dev/shm").unwrap());
+    symlink("/dev", host.path("dev")).unwrap();
+    fs::write(mounted.path().join("skimmer"), "track2=").unwrap();
+    assert!(host.scan_with(RULE).starts_with("found /dev/shm/"));
+}
+
+#[test]
 fn a_file_larger_than_the_scanners_memory_is_searched_and_hashed_to_its_end() {
     let host =
         Host::new("cpu_percent = 100\nmax_file_bytes = 1000000\nmax_memory_bytes = 32000000");

@@ -42,8 +42,8 @@ pub fn search(scan: &Scan, scope: &Scope, budget: &Budget) -> Result<Outcome> {
         cleared: Cleared::load(&scan.cleared),
     };
     let walk = |path| {
-        let walk = WalkDir::new(scope.locate(path)).same_file_system(true).into_iter();
-        walk.filter_entry(|entry| !scope.excludes(entry.path()))
+        let walk = WalkDir::new(scope.locate(path)).into_iter();
+        walk.filter_entry(|entry| !scope.excludes(entry.path()) && !files::is_kernel_state(entry))
     };
     let (mut outcome, mut has_looked, mut is_whole_walk) = (Outcome::Clean, false, true);
     let entries = limits.paths.iter().map(AsRef::as_ref).flat_map(walk);

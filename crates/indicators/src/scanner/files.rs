@@ -6,12 +6,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use glob::{MatchOptions, Pattern};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Mode, OFlags, StatFs, statfs};
 use walkdir::DirEntry;
 
 use crate::Limits;
 
 const MAX_SHOWN_BYTES: usize = 256;
+/// proc, sysfs and both versions of cgroup, as statfs(2) numbers them.
+const KERNEL_FILE_SYSTEMS: [u32; 4] = [0x9fa0, 0x6265_6572, 0x0027_e0eb, 0x6367_7270];
 
 pub enum Contents {
     Whole(Vec<u8>),
@@ -54,6 +56,13 @@ impl Scope {
     }
 }
 
+/// Whether a walk should pass over this directory, because the kernel makes up its files. Every
+/// other file system is entered, since a file could be planted there.
+pub fn is_kernel_state(entry: &DirEntry) -> bool {
+    let is_kernels = |it: StatFs| KERNEL_FILE_SYSTEMS.contains(&(it.f_type as u32));
+    entry.depth() > 0 && entry.file_type().is_dir() && statfs(entry.path()).is_ok_and(is_kernels)
+}
+
 /// Whether the entry is a regular file. A symbolic link is followed only if the config itself names
 /// it.
 pub fn is_file(entry: &DirEntry) -> bool {
@@ -86,4 +95,16 @@ pub fn read(entry: &DirEntry, max_bytes: u64) -> io::Result<Option<(Metadata, Co
 
 pub fn is_gone(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_walk_passes_over_proc_and_enters_dev() {
+        let top = walkdir::WalkDir::new("/").max_depth(1).into_iter().flatten();
+        let skipped = Vec::from_iter(top.filter(is_kernel_state).map(DirEntry::into_path));
+        assert!(skipped.contains(&"/proc".into()) && !skipped.contains(&"/dev".into()));
+    }
 }

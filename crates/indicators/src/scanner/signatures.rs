@@ -16,7 +16,8 @@ const MAX_TIME_PER_FILE: Duration = Duration::from_secs(60);
 pub fn scan(job: &Signatures, budget: &Budget) -> Result<BTreeSet<String>> {
     let rules = Rules::in_files(&job.rules)?.within(MAX_TIME_PER_FILE);
     let mut signatures = BTreeSet::new();
-    for entry in job.paths.iter().flat_map(|path| WalkDir::new(path).same_file_system(true)) {
+    let walk = |path| WalkDir::new(path).into_iter().filter_entry(|it| !files::is_kernel_state(it));
+    for entry in job.paths.iter().flat_map(walk) {
         ensure!(budget.rest(), "the scan took too long");
         let entry = match entry {
             Err(error) if error.depth() > 0 && error.io_error().is_some_and(is_gone) => continue,
