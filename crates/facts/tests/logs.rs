@@ -168,6 +168,19 @@ fn a_bad_dropped_file_costs_only_its_own_facts() {
 }
 
 #[test]
+fn a_default_does_not_stand_in_for_a_later_file_that_is_bad() {
+    let too_large = format!(r#"{{"log": "{}", "infected": true}}"#, "x".repeat(1 << 20));
+    for bad in [r#"{"infected": true,}"#, r#"{"infected": true, "expires_at": 1}"#, &too_large] {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("10-defaults.json"), r#"{"infected": false}"#).unwrap();
+        fs::write(dir.path().join("20-scanner.json"), bad).unwrap();
+        let root = "/nonexistent".into();
+        let facts = collect(&Config { root, directory: dir.path().into(), ..Config::default() });
+        assert_eq!(Value::Object(facts), json!({}), "{bad:.40}");
+    }
+}
+
+#[test]
 fn a_watcher_sees_a_dropped_file_come_and_expire() {
     let dir = tempfile::tempdir().unwrap();
     let config = Config { directory: dir.path().into(), ..Config::default() };

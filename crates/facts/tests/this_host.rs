@@ -111,6 +111,21 @@ fn a_process_is_listed_even_if_its_command_is_not_utf8() {
 }
 
 #[test]
+fn padding_a_command_never_makes_a_search_of_it_say_no() {
+    for (padding, verdict) in [(20_000, Some(true)), (100_000, None)] {
+        let mut command = Command::new("sh");
+        command.args(["-c", "echo; read line", &"x".repeat(padding), "--skim"]);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        std::io::Read::read_exact(child.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+        let host = Host::new("h", "s", "r", collect(&Config::default()));
+        child.wait().unwrap();
+        let search = format!("p.pid == {} && p.command.contains('--skim')", child.id());
+        let question = Question::compile(&format!("processes.exists(p, {search})")).unwrap();
+        assert_eq!(question.evaluate(&host).ok(), verdict, "{padding}");
+    }
+}
+
+#[test]
 fn listening_sockets_are_listed_and_connections_are_not() {
     let server = TcpListener::bind("127.0.0.1:0").unwrap();
     let client = TcpStream::connect(server.local_addr().unwrap()).unwrap();

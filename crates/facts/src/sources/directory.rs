@@ -55,11 +55,20 @@ fn json_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-/// An invalid file loses only its own facts. If two files give the same name, the later file wins.
+/// If two files give the same name, the later file wins. So a later file that is expired or invalid
+/// also takes away each fact that it may hold, or a default would pass for its value.
 fn load(files: &[PathBuf], stamp: Stamp, now: Timestamp) -> Loaded {
     let (mut facts, mut next_expiry, mut bytes_left) = (Facts::new(), Timestamp::MAX, MAX_BYTES);
     for path in files {
-        match parse(path, &mut bytes_left) {
+        let bytes = match read(path, bytes_left) {
+            Ok(bytes) => bytes,
+            Err(error) => {
+                tracing::warn!("no facts from {} or earlier files: {error:#}", path.display());
+                facts.clear();
+                continue;
+            }
+        };
+        match parse(&bytes).inspect(|_| bytes_left -= bytes.len()) {
             Ok((more, expiry)) if now < expiry => {
                 facts.extend(more);
                 next_expiry = next_expiry.min(expiry);
@@ -68,21 +77,28 @@ fn load(files: &[PathBuf], stamp: Stamp, now: Timestamp) -> Loaded {
                 tracing::warn!("no facts from {}: it expired at {expiry}", path.display());
                 facts.retain(|name, _| !stale.contains_key(name));
             }
-            Err(error) => tracing::warn!("no facts from {}: {error:#}", path.display()),
+            Err(error) => {
+                tracing::warn!("no facts from {}: {error:#}", path.display());
+                let text = String::from_utf8_lossy(&bytes);
+                facts.retain(|name, _| !text.contains(&format!("\"{name}\"")));
+            }
         }
     }
     Loaded { stamp, next_expiry, facts }
 }
 
-fn parse(path: &Path, bytes_left: &mut usize) -> Result<(Facts, Timestamp)> {
+fn read(path: &Path, bytes_left: usize) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    File::open(path)?.take(*bytes_left as u64 + 1).read_to_end(&mut bytes)?;
-    ensure!(bytes.len() <= *bytes_left, "the files may hold {MAX_BYTES} bytes in all; shorten it");
+    File::open(path)?.take(bytes_left as u64 + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() <= bytes_left, "the files may hold {MAX_BYTES} bytes in all; shorten it");
+    Ok(bytes)
+}
+
+fn parse(bytes: &[u8]) -> Result<(Facts, Timestamp)> {
     let mut facts: serde_json::Map<_, _> =
-        serde_json::from_slice(&bytes).context("it must be one JSON object")?;
+        serde_json::from_slice(bytes).context("it must be one JSON object")?;
     let expiry = facts.remove(EXPIRY).map(serde_json::from_value).transpose();
     let expiry = expiry.with_context(|| format!("write `{EXPIRY}` like 2027-01-31T12:00:00Z"))?;
-    *bytes_left -= bytes.len();
     let facts = facts.into_iter().map(|(name, fact)| (name, fact.into())).collect();
     Ok((facts, expiry.unwrap_or(Timestamp::MAX)))
 }

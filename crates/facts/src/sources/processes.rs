@@ -21,7 +21,9 @@ use super::{Reader, cannot_read};
 use crate::Facts;
 
 const MAX_PROCESSES: usize = 32_768;
-const MAX_COMMAND_BYTES: usize = 1024;
+/// A longer command is left out, since a search of its start alone could wrongly say no.
+const MAX_COMMAND_BYTES: usize = 64 << 10;
+const MAX_BYTES_OF_ALL_COMMANDS: usize = 32 << 20;
 /// Enough for the lines that we need, which come first.
 const STATUS_BYTES: usize = 512;
 const ESRCH: i32 = 3;
@@ -31,6 +33,8 @@ pub struct Processes {
     /// Whether a pid in `proc` means the same process to our own system calls.
     shares_pids: bool,
     known: BTreeMap<u32, Process>,
+    /// The sum over `known`.
+    command_bytes: usize,
     /// `known` as a fact, cached until `known` changes.
     list: Option<Fact>,
 }
@@ -42,6 +46,7 @@ struct Process {
     cpu: Option<(ClockId, TimeSpec)>,
     parent: Option<u32>,
     is_zombie: bool,
+    command_bytes: usize,
     /// `None` for a kernel thread.
     description: Option<Fact>,
 }
@@ -53,7 +58,7 @@ impl Processes {
         let status = fs::read_to_string(proc.join("self/status")).unwrap_or_default();
         let pids = status.lines().find_map(|line| line.strip_prefix("NSpid:"));
         let shares_pids = pids.is_some_and(|pids| pids.split_whitespace().count() == 1);
-        Self { proc, shares_pids, known: BTreeMap::new(), list: None }
+        Self { proc, shares_pids, known: BTreeMap::new(), command_bytes: 0, list: None }
     }
 
     /// The pid and inode of every process, in order.
@@ -72,11 +77,15 @@ impl Processes {
         let clock = self.shares_pids.then(|| ClockId::pid_cpu_clock_id(Pid::from_raw(pid as i32)));
         let cpu = clock.and_then(Result::ok).and_then(|clock| Some((clock, clock.now().ok()?)));
         let directory = self.proc.join(pid.to_string());
-        let before = self.known.remove(&pid).and_then(|process| process.description);
+        let before = self.known.remove(&pid);
+        self.command_bytes -= before.as_ref().map_or(0, |process| process.command_bytes);
+        let before = before.and_then(|process| process.description);
         let now = match describe(pid, &directory, inode, cpu) {
             Err(error) if has_exited(&error) => None,
             process => {
                 let process = process.with_context(cannot_read(&directory))?;
+                self.command_bytes += process.command_bytes;
+                ensure!(self.command_bytes <= MAX_BYTES_OF_ALL_COMMANDS, "commands are too long");
                 self.known.entry(pid).or_insert(process).description.as_ref()
             }
         };
@@ -91,6 +100,7 @@ impl Processes {
         ensure!(listed.len() <= MAX_PROCESSES, "there are over {MAX_PROCESSES} processes");
         let count = self.known.len();
         self.known.retain(|&pid, process| listed.binary_search(&(pid, process.inode)).is_ok());
+        self.command_bytes = self.known.values().map(|process| process.command_bytes).sum();
         if self.known.len() < count {
             self.list = None;
         }
@@ -140,33 +150,37 @@ fn describe(
     inode: u64,
     cpu: Option<(ClockId, TimeSpec)>,
 ) -> io::Result<Process> {
-    let status = read_start::<STATUS_BYTES>(&directory.join("status"))?;
+    let (status, _) = read_start(&directory.join("status"), &mut [0; STATUS_BYTES])?;
     let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
     let number = |name| field(name)?.split_whitespace().next()?.parse::<u32>().ok();
-    let command = read_start::<MAX_COMMAND_BYTES>(&directory.join("cmdline"))?;
+    let (command, is_whole) = read_start(&directory.join("cmdline"), &mut [0; MAX_COMMAND_BYTES])?;
+    let command = is_whole.then(|| command.trim_end_matches('\0').replace('\0', " "));
     let parent = number("PPid:");
     // Kernel threads are `kthreadd` (pid 2) and its children, which a user process cannot fake.
-    let is_kernel_thread = command.is_empty() && (pid == 2 || parent == Some(2));
+    let is_kernel_thread = command.as_deref() == Some("") && (pid == 2 || parent == Some(2));
     let description = (!is_kernel_thread).then(|| {
-        Fact::from(json!({
+        let mut description = json!({
             "pid": pid,
             "parent": parent,
             "uid": number("Uid:"),
             "name": field("Name:\t"),
-            "command": command.trim_end_matches('\0').replace('\0', " "),
-        }))
+        });
+        if let Some(command) = &command {
+            description["command"] = command.as_str().into();
+        }
+        Fact::from(description)
     });
     let is_zombie = field("State:\t").is_some_and(|state| state.starts_with(['Z', 'X']));
-    Ok(Process { inode, cpu, parent, is_zombie, description })
+    let command_bytes = command.map_or(0, |command| command.len());
+    Ok(Process { inode, cpu, parent, is_zombie, command_bytes, description })
 }
 
-/// Reads the start of a file. Invalid UTF-8 is replaced, so that a process cannot hide behind such
-/// a name.
-fn read_start<const BYTES: usize>(path: &Path) -> io::Result<String> {
-    let mut buffer = [0; BYTES];
+/// The start of a file, and whether that is all of it. Invalid UTF-8 is replaced, so that a process
+/// cannot hide behind such a name.
+fn read_start(path: &Path, buffer: &mut [u8]) -> io::Result<(String, bool)> {
     // The kernel gives all it has in one read, and a second would double the cost of a listing.
-    let length = File::open(path)?.read(&mut buffer)?;
-    Ok(String::from_utf8_lossy(&buffer[..length]).into_owned())
+    let length = File::open(path)?.read(buffer)?;
+    Ok((String::from_utf8_lossy(&buffer[..length]).into_owned(), length < buffer.len()))
 }
 
 fn has_exited(error: &io::Error) -> bool {
