@@ -99,6 +99,9 @@ pub struct Check {
     pub reason: Option<String>,
     /// How many hosts' receipts say that they match. This has no sampling error.
     pub count: Option<u64>,
+    /// How many hosts matched before, and have now said neither yes nor no.
+    #[serde(default)]
+    pub unconfirmed: u64,
     /// An upper bound: `count`, plus as many of the hosts that said neither yes nor no as could
     /// plausibly match.
     pub at_most: Option<u64>,

@@ -129,6 +129,18 @@ fn an_unplugged_match_keeps_a_monitor_firing_through_failover_restart_and_reword
 }
 
 #[test]
+fn moving_a_match_that_has_not_said_no_is_no_recovery() {
+    let mut rig = outbreak();
+    patch(&rig, &["h1"], "7.3");
+    rig.stop("h0", Signal::KILL);
+    await_count(&rig, 0);
+    rig.run(&["enrol", "agent", "--move", "--dir", "h0", "--host", "till", "--store", "s1"]);
+    eventually("the move is in force", || rig.ask("true").1["unheard_hosts"] == json!(["till"]));
+    assert_eq!(settled_events(&rig), ["firing"]);
+    assert_eq!(rig.get("/v1/monitors/m")["unconfirmed_hosts"], json!(["till"]));
+}
+
+#[test]
 fn a_monitor_calls_again_when_the_outbreak_has_doubled() {
     let rig = outbreak();
     patch(&rig, &["h2", "h3"], "7.2");

@@ -143,14 +143,14 @@ async fn check(service: Arc<Service>, monitor: Stored, at: Timestamp) -> Result<
 }
 
 async fn ask(
-    service: &Service,
+    service: &Arc<Service>,
     expression: &str,
     before: AgentSet,
 ) -> Result<(Counted, Matches), Refusal> {
     let counted = pipeline::collect(service, &request(ASKER.into(), expression)).await?;
-    let registry = service.fleet.registry();
+    let service = service.clone();
     run_blocking(move || {
-        let matches = Matches::after(&before, &counted.evidence, &registry)?;
+        let matches = Matches::after(&before, &counted.evidence, &service.fleet)?;
         Ok((counted, matches))
     })
     .await

@@ -28,8 +28,8 @@ const SPREAD: u64 = 2;
 #[serde(default)]
 pub struct State {
     pub firing_since: Option<Timestamp>,
-    /// The count at the last `firing` or `spread` event, or less if the outbreak has surely shrunk
-    /// since. Otherwise one host that is never cured would mask a new outbreak.
+    /// The matches at the last `firing` or `spread` event, with the unconfirmed, or less if the
+    /// outbreak has surely shrunk since. Otherwise one host that is never cured would mask a new outbreak.
     pub least_size: u64,
     /// These two are from the last check that had an answer.
     pub unconfirmed_hosts: Vec<String>,
@@ -72,14 +72,16 @@ impl State {
 
         // Receipts cannot be forged, so even a suspect answer can show a rise.
         let (count, fires_at) = (check.count.unwrap_or(0), u64::from(above) + 1);
+        // Unplugging the matches must not make room for as many new ones.
+        let size = count + check.unconfirmed;
         let surely_at_most = before.and_then(ceiling).zip(ceiling(&check)).map(|(a, b)| a.max(b));
         if self.firing_since.is_none() {
             if count >= fires_at {
-                (self.firing_since, self.least_size) = (Some(check.at), count);
+                (self.firing_since, self.least_size) = (Some(check.at), size);
                 events.push(EventType::Firing);
             }
-        } else if count >= SPREAD * self.least_size.max(fires_at) {
-            self.least_size = count;
+        } else if size >= SPREAD * self.least_size.max(fires_at) {
+            self.least_size = size;
             events.push(EventType::Spread);
         } else if let Some(most) = surely_at_most {
             self.least_size = self.least_size.min(most);
@@ -120,6 +122,7 @@ pub fn answered(at: Timestamp, answer: &Answer, unconfirmed: u64) -> Check {
         status: answer.status,
         reason: answer.reason.clone(),
         count,
+        unconfirmed,
         at_most: count.map(|count| count + most_matches_missing(count, answer).max(unconfirmed)),
         answer_id: None,
     }
@@ -127,7 +130,7 @@ pub fn answered(at: Timestamp, answer: &Answer, unconfirmed: u64) -> Check {
 
 pub fn refused(at: Timestamp, reason: String) -> Check {
     let (status, reason) = (Status::Refused, Some(reason));
-    Check { at, status, reason, count: None, at_most: None, answer_id: None }
+    Check { at, status, reason, count: None, unconfirmed: 0, at_most: None, answer_id: None }
 }
 
 fn is_clear(check: &Check, above: u32) -> bool {
@@ -198,6 +201,15 @@ mod tests {
     #[test]
     fn a_host_that_is_never_cured_does_not_mask_the_next_outbreak() {
         assert_eq!(events(0, [900, 1, 1, 30].map(verified)), [(0, Firing), (3, Spread)]);
+    }
+
+    #[test]
+    fn matches_that_were_unplugged_do_not_mask_as_many_new_ones() {
+        let mut state = State::default();
+        let events = [(40, 0), (0, 40), (39, 40), (40, 40), (80, 0)].map(|(count, unconfirmed)| {
+            state.update(answered(Timestamp::UNIX_EPOCH, &verified(count), unconfirmed), 0)
+        });
+        assert_eq!(events, [vec![Firing], vec![], vec![], vec![Spread], vec![]]);
     }
 
     #[test]

@@ -76,7 +76,10 @@ pub(super) fn payload(
     let text = match kind {
         EventType::Firing => format!("{name} is firing: {matching}, which is above {above}"),
         EventType::Spread => {
-            format!("{name} is spreading: {matching}, at least twice as many as before")
+            let unconfirmed = check.map(|check| check.unconfirmed).filter(|&hosts| hosts > 0);
+            let more = unconfirmed.map(|it| format!(" and {it} more did when they last answered"));
+            let more = more.unwrap_or_default();
+            format!("{name} is spreading: {matching}{more}, at least twice as many as before")
         }
         EventType::Recovered => format!("{name} has recovered: {matching}"),
         EventType::Suspect => format!("{name} gets suspect answers, which may be low: {reason}"),
