@@ -45,3 +45,17 @@ fn what_already_orders_well_gets_no_warning() {
         assert_eq!(lint(expression), Lint::default(), "{expression}");
     }
 }
+
+#[test]
+fn a_comparison_that_says_no_where_it_was_meant_to_match_gets_a_warning() {
+    for (mistake, meant) in [
+        ("patch == 7.2", "patch == '7.2'"),
+        ("'22' in ports", "22 in ports"),
+        ("processes.exists(p, '0' == p.uid)", "processes.exists(p, p.uid == 0 && p.name == '0')"),
+        ("osquery['u'].exists(r, r.uid == 0)", "osquery.u.exists(r, int(r.uid) == 0)"),
+        ("indicator_scans['x'].state == 'found'", "indicator_scans.x.state == 'pending'"),
+    ] {
+        assert_eq!(lint(mistake).warnings.len(), 1, "{mistake}");
+        assert_eq!(lint(meant), Lint::default(), "{meant}");
+    }
+}

@@ -89,13 +89,21 @@ impl Sample {
     }
 
     pub(crate) fn warning(&self) -> Option<String> {
-        let (failed, heard) = self.failures();
-        (f64::from(failed) / f64::from(heard.max(1)) > OFTEN_FAILED).then(|| {
-            format!(
+        let ((failed, heard), Coverage { fleet, scope, .. }) = (self.failures(), self.coverage);
+        if f64::from(failed) / f64::from(heard.max(1)) > OFTEN_FAILED {
+            Some(format!(
                 "The question failed on {failed} of {heard} hosts. They are not counted, and that \
                  does not mean that they are clean."
+            ))
+        } else if scope.total() == 0 && self.coverage.registered() > 0 {
+            Some("No enrolled host could match, whatever its facts. Check the spelling of any host, store or region.".into())
+        } else if scope.heard == 0 && fleet.heard > 0 {
+            Some(
+                "None of the hosts that could match was heard, so nothing is known of them.".into(),
             )
-        })
+        } else {
+            None
+        }
     }
 
     /// On how many hosts the question failed, and of how many that were heard. Those are the hosts
@@ -215,6 +223,17 @@ mod tests {
             ([0, 20], None)
         );
         assert!(failing(21, false).warning().is_some());
+    }
+
+    #[test]
+    fn a_count_that_rests_on_no_host_has_a_warning() {
+        let warning = |switched_off| {
+            let mut sample = sample(0, 0, 500);
+            sample.coverage.scope = HostCounts { switched_off, ..HostCounts::default() };
+            sample.warning().unwrap()
+        };
+        assert!(warning(0).contains("Check the spelling"));
+        assert!(warning(200).contains("nothing is known"));
     }
 
     #[test]

@@ -44,7 +44,7 @@ pub struct Checked {
     unknown: Vec<Unknown>,
     /// The warnings that an answer to this expression would carry.
     warnings: Vec<String>,
-    /// The expression as it was probably meant, if there are warnings.
+    /// The expression as it was probably meant, if it compares a version as text.
     fixed: Option<String>,
 }
 

@@ -1,4 +1,6 @@
-//! Questions that run, but do not mean what they seem to: versions that are compared as text.
+//! Questions that run, but do not mean what they seem to.
+
+mod never_equal;
 
 use std::collections::BTreeSet;
 
@@ -13,15 +15,21 @@ use crate::{compare_versions, parse};
 pub struct Lint {
     /// Whole sentences, with code between backticks.
     pub warnings: Vec<String>,
-    /// The question as it was probably meant, if there are warnings.
+    /// The question as it was probably meant, if it compares a version as text.
     pub fixed: Option<String>,
 }
 
 /// Finds nothing in an expression that does not parse.
 pub fn lint(expression: &str) -> Lint {
     let Ok(tree) = parse::parse(expression) else { return Lint::default() };
+    let mut lint = versions_as_text(expression, &tree);
+    lint.warnings.extend(never_equal::warnings(&tree));
+    lint
+}
+
+fn versions_as_text(expression: &str, tree: &IdedExpr) -> Lint {
     let mut found = Vec::new();
-    find_versions_as_text(&tree, &[], &mut found);
+    find_versions_as_text(tree, &[], &mut found);
     if found.is_empty() {
         return Lint::default();
     }
@@ -47,7 +55,7 @@ pub fn lint(expression: &str) -> Lint {
 /// Collects the IDs of literals. `versions` are the loop variables that may hold a version.
 fn find_versions_as_text(tree: &IdedExpr, versions: &[&str], found: &mut Vec<u64>) {
     let mut versions = versions.to_vec();
-    let children: Vec<&IdedExpr> = match &tree.expr {
+    match &tree.expr {
         Expr::Call(call) => {
             if let Some(Less | LessOrEqual | Greater | GreaterOrEqual) =
                 Operator::named(&call.func_name)
@@ -60,14 +68,19 @@ fn find_versions_as_text(tree: &IdedExpr, versions: &[&str], found: &mut Vec<u64
                     [(right, left), (left, right)].into_iter().find(is_mistake).map(|it| it.0.id),
                 );
             }
-            call.target.as_deref().into_iter().chain(&call.args).collect()
         }
-        Expr::Comprehension(each) => {
-            if may_be_version(&each.iter_range, &versions) {
-                versions.push(&each.iter_var);
-            }
-            vec![&each.iter_range, &each.loop_step]
+        Expr::Comprehension(each) if may_be_version(&each.iter_range, &versions) => {
+            versions.push(&each.iter_var);
         }
+        _ => {}
+    }
+    children(tree).into_iter().for_each(|child| find_versions_as_text(child, &versions, found));
+}
+
+fn children(tree: &IdedExpr) -> Vec<&IdedExpr> {
+    match &tree.expr {
+        Expr::Call(call) => call.target.as_deref().into_iter().chain(&call.args).collect(),
+        Expr::Comprehension(each) => vec![&each.iter_range, &each.loop_step],
         Expr::Select(select) => vec![&select.operand],
         Expr::List(list) => list.elements.iter().collect(),
         Expr::Map(map) => (map.entries.iter())
@@ -77,8 +90,7 @@ fn find_versions_as_text(tree: &IdedExpr, versions: &[&str], found: &mut Vec<u64
             })
             .collect(),
         Expr::Ident(_) | Expr::Literal(_) | Expr::Struct(_) | Expr::Unspecified => Vec::new(),
-    };
-    children.into_iter().for_each(|child| find_versions_as_text(child, &versions, found));
+    }
 }
 
 fn may_be_version(tree: &IdedExpr, versions: &[&str]) -> bool {
