@@ -75,6 +75,12 @@ impl FleetKeys<'_> {
         self.outgoing().into_iter().chain([self.newest()])
     }
 
+    /// Whether `key` is or was in force. A staged key does not count, since it has signed nothing,
+    /// and whoever stole the key before it could stage it in a registry of their own.
+    pub fn have_used(self, key: PublicKey) -> bool {
+        self.first == key || self.rotations.iter().any(|it| it.key == key && it.since.is_some())
+    }
+
     /// Whether each key was endorsed by the one before it.
     pub fn are_endorsed(self) -> bool {
         self.rotations.iter().enumerate().all(|(at, Rotation { key, endorsement, .. })| {

@@ -255,3 +255,20 @@ fn the_queriers_own_key_is_replaced_one_querier_at_a_time_and_the_old_one_is_the
     assert!(!backup(&rig, "second"));
     (0..3).for_each(|querier| rig.await_hosts(querier, 2));
 }
+
+#[test]
+fn verify_can_insist_on_a_key_from_after_a_theft() {
+    let rig = Rig::start(3, 1, 1);
+    let answer = rig.ask("true").1;
+    verifies(&rig, &answer);
+    // Whoever has the first key can sign a registry like this one, with any hosts in it.
+    fs::rename(rig.path("fleet.json"), rig.path("stolen.json")).unwrap();
+    rig.run(&["keys", "rotate"]);
+    verifies(&rig, &answer);
+    let newest = rig.get("/v1/fleet")["registry"]["rotations"][0]["key"].take();
+    let verify = |fleet| {
+        ["verify", "evidence.json", "--fleet", fleet, "--fleet-key", newest.as_str().unwrap()]
+    };
+    assert!(rig.run(&verify("fleet.json")).contains(newest.as_str().unwrap()));
+    assert!(rig.refusal(&verify("stolen.json")).contains("older than that key"));
+}

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
-use tallyproof_registry::{Bytes, Registry};
+use tallyproof_registry::{Bytes, PublicKey, Registry};
 use tallyproof_sketch::Answer;
 
 use super::terminal::{DIM, GREEN, RED, harmless, paint, print, print_json, with_progress, wrap};
@@ -28,8 +28,8 @@ pub struct Verify {
     /// The signed registry, from `tallyproof evidence --fleet` or /v1/fleet
     #[arg(long, value_name = "FILE")]
     fleet: PathBuf,
-    /// Reject the evidence unless the registry is of the fleet with this key. That is the fleet's
-    /// first key, which endorses any later one
+    /// Reject the evidence unless the fleet has used this key, which endorses any later one. If a key
+    /// was stolen, give one from after the theft
     #[arg(long, value_name = "HEX")]
     fleet_key: Option<Bytes<32>>,
     /// List every host, store and relay that the answer names
@@ -75,10 +75,11 @@ impl Verify {
         let evidence = files::read(&self.evidence)?;
         let registry = Registry::from_signed_json(&files::read(&self.fleet)?)
             .with_context(|| self.fleet.display().to_string())?;
-        let fleet_key = registry.fleet_key.0;
+        let (first, fleet_key) =
+            (registry.fleet_key.0, self.fleet_key.unwrap_or(registry.fleet_key.0));
         ensure!(
-            self.fleet_key.is_none_or(|trusted| trusted == fleet_key),
-            "{} is the registry of another fleet, whose key is {fleet_key}",
+            registry.keys().have_used(PublicKey(fleet_key)),
+            "{} is the registry of another fleet, or is older than that key. Its first key is {first}",
             self.fleet.display()
         );
         let answer = tallyproof_sketch::verify(&evidence, &registry)
