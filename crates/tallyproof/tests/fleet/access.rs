@@ -119,3 +119,13 @@ fn an_admin_who_misses_the_reply_to_their_own_rotation_is_not_locked_out() {
         eventually("the old secret fails", || old.get("/v1/whoami").unwrap().status == 401);
     }
 }
+
+#[test]
+fn only_whoever_named_a_question_or_an_admin_changes_it() {
+    let (rig, path) = (Rig::start(3, 0, 0), "/v1/questions/unpatched");
+    let [ann, bob] = ["ann", "bob"].map(|name| rig.client_for(name, &["--role", "analyst"]));
+    let body = serde_json::json!({ "where": "false" });
+    let named = [&ann, &ann, &bob, &rig.client, &ann].map(|it| it.put(path, &body).unwrap().status);
+    assert_eq!(named, [200, 200, 403, 200, 403]);
+    assert_eq!([&ann, &rig.client].map(|it| it.delete(path).unwrap().status), [403, 204]);
+}

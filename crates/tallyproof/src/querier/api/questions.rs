@@ -5,6 +5,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use tallyproof_ledger::{Change, Ledger};
 use tallyproof_question::Question;
 use utoipa::ToSchema;
 
@@ -12,6 +13,7 @@ use super::extract::{Analyst, Body, Path, Reader, check_name};
 use super::{App, catch_up};
 use crate::querier::tables::{self, QUESTIONS};
 use crate::querier::{Refusal, indicators, ledger_deadline};
+use crate::token::{Role, Token};
 
 const MAX_QUESTIONS: usize = 1000;
 
@@ -50,7 +52,7 @@ pub async fn list(State(service): App, _: Reader) -> Result<Json<Questions>, Ref
 
 /// Name a question
 ///
-/// Replaces any question of that name. Needs the analyst role.
+/// Replaces any question of that name. Needs the analyst role, or the admin role if another named it.
 #[utoipa::path(put, path = "/v1/questions/{name}", tag = "questions", operation_id = "name_question",
     params(("name" = String, Path)), request_body = Wording,
     responses((status = 200, description = "The saved question.", body = NamedQuestion)))]
@@ -62,13 +64,13 @@ pub async fn name(
 ) -> Result<Json<NamedQuestion>, Refusal> {
     check_name("a question's name", &name)?;
     indicators::check(&service, &Question::compile(&expression)?).await?;
+    let (_, change) = change_by(&service.ledger, &token, "question.name", &name).await?;
     let others = service.ledger.scan(QUESTIONS, Default::default())?;
     if others.iter().filter(|row| row.key != name).count() >= MAX_QUESTIONS {
         return Err(Refusal::conflict(format!(
             "{MAX_QUESTIONS} questions have names: delete some"
         )));
     }
-    let change = tables::audited(&token.name, "question.name", &name);
     let question = NamedQuestion {
         name,
         expression,
@@ -83,7 +85,7 @@ pub async fn name(
 
 /// Forget a named question
 ///
-/// Its saved answers stay. Needs the analyst role.
+/// Its saved answers stay. Needs the analyst role, or the admin role if another named it.
 #[utoipa::path(delete, path = "/v1/questions/{name}", tag = "questions", operation_id = "forget_question",
     params(("name" = String, Path)), responses((status = 204, description = "Forgotten.")))]
 pub async fn forget(
@@ -92,11 +94,34 @@ pub async fn forget(
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
     check_name("a question's name", &name)?;
-    service.ledger.sync(ledger_deadline()).await?;
-    if service.ledger.get(QUESTIONS, &name)?.is_none() {
+    let (exists, change) = change_by(&service.ledger, &token, "question.forget", &name).await?;
+    if !exists {
         return Err(Refusal::not_found(format!("no question is named {name}")));
     }
-    let change = tables::audited(&token.name, "question.forget", &name).delete(QUESTIONS, &name);
-    tables::commit(&service.ledger, change, "try again").await?;
+    tables::commit(&service.ledger, change.delete(QUESTIONS, &name), "try again").await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Whether the name is taken, and the start of a change to it. Scripts ask by name, so an analyst who
+/// could reword another's question could make them all report nothing.
+async fn change_by(
+    ledger: &Ledger,
+    by: &Token,
+    action: &str,
+    name: &str,
+) -> Result<(bool, Change), Refusal> {
+    ledger.sync(ledger_deadline()).await?;
+    let row = ledger.get(QUESTIONS, name)?;
+    let old: Option<NamedQuestion> = row.as_ref().map(tables::decode).transpose()?;
+    if let Some(old) = old.filter(|it| it.named_by != by.name && by.role != Role::Admin) {
+        return Err(Refusal::forbidden(format!(
+            "{} named {name}, so only they or an admin can change it",
+            old.named_by
+        )));
+    }
+    let revision = row.map(|row| row.revision);
+    Ok((
+        revision.is_some(),
+        tables::audited(&by.name, action, name).expect(QUESTIONS, name, revision),
+    ))
 }
