@@ -2,10 +2,14 @@
 
 use std::fs;
 use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof::config::AgentConfig;
+use tallyproof::notice::{Notifier, Power};
+use tallyproof_registry::AgentId;
 
 use crate::rig::{Rig, eventually};
 
@@ -210,4 +214,20 @@ fn a_host_that_crashes_or_loses_its_data_is_not_taken_for_a_clone() {
         });
     }
     assert!(!rig.run(&["audit"]).contains("host.clone"));
+}
+
+#[test]
+fn a_host_that_restarts_at_once_is_not_listened_for_at_any_querier() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.stop("h0", Signal::TERM);
+    let client = rig.client_as("h0");
+    for run in 1..10 {
+        let notifier = Notifier::new(AgentId(0), rig.key("h0/agent.key"));
+        notifier.set(Power::Starting);
+        assert_eq!(notifier.send(&client, run + 1).unwrap().status, 200, "run {run}");
+        // The next querier sees this notice, and has little time to see the one after it.
+        thread::sleep(Duration::from_millis(500));
+        notifier.set(Power::Off);
+        assert_eq!(notifier.send(&client, run).unwrap().status, 200);
+    }
 }

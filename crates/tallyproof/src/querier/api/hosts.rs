@@ -17,7 +17,7 @@ use crate::clones::Sign;
 use crate::enrolment::Member;
 use crate::notice::{NextSerial, Notice, Power};
 use crate::querier::clones::{Finding, Newcomer};
-use crate::querier::leases::{self, Outcome};
+use crate::querier::leases::{self, Entry, Outcome};
 use crate::querier::presence::{HostPresence, HostState, Snapshot};
 use crate::querier::{Refusal, run_queued, sweeper};
 
@@ -120,15 +120,21 @@ pub async fn notice(
     let Member::Agent(agent) = member else {
         return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents give notice"));
     };
-    let latest = service.leases.latest(agent);
     if notice.power == Power::Starting {
+        let other_run = |it: &Entry| it.lease_s == 0 && it.run != notice.run;
+        if service.leases.latest(agent).filter(other_run).is_some() {
+            // It may just have given notice of switching off, at another querier. Then it must not be
+            // listened for, or its own receipts would make it a clone.
+            leases::sync(&service).await?;
+        }
+        let latest = service.leases.latest(agent);
         // What follows is decided on this querier's copy of the log, so insist on the serial that
         // follows from that copy. If the copy is stale, the notice is then refused.
         let next_serial = latest.map_or(1, |latest| latest.serial.saturating_add(1));
         if notice.serial != next_serial {
             return Ok(wrong_serial(next_serial));
         }
-        if let Some(other) = latest.filter(|it| it.lease_s == 0 && it.run != notice.run) {
+        if let Some(other) = latest.filter(other_run) {
             let newcomer = Newcomer { agent, run: notice.run, other_started_s: other.at_s };
             match sweeper::listen(&service, newcomer).await? {
                 Finding::Alone => {}

@@ -145,6 +145,12 @@ pub async fn refresh(service: &Arc<Service>) -> Result<(), Refusal> {
     read
 }
 
+/// Brings [`Leases::latest`] up to date with the leader's log.
+pub async fn sync(service: &Arc<Service>) -> Result<(), Refusal> {
+    service.ledger.sync(super::ledger_deadline()).await?;
+    read_new(service).await
+}
+
 /// Merges unread rows into the table. Compaction rewrites the entries that it keeps under a new
 /// key, so a querier that never read the deleted rows misses nothing.
 async fn read_new(service: &Arc<Service>) -> Result<(), Refusal> {
