@@ -41,3 +41,14 @@ fn relays_get_no_paths_until_they_have_been_seen_to_work() {
     assert_eq!(rig.ask("true").1["count"], 4);
     assert_eq!(rig.relay("r3")["state"], "waiting");
 }
+
+#[test]
+fn hosts_that_enrol_before_any_relay_has_a_place_are_heard_once_one_has() {
+    let mut rig = Rig::start(3, 0, 0);
+    rig.enrol_all(&["r0".into()]);
+    rig.add(&["h0".into(), "h1".into()]);
+    await_newest_registry(&rig);
+    assert_ne!(rig.ask("true").0, 0);
+    rig.launch("r0");
+    rig.await_hosts(0, 2);
+}
