@@ -67,3 +67,13 @@ count references to shared rows. It was not built.
 - Drawing the non-matches by rank changed the order of the querier's random numbers, and a test of route changes then failed. It had passed by luck: two hostile relays could pass a part back and forth for as long as a coin fell their way. A random move now avoids the last two that failed.
 - A stolen agent that claims to match and never signs now adds one to the count. It is listed as withheld, and `estimate` leaves it out.
 - An indicator is judged by the hosts on which the question fails. In `indicators["x"] && os == "windows"`, an unscanned Linux host says no, and rightly does not count as unscanned.
+
+## A second verifier, from the page alone
+
+`examples/python` was brought to version 3 by someone who had not read the Rust. Its tests forge evidence, sign it with a lab's fleet key, and require both verifiers to agree. The page needed these repairs:
+
+- It promised too much under the cutoffs. With up to 512 matches, a querier can drop a match and its witness if its rank is above `complement_cutoff`, and both verifiers accept that.
+- It did not say that `not_awaited` has no limit. Evidence of 238 matches, with every witness moved there, is `verified` with an `estimate` of 0.
+- The registry's signature cannot be checked from the page, and it did not say what `--fleet-key` is worth without that.
+- With nobody heard, `complement` is null, `interval` is not, and `error_share` is 0. The page gave a number for the first, and divided by zero for the last.
+- It left open whether 4 MiB is before or after inflating, which lists are sets, who is in `not_awaited`, what "the highest rank there is" means, and that unknown fields are refused. Three fields were missing from its table.

@@ -2,9 +2,10 @@
 
     pip install -r requirements.txt
     export TALLYPROOF_URL=... TALLYPROOF_TOKEN=... TALLYPROOF_CA_CERT=...
-    python3 ask.py 'patch == "7.2"' [GROUP_BY]
+    python3 ask.py 'patch == "7.2"' --fleet-key HEX
 """
 
+import argparse
 import json
 import os
 import ssl
@@ -13,9 +14,9 @@ from contextlib import suppress
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
-from census import group_counts
+from groups import group_counts
 from signatures import Rejected, require
-from verify import verify
+from verify import add_fleet_key, describe, verify
 
 
 def call(path, body=None):
@@ -28,18 +29,17 @@ def call(path, body=None):
         return json.load(reply)
 
 
-def ask(expression, group_by=None, census=False):
+def ask(expression, group_by=None, fleet_key=None):
     """Returns the answer, with the evidence and the registry that it was checked against."""
-    answer = call("/v1/queries", {"where": expression, "group_by": group_by, "census": census})
+    answer = call("/v1/queries", {"where": expression, "group_by": group_by})
     require(answer["saved"], "the answer was not saved, so it has no evidence")
     evidence = call(f"/v1/queries/{answer['id']}/evidence")
     registry = call("/v1/fleet")["registry"]
-    count, status = verify(evidence, registry)
-    shown = (evidence["id"], evidence["where"], count, status)
-    claimed = (answer["id"], expression, answer["count"], answer["status"])
-    require(shown == claimed, "the evidence is for another answer")
-    options = (evidence.get("group_by"), "census" in evidence)
-    require(options == (group_by and group_by.strip(), census), "the evidence is of another kind")
+    shown = verify(evidence, registry, fleet_key)
+    asked = (answer["id"], expression, group_by and group_by.strip())
+    require((evidence["id"], evidence["where"], evidence.get("group_by")) == asked, "the evidence is for another answer")
+    for name, value in shown.items():
+        require(answer[name] == value, f"the answer's {name} is {answer[name]}, but the evidence shows {value}")
     if group_by:
         check_groups(answer["groups"], group_counts(evidence, registry))
     return answer, evidence, registry
@@ -59,20 +59,23 @@ def check_groups(groups, counts):
 
 
 if __name__ == "__main__":
-    if len(sys.argv) not in (2, 3) or not {"TALLYPROOF_URL", "TALLYPROOF_TOKEN"} <= os.environ.keys():
-        sys.exit(__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("where", help="the question, in CEL")
+    parser.add_argument("group_by", nargs="?", help="an expression to group the matches by")
+    add_fleet_key(parser)
+    arguments = parser.parse_args()
+    if not {"TALLYPROOF_URL", "TALLYPROOF_TOKEN"} <= os.environ.keys():
+        parser.error("set TALLYPROOF_URL and TALLYPROOF_TOKEN")
     try:
-        answer, _, _ = ask(*sys.argv[1:])
+        answer, _, registry = ask(arguments.where, arguments.group_by, arguments.fleet_key)
     except HTTPError as refusal:
         sys.exit(f"refused: {json.load(refusal)['reason']}")
     except OSError as error:
         sys.exit(f"cannot reach the querier: {error}")
     except Rejected as reason:
         sys.exit(f"rejected: {reason}")
-    about = "" if answer["exact"] else "about "
-    print(f"{answer['status']}: {about}{answer['count']} of {answer['registered']} hosts match")
+    print(describe(answer, registry))
     about = "" if answer.get("groups_exact") else "about "
     for group in answer.get("groups", []):
         print(f"  {json.dumps(group['value'])}: {about}{group['count']}")
-    print(f"{answer['witnesses']} witnesses checked here")
     sys.exit({"verified": 0, "suspect": 3, "incomplete": 4}[answer["status"]])

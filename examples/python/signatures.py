@@ -10,7 +10,6 @@ from nacl.signing import VerifyKey
 
 VERDICTS = {"no_match": b"\0", "match": b"\1", "error": b"\2"}
 VALUE_BYTES, MARK = 64, b"\xff" * 8
-unhex = bytes.fromhex
 
 
 class Rejected(Exception):
@@ -57,11 +56,14 @@ def seal_of(witness, where, group_by):
 
 
 def check_querier(evidence, registry):
+    key = fleet_key(registry, evidence["registry_version"])
+    require(signed(key, signed_text(evidence), evidence["signature"]), "no querier signed this")
+
+
+def signed_text(evidence):
     rest = {key: value for key, value in evidence.items() if key != "signature"}
     canonical = json.dumps(rest, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
-    text = b"tallyproof evidence v1" + sha256(canonical.encode()).digest()
-    key = fleet_key(registry, evidence["registry_version"])
-    require(signed(key, text, evidence["signature"]), "no querier signed this")
+    return b"tallyproof evidence v1" + sha256(canonical.encode()).digest()
 
 
 def fleet_key(registry, version):
@@ -103,16 +105,19 @@ def signed(key, text, signature):
     return True
 
 
-def agents(runs):
-    """The agents in a set, one at a time, since a forged set may name billions."""
-    end = 0
-    for skipped, included in zip(runs[::2], runs[1::2]):
-        end += skipped + included
-        yield from range(end - included, end)
+def cutoff_of(evidence, name="cutoff"):
+    require(len(unhex(evidence[name])) == 8, "a cutoff has the wrong length")
+    return int(evidence[name], 16)
 
 
 def rank(key, agent):
     return int.from_bytes(siphash24(be32(agent), unhex(key), RawEncoder), "little")
+
+
+def unhex(text):
+    data = bytes.fromhex(text)
+    require(data.hex() == text, "bytes are not in lower-case hex")
+    return data
 
 
 def be32(number):

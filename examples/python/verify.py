@@ -1,20 +1,71 @@
 """Checks Tallyproof evidence as docs/protocol.md says to, with none of Tallyproof's code."""
 
+import argparse
+import json
+import sys
+import zlib
+from pathlib import Path
+
 import version_1
 import version_2
-from signatures import check_querier, check_witnesses, convicts, members_of, require
+import version_3
+from signatures import Rejected, check_querier, check_witnesses, convicts, members_of, require
 
-VERSIONS = {None: version_1, 2: version_2}
+VERSIONS = {None: version_1, 2: version_2, 3: version_3}
 
 
-def verify(evidence, registry):
-    """Returns the count and the status that the evidence supports, or raises Rejected."""
-    require(evidence.get("version") in VERSIONS, "the evidence is of a later version")
-    members = members_of(evidence, registry)
-    count, status = VERSIONS[evidence.get("version")].result(evidence, members)
-    check_witnesses(evidence, registry)
-    for proof in evidence["proofs"]:
-        require(convicts(registry, proof), "a proof shows no offence")
-    require((count, status) == (evidence["count"], evidence["status"]), "the result is wrong")
-    check_querier(evidence, registry)
-    return count, status
+def verify(evidence, registry, fleet_key=None):
+    """Returns the fields of the answer that the evidence supports, or raises Rejected.
+
+    They always include `count` and `status`. `fleet_key` is the fleet's first key, in hex.
+    """
+    try:
+        require(fleet_key is None or fleet_key.lower() == registry["fleet_key"], "the registry is of another fleet")
+        require(evidence.get("version") in VERSIONS, "the evidence is of an unknown version")
+        check_numbers(evidence)
+        answer = VERSIONS[evidence.get("version")].result(evidence, members_of(evidence, registry))
+        check_witnesses(evidence, registry)
+        for proof in evidence["proofs"]:
+            require(convicts(registry, proof), "a proof shows no offence")
+        require(all(answer[name] == evidence[name] for name in ("count", "status")), "the result is wrong")
+        check_querier(evidence, registry)
+    except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError, zlib.error) as error:
+        raise Rejected(f"the evidence or the registry is malformed: {error!r}") from error
+    return answer
+
+
+def check_numbers(value):
+    if isinstance(value, (dict, list)):
+        for item in value.values() if isinstance(value, dict) else value:
+            check_numbers(item)
+    elif isinstance(value, (int, float)):
+        require(isinstance(value, int) and value >= 0, "a number is negative or not whole")
+
+
+def describe(answer, registry):
+    count = "no count" if answer["count"] is None else f"{answer['count']} hosts match"
+    lines = [f"{answer['status']}: {count}", f"fleet key: {registry['fleet_key']}"]
+    if answer.get("estimate") is not None:
+        estimates = f"{answer['estimate']} that match, and {answer['complement_estimate']} that do not"
+        lines.insert(1, f"{answer['witnesses']} witnesses alone give an estimate of {estimates}")
+    return "\n".join(lines)
+
+
+def add_fleet_key(parser):
+    parser.add_argument("--fleet-key", metavar="HEX", help="reject evidence unless this is its fleet's first key")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("evidence", type=Path, help="the file from `tallyproof evidence`")
+    parser.add_argument("--fleet", type=Path, required=True, metavar="FILE", help="the reply to /v1/fleet")
+    add_fleet_key(parser)
+    arguments = parser.parse_args()
+    try:
+        evidence = json.loads(arguments.evidence.read_bytes())
+        registry = json.loads(arguments.fleet.read_bytes())["registry"]
+        print(describe(verify(evidence, registry, arguments.fleet_key), registry))
+    except (OSError, KeyError, TypeError, ValueError) as error:
+        sys.exit(f"cannot read the files: {error}")
+    except Rejected as reason:
+        sys.exit(f"rejected: {reason}")

@@ -1,10 +1,10 @@
 """The count and status of evidence from the first release, which had a roll call and no receipts."""
 
-from signatures import check_names, rank, require
+from signatures import check_names, cutoff_of, rank, require
 
 
 def result(evidence, members):
-    cutoff = int(evidence["cutoff"], 16)
+    cutoff = cutoff_of(evidence)
     ranks = {number: rank(evidence["id"], number) for number in members}
     sample = {number for number in members if ranks[number] <= cutoff}
     entries = evidence["witnesses"] + evidence["silent"]
@@ -21,7 +21,7 @@ def result(evidence, members):
     status = "verified" if evidence["complete"] else "incomplete"
     if roll_call_fails(evidence, ranks, cutoff):
         status = "suspect"
-    return count, status
+    return {"count": count, "status": status}
 
 
 def roll_call_fails(evidence, ranks, cutoff):

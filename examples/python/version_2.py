@@ -1,14 +1,15 @@
-"""The count and status of evidence that accounts for every host."""
+"""The count and status of evidence whose count was scaled up from its witnesses, unless it was a census."""
 
 from itertools import chain
-from math import exp, lgamma, log, log1p
 
-from census import check_census
-from signatures import agents, check_names, rank, require
+from signatures import check_names, cutoff_of, rank, require
+from silence import lost_and_all, too_silent
+
+HEARD = {"matched": "match", "failed": "error"}
 
 
 def result(evidence, members):
-    cutoff = int(evidence["cutoff"], 16)
+    cutoff = cutoff_of(evidence)
     sample = {number for number in members if rank(evidence["rank_key"], number) <= cutoff}
     witnesses, withheld = evidence["witnesses"], evidence["withheld"]
     matches = [witness["agent"] for witness in witnesses if witness["verdict"] == "match"]
@@ -33,19 +34,17 @@ def result(evidence, members):
         check_census(evidence, members, sample)
         count = evidence["coverage"]["matched"]
     has_count = fleet["heard"] > 0 or not members
-    return count if has_count else None, status(evidence, len(matches), count)
+    return {"count": count if has_count else None, "status": status(evidence, len(matches), count)}
 
 
 def status(evidence, matches, count):
     coverage, tolerance = evidence["coverage"], evidence["tolerance"]
-    fleet, matched, failed = coverage["fleet"], coverage["matched"], coverage["failed"]
-    registered, withheld = sum(fleet.values()), len(evidence["withheld"])
-    lost = withheld * matched / max(matches + withheld, 1) + coverage["probably_hidden"]
-    everything = matched + coverage["probably_hidden"]
-    rate = tolerance["unheard_ppm"] / 1e6
+    fleet, failed, ppm = coverage["fleet"], coverage["failed"], tolerance["unheard_ppm"]
+    registered = sum(fleet.values())
+    lost, everything = lost_and_all(evidence, matches)
     if (
-        too_silent(fleet, rate)
-        or too_silent(coverage["scope"], rate)
+        too_silent(fleet, ppm)
+        or too_silent(coverage["scope"], ppm)
         or (registered - fleet["heard"]) * 1_000_000 > registered * tolerance["absent_ppm"]
         or lost > 0.1 * everything
         or (lost > 0 and count < 0.85 * everything)
@@ -55,17 +54,27 @@ def status(evidence, matches, count):
     return "verified" if evidence["complete"] and not mostly_failed else "incomplete"
 
 
-def too_silent(group, rate):
-    unheard, running = group["unheard"], group["heard"] + group["unheard"]
-    share = unheard / max(running, 1)
-    return share >= 0.2 or (share > rate and chance_of_at_least(unheard, running, rate) < 0.001)
+def check_census(evidence, members, sample):
+    """The lists rest on the querier's word, but must agree with its totals and every witness."""
+    coverage, states = evidence["coverage"], {}
+    totals = {**coverage, **coverage["fleet"]}
+    for state, runs in {**evidence["census"], "unheard": evidence["unheard"]}.items():
+        before = len(states)
+        for agent in agents(runs):
+            require(agent in members, "a host is not a member")
+            require(agent not in states, "a host is listed twice")
+            states[agent] = HEARD.get(state, state)
+        require(len(states) - before == totals[state], "the hosts do not add up to the fleet")
+    said = {witness["agent"]: witness["verdict"] for witness in evidence["witnesses"]}
+    said |= dict.fromkeys(evidence["withheld"], "match")
+    agrees = all(states.get(agent, "no_match") == verdict for agent, verdict in said.items())
+    unproven = [agent for agent in sample if states.get(agent) == "match" and agent not in said]
+    require(agrees and not unproven, "the census does not agree with its witnesses")
 
 
-def chance_of_at_least(some, hosts, rate):
-    """The upper tail of the binomial distribution, for `some` of 1 or more."""
-
-    def exactly(n):
-        ways = lgamma(hosts + 1) - lgamma(n + 1) - lgamma(hosts - n + 1)
-        return exp(ways + n * log(rate) + (hosts - n) * log1p(-rate))
-
-    return sum(exactly(n) for n in range(some, hosts + 1)) if rate else 0
+def agents(runs):
+    """The agents in a set, one at a time, since a forged set may name billions."""
+    end = 0
+    for skipped, included in zip(runs[::2], runs[1::2]):
+        end += skipped + included
+        yield from range(end - included, end)

@@ -1,0 +1,66 @@
+"""Evidence that earlier releases saved must go on verifying."""
+
+import copy
+import json
+import subprocess
+import sys
+import unittest
+from pathlib import Path
+
+from ask import check_groups
+from groups import group_counts
+from signatures import Rejected
+from verify import verify
+
+SAVED = Path(__file__).parents[2] / "crates/sketch/tests"
+
+
+def load(name):
+    return json.loads((SAVED / f"{name}.json").read_text())
+
+
+class SavedEvidenceTest(unittest.TestCase):
+    def test_versions_1_and_2_give_the_saved_answers_until_they_are_altered(self):
+        for folder, names in [("round-1", "verified proof suspect"), ("round-2", "census sampled suspect")]:
+            registry = load(f"{folder}/fleet")["registry"]
+            for name in names.split():
+                evidence, answer = load(f"{folder}/{name}"), load(f"{folder}/{name}.answer")
+                self.assertEqual(verify(evidence, registry), {"count": answer["count"], "status": answer["status"]})
+                if "group_by" in evidence:
+                    check_groups(answer["groups"], group_counts(evidence, registry))
+                evidence["count"] += 1
+                self.assertRaisesRegex(Rejected, "result is wrong", verify, evidence, registry)
+
+    def test_each_alteration_of_version_2_is_rejected_for_its_own_reason(self):
+        evidence, registry = load("round-2/census"), load("round-2/fleet")["registry"]
+        census, coverage = evidence["census"], evidence["coverage"]
+        swapped = {
+            "census": {**census, "matched": census["failed"], "failed": census["matched"]},
+            "coverage": {**coverage, "matched": coverage["failed"], "failed": coverage["matched"]},
+        }
+        for reason, alter in [
+            ("do not add up", lambda it: it["census"].update(failed=[])),
+            ("listed twice", lambda it: it["census"].update(switched_off=census["matched"])),
+            ("does not agree", lambda it: it.update(swapped)),
+            ("listed twice", lambda it: it["witnesses"].append(it["witnesses"][0])),
+            ("not in the sample", lambda it: it.update(cutoff="00" * 8)),
+            ("result is wrong", lambda it: it["coverage"].update(probably_hidden=1000)),
+            ("result is wrong", lambda it: it["coverage"]["scope"].update(unheard=100)),
+            ("do not add up", lambda it: it["coverage"]["fleet"].update(switched_off=1)),
+            ("not a member", lambda it: it.update(unheard=[0, 2**32 - 1])),
+            ("no querier signed", lambda it: it.update(asked_at="yesterday")),
+        ]:
+            altered = copy.deepcopy(evidence)
+            alter(altered)
+            self.assertRaisesRegex(Rejected, reason, verify, altered, registry)
+
+    def test_the_command_accepts_only_the_fleet_key_that_it_is_given(self):
+        def run(fleet):
+            files = [SAVED / "round-2/census.json", "--fleet", SAVED / "round-2/fleet.json"]
+            key = load(f"{fleet}/fleet")["registry"]["fleet_key"]
+            command = [sys.executable, Path(__file__).with_name("verify.py"), *files, "--fleet-key", key]
+            done = subprocess.run(command, capture_output=True, text=True)
+            return done.returncode, (done.stdout + done.stderr).splitlines()[0]
+
+        self.assertEqual(run("round-2"), (0, "verified: 25 hosts match"))
+        self.assertEqual(run("round-1"), (1, "rejected: the registry is of another fleet"))

@@ -1,0 +1,159 @@
+"""Evidence that lists every host's state, and proves a sample of the matches and of the others."""
+
+import zlib
+from math import sqrt
+
+from signatures import check_names, cutoff_of, rank, require, unhex
+from silence import lost_and_all, too_silent
+
+SKETCH, COMPLEMENT, LARGEST_BITMAP = 512, 88, 4 << 20
+STATES = ("matched", "failed", "unheard", "away", "switched_off", "not_asked")
+GROUP = ("heard", "unheard", "away", "switched_off")
+LISTED_VERDICTS = {"matched": "match", "failed": "error", None: "no_match"}
+
+
+def result(evidence, members):
+    """The fields of the answer that follow from the evidence."""
+    coverage, witnesses = evidence["coverage"], evidence["witnesses"]
+    check_names(witnesses, members)
+    states = states_of(evidence, members)
+    check_coverage(coverage, len(members))
+    require(members.keys() >= set(evidence["withheld"] + evidence["unheard_examples"]), "a host is not a member")
+    earlier = sum(len(agents(evidence[name], members)) for name in ("silent_matches", "switched_off_matches"))
+    agents(evidence["hidden_matches"], members)
+
+    ranks = {agent: rank(evidence["rank_key"], agent) for agent in members}
+    below, below_complement = (
+        {agent for agent in members if ranks[agent] <= cutoff}
+        for cutoff in (cutoff_of(evidence), cutoff_of(evidence, "complement_cutoff"))
+    )
+    sampled = {}
+    for agent in members:
+        verdict = LISTED_VERDICTS.get(states.get(agent))
+        if verdict and agent in (below if verdict == "match" else below_complement):
+            sampled[agent] = verdict
+    check_samples(evidence, members, sampled)
+
+    fleet, matched, not_asked = coverage["fleet"], coverage["matched"], coverage["not_asked"]
+    matches = sum(witness["verdict"] == "match" for witness in witnesses)
+    counts = {
+        "count": matched,
+        "estimate": scale(matches, members, below),
+        "complement_estimate": scale(len(witnesses) - matches, members, below_complement) + not_asked,
+        "complement": fleet["heard"] - matched + not_asked,
+    }
+    if fleet["heard"] == 0 and len(members) > not_asked:
+        counts = dict.fromkeys(counts)
+    return {
+        **counts,
+        "interval": [matched, matched + extra(coverage, earlier)],
+        "status": status(evidence, len(members), matches),
+        "exact": counts["count"] == matches and evidence["complete"] and not mostly_failed(evidence),
+        "registered": len(members),
+        "witnesses": len(witnesses),
+        "unheard_count": silent(fleet),
+    }
+
+
+def agents(encoded, members):
+    """The agents in a set, all of whom must be members."""
+    stream = zlib.decompressobj()
+    bitmap = stream.decompress(unhex(encoded), LARGEST_BITMAP + 1)
+    require(len(bitmap) <= LARGEST_BITMAP, "a set is too large")
+    require(stream.eof, "a set is cut short")
+    found = set()
+    for index, byte in enumerate(bitmap.rstrip(b"\0")):
+        for agent in (8 * index + bit for bit in range(8) if byte >> bit & 1):
+            require(agent in members, "a host is not a member")
+            found.add(agent)
+    return found
+
+
+def states_of(evidence, members):
+    """Rule 5. A member that is left out was heard, and does not match."""
+    states, sizes = {}, {**evidence["coverage"], **evidence["coverage"]["fleet"]}
+    for state in STATES:
+        listed = agents(evidence["hosts"][state], members)
+        require(states.keys().isdisjoint(listed), "a host is listed twice")
+        require(len(listed) == sizes[state], "a list has the wrong size")
+        states |= dict.fromkeys(listed, state)
+    cut_off = agents(evidence["hosts"]["cut_off"], members)
+    require(all(states.get(agent) == "unheard" for agent in cut_off), "a host is cut off but not unheard")
+    return states
+
+
+def check_coverage(coverage, registered):
+    """Rule 6."""
+    fleet, scope = coverage["fleet"], coverage["scope"]
+    require(total(fleet) + coverage["not_asked"] == registered, "the hosts do not add up to the fleet")
+    require(all(scope[name] <= fleet[name] for name in GROUP), "the scope is larger than the fleet")
+    require(coverage["failed_in_scope"] <= min(coverage["failed"], scope["heard"]), "too many failed in the scope")
+
+
+def check_samples(evidence, members, sampled):
+    """Rules 7 and 8. `sampled` has the listed verdict of every sampled member."""
+    said = [(witness["agent"], witness["verdict"]) for witness in evidence["witnesses"]]
+    said += [(agent, "match") for agent in evidence["withheld"]]
+    named = [agent for agent, _ in said] + list(agents(evidence["not_awaited"], members))
+    require(len(set(named)) == len(named), "a host is listed twice")
+    require(sampled.keys() >= set(named), "a host is not in the sample")
+    require(all(sampled[agent] == verdict for agent, verdict in said), "the lists disagree with a witness")
+    require(sampled.keys() <= set(named), "a sampled host is left out")
+    matched, heard = evidence["coverage"]["matched"], evidence["coverage"]["fleet"]["heard"]
+    matches = sum(verdict == "match" for verdict in sampled.values())
+    require(matches >= min(matched, SKETCH), "the sketch is not full")
+    require(len(sampled) - matches >= min(heard - matched, COMPLEMENT), "the complement is not full")
+
+
+def scale(witnesses, members, below):
+    return int(witnesses * (len(members) / max(len(below), 1)) + 0.5)
+
+
+def status(evidence, registered, matches):
+    coverage, tolerance = evidence["coverage"], evidence["tolerance"]
+    fleet, scope, ppm = coverage["fleet"], coverage["scope"], tolerance["unheard_ppm"]
+    lost, everything = lost_and_all(evidence, matches)
+    if (
+        any(too_silent(group, ppm) or many_unheard(group, ppm) for group in (fleet, scope))
+        or silent(fleet) * 1_000_000 > registered * tolerance["silent_ppm"]
+        or absent(fleet) * 1_000_000 > registered * tolerance["absent_ppm"]
+        or (silent(scope) > 0 and silent(scope) * 5 >= total(scope))
+        or lost > 0.1 * everything
+    ):
+        return "suspect"
+    return "verified" if evidence["complete"] and not mostly_failed(evidence) else "incomplete"
+
+
+def many_unheard(group, ppm):
+    unheard = group["unheard"]
+    return unheard >= 10 and unheard * 1_000_000 >= 1.5 * ppm * (group["heard"] + unheard)
+
+
+def mostly_failed(evidence):
+    coverage = evidence["coverage"]
+    if total(coverage["scope"]):
+        share = coverage["failed_in_scope"] / max(coverage["scope"]["heard"], 1)
+    else:
+        share = coverage["failed"] / max(coverage["fleet"]["heard"], 1)
+    return share >= (0.2 if evidence["reads_indicators"] else 0.75)
+
+
+def extra(coverage, earlier):
+    """How many more hosts may match than were heard to."""
+    scope, dark, failed = coverage["scope"], coverage["in_unheard_stores"], coverage["failed_in_scope"]
+    expected = max(absent(scope) - dark, 0) * max(coverage["matched"], 0.5) / max(scope["heard"] - failed, 0.5)
+    by_chance = int(expected + 2.1 * sqrt(expected) + 0.5)
+    likely = max(by_chance, coverage["possibly_missed"], coverage["probably_hidden"], earlier)
+    return min(likely + dark, absent(scope)) + failed
+
+
+def silent(group):
+    return group["unheard"] + group["away"]
+
+
+def absent(group):
+    return silent(group) + group["switched_off"]
+
+
+def total(group):
+    return absent(group) + group["heard"]
