@@ -5,9 +5,9 @@ use std::sync::LazyLock;
 
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
-use tallyproof::agent::{CheckIn, Identity};
-use tallyproof::enrolment::{AgentApplication, Certificate, Member, RelayApplication};
-use tallyproof::signed_request::{Challenge, RequestHead, RequestSignature};
+use tallyproof_api::enrolment::{AgentApplication, Certificate, Member, RelayApplication};
+use tallyproof_api::identity::{CheckIn, Identity};
+use tallyproof_api::signed_request::{Challenge, RequestHead, RequestSignature};
 use tallyproof_protocol::Event;
 use tallyproof_question::{Host, Question};
 use tallyproof_registry::{

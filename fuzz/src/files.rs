@@ -3,10 +3,13 @@
 use std::{fs, path::PathBuf, time::SystemTime};
 
 use serde_json::json;
-use tallyproof::config::{AgentConfig, ClientConfig, QuerierConfig, RelayConfig};
+use tallyproof_agent::AgentConfig;
+use tallyproof_api::client::ClientConfig;
 use tallyproof_facts::{Config, OsqueryConfig, SuricataConfig};
 use tallyproof_lab::inventory;
+use tallyproof_querier::config::QuerierConfig;
 use tallyproof_question::Host;
+use tallyproof_relay::RelayConfig;
 use tempfile::TempDir;
 
 use crate::Target;

@@ -13,10 +13,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use tallyproof::{
-    client::Client,
-    notice::{Notifier, Power},
-};
+use tallyproof_api::client::Client;
+use tallyproof_api::notice::{Notifier, Power};
 use tallyproof_lab::{Lab, meter::Role};
 use tallyproof_registry::AgentId;
 

@@ -14,7 +14,9 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::Parser;
 use serde_json::{Value, json};
-use tallyproof::{client::Client, enrolment::Member, querier::PublishedIndicator};
+use tallyproof_api::client::Client;
+use tallyproof_api::enrolment::Member;
+use tallyproof_api::indicators::Published;
 use tallyproof_lab::{Lab, meter::Role};
 use tallyproof_registry::AgentId;
 
@@ -45,7 +47,7 @@ fn main() -> Result<()> {
     thread::sleep(Duration::from_secs_f64(over_s));
     let idle_s = querier_cpu_s()? - idle_before_s;
 
-    let publish = |body| -> Result<PublishedIndicator> {
+    let publish = |body| -> Result<Published> {
         let route = format!("/v1/indicators/trial-{}", rand::random::<u32>());
         admin.put(&route, &body)?.success()?.json()
     };

@@ -10,8 +10,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use tallyproof::{client::Client, config::QuerierConfig, querier, setup};
+use tallyproof_api::client::Client;
 use tallyproof_ledger::{Ledger, Record, Summary};
+use tallyproof_querier::config::QuerierConfig;
+use tallyproof_querier::setup;
 use tokio::task::JoinSet;
 
 use crate::{Fault, Lab, Options, meter::Role};
@@ -96,7 +98,8 @@ impl Archive {
         let last = self.names.len() - 1;
         let fleet =
             setup::open_fleet(&self.lab.dir().join("fleet"))?.context("the fleet has vanished")?;
-        let config = querier::ledger_config(&QuerierConfig::load(&fleet.querier_configs[last])?)?;
+        let config =
+            tallyproof_querier::ledger_config(&QuerierConfig::load(&fleet.querier_configs[last])?)?;
         self.lab.fault(Fault::Kill { nodes: self.names[last..].to_vec() })?;
         tokio::runtime::Runtime::new()?.block_on(async {
             let ledger = Ledger::open(config).await?;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail};
-use tallyproof::client::Client;
+use tallyproof_api::client::Client;
 
 use crate::{
     Fault, Manifest, Options, Plan, lines,

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tallyproof::config::ClientConfig;
+use tallyproof_api::client::ClientConfig;
 
 use crate::Class;
 

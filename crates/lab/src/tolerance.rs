@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use tallyproof::client::Client;
+use tallyproof_api::client::Client;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 

@@ -1,73 +1,40 @@
-//! What is said about a *clone*: an agent that holds the key of a host on another machine, as when
-//! both were made from one disk image. A clone answers no questions, and reports itself instead.
+//! `tallyproof host clones`.
 
-use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use anyhow::Result;
+use clap::Args;
+use tallyproof_api::client::Client;
+use tallyproof_api::clones::{CloneList, ListedClone};
 
-/// A clone repeats its report at least this often.
-pub const REPORT_EVERY_S: u32 = 120;
+use crate::escaped;
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Sign {
-    /// The key was first used on other hardware.
-    OtherHardware,
-    /// A sweep heard the host while this agent kept silent.
-    HeardElsewhere,
+#[derive(Args)]
+pub struct Clones {
+    /// First forget this host's clones, which have been unplugged. Any that runs will be back
+    #[arg(long, value_name = "HOST")]
+    dismiss: Option<String>,
+    /// One JSON object a line
+    #[arg(long)]
+    json: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct CloneReport {
-    /// The random number that tells this run of an agent from others with its key.
-    #[schema(maximum = 4294967295u32)]
-    pub run: u32,
-    pub sign: Sign,
-    /// The machine's own name and hardware addresses, to find it by.
-    #[schema(max_length = 200)]
-    pub machine: String,
-    /// False withdraws the report.
-    pub running: bool,
-}
-
-#[derive(Serialize, Deserialize, ToSchema)]
-pub struct CloneNoted {
-    /// Whether the agent that was answering as this host has given notice of switching off.
-    pub host_is_off: bool,
-}
-
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
-pub struct ListedClone {
-    /// The host whose key it holds.
-    pub host: String,
-    pub store: String,
-    pub machine: String,
-    /// Where its report came from.
-    pub address: String,
-    pub sign: Sign,
-    /// The sign, in words.
-    pub reason: String,
-    #[schema(value_type = String, format = DateTime)]
-    pub since: Timestamp,
-}
-
-#[derive(Serialize, Deserialize, ToSchema)]
-pub struct CloneList {
-    /// At most 20 for each host. The next are listed as those are dealt with.
-    pub clones: Vec<ListedClone>,
-    /// What to do about them.
-    pub advice: String,
-}
-
-pub const ADVICE: &str = "On each copy, run `tallyproof enrol agent --new-identity --host NAME \
-    --store STORE`. If a machine is the host itself, with new hardware, use `--move` in place of \
-    `--new-identity`.";
-
-impl Sign {
-    pub fn reason(self) -> &'static str {
-        match self {
-            Self::OtherHardware => "its key was first used on other hardware",
-            Self::HeardElsewhere => "another agent is answering with its key",
+impl Clones {
+    pub fn run(self, client: &Client) -> Result<()> {
+        if let Some(host) = &self.dismiss {
+            client.delete(&format!("/v1/clones/{}", escaped(host)))?.success()?;
         }
+        let CloneList { clones, advice } = client.get("/v1/clones")?.success()?.json()?;
+        for clone in &clones {
+            let ListedClone { host, store, machine, address, reason, since, .. } = clone;
+            match self.json {
+                true => println!("{}", serde_json::to_string(clone)?),
+                false => println!(
+                    "{host} in {store} has a clone on {machine}, at {address}, since {since}: {reason}"
+                ),
+            }
+        }
+        if !self.json {
+            eprintln!("{}", if clones.is_empty() { "No clones are running." } else { &advice });
+        }
+        Ok(())
     }
 }

@@ -84,7 +84,7 @@ pub struct Settings {
 
 /// Fails if any target is missed.
 pub fn run(settings: &Settings) -> Result<ExitCode> {
-    tallyproof::logging::init(false);
+    tallyproof_daemon::logging::init(false);
     let seed = settings.seed.map_or_else(Seed::fresh, Seed);
     settings.link_model(seed).check()?;
     let kind = if settings.simulated { "simulated" } else { "running" };

@@ -10,10 +10,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tallyproof::{
-    client::{Client, Reply},
-    querier::HostPage,
-};
+use tallyproof_api::client::{Client, Reply};
+use tallyproof_api::hosts::HostPage;
 use tallyproof_registry::Registry;
 use tallyproof_sketch::{Answer, Evidence, NamedRelay, Status};
 

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use rand::RngExt;
-use tallyproof::client::{Client, Reply};
+use tallyproof_api::client::{Client, Reply};
 use tallyproof_sketch::AskOptions;
 
 use crate::{

@@ -5,10 +5,8 @@ use std::{fmt, thread, time::Duration};
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
-use tallyproof::{
-    client::Client,
-    monitor::{self, Health, MonitorHistory},
-};
+use tallyproof_api::client::Client;
+use tallyproof_api::monitor::{self, Health, MonitorHistory};
 
 use crate::{Lab, absence, larkspur::Probe};
 

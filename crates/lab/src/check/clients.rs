@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
-use tallyproof::client::{Client, Reply};
+use tallyproof_api::client::{Client, Reply};
 use tallyproof_registry::Registry;
 
 use super::{

@@ -16,7 +16,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
-use tallyproof::client::Client;
+use tallyproof_api::client::Client;
 use tallyproof_sketch::{Answer, Status};
 
 use self::new_agents::NewAgents;

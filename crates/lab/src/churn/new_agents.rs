@@ -9,7 +9,9 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
-use tallyproof::{agent::Identity, client::Client, enrolment::AgentApplication};
+use tallyproof_api::client::Client;
+use tallyproof_api::enrolment::AgentApplication;
+use tallyproof_api::identity::Identity;
 use tallyproof_net::{Clock, UdpLink};
 use tallyproof_protocol::{Agent, Node, Outbox, SweepCache, addressee};
 use tallyproof_question::Host;

@@ -17,12 +17,9 @@ use std::{
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tallyproof::{
-    agent::CheckIn,
-    client::Client,
-    config::ClientConfig,
-    enrolment::{Member, key_spread},
-};
+use tallyproof_api::client::{Client, ClientConfig};
+use tallyproof_api::enrolment::{Member, key_spread};
+use tallyproof_api::identity::CheckIn;
 use tallyproof_presence::{Period, Routine};
 use tallyproof_protocol::{Agent, MissingKeys, Time};
 use tallyproof_registry::{AgentId, Credentials, Secret, SecretKey};

@@ -6,8 +6,8 @@ use std::{
 };
 
 use anyhow::Result;
-use tallyproof::config::QuerierConfig;
 use tallyproof_ledger::{Config, NodeId, test_hooks::LinkFilter};
+use tallyproof_querier::config::QuerierConfig;
 
 use super::{Faults, Wiring};
 use crate::link::Cuts;
@@ -37,7 +37,7 @@ pub(super) fn run(
         }
     };
     let with_link_filter = |ledger| Config { link_filter: Some(link_filter), ..ledger };
-    tallyproof::querier::run(config, move |socket| wiring.wrap(socket, on_faults), with_link_filter)
+    tallyproof_querier::run(config, move |socket| wiring.wrap(socket, on_faults), with_link_filter)
 }
 
 /// Applies a querier's cuts to the ledger's traffic too, and delays it.

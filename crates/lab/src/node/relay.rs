@@ -1,9 +1,9 @@
 use std::{cell::Cell, net::SocketAddr, path::Path};
 
 use anyhow::Result;
-use tallyproof::{config::RelayConfig, relay::RelayNode};
 use tallyproof_protocol::{Node, Outbox, Relay, Time};
 use tallyproof_registry::{PublicKey, SecretKey};
+use tallyproof_relay::{RelayConfig, RelayNode};
 
 use super::{Wiring, scheduler_priority};
 use crate::hostile::{DEFAULT_FLOOD_MBIT_S, Hostile, Mode};
@@ -11,7 +11,7 @@ use crate::hostile::{DEFAULT_FLOOD_MBIT_S, Hostile, Mode};
 pub(super) fn run(config: &Path, is_crowded: bool, wiring: Wiring) -> Result<()> {
     let config = RelayConfig::load(config)?;
     let ordered = &Cell::new(None);
-    tallyproof::relay::run(
+    tallyproof_relay::run(
         config,
         |socket| {
             wiring.wrap(socket, |faults| {

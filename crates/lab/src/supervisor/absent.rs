@@ -6,8 +6,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tallyproof::querier::{Outages, write_silences};
+use tallyproof_api::outages::Outages;
 use tallyproof_ledger::Change;
+use tallyproof_querier::write_silences;
 
 use super::fleet::Fleet;
 use crate::{Ingredient, absence::unix_ms};

@@ -12,8 +12,10 @@ use std::{
 
 use anyhow::Result;
 use serde_json::Value;
-use tallyproof::{client::Client, config::QuerierConfig, querier, setup};
+use tallyproof_api::client::Client;
 use tallyproof_ledger::{Change, Operator};
+use tallyproof_querier::config::QuerierConfig;
+use tallyproof_querier::setup;
 use tallyproof_registry::Registry;
 
 use super::prepare::Layout;
@@ -88,7 +90,7 @@ impl Job {
         {
             return Ok(());
         }
-        self.change(querier::first_snapshot(&self.registry()?))
+        self.change(tallyproof_querier::first_snapshot(&self.registry()?))
     }
 
     fn registry(&self) -> Result<Registry> {
@@ -96,7 +98,7 @@ impl Job {
     }
 
     fn change(&self, changes: impl IntoIterator<Item = Change>) -> Result<()> {
-        let ledger = querier::ledger_config(&self.querier)?;
+        let ledger = tallyproof_querier::ledger_config(&self.querier)?;
         let operator = Operator::new(ledger.peers, ledger.tls);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         for change in changes {

@@ -9,10 +9,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rayon::{ThreadPoolBuilder, prelude::*};
-use tallyproof::{
-    notice::{Notifier, Power},
-    querier::HostPage,
-};
+use tallyproof_api::hosts::HostPage;
+use tallyproof_api::notice::{Notifier, Power};
 use tallyproof_registry::AgentId;
 
 use super::fleet::{Fleet, order_all};

@@ -9,13 +9,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use tallyproof::{
-    config::{QuerierConfig, RelayConfig},
-    setup::{self, QuerierSite},
-};
+use tallyproof_querier::config::QuerierConfig;
+use tallyproof_querier::setup::{self, QuerierSite};
 use tallyproof_registry::{
     AgentId, Bytes, QuerierEntry, Registry, RelayView, RelayViews, SecretKey, Settings,
 };
+use tallyproof_relay::RelayConfig;
 
 use super::{hosts, ports, trust};
 use crate::{Options, Plan, inventory::Entry, manifest, plan};

@@ -6,11 +6,10 @@ use std::{fs, path::Path};
 
 use anyhow::Result;
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
-use tallyproof::{
-    config::{ClientConfig, QuerierConfig},
-    setup::Fleet,
-    token,
-};
+use tallyproof_api::client::ClientConfig;
+use tallyproof_api::token;
+use tallyproof_querier::config::QuerierConfig;
+use tallyproof_querier::setup::Fleet;
 
 use crate::Plan;
 

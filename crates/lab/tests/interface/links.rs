@@ -8,8 +8,9 @@ use std::{
 
 use rustix::process::Signal;
 use serde_json::json;
-use tallyproof::config::{QuerierConfig, RelayConfig};
 use tallyproof_lab::{Plan, inventory};
+use tallyproof_querier::config::QuerierConfig;
+use tallyproof_relay::RelayConfig;
 
 use crate::rig::{Rig, host, list, text};
 

@@ -265,7 +265,7 @@ fn only_an_admin_sets_sees_or_changes_a_webhook() {
     let (admin, ann) = (rig.client(), rig.client_with(&String::from_utf8(token).unwrap()));
     let plain = json!({ "where": "n < 0" });
     let hooked = json!({ "where": "n < 0", "webhook": "https://ann:pw@127.0.0.1:1/s3cret" });
-    let status = |reply: anyhow::Result<tallyproof::client::Reply>| reply.unwrap().status;
+    let status = |reply: anyhow::Result<tallyproof_api::client::Reply>| reply.unwrap().status;
 
     assert_eq!(status(ann.put("/v1/monitors/m", &hooked)), 403);
     assert_eq!(status(ann.put("/v1/monitors/m", &plain)), 200);

@@ -9,7 +9,7 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use tallyproof::{client::Client, config::ClientConfig};
+use tallyproof_api::client::{Client, ClientConfig};
 use tempfile::TempDir;
 
 pub const LAB: &str = env!("CARGO_BIN_EXE_tallyproof-lab");

@@ -1,14 +1,13 @@
 //! Agents whose directory was copied to another machine, as from a disk image.
 
-use std::fs;
 use std::process::Command;
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tallyproof::config::AgentConfig;
-use tallyproof::notice::{Notifier, Power};
+use tallyproof_agent::AgentConfig;
+use tallyproof_api::notice::{Notifier, Power};
 use tallyproof_registry::AgentId;
 
 use crate::rig::{Rig, eventually};

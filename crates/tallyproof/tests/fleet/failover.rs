@@ -7,8 +7,8 @@ use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::json;
-use tallyproof::client::Client;
-use tallyproof::config::{ClientConfig, QuerierConfig};
+use tallyproof_api::client::{Client, ClientConfig};
+use tallyproof_querier::config::QuerierConfig;
 
 use crate::rig::{QUESTION, Rig};
 

@@ -1,8 +1,8 @@
 use std::fs;
 
 use rustix::process::Signal;
-use tallyproof::config::QuerierConfig;
 use tallyproof_ledger::{Change, Operator};
+use tallyproof_querier::config::QuerierConfig;
 use tallyproof_registry::{AgentId, Edit, Registry, SecretKey};
 
 use crate::rig::{Rig, eventually};
@@ -22,7 +22,7 @@ fn churn(rig: &Rig, versions: usize) -> Registry {
         registry.amend(amendment);
     }
     let config = QuerierConfig::load(&rig.path("fleet/q1/querier.toml")).unwrap();
-    let ledger = tallyproof::querier::ledger_config(&config).unwrap();
+    let ledger = tallyproof_querier::ledger_config(&config).unwrap();
     let operator = Operator::new(ledger.peers, ledger.tls);
     tokio::runtime::Runtime::new().unwrap().block_on(operator.change(change)).unwrap();
     registry

@@ -4,8 +4,8 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tallyproof::config::AgentConfig;
-use tallyproof::enrolment::Member;
+use tallyproof_agent::AgentConfig;
+use tallyproof_api::enrolment::Member;
 use tallyproof_registry::RelayId;
 
 use crate::rig::{QUESTION, Rig, eventually};

@@ -1,14 +1,13 @@
-use std::fs;
 use std::net::UdpSocket;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tallyproof::agent::Identity;
-use tallyproof::enrolment::{AgentApplication, Certificate};
+use tallyproof_api::enrolment::{AgentApplication, Certificate};
+use tallyproof_api::identity::Identity;
 use tallyproof_protocol::wire::{Down, Frame, SignedSweep};
 use tallyproof_registry::SecretKey;
 

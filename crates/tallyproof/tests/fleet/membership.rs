@@ -2,7 +2,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tallyproof::enrolment::AgentApplication;
+use tallyproof_api::enrolment::AgentApplication;
 use tallyproof_registry::SecretKey;
 
 use crate::rig::{QUESTION, Rig, eventually};

@@ -2,7 +2,7 @@ use std::thread;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tallyproof::client::Client;
+use tallyproof_api::client::Client;
 
 use crate::rig::{QUESTION, Rig, eventually};
 

@@ -2,8 +2,8 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tallyproof::config::QuerierConfig;
-use tallyproof::notice::{NextSerial, Notice, Power};
+use tallyproof_api::notice::{NextSerial, Notice, Power};
+use tallyproof_querier::config::QuerierConfig;
 
 use crate::rig::{Rig, eventually};
 

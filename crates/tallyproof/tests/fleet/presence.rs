@@ -1,6 +1,6 @@
 use rustix::process::Signal;
 use serde_json::Value;
-use tallyproof::config::QuerierConfig;
+use tallyproof_querier::config::QuerierConfig;
 
 use crate::rig::{Rig, eventually};
 

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use tallyproof::agent::Identity;
+use tallyproof_api::identity::Identity;
 use tallyproof_protocol::wire::{
     Frame, FromAgent, Kind, LinkKey, Request, SignedSweep, Sweep, ToAgent,
 };

@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use tallyproof::agent::Identity;
-use tallyproof::client::Client;
-use tallyproof::config::{AgentConfig, ClientConfig};
-use tallyproof::enrolment::Member;
+use tallyproof_agent::AgentConfig;
+use tallyproof_api::client::{Client, ClientConfig};
+use tallyproof_api::enrolment::Member;
+use tallyproof_api::identity::Identity;
 use tallyproof_registry::{Secret, SecretKey};
 use tempfile::TempDir;
 

@@ -1,5 +1,5 @@
 use serde_json::{Value, json};
-use tallyproof::client::Client;
+use tallyproof_api::client::Client;
 use tallyproof_sketch::AskOptions;
 
 use crate::rig::{Rig, eventually};

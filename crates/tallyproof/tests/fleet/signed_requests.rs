@@ -3,9 +3,9 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use tallyproof::config::ClientConfig;
-use tallyproof::enrolment::{AgentApplication, Readmission, RelayApplication};
-use tallyproof::signed_request::{RequestHead, RequestSignature, SIGNATURE_HEADER};
+use tallyproof_api::client::ClientConfig;
+use tallyproof_api::enrolment::{AgentApplication, Readmission, RelayApplication};
+use tallyproof_api::signed_request::{RequestHead, RequestSignature, SIGNATURE_HEADER};
 use tallyproof_registry::SecretKey;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 

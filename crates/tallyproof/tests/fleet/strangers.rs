@@ -10,7 +10,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConnection, RootCertStore, StreamOwned};
 use socket2::{Domain, Socket, Type};
-use tallyproof::config::ClientConfig;
+use tallyproof_api::client::ClientConfig;
 
 use crate::rig::{QUESTION, Rig, eventually};
 

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json, value::to_raw_value};
-use tallyproof::client::{Client, Reply};
+use tallyproof_api::client::{Client, Reply};
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::{Answer, Evidence};
 use tempfile::TempDir;

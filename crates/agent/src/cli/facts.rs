@@ -1,0 +1,128 @@
+//! `tallyproof facts`: what an agent on this host would know. It needs no fleet.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, anyhow, bail};
+use clap::Args;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tallyproof_daemon::cli::default_config;
+use tallyproof_daemon::logging;
+use tallyproof_files as files;
+use tallyproof_files::config;
+use tallyproof_question::{EvalError, Host, Question, lint, nearest};
+
+const MAX_SUMMARY_BYTES: usize = 90;
+
+type Facts = serde_json::Map<String, Value>;
+
+/// Show this host's facts, or try a question on them
+#[derive(Args)]
+#[command(after_help = r#"Examples:
+  tallyproof facts --json
+  tallyproof facts --test '"curl" in packages && version(packages.curl) < "8.4"'"#)]
+pub struct ShowFacts {
+    /// Print the facts in full, as one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Print `true` or `false`. If the question fails on this host, say why and exit with 1
+    #[arg(long, value_name = "EXPR", allow_hyphen_values = true)]
+    test: Option<String>,
+    /// An agent's config, or a file with just its [facts] table [default: the agent's, if any]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+/// The part of an agent's config that determines its facts and labels.
+#[derive(Default, Deserialize, Serialize)]
+#[serde(default)]
+pub struct Settings {
+    credentials_file: Option<PathBuf>,
+    pub facts: tallyproof_facts::Config,
+}
+
+#[derive(Default, Deserialize)]
+struct Labels {
+    host: String,
+    store: String,
+    region: String,
+}
+
+impl ShowFacts {
+    pub fn run(self) -> Result<()> {
+        logging::init(false);
+        let question = self.test.as_deref().map(compile).transpose()?;
+        for warning in self.test.iter().flat_map(|expression| lint(expression).warnings) {
+            eprintln!("warning: {warning}");
+        }
+        let settings = Settings::discover(self.config.as_deref())?;
+        let facts = tallyproof_facts::collect(&settings.facts);
+        let text = match question {
+            Some(question) => verdict(&question, &settings.host(facts))?.to_string(),
+            None if self.json => serde_json::to_string_pretty(&facts)?,
+            None => summary(&facts),
+        };
+        match writeln!(io::stdout(), "{text}") {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            written => Ok(written?),
+        }
+    }
+}
+
+impl Settings {
+    pub fn discover(given: Option<&Path>) -> Result<Self> {
+        let usual = Some(default_config("agent")).filter(|path| path.exists());
+        Ok(given.or(usual.as_deref()).map(Self::load).transpose()?.unwrap_or_default())
+    }
+
+    fn load(path: &Path) -> Result<Self> {
+        let mut settings: Self = config::load(path, "TALLYPROOF_AGENT_")?;
+        config::resolve(path, settings.facts.paths_mut().chain(&mut settings.credentials_file));
+        Ok(settings)
+    }
+
+    /// Without credentials to read, `host` is the host's name and the other labels are empty.
+    fn host(&self, facts: Facts) -> Host {
+        let enrolled = self.credentials_file.as_ref().and_then(|path| {
+            let json =
+                files::read(path).inspect_err(|error| tracing::warn!("no labels: {error:#}"));
+            serde_json::from_slice(&json.ok()?).ok()
+        });
+        let Labels { host, store, region } = enrolled.unwrap_or_else(|| {
+            let hostname = facts.get("hostname").and_then(Value::as_str);
+            Labels { host: hostname.unwrap_or_default().into(), ..Labels::default() }
+        });
+        Host::new(&host, &store, &region, facts)
+    }
+}
+
+fn compile(expression: &str) -> Result<Question> {
+    Question::compile(expression).map_err(|error| anyhow!("{error}\n{}", error.caret(expression)))
+}
+
+fn verdict(question: &Question, host: &Host) -> Result<bool> {
+    let verdict = question.evaluate(host);
+    if let Err(error @ EvalError::MissingFact(name)) = &verdict
+        && let Some(known) = nearest(name, host.fact_names())
+    {
+        bail!("{error}; did you mean `{known}`?");
+    }
+    Ok(verdict?)
+}
+
+/// One line for each fact.
+fn summary(facts: &Facts) -> String {
+    let width = facts.keys().map(String::len).max().unwrap_or(0).min(MAX_SUMMARY_BYTES);
+    let line = |(name, fact): (&String, &Value)| {
+        let json = fact.to_string();
+        let shown = match fact {
+            _ if json.len() <= MAX_SUMMARY_BYTES => json,
+            Value::Array(items) => format!("a list of {} (see --json)", items.len()),
+            Value::Object(entries) => format!("a map of {} (see --json)", entries.len()),
+            _ => format!("{}…", &json[..json.floor_char_boundary(MAX_SUMMARY_BYTES)]),
+        };
+        format!("{name:width$}  {shown}").replace(char::is_control, " ")
+    };
+    facts.iter().map(line).collect::<Vec<_>>().join("\n")
+}

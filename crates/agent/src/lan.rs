@@ -1,0 +1,160 @@
+//! An agent's link to its relays, together with its sockets on the store's LAN.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::time::{Duration, Instant};
+
+use tallyproof_net::{Link, UdpLink};
+use tallyproof_protocol::wire::{Frame, Kind};
+use tallyproof_protocol::{Agent, Datagram, MAX_DATAGRAM_BYTES, Outbox, Subnet, Time};
+use tallyproof_registry::{Bytes, Credentials};
+
+use crate::config::AgentConfig;
+use crate::platform::{Attachment, NetworkChanges, NoLan, Sockets, discover, wait};
+
+/// Network changes come in bursts, so discovery runs this long after the first change.
+const SETTLE: Duration = Duration::from_millis(300);
+/// The system does not report a replaced gateway, so discovery also runs this often.
+const LOOK_EVERY: Duration = Duration::from_secs(60);
+/// The most reads from one socket in a row, so that a LAN flood cannot starve the relay link.
+const MAX_READS: usize = 1024;
+
+pub struct LanLink {
+    uplink: UdpLink,
+    /// `None` if this host's config keeps it off the LAN.
+    port: Option<u16>,
+    changes: Option<NetworkChanges>,
+    look_at: Option<Instant>,
+    /// The delay before discovery runs again, if it finds no gateway.
+    retry: Duration,
+    /// The store config version at the last discovery, and that discovery's result.
+    found: Option<(u32, Result<Attachment, NoLan>)>,
+    sockets: Option<Sockets>,
+}
+
+impl LanLink {
+    pub fn new(uplink: UdpLink, config: &AgentConfig) -> Self {
+        let watch = || {
+            let failed = |error: &_| tracing::warn!("cannot watch for new addresses: {error}");
+            NetworkChanges::watch().inspect_err(failed).ok()
+        };
+        let (port, changes) = (config.lan.then_some(config.lan_port), config.lan.then(watch));
+        let (look_at, found, sockets) = Default::default();
+        Self { uplink, port, changes: changes.flatten(), look_at, retry: SETTLE, found, sockets }
+    }
+
+    /// Forgets the segment and closes its sockets, for use with a new [`Agent`].
+    pub fn reset(&mut self) {
+        (self.found, self.sockets) = (None, None);
+    }
+
+    /// Keeps `agent` on the segment that the host is on. Does nothing unless the store config has
+    /// changed or discovery is due.
+    pub fn update(&mut self, agent: &mut Agent, credentials: &Credentials, now: Time) {
+        let store_config = &credentials.store_config;
+        let is_current =
+            self.found.as_ref().is_some_and(|(version, _)| *version == store_config.version);
+        if is_current && self.look_at.is_none_or(|due| due > Instant::now()) {
+            return;
+        }
+        let port = self.port.filter(|_| store_config.lan);
+        let found = port.ok_or(NoLan::TurnedOff).and_then(|_| {
+            let local = self.uplink.local_address().map_err(|_| NoLan::NoRoute)?;
+            discover(
+                local.ip(),
+                &store_config.relays.iter().map(|it| it.address).collect::<Vec<_>>(),
+            )
+        });
+        // The agent's next hello makes the kernel resolve the gateway's hardware address.
+        let awaits_gateway = found == Err(NoLan::NoGateway);
+        self.look_at =
+            port.map(|_| Instant::now() + if awaits_gateway { self.retry } else { LOOK_EVERY });
+        self.retry = if awaits_gateway { LOOK_EVERY.min(self.retry * 2) } else { SETTLE };
+
+        let is_new = self.found.as_ref().is_none_or(|(_, before)| *before != found);
+        if is_new || (found.is_ok() && self.sockets.is_none()) {
+            // Leaving the old subnet first makes the agent send a hello, since its address may have
+            // changed.
+            self.sockets = None;
+            agent.set_subnet(now, None);
+            match (&found, port) {
+                (Ok(at), Some(port)) => agent.set_subnet(now, self.join(at, port, credentials)),
+                (Err(reason), _) => tracing::info!("using no LAN: {reason}"),
+                (Ok(_), None) => {}
+            }
+        } else if let (Ok(at), Some(port)) = (&found, port) {
+            agent.set_subnet(now, Some(subnet(at, port, credentials)));
+        }
+        self.found = Some((store_config.version, found));
+    }
+
+    fn join(&mut self, at: &Attachment, port: u16, credentials: &Credentials) -> Option<Subnet> {
+        let subnet @ Subnet { id, network, broadcast } = subnet(at, port, credentials);
+        let failed =
+            |error: &_| tracing::warn!("using no LAN: cannot listen on {broadcast}: {error}");
+        self.sockets = Some(Sockets::open(at, port).inspect_err(failed).ok()?);
+        tracing::info!(interface = at.interface, %network, segment = id, "using the LAN");
+        Some(subnet)
+    }
+}
+
+/// The subnet's ID is a keyed hash, so that relays learn nothing of the store's network from it.
+/// The key comes from the newest secret, which is the one that hosts share during a rotation.
+fn subnet(at: &Attachment, port: u16, credentials: &Credentials) -> Subnet {
+    let (network, broadcast) = (at.address.trunc(), (at.address.broadcast(), port).into());
+    let secret = credentials.newer_keys.unwrap_or(credentials.keys).question_secret;
+    let key = blake3::derive_key("tallyproof segment ID v1", &secret.0);
+    let hash = blake3::keyed_hash(&key, format!("{network} {port} {}", at.gateway).as_bytes());
+    Subnet { id: u32::from_be_bytes(Bytes::truncated(hash.as_bytes()).0), network, broadcast }
+}
+
+/// Polls and their replies use the LAN's sockets and no other, in either direction.
+impl Link for LanLink {
+    fn send(&mut self, outbox: &Outbox) {
+        self.uplink.send_all(outbox.iter().filter(|datagram| !is_for_lan(datagram.bytes)));
+        let Some(Sockets { own, .. }) = &self.sockets else { return };
+        for Datagram { to, bytes, copies } in outbox.iter().filter(|it| is_for_lan(it.bytes)) {
+            (0..copies).for_each(|_| _ = own.send_to(bytes, to));
+        }
+    }
+
+    fn receive(
+        &mut self,
+        until: Option<Instant>,
+        each: &mut dyn FnMut(SocketAddr, &[u8]),
+    ) -> io::Result<()> {
+        let until = until.into_iter().chain(self.look_at).min();
+        let readable = wait(&self.uplink, self.sockets.as_ref(), self.changes.as_ref(), until)?;
+        let mut readable = readable.into_iter();
+
+        if readable.next() == Some(true) {
+            self.uplink.drain(|arrival| {
+                if !is_for_lan(arrival.bytes) {
+                    (0..arrival.copies).for_each(|_| each(arrival.from, arrival.bytes));
+                }
+            })?;
+        }
+        let lan = self.sockets.iter().flat_map(Sockets::both);
+        lan.filter(|_| readable.next() == Some(true)).for_each(|socket| drain(socket, each));
+        if let Some(changes) = self.changes.as_ref().filter(|_| readable.next() == Some(true)) {
+            changes.clear(MAX_READS);
+            self.look_at = self.look_at.map(|due| due.min(Instant::now() + SETTLE));
+            self.retry = SETTLE;
+        }
+        Ok(())
+    }
+}
+
+fn is_for_lan(datagram: &[u8]) -> bool {
+    Frame::parse(datagram).is_some_and(|frame| matches!(frame.kind, Kind::Poll | Kind::ToCollector))
+}
+
+fn drain(socket: &UdpSocket, each: &mut dyn FnMut(SocketAddr, &[u8])) {
+    let mut buffer = [0; MAX_DATAGRAM_BYTES];
+    for _ in 0..MAX_READS {
+        let Ok((length, from)) = socket.recv_from(&mut buffer) else { return };
+        if is_for_lan(&buffer[..length]) {
+            each(from, &buffer[..length]);
+        }
+    }
+}

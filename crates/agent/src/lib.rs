@@ -1,0 +1,21 @@
+//! The service on each host, and its commands. Start at `service.rs`.
+//!
+//! Every till runs this, so it must not come to depend on the ledger, the HTTP server or the console.
+
+pub mod cli;
+mod config;
+mod enrol;
+mod guard;
+mod identity;
+mod indicators;
+mod lan;
+mod machine;
+mod notices;
+mod platform;
+mod service;
+mod standing_by;
+mod store_config;
+mod window;
+
+pub use self::config::AgentConfig;
+pub use self::service::run;

@@ -1,0 +1,10 @@
+use std::process::ExitCode;
+
+use clap::Parser;
+use tallyproof_agent::cli::Cli;
+use tallyproof_daemon::cli::exit_code;
+
+fn main() -> ExitCode {
+    tallyproof_indicators::scanner::run_if_called();
+    exit_code(Cli::parse().run().map(|()| ExitCode::SUCCESS))
+}

@@ -1,0 +1,130 @@
+//! Sends the agent's notices: one at start, retried until it succeeds, and "off" at shutdown, for at
+//! most 3 s.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use tallyproof_api::client::{Client, ClientConfig, Reply};
+use tallyproof_api::notice::{LISTENING_LAPSES, Notice, Notifier, Power};
+use tallyproof_daemon::stop::Stop;
+use tallyproof_registry::{Credentials, SecretKey};
+
+use crate::config::AgentConfig;
+
+/// The longest that a shutdown is held up.
+const STOP_WITHIN: Duration = Duration::from_secs(3);
+/// A querier that is frozen or has lost power does not refuse connections, so after this long the
+/// next querier is tried in parallel.
+const NEXT_QUERIER_AFTER: Duration = Duration::from_millis(600);
+/// How often an agent that is starting asks whether it may answer.
+const ASK_EVERY: Duration = Duration::from_secs(2);
+/// An agent that gets no word from the queriers for this long answers without it. By then they no
+/// longer take it to be silent.
+const START_ANYWAY_AFTER: Duration = LISTENING_LAPSES.saturating_add(Duration::from_secs(3));
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+
+#[derive(Clone)]
+pub struct Notices {
+    notifier: Arc<Notifier>,
+    queriers: ClientConfig,
+}
+
+impl Notices {
+    pub fn new(config: &AgentConfig, key: &SecretKey, credentials: &Credentials) -> Self {
+        let notifier = Notifier::new(credentials.agent, key.clone());
+        let (url, ca_cert) = (config.queriers.clone(), Some(config.ca_cert.clone()));
+        Self {
+            notifier: notifier.into(),
+            queriers: ClientConfig { url, ca_cert, ..<_>::default() },
+        }
+    }
+
+    /// Waits until the agent may answer, or is stopped. False if another agent is answering with its
+    /// key. If the queriers cannot be reached, a thread goes on trying to give notice.
+    pub fn switch_on(&self, stop: &Stop) -> bool {
+        self.notifier.set(Power::Starting);
+        let (notices, (sender, statuses)) = (self.clone(), mpsc::channel());
+        spawn(move || notices.keep_sending(&sender));
+        let (mut deadline, mut is_waiting) = (Instant::now() + START_ANYWAY_AFTER, false);
+        while Instant::now() < deadline && !stop.requested() {
+            match statuses.recv_timeout(LOOK_EVERY) {
+                Ok(202) => {
+                    if !std::mem::replace(&mut is_waiting, true) {
+                        tracing::info!(
+                            "waiting for a sweep to show that no other agent has this key"
+                        );
+                    }
+                    deadline = Instant::now() + START_ANYWAY_AFTER;
+                }
+                Ok(423) => return false,
+                // After a 401, only a check-in can tell the agent who it now is.
+                Ok(200 | 401) | Err(mpsc::RecvTimeoutError::Disconnected) => break,
+                _ => {}
+            }
+        }
+        self.notifier.set(Power::On);
+        true
+    }
+
+    pub fn is_displaced_by(&self, latest: &Notice) -> bool {
+        self.notifier.is_displaced_by(latest)
+    }
+
+    /// Also ends if this thread holds the last reference, which means that the agent has since taken
+    /// another identity.
+    fn keep_sending(&self, statuses: &mpsc::Sender<u16>) {
+        let mut pause = FIRST_PAUSE;
+        while Arc::strong_count(&self.notifier) > 1 {
+            let reply = self.send(rand::random::<u8>().into());
+            let status = reply.as_ref().map_or(0, |reply| reply.status);
+            let is_awaited = statuses.send(status).is_ok();
+            match reply.and_then(Reply::success) {
+                Ok(_) if status == 200 => return,
+                Ok(_) => thread::sleep(ASK_EVERY),
+                Err(_) if status == 423 && is_awaited => return,
+                Err(error) => {
+                    tracing::warn!("cannot give notice of being on: {error:#}");
+                    thread::sleep(pause.mul_f64(rand::random_range(0.75..1.25)));
+                    pause = if is_awaited { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
+                }
+            }
+        }
+    }
+
+    /// Call this only after the agent has stopped answering, because a later receipt would mark the
+    /// host as on again.
+    pub fn switch_off(&self) -> Result<()> {
+        self.notifier.set(Power::Off);
+        let deadline = Instant::now() + STOP_WITHIN;
+        let (sender, outcomes) = mpsc::channel();
+        let mut failure = anyhow!("no querier replied within {STOP_WITHIN:?}");
+        let mut querier = usize::from(rand::random::<u8>());
+        while Instant::now() < deadline {
+            let (notices, sender) = (self.clone(), sender.clone());
+            spawn(move || drop(sender.send(notices.send(querier).and_then(Reply::success))));
+            querier += 1;
+            let next = deadline.min(Instant::now() + NEXT_QUERIER_AFTER);
+            while let Ok(outcome) =
+                outcomes.recv_timeout(next.saturating_duration_since(Instant::now()))
+            {
+                let Err(error) = outcome else { return Ok(()) };
+                failure = error;
+            }
+        }
+        Err(failure)
+    }
+
+    fn send(&self, first: usize) -> Result<Reply> {
+        self.notifier.send(&Client::new(&self.queriers)?, first)
+    }
+}
+
+fn spawn(work: impl FnOnce() + Send + 'static) {
+    if let Err(error) = thread::Builder::new().name("notice".into()).spawn(work) {
+        tracing::warn!("cannot start a thread to give notice: {error}");
+    }
+}

@@ -1,0 +1,28 @@
+//! What a service without privileges can see of the machine. `root` is where its file system is.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// The permanent addresses of its network cards.
+pub fn network_cards(root: &Path) -> BTreeSet<String> {
+    let permanent_address = |card: PathBuf| {
+        let is_permanent = line(card.join("addr_assign_type"))? == "0";
+        line(card.join("address")).filter(|_| is_permanent && card.join("device").exists())
+    };
+    let cards = fs::read_dir(root.join("sys/class/net")).into_iter().flatten().flatten();
+    cards.filter_map(|card| permanent_address(card.path())).collect()
+}
+
+/// See machine-id(5).
+pub fn machine_id(root: &Path) -> Option<String> {
+    line(root.join("etc/machine-id")).filter(|id| id.len() == 32)
+}
+
+fn line(path: PathBuf) -> Option<String> {
+    Some(fs::read_to_string(path).ok()?.trim().to_owned())
+}

@@ -1,0 +1,128 @@
+//! The agent service: answers signed questions from facts that are gathered in the background.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tallyproof_api::clones::Sign;
+use tallyproof_api::identity::Identity;
+use tallyproof_daemon::background_fetch::Caller;
+use tallyproof_daemon::stop::Stop;
+use tallyproof_files as files;
+use tallyproof_net::{Driver, UdpLink, Waker};
+use tallyproof_protocol::{Agent, SweepCache};
+use tallyproof_question::Host;
+use tallyproof_registry::SecretKey;
+
+use crate::config::AgentConfig;
+use crate::guard::Guarded;
+use crate::identity;
+use crate::indicators::IndicatorUpdater;
+use crate::lan::LanLink;
+use crate::machine::Machine;
+use crate::notices::Notices;
+use crate::standing_by::{enrolled_at, stand_by};
+use crate::store_config::StoreConfigUpdater;
+use crate::window::WindowFile;
+
+/// Why an agent is no longer answering.
+enum Ended {
+    Stopped,
+    /// It must start afresh, with this identity.
+    Changed(Box<Identity>),
+    IsClone(Sign, Box<Caller>),
+}
+
+/// Answers until SIGTERM or SIGINT, and then gives notice that it is switching off.
+pub fn run(config: AgentConfig) -> Result<()> {
+    let mut was_enrolled_at = enrolled_at(&config);
+    let mut key = files::read_key(&config.key_file)?;
+    let mut identity = identity::load(&config, &key)?;
+    let mut link = UdpLink::bind(config.listen_udp)
+        .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
+    link.set_offload(config.udp_offload);
+    let stop = Stop::on_signal(&link.waker())?;
+    let (waker, mut driver) = (link.waker(), Driver::new(LanLink::new(link, &config)));
+    while !stop.requested() {
+        match answer_as(identity.clone(), &config, &key, &mut driver, &waker, &stop)? {
+            Ended::Stopped => {}
+            Ended::Changed(next) => identity = *next,
+            Ended::IsClone(sign, caller) => {
+                driver.link().reset();
+                let next =
+                    stand_by(sign, (&identity, was_enrolled_at), &config, *caller, (&waker, &stop));
+                if let Some(next) = next {
+                    identity = next;
+                } else if !stop.requested() {
+                    was_enrolled_at = enrolled_at(&config);
+                    key = files::read_key(&config.key_file)?;
+                    identity = identity::load(&config, &key)?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn answer_as(
+    identity: Identity,
+    config: &AgentConfig,
+    key: &SecretKey,
+    driver: &mut Driver<LanLink>,
+    waker: &Waker,
+    stop: &Stop,
+) -> Result<Ended> {
+    let mut updater = StoreConfigUpdater::new(config, key, identity.clone(), waker.clone());
+    let Identity { host, store, region, credentials, .. } = identity;
+    let notices = Notices::new(config, key, &credentials);
+    let machine = Machine::read(&config.facts.root);
+    if machine.is_foreign_to(key.public(), config) {
+        return Ok(Ended::IsClone(Sign::OtherHardware, updater.caller().clone().into()));
+    }
+    machine.keep(key.public(), config);
+
+    config.facts.check()?;
+    let mut indicators = IndicatorUpdater::new(config, &credentials, waker.clone());
+    let watcher = tallyproof_facts::watch(&config.facts, Some(indicators.scans()))
+        .context("cannot gather facts")?;
+    let new_facts =
+        || watcher.changed().map(|facts| Arc::new(Host::from_facts(&host, &store, &region, facts)));
+    let refresh = |agent: &mut Agent| {
+        if let Some(host) = new_facts() {
+            agent.set_host(host);
+        }
+    };
+
+    let mut window = WindowFile::open(&config.data_dir)?;
+    if !notices.switch_on(stop) {
+        return Ok(Ended::IsClone(Sign::HeardElsewhere, updater.caller().clone().into()));
+    }
+    tracing::info!(host, store, "answering");
+
+    let host = new_facts().expect("the first call always gives facts");
+    let mut agent = Agent::new(
+        key.clone(),
+        credentials,
+        host,
+        SweepCache::default(),
+        rand::random(),
+        driver.now(),
+    );
+    agent.restore_replay_window(window.saved());
+    driver.link().reset();
+    while !stop.requested() {
+        let now = driver.now();
+        driver.link().update(&mut agent, updater.credentials(), now);
+        let mut node = Guarded { agent: &mut agent, refresh, window: &mut window };
+        let due = updater.due().into_iter().chain(indicators.due()).min();
+        driver.run_once_until(&mut node, due).context("the agent's socket failed")?;
+        indicators.update(agent.indicator_hint(), updater.credentials(), updater.caller());
+        if let Some(next) = updater.update(&mut agent, &notices) {
+            return Ok(Ended::Changed(next.into()));
+        }
+    }
+    match notices.switch_off() {
+        Ok(()) => tracing::info!("gave notice of switching off"),
+        Err(error) => tracing::warn!("cannot give notice, so this host will be unheard: {error:#}"),
+    }
+    Ok(Ended::Stopped)
+}

@@ -1,0 +1,92 @@
+//! What a clone does in place of answering: it reports itself until it is given an identity.
+
+use std::sync::mpsc;
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, thread};
+
+use anyhow::Result;
+use tallyproof_api::client::Client;
+use tallyproof_api::clones::{ADVICE, CloneNoted, CloneReport, REPORT_EVERY_S, Sign};
+use tallyproof_api::identity::{CheckIn, Identity, READMISSION};
+use tallyproof_daemon::background_fetch::{BackgroundFetch, Caller, Fetched, get_or_ask_back_in};
+use tallyproof_daemon::stop::Stop;
+use tallyproof_net::Waker;
+
+use crate::config::AgentConfig;
+use crate::machine::Machine;
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(REPORT_EVERY_S as u64);
+/// The longest that withdrawing the report holds up a shutdown.
+const WITHDRAW_WITHIN: Duration = Duration::from_secs(3);
+
+enum News {
+    Noted(CloneNoted),
+    /// The host has been moved or renamed since this copy was made.
+    Identity(Box<Identity>),
+}
+
+/// Returns when the agent is stopped, or has reason to start afresh: it has been enrolled again, or
+/// the agent that it gave way to has switched off. Also returns the host's identity, if that has
+/// changed.
+pub fn stand_by(
+    sign: Sign,
+    (identity, was_enrolled_at): (&Identity, Option<SystemTime>),
+    config: &AgentConfig,
+    caller: Caller,
+    (waker, stop): (&Waker, &Stop),
+) -> Option<Identity> {
+    let reason = sign.reason();
+    tracing::error!("not answering, as this is a clone of {}: {reason}. {ADVICE}", identity.host);
+    let machine = Machine::read(&config.facts.root).describe();
+    let report = CloneReport { run: rand::random(), sign, machine, running: true };
+    let mut fetcher = BackgroundFetch::new(caller, waker.clone(), Duration::ZERO);
+    // A report that is on its way is waited for, or it could arrive after its withdrawal.
+    let mut leave_by = None;
+    while leave_by.is_none_or(|by| fetcher.due().is_none() && Instant::now() < by) {
+        let request = |caller: &Caller| {
+            let (report, identity, key) = (report.clone(), identity.clone(), caller.key.clone());
+            move |client: &Client| -> Result<News> {
+                let reply = client.post("/v1/clones", &report)?;
+                if reply.status != 401 {
+                    return Ok(News::Noted(reply.success()?.json()?));
+                }
+                let readmission = identity.readmission(&key).map(|it| (READMISSION, it));
+                let (Fetched::Got(reply) | Fetched::Readmitted(reply)) =
+                    get_or_ask_back_in(client, "/v1/card", readmission)?;
+                Ok(News::Identity(reply.json::<CheckIn>()?.identity.into()))
+            }
+        };
+        let mut should_leave = stop.requested() || enrolled_at(config) != was_enrolled_at;
+        if let Some(news) = fetcher.poll(request) {
+            fetcher.back_off_up_to(LONGEST_PAUSE);
+            match news {
+                Ok(News::Identity(new)) if !new.is_same_agent(identity) => return Some(*new),
+                Ok(News::Identity(_)) => {}
+                Ok(News::Noted(it)) => {
+                    should_leave |= it.host_is_off && sign == Sign::HeardElsewhere
+                }
+                Err(error) => tracing::warn!("cannot report this clone: {error:#}"),
+            }
+        }
+        leave_by = leave_by.or(should_leave.then(|| Instant::now() + Duration::from_secs(1)));
+        thread::sleep(LOOK_EVERY);
+    }
+    withdraw(fetcher.caller, report);
+    None
+}
+
+/// When `tallyproof enrol` last wrote to the agent's directory.
+pub fn enrolled_at(config: &AgentConfig) -> Option<SystemTime> {
+    fs::metadata(&config.credentials_file).and_then(|it| it.modified()).ok()
+}
+
+/// If this fails, the report expires.
+fn withdraw(caller: Caller, report: CloneReport) {
+    let (sender, done) = mpsc::channel();
+    let report = CloneReport { running: false, ..report };
+    let post = move || sender.send(caller.client().and_then(|it| it.post("/v1/clones", &report)));
+    if thread::Builder::new().spawn(move || drop(post())).is_ok() {
+        done.recv_timeout(WITHDRAW_WITHIN).ok();
+    }
+}

@@ -1,0 +1,204 @@
+//! Checking in with the queriers, which shows that the host is running and keeps its store config
+//! current.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use tallyproof_api::client::Client;
+use tallyproof_api::enrolment::{Member, key_spread};
+use tallyproof_api::identity::{CheckIn, Identity, READMISSION};
+use tallyproof_daemon::background_fetch::{BackgroundFetch, Caller, Fetched, get_or_ask_back_in};
+use tallyproof_files as files;
+use tallyproof_net::Waker;
+use tallyproof_presence::{Period, Routine};
+use tallyproof_protocol::{Agent, MissingKeys};
+use tallyproof_registry::{Credentials, SecretKey, Settings};
+
+use crate::config::AgentConfig;
+use crate::identity;
+use crate::notices::Notices;
+
+/// On a lossy link a relay may take a few tries to answer. After this long without a link, the
+/// agent checks in, in case its relays have been replaced.
+const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
+/// The first check-in tells the agent the fleet's period.
+const FIRST_CHECK_IN_WITHIN: Duration = Duration::from_secs(10);
+/// An unlinked agent waits between check-ins as long as the querier last said, up to this limit.
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+/// How soon an agent checks in when it comes back and finds that it lacks keys. Agents learn this
+/// from their hellos, which are already spread out in time.
+const AT_ONCE: Duration = Duration::from_millis(100);
+/// Relays may lie about new keys, so after a check-in that brought none, the agent ignores such
+/// claims for at least this long.
+const MISSING_KEYS_BACKOFF: Duration = Duration::from_secs(10);
+
+pub struct StoreConfigUpdater {
+    fetcher: BackgroundFetch<CheckIn>,
+    routine: Routine<Instant>,
+    /// Why the latest request was made.
+    reasons: Reasons,
+    path: PathBuf,
+    identity: Identity,
+    /// When the agent lost its last working relay.
+    unlinked_since: Option<Instant>,
+    /// The keys that relays say the agent lacks. Cleared when a later check-in succeeds.
+    missing_keys: Option<MissingKeys>,
+    missing_keys_after: Instant,
+    /// The time over which the fleet's agents fetch staged keys.
+    key_spread: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Reasons {
+    routine: bool,
+    unlinked: bool,
+    lacks_keys: bool,
+}
+
+impl StoreConfigUpdater {
+    pub fn new(config: &AgentConfig, key: &SecretKey, identity: Identity, waker: Waker) -> Self {
+        let caller = Caller {
+            member: Member::Agent(identity.credentials.agent),
+            key: key.clone(),
+            queriers: config.queriers.clone(),
+            ca_cert: config.ca_cert.clone(),
+        };
+        // An agent that enrolled before any relay had a place has nothing else to wake it.
+        let has_relays = !identity.credentials.store_config.relays.is_empty();
+        let within = if has_relays { FIRST_CHECK_IN_WITHIN } else { UNLINKED_TIMEOUT };
+        let fetcher = BackgroundFetch::new(caller, waker, within);
+        let (path, period) = (identity::saved_in(config), Period(Settings::default().check_in_s));
+        Self {
+            fetcher,
+            routine: Routine::new(Instant::now(), period, &mut rand::rng()),
+            reasons: Reasons::default(),
+            path,
+            identity,
+            unlinked_since: None,
+            missing_keys: None,
+            missing_keys_after: Instant::now(),
+            key_spread: AT_ONCE,
+        }
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.identity.credentials
+    }
+
+    /// How to reach the queriers as this agent.
+    pub fn caller(&self) -> &Caller {
+        &self.fetcher.caller
+    }
+
+    pub fn due(&self) -> Option<Instant> {
+        self.fetcher.due()
+    }
+
+    /// Returns an identity if the agent must start afresh as that: it is a new one, or another agent
+    /// has started with this one. The caller must then replace both this updater and `agent`.
+    pub fn update(&mut self, agent: &mut Agent, notices: &Notices) -> Option<Identity> {
+        let has_relays = !self.identity.credentials.store_config.relays.is_empty();
+        // Relays that answer hellos and pass on no sweeps are of no more use than dead ones.
+        let linked = agent.is_linked() && !agent.is_idle() && has_relays;
+        self.unlinked_since = (!linked).then(|| self.unlinked_since.unwrap_or_else(Instant::now));
+        let unlinked = !has_relays
+            || self.unlinked_since.is_some_and(|since| since.elapsed() >= UNLINKED_TIMEOUT);
+        if unlinked {
+            self.fetcher.expedite(UNLINKED_TIMEOUT, LONGEST_PAUSE);
+        }
+        self.missing_keys = self
+            .missing_keys
+            .max(agent.lacks_keys().filter(|_| Instant::now() >= self.missing_keys_after));
+        if let Some(missing_keys) = self.missing_keys {
+            let within =
+                if missing_keys == MissingKeys::Staged { self.key_spread } else { AT_ONCE };
+            self.fetcher.expedite(within, self.key_spread.max(MISSING_KEYS_BACKOFF));
+        }
+        let request = |caller: &Caller| {
+            let (have, routine) = (self.identity.version(), Instant::now() >= self.routine.due);
+            self.reasons = Reasons { routine, unlinked, lacks_keys: self.missing_keys.is_some() };
+            let path = format!("/v1/card?have={have}&unlinked={unlinked}&routine={routine}");
+            let readmission = self.identity.readmission(&caller.key);
+            move |client: &Client| {
+                let readmission = readmission.map(|it| (READMISSION, it));
+                let (Fetched::Got(reply) | Fetched::Readmitted(reply)) =
+                    get_or_ask_back_in(client, &path, readmission)?;
+                reply.json()
+            }
+        };
+        let outcome = self.fetcher.poll(request)?;
+        let reply = outcome.inspect_err(|error| tracing::warn!("cannot check in: {error:#}")).ok();
+        self.schedule(reply.as_ref());
+        let CheckIn { identity, registered, latest_notice, .. } = reply?;
+        self.key_spread = key_spread(registered);
+        if self.reasons.lacks_keys {
+            self.missing_keys = None;
+            if identity.credentials.all_keys().eq(self.identity.credentials.all_keys()) {
+                self.missing_keys_after =
+                    Instant::now() + self.key_spread.max(MISSING_KEYS_BACKOFF);
+            }
+        }
+        // Ignore an older identity: it comes from a querier that lags, or that was restored from a
+        // backup and is about to publish a newer version.
+        let is_current = identity.version() >= self.identity.version();
+        is_current.then(|| self.adopt(identity, agent)).flatten().or_else(|| {
+            latest_notice.filter(|latest| notices.is_displaced_by(latest))?;
+            tracing::warn!("another agent has given notice with this key: listening for it");
+            Some(self.identity.clone())
+        })
+    }
+
+    /// Sets the time of the next check-in, after one that got this reply or failed. Whatever else
+    /// happens, it is no later than the routine says.
+    fn schedule(&mut self, reply: Option<&CheckIn>) {
+        let (now, mut rng) = (Instant::now(), rand::rng());
+        if self.reasons.routine {
+            self.routine.advance(now, reply.is_some_and(|it| it.recorded), &mut rng);
+        }
+        if let Some(reply) = reply {
+            self.routine.set_period(now, Period(reply.period_s), &mut rng);
+        }
+        match reply.map(|it| it.again_in_s.map(|again_s| Duration::from_secs(again_s.into()))) {
+            None => self.fetcher.back_off(),
+            Some(Some(again)) if self.reasons.unlinked => self.fetcher.back_off_up_to(again),
+            Some(again) => self.fetcher.rest(again.unwrap_or(2 * (self.routine.due - now))),
+        }
+        self.fetcher.no_later_than(self.routine.due);
+    }
+
+    fn adopt(&mut self, mut new: Identity, agent: &mut Agent) -> Option<Identity> {
+        let is_rekeyed = new.credentials.all_keys().ne(self.identity.credentials.all_keys());
+        // Keep the first certificate for this enrolment. A backup from before the agent enrolled
+        // could not verify one signed by a later fleet key.
+        if let (Some(old), Some(fresh)) = (self.identity.certificate, &mut new.certificate)
+            && old.version == fresh.version
+        {
+            *fresh = old;
+        }
+        let old = std::mem::replace(&mut self.identity, new.clone());
+        let (was, store_config) = (&old.credentials.store_config, &new.credentials.store_config);
+        let (is_same, moved) = (new.is_same_agent(&old), store_config.relays != was.relays);
+        if !is_same
+            || is_rekeyed
+            || moved
+            || store_config.lan != was.lan
+            || new.certificate != old.certificate
+        {
+            let json = serde_json::to_vec(&new).expect("an identity always encodes");
+            files::write_secret(&self.path, &json).unwrap_or_else(|e| tracing::warn!("{e:#}"));
+        }
+        if !is_same {
+            return Some(new);
+        }
+        if moved {
+            tracing::info!(version = store_config.version, "this store has new relays");
+            self.unlinked_since = None;
+        }
+        if is_rekeyed {
+            let accepted: Vec<_> = new.credentials.all_keys().map(|it| it.fleet_key.0).collect();
+            tracing::info!(?accepted, "the fleet's keys have changed");
+        }
+        agent.update(new.credentials);
+        None
+    }
+}

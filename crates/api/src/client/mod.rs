@@ -1,0 +1,327 @@
+//! A blocking client for the queriers' HTTPS API.
+
+mod config;
+mod failover;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tallyproof_files as files;
+use tallyproof_registry::SecretKey;
+use tallyproof_sketch::{AskOptions, HostList, HostState};
+use ureq::http::{Method, Request};
+use ureq::tls::{PemItem, RootCerts, TlsConfig};
+
+pub use self::config::ClientConfig;
+use crate::signed_request::{ENCRYPTED, RequestHead, RequestSignature, SIGNATURE_HEADER};
+
+/// Twice what a querier promises, so that a late reply is seen as late and not as lost.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The registry of a large fleet is tens of megabytes, as is an export, and a relay view several.
+/// Other requests get the shorter timeout, since a querier that loses power in mid-reply never
+/// closes the connection.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
+const DOWNLOADS: [&str; 3] = ["/v1/fleet", "/v1/chart", "/v1/indicator-list"];
+const CHALLENGE: &str = "/v1/challenge";
+const QUERIES: &str = "/v1/queries";
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_REPLY_BYTES: u64 = 1 << 30;
+
+/// Cheap to clone. Clones share connections.
+#[derive(Clone)]
+pub struct Client {
+    http: ureq::Agent,
+    urls: Arc<[String]>,
+    token: Arc<str>,
+    /// An agent's or relay's own key.
+    node_key: Option<SecretKey>,
+    /// The querier that last gave a usable reply, which is tried first.
+    preferred: Arc<AtomicUsize>,
+}
+
+/// What a querier sent back, whatever its HTTP status.
+#[derive(Clone, Debug)]
+pub struct Reply {
+    pub status: u16,
+    pub body: Vec<u8>,
+}
+
+impl Client {
+    pub fn new(config: &ClientConfig) -> Result<Self> {
+        ensure!(!config.url.is_empty(), "no querier to talk to: give at least one URL");
+        if let Some(url) = config.url.iter().find(|url| !url.starts_with("https://")) {
+            bail!("{url:?} is not a querier's URL: write it as https://HOST:PORT");
+        }
+        let tls = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(crate::tls::provider())
+            .root_certs(root_certs(config.ca_cert.as_deref())?)
+            .build();
+        let http = ureq::Agent::config_builder()
+            .tls_config(tls)
+            .http_status_as_error(false)
+            .max_redirects(0)
+            .no_delay(true)
+            .proxy(None)
+            .input_buffer_size(32 << 10)
+            .output_buffer_size(16 << 10)
+            .max_idle_connections(256)
+            .max_idle_connections_per_host(64)
+            .timeout_connect(Some(Duration::from_secs(3)))
+            .build()
+            .new_agent();
+        Ok(Self {
+            http,
+            urls: config.url.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
+            token: config.token.trim().into(),
+            node_key: None,
+            preferred: Arc::default(),
+        })
+    }
+
+    /// A client that shares these connections, with another token and its own choice of querier.
+    pub fn with_token(&self, token: &str) -> Self {
+        Self { token: token.into(), preferred: Arc::default(), ..self.clone() }
+    }
+
+    /// Signs every request with an agent's or relay's `key`, and decrypts the replies with it.
+    pub fn signing(self, key: &SecretKey) -> Self {
+        Self { node_key: Some(key.clone()), ..self }
+    }
+
+    /// Asks at whichever querier can answer, under one idempotency key, and ends within 5 s.
+    /// If none can save an answer, it settles for a count that is not saved.
+    pub fn ask(&self, expression: &str) -> Result<Reply> {
+        self.ask_with(expression, &AskOptions::default())
+    }
+
+    /// Like [`Self::ask`], for a question with groups.
+    pub fn ask_with(&self, expression: &str, options: &AskOptions) -> Result<Reply> {
+        failover::ask(self, expression, options)
+    }
+
+    /// Asks one querier once. `querier` is a position in the config's `url`.
+    pub fn ask_at(&self, querier: usize, expression: &str, key: Option<&str>) -> Result<Reply> {
+        self.ask_with_at(querier, expression, &AskOptions::default(), key)
+    }
+
+    pub fn ask_with_at(
+        &self,
+        querier: usize,
+        expression: &str,
+        options: &AskOptions,
+        key: Option<&str>,
+    ) -> Result<Reply> {
+        let body = question_json(expression, options).to_string();
+        self.send(querier, Method::POST, QUERIES, body.as_bytes(), key, REPLY_TIMEOUT)
+    }
+
+    pub fn get_at(&self, querier: usize, path: &str) -> Result<Reply> {
+        self.send(querier, Method::GET, path, &[], None, REPLY_TIMEOUT)
+    }
+
+    /// Like `post` and `delete`, tries each querier in turn until one is able to serve.
+    pub fn get(&self, path: &str) -> Result<Reply> {
+        self.send_to_any(Method::GET, path, &[])
+    }
+
+    pub fn post(&self, path: &str, body: &impl Serialize) -> Result<Reply> {
+        self.send_to_any(Method::POST, path, &serde_json::to_vec(body)?)
+    }
+
+    pub fn put(&self, path: &str, body: &impl Serialize) -> Result<Reply> {
+        self.send_to_any(Method::PUT, path, &serde_json::to_vec(body)?)
+    }
+
+    pub fn delete(&self, path: &str) -> Result<Reply> {
+        self.send_to_any(Method::DELETE, path, &[])
+    }
+
+    /// All the hosts in this state that the saved answer with this ID knows of.
+    pub fn answer_hosts(&self, id: &str, state: HostState) -> Result<HostList> {
+        let id = percent_encoding::utf8_percent_encode(id, percent_encoding::NON_ALPHANUMERIC);
+        let state = state.name();
+        self.get(&format!("{QUERIES}/{id}/hosts?state={state}"))?.success()?.json()
+    }
+
+    /// Repeats a request to change the registry until the change has taken effect.
+    pub fn until_done(&self, request: impl Fn(&Self) -> Result<Reply>) -> Result<Reply> {
+        let deadline = Instant::now() + CHANGE_TIMEOUT;
+        let (mut accepted, mut pause) = (false, Duration::from_millis(300));
+        loop {
+            let outcome = request(self);
+            match &outcome {
+                Ok(reply) if reply.status == 202 => accepted = true,
+                Ok(reply) if matches!(reply.status, 429 | 503) => {}
+                // Retry a connection failure only once the change is accepted. Before that, the
+                // likelier cause is a mistake in the client's config.
+                Err(_) if accepted => {}
+                _ => return outcome?.success(),
+            }
+            if Instant::now() >= deadline {
+                outcome?.success()?;
+                bail!("the change is saved but has not taken effect yet: run this again to check");
+            }
+            std::thread::sleep(pause.mul_f64(rand::random_range(0.75..1.25)));
+            // Back off further from a querier in trouble, since thousands of clients may be
+            // waiting.
+            let healthy = outcome.is_ok_and(|reply| reply.status == 202);
+            pause = pause.mul_f64(1.5).min(Duration::from_secs(if healthy { 2 } else { 15 }));
+        }
+    }
+
+    /// Tries `querier` first from now on, so that many clients can spread themselves out.
+    pub fn prefer(&self, querier: usize) {
+        self.preferred.store(querier % self.urls.len(), Ordering::Relaxed);
+    }
+
+    fn in_order(&self) -> impl Iterator<Item = usize> + use<> {
+        let (first, count) = (self.preferred.load(Ordering::Relaxed), self.urls.len());
+        (first..first + count).map(move |querier| querier % count)
+    }
+
+    fn send_to_any(&self, method: Method, path: &str, body: &[u8]) -> Result<Reply> {
+        let mut outcome = Err(anyhow!("no querier was tried"));
+        for querier in self.in_order() {
+            match self.send(querier, method.clone(), path, body, None, REPLY_TIMEOUT) {
+                Ok(reply) if reply.status != 503 => {
+                    self.prefer(querier);
+                    return Ok(reply);
+                }
+                // A refusal explains more than a failure to connect does.
+                Err(_) if outcome.is_ok() => {}
+                latest => outcome = latest,
+            }
+        }
+        outcome
+    }
+
+    fn send(
+        &self,
+        querier: usize,
+        method: Method,
+        path: &str,
+        body: &[u8],
+        key: Option<&str>,
+        timeout: Duration,
+    ) -> Result<Reply> {
+        let Some(node_key) = &self.node_key else {
+            let header = key.map(|key| ("idempotency-key", key));
+            return self.exchange(querier, method, path, body, header, timeout);
+        };
+        let head = RequestHead { method: method.as_str(), path, token: &self.token };
+        let signed = || {
+            let challenge = self.exchange(querier, Method::GET, CHALLENGE, &[], None, timeout)?;
+            let challenge = challenge.success()?.json()?;
+            let signature = RequestSignature::new(node_key, challenge, head, body).to_string();
+            let header = Some((SIGNATURE_HEADER, &*signature));
+            self.exchange(querier, method.clone(), path, body, header, timeout)
+        };
+        // A challenge goes stale if the querier restarts, or this host sleeps, before it is used.
+        match signed()? {
+            Reply { status: 412, .. } => signed(),
+            reply => Ok(reply),
+        }
+    }
+
+    fn exchange(
+        &self,
+        querier: usize,
+        method: Method,
+        path: &str,
+        body: &[u8],
+        header: Option<(&str, &str)>,
+        timeout: Duration,
+    ) -> Result<Reply> {
+        let url = &self.urls[querier];
+        let mut request = Request::builder()
+            .method(method)
+            .uri(format!("{url}{path}"))
+            .header("authorization", format!("Bearer {}", self.token))
+            .header("content-type", "application/json");
+        if let Some((name, value)) = header {
+            request = request.header(name, value);
+        }
+        let request = request.body(body).with_context(|| format!("cannot request {url}{path}"))?;
+        let is_download = DOWNLOADS.iter().any(|download| path.starts_with(download))
+            || path.contains("/export?");
+        let exchange = |max_idle_age| {
+            let request = self
+                .http
+                .configure_request(request.clone())
+                .max_idle_age(max_idle_age)
+                .timeout_send_body(Some(timeout))
+                .timeout_recv_response(Some(timeout))
+                .timeout_recv_body(Some(if is_download { DOWNLOAD_TIMEOUT } else { timeout }))
+                .build();
+            let mut response = self.http.run(request)?;
+            let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
+            let is_encrypted = response.body().mime_type() == Some(ENCRYPTED);
+            Ok((response.status().as_u16(), body, is_encrypted))
+        };
+        // A querier that lost power resets its old connections once it is back. Reads and questions
+        // change nothing in the fleet, so they are safe to repeat on a new connection.
+        let may_repeat = request.method() == Method::GET || path == QUERIES;
+        let (status, mut body, is_encrypted) = match exchange(self.http.config().max_idle_age()) {
+            Err(ureq::Error::Io(error)) if may_repeat && was_reset(&error) => {
+                exchange(Duration::ZERO)
+            }
+            outcome => outcome,
+        }
+        .with_context(|| format!("no reply from {url}"))?;
+        if let Some(key) = self.node_key.as_ref().filter(|_| is_encrypted) {
+            body = key.decrypt(&body).with_context(|| format!("cannot decrypt {url}'s reply"))?;
+        }
+        Ok(Reply { status, body })
+    }
+}
+
+impl Reply {
+    pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
+        serde_json::from_slice(&self.body).with_context(|| {
+            format!("cannot make sense of a reply with HTTP status {}", self.status)
+        })
+    }
+
+    /// Turns a refusal into an error that gives its reason.
+    pub fn success(self) -> Result<Self> {
+        if (200..300).contains(&self.status) {
+            return Ok(self);
+        }
+        match self.json::<Value>().ok().as_ref().and_then(|body| body["reason"].as_str()) {
+            Some(reason) => bail!("{reason}"),
+            None => bail!("the querier replied with HTTP status {}", self.status),
+        }
+    }
+}
+
+fn question_json(expression: &str, AskOptions { group_by }: &AskOptions) -> Value {
+    json!({ "where": expression, "group_by": group_by })
+}
+
+fn was_reset(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe)
+}
+
+/// The certificates in `ca_cert`, or the public certificate authorities if there is no file.
+pub fn root_certs(ca_cert: Option<&Path>) -> Result<RootCerts> {
+    let Some(path) = ca_cert else { return Ok(RootCerts::WebPki) };
+    let certs: Vec<_> = ureq::tls::parse_pem(&files::read(path)?)
+        .filter_map(|item| match item {
+            Ok(PemItem::Certificate(cert)) => Some(cert),
+            _ => None,
+        })
+        .collect();
+    ensure!(
+        !certs.is_empty(),
+        "{} holds no certificate, as the fleet's ca.pem does",
+        path.display()
+    );
+    Ok(RootCerts::new_with_certs(&certs))
+}

@@ -1,0 +1,77 @@
+//! Who an agent is, as the queriers last told it.
+
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::{AgentId, Credentials, PublicKey, Registry, SecretKey};
+use utoipa::ToSchema;
+
+use crate::enrolment::{AgentApplication, Certificate, Readmission};
+use crate::notice::Notice;
+
+/// Where an agent asks to be taken back, after a restore has forgotten it.
+pub const READMISSION: &str = "/v1/readmissions/hosts";
+
+/// What the querier gives an agent that enrols or checks in.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Identity {
+    pub host: String,
+    pub store: String,
+    pub region: String,
+    pub credentials: Credentials,
+    /// An agent enrolled by the first release has no certificate until it checks in.
+    pub certificate: Option<Certificate>,
+    /// The agent's own key. Earlier releases left it out.
+    pub key: Option<PublicKey>,
+}
+
+/// The reply to an agent's check-in.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct CheckIn {
+    /// The same form as at enrolment. It changes if the host was moved or renamed, or the registry
+    /// restored.
+    #[schema(value_type = Object)]
+    pub identity: Identity,
+    /// The fleet's check-in period.
+    pub period_s: u32,
+    /// False if this querier cannot pass the check-in on to the others, so that it does not count.
+    pub recorded: bool,
+    /// When to check in again, if not just by routine: for an agent that is unlinked, or whose store
+    /// config is newer than this querier's.
+    pub again_in_s: Option<u32>,
+    /// The fleet's size, by which agents spread their fetches of new keys.
+    pub registered: u32,
+    /// The host's latest notice, from which an agent learns that another has started with its key.
+    pub latest_notice: Option<Notice>,
+}
+
+impl Identity {
+    /// `accepted` are the fleet keys that the registry accepts, oldest first.
+    pub fn of(agent: AgentId, registry: &Registry, accepted: &[SecretKey]) -> Self {
+        let (entry, fleet) = (&registry.agents[agent.index()], &accepted[0]);
+        let (host, region) = (entry.host.clone(), entry.region.clone());
+        let store = registry.stores[entry.store.index()].name.clone();
+        let terms = AgentApplication::terms_for(&entry.key, &host, &store, &region);
+        let certificate = Some(Certificate::new(fleet, entry.since, &terms));
+        let newer_keys = accepted.get(1).map(|newer| registry.agent_keys(newer, agent));
+        let credentials = Credentials { newer_keys, ..registry.credentials(fleet, agent) };
+        Self { host, store, region, credentials, certificate, key: Some(entry.key) }
+    }
+
+    pub fn version(&self) -> u32 {
+        self.credentials.store_config.version
+    }
+
+    /// Whether the two identities differ only in what a running agent can adopt: its store config
+    /// and its keys.
+    pub fn is_same_agent(&self, other: &Self) -> bool {
+        let essence = |Self { host, store, region, credentials: it, .. }: &Self| {
+            ([host, store, region].map(String::clone), it.agent, it.store_config.store, it.seat)
+        };
+        essence(self) == essence(other)
+    }
+
+    pub fn readmission(&self, key: &SecretKey) -> Option<Readmission<AgentApplication>> {
+        let Self { host, store, region, certificate, .. } = self.clone();
+        let application = AgentApplication::new(key, host, store, region);
+        Some(Readmission { application, certificate: certificate? })
+    }
+}

@@ -1,0 +1,45 @@
+//! Published indicators, and the list of them that agents fetch.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tallyproof_indicators::Delta;
+use tallyproof_registry::Signature;
+use utoipa::ToSchema;
+
+/// An indicator without its definition, which can be long.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[schema(as = Indicator)]
+pub struct Published {
+    pub name: String,
+    pub description: String,
+    /// A question that matches the hosts on which the indicator was found, and fails on those not
+    /// yet scanned.
+    #[serde(rename = "where")]
+    pub expression: String,
+    /// The names of its YARA rules.
+    pub rules: Vec<String>,
+    pub hash_count: usize,
+    pub path_count: usize,
+    pub bytes: usize,
+    /// BLAKE3 of its definition, as in the audit log.
+    pub digest: String,
+    pub published: Act,
+    pub withdrawn: Option<Act>,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Act {
+    pub by: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub at: Timestamp,
+    /// The version of the indicator list that this action created.
+    pub version: u32,
+}
+
+/// The reply to an agent that is behind. It travels as postcard.
+#[derive(Serialize, Deserialize)]
+pub struct SignedDelta {
+    pub delta: Delta,
+    /// The fleet key's signature on the list that results from applying the delta.
+    pub signature: Signature,
+}

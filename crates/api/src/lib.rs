@@ -1,0 +1,17 @@
+//! The queriers' HTTPS API as its callers see it: what is sent and received, and a blocking client.
+//!
+//! A type is here if a caller written in Rust needs it. The routes are in `tallyproof-querier`.
+
+pub mod client;
+pub mod clones;
+pub mod enrolment;
+pub mod hosts;
+pub mod identity;
+pub mod indicators;
+pub mod keys;
+pub mod monitor;
+pub mod notice;
+pub mod outages;
+pub mod signed_request;
+pub mod tls;
+pub mod token;

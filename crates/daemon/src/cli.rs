@@ -1,0 +1,96 @@
+//! The command-line options that `tallyproof` and `tallyproof-agent` share.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Args;
+use tallyproof_api::client::{Client, ClientConfig};
+
+use crate::logging;
+
+/// Each role has a directory of its own name under these.
+const CONFIG_ROOT: &str = "/etc/tallyproof";
+const DATA_ROOT: &str = "/var/lib/tallyproof";
+
+/// How a command finds the queriers.
+#[derive(Args)]
+pub struct Connection {
+    /// A client.toml [default: ~/.config/tallyproof/client.toml]. TALLYPROOF_URL, TALLYPROOF_TOKEN
+    /// and TALLYPROOF_CA_CERT override it
+    #[arg(long, global = true, value_name = "FILE", env = "TALLYPROOF_CONFIG")]
+    config: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Service {
+    /// The service's config file [default: /etc/tallyproof/ROLE/ROLE.toml]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Log one JSON object a line. TALLYPROOF_LOG sets the level
+    #[arg(long, env = "TALLYPROOF_LOG_JSON", value_parser = clap::builder::BoolishValueParser::new())]
+    log_json: bool,
+}
+
+impl Connection {
+    pub fn client(&self) -> Result<Client> {
+        Client::new(&self.fleet()?)
+    }
+
+    pub fn fleet(&self) -> Result<ClientConfig> {
+        ClientConfig::discover(self.config.as_deref())
+    }
+}
+
+impl Service {
+    /// Starts logging, and returns the path of the config.
+    pub fn start(self, role: &str) -> PathBuf {
+        logging::init(self.log_json);
+        self.config.unwrap_or_else(|| default_config(role))
+    }
+}
+
+/// Where a node that enrols keeps its files.
+#[derive(Args)]
+pub struct Enrolling {
+    /// The directory for the key and config [default: /etc/tallyproof/ROLE]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
+    /// The directory for the service's data [default: /var/lib/tallyproof/ROLE, or DIR/data with
+    /// --dir]
+    #[arg(long, global = true, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Enrolling {
+    /// Calls `enrol` with the two directories and the fleet. It returns the path of the config, and
+    /// this then tells the user to start the service with `command`.
+    pub fn run(
+        self,
+        role: &str,
+        command: &str,
+        enrol: impl FnOnce(&Path, &Path, &ClientConfig) -> Result<PathBuf>,
+    ) -> Result<()> {
+        let fleet = self.connection.fleet()?;
+        let data_dir = (self.data_dir.or_else(|| self.dir.as_ref().map(|dir| dir.join("data"))))
+            .unwrap_or_else(|| Path::new(DATA_ROOT).join(role));
+        let dir = self.dir.unwrap_or_else(|| Path::new(CONFIG_ROOT).join(role));
+        let config = enrol(&dir, &data_dir, &fleet)?;
+        println!("Enrolled. Start or restart it now: {command} --config {}", config.display());
+        Ok(())
+    }
+}
+
+pub fn default_config(role: &str) -> PathBuf {
+    Path::new(CONFIG_ROOT).join(role).join(format!("{role}.toml"))
+}
+
+/// Prints the error, if there is one.
+pub fn exit_code(outcome: Result<ExitCode>) -> ExitCode {
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

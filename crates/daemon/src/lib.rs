@@ -1,0 +1,8 @@
+//! What the agent's and the relay's services share: options, logs, signals, enrolment, and requests
+//! to the queriers that do not stall their one thread.
+
+pub mod background_fetch;
+pub mod cli;
+pub mod enrol;
+pub mod logging;
+pub mod stop;

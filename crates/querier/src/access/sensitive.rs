@@ -1,0 +1,119 @@
+//! Facts whose values only some may see.
+//!
+//! A value leaves its host only as a group. So an answer is sensitive if its `group_by` reads a
+//! sensitive fact. That is judged at each reading and is not saved, so marking a fact also covers
+//! the answers from before.
+
+use std::collections::BTreeSet;
+
+use serde::Deserialize;
+use serde_json::{Map, Value};
+use tallyproof_api::token::Token;
+use tallyproof_ledger::{Ledger, Scan};
+use tallyproof_question::{Host, Question};
+
+use crate::{Refusal, ledger_deadline, tables};
+
+/// By path, whether it is sensitive. A row is `false` only to override one of the defaults.
+const MARKS: &str = "sensitive-facts";
+const DEFAULTS: [&str; 3] = ["processes.command", "osquery.*.cmdline", "osquery.*.command"];
+const MAX_MARKS: usize = 256;
+const MAX_PATH_BYTES: usize = 256;
+
+/// The paths that a caller may not see.
+pub struct Hidden(BTreeSet<String>);
+
+/// The sensitive paths, in this querier's copy of the ledger.
+pub fn list(ledger: &Ledger) -> Result<BTreeSet<String>, Refusal> {
+    let mut paths = BTreeSet::from(DEFAULTS.map(String::from));
+    for row in ledger.scan(MARKS, Scan::default())? {
+        match tables::decode(&row)? {
+            true => paths.insert(row.key),
+            false => paths.remove(&row.key),
+        };
+    }
+    Ok(paths)
+}
+
+pub async fn mark(ledger: &Ledger, by: &str, path: &str) -> Result<(), Refusal> {
+    check_path(path)?;
+    ledger.sync(ledger_deadline()).await?;
+    if list(ledger)?.iter().filter(|other| *other != path).count() >= MAX_MARKS {
+        return Err(Refusal::conflict(format!("{MAX_MARKS} facts are sensitive: unmark some")));
+    }
+    let change = tables::audited(by, "fact.mark", path).put(MARKS, path, tables::encode(&true));
+    tables::commit(ledger, change, "try again").await
+}
+
+pub async fn unmark(ledger: &Ledger, by: &str, path: &str) -> Result<(), Refusal> {
+    ledger.sync(ledger_deadline()).await?;
+    if !list(ledger)?.contains(path) {
+        return Err(Refusal::not_found("no fact is marked as sensitive under exactly this path"));
+    }
+    let change = tables::audited(by, "fact.unmark", path);
+    let change = match DEFAULTS.contains(&path) {
+        true => change.put(MARKS, path, tables::encode(&false)),
+        false => change.delete(MARKS, path),
+    };
+    tables::commit(ledger, change, "try again").await
+}
+
+/// The `group_by` of an answer or of its evidence, in any version.
+pub fn group_by_of(json: &[u8]) -> Result<Option<String>, Refusal> {
+    #[derive(Deserialize)]
+    struct Grouped {
+        group_by: Option<String>,
+    }
+    Ok(parse::<Grouped>(json)?.group_by)
+}
+
+impl Hidden {
+    pub fn from(ledger: &Ledger, token: &Token) -> Result<Self, Refusal> {
+        if token.may_see_sensitive() { Ok(BTreeSet::new()) } else { list(ledger) }.map(Self)
+    }
+
+    pub fn check(&self, group_by: &str) -> Result<(), Refusal> {
+        // An expression that this release cannot compile might read anything.
+        let question = Question::compile(group_by).ok();
+        match self.0.iter().find(|path| question.as_ref().is_none_or(|it| it.reads(path))) {
+            None => Ok(()),
+            Some(path) => Err(Refusal::forbidden(format!(
+                "`group_by` reads `{path}`, so its groups need the right to see sensitive facts: \
+                 ask an admin"
+            ))),
+        }
+    }
+
+    /// A saved answer for a listing. One that is hidden has a warning in place of its groups.
+    pub fn redact(&self, answer: &[u8]) -> Result<Vec<u8>, Refusal> {
+        let Some(Err(refusal)) = group_by_of(answer)?.map(|it| self.check(&it)) else {
+            return Ok(answer.into());
+        };
+        let mut fields: Map<String, Value> = parse(answer)?;
+        fields.retain(|name, _| !name.contains("groups"));
+        fields.insert("warnings".into(), [refusal.reason].into());
+        Ok(tables::encode(&fields))
+    }
+}
+
+/// Refuses what could never match an expression, since such a mark would protect nothing.
+fn check_path(path: &str) -> Result<(), Refusal> {
+    let is_plain = |c: char| c.is_alphanumeric() || "-_/:@+".contains(c);
+    let is_step = |step: &str| step == "*" || (!step.is_empty() && step.chars().all(is_plain));
+    if path.len() > MAX_PATH_BYTES || !path.split('.').all(is_step) || path.starts_with('*') {
+        return Err(Refusal::bad_request(
+            "give a fact's name and then any members, with `*` for any one and nothing for a \
+             list's items, as in `till.pin` or `osquery.*.cmdline`",
+        ));
+    }
+    if Host::LABELS.contains(&path) {
+        return Err(Refusal::bad_request("every reader sees labels, in the registry"));
+    }
+    Ok(())
+}
+
+fn parse<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Refusal> {
+    // serde's message could quote a value.
+    serde_json::from_slice(json)
+        .map_err(|_| Refusal::unavailable("cannot read a saved answer: upgrade this querier"))
+}

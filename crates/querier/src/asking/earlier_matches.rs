@@ -1,0 +1,74 @@
+//! Keeps the day's memory of earlier matches in the ledger, so that it outlives any querier.
+//!
+//! Relays remember for ever who testified. A querier that has just started reads only the last
+//! saved answers, which at a busy hour cover a few minutes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyproof_ledger::{Change, Scan};
+use tallyproof_protocol::EarlierMatches;
+
+use crate::tables::{self, EARLIER_MATCHES};
+use crate::{Refusal, Service, ledger_deadline, run_blocking};
+
+/// What is newer than this is learned again from the saved answers.
+const SAVE_EVERY: Duration = Duration::from_secs(10);
+
+/// Hands the saved memory to the protocol, and returns it.
+pub async fn restore(service: &Arc<Service>) -> Result<EarlierMatches, Refusal> {
+    let shared = service.clone();
+    let read = move || {
+        let rows = shared.ledger.scan(EARLIER_MATCHES, Scan::default())?;
+        rows.iter().map(tables::unpack).collect::<Result<EarlierMatches, _>>()
+    };
+    let saved = run_blocking(read).await?;
+    let copy = saved.clone();
+    service.overlay.tell(move |querier, _, _| querier.restore_matches(copy)).await;
+    Ok(saved)
+}
+
+/// Has the leader save the questions whose matches have changed, a row for each.
+pub async fn save(service: Arc<Service>) {
+    service.fleet.settled().await;
+    // What the ledger holds, for as long as nobody else can have written to it.
+    let mut saved = None;
+    loop {
+        tokio::time::sleep(SAVE_EVERY).await;
+        let term = service.ledger.status().term;
+        let known = saved.take().filter(|(of, _)| *of == term).map(|(_, it)| it);
+        if service.ledger.is_leader() {
+            match save_changes(&service, known).await {
+                Ok(now) => saved = Some((term, now)),
+                Err(refusal) => tracing::debug!(refusal.reason, "cannot save the earlier matches"),
+            }
+        }
+    }
+}
+
+async fn save_changes(
+    service: &Arc<Service>,
+    known: Option<EarlierMatches>,
+) -> Result<EarlierMatches, Refusal> {
+    let old = match known {
+        Some(old) => old,
+        None => restore(service).await?,
+    };
+    let new = service.overlay.read(|it| it.earlier_matches().clone()).await?;
+    let now = new.clone();
+    let differences = move || {
+        let mut changes = new.changes_since(&old).into_iter().peekable();
+        changes.peek()?;
+        Some(changes.fold(Change::new(), |change, (expression, asked)| {
+            let key = blake3::hash(expression.as_bytes()).to_hex();
+            match asked {
+                Some(asked) => change.put(EARLIER_MATCHES, &key, tables::pack(asked)),
+                None => change.delete(EARLIER_MATCHES, &key),
+            }
+        }))
+    };
+    if let Some(change) = run_blocking(differences).await {
+        service.ledger.change(change, ledger_deadline()).await?;
+    }
+    Ok(now)
+}

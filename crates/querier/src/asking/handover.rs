@@ -1,0 +1,154 @@
+//! The leader gives way to a querier that reaches more of the fleet.
+//!
+//! Every querier pings the top relays, and tells the leader how many stores it has a route to.
+//! Lying relays can at worst make the leadership move every few seconds. They cannot make several
+//! queriers sweep at once.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use tallyproof_ledger::NodeId;
+use tallyproof_protocol::Querier;
+
+use super::sweeper;
+use crate::Service;
+
+const PING_EVERY: Duration = Duration::from_millis(100);
+/// Another querier must be ahead in this many reports in a row. Relays that fail or return for
+/// everyone are noticed by each querier at a slightly different moment.
+const REPORTS_AHEAD: u32 = 4;
+/// An older report is forgotten.
+const REPORT_LASTS: Duration = Duration::from_millis(500);
+/// A querier that has given or taken the lead by a handover does not hand over again for this long.
+const REST: Duration = Duration::from_secs(3);
+/// The longest that questions wait for the next leader. Electing one takes about ten trips between queriers.
+pub const ELECTION_WAIT: Duration = Duration::from_millis(600);
+
+#[derive(Default)]
+pub struct Handover(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    own_stores: usize,
+    /// The queriers that reach more stores than this one.
+    ahead: BTreeMap<NodeId, Report>,
+    gave_at: Option<Instant>,
+    took_at: Option<Instant>,
+    /// When this querier last knew of a leader.
+    led_at: Option<Instant>,
+}
+
+struct Report {
+    stores: usize,
+    in_a_row: u32,
+    at: Instant,
+}
+
+impl Handover {
+    /// Whether this querier has handed over the lead since `then`, or was doing so at that time.
+    pub fn has_given_way_since(&self, then: Instant) -> bool {
+        self.state().gave_at.is_some_and(|at| then < at + ELECTION_WAIT)
+    }
+
+    /// Until when a new leader is worth waiting for.
+    pub fn successor_due(&self) -> Option<Instant> {
+        self.state().led_at.map(|at| at + ELECTION_WAIT)
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("nothing panics while holding this")
+    }
+}
+
+impl State {
+    /// Whether to give way to the querier that sent this report.
+    fn take_report(&mut self, now: Instant, from: NodeId, stores: usize) -> bool {
+        self.ahead.retain(|_, it| it.stores > self.own_stores && now < it.at + REPORT_LASTS);
+        let in_a_row = self.ahead.remove(&from).map_or(0, |it| it.in_a_row) + 1;
+        if stores <= self.own_stores {
+            return false;
+        }
+        let is_best = self.ahead.values().all(|other| other.stores <= stores);
+        self.ahead.insert(from, Report { stores, in_a_row, at: now });
+        let has_rested = self.gave_at.max(self.took_at).is_none_or(|at| at + REST <= now);
+        let gives_way = is_best && in_a_row >= REPORTS_AHEAD && has_rested;
+        if gives_way {
+            self.gave_at = Some(now);
+        }
+        gives_way
+    }
+}
+
+pub async fn ping(service: Arc<Service>) {
+    let leaders = service.ledger.watch_leader();
+    loop {
+        service.overlay.tell(|querier, _, out| querier.ping(out)).await;
+        tokio::time::sleep(PING_EVERY).await;
+        let Ok(stores) = service.overlay.read(Querier::stores_in_reach).await else { return };
+        let mut state = service.handover.state();
+        state.own_stores = stores;
+        state.led_at = leaders.borrow().map(|_| Instant::now()).or(state.led_at);
+    }
+}
+
+/// Reports this querier's reach to the leader. It is a separate task from [`ping`], so that a hung
+/// leader delays no ping.
+pub async fn report(service: Arc<Service>) {
+    service.fleet.settled().await;
+    loop {
+        tokio::time::sleep(PING_EVERY).await;
+        let stores = service.handover.state().own_stores;
+        if service.ledger.status().ready && sweeper::report_reach(&service, stores).await {
+            service.handover.state().took_at = Some(Instant::now());
+        }
+    }
+}
+
+/// Handles a reach report at the leader. Returns whether the lead is handed to the querier `from`.
+pub async fn take_report(service: &Service, from: NodeId, stores: usize) -> bool {
+    let gives_way = service.ledger.is_leader()
+        && service.handover.state().take_report(Instant::now(), from, stores);
+    if gives_way {
+        let own_stores = service.handover.state().own_stores;
+        tracing::warn!(
+            to = from,
+            stores,
+            own_stores,
+            "another querier reaches more, and will lead"
+        );
+        service.ledger.hand_over(from).await;
+        service.overlay.tell(|querier, now, _| querier.cut_short(now)).await;
+    }
+    gives_way
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// At which ticks a leader that reaches 5 stores gives way, and to whom.
+    fn handovers(ticks: u32, stores: impl Fn(u32, NodeId) -> usize) -> Vec<(u32, NodeId)> {
+        let (mut state, start) = (State { own_stores: 5, ..State::default() }, Instant::now());
+        let reports = (0..ticks).flat_map(|tick| (2..=5).map(move |from| (tick, from)));
+        let gives_way = |&(tick, from): &_| {
+            state.take_report(start + PING_EVERY * tick, from, stores(tick, from))
+        };
+        reports.filter(gives_way).collect()
+    }
+
+    #[test]
+    fn the_leader_gives_way_to_the_querier_that_reaches_most() {
+        assert_eq!(handovers(10, |_, from| if from == 4 { 9 } else { 7 }), [(3, 4)]);
+    }
+
+    #[test]
+    fn a_querier_that_is_ahead_only_briefly_is_not_given_the_lead() {
+        assert_eq!(handovers(100, |tick, _| if tick % 4 == 0 { 5 } else { 9 }), []);
+    }
+
+    #[test]
+    fn a_querier_gives_way_at_most_once_in_three_seconds() {
+        assert_eq!(handovers(70, |_, _| 9), [(3, 2), (33, 2), (63, 2)]);
+    }
+}

@@ -1,0 +1,7 @@
+//! From a question to its saved answer: admit it, have the leader sweep the fleet, and save.
+
+pub mod admission;
+pub mod earlier_matches;
+pub mod handover;
+pub mod pipeline;
+pub mod sweeper;

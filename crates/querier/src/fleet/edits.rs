@@ -1,0 +1,249 @@
+//! Edits to the registry wait in the ledger, and its leader turns them into versions in batches.
+//!
+//! Every relay has to fetch every version, so a large fleet gets at most one in ten seconds,
+//! however many hosts come and go.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tallyproof_ledger::{Change, Row, Scan};
+use tallyproof_registry::{AgentId, Edit, PublicKey, Registry};
+
+use super::enrolment_request::{EnrolmentRequest, EnrolmentState};
+use super::registry::LoadedRegistry;
+use super::{history, keys, restore};
+use crate::tables::{self, AMENDMENTS, PENDING};
+use crate::{Refusal, Service, ledger_deadline, run_blocking, run_queued};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// The time between versions, for each relay that must fetch them.
+const PACE_PER_RELAY: Duration = Duration::from_micros(3300);
+/// The time between versions, for each agent, since every querier copies the registry to make a
+/// version.
+const PACE_PER_AGENT: Duration = Duration::from_micros(20);
+/// The least time between versions. Version numbers are Unix seconds, and must not run ahead of the
+/// clock.
+const LEAST_PACE: Duration = Duration::from_secs(1);
+const MAX_EDITS_PER_VERSION: usize = 10_000;
+
+#[derive(Serialize, Deserialize)]
+pub struct Pending {
+    pub edit: Edit,
+    /// `by`, `action` and `subject` go to the audit log when the edit is applied.
+    pub by: String,
+    pub action: String,
+    pub subject: String,
+}
+
+/// Whether a whole version's worth of edits is already waiting.
+#[derive(Default)]
+pub struct Backlog(AtomicBool);
+
+/// What is known of one host, relay, store or other subject of edits. A subject can have only one
+/// pending edit.
+pub struct Subject {
+    key: String,
+    pub pending: Option<Edit>,
+    /// A registry that includes every edit to the subject that is no longer pending.
+    pub registry: Arc<Registry>,
+    /// If the subject is a host, every agent that has had its name, oldest first.
+    pub agents: Vec<AgentId>,
+}
+
+impl Subject {
+    pub async fn look_up(service: &Arc<Service>, kind: &str, name: &str) -> Result<Self, Refusal> {
+        let key = pending_key(kind, name);
+        // Most requests are repeats of a pending edit. Those are answered from the local copy,
+        // without syncing with the leader.
+        if !service.ledger.status().ready || service.ledger.get(PENDING, &key)?.is_none() {
+            service.ledger.sync(ledger_deadline()).await?;
+        }
+        // Read the pending edit before the registry, so that an edit being applied right now
+        // appears in at least one of them.
+        let pending = tables::get(&service.ledger, PENDING, &key)?.map(|row: Pending| row.edit);
+        let registry = current(service).await;
+        let agents = match kind {
+            "host" => {
+                let (service, registry, host) =
+                    (service.clone(), registry.clone(), name.to_owned());
+                run_queued(move || service.fleet.agents_named(&registry, &host)).await
+            }
+            _ => Vec::new(),
+        };
+        Ok(Self { key, pending, registry, agents })
+    }
+
+    /// Saves an edit for the next version, unless another is waiting. The caller's client repeats
+    /// its request until it sees the outcome, so losing that race is no error.
+    pub async fn submit(&self, service: &Service, pending: Pending) -> Result<(), Refusal> {
+        if self.pending.is_some() {
+            return Ok(());
+        }
+        // Refuse only enrolments during a backlog, so that a flood of them cannot block a
+        // revocation.
+        let joins = matches!(pending.edit, Edit::AddAgent { .. } | Edit::AddRelay { .. });
+        if joins && service.backlog.0.load(Ordering::Relaxed) {
+            let reason = "many hosts are waiting to enrol: try again in a few seconds";
+            return Err(Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason));
+        }
+        service.ledger.change(self.change(&pending), ledger_deadline()).await?;
+        Ok(())
+    }
+
+    /// A ledger change that saves the edit, and conflicts if the subject already has a pending
+    /// edit.
+    pub fn change(&self, pending: &Pending) -> Change {
+        let change = Change::new().expect(PENDING, &self.key, None);
+        change.put(PENDING, &self.key, tables::encode(pending))
+    }
+}
+
+pub fn pending_key(kind: &str, name: &str) -> String {
+    format!("{kind}/{name}")
+}
+
+/// The registry with every amendment that this querier's ledger has.
+pub async fn current(service: &Service) -> Arc<Registry> {
+    let revision = *service.ledger.watch(AMENDMENTS).borrow();
+    service.fleet.reflecting(revision).await
+}
+
+/// Turns pending edits into registry versions. Any querier could do this safely, but only the
+/// leader does, to avoid wasted work.
+pub async fn publish(service: Arc<Service>) {
+    service.fleet.settled().await;
+    let revisions = service.ledger.watch(PENDING);
+    let mut empty_at = None;
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let revision = *revisions.borrow();
+        if empty_at == Some(revision) {
+            continue;
+        }
+        let scan = Scan { limit: MAX_EDITS_PER_VERSION, ..Scan::default() };
+        let ledger = service.ledger.clone();
+        let Ok(rows) = run_blocking(move || ledger.scan(PENDING, scan)).await else { continue };
+        service.backlog.0.store(rows.len() == MAX_EDITS_PER_VERSION, Ordering::Relaxed);
+        if rows.is_empty() {
+            empty_at = Some(revision);
+        } else if service.leader() == Some(&service.config.name)
+            && Instant::now() >= next_version_due(&service)
+            && let Err(refusal) = make_version(&service, rows).await
+        {
+            tracing::warn!(refusal.reason, "cannot amend the registry yet");
+        }
+    }
+}
+
+fn next_version_due(service: &Service) -> Instant {
+    let newest = service.fleet.newest();
+    let relays = newest.registry.serving().count() as u32;
+    newest.arrived
+        + (PACE_PER_RELAY * relays).max(PACE_PER_AGENT * newest.registered).max(LEAST_PACE)
+}
+
+async fn make_version(service: &Arc<Service>, rows: Vec<Row>) -> Result<(), Refusal> {
+    current(service).await;
+    let (loaded, shared) = (service.fleet.newest(), service.clone());
+    let change = run_blocking(move || plan(&shared, &loaded, &rows)).await?;
+    // After a conflict the rows are still there, or another querier has dealt with them.
+    service.ledger.change(change, ledger_deadline()).await?;
+    Ok(())
+}
+
+fn plan(service: &Service, loaded: &LoadedRegistry, rows: &[Row]) -> Result<Change, Refusal> {
+    let registry = &*loaded.registry;
+    let mut change = history::expect_newest(&service.ledger, registry)?;
+    let mut waiting = Vec::new();
+    for row in rows {
+        change = change.expect(PENDING, &row.key, Some(row.revision)).delete(PENDING, &row.key);
+        waiting.push(tables::decode::<Pending>(row)?);
+    }
+    // Revocations go first, so that a host cannot escape one by changing its name.
+    waiting.sort_by_key(|pending| !matches!(pending.edit, Edit::RemoveAgent(_)));
+
+    let mut batch = Batch::default();
+    for Pending { edit, by, action, subject } in waiting {
+        if batch.add(service, loaded, edit) {
+            change = tables::also_audited(change, &by, &action, &subject);
+        }
+    }
+    if batch.edits.is_empty() {
+        return Ok(change);
+    }
+    for edit in &batch.edits {
+        if let Edit::Rotate(step) = edit {
+            change = keys::discard_unused(change, registry, *step);
+        }
+    }
+    let amendment = registry.amendment_from(restore::least_version(), &batch.edits);
+    Ok(history::append(change, registry, &amendment))
+}
+
+/// The edits that go into one version.
+#[derive(Default)]
+struct Batch {
+    edits: Vec<Edit>,
+    /// The keys of the agents that these edits add or remove.
+    keys: HashSet<PublicKey>,
+    /// The region of each store to which these edits add a host.
+    regions: HashMap<String, String>,
+}
+
+impl Batch {
+    /// Returns false for an edit that is dropped. Its client will ask again, and be told why.
+    fn add(&mut self, service: &Service, loaded: &LoadedRegistry, edit: Edit) -> bool {
+        let registry = &*loaded.registry;
+        let Edit::AddAgent { host, store, region, key } = edit else {
+            let applies = still_applies(registry, &edit);
+            if applies && let Edit::RemoveAgent(id) = edit {
+                self.keys.insert(registry.agents[id.index()].key);
+            }
+            self.edits.extend(applies.then_some(edit));
+            return applies;
+        };
+        let enrolment_request = EnrolmentRequest { host, store, region: Some(region), key };
+        let Ok(EnrolmentState::New { region, replaces }) =
+            enrolment_request.state(&service.fleet, loaded)
+        else {
+            return false;
+        };
+        let EnrolmentRequest { host, store, .. } = enrolment_request;
+        let agreed = self.regions.entry(store.clone()).or_insert_with(|| region.clone());
+        if *agreed != region || !self.keys.insert(key) {
+            return false;
+        }
+        self.edits.extend(replaces.map(Edit::RemoveAgent));
+        self.edits.push(Edit::AddAgent { host, store, region, key });
+        true
+    }
+}
+
+/// Checks an edit again, since another edit may have been applied after it was submitted.
+fn still_applies(registry: &Registry, edit: &Edit) -> bool {
+    match edit {
+        Edit::AddAgent { .. } | Edit::Renew => true,
+        Edit::MoveStore(store, relays) => {
+            let lowest = registry.lowest_relays();
+            registry.stores[store.index()].relays != *relays
+                && relays.iter().all(|relay| lowest.contains(relay))
+        }
+        Edit::Rotate(step) => registry.keys().allow(*step),
+        Edit::UseLan(store, lan) => registry.without_lan.contains(store) == *lan,
+        Edit::Configure(settings) => registry.settings != *settings,
+        Edit::RemoveAgent(id) => registry.agents.get(id.index()).is_some_and(|a| a.until.is_none()),
+        Edit::AddRelay { name, .. } => registry.relays.iter().all(|relay| relay.name != *name),
+        Edit::RemoveRelay(id) => {
+            registry.relays.get(id.index()).is_some_and(|relay| !relay.removed)
+        }
+        Edit::PlaceRelay(id) => {
+            registry.serving().any(|(it, relay)| it == *id && relay.is_waiting())
+        }
+        Edit::MoveRelay(id, address) => registry.relays[id.index()].address != *address,
+        Edit::MoveQuerier(id, address) => registry.queriers[id.index()].address != *address,
+    }
+}

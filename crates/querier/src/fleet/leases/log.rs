@@ -1,0 +1,113 @@
+//! The ledger's table of notices: a log of batches, so that a querier reads only what is new.
+
+use serde::{Deserialize, Serialize};
+use tallyproof_ledger::{Change, Row};
+
+use super::table::{Entry, Table};
+use crate::Refusal;
+use crate::tables::NOTICES;
+
+/// A row this old is rewritten without its superseded entries. So the log holds one entry for each
+/// host, and an hour's notices.
+const COMPACT_AFTER_S: i64 = 3600;
+/// About 300 KB, which is small enough not to delay an answer that is saved behind it.
+pub const MAX_ENTRIES_PER_ROW: usize = 16_384;
+
+#[derive(Serialize, Deserialize)]
+pub struct Batch {
+    written_s: i64,
+    pub entries: Vec<Entry>,
+}
+
+pub fn append(change: Change, entries: Vec<Entry>, now_s: i64) -> Change {
+    change.append(NOTICES, encode(entries, now_s))
+}
+
+pub fn decode(row: &Row) -> Result<Batch, Refusal> {
+    let (mut batch, rest): (Batch, _) = postcard::take_from_bytes(&row.value).map_err(|error| {
+        Refusal::unavailable(format!("cannot read notices ({error}): upgrade this querier"))
+    })?;
+    let runs: Vec<u32> = postcard::from_bytes(rest).unwrap_or_default();
+    batch.entries.iter_mut().zip(runs).for_each(|(entry, run)| entry.run = run);
+    Ok(batch)
+}
+
+/// One step of compaction: rows to delete, and those of their entries that must be written again.
+#[derive(Default)]
+pub struct Compaction {
+    keys: Vec<String>,
+    kept: Vec<Entry>,
+}
+
+impl Compaction {
+    /// `oldest` are the first rows of the log.
+    pub fn plan(oldest: &[Row], table: &Table, now_s: i64) -> Result<Self, Refusal> {
+        let mut plan = Self::default();
+        for row in oldest {
+            let Batch { written_s, mut entries } = decode(row)?;
+            entries.retain(|entry| !table.is_superseded(entry));
+            let is_full = plan.kept.len() + entries.len() > MAX_ENTRIES_PER_ROW;
+            // The age is an absolute value, so that a row from a querier whose clock was ahead does
+            // not block compaction.
+            if (now_s - written_s).abs() < COMPACT_AFTER_S || (is_full && !plan.keys.is_empty()) {
+                break;
+            }
+            plan.keys.push(row.key.clone());
+            plan.kept.extend(entries);
+        }
+        Ok(plan)
+    }
+
+    pub fn into_change(self, now_s: i64) -> Option<Change> {
+        let deletes = self.keys.iter().fold(Change::new(), |all, key| all.delete(NOTICES, key));
+        match (self.keys.is_empty(), self.kept.is_empty()) {
+            (true, _) => None,
+            (false, true) => Some(deletes),
+            (false, false) => Some(append(deletes, self.kept, now_s)),
+        }
+    }
+}
+
+/// The runs follow the batch, since rows from earlier releases have none.
+fn encode(entries: Vec<Entry>, written_s: i64) -> Vec<u8> {
+    let runs: Vec<_> = entries.iter().map(|entry| entry.run).collect();
+    postcard::to_stdvec(&(Batch { written_s, entries }, runs)).expect("a batch always encodes")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use tallyproof_registry::AgentId;
+
+    use super::*;
+
+    #[test]
+    fn compaction_drops_only_superseded_entries_of_old_rows() {
+        let entry = |agent, serial| Entry {
+            agent: AgentId(agent),
+            serial,
+            at_s: 0,
+            lease_s: 9,
+            run: agent,
+        };
+        let row = |key: &str, written_s, entries| Row {
+            key: key.into(),
+            value: encode(entries, written_s).into(),
+            revision: 1,
+        };
+        let rows = [
+            row("a", 0, vec![entry(0, 1), entry(1, 1)]),
+            row("b", 1, vec![entry(2, 1)]),
+            row("c", 4000, vec![entry(0, 2)]),
+        ];
+        // The table has no entry for agent 2, and compaction must keep that agent's entry anyway.
+        let mut table = Table::default();
+        [entry(1, 1), entry(0, 2)].into_iter().for_each(|e| table.merge(e, Instant::now()));
+
+        let plan = Compaction::plan(&rows, &table, 4001).unwrap();
+        assert_eq!(plan.keys, ["a", "b"]);
+        assert_eq!(plan.kept, [entry(1, 1), entry(2, 1)]);
+        assert!(Compaction::plan(&rows, &table, 60).unwrap().into_change(60).is_none());
+    }
+}

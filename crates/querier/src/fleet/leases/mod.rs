@@ -1,0 +1,184 @@
+//! Which hosts are switched off. A host's notice that it is going off is a lease, which ends when it
+//! expires, when the host gives notice that it is on, or when a receipt is heard from it.
+
+mod log;
+mod table;
+mod writer;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use jiff::Timestamp;
+use tallyproof_api::notice::Notice;
+use tallyproof_ledger::{Revision, Scan};
+use tallyproof_registry::AgentId;
+use tokio::sync::{mpsc, oneshot, watch};
+
+pub use self::table::Entry;
+use self::table::Table;
+use self::writer::Request;
+pub use self::writer::{compact, write};
+use crate::tables::NOTICES;
+use crate::{Refusal, Service, run_blocking};
+
+/// The list of switched-off hosts is rebuilt at most this often, since rebuilding visits every
+/// host.
+const PUBLISH_EVERY: Duration = Duration::from_millis(250);
+const ROWS_AT_ONCE: usize = 256;
+
+pub struct Leases {
+    table: Mutex<Table>,
+    reader: tokio::sync::Mutex<Reader>,
+    switched_off: watch::Sender<Arc<Vec<AgentId>>>,
+    requests: mpsc::Sender<Request>,
+}
+
+/// What became of a notice.
+pub struct Outcome {
+    /// Whether the notice was accepted. It is refused only for having the wrong serial.
+    pub taken: bool,
+    pub next_serial: u32,
+}
+
+/// How far the log has been read, and what the published list was made from.
+#[derive(Default)]
+struct Reader {
+    last_key: Option<String>,
+    revision: Revision,
+    /// The log's revision and the registry's version.
+    published: Option<(Revision, u32)>,
+    next_expiry_s: i64,
+}
+
+impl Leases {
+    /// Also returns the inbox for [`write`].
+    pub fn new() -> (Self, mpsc::Receiver<Request>) {
+        let (requests, inbox) = mpsc::channel(writer::MAX_WAITING);
+        let (table, reader, switched_off) = Default::default();
+        (Self { table, reader, switched_off, requests }, inbox)
+    }
+
+    /// The registered hosts whose lease is in force, in order of ID. It is complete before this
+    /// querier takes its first question.
+    pub fn switched_off(&self) -> watch::Receiver<Arc<Vec<AgentId>>> {
+        self.switched_off.subscribe()
+    }
+
+    /// Ends the leases of `agents`, whose receipts came in a sweep that began at `sweep_began`. A
+    /// notice that reached this querier after that time stays in force. This never blocks, so any
+    /// thread may call it. If the ledger is unreachable nothing happens, and a later sweep reports
+    /// the hosts again.
+    pub fn heard(&self, agents: Vec<AgentId>, sweep_began: Instant) {
+        if !agents.is_empty() {
+            self.requests.try_send(Request::Heard { agents, sweep_began }).ok();
+        }
+    }
+
+    /// Saves a notice whose signature has been checked, if it has the next serial.
+    pub async fn submit(&self, agent: AgentId, notice: Notice) -> Result<Outcome, Refusal> {
+        let next_serial = self.table().next_serial(agent);
+        // Serials only grow, so even a stale copy of the log is enough to refuse a lower one.
+        if notice.serial < next_serial {
+            return Ok(Outcome { taken: false, next_serial });
+        }
+        let (reply, outcome) = oneshot::channel();
+        let busy =
+            || Refusal::unavailable("too many notices are waiting here: try another querier");
+        self.requests.try_send(Request::Notice { agent, notice, reply }).map_err(|_| busy())?;
+        outcome.await.map_err(|_| busy())?
+    }
+
+    /// The host's latest notice, or the end of its latest lease.
+    pub fn latest(&self, agent: AgentId) -> Option<Entry> {
+        self.table().get(agent)
+    }
+
+    fn table(&self) -> MutexGuard<'_, Table> {
+        self.table.lock().expect("nothing panics while holding the leases")
+    }
+}
+
+/// Keeps the published list in step with the ledger, the registry and the clock.
+pub async fn follow(service: Arc<Service>) {
+    loop {
+        if let Err(refusal) = refresh(&service).await {
+            tracing::debug!(refusal.reason, "cannot read the notices");
+        }
+        tokio::time::sleep(PUBLISH_EVERY).await;
+    }
+}
+
+/// Like [`refresh`], but retries until the log can be read.
+pub async fn catch_up(service: &Arc<Service>) {
+    while let Err(refusal) = refresh(service).await {
+        tracing::warn!(refusal.reason, "cannot read the notices");
+        tokio::time::sleep(PUBLISH_EVERY * 4).await;
+    }
+}
+
+/// Updates the list of switched-off hosts from this querier's copy of the ledger.
+pub async fn refresh(service: &Arc<Service>) -> Result<(), Refusal> {
+    // Leases must expire even while the log cannot be read.
+    let read = read_new(service).await;
+    let mut reader = service.leases.reader.lock().await;
+    let (registry, now_s) = (service.fleet.registry(), now_s());
+    let version = service.fleet.in_force().unwrap_or(registry.version);
+    let sources = Some((reader.revision, version));
+    if reader.published == sources && now_s < reader.next_expiry_s {
+        return read;
+    }
+    let shared = service.clone();
+    let list = move || {
+        let (mut agents, mut next_expiry_s) = (Vec::new(), i64::MAX);
+        for lease in shared.leases.table().in_force(now_s) {
+            agents.push(lease.agent);
+            next_expiry_s = next_expiry_s.min(lease.ends_s());
+        }
+        agents.retain(|id| registry.agents.get(id.index()).is_some_and(|a| a.counts_in(version)));
+        (Arc::new(agents), next_expiry_s)
+    };
+    let (agents, next_expiry_s) = run_blocking(list).await;
+    (reader.published, reader.next_expiry_s) = (sources, next_expiry_s);
+    if *service.leases.switched_off.borrow() != agents {
+        service.leases.switched_off.send_replace(agents);
+    }
+    read
+}
+
+/// Brings [`Leases::latest`] up to date with the leader's log.
+pub async fn sync(service: &Arc<Service>) -> Result<(), Refusal> {
+    service.ledger.sync(crate::ledger_deadline()).await?;
+    read_new(service).await
+}
+
+/// Merges unread rows into the table. Compaction rewrites the entries that it keeps under a new
+/// key, so a querier that never read the deleted rows misses nothing.
+async fn read_new(service: &Arc<Service>) -> Result<(), Refusal> {
+    let mut reader = service.leases.reader.lock().await;
+    let revision = *service.ledger.watch(NOTICES).borrow();
+    while reader.revision != revision {
+        let scan = Scan { after: reader.last_key.clone(), limit: ROWS_AT_ONCE, ..Scan::default() };
+        let service = service.clone();
+        let merge = move || {
+            let rows = service.ledger.scan(NOTICES, scan)?;
+            for row in &rows {
+                let (batch, now) = (log::decode(row)?, Instant::now());
+                let mut table = service.leases.table();
+                batch.entries.into_iter().for_each(|entry| table.merge(entry, now));
+            }
+            Ok::<_, Refusal>(rows)
+        };
+        let mut rows = run_blocking(merge).await?;
+        if rows.len() < ROWS_AT_ONCE {
+            reader.revision = revision;
+        }
+        if let Some(last) = rows.pop() {
+            reader.last_key = Some(last.key);
+        }
+    }
+    Ok(())
+}
+
+fn now_s() -> i64 {
+    Timestamp::now().as_second()
+}

@@ -1,0 +1,137 @@
+//! The latest notice of every host, in memory.
+
+use std::cmp::Reverse;
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+use tallyproof_api::notice::{Notice, Power};
+use tallyproof_registry::AgentId;
+
+/// A host's power state, from a notice or from the end of a lease. The ledger holds it as postcard.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub agent: AgentId,
+    pub serial: u32,
+    /// When the entry was made, in Unix seconds, by the clock of the querier that wrote it.
+    pub at_s: i64,
+    /// How long the host counts as switched off from `at_s`. 0 means that the host is on.
+    pub lease_s: u32,
+    /// The run of the agent that gave the notice. The log keeps these apart: see [`super::log`].
+    #[serde(skip)]
+    pub run: u32,
+}
+
+/// Keeps each host's entry of highest precedence, so neither the order of merging nor duplicates
+/// make a difference. That lets queriers write without a lock, and lets old rows be rewritten.
+#[derive(Default)]
+pub struct Table {
+    /// By agent ID, with when this querier first saw the entry.
+    hosts: Vec<Option<(Entry, Instant)>>,
+}
+
+impl Entry {
+    pub fn is_off_at(&self, now_s: i64) -> bool {
+        self.lease_s > 0 && now_s < self.ends_s()
+    }
+
+    pub fn notice(&self) -> Notice {
+        let power = if self.lease_s > 0 { Power::Off } else { Power::On };
+        Notice { power, serial: self.serial, run: self.run }
+    }
+
+    pub fn ends_s(&self) -> i64 {
+        self.at_s + i64::from(self.lease_s)
+    }
+
+    /// The higher serial wins. Within one serial "on" wins, so a receipt can end a lease without
+    /// affecting a later one. After that the earlier entry wins, so that a copy sent to a second
+    /// querier does not extend the lease. Of equal entries, the first in the log stands.
+    fn precedence(&self) -> impl Ord + use<> {
+        (self.serial, self.lease_s == 0, Reverse((self.at_s, self.lease_s)))
+    }
+}
+
+impl Table {
+    pub fn get(&self, agent: AgentId) -> Option<Entry> {
+        Some(self.hosts.get(agent.index()).copied()??.0)
+    }
+
+    pub fn next_serial(&self, agent: AgentId) -> u32 {
+        self.get(agent).map_or(1, |entry| entry.serial.saturating_add(1))
+    }
+
+    pub fn merge(&mut self, entry: Entry, now: Instant) {
+        let index = entry.agent.index();
+        if index >= self.hosts.len() {
+            self.hosts.resize(index + 1, None);
+        }
+        if self.hosts[index].is_none_or(|(held, _)| held.precedence() < entry.precedence()) {
+            self.hosts[index] = Some((entry, now));
+        }
+    }
+
+    pub fn is_superseded(&self, entry: &Entry) -> bool {
+        self.get(entry.agent)
+            .is_some_and(|held| held != *entry && held.precedence() >= entry.precedence())
+    }
+
+    /// The leases in force, in order of agent ID.
+    pub fn in_force(&self, now_s: i64) -> impl Iterator<Item = &Entry> {
+        self.hosts.iter().flatten().map(|(entry, _)| entry).filter(move |e| e.is_off_at(now_s))
+    }
+
+    /// The entry that ends the lease of an agent that answered a sweep. An agent stops answering
+    /// before it gives notice, so an answer to a sweep that began after the notice arrived shows
+    /// that it has restarted.
+    pub fn ending(&self, agent: AgentId, sweep_began: Instant, now_s: i64) -> Option<Entry> {
+        let (held, seen) = self.hosts.get(agent.index()).copied()??;
+        (held.lease_s > 0 && seen < sweep_began).then_some(Entry {
+            at_s: now_s,
+            lease_s: 0,
+            ..held
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const AGENT: AgentId = AgentId(3);
+
+    fn entry(serial: u32, at_s: i64, lease_s: u32) -> Entry {
+        Entry { agent: AGENT, serial, at_s, lease_s, run: 0 }
+    }
+
+    #[test]
+    fn the_order_of_entries_makes_no_difference() {
+        let entries = [entry(1, 90, 0), entry(2, 10, 60), entry(2, 11, 60), entry(1, 5, 60)];
+        for first in 0..entries.len() {
+            let mut table = Table::default();
+            for entry in entries.iter().cycle().skip(first).take(6) {
+                table.merge(*entry, Instant::now());
+            }
+            assert_eq!(table.get(AGENT), Some(entry(2, 10, 60)));
+            assert_eq!((table.in_force(69).count(), table.in_force(70).count()), (1, 0));
+        }
+    }
+
+    #[test]
+    fn a_receipt_ends_only_a_lease_that_is_older_than_its_sweep() {
+        let (seen, second) = (Instant::now() + Duration::from_secs(9), Duration::from_secs(1));
+        let mut table = Table::default();
+        table.merge(entry(1, 10, 60), seen);
+        // Rewriting a row does not make its notices new.
+        table.merge(entry(1, 10, 60), seen + 2 * second);
+        assert_eq!(table.ending(AGENT, seen - second, 20), None);
+        let ending = table.ending(AGENT, seen + second, 20).unwrap();
+        table.merge(ending, seen + second);
+        assert_eq!((table.in_force(20).count(), table.next_serial(AGENT)), (0, 2));
+
+        table.merge(entry(2, 21, 60), seen + 2 * second);
+        table.merge(ending, seen + 3 * second);
+        assert_eq!(table.in_force(22).count(), 1);
+    }
+}

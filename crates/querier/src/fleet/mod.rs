@@ -1,0 +1,15 @@
+//! Who is in the fleet and who is on: enrolment, check-ins, notices, keys and quarantine.
+
+pub mod clones;
+pub mod edits;
+pub mod enrolment_request;
+pub mod history;
+pub mod keys;
+pub mod leases;
+pub mod new_relays;
+pub mod presence;
+pub mod quarantine;
+pub mod registry;
+pub mod relay_addresses;
+pub mod restore;
+pub mod rollout;

@@ -1,0 +1,39 @@
+//! A relay that has enrolled gets no place in the mesh until it has been seen to work.
+//!
+//! It must have asked a querier for its view over HTTPS, and be answering that querier's pings at
+//! its registered address. So one that never starts, or that a firewall blocks, costs no store a path.
+
+use std::sync::Arc;
+
+use tallyproof_protocol::Querier;
+use tallyproof_registry::{Edit, Registry, RelayId};
+
+use super::edits::{Pending, Subject};
+use crate::{Refusal, Service};
+
+/// The rate at which all waiting relays together ask again.
+const REQUESTS_PER_S: usize = 20;
+
+/// Call it when a relay asks for its view. If the relay is waiting, this returns in how many seconds
+/// it should ask again.
+pub async fn try_out(service: &Arc<Service>, registry: &Registry, relay: RelayId) -> Option<u32> {
+    let entry = registry.relays.get(relay.index()).filter(|entry| entry.is_waiting())?;
+    if let Err(refusal) = place_if_in_reach(service, relay, &entry.name).await {
+        tracing::warn!(relay = entry.name, refusal.reason, "cannot give it a place yet");
+    }
+    let waiting = registry.serving().filter(|(_, entry)| entry.is_waiting()).count();
+    Some(waiting.div_ceil(REQUESTS_PER_S) as u32)
+}
+
+async fn place_if_in_reach(
+    service: &Arc<Service>,
+    relay: RelayId,
+    name: &str,
+) -> Result<(), Refusal> {
+    if !service.overlay.read(Querier::relays_answering_pings).await?.contains(&relay) {
+        return Ok(());
+    }
+    let (edit, by) = (Edit::PlaceRelay(relay), service.config.name.clone());
+    let pending = Pending { edit, by, action: "relay.place".into(), subject: name.into() };
+    Subject::look_up(service, "relay", name).await?.submit(service, pending).await
+}

@@ -1,0 +1,118 @@
+//! Each host's state and when it was last heard, from its receipts, notices and check-ins.
+
+use std::sync::Arc;
+
+use jiff::Timestamp;
+use tallyproof_api::hosts::{HostPresence, HostState};
+use tallyproof_presence::{Silences, State};
+use tallyproof_protocol::LastHeard;
+use tallyproof_registry::{AgentEntry, AgentId};
+
+use super::{lock, refresh};
+use crate::asking::sweeper;
+use crate::{Refusal, Service};
+
+/// What sweeps have heard of one host.
+#[derive(Clone, Copy)]
+struct Swept {
+    last_receipt_at: Option<Timestamp>,
+    /// When the latest sweep that asked it began.
+    asked_at: Timestamp,
+    /// Whether that sweep heard it.
+    heard: bool,
+}
+
+/// What is known of the hosts at one moment.
+pub struct Snapshot {
+    swept: LastHeard,
+    now: Timestamp,
+    silences: Arc<Silences>,
+}
+
+impl Snapshot {
+    pub async fn take(service: &Arc<Service>) -> Result<Self, Refusal> {
+        refresh(service).await?;
+        let (swept, now) = (sweeper::last_heard(service).await?, Timestamp::now());
+        Ok(Self { swept, now, silences: service.presence.silences() })
+    }
+
+    pub fn state(&self, service: &Service, id: AgentId, agent: &AgentEntry) -> HostState {
+        let notice = service.leases.latest(id);
+        if agent.until.is_some() {
+            return HostState::Revoked;
+        }
+        if notice.is_some_and(|notice| notice.is_off_at(self.now.as_second())) {
+            return HostState::SwitchedOff;
+        }
+        let noticed_at = notice.and_then(|notice| timestamp(notice.at_s));
+        let started_at = noticed_at.filter(|_| notice.is_some_and(|notice| notice.lease_s == 0));
+        let (silent_since, heard_at) = match self.swept(id, agent) {
+            Some(Swept { heard: true, asked_at, .. }) => (None, Some(asked_at)),
+            Some(Swept { asked_at, .. }) => (Some(asked_at), None),
+            None => (self.silent_since(id), self.checked_in_at(service, id)),
+        };
+        // A receipt or check-in from before the host's last notice does not show that it is on now.
+        // A notice's time is rounded down to the second, so one from the same second may be earlier.
+        let heard_at = heard_at.filter(|at| timestamp(at.as_second()) > noticed_at);
+        match self.silences.get(id).map(|it| it.state) {
+            _ if started_at.max(heard_at) > silent_since => HostState::On,
+            Some(State::Away) => HostState::Away,
+            Some(State::CutOff) => HostState::CutOff,
+            Some(State::Unheard) | None => HostState::Unheard,
+        }
+    }
+
+    pub fn presence(&self, service: &Service, id: AgentId, agent: &AgentEntry) -> HostPresence {
+        let (state, notice) = (self.state(service, id, agent), service.leases.latest(id));
+        let checked_in_at = self.checked_in_at(service, id);
+        let receipt_at = self.swept(id, agent).and_then(|it| it.last_receipt_at);
+        let last_heard_at = checked_in_at
+            .max(notice.and_then(|notice| timestamp(notice.at_s)))
+            .max(receipt_at.and_then(|at| timestamp(at.as_second())));
+        let lease = notice.filter(|_| state == HostState::SwitchedOff);
+        let is_silent = matches!(state, HostState::Unheard | HostState::CutOff | HostState::Away);
+        HostPresence {
+            state,
+            last_heard_at,
+            checked_in_at,
+            silent_since: self.silent_since(id).filter(|_| is_silent),
+            off_until: lease.and_then(|it| timestamp(it.ends_s())),
+        }
+    }
+
+    fn checked_in_at(&self, service: &Service, id: AgentId) -> Option<Timestamp> {
+        let recent_s = lock(&service.presence.log).check_ins.last_s(id);
+        timestamp(recent_s.max(self.silences.get(id).and_then(|it| it.checked_in_s))?.into())
+    }
+
+    fn silent_since(&self, id: AgentId) -> Option<Timestamp> {
+        timestamp(self.silences.get(id)?.missed_s.into())
+    }
+
+    /// `None` for a host that no sweep has asked, which is judged by its check-ins and notices.
+    fn swept(&self, id: AgentId, agent: &AgentEntry) -> Option<Swept> {
+        let at = |unix_ms: u64| Timestamp::from_millisecond(unix_ms as i64).ok();
+        let asked_at =
+            at(self.swept.swept_at?).filter(|_| agent.counts_in(self.swept.registry_version))?;
+        Some(match self.swept.silent.get(&id) {
+            Some(last) => Swept { last_receipt_at: last.and_then(at), asked_at, heard: false },
+            None => Swept { last_receipt_at: Some(asked_at), asked_at, heard: true },
+        })
+    }
+}
+
+/// The hosts that have been neither heard nor checked in since `cutoff`. Hosts that are switched
+/// off are not expected to do either, and are left out.
+pub fn unseen_since(service: &Service, cutoff: Timestamp) -> Vec<AgentId> {
+    let (silences, cutoff_s) = (service.presence.silences(), cutoff.as_second());
+    let log = lock(&service.presence.log);
+    let unseen = silences.iter().filter(|&(agent, silence)| {
+        i64::from(log.check_ins.last_s(agent).unwrap_or(0).max(silence.last_seen_s())) < cutoff_s
+            && service.leases.latest(agent).is_none_or(|notice| notice.at_s < cutoff_s)
+    });
+    unseen.map(|(agent, _)| agent).collect()
+}
+
+fn timestamp(unix_s: i64) -> Option<Timestamp> {
+    Timestamp::from_second(unix_s).ok()
+}

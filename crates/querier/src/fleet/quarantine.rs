@@ -1,0 +1,124 @@
+//! A relay that is proven to have lied is shut out by every querier, until an admin lifts that.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tallyproof_ledger::Change;
+use tallyproof_sketch::Proof;
+use tokio::sync::mpsc;
+use utoipa::ToSchema;
+
+use crate::tables::{self, QUARANTINE};
+use crate::{Refusal, Service, ledger_deadline, run_blocking};
+
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// Every querier reads the whole list after each change, so proofs that are waiting share one.
+const PROOFS_PER_CHANGE: usize = 512;
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Quarantined {
+    pub relay: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub since: Timestamp,
+    /// The querier that obtained the proof.
+    pub found_by: String,
+    /// The relay's own signed bytes.
+    #[schema(value_type = Object)]
+    pub proof: Proof,
+}
+
+/// A row without its proof, which is long.
+#[derive(Deserialize)]
+pub struct Named {
+    pub relay: String,
+}
+
+/// Saves each proof that this querier obtains, which quarantines the relay.
+pub async fn record(service: Arc<Service>, mut proofs: mpsc::Receiver<Proof>) {
+    let mut waiting = Vec::new();
+    while proofs.recv_many(&mut waiting, PROOFS_PER_CHANGE).await > 0 {
+        let registry = service.fleet.registry();
+        let row = |proof: Proof| {
+            let relay = registry.relays.get(proof.relay().index())?.name.clone();
+            let found_by = service.config.name.clone();
+            Some((proof.relay(), Quarantined { relay, since: tables::now(), found_by, proof }))
+        };
+        let rows: BTreeMap<_, _> = waiting.drain(..).filter_map(row).collect();
+        while let Err(refusal) = impose(&service, rows.values()).await {
+            tracing::debug!(proofs = rows.len(), refusal.reason, "cannot save proofs yet");
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+/// Passes the ledger's quarantine list to the protocol whenever it changes.
+pub async fn enforce(service: Arc<Service>) {
+    let mut revisions = service.ledger.watch(QUARANTINE);
+    loop {
+        revisions.mark_unchanged();
+        let reader = Arc::clone(&service);
+        match run_blocking(move || proofs(&reader)).await {
+            Ok(proofs) => {
+                service.overlay.tell(|querier, _, _| querier.set_quarantine(proofs)).await
+            }
+            Err(_) => {
+                tokio::time::sleep(RETRY_AFTER).await;
+                continue;
+            }
+        }
+        if revisions.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+pub fn names(service: &Service) -> Result<Vec<String>, Refusal> {
+    let rows: Vec<Named> = tables::all(&service.ledger, QUARANTINE)?;
+    Ok(rows.into_iter().map(|row| row.relay).collect())
+}
+
+/// Lifts the quarantine of `only`, or of every relay, and returns the names of those let back in.
+pub async fn lift(service: &Service, by: &str, only: Option<&str>) -> Result<Vec<String>, Refusal> {
+    service.ledger.sync(ledger_deadline()).await?;
+    let mut lifted = names(service)?;
+    lifted.retain(|relay| only.is_none_or(|only| relay == only));
+    if !lifted.is_empty() {
+        let change = lifted.iter().fold(Change::new(), |change, relay| {
+            tables::also_audited(change, by, "quarantine.lift", relay).delete(QUARANTINE, relay)
+        });
+        tables::commit(&service.ledger, change, "try again").await?;
+    }
+    Ok(lifted)
+}
+
+/// Quarantines those of the relays that are not yet, in one change.
+async fn impose(
+    service: &Service,
+    rows: impl Iterator<Item = &Quarantined>,
+) -> Result<(), Refusal> {
+    let (mut change, mut new) = (Change::new(), Vec::new());
+    for row in rows {
+        if service.ledger.get(QUARANTINE, &row.relay)?.is_none() {
+            change = tables::also_audited(change, &row.found_by, "quarantine.impose", &row.relay)
+                .expect(QUARANTINE, &row.relay, None)
+                .put(QUARANTINE, &row.relay, tables::encode(row));
+            new.push(&row.relay);
+        }
+    }
+    if !new.is_empty() {
+        tables::commit(&service.ledger, change, "another querier saved one of them first").await?;
+    }
+    for relay in new {
+        tracing::warn!(relay, "quarantined a relay that signed an invalid report");
+    }
+    Ok(())
+}
+
+fn proofs(service: &Service) -> Result<Vec<Proof>, Refusal> {
+    let rows: Vec<Quarantined> = tables::all(&service.ledger, QUARANTINE)?;
+    Ok(rows.into_iter().map(|row| row.proof).collect())
+}

@@ -1,0 +1,187 @@
+//! The registry, as this querier knows it.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
+
+use bytes::Bytes;
+use tallyproof_api::identity::{CheckIn, Identity};
+use tallyproof_ledger::Revision;
+use tallyproof_registry::{AgentId, PublicKey, Registry, StoreId, TopologyIndex};
+use tokio::sync::watch;
+
+use super::keys::{KeyFiles, Secrets};
+use crate::{Refusal, run_blocking};
+
+/// A relay that is more versions behind than this is sent its whole relay view.
+const TOPOLOGY_INDEXES_KEPT: usize = 16;
+
+pub struct Fleet {
+    /// To sign anything, use [`LoadedRegistry::secrets`], which follow rotations.
+    pub files: KeyFiles,
+    newest: watch::Sender<LoadedRegistry>,
+    /// The version that queries name, which lags while relays fetch the newest. It is `None`
+    /// until this querier has caught up.
+    in_force: watch::Sender<Option<u32>>,
+    hosts: Mutex<HostIndex>,
+    /// The signed document and its version. It is large and rarely wanted, so it is made on demand.
+    document: tokio::sync::Mutex<Option<(u32, Bytes)>>,
+}
+
+/// A version of the registry, and what is worked out from it once.
+#[derive(Clone)]
+pub struct LoadedRegistry {
+    pub registry: Arc<Registry>,
+    pub secrets: Secrets,
+    pub registered: u32,
+    /// Newest first.
+    pub topology_indexes: VecDeque<Arc<TopologyIndex>>,
+    pub arrived: Instant,
+    /// The revision of the ledger's amendments table that this registry includes.
+    pub revision: Revision,
+}
+
+/// Finds agents by host name or key. It is filled when first needed, and never goes stale, because
+/// agents are only appended.
+#[derive(Default)]
+struct HostIndex {
+    indexed: usize,
+    agents: HashMap<String, Vec<AgentId>>,
+    /// Indexed by the key's first 8 bytes, which takes a fifth of the memory that whole keys would.
+    keys: BTreeSet<([u8; 8], AgentId)>,
+}
+
+impl Fleet {
+    pub fn new(files: KeyFiles, registry: Arc<Registry>) -> Self {
+        let secrets = Secrets::of(&files.first_fleet_key);
+        let newest = watch::Sender::new(LoadedRegistry::new(registry, secrets, VecDeque::new()));
+        let (in_force, hosts, document) = Default::default();
+        Self { files, newest, in_force, hosts, document }
+    }
+
+    pub fn registry(&self) -> Arc<Registry> {
+        self.newest.borrow().registry.clone()
+    }
+
+    pub fn newest(&self) -> LoadedRegistry {
+        self.newest.borrow().clone()
+    }
+
+    pub fn set_newest(&self, loaded: LoadedRegistry) {
+        self.newest.send_replace(loaded);
+    }
+
+    /// Waits for the registry to reflect the ledger up to `revision`.
+    pub async fn reflecting(&self, revision: Revision) -> Arc<Registry> {
+        self.newest.subscribe().wait_for(|loaded| loaded.revision >= revision).await.ok();
+        self.registry()
+    }
+
+    pub fn in_force(&self) -> Option<u32> {
+        *self.in_force.borrow()
+    }
+
+    pub fn set_in_force(&self, version: u32) {
+        self.in_force.send_replace(Some(version));
+    }
+
+    /// Resolves once this querier has caught up since it started.
+    pub async fn settled(&self) {
+        self.in_force.subscribe().wait_for(Option::is_some).await.ok();
+    }
+
+    /// Every agent that has enrolled as `host`, oldest first. Only the last can still be enrolled.
+    pub fn agents_named(&self, registry: &Registry, host: &str) -> Vec<AgentId> {
+        let index = self.index(registry);
+        let named = index.agents.get(host).into_iter().flatten().copied();
+        named.filter(|agent| agent.index() < registry.agents.len()).collect()
+    }
+
+    /// The last agent to have enrolled with `key`. If that entry has ended, the key was revoked.
+    pub fn latest_with_key(&self, registry: &Registry, key: &PublicKey) -> Option<AgentId> {
+        let (start, end) = (key_start(key), AgentId(registry.agents.len() as u32));
+        let index = self.index(registry);
+        let mut alike = index.keys.range((start, AgentId(0))..(start, end)).map(|&(_, id)| id);
+        alike.rfind(|id| registry.agents[id.index()].key == *key)
+    }
+
+    fn index(&self, registry: &Registry) -> MutexGuard<'_, HostIndex> {
+        let mut index = self.hosts.lock().expect("nothing panics while holding the index");
+        for (at, agent) in registry.agents.iter().enumerate().skip(index.indexed) {
+            let named = index.agents.entry(agent.host.clone());
+            named.or_insert_with(|| Vec::with_capacity(1)).push(AgentId(at as u32));
+            index.keys.insert((key_start(&agent.key), AgentId(at as u32)));
+            index.indexed = at + 1;
+        }
+        index
+    }
+
+    pub async fn document(&self) -> Bytes {
+        let mut document = self.document.lock().await;
+        let LoadedRegistry { registry, secrets: Secrets { in_force: key, .. }, .. } = self.newest();
+        if let Some((_, json)) = document.as_ref().filter(|(made, _)| *made == registry.version) {
+            return json.clone();
+        }
+        let rendered =
+            run_blocking(move || (registry.version, registry.to_signed_json(&key).into()));
+        document.insert(rendered.await).1.clone()
+    }
+}
+
+fn key_start(key: &PublicKey) -> [u8; 8] {
+    *key.0.0.first_chunk().expect("a key has 32 bytes")
+}
+
+impl LoadedRegistry {
+    /// The region of the store's longest-enrolled host, ignoring `except`.
+    pub fn region_of(&self, store: StoreId, except: Option<AgentId>) -> Option<&str> {
+        let first =
+            self.topology_indexes[0].agents_in(store).iter().find(|&&id| Some(id) != except)?;
+        Some(&self.registry.agents[first.index()].region)
+    }
+
+    /// How many hosts are registered in the store.
+    pub fn size_of(&self, store: StoreId) -> usize {
+        self.topology_indexes[0].agents_in(store).len()
+    }
+
+    /// The agent's identity and secrets. Membership is checked against the same version that the
+    /// secrets come from. Otherwise a host could get the keys that were staged together with its
+    /// revocation.
+    pub fn identity(&self, agent: AgentId) -> Result<Identity, Refusal> {
+        if self.registry.agents[agent.index()].until.is_some() {
+            return Err(Refusal::unauthorized("this host has just been taken out of the fleet"));
+        }
+        Ok(Identity::of(agent, &self.registry, &self.secrets.accepted))
+    }
+
+    /// The reply to a check-in that is not recorded, and needs no sequel.
+    pub fn check_in(&self, agent: AgentId) -> Result<CheckIn, Refusal> {
+        Ok(CheckIn {
+            identity: self.identity(agent)?,
+            period_s: self.registry.settings.check_in_s,
+            recorded: false,
+            again_in_s: None,
+            registered: self.registered,
+            latest_notice: None,
+        })
+    }
+
+    pub fn new(
+        registry: Arc<Registry>,
+        secrets: Secrets,
+        mut topology_indexes: VecDeque<Arc<TopologyIndex>>,
+    ) -> Self {
+        topology_indexes.push_front(Arc::new(TopologyIndex::new(&registry)));
+        topology_indexes.truncate(TOPOLOGY_INDEXES_KEPT);
+        let registered = registry.registered_in(registry.version);
+        Self {
+            registry,
+            secrets,
+            registered,
+            topology_indexes,
+            arrived: Instant::now(),
+            revision: 0,
+        }
+    }
+}

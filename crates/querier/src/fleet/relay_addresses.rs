@@ -1,0 +1,154 @@
+//! Relays that are given by DNS name.
+//!
+//! The leader looks the names up, and a change of address becomes a version of the registry. So there
+//! is one answer for the whole fleet, and no agent or relay depends on a resolver.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyproof_ledger::Scan;
+use tallyproof_registry::{Edit, PublicKey, RelayEntry};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::edits::{Pending, Subject};
+use crate::tables::{self, DNS_NAMES};
+use crate::{Refusal, Service};
+
+const LOOK_EVERY: Duration = Duration::from_secs(10);
+/// The pause between two look-ups, so a pass over 3,000 relays takes 30 s.
+const PACE: Duration = Duration::from_millis(10);
+const LOOKUP_WITHIN: Duration = Duration::from_secs(2);
+/// Each look-up occupies a thread until the resolver replies.
+const LOOKUPS_AT_ONCE: usize = 16;
+
+/// Resolves `HOST:PORT`. If the name has several addresses, `current` is preferred.
+pub async fn resolve(given: &str, current: Option<SocketAddr>) -> Result<SocketAddr, Refusal> {
+    let slow = |_| Refusal::unavailable(format!("looking up {given:?} takes too long"));
+    timeout(LOOKUP_WITHIN, look_up(given, current)).await.map_err(slow)?
+}
+
+/// Records `given` if it is a DNS name, so that the leader keeps resolving it. If it is an IP
+/// address, forgets any earlier name.
+pub async fn record(
+    service: &Service,
+    (relay, key): (&str, &PublicKey),
+    given: &str,
+    by: &str,
+) -> Result<(), Refusal> {
+    let (row, name) = (row_key(relay, key), given.parse::<SocketAddr>().is_err().then_some(given));
+    if tables::get::<String>(&service.ledger, DNS_NAMES, &row)?.as_deref() == name {
+        return Ok(());
+    }
+    let change = tables::audited(by, "relay.address", &format!("{relay} is given as {given}"));
+    let change = match name {
+        Some(name) => change.put(DNS_NAMES, &row, tables::encode(&name)),
+        None => change.delete(DNS_NAMES, &row),
+    };
+    tables::commit(&service.ledger, change, "try again").await
+}
+
+/// Each relay's `HOST:PORT`, if it was given by name.
+pub struct DnsNames(HashMap<String, String>);
+
+impl DnsNames {
+    pub fn read(service: &Service) -> Result<Self, Refusal> {
+        let rows = service.ledger.scan(DNS_NAMES, Scan::default())?;
+        let names = rows.iter().map(|row| Ok((row.key.clone(), tables::decode(row)?)));
+        names.collect::<Result<_, Refusal>>().map(Self)
+    }
+
+    pub fn of(&self, relay: &RelayEntry) -> Option<String> {
+        self.0.get(&row_key(&relay.name, &relay.key)).cloned()
+    }
+}
+
+pub async fn follow(service: Arc<Service>) {
+    service.fleet.settled().await;
+    let mut lookups = JoinSet::new();
+    loop {
+        sleep(LOOK_EVERY).await;
+        let names = service.ledger.is_leader().then(|| DnsNames::read(&service));
+        let Some(Ok(names)) = names else { continue };
+        let named = |(_, relay): (_, &RelayEntry)| Some((relay.clone(), names.of(relay)?));
+        let relays: Vec<_> = service.fleet.registry().serving().filter_map(named).collect();
+        for (relay, name) in relays {
+            if lookups.len() == LOOKUPS_AT_ONCE {
+                lookups.join_next().await;
+            }
+            let service = service.clone();
+            lookups.spawn(async move {
+                if let Err(refusal) = move_if_needed(&service, &relay, &name).await {
+                    tracing::warn!(relay.name, refusal.reason, "it keeps its last address");
+                }
+            });
+            sleep(PACE).await;
+        }
+    }
+}
+
+async fn move_if_needed(
+    service: &Arc<Service>,
+    relay: &RelayEntry,
+    name: &str,
+) -> Result<(), Refusal> {
+    let (old, new) = (relay.address, look_up(name, Some(relay.address)).await?);
+    if new == old {
+        return Ok(());
+    }
+    // A relay's operator controls its DNS name, and must not be able to point every host at the
+    // host's own loopback.
+    if new.is_ipv6() != old.is_ipv6() || new.ip().is_loopback() != old.ip().is_loopback() {
+        return Err(Refusal::conflict(format!("{name} is now {new}, another kind of address")));
+    }
+    let known = Subject::look_up(service, "relay", &relay.name).await?;
+    // The relay may have enrolled again, with another address, during the look-up.
+    let given =
+        tables::get::<String>(&service.ledger, DNS_NAMES, &row_key(&relay.name, &relay.key))?;
+    let id = known.registry.relay_named(&relay.name).filter(|_| given.as_deref() == Some(name));
+    let Some(edit) = id.map(|id| Edit::MoveRelay(id, new)) else { return Ok(()) };
+    let (by, subject) =
+        (service.config.name.clone(), format!("{} from {old} to {new}", relay.name));
+    known.submit(service, Pending { edit, by, action: "relay.move".into(), subject }).await
+}
+
+async fn look_up(given: &str, current: Option<SocketAddr>) -> Result<SocketAddr, Refusal> {
+    let found = tokio::net::lookup_host(given).await.map_err(|error| {
+        Refusal::bad_request(format!("cannot look up {given:?} ({error}): give HOST:PORT"))
+    })?;
+    choose(found, current)
+        .ok_or_else(|| Refusal::bad_request("give the address at which others can reach the relay"))
+}
+
+/// Prefers the `current` address, then its family, and then IPv4.
+fn choose(
+    found: impl Iterator<Item = SocketAddr>,
+    current: Option<SocketAddr>,
+) -> Option<SocketAddr> {
+    let found = found.map(|it| SocketAddr::new(it.ip().to_canonical(), it.port()));
+    let is_ipv6 = current.is_some_and(|it| it.is_ipv6());
+    (found.filter(|it| !it.ip().is_unspecified() && !it.ip().is_multicast() && it.port() != 0))
+        .min_by_key(|&it| (Some(it) != current, it.is_ipv6() != is_ipv6, it))
+}
+
+/// Includes the relay's key, so that an enrolment that loses the race for a name cannot change the
+/// winner's address.
+fn row_key(relay: &str, key: &PublicKey) -> String {
+    format!("{relay}/{}", key.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_with_several_addresses_keeps_the_one_in_use_whatever_their_order() {
+        let all = ["[2001:db8::1]:7", "192.0.2.9:7", "192.0.2.5:7", "0.0.0.0:7"];
+        let [v6, nine, five, nowhere] = all.map(|text| text.parse().unwrap());
+        let chosen = |current| choose([v6, nine, five, nowhere].into_iter(), current);
+        assert_eq!([None, Some(nine), Some(v6)].map(chosen), [five, nine, v6].map(Some));
+        assert_eq!(choose([nowhere].into_iter(), Some(nine)), None);
+    }
+}

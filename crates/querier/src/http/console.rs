@@ -1,0 +1,108 @@
+//! Serves the web console, whose files are in `console/` and are compiled in as they are.
+
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{HeaderName, HeaderValue, Method, header};
+use axum::routing::get;
+use tower_http::cors::CorsLayer;
+
+use crate::config::Peer;
+
+macro_rules! files {
+    ($($name:literal),* $(,)?) => {
+        &[$(($name, include_str!(concat!("../../console/", $name)))),*]
+    };
+}
+
+const FILES: &[(&str, &str)] = files![
+    "index.html",
+    "icon.svg",
+    "css/base.css",
+    "css/answer.css",
+    "css/groups.css",
+    "css/indicators.css",
+    "css/pages.css",
+    "css/monitors.css",
+    "api.js",
+    "dom.js",
+    "failover.js",
+    "format.js",
+    "main.js",
+    "explain.js",
+    "sign-on.js",
+    "pages/ask.js",
+    "pages/fleet.js",
+    "pages/history.js",
+    "pages/indicators.js",
+    "pages/monitors.js",
+    "pages/outages.js",
+    "pages/sign-in.js",
+    "pages/watch.js",
+    "parts/answer.js",
+    "parts/chart.js",
+    "parts/clones.js",
+    "parts/editor.js",
+    "parts/fleet-detail.js",
+    "parts/fleet-map.js",
+    "parts/flows.js",
+    "parts/groups.js",
+    "parts/hosts.js",
+    "parts/lists.js",
+    "parts/keys.js",
+    "parts/monitor-form.js",
+    "parts/questions.js",
+    "parts/scan-progress.js",
+    "parts/sensitive.js",
+];
+
+pub fn routes<S: Clone + Send + Sync + 'static>(peers: &[Peer]) -> Router<S> {
+    let policy = content_security_policy(peers);
+    FILES.iter().fold(Router::new(), |router, &(name, content)| {
+        let path = if name == "index.html" { "/".into() } else { format!("/console/{name}") };
+        let headers = [
+            (header::CONTENT_TYPE, HeaderValue::from_static(media_type(name))),
+            (header::CONTENT_SECURITY_POLICY, policy.clone()),
+            (header::REFERRER_POLICY, HeaderValue::from_static("no-referrer")),
+        ];
+        router.route(&path, get(async move || (headers, content)))
+    })
+}
+
+/// Lets a console whose own querier has died carry on through this one.
+pub fn allow_other_queriers(peers: &[Peer]) -> CorsLayer {
+    let origins: Vec<_> = origins(peers).flat_map(HeaderValue::from_str).collect();
+    let key = HeaderName::from_static("idempotency-key");
+    CorsLayer::new()
+        .allow_origin(origins)
+        .allow_methods([Method::GET, Method::POST, Method::PUT, Method::DELETE])
+        .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE, key])
+        .max_age(Duration::from_secs(3600))
+}
+
+/// With no trusted types allowed, the browser refuses to turn any string into markup or code.
+fn content_security_policy(peers: &[Peer]) -> HeaderValue {
+    let queriers = origins(peers).collect::<Vec<_>>().join(" ");
+    let policy = format!(
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+         connect-src 'self' {queriers}; base-uri 'none'; form-action 'none'; \
+         frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+    );
+    HeaderValue::from_str(&policy).expect("origins hold only plain characters")
+}
+
+/// The queriers' URLs as a browser writes them.
+fn origins(peers: &[Peer]) -> impl Iterator<Item = &str> {
+    let plain = |c: char| c.is_ascii_alphanumeric() || ":/.-_[]".contains(c);
+    let origins = peers.iter().map(|peer| peer.url.trim_end_matches('/').trim_end_matches(":443"));
+    origins.filter(move |origin| origin.chars().all(plain))
+}
+
+fn media_type(name: &str) -> &'static str {
+    match name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        _ => "text/javascript; charset=utf-8",
+    }
+}

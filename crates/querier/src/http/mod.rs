@@ -1,0 +1,7 @@
+//! The HTTPS server, its routes and the console. It calls the other parts, and none calls it.
+
+pub mod connections;
+pub mod console;
+pub mod downloads;
+pub mod routes;
+pub mod server;

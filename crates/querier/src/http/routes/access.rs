@@ -1,0 +1,178 @@
+//! Tokens, and the audit log.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+use tallyproof_api::token::{Role, Token};
+use tallyproof_ledger::Scan;
+use utoipa::{IntoParams, ToSchema};
+
+use super::extract::{Admin, Body, Path, Query, Reader, check_name};
+use super::{App, catch_up};
+use crate::Refusal;
+use crate::access::tokens;
+use crate::tables::{self, AUDIT, AuditEntry};
+
+#[derive(Deserialize, ToSchema)]
+pub struct NewToken {
+    #[schema(example = "ann")]
+    name: String,
+    role: Role,
+    /// Give it the right to group by sensitive facts, and to read such answers.
+    #[serde(default)]
+    sensitive: bool,
+    /// Seconds until the token expires. Without it, the token works until it is revoked.
+    #[schema(maximum = 4294967295u32)]
+    expires_in_s: Option<u32>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct CreatedToken {
+    /// The secret. It is not kept, so it cannot be shown again.
+    pub token: String,
+    #[serde(flatten)]
+    pub details: Token,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub struct TokenRotation {
+    /// How long the old secret still works. A token that rotates itself gets 300 s at least.
+    #[serde(default)]
+    #[schema(maximum = 4294967295u32)]
+    overlap_s: u32,
+    /// Seconds from now until the token expires. Without it, the expiry is unchanged.
+    #[schema(maximum = 4294967295u32)]
+    expires_in_s: Option<u32>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct RotatedToken {
+    #[serde(flatten)]
+    new: CreatedToken,
+    /// When the old secret stops working.
+    #[schema(value_type = String, format = DateTime)]
+    old_expires_at: Timestamp,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Tokens {
+    tokens: Vec<Token>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Page {
+    /// The `next` of the page before.
+    #[param(max_length = 64)]
+    before: Option<String>,
+    /// 100 if not given, and at most 1,000.
+    limit: Option<usize>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Audit {
+    /// Newest first.
+    entries: Vec<AuditEntry>,
+    next: Option<String>,
+}
+
+/// Describe the caller's token or session
+#[utoipa::path(get, path = "/v1/whoami", tag = "access",
+    responses((status = 200, description = "The token that was sent.", body = Token)))]
+pub async fn whoami(Reader(token): Reader) -> Json<Token> {
+    Json(token)
+}
+
+/// List tokens
+///
+/// Needs the admin role.
+#[utoipa::path(get, path = "/v1/tokens", tag = "access",
+    responses((status = 200, description = "All tokens, including revoked ones.", body = Tokens)))]
+pub async fn tokens(State(service): App, _: Admin) -> Result<Json<Tokens>, Refusal> {
+    catch_up(&service).await;
+    Ok(Json(Tokens { tokens: tokens::list(&service)? }))
+}
+
+/// Create a token
+///
+/// Needs the admin role.
+#[utoipa::path(post, path = "/v1/tokens", tag = "access", request_body = NewToken,
+    responses((status = 201, description = "The token and its secret.", body = CreatedToken)))]
+pub async fn create_token(
+    State(service): App,
+    Admin(admin): Admin,
+    Body(new): Body<NewToken>,
+) -> Result<(StatusCode, Json<CreatedToken>), Refusal> {
+    check_name("a token's name", &new.name)?;
+    let details = Token {
+        sensitive: new.sensitive,
+        created_by: Some(admin.name.clone()),
+        created_at: Some(tables::now()),
+        expires_at: new.expires_in_s.map(from_now),
+        ..Token::new(new.name, new.role)
+    };
+    let token = tokens::create(&service, &admin.name, &details).await?;
+    Ok((StatusCode::CREATED, Json(CreatedToken { token, details })))
+}
+
+/// Give a token a new secret
+///
+/// Its name and role stay. Needs the admin role.
+#[utoipa::path(post, path = "/v1/tokens/{name}/rotate", tag = "access",
+    params(("name" = String, Path)), request_body = TokenRotation,
+    responses((status = 200, description = "The token and its new secret.", body = RotatedToken)))]
+pub async fn rotate_token(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(name): Path,
+    Body(rotation): Body<TokenRotation>,
+) -> Result<Json<RotatedToken>, Refusal> {
+    check_name("a token's name", &name)?;
+    let expires_at = rotation.expires_in_s.map(from_now);
+    let tokens::Rotated { secret, token, old_expires_at } =
+        tokens::rotate(&service, &admin.name, &name, rotation.overlap_s, expires_at).await?;
+    Ok(Json(RotatedToken { new: CreatedToken { token: secret, details: token }, old_expires_at }))
+}
+
+/// Revoke a token
+///
+/// Needs the admin role.
+#[utoipa::path(delete, path = "/v1/tokens/{name}", tag = "access", params(("name" = String, Path)),
+    responses((status = 204, description = "Revoked.")))]
+pub async fn revoke_token(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(name): Path,
+) -> Result<StatusCode, Refusal> {
+    check_name("a token's name", &name)?;
+    tokens::revoke(&service, &admin.name, &name).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Read the audit log
+///
+/// Every change to tokens, sessions, the registry, the quarantine, indicators, monitors, sensitive facts and named questions.
+/// Who asked what is in `/v1/queries`. Needs the admin role.
+#[utoipa::path(get, path = "/v1/audit", tag = "access", params(Page),
+    responses((status = 200, description = "One page.", body = Audit)))]
+pub async fn audit(
+    State(service): App,
+    _: Admin,
+    Query(page): Query<Page>,
+) -> Result<Json<Audit>, Refusal> {
+    if page.before.as_ref().is_some_and(|before| before.len() > 64) {
+        return Err(Refusal::bad_request("`before` must be the `next` of an earlier page"));
+    }
+    catch_up(&service).await;
+    let limit = page.limit.unwrap_or(100).clamp(1, 1000);
+    let scan = Scan { after: page.before, reverse: true, limit, ..Scan::default() };
+    let rows = service.ledger.scan(AUDIT, scan)?;
+    let entries = rows.iter().map(tables::decode).collect::<Result<_, _>>()?;
+    Ok(Json(Audit { entries, next: rows.get(limit - 1).map(|row| row.key.clone()) }))
+}
+
+fn from_now(seconds: u32) -> Timestamp {
+    tables::now() + SignedDuration::from_secs(seconds.into())
+}

@@ -1,0 +1,114 @@
+//! The routes by which enrolled agents and relays learn of changes.
+
+use std::sync::Arc;
+
+use axum::extract::{Extension, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use tallyproof_api::enrolment::{Member, RelayViewUpdate};
+use tallyproof_api::identity::CheckIn;
+use tallyproof_api::signed_request::ENCRYPTED;
+use tallyproof_registry::RelayViewDelta;
+use utoipa::IntoParams;
+
+use super::App;
+use super::extract::Query;
+use super::signed::{Enrolled, encrypted_json};
+use crate::fleet::{edits, new_relays, presence, restore};
+use crate::http::connections::Connection;
+use crate::{Refusal, run_queued};
+
+/// The rate at which all relays together poll for a new relay view.
+const VIEW_CHECKS_PER_S: u32 = 3;
+const LOOK_AT_MOST_EVERY_S: u32 = 30;
+/// The retry delay for a node whose registry version is newer than ours. That lasts only until this
+/// querier catches up or, after a restore, publishes a newer version.
+const WHEN_AHEAD_S: u32 = 5;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Have {
+    /// The version of the relay's view.
+    have: u32,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AgentState {
+    /// The version of the agent's store config.
+    #[serde(default)]
+    have: u32,
+    /// Whether the agent has no working relay.
+    #[serde(default)]
+    unlinked: bool,
+    /// Whether the check-in is due by the agent's own timer.
+    #[serde(default)]
+    routine: bool,
+}
+
+/// Fetch changes to the caller's relay view
+///
+/// For relays, which sign the request.
+#[utoipa::path(get, path = "/v1/chart", operation_id = "chart", tag = "enrolment", params(Have),
+    responses((status = 200, description = "A signed delta, if there is anything newer.",
+        content_type = "application/octet-stream")))]
+pub async fn relay_view(
+    State(service): App,
+    Enrolled(member, _): Enrolled,
+    Query(Have { have }): Query<Have>,
+) -> Result<Response, Refusal> {
+    let Member::Relay(relay) = member else { return Err(not_yours()) };
+    let download = service.downloads.begin(member)?;
+    restore::renew_if_lost(&service, have).await?;
+    let version = edits::current(&service).await.version;
+    let newest = service.fleet.newest();
+    let usual_s =
+        (newest.registry.relays.len() as u32 / VIEW_CHECKS_PER_S).max(LOOK_AT_MOST_EVERY_S);
+    let usual_s = new_relays::try_out(&service, &newest.registry, relay).await.unwrap_or(usual_s);
+    let again_in_s = if have > version { WHEN_AHEAD_S } else { usual_s };
+    let draw = move || {
+        let old = newest
+            .topology_indexes
+            .iter()
+            .find(|topology_index| topology_index.version == have)
+            .map(AsRef::as_ref);
+        let delta = RelayViewDelta::new(&newest.registry, &newest.topology_indexes[0], old, relay);
+        delta.to_signed_bytes(&newest.secrets.in_force)
+    };
+    let signed_delta = if have < version { Some(run_queued(draw).await) } else { None };
+    let news = postcard::to_stdvec(&RelayViewUpdate { signed_delta, again_in_s });
+    let format = [(header::CONTENT_TYPE, "application/octet-stream")];
+    Ok((format, download.of(news.expect("news always encodes"))).into_response())
+}
+
+/// Check in, and fetch the caller's store config
+///
+/// For agents, which sign the request.
+#[utoipa::path(get, path = "/v1/card", operation_id = "card", tag = "enrolment", params(AgentState),
+    responses((status = 200, description = "The agent's credentials, and its store's relays.",
+        content_type = ENCRYPTED)))]
+pub async fn store_config(
+    State(service): App,
+    Enrolled(member, key): Enrolled,
+    Extension(connection): Extension<Arc<Connection>>,
+    Query(AgentState { have, unlinked, routine }): Query<AgentState>,
+) -> Result<Response, Refusal> {
+    let Member::Agent(agent) = member else { return Err(not_yours()) };
+    let recorded = presence::record(&service, agent, connection.source, routine);
+    restore::renew_if_lost(&service, have).await?;
+    let newest = service.fleet.newest();
+    let again_in_s = match have > newest.registry.version {
+        true => Some(WHEN_AHEAD_S),
+        false => unlinked.then(|| service.presence.record_unlinked(agent)),
+    };
+    let latest_notice = service.leases.latest(agent).map(|entry| entry.notice());
+    Ok(encrypted_json(
+        key,
+        &CheckIn { recorded, again_in_s, latest_notice, ..newest.check_in(agent)? },
+    ))
+}
+
+fn not_yours() -> Refusal {
+    Refusal::new(StatusCode::FORBIDDEN, "agents have store configs, and relays have relay views")
+}

@@ -1,0 +1,260 @@
+//! The routes by which agents and relays join, and join again if a restore has forgotten them.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::response::Response;
+use tallyproof_api::enrolment::{
+    AgentApplication, Certificate, Member, RelayApplication, RelayIdentity,
+};
+use tallyproof_api::signed_request::ENCRYPTED;
+use tallyproof_registry::{AgentId, Edit, PublicKey, RelayId};
+
+use super::extract::{Body, Claimed, NewAgent, NewRelay, check_name};
+use super::signed::{Signed, encrypted_json};
+use super::{App, json_bytes, pending};
+use crate::fleet::edits::{Pending, Subject};
+use crate::fleet::enrolment_request::{EnrolmentRequest, EnrolmentState};
+use crate::fleet::relay_addresses;
+use crate::{Refusal, Service, run_queued};
+
+const READMIT_RELAY: &str = "relay.readmit";
+
+/// Enrol, move or rename a host
+///
+/// Needs the agent role, and a signature by the host's key. With `moves`, a key that is already enrolled takes the new name and store. Repeat the
+/// request until the reply is no longer 202.
+#[utoipa::path(post, path = "/v1/hosts", tag = "enrolment", operation_id = "enrol_host",
+    request_body = AgentApplication,
+    responses((status = 200, description = "The agent's credentials.", content_type = ENCRYPTED),
+        (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
+pub async fn agent(
+    State(service): App,
+    NewAgent(token): NewAgent,
+    signed: Signed,
+    Body(application): Body<AgentApplication>,
+) -> Result<Response, Refusal> {
+    let key = applicant(&service, &signed, application.key)?;
+    let (moves, enrolment_request) = (application.moves, enrolment_request(application)?);
+    let known = Subject::look_up(&service, "host", &enrolment_request.host).await?;
+    let newest = service.fleet.newest();
+    if let EnrolmentState::New { replaces: Some(id), .. } =
+        enrolment_request.state(&service.fleet, &newest)?
+        && !moves
+    {
+        let old = &newest.registry.agents[id.index()];
+        return Err(Refusal::conflict(format!(
+            "this key is enrolled as {} in {}: add --new-identity if this machine is a copy of that \
+             host, or --move to move or rename the host itself",
+            old.host,
+            newest.registry.stores[old.store.index()].name
+        )));
+    }
+    let Some(id) = admit(&service, &known, enrolment_request, token.name, "host.enrol").await?
+    else {
+        return Ok(pending());
+    };
+    Ok(encrypted_json(key, &service.fleet.newest().identity(id)?))
+}
+
+/// Take back a host that a restore has forgotten
+///
+/// Agents call this by themselves, with the certificate that they were given as their token.
+/// It also tells an agent that was moved or renamed who it now is.
+#[utoipa::path(post, path = "/v1/readmissions/hosts", tag = "enrolment",
+    request_body = AgentApplication,
+    responses((status = 200, description = "The same reply as a check-in gives.", content_type = ENCRYPTED),
+        (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
+pub async fn readmit_agent(
+    State(service): App,
+    Claimed(certificate): Claimed,
+    signed: Signed,
+    Body(application): Body<AgentApplication>,
+) -> Result<Response, Refusal> {
+    let key = applicant(&service, &signed, application.key)?;
+    let signer = signer(&service, &certificate, &application.terms()).await?;
+    let mut enrolment_request = enrolment_request(application)?;
+    let known = Subject::look_up(&service, "host", &enrolment_request.host).await?;
+    let newest = service.fleet.newest();
+
+    // If the key's current entry is at least as new as the certificate, keep the entry, so that a
+    // stale certificate cannot undo a move.
+    let id = service.fleet.latest_with_key(&newest.registry, &enrolment_request.key).filter(|id| {
+        let entry = &newest.registry.agents[id.index()];
+        entry.until.is_none() && entry.since >= certificate.version
+    });
+    let id = match id {
+        Some(id) => Some(id),
+        None => {
+            check_accepted(&service, signer)?;
+            let store = newest.registry.store_named(&enrolment_request.store);
+            enrolment_request
+                .region
+                .take_if(|_| store.and_then(|id| newest.region_of(id, None)).is_some());
+            admit(&service, &known, enrolment_request, service.config.name.clone(), "host.readmit")
+                .await?
+        }
+    };
+    let Some(id) = id else { return Ok(pending()) };
+    Ok(encrypted_json(key, &service.fleet.newest().check_in(id)?))
+}
+
+/// Enrol or move a relay
+///
+/// Needs the relay role, and a signature by the relay's key. A name and key that are already enrolled take the new address.
+/// Repeat the request until the reply is no longer 202.
+#[utoipa::path(post, path = "/v1/relays", tag = "enrolment", operation_id = "enrol_relay",
+    request_body = RelayApplication,
+    responses((status = 200, description = "The relay's view, which holds no secret, and its certificate.", body = Object),
+        (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
+pub async fn relay(
+    State(service): App,
+    NewRelay(token): NewRelay,
+    signed: Signed,
+    Body(application): Body<RelayApplication>,
+) -> Result<Response, Refusal> {
+    applicant(&service, &signed, application.key)?;
+    admit_relay(&service, application, token.name, "relay.enrol").await
+}
+
+/// Take back a relay that a restore has forgotten
+///
+/// Relays call this by themselves, with the certificate that they were given as their token.
+#[utoipa::path(post, path = "/v1/readmissions/relays", tag = "enrolment",
+    request_body = RelayApplication,
+    responses((status = 200, description = "The same reply as an enrolment gives.", body = Object),
+        (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
+pub async fn readmit_relay(
+    State(service): App,
+    Claimed(certificate): Claimed,
+    signed: Signed,
+    Body(application): Body<RelayApplication>,
+) -> Result<Response, Refusal> {
+    applicant(&service, &signed, application.key)?;
+    check_accepted(&service, signer(&service, &certificate, &application.terms()).await?)?;
+    admit_relay(&service, application, service.config.name.clone(), READMIT_RELAY).await
+}
+
+fn enrolment_request(application: AgentApplication) -> Result<EnrolmentRequest, Refusal> {
+    check_name("a host's name", &application.host)?;
+    check_name("a store's name", &application.store)?;
+    let region = Some(application.region.clone()).filter(|region| !region.is_empty());
+    region.iter().try_for_each(|region| check_name("a region's name", region))?;
+    let AgentApplication { host, store, key, .. } = application;
+    Ok(EnrolmentRequest { host, store, region, key })
+}
+
+/// Returns the agent's ID if it is already enrolled as requested. Otherwise queues the registry
+/// edit and returns `None`.
+async fn admit(
+    service: &Service,
+    known: &Subject,
+    enrolment_request: EnrolmentRequest,
+    by: String,
+    action_if_new: &str,
+) -> Result<Option<AgentId>, Refusal> {
+    let newest = service.fleet.newest();
+    let (region, replaces) = match enrolment_request.state(&service.fleet, &newest)? {
+        EnrolmentState::Enrolled(id) => return Ok(Some(id)),
+        EnrolmentState::New { region, replaces } => (region, replaces),
+    };
+    let EnrolmentRequest { host, store, key, .. } = enrolment_request;
+    let (action, subject) = match replaces.map(|id| &newest.registry.agents[id.index()]) {
+        None => (action_if_new, format!("{host} in {store}")),
+        Some(old) => {
+            let was = format!("{} in {}", old.host, newest.registry.stores[old.store.index()].name);
+            let action = if old.host == host { "host.move" } else { "host.rename" };
+            (action, format!("{was} to {host} in {store}, region {region}"))
+        }
+    };
+    let edit = Edit::AddAgent { host, store, region, key };
+    known.submit(service, Pending { edit, by, action: action.into(), subject }).await?;
+    Ok(None)
+}
+
+async fn admit_relay(
+    service: &Arc<Service>,
+    application: RelayApplication,
+    by: String,
+    action: &str,
+) -> Result<Response, Refusal> {
+    check_name("a relay's name", &application.name)?;
+    let terms = application.terms();
+    let RelayApplication { name, address: given, key, .. } = application;
+    let known = Subject::look_up(service, "relay", &name).await?;
+    let entry = |id: RelayId| &known.registry.relays[id.index()];
+    let own = known.registry.relay_named(&name).filter(|&id| entry(id).key == key);
+    // A relay's name cannot be reused, because saved answers and the quarantine blame relays by
+    // name.
+    if own.is_none() && known.registry.relays.iter().any(|relay| relay.name == name) {
+        let reason = format!("there has already been a relay named {name}: choose another name");
+        return Err(Refusal::conflict(reason));
+    }
+    let address = match own.map(|id| entry(id).address) {
+        // Keep the current address, since the certificate may predate a move.
+        Some(current) if action == READMIT_RELAY => current,
+        current => {
+            let address = relay_addresses::resolve(&given, current).await?;
+            relay_addresses::record(service, (&name, &key), &given, &by).await?;
+            address
+        }
+    };
+    if let Some(id) = own.filter(|&id| entry(id).address == address) {
+        let (download, newest) =
+            (service.downloads.begin(Member::Relay(id))?, service.fleet.newest());
+        let certificate =
+            Certificate::new(&newest.secrets.in_force, newest.registry.version, &terms);
+        let draw = move || {
+            let view = newest.topology_indexes[0].view(&newest.registry, id);
+            serde_json::to_vec(&RelayIdentity { view, certificate, address })
+        };
+        return Ok(json_bytes(
+            download.of(run_queued(draw).await.expect("a relay view always encodes")),
+        ));
+    }
+    let (edit, action, subject) = match own {
+        Some(id) => {
+            let subject = format!("{name} from {} to {address}", entry(id).address);
+            (Edit::MoveRelay(id, address), "relay.move", subject)
+        }
+        None => {
+            let subject = format!("{name} at {address}");
+            (Edit::AddRelay { name, key, address }, action, subject)
+        }
+    };
+    known.submit(service, Pending { edit, by, action: action.into(), subject }).await?;
+    Ok(pending())
+}
+
+/// Finds which fleet key, current or past, signed the certificate.
+async fn signer(
+    service: &Service,
+    certificate: &Certificate,
+    terms: &[u8],
+) -> Result<PublicKey, Refusal> {
+    service.caught_up().await?;
+    let (registry, certificate, terms) = (service.fleet.registry(), *certificate, terms.to_vec());
+    let find = move || {
+        let later = registry.rotations.iter().rev().map(|rotation| rotation.key);
+        later.chain([registry.fleet_key]).find(|key| certificate.covers(&terms, key))
+    };
+    let reason = "this fleet did not sign that: use `tallyproof enrol`";
+    run_queued(find).await.ok_or_else(|| Refusal::unauthorized(reason))
+}
+
+/// Refuses a certificate signed by a retired key. Otherwise a thief of that key could enrol a host
+/// and be given the new secrets.
+fn check_accepted(service: &Service, signer: PublicKey) -> Result<(), Refusal> {
+    let is_accepted = service.fleet.registry().keys().accepted().any(|it| it.key == signer);
+    let reason = "the key that signed this has been retired: use `tallyproof enrol`";
+    is_accepted.then_some(()).ok_or_else(|| Refusal::unauthorized(reason))
+}
+
+/// Checks that the request is fresh, and from the holder of the key that it names. Otherwise an old
+/// application could be sent again, to undo a move.
+fn applicant(service: &Service, signed: &Signed, key: PublicKey) -> Result<PublicKey, Refusal> {
+    if !key.is_sound() {
+        return Err(Refusal::bad_request("the key is weak: use `tallyproof enrol`"));
+    }
+    signed.check(service, key).map(|()| key)
+}

@@ -1,0 +1,149 @@
+//! Who is calling and what they sent, with every mistake turned into a [`Refusal`].
+
+use std::sync::Arc;
+
+use axum::extract::{self, FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode, header};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use tallyproof_api::enrolment::Certificate;
+use tallyproof_api::signed_request::RequestSignature;
+use tallyproof_api::token::{Role, Token};
+
+use crate::access::tokens;
+use crate::http::connections::{Connection, Owner};
+use crate::{Refusal, Service};
+
+const MAX_NAME_BYTES: usize = 128;
+
+macro_rules! role {
+    ($name:ident, $role:expr) => {
+        /// A handler that takes this runs only for a token that may act in the role.
+        pub struct $name(
+            #[allow(dead_code, reason = "most handlers need only the check")] pub Token,
+        );
+
+        impl FromRequestParts<Arc<Service>> for $name {
+            type Rejection = Refusal;
+
+            async fn from_request_parts(
+                parts: &mut Parts,
+                service: &Arc<Service>,
+            ) -> Result<Self, Refusal> {
+                authorize(parts, service, $role).await.map(Self)
+            }
+        }
+    };
+}
+
+role!(Reader, Role::Reader);
+role!(Analyst, Role::Analyst);
+role!(Admin, Role::Admin);
+role!(NewAgent, Role::Agent);
+role!(NewRelay, Role::Relay);
+
+/// A certificate, which the handler must check against the application that comes with it.
+pub struct Claimed(pub Certificate);
+
+/// A JSON body, whatever its `Content-Type`, so that plain `curl -d` works.
+pub struct Body<T>(pub T);
+
+pub struct Query<T>(pub T);
+
+/// The one parameter in a route's path.
+pub struct Path(pub String);
+
+pub fn bearer(headers: &HeaderMap) -> Result<&str, Refusal> {
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match value.and_then(|value| value.split_once(' ')) {
+        Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => Ok(secret.trim()),
+        _ => Err(Refusal::unauthorized("send a token, as `Authorization: Bearer TOKEN`")),
+    }
+}
+
+/// Marks the request's connection as authenticated, so that it no longer counts against the limits
+/// for anonymous connections.
+pub fn vouch(parts: &Parts, owner: Owner) {
+    if let Some(connection) = parts.extensions.get::<Arc<Connection>>() {
+        connection.authenticated(owner);
+    }
+}
+
+/// Names end up in URLs, logs and terminals, so they are kept plain.
+pub fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
+    let plain = |c: char| c.is_ascii_alphanumeric() || "-_.@".contains(c);
+    let starts_well = name.starts_with(|c: char| c.is_ascii_alphanumeric());
+    if starts_well && name.len() <= MAX_NAME_BYTES && name.chars().all(plain) {
+        return Ok(());
+    }
+    Err(Refusal::bad_request(format!(
+        "{what} must start with a letter or digit, and have at most {MAX_NAME_BYTES} letters, \
+         digits and any of - _ . @"
+    )))
+}
+
+async fn authorize(parts: &Parts, service: &Service, needed: Role) -> Result<Token, Refusal> {
+    let secret = bearer(&parts.headers)?;
+    service.caught_up().await?;
+    let token = tokens::authenticate(service, secret).await?;
+    vouch(parts, Owner::Token(token.name.clone()));
+    if token.role.may_act_as(needed) {
+        return Ok(token);
+    }
+    let (role, needed) = (token.role.name(), needed.name());
+    tracing::warn!(token = token.name, path = parts.uri.path(), "refused for lack of a role");
+    let reason = format!("this needs the {needed} role, and {} has {role}", token.name);
+    Err(Refusal::new(StatusCode::FORBIDDEN, reason))
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Claimed {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        let stranger =
+            |()| Refusal::unauthorized("this route is for nodes that were once enrolled");
+        bearer(&parts.headers)?.parse().map(Self).map_err(stranger)
+    }
+}
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+        let signature = request.extensions().get::<RequestSignature>().copied();
+        let bytes = (Bytes::from_request(request, state).await)
+            .map_err(|error| Refusal::new(error.status(), error.body_text()))?;
+        if signature.is_some_and(|signature| !signature.covers(&bytes)) {
+            return Err(Refusal::unauthorized("this is not the body that was signed"));
+        }
+        // serde would also fill a struct from a list.
+        if !bytes.trim_ascii_start().starts_with(b"{") {
+            return Err(Refusal::bad_request("the body must be a JSON object: see /openapi.json"));
+        }
+        serde_json::from_slice(&bytes)
+            .map(Self)
+            .map_err(|error| Refusal::bad_request(format!("fix the JSON body: {error}")))
+    }
+}
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        let query = extract::Query::try_from_uri(&parts.uri);
+        query.map(|query| Self(query.0)).map_err(|error| Refusal::bad_request(error.body_text()))
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Path {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        match extract::Path::<String>::from_request_parts(parts, state).await {
+            Ok(path) if path.len() <= 1024 => Ok(Self(path.0)),
+            Ok(_) => Err(Refusal::not_found("nothing has so long a name")),
+            Err(error) => Err(Refusal::bad_request(error.body_text())),
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! The registry, the state of its relays and stores, and the quarantine.
+
+use std::collections::{HashMap, HashSet};
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use serde::Serialize;
+use tallyproof_protocol::Health;
+use tallyproof_registry::{Registry, RelayId, StoreId};
+use tallyproof_sketch::Offence;
+use utoipa::ToSchema;
+
+use super::extract::{Admin, Path, Reader};
+use super::{App, catch_up, json_bytes};
+use crate::fleet::quarantine::{self, Quarantined};
+use crate::fleet::relay_addresses::DnsNames;
+use crate::tables::{self, QUARANTINE};
+use crate::{Refusal, ledger_deadline};
+
+#[derive(Serialize, ToSchema)]
+pub struct Relays {
+    relays: Vec<Relay>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Relay {
+    name: String,
+    address: String,
+    /// The `HOST:PORT` that `address` follows, if it was given by name.
+    dns_name: Option<String>,
+    /// Layer 0 reports to the queriers, and the highest layer serves stores. Null while it is waiting.
+    layer: Option<u8>,
+    parents: Vec<String>,
+    state: RelayState,
+    #[schema(value_type = Option<String>, example = "forged_witness")]
+    offence: Option<Offence>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RelayState {
+    Ok,
+    /// Enrolled, but not yet seen to work, so it has no paths.
+    Waiting,
+    /// Named without proof: replies do not come through it, or it serves an unheard store.
+    Accused,
+    /// Shut out of the fleet on proof that it lied. `/v1/quarantine/{relay}` has the proof.
+    Quarantined,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Stores {
+    stores: Vec<Store>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Store {
+    name: String,
+    /// The region of the store's first host.
+    region: Option<String>,
+    agents: u32,
+    relays: Vec<String>,
+    /// Whether its hosts are allowed to talk to each other.
+    lan_allowed: bool,
+    /// How many of its hosts the latest sweep heard over its LAN, as reported by its relay.
+    lan_hosts: u32,
+    state: StoreState,
+    /// Null until the sweeping querier has heard the store.
+    flow: Option<Flow>,
+}
+
+/// What sweeps have learned about a store.
+#[derive(Serialize, ToSchema)]
+pub struct Flow {
+    /// From an order until half of its hosts have been heard.
+    round_trip_ms: u64,
+    /// The share of datagrams that its uplink loses each way, as reported by a relay.
+    loss: f64,
+    /// The rate at which that relay lets itself ask.
+    budget_kbit_s: u32,
+    /// How many answers have waited for this store longer than for any other, since the sweeping
+    /// querier started.
+    answers_delayed: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StoreState {
+    Ok,
+    /// Hosts should be running in it, and the latest sweeps heard none.
+    Unheard,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Quarantine {
+    relays: Vec<Quarantined>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Lifted {
+    lifted: Vec<String>,
+}
+
+/// Download the signed registry
+///
+/// What `tallyproof verify` needs. It checks the evidence of every earlier version too.
+#[utoipa::path(get, path = "/v1/fleet", tag = "fleet",
+    responses((status = 200, description = "The registry, at about 200 bytes a host.",
+        body = Object)))]
+pub async fn registry(State(service): App, _: Reader) -> Response {
+    json_bytes(service.fleet.document().await)
+}
+
+/// List relays and their state
+#[utoipa::path(get, path = "/v1/relays", tag = "fleet",
+    responses((status = 200, description = "The relays that are enrolled.", body = Relays)))]
+pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refusal> {
+    catch_up(&service).await;
+    let named = crate::asking::sweeper::health(&service).await?.named_relays;
+    let accused: HashMap<_, _> = named.iter().map(|named| (&named.relay, named.offence)).collect();
+    let quarantined: HashSet<_> = quarantine::names(&service)?.into_iter().collect();
+    let registry = service.fleet.registry();
+    let dns_names = DnsNames::read(&service)?;
+    let relays = registry.serving().map(|(_, entry)| {
+        let (state, offence) = match accused.get(&entry.name) {
+            _ if quarantined.contains(&entry.name) => {
+                (RelayState::Quarantined, Some(Offence::ForgedWitness))
+            }
+            Some(&offence) => (RelayState::Accused, Some(offence)),
+            None if entry.is_waiting() => (RelayState::Waiting, None),
+            None => (RelayState::Ok, None),
+        };
+        let (name, address) = (entry.name.clone(), entry.address.to_string());
+        let parents = names(&registry, &entry.parents);
+        Relay {
+            name,
+            address,
+            dns_name: dns_names.of(entry),
+            layer: (!entry.is_waiting()).then_some(entry.layer),
+            parents,
+            state,
+            offence,
+        }
+    });
+    Ok(Json(Relays { relays: relays.collect() }))
+}
+
+/// List stores and their state
+#[utoipa::path(get, path = "/v1/stores", tag = "fleet",
+    responses((status = 200, description = "The stores that have hosts.", body = Stores)))]
+pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refusal> {
+    let Health { unheard_stores, flows, .. } = crate::asking::sweeper::health(&service).await?;
+    let unheard: HashSet<_> = unheard_stores.into_iter().collect();
+    let registry = service.fleet.registry();
+    let mut members = vec![(0, None); registry.stores.len()];
+    for (_, agent) in registry.members() {
+        let (agents, region) = &mut members[agent.store.index()];
+        *agents += 1;
+        region.get_or_insert(&agent.region);
+    }
+    let stores = (0..).map(StoreId).zip(&registry.stores).zip(members);
+    let stores = stores.map(|((id, entry), (agents, region))| Store {
+        name: entry.name.clone(),
+        region: region.cloned(),
+        agents,
+        relays: names(&registry, &entry.relays),
+        lan_allowed: registry.uses_lan(id),
+        lan_hosts: flows.get(&entry.name).map_or(0, |flow| flow.lan_hosts),
+        flow: flows.get(&entry.name).map(|flow| Flow {
+            round_trip_ms: flow.round_trip.as_millis() as u64,
+            loss: flow.loss,
+            budget_kbit_s: flow.budget_kbit_s,
+            answers_delayed: flow.waited_for,
+        }),
+        state: if unheard.contains(&entry.name) { StoreState::Unheard } else { StoreState::Ok },
+    });
+    Ok(Json(Stores { stores: stores.filter(|store| store.agents > 0).collect() }))
+}
+
+/// List quarantined relays, with the proofs against them
+#[utoipa::path(get, path = "/v1/quarantine", tag = "fleet",
+    responses((status = 200, description = "The relays, in order of name.", body = Quarantine)))]
+pub async fn quarantined(State(service): App, _: Reader) -> Result<Json<Quarantine>, Refusal> {
+    catch_up(&service).await;
+    Ok(Json(Quarantine { relays: tables::all(&service.ledger, QUARANTINE)? }))
+}
+
+/// Read the proof against one relay
+#[utoipa::path(get, path = "/v1/quarantine/{relay}", tag = "fleet", params(("relay" = String, Path)),
+    responses((status = 200, description = "The proof.", body = Quarantined)))]
+pub async fn proof(
+    State(service): App,
+    _: Reader,
+    Path(relay): Path,
+) -> Result<Json<Quarantined>, Refusal> {
+    service.ledger.sync(ledger_deadline()).await?;
+    tables::get(&service.ledger, QUARANTINE, &relay)?
+        .map(Json)
+        .ok_or_else(|| not_quarantined(&relay))
+}
+
+/// Lift one relay's quarantine
+///
+/// Needs the admin role.
+#[utoipa::path(delete, path = "/v1/quarantine/{relay}", tag = "fleet", params(("relay" = String, Path)),
+    responses((status = 200, description = "Lifted.", body = Lifted)))]
+pub async fn lift(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(relay): Path,
+) -> Result<Json<Lifted>, Refusal> {
+    let lifted = quarantine::lift(&service, &admin.name, Some(&relay)).await?;
+    if lifted.is_empty() { Err(not_quarantined(&relay)) } else { Ok(Json(Lifted { lifted })) }
+}
+
+/// Lift every quarantine
+///
+/// Needs the admin role.
+#[utoipa::path(delete, path = "/v1/quarantine", tag = "fleet",
+    responses((status = 200, description = "Lifted.", body = Lifted)))]
+pub async fn lift_all(State(service): App, Admin(admin): Admin) -> Result<Json<Lifted>, Refusal> {
+    Ok(Json(Lifted { lifted: quarantine::lift(&service, &admin.name, None).await? }))
+}
+
+fn not_quarantined(relay: &str) -> Refusal {
+    Refusal::not_found(format!("no relay named {relay:?} is in quarantine"))
+}
+
+pub fn names(registry: &Registry, relays: &[RelayId]) -> Vec<String> {
+    relays.iter().map(|relay| registry.relays[relay.index()].name.clone()).collect()
+}

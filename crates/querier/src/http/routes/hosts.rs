@@ -1,0 +1,142 @@
+//! Which hosts are on: their own notices, and the list that an operator reads.
+
+use std::time::Instant;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use tallyproof_api::clones::Sign;
+use tallyproof_api::enrolment::Member;
+use tallyproof_api::hosts::{HostPage, HostState, ListedHost};
+use tallyproof_api::notice::{NextSerial, Notice, Power};
+use tallyproof_registry::AgentId;
+use utoipa::{IntoParams, ToSchema};
+
+use super::extract::{Body, Query, Reader};
+use super::signed::Enrolled;
+use super::{App, LISTING_WAIT, pending};
+use crate::asking::sweeper;
+use crate::fleet::clones::{Finding, Newcomer};
+use crate::fleet::leases::{self, Entry, Outcome};
+use crate::fleet::presence::Snapshot;
+use crate::{Refusal, run_queued};
+
+const MAX_PAGE: usize = 10_000;
+/// The most hosts examined for one page, which bounds its time.
+const MAX_JUDGED: usize = 1_000_000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Filter {
+    #[param(inline)]
+    state: Option<HostState>,
+    store: Option<String>,
+    /// The `next` of the page before.
+    #[param(maximum = 4294967295u32)]
+    from: Option<u32>,
+    /// 1,000 if not given, and at most 10,000.
+    limit: Option<usize>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct WrongSerial {
+    #[serde(flatten)]
+    refusal: Refusal,
+    next_serial: u32,
+}
+
+/// List hosts, with their state and when each was last heard
+#[utoipa::path(get, path = "/v1/hosts", tag = "fleet", operation_id = "list_hosts", params(Filter),
+    responses((status = 200, description = "One page.", body = HostPage)))]
+pub async fn list(
+    State(service): App,
+    _: Reader,
+    Query(filter): Query<Filter>,
+) -> Result<Json<HostPage>, Refusal> {
+    let current = service.ledger.sync(Instant::now() + LISTING_WAIT).await.is_ok();
+    leases::refresh(&service).await?;
+    let (snapshot, registry) = (Snapshot::take(&service).await?, service.fleet.registry());
+    let find = |name: &String| {
+        let store = registry.stores.iter().position(|store| store.name == *name);
+        store.ok_or_else(|| Refusal::not_found(format!("no store is named {name:?}")))
+    };
+    let store = filter.store.as_ref().map(find).transpose()?;
+    let limit = filter.limit.unwrap_or(1000).clamp(1, MAX_PAGE);
+    let page = move || {
+        let agents = (0..).map(AgentId).zip(&registry.agents);
+        let mut agents = (agents.skip(filter.from.unwrap_or(0) as usize))
+            .filter(|(_, agent)| store.is_none_or(|store| agent.store.index() == store));
+        let mut hosts = Vec::new();
+        for (id, agent) in agents.by_ref().take(MAX_JUDGED) {
+            if filter.state.is_none_or(|state| state == snapshot.state(&service, id, agent)) {
+                hosts.push(ListedHost {
+                    host: agent.host.clone(),
+                    store: registry.stores[agent.store.index()].name.clone(),
+                    region: agent.region.clone(),
+                    presence: snapshot.presence(&service, id, agent),
+                });
+            }
+            if hosts.len() == limit {
+                break;
+            }
+        }
+        Json(HostPage { hosts, next: agents.next().map(|(id, _)| id.0), current })
+    };
+    Ok(run_queued(page).await)
+}
+
+/// Give notice that the caller is switching off, or is on again
+///
+/// For agents, which sign the request.
+#[utoipa::path(post, path = "/v1/notices", tag = "enrolment", request_body = Notice,
+    responses((status = 200, description = "The notice is saved.", body = NextSerial),
+        (status = 202, description = "A sweep has yet to show whether another agent has this key.", body = Object),
+        (status = 423, description = "Another agent is answering with this key.", body = Refusal),
+        (status = 409, description = "The notice has the wrong serial.", body = WrongSerial)))]
+pub async fn notice(
+    State(service): App,
+    Enrolled(member, _): Enrolled,
+    Body(notice): Body<Notice>,
+) -> Result<Response, Refusal> {
+    let Member::Agent(agent) = member else {
+        return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents give notice"));
+    };
+    if notice.power == Power::Starting {
+        let other_run = |it: &Entry| it.lease_s == 0 && it.run != notice.run;
+        if service.leases.latest(agent).filter(other_run).is_some() {
+            // It may just have given notice of switching off, at another querier. Then it must not be
+            // listened for, or its own receipts would make it a clone.
+            leases::sync(&service).await?;
+        }
+        let latest = service.leases.latest(agent);
+        // What follows is decided on this querier's copy of the log, so insist on the serial that
+        // follows from that copy. If the copy is stale, the notice is then refused.
+        let next_serial = latest.map_or(1, |latest| latest.serial.saturating_add(1));
+        if notice.serial != next_serial {
+            return Ok(wrong_serial(next_serial));
+        }
+        if let Some(other) = latest.filter(other_run) {
+            let newcomer = Newcomer { agent, run: notice.run, other_started_s: other.at_s };
+            match sweeper::listen(&service, newcomer).await? {
+                Finding::Alone => {}
+                Finding::NotYetKnown => return Ok(pending()),
+                Finding::HeardElsewhere => {
+                    return Err(Refusal::new(StatusCode::LOCKED, Sign::HeardElsewhere.reason()));
+                }
+            }
+        }
+    }
+    let Outcome { taken, next_serial } = service.leases.submit(agent, notice).await?;
+    Ok(if taken {
+        Json(NextSerial { next_serial }).into_response()
+    } else {
+        wrong_serial(next_serial)
+    })
+}
+
+fn wrong_serial(next_serial: u32) -> Response {
+    let refusal = Refusal::conflict("a notice is used only once: send one with `next_serial`");
+    (refusal.code, Json(WrongSerial { refusal, next_serial })).into_response()
+}

@@ -1,0 +1,165 @@
+//! Publishing and withdrawing indicators, and the route by which agents fetch them.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Response;
+use serde::{Deserialize, Serialize};
+use tallyproof_api::enrolment::Member;
+use tallyproof_api::indicators::Published;
+use tallyproof_api::signed_request::ENCRYPTED;
+use tallyproof_indicators::{Definition, MAX_DEFINITION_BYTES};
+use utoipa::{IntoParams, ToSchema};
+
+use super::extract::{Admin, Body, Path, Query, Reader, check_name};
+use super::signed::{Enrolled, encrypted};
+use super::{App, catch_up};
+use crate::tables::{self, INDICATOR_DEFINITIONS, INDICATORS};
+use crate::{Refusal, indicators, ledger_deadline};
+
+/// Leaves room for JSON's escapes.
+pub const MAX_BODY_BYTES: usize = 3 * MAX_DEFINITION_BYTES;
+const MAX_DESCRIPTION_BYTES: usize = 1000;
+/// An agent can hear of a version a moment before this querier does.
+const CATCH_UP_WAIT: Duration = Duration::from_millis(500);
+
+/// A host matches if it has a file that matches any rule, hash or path. Give at least one.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewIndicator {
+    description: String,
+    /// The text of one or more YARA rules.
+    #[schema(example = r#"rule Skimmer { strings: $a = "track2=" condition: $a }"#)]
+    yara: String,
+    /// SHA-256, SHA-1 or MD5 digests of whole files, in hex.
+    hashes: Vec<String>,
+    /// Absolute paths. `*`, `?` and `[a-z]` match within one name.
+    paths: Vec<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct IndicatorListing {
+    /// Newest first, the withdrawn ones included.
+    indicators: Vec<Published>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct IndicatorInFull {
+    #[serde(flatten)]
+    published: Published,
+    definition: Definition,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Versions {
+    /// The version of the list that the agent has.
+    have: u32,
+    /// The version that the latest sweep announced.
+    want: u32,
+}
+
+/// List indicators
+///
+/// To see how far the fleet has got with scanning for an indicator, ask the question in its `where`
+/// field.
+#[utoipa::path(get, path = "/v1/indicators", tag = "indicators", operation_id = "list_indicators",
+    responses((status = 200, description = "All, including withdrawn ones.",
+        body = IndicatorListing)))]
+pub async fn list(State(service): App, _: Reader) -> Result<Json<IndicatorListing>, Refusal> {
+    catch_up(&service).await;
+    let mut indicators: Vec<Published> = tables::all(&service.ledger, INDICATORS)?;
+    indicators.sort_by_key(|it| std::cmp::Reverse(it.published.version));
+    Ok(Json(IndicatorListing { indicators }))
+}
+
+/// Read an indicator
+#[utoipa::path(get, path = "/v1/indicators/{name}", tag = "indicators", operation_id = "indicator",
+    params(("name" = String, Path)),
+    responses((status = 200, description = "The indicator and its definition.",
+        body = IndicatorInFull)))]
+pub async fn show(
+    State(service): App,
+    _: Reader,
+    Path(name): Path,
+) -> Result<Json<IndicatorInFull>, Refusal> {
+    check_name("an indicator's name", &name)?;
+    if indicators::named(&service, &name).is_ok() {
+        catch_up(&service).await;
+    } else {
+        service.ledger.sync(ledger_deadline()).await?;
+    }
+    let published = indicators::named(&service, &name)?;
+    let definition = tables::get(&service.ledger, INDICATOR_DEFINITIONS, &name)?
+        .ok_or_else(|| Refusal::not_ready(None))?;
+    Ok(Json(IndicatorInFull { published, definition }))
+}
+
+/// Publish an indicator
+///
+/// Every agent fetches it and scans for it. A name is used only once, but a repeat with the same
+/// definition does no harm. Needs the admin role.
+#[utoipa::path(put, path = "/v1/indicators/{name}", tag = "indicators", operation_id = "publish_indicator",
+    params(("name" = String, Path)), request_body = NewIndicator,
+    responses((status = 201, description = "Published.", body = Published),
+        (status = 200, description = "Already published.", body = Published)))]
+pub async fn publish(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(name): Path,
+    Body(NewIndicator { description, yara, hashes, paths }): Body<NewIndicator>,
+) -> Result<(StatusCode, Json<Published>), Refusal> {
+    check_name("an indicator's name", &name)?;
+    if description.len() > MAX_DESCRIPTION_BYTES {
+        let reason = format!("a description may have {MAX_DESCRIPTION_BYTES} bytes");
+        return Err(Refusal::bad_request(reason));
+    }
+    let definition = Definition { yara, hashes, paths };
+    let (published, is_new) =
+        indicators::publish(&service, &admin.name, (name, description), definition).await?;
+    Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(published)))
+}
+
+/// Withdraw an indicator
+///
+/// Agents stop scanning for it, and questions about it are refused. Its definition and its saved
+/// answers stay. Needs the admin role.
+#[utoipa::path(delete, path = "/v1/indicators/{name}", tag = "indicators", operation_id = "withdraw_indicator",
+    params(("name" = String, Path)), responses((status = 204, description = "Withdrawn.")))]
+pub async fn withdraw(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(name): Path,
+) -> Result<StatusCode, Refusal> {
+    check_name("an indicator's name", &name)?;
+    indicators::withdraw(&service, &admin.name, &name).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Fetch changes to the list of indicators
+///
+/// For agents, which sign the request. Relays may not see what is looked for.
+#[utoipa::path(get, path = "/v1/indicator-list", tag = "enrolment", operation_id = "indicator_list",
+    params(Versions),
+    responses((status = 200, description = "A delta, and a signature on the list that it leads to.",
+        content_type = ENCRYPTED)))]
+pub async fn delta(
+    State(service): App,
+    Enrolled(member, key): Enrolled,
+    Query(Versions { have, want }): Query<Versions>,
+) -> Result<Response, Refusal> {
+    let Member::Agent(_) = member else {
+        return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents scan for indicators"));
+    };
+    let mut copies = service.indicators.subscribe();
+    let caught_up = copies.wait_for(|catalogue| catalogue.version() >= want);
+    let catalogue = match tokio::time::timeout(CATCH_UP_WAIT, caught_up).await {
+        Ok(Ok(catalogue)) => catalogue.clone(),
+        _ => return Err(Refusal::not_ready(None)),
+    };
+    let download = service.downloads.begin(member)?;
+    let delta = catalogue.reply(have, &service.fleet.newest().secrets.in_force);
+    Ok(encrypted(key, &delta, |message| download.of(message)))
+}

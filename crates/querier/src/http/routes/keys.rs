@@ -1,0 +1,90 @@
+//! The fleet's keys, and rotating them.
+
+use std::collections::HashSet;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use jiff::Timestamp;
+use serde::Deserialize;
+use tallyproof_api::keys::{KeyState, KeyStatus, RotationBegun};
+use tallyproof_registry::{Edit, Registry, RotationStep};
+use utoipa::ToSchema;
+
+use super::App;
+use super::extract::{Admin, Body, Reader};
+use crate::fleet::edits::{self, pending_key};
+use crate::fleet::keys::{self, SUBJECT};
+use crate::tables::{self, PENDING};
+use crate::{Refusal, run_queued};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RotationRequest {
+    /// Switch when the time for fetching the new keys is up, even if some hosts still lack them.
+    #[serde(default)]
+    force: bool,
+}
+
+/// Describe the fleet's keys, and any rotation that is under way
+#[utoipa::path(get, path = "/v1/keys", tag = "fleet", operation_id = "keys",
+    responses((status = 200, description = "Public keys and progress.", body = KeyStatus)))]
+pub async fn show(State(service): App, _: Reader) -> Result<Json<KeyStatus>, Refusal> {
+    super::catch_up(&service).await;
+    // Read the pending edit before the registry, so that a step being applied right now appears in
+    // at least one of them.
+    let pending: Option<edits::Pending> =
+        tables::get(&service.ledger, PENDING, &pending_key(SUBJECT.0, SUBJECT.1))?;
+    let registry = edits::current(&service).await;
+    let (keys, shared) = (registry.keys(), registry.clone());
+    let staged_key = match pending.map(|it| it.edit) {
+        Some(Edit::Rotate(RotationStep::Stage(key, _))) => Some(key),
+        _ => keys.under_way().filter(|it| it.since.is_none()).map(|it| it.key),
+    };
+    let last = registry.rotations.last();
+    let is_settled =
+        last.is_none_or(|it| it.finished.is_some() && service.fleet.in_force() >= it.finished);
+    let switches: Vec<_> = registry.rotations.iter().filter_map(|it| it.since).collect();
+    Ok(Json(KeyStatus {
+        state: match staged_key {
+            Some(_) => KeyState::Distributing,
+            None if is_settled => KeyState::Settled,
+            None => KeyState::Switching,
+        },
+        fleet_key: keys.in_force().key,
+        since: switches.last().and_then(|&version| Timestamp::from_second(version.into()).ok()),
+        rotations: switches.len(),
+        staged_key,
+        progress: keys::progress(&service, &registry)?
+            .filter(|it| Some(it.fleet_key) == staged_key),
+        revoked_with_secret: run_queued(move || revoked_with_secret(&shared)).await,
+    }))
+}
+
+/// Rotate the fleet key and the question secret
+///
+/// Needs the admin role. The queriers finish the rotation by themselves. Keys that are still being
+/// handed out are discarded, so no host that was revoked before this call gets the new ones.
+#[utoipa::path(post, path = "/v1/keys/rotations", tag = "fleet", operation_id = "rotate_keys",
+    request_body = RotationRequest,
+    responses((status = 202, description = "The rotation has begun.", body = RotationBegun)))]
+pub async fn rotate(
+    State(service): App,
+    Admin(admin): Admin,
+    Body(RotationRequest { force }): Body<RotationRequest>,
+) -> Result<(StatusCode, Json<RotationBegun>), Refusal> {
+    let staged_key = keys::stage(&service, admin.name, force).await?;
+    Ok((StatusCode::ACCEPTED, Json(RotationBegun { staged_key })))
+}
+
+/// Counts the removed hosts that may hold the current secret. A moved or renamed host also has an
+/// ended entry, but its key is still enrolled, so it is left out.
+fn revoked_with_secret(registry: &Registry) -> usize {
+    let staged = registry.keys().in_force().staged;
+    let left = registry.agents.iter().filter(|agent| agent.until > Some(staged));
+    let mut keys: HashSet<_> = left.map(|agent| agent.key).collect();
+    if !keys.is_empty() {
+        registry.members().for_each(|(_, agent)| _ = keys.remove(&agent.key));
+    }
+    keys.len()
+}

@@ -1,0 +1,206 @@
+//! An admin's changes to who is in the fleet.
+
+use std::net::SocketAddr;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+use tallyproof_api::hosts::HostPresence;
+use tallyproof_ledger::Change;
+use tallyproof_registry::{AgentEntry, Edit, QuerierId};
+use utoipa::ToSchema;
+
+use super::extract::{Admin, Body, Path, Reader};
+use super::{App, done_from, pending};
+use crate::fleet::edits::{self, Pending, Subject};
+use crate::fleet::leases;
+use crate::fleet::presence::{self, Snapshot};
+use crate::tables::{self, PENDING};
+use crate::{Refusal, ledger_deadline, run_blocking};
+
+const MAX_EXPIRED_AT_ONCE: usize = 10_000;
+
+#[derive(Serialize, ToSchema)]
+pub struct Host {
+    host: String,
+    store: String,
+    region: String,
+    key: String,
+    /// The first registry version that includes the host.
+    since: u32,
+    /// The first registry version that no longer includes the host.
+    until: Option<u32>,
+    #[serde(flatten)]
+    presence: HostPresence,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub struct Expiry {
+    /// Seconds without a receipt or a check-in. It must be at least three times the fleet's check-in period.
+    #[schema(maximum = 4294967295u32)]
+    unseen_for_s: u32,
+    /// List the hosts without removing them.
+    #[serde(default)]
+    dry_run: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Expired {
+    /// At most 10,000 at a time.
+    hosts: Vec<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub struct Move {
+    #[schema(value_type = String, example = "192.0.2.1:7441")]
+    address: SocketAddr,
+}
+
+/// Describe a host
+#[utoipa::path(get, path = "/v1/hosts/{host}", tag = "enrolment", params(("host" = String, Path)),
+    responses((status = 200, description = "The host's latest enrolment.", body = Host)))]
+pub async fn host(State(service): App, _: Reader, Path(host): Path) -> Result<Json<Host>, Refusal> {
+    let known = Subject::look_up(&service, "host", &host).await?;
+    let id = *known.agents.last().ok_or_else(|| unknown("host", &host))?;
+    let agent = &known.registry.agents[id.index()];
+    leases::refresh(&service).await?;
+    let presence = Snapshot::take(&service).await?.presence(&service, id, agent);
+    Ok(Json(Host {
+        host,
+        store: known.registry.stores[agent.store.index()].name.clone(),
+        region: agent.region.clone(),
+        key: agent.key.0.to_string(),
+        since: agent.since,
+        until: agent.until,
+        presence,
+    }))
+}
+
+/// Revoke a host
+///
+/// Needs the admin role. Repeat the request until the reply is 204.
+#[utoipa::path(delete, path = "/v1/hosts/{host}", tag = "enrolment", params(("host" = String, Path)),
+    responses((status = 204, description = "New questions leave the host out."),
+        (status = 202, description = "Not in force yet.", body = Object)))]
+pub async fn revoke_host(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(host): Path,
+) -> Result<Response, Refusal> {
+    let known = Subject::look_up(&service, "host", &host).await?;
+    if let Some(Edit::AddAgent { .. }) = known.pending {
+        return Err(still_enrolling(&host));
+    }
+    let id = *known.agents.last().ok_or_else(|| unknown("host", &host))?;
+    let agent = &known.registry.agents[id.index()];
+    if let Some(until) = agent.until {
+        let latest = service.fleet.latest_with_key(&known.registry, &agent.key).unwrap_or(id);
+        if let AgentEntry { host: name, until: None, .. } = &known.registry.agents[latest.index()] {
+            return Err(Refusal::conflict(format!("{host} was renamed: revoke {name} instead")));
+        }
+        return Ok(done_from(&service, until).await);
+    }
+    let (edit, action) = (Edit::RemoveAgent(id), "host.revoke".into());
+    known.submit(&service, Pending { edit, by: admin.name, action, subject: host }).await?;
+    Ok(pending())
+}
+
+/// Expire the hosts that have stopped checking in
+///
+/// Needs the admin role. The hosts leave with the next registry version. A host that is switched
+/// off stays until its lease has ended.
+#[utoipa::path(post, path = "/v1/expiries", tag = "enrolment", request_body = Expiry,
+    responses((status = 200, description = "The hosts.", body = Expired)))]
+pub async fn expire_hosts(
+    State(service): App,
+    Admin(admin): Admin,
+    Body(expiry): Body<Expiry>,
+) -> Result<Json<Expired>, Refusal> {
+    let least_s = 3 * presence::period(&service).0;
+    if expiry.unseen_for_s < least_s {
+        let reason = format!("healthy hosts would expire too: allow at least {least_s} seconds");
+        return Err(Refusal::bad_request(reason));
+    }
+    service.ledger.sync(ledger_deadline()).await?;
+    leases::refresh(&service).await?;
+    presence::refresh(&service).await?;
+    let cutoff = Timestamp::now() - SignedDuration::from_secs(expiry.unseen_for_s.into());
+    let shared = service.clone();
+    let unseen = run_blocking(move || presence::unseen_since(&shared, cutoff)).await;
+
+    let registry = edits::current(&service).await;
+    let (mut change, mut hosts) = (Change::new(), Vec::new());
+    let members = unseen.into_iter().map(|id| (id, &registry.agents[id.index()]));
+    for (id, agent) in members.filter(|(_, agent)| agent.until.is_none()).take(MAX_EXPIRED_AT_ONCE)
+    {
+        let (by, action, subject) = (admin.name.clone(), "host.expire".into(), agent.host.clone());
+        let row = tables::encode(&Pending { edit: Edit::RemoveAgent(id), by, action, subject });
+        change = change.put(PENDING, &edits::pending_key("host", &agent.host), row);
+        hosts.push(agent.host.clone());
+    }
+    if !expiry.dry_run && !hosts.is_empty() {
+        tables::commit(&service.ledger, change, "try again").await?;
+    }
+    Ok(Json(Expired { hosts }))
+}
+
+/// Remove a relay
+///
+/// Needs the admin role. Its paths move to other relays. Repeat the request until the reply is 204.
+#[utoipa::path(delete, path = "/v1/relays/{relay}", tag = "enrolment", params(("relay" = String, Path)),
+    responses((status = 204, description = "Removed."),
+        (status = 202, description = "Not in force yet.", body = Object)))]
+pub async fn remove_relay(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(name): Path,
+) -> Result<Response, Refusal> {
+    let known = Subject::look_up(&service, "relay", &name).await?;
+    if let Some(Edit::AddRelay { .. }) = known.pending {
+        return Err(still_enrolling(&name));
+    }
+    let Some(id) = known.registry.relay_named(&name) else {
+        let removed = known.registry.relays.iter().any(|relay| relay.name == name);
+        removed.then_some(()).ok_or_else(|| unknown("relay", &name))?;
+        return Ok(done_from(&service, known.registry.version).await);
+    };
+    let (edit, action) = (Edit::RemoveRelay(id), "relay.remove".into());
+    known.submit(&service, Pending { edit, by: admin.name, action, subject: name }).await?;
+    Ok(pending())
+}
+
+/// Tell the relays that a querier has a new UDP address
+///
+/// Needs the admin role. Repeat the request until the reply is 204.
+#[utoipa::path(put, path = "/v1/queriers/{name}/address", tag = "enrolment",
+    params(("name" = String, Path)), request_body = Move,
+    responses((status = 204, description = "Moved."),
+        (status = 202, description = "Not in force yet.", body = Object)))]
+pub async fn move_querier(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(name): Path,
+    Body(Move { address }): Body<Move>,
+) -> Result<Response, Refusal> {
+    let known = Subject::look_up(&service, "querier", &name).await?;
+    let mut queriers = (0..).map(QuerierId).zip(&known.registry.queriers);
+    let (id, entry) =
+        queriers.find(|(_, entry)| entry.name == name).ok_or_else(|| unknown("querier", &name))?;
+    if entry.address == address && known.pending.is_none() {
+        return Ok(done_from(&service, known.registry.version).await);
+    }
+    let (edit, subject) = (Edit::MoveQuerier(id, address), format!("{name} to {address}"));
+    let action = "querier.move".into();
+    known.submit(&service, Pending { edit, by: admin.name, action, subject }).await?;
+    Ok(pending())
+}
+
+fn still_enrolling(name: &str) -> Refusal {
+    Refusal::unavailable(format!("{name} is enrolling at this moment: try again in a few seconds"))
+}
+
+pub fn unknown(kind: &str, name: &str) -> Refusal {
+    Refusal::not_found(format!("no {kind} has ever been named {name:?}"))
+}

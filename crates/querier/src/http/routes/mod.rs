@@ -1,0 +1,180 @@
+//! The HTTPS API. Its OpenAPI document is generated from the handlers.
+
+mod access;
+mod answer_hosts;
+mod check_in;
+mod clones;
+mod enrol;
+mod extract;
+mod fleet;
+mod health;
+mod hosts;
+mod indicators;
+mod keys;
+mod members;
+mod monitors;
+mod outages;
+mod places;
+mod queries;
+mod question_help;
+mod questions;
+mod schemas;
+mod sensitive;
+mod settings;
+mod sign_on;
+mod signed;
+mod stores;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use bytes::Bytes;
+use utoipa::openapi::OpenApi;
+use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouterExt};
+use utoipa_axum::routes;
+
+use super::console;
+use crate::{REPLY_WITHIN, Refusal, Service};
+
+const MAX_BODY_BYTES: usize = 16 << 10;
+/// Handlers enforce their own deadlines. This timeout catches a client that stalls in mid-request.
+const LAST_RESORT: Duration = REPLY_WITHIN.saturating_add(Duration::from_millis(200));
+/// How long a listing waits to hear of recent changes before it settles for this querier's copy.
+const LISTING_WAIT: Duration = Duration::from_millis(300);
+
+type App = State<Arc<Service>>;
+
+/// When a request's headers arrived, which is when its five seconds start.
+#[derive(Clone, Copy)]
+struct Received(Instant);
+
+pub fn openapi() -> OpenApi {
+    schemas::complete(documented().into_openapi())
+}
+
+pub fn router(service: Arc<Service>) -> Router {
+    let document = Bytes::from(openapi().to_json().expect("the document always encodes"));
+    Router::from(documented())
+        .route("/openapi.json", get(async || json_bytes(document)))
+        .merge(console::routes(&service.config.peers))
+        .fallback(async || Refusal::not_found("there is no such route: see /openapi.json"))
+        .method_not_allowed_fallback(async || {
+            let reason = "this route does not take that method: see /openapi.json";
+            Refusal::new(StatusCode::METHOD_NOT_ALLOWED, reason)
+        })
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(from_fn_with_state(service.clone(), around_every_request))
+        .layer(console::allow_other_queriers(&service.config.peers))
+        .with_state(service)
+}
+
+fn documented() -> OpenApiRouter<Arc<Service>> {
+    OpenApiRouter::new()
+        .routes(routes!(queries::ask, queries::history))
+        .routes(routes!(queries::answer))
+        .routes(routes!(queries::evidence))
+        .routes(routes!(answer_hosts::list))
+        .routes(routes!(answer_hosts::export))
+        .routes(routes!(question_help::facts))
+        .routes(routes!(question_help::check))
+        .routes(routes!(places::places).layer(DefaultBodyLimit::max(places::MAX_BODY_BYTES)))
+        .routes(routes!(questions::list))
+        .routes(routes!(questions::name, questions::forget))
+        .routes(routes!(indicators::list))
+        .routes(
+            routes!(indicators::show, indicators::publish, indicators::withdraw)
+                .layer(DefaultBodyLimit::max(indicators::MAX_BODY_BYTES)),
+        )
+        .routes(routes!(indicators::delta))
+        .routes(routes!(monitors::list))
+        .routes(routes!(monitors::show, monitors::set, monitors::delete))
+        .routes(routes!(monitors::history))
+        .routes(routes!(monitors::test))
+        .routes(routes!(fleet::registry))
+        .routes(routes!(fleet::relays, enrol::relay))
+        .routes(routes!(members::remove_relay))
+        .routes(routes!(hosts::list, enrol::agent))
+        .routes(routes!(hosts::notice))
+        .routes(routes!(clones::list, clones::report))
+        .routes(routes!(clones::dismiss))
+        .routes(routes!(members::host, members::revoke_host))
+        .routes(routes!(members::expire_hosts))
+        .routes(routes!(members::move_querier))
+        .routes(routes!(signed::challenge))
+        .routes(routes!(check_in::relay_view))
+        .routes(routes!(check_in::store_config))
+        .routes(routes!(enrol::readmit_agent))
+        .routes(routes!(enrol::readmit_relay))
+        .routes(routes!(fleet::stores))
+        .routes(routes!(outages::list, outages::confirm))
+        .routes(routes!(stores::spare_relays))
+        .routes(routes!(stores::move_store))
+        .routes(routes!(stores::use_lan))
+        .routes(routes!(settings::show, settings::change))
+        .routes(routes!(keys::show))
+        .routes(routes!(keys::rotate))
+        .routes(routes!(fleet::quarantined, fleet::lift_all))
+        .routes(routes!(fleet::proof, fleet::lift))
+        .routes(routes!(access::whoami))
+        .routes(routes!(access::tokens, access::create_token))
+        .routes(routes!(access::revoke_token))
+        .routes(routes!(access::rotate_token))
+        .routes(routes!(sign_on::offer, sign_on::begin))
+        .routes(routes!(sign_on::finish))
+        .routes(routes!(sign_on::sign_out))
+        .routes(routes!(sign_on::list_sessions))
+        .routes(routes!(sign_on::end_sessions))
+        .routes(routes!(sensitive::list))
+        .routes(routes!(sensitive::mark, sensitive::unmark))
+        .routes(routes!(access::audit))
+        .routes(routes!(health::status))
+        .routes(routes!(health::healthz))
+        .routes(routes!(health::readyz))
+        .routes(routes!(health::metrics))
+}
+
+async fn around_every_request(State(service): App, mut request: Request, next: Next) -> Response {
+    request.extensions_mut().insert(Received(Instant::now()));
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let mut response = tokio::time::timeout(LAST_RESORT, next.run(request))
+        .await
+        .unwrap_or_else(|_| Refusal::unavailable("this took too long: try again").into_response());
+    service
+        .metrics
+        .responded(route.as_ref().map_or("other", MatchedPath::as_str), response.status());
+    let headers = response.headers_mut();
+    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    response
+}
+
+/// JSON that must reach the client exactly as it was stored.
+fn json_bytes(json: Bytes) -> Response {
+    ([(header::CONTENT_TYPE, "application/json")], json).into_response()
+}
+
+/// The reply to a change that is saved but has not taken effect.
+fn pending() -> Response {
+    let headers = [(header::RETRY_AFTER, "1")];
+    (StatusCode::ACCEPTED, headers, axum::Json(serde_json::json!({ "status": "pending" })))
+        .into_response()
+}
+
+/// The reply to a change that is in the registry from `version` on.
+async fn done_from(service: &Service, version: u32) -> Response {
+    if crate::asking::sweeper::is_in_force(service, version).await {
+        StatusCode::NO_CONTENT.into_response()
+    } else {
+        pending()
+    }
+}
+
+async fn catch_up(service: &Service) {
+    service.ledger.sync(Instant::now() + LISTING_WAIT).await.ok();
+}

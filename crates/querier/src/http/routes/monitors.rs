@@ -1,0 +1,114 @@
+//! Questions that the queriers ask on a schedule.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use tallyproof_api::monitor::{Monitor, MonitorHistory, Monitors, NewMonitor};
+use utoipa::IntoParams;
+
+use super::extract::{Admin, Analyst, Body, Path, Query, Reader, check_name};
+use super::{App, catch_up};
+use crate::Refusal;
+use crate::monitors::{self, KEPT_CHECKS};
+
+const NAME: &str = "a monitor's name";
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Latest {
+    /// The most checks, and the most events. 100 if not given.
+    limit: Option<usize>,
+}
+
+/// List monitors
+#[utoipa::path(get, path = "/v1/monitors", tag = "monitors", operation_id = "list_monitors",
+    responses((status = 200, description = "All monitors.", body = Monitors)))]
+pub async fn list(State(service): App, Reader(token): Reader) -> Result<Json<Monitors>, Refusal> {
+    catch_up(&service).await;
+    Ok(Json(Monitors { monitors: monitors::list(&service, token.role)? }))
+}
+
+/// Describe a monitor
+#[utoipa::path(get, path = "/v1/monitors/{name}", tag = "monitors", operation_id = "monitor",
+    params(("name" = String, Path)),
+    responses((status = 200, description = "The monitor and its last check.", body = Monitor)))]
+pub async fn show(
+    State(service): App,
+    Reader(token): Reader,
+    Path(name): Path,
+) -> Result<Json<Monitor>, Refusal> {
+    check_name(NAME, &name)?;
+    catch_up(&service).await;
+    monitors::show(&service, token.role, &name).await.map(Json)
+}
+
+/// Create or replace a monitor
+///
+/// The queriers ask its question now, and then every `every_s` seconds. Needs the analyst role, or
+/// the admin role if it is another's, or has or had a webhook. An analyst may have 20 monitors, and
+/// then gets 409. docs/monitors.md describes the calls.
+#[utoipa::path(put, path = "/v1/monitors/{name}", tag = "monitors", operation_id = "set_monitor",
+    params(("name" = String, Path)), request_body = NewMonitor,
+    responses((status = 200, description = "The monitor, with its webhook secret.",
+        body = Monitor)))]
+pub async fn set(
+    State(service): App,
+    Analyst(token): Analyst,
+    Path(name): Path,
+    Body(new): Body<NewMonitor>,
+) -> Result<Json<Monitor>, Refusal> {
+    check_name(NAME, &name)?;
+    monitors::set(&service, &token, &name, new).await.map(Json)
+}
+
+/// Delete a monitor
+///
+/// Its history and pending calls go too, and its saved answers stay. Needs the analyst role, or the
+/// admin role if it is another's or has a webhook.
+#[utoipa::path(delete, path = "/v1/monitors/{name}", tag = "monitors", operation_id = "delete_monitor",
+    params(("name" = String, Path)), responses((status = 204, description = "Deleted.")))]
+pub async fn delete(
+    State(service): App,
+    Analyst(token): Analyst,
+    Path(name): Path,
+) -> Result<StatusCode, Refusal> {
+    check_name(NAME, &name)?;
+    monitors::delete(&service, &token, &name).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Read a monitor's history
+///
+/// Its last 1,440 checks and 100 events are kept.
+#[utoipa::path(get, path = "/v1/monitors/{name}/history", tag = "monitors", operation_id = "monitor_history",
+    params(("name" = String, Path), Latest),
+    responses((status = 200, description = "The latest checks and events.", body = MonitorHistory)))]
+pub async fn history(
+    State(service): App,
+    _: Reader,
+    Path(name): Path,
+    Query(Latest { limit }): Query<Latest>,
+) -> Result<Json<MonitorHistory>, Refusal> {
+    check_name(NAME, &name)?;
+    catch_up(&service).await;
+    let limit = limit.unwrap_or(100).clamp(1, KEPT_CHECKS as usize);
+    monitors::history(&service, &name, limit).await.map(Json)
+}
+
+/// Test a monitor's webhook
+///
+/// Calls it once with a `monitor.test` event. If that fails, the reply is 424 and says why. Needs
+/// the admin role.
+#[utoipa::path(post, path = "/v1/monitors/{name}/test", tag = "monitors", operation_id = "test_monitor",
+    params(("name" = String, Path)), responses((status = 204, description = "The webhook accepted the call.")))]
+pub async fn test(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(name): Path,
+) -> Result<StatusCode, Refusal> {
+    check_name(NAME, &name)?;
+    catch_up(&service).await;
+    monitors::test(&service, &admin.name, &name).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

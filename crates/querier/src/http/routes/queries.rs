@@ -1,0 +1,188 @@
+//! Asking, and reading what was saved.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::Response;
+use axum::{Extension, Json};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tallyproof_api::token::Token;
+use tallyproof_ledger::HistoryFilter;
+use tallyproof_question::Question;
+use tallyproof_sketch::{Answer, AskOptions};
+use utoipa::{IntoParams, ToSchema};
+
+use super::extract::{Analyst, Body, Path, Query, Reader};
+use super::{App, Received, catch_up, json_bytes};
+use crate::access::sensitive::{self, Hidden};
+use crate::asking::pipeline;
+use crate::{REPLY_WITHIN, Refusal, Service, ledger_deadline, run_blocking};
+
+const MAX_KEY_BYTES: usize = 255;
+const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Deserialize, ToSchema)]
+pub struct Ask {
+    /// A CEL expression over one host's facts and labels.
+    #[serde(rename = "where")]
+    #[schema(example = r#"patch == "7.2""#)]
+    expression: String,
+    /// Changes nothing: every answer has the exact count, and saves its lists of hosts.
+    #[serde(default, rename = "census")]
+    _census: bool,
+    /// A CEL expression of any type, by whose value the matches are broken down. One that reads a
+    /// sensitive fact needs the right to see those.
+    #[schema(example = "patch")]
+    group_by: Option<String>,
+    /// Reply within this many milliseconds. The value is clamped to between 500 and 4,600.
+    timeout_ms: Option<u64>,
+    /// Do not ask the fleet. Return the answer saved under the Idempotency-Key, or refuse if there
+    /// is none.
+    #[serde(default)]
+    only_if_saved: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Search {
+    /// Text to find in the expression, ignoring case, or a whole answer ID.
+    text: Option<String>,
+    /// Only answers to exactly this expression.
+    #[serde(rename = "where")]
+    expression: Option<String>,
+    asked_by: Option<String>,
+    status: Option<String>,
+    /// The `next` of the page before.
+    before: Option<u64>,
+    /// 50 if not given, and at most 1,000.
+    limit: Option<usize>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct History {
+    /// Newest first. A page may be short and still have a `next`. Groups of sensitive facts are
+    /// left out, unless the caller has the right to see them.
+    #[schema(value_type = Vec<Answer>)]
+    answers: Vec<Box<RawValue>>,
+    next: Option<u64>,
+}
+
+/// Ask the fleet a question
+///
+/// Replies within 5 s. Needs the analyst role.
+#[utoipa::path(post, path = "/v1/queries", tag = "queries", request_body = Ask,
+    params(("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
+        description = "A repeat by the same token, at any querier, returns the answer saved under this key. If the key cannot be checked, or the answer cannot be saved, the reply is 503.")),
+    responses((status = 200, description = "The answer. Look at `status` and `saved`.", body = Answer)))]
+pub async fn ask(
+    State(service): App,
+    Extension(Received(received)): Extension<Received>,
+    Analyst(token): Analyst,
+    headers: HeaderMap,
+    Body(ask): Body<Ask>,
+) -> Result<Response, Refusal> {
+    let group_by = ask.group_by.map(|it| it.trim().to_owned());
+    // The pipeline refuses an expression that does not compile, and says what is wrong with it.
+    let valid = group_by.as_deref().filter(|it| Question::compile(it).is_ok());
+    check_groups(&service, &token, valid).await?;
+    let timeout = ask.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
+    let request = pipeline::Request {
+        expression: ask.expression,
+        options: AskOptions { group_by },
+        asker: token.name,
+        idempotency_key: idempotency_key(&headers)?,
+        only_if_saved: ask.only_if_saved,
+        received,
+        deadline: received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN),
+    };
+    let answered = tokio::spawn(pipeline::answer(service, request)).await;
+    answered.map_err(|_| Refusal::unavailable("this querier is stopping"))?.map(json_bytes)
+}
+
+/// Read a saved answer
+///
+/// Returns the same bytes that the asker got. The reply is 404 only when it is certain that no such
+/// answer exists. An answer that is grouped by a sensitive fact needs the right to see those.
+#[utoipa::path(get, path = "/v1/queries/{id}", tag = "queries", params(("id" = String, Path)),
+    responses((status = 200, description = "The answer.", body = Answer)))]
+pub async fn answer(
+    State(service): App,
+    Reader(token): Reader,
+    Path(id): Path,
+) -> Result<Response, Refusal> {
+    show(&service, &token, service.ledger.answer(&id, ledger_deadline()).await?).await
+}
+
+/// Read a saved answer's evidence
+///
+/// `tallyproof verify` checks it against `/v1/fleet`. It needs the same rights as the answer.
+#[utoipa::path(get, path = "/v1/queries/{id}/evidence", tag = "queries", params(("id" = String, Path)),
+    responses((status = 200, description = "The evidence, as docs/protocol.md describes it.", body = Object)))]
+pub async fn evidence(
+    State(service): App,
+    Reader(token): Reader,
+    Path(id): Path,
+) -> Result<Response, Refusal> {
+    show(&service, &token, service.ledger.evidence(&id, ledger_deadline()).await?).await
+}
+
+/// Search saved answers
+#[utoipa::path(get, path = "/v1/queries", tag = "queries", params(Search),
+    responses((status = 200, description = "One page.", body = History)))]
+pub async fn history(
+    State(service): App,
+    Reader(token): Reader,
+    Query(search): Query<Search>,
+) -> Result<Json<History>, Refusal> {
+    let given = |text: Option<String>| text.filter(|text| !text.is_empty());
+    let filter = HistoryFilter {
+        text: given(search.text),
+        expression: given(search.expression),
+        asker: given(search.asked_by),
+        status: given(search.status),
+        before: search.before,
+        limit: search.limit.unwrap_or_default(),
+    };
+    let page = service.ledger.history(filter).await?;
+    let hidden = Hidden::from(&service.ledger, &token)?;
+    let redact = move || {
+        let answers = page.items.iter().flat_map(|item| hidden.redact(&item.answer));
+        answers.flat_map(|answer| serde_json::from_slice(&answer)).collect()
+    };
+    Ok(Json(History { answers: run_blocking(redact).await, next: page.next }))
+}
+
+/// Replies with a saved answer or its evidence, if `token` may see its groups.
+async fn show(service: &Service, token: &Token, saved: Option<Bytes>) -> Result<Response, Refusal> {
+    let saved = saved.ok_or_else(no_answer)?;
+    check_groups(service, token, sensitive::group_by_of(&saved)?.as_deref()).await?;
+    Ok(json_bytes(saved))
+}
+
+async fn check_groups(
+    service: &Service,
+    token: &Token,
+    group_by: Option<&str>,
+) -> Result<(), Refusal> {
+    let Some(group_by) = group_by.filter(|_| !token.may_see_sensitive()) else { return Ok(()) };
+    // A fact may have just been marked at another querier.
+    catch_up(service).await;
+    Hidden::from(&service.ledger, token)?.check(group_by)
+}
+
+fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Refusal> {
+    match headers.get("idempotency-key").map(|key| key.to_str()) {
+        None => Ok(None),
+        Some(Ok(key)) if (1..=MAX_KEY_BYTES).contains(&key.len()) => Ok(Some(key.into())),
+        Some(_) => Err(Refusal::bad_request(format!(
+            "an Idempotency-Key must be 1 to {MAX_KEY_BYTES} ASCII characters, such as a UUID"
+        ))),
+    }
+}
+
+pub(super) fn no_answer() -> Refusal {
+    Refusal::not_found("no answer is saved under this ID")
+}

@@ -1,0 +1,127 @@
+//! Questions that have been given names, to be asked again.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tallyproof_api::token::{Role, Token};
+use tallyproof_ledger::{Change, Ledger};
+use tallyproof_question::Question;
+use utoipa::ToSchema;
+
+use super::extract::{Analyst, Body, Path, Reader, check_name};
+use super::{App, catch_up};
+use crate::tables::{self, QUESTIONS};
+use crate::{Refusal, indicators, ledger_deadline};
+
+const MAX_QUESTIONS: usize = 1000;
+
+#[derive(Deserialize, ToSchema)]
+pub struct Wording {
+    #[serde(rename = "where")]
+    #[schema(example = r#""CVE-2026-31337" in signatures"#)]
+    expression: String,
+    #[serde(default)]
+    description: String,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct NamedQuestion {
+    name: String,
+    #[serde(rename = "where")]
+    expression: String,
+    description: String,
+    named_by: String,
+    #[schema(value_type = String, format = DateTime)]
+    named_at: Timestamp,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Questions {
+    questions: Vec<NamedQuestion>,
+}
+
+/// List named questions
+#[utoipa::path(get, path = "/v1/questions", tag = "questions", operation_id = "list_questions",
+    responses((status = 200, description = "The questions, by name.", body = Questions)))]
+pub async fn list(State(service): App, _: Reader) -> Result<Json<Questions>, Refusal> {
+    catch_up(&service).await;
+    Ok(Json(Questions { questions: tables::all(&service.ledger, QUESTIONS)? }))
+}
+
+/// Name a question
+///
+/// Replaces any question of that name. Needs the analyst role, or the admin role if another named it.
+#[utoipa::path(put, path = "/v1/questions/{name}", tag = "questions", operation_id = "name_question",
+    params(("name" = String, Path)), request_body = Wording,
+    responses((status = 200, description = "The saved question.", body = NamedQuestion)))]
+pub async fn name(
+    State(service): App,
+    Analyst(token): Analyst,
+    Path(name): Path,
+    Body(Wording { expression, description }): Body<Wording>,
+) -> Result<Json<NamedQuestion>, Refusal> {
+    check_name("a question's name", &name)?;
+    indicators::check(&service, &Question::compile(&expression)?).await?;
+    let (_, change) = change_by(&service.ledger, &token, "question.name", &name).await?;
+    let others = service.ledger.scan(QUESTIONS, Default::default())?;
+    if others.iter().filter(|row| row.key != name).count() >= MAX_QUESTIONS {
+        return Err(Refusal::conflict(format!(
+            "{MAX_QUESTIONS} questions have names: delete some"
+        )));
+    }
+    let question = NamedQuestion {
+        name,
+        expression,
+        description,
+        named_by: token.name,
+        named_at: tables::now(),
+    };
+    let change = change.put(QUESTIONS, &question.name, tables::encode(&question));
+    tables::commit(&service.ledger, change, "try again").await?;
+    Ok(Json(question))
+}
+
+/// Forget a named question
+///
+/// Its saved answers stay. Needs the analyst role, or the admin role if another named it.
+#[utoipa::path(delete, path = "/v1/questions/{name}", tag = "questions", operation_id = "forget_question",
+    params(("name" = String, Path)), responses((status = 204, description = "Forgotten.")))]
+pub async fn forget(
+    State(service): App,
+    Analyst(token): Analyst,
+    Path(name): Path,
+) -> Result<StatusCode, Refusal> {
+    check_name("a question's name", &name)?;
+    let (exists, change) = change_by(&service.ledger, &token, "question.forget", &name).await?;
+    if !exists {
+        return Err(Refusal::not_found(format!("no question is named {name}")));
+    }
+    tables::commit(&service.ledger, change.delete(QUESTIONS, &name), "try again").await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Whether the name is taken, and the start of a change to it. Scripts ask by name, so an analyst who
+/// could reword another's question could make them all report nothing.
+async fn change_by(
+    ledger: &Ledger,
+    by: &Token,
+    action: &str,
+    name: &str,
+) -> Result<(bool, Change), Refusal> {
+    ledger.sync(ledger_deadline()).await?;
+    let row = ledger.get(QUESTIONS, name)?;
+    let old: Option<NamedQuestion> = row.as_ref().map(tables::decode).transpose()?;
+    if let Some(old) = old.filter(|it| it.named_by != by.name && by.role != Role::Admin) {
+        return Err(Refusal::forbidden(format!(
+            "{} named {name}, so only they or an admin can change it",
+            old.named_by
+        )));
+    }
+    let revision = row.map(|row| row.revision);
+    Ok((
+        revision.is_some(),
+        tables::audited(&by.name, action, name).expect(QUESTIONS, name, revision),
+    ))
+}

@@ -1,0 +1,60 @@
+//! Which facts are sensitive.
+
+use std::collections::BTreeSet;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::extract::{Admin, Path, Reader};
+use super::{App, catch_up};
+use crate::Refusal;
+use crate::access::sensitive;
+
+#[derive(Serialize, ToSchema)]
+pub struct SensitiveFacts {
+    /// Their paths, in order.
+    #[schema(example = json!(["processes.command"]))]
+    facts: BTreeSet<String>,
+}
+
+/// List the sensitive facts
+///
+/// Grouping by one needs the right to see sensitive facts, and so does reading such an answer or
+/// its evidence.
+#[utoipa::path(get, path = "/v1/sensitive-facts", tag = "access", operation_id = "list_sensitive_facts",
+    responses((status = 200, description = "All of them.", body = SensitiveFacts)))]
+pub async fn list(State(service): App, _: Reader) -> Result<Json<SensitiveFacts>, Refusal> {
+    catch_up(&service).await;
+    Ok(Json(SensitiveFacts { facts: sensitive::list(&service.ledger)? }))
+}
+
+/// Mark a fact as sensitive
+///
+/// This also covers the answers that are already saved. Needs the admin role.
+#[utoipa::path(put, path = "/v1/sensitive-facts/{path}", tag = "access", operation_id = "mark_fact",
+    params(("path" = String, Path, example = "osquery.*.cmdline",
+        description = "A fact's name and then any members, with dots between. `*` is any one member. A list's items take no step.")),
+    responses((status = 204, description = "Marked.")))]
+pub async fn mark(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(path): Path,
+) -> Result<StatusCode, Refusal> {
+    sensitive::mark(&service.ledger, &admin.name, &path).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Stop treating a fact as sensitive
+///
+/// Every reader can then see the saved answers that are grouped by it. Needs the admin role.
+#[utoipa::path(delete, path = "/v1/sensitive-facts/{path}", tag = "access", operation_id = "unmark_fact",
+    params(("path" = String, Path)), responses((status = 204, description = "Unmarked.")))]
+pub async fn unmark(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(path): Path,
+) -> Result<StatusCode, Refusal> {
+    sensitive::unmark(&service.ledger, &admin.name, &path).await.map(|()| StatusCode::NO_CONTENT)
+}

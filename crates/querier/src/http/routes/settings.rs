@@ -1,0 +1,77 @@
+//! The fleet's settings, some of which an admin can change while it runs.
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use serde::Deserialize;
+use tallyproof_registry::{Edit, Settings};
+use utoipa::ToSchema;
+
+use super::extract::{Admin, Body, Reader};
+use super::{App, done_from, pending};
+use crate::Refusal;
+use crate::fleet::edits::{Pending, Subject};
+
+/// A setting that is left out stays as it is.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SettingsChange {
+    /// The share of hosts that may be silent before an answer is suspect.
+    #[schema(minimum = 0.0, maximum = 0.12)]
+    tolerated_offline: Option<f64>,
+    /// The share of hosts that may be either switched off or silent before an answer is suspect. At
+    /// least `tolerated_offline`.
+    #[schema(minimum = 0.0, maximum = 1.0)]
+    tolerated_absent: Option<f64>,
+    /// When false, no store uses its LAN.
+    lan: Option<bool>,
+    /// How often every agent checks in. Agents learn of a change when they next do.
+    #[schema(minimum = 10, maximum = 86400)]
+    check_in_s: Option<u32>,
+}
+
+/// Read the fleet's settings
+#[utoipa::path(get, path = "/v1/settings", tag = "fleet", operation_id = "settings",
+    responses((status = 200, description = "The signed registry's settings.", body = Object)))]
+pub async fn show(State(service): App, _: Reader) -> Json<Settings> {
+    super::catch_up(&service).await;
+    Json(crate::fleet::edits::current(&service).await.settings)
+}
+
+/// Change the fleet's settings
+///
+/// Needs the admin role. Repeat the request until the reply is 204.
+#[utoipa::path(put, path = "/v1/settings", tag = "fleet", operation_id = "change_settings",
+    request_body = SettingsChange,
+    responses((status = 204, description = "New questions use the new settings."),
+        (status = 202, description = "Not in force yet.", body = Object)))]
+pub async fn change(
+    State(service): App,
+    Admin(admin): Admin,
+    Body(change): Body<SettingsChange>,
+) -> Result<Response, Refusal> {
+    let known = Subject::look_up(&service, "registry", "settings").await?;
+    let old = known.registry.settings;
+    let new = Settings {
+        tolerated_offline: change.tolerated_offline.unwrap_or(old.tolerated_offline),
+        tolerated_absent: change.tolerated_absent.unwrap_or(old.tolerated_absent),
+        lan: change.lan.unwrap_or(old.lan),
+        check_in_s: change.check_in_s.unwrap_or(old.check_in_s),
+        ..old
+    };
+    new.check().map_err(|error| Refusal::bad_request(error.to_string()))?;
+    if new == old && known.pending.is_none() {
+        return Ok(done_from(&service, known.registry.version).await);
+    }
+    let (edit, subject) = (Edit::Configure(new), differences(&old, &new));
+    let action = "settings.change".into();
+    known.submit(&service, Pending { edit, by: admin.name, action, subject }).await?;
+    Ok(pending())
+}
+
+fn differences(old: &Settings, new: &Settings) -> String {
+    let [old, new] = [old, new].map(|it| serde_json::to_value(it).expect("settings always encode"));
+    let changed = new.as_object().into_iter().flatten().filter(|(name, now)| old[name] != **now);
+    let changed = changed.map(|(name, now)| format!("{name} from {} to {now}", old[name]));
+    changed.collect::<Vec<_>>().join(", ")
+}

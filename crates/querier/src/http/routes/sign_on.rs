@@ -1,0 +1,129 @@
+//! Signing on with the fleet's identity provider, and the sessions that come of it.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use serde::{Deserialize, Serialize};
+use tallyproof_api::token::Token;
+use utoipa::ToSchema;
+
+use super::access::CreatedToken;
+use super::extract::{Admin, Body, Path, Reader, bearer};
+use super::{App, catch_up};
+use crate::Refusal;
+use crate::access::sign_on::{self, sessions};
+
+#[derive(Serialize, ToSchema)]
+pub struct SignOnOffer {
+    /// The identity provider's issuer URL, or null if there are only tokens.
+    issuer: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub struct BeginSignOn {
+    /// The console's origin, to which the provider will send the browser back.
+    #[schema(example = "https://q1.example.com:7441")]
+    origin: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct SignOnBegun {
+    /// The provider's sign-on page, to send the browser to.
+    url: String,
+    /// The browser tab keeps this secret, and sends it to `/v1/sign-on/finish`.
+    secret: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub struct FinishSignOn {
+    origin: String,
+    secret: String,
+    /// The `state` parameter that the provider sent back.
+    state: String,
+    /// The `code` parameter that the provider sent back.
+    code: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Sessions {
+    /// Newest first.
+    sessions: Vec<Token>,
+}
+
+/// Say whether people can sign on
+#[utoipa::path(get, path = "/v1/sign-on", tag = "access", security(()),
+    responses((status = 200, description = "What this querier offers.", body = SignOnOffer)))]
+pub async fn offer(State(service): App) -> Json<SignOnOffer> {
+    Json(SignOnOffer { issuer: service.config.sign_on.as_ref().map(|it| it.issuer.clone()) })
+}
+
+/// Begin to sign on
+#[utoipa::path(post, path = "/v1/sign-on", tag = "access", security(()), request_body = BeginSignOn,
+    responses((status = 200, description = "Where to send the browser.", body = SignOnBegun)))]
+pub async fn begin(
+    State(service): App,
+    Body(request): Body<BeginSignOn>,
+) -> Result<Json<SignOnBegun>, Refusal> {
+    let (url, secret) = sign_on::begin(&service, &request.origin).await.inspect_err(log)?;
+    Ok(Json(SignOnBegun { url: url.into(), secret }))
+}
+
+/// Finish signing on
+///
+/// Any querier can finish a sign-on. The session's secret is then used like a token, at any
+/// querier.
+#[utoipa::path(post, path = "/v1/sign-on/finish", tag = "access", security(()),
+    request_body = FinishSignOn,
+    responses((status = 201, description = "The session and its secret.", body = CreatedToken)))]
+pub async fn finish(
+    State(service): App,
+    Body(FinishSignOn { origin, secret, state, code }): Body<FinishSignOn>,
+) -> Result<(StatusCode, Json<CreatedToken>), Refusal> {
+    let finished = sign_on::finish(&service, &origin, &secret, &state, code).await;
+    let (details, token) = finished.inspect_err(log)?;
+    Ok((StatusCode::CREATED, Json(CreatedToken { token, details })))
+}
+
+/// Sign out
+#[utoipa::path(post, path = "/v1/sign-out", tag = "access",
+    responses((status = 204, description = "The session that was sent has ended.")))]
+pub async fn sign_out(
+    State(service): App,
+    Reader(session): Reader,
+    headers: HeaderMap,
+) -> Result<StatusCode, Refusal> {
+    sessions::end(&service, &session.name, bearer(&headers)?).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// List sessions
+///
+/// Needs the admin role.
+#[utoipa::path(get, path = "/v1/sessions", tag = "access",
+    responses((status = 200, description = "The active sessions.", body = Sessions)))]
+pub async fn list_sessions(State(service): App, _: Admin) -> Result<Json<Sessions>, Refusal> {
+    catch_up(&service).await;
+    Ok(Json(Sessions { sessions: sessions::list(&service)? }))
+}
+
+/// End all of a person's sessions
+///
+/// The person can sign on again unless the provider refuses. Needs the admin role.
+#[utoipa::path(delete, path = "/v1/sessions/{name}", tag = "access",
+    params(("name" = String, Path)), responses((status = 204, description = "Ended.")))]
+pub async fn end_sessions(
+    State(service): App,
+    Admin(admin): Admin,
+    Path(name): Path,
+) -> Result<StatusCode, Refusal> {
+    sessions::end_all(&service, &admin.name, &name).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Logs a failed sign-on. It stays out of the audit log, which anonymous clients must not be able
+/// to fill.
+fn log(refusal: &Refusal) {
+    if matches!(refusal.code.as_u16(), 401 | 403 | 503) {
+        tracing::warn!(reason = refusal.reason, "a sign-on failed");
+    }
+}

@@ -1,0 +1,125 @@
+//! Requests that an agent or relay has signed, and replies that only it can read.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::Json;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use serde::Serialize;
+use tallyproof_api::enrolment::Member;
+use tallyproof_api::signed_request::{
+    Challenge, ENCRYPTED, RequestHead, RequestSignature, SIGNATURE_HEADER,
+};
+use tallyproof_registry::PublicKey;
+
+use super::App;
+use super::extract::{bearer, vouch};
+use crate::http::connections::Owner;
+use crate::{Refusal, Service};
+
+/// A request's signature, which the handler must [`check`](Self::check) once it knows whose key to
+/// expect. [`super::extract::Body`] checks that the body is the one that was signed.
+pub struct Signed {
+    signature: RequestSignature,
+    method: Method,
+    uri: Uri,
+    token: String,
+}
+
+/// An agent or relay that is in the registry, and has just signed this request with this key.
+pub struct Enrolled(pub Member, pub PublicKey);
+
+/// Fetch a challenge
+///
+/// For agents and relays, which need a new one for each request. They send
+/// `Tallyproof-Signature: CHALLENGE.HASH.SIGNATURE`, all in hex. `HASH` is the body's BLAKE3. The
+/// signature is by the node's own key, over the lines `tallyproof request v1`, the challenge, the
+/// method, the path with its query, the bearer token and the hash. An enrolled node's token is
+/// `agent_ID` or `relay_ID`. A challenge works once, at this querier, for 20 s, and then gets a 412.
+///
+/// A reply of type `application/vnd.tallyproof.encrypted` is encrypted to the node's key.
+#[utoipa::path(get, path = "/v1/challenge", tag = "enrolment", security(()),
+    responses((status = 200, description = "A new challenge.", body = Challenge)))]
+pub async fn challenge(State(service): App) -> Json<Challenge> {
+    Json(service.challenges.issue(Instant::now()))
+}
+
+impl Signed {
+    /// Refuses unless `key` signed the request, and this is the first that was seen of it.
+    pub fn check(&self, service: &Service, key: PublicKey) -> Result<(), Refusal> {
+        let path = self.uri.path_and_query().map_or("", |it| it.as_str());
+        let head = RequestHead { method: self.method.as_str(), path, token: &self.token };
+        if !self.signature.is_by(key, head) {
+            return Err(Refusal::unauthorized("this node's key did not sign this request"));
+        }
+        if !service.challenges.redeem(self.signature.challenge, Instant::now()) {
+            let reason = "this request is stale, or a replay: sign it with a new challenge";
+            return Err(Refusal::new(StatusCode::PRECONDITION_FAILED, reason));
+        }
+        Ok(())
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Signed {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        let signature = parts.headers.get(SIGNATURE_HEADER);
+        let signature: RequestSignature =
+            signature.and_then(|it| it.to_str().ok()?.parse().ok()).ok_or_else(|| {
+                Refusal::unauthorized(
+                    "this route is for agents and relays, which sign each request: \
+                     upgrade this one, or see /v1/challenge in /openapi.json",
+                )
+            })?;
+        parts.extensions.insert(signature);
+        let token = bearer(&parts.headers)?.into();
+        Ok(Self { signature, method: parts.method.clone(), uri: parts.uri.clone(), token })
+    }
+}
+
+impl FromRequestParts<Arc<Service>> for Enrolled {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        service: &Arc<Service>,
+    ) -> Result<Self, Refusal> {
+        let stranger = || Refusal::unauthorized("this route is for enrolled agents and relays");
+        let signed = Signed::from_request_parts(parts, service).await?;
+        let member = signed.token.parse().map_err(|()| stranger())?;
+        service.caught_up().await?;
+        let registry = service.fleet.registry();
+        let (key, has_left) = match member {
+            Member::Agent(id) => {
+                registry.agents.get(id.index()).map(|a| (a.key, a.until.is_some()))
+            }
+            Member::Relay(id) => registry.relays.get(id.index()).map(|r| (r.key, r.removed)),
+        }
+        .ok_or_else(stranger)?;
+        signed.check(service, key)?;
+        if has_left {
+            let reason = "this key has been taken out of the fleet: enrol again with a new one";
+            return Err(Refusal::unauthorized(reason));
+        }
+        vouch(parts, Owner::Member(member));
+        Ok(Self(member, key))
+    }
+}
+
+/// A reply that only the holder of `key` can read, whoever passed its request on. `hold` takes the
+/// ciphertext.
+pub fn encrypted(key: PublicKey, body: &[u8], hold: impl FnOnce(Vec<u8>) -> Bytes) -> Response {
+    match key.encrypt(body) {
+        Some(message) => ([(header::CONTENT_TYPE, ENCRYPTED)], hold(message)).into_response(),
+        None => Refusal::bad_request("this key is weak: enrol with a new one").into_response(),
+    }
+}
+
+pub fn encrypted_json(key: PublicKey, body: &impl Serialize) -> Response {
+    encrypted(key, &serde_json::to_vec(body).expect("replies always encode"), Bytes::from)
+}

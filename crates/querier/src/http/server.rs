@@ -1,0 +1,148 @@
+//! The HTTPS server, with a bound on all that a client can make it hold.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tallyproof_files as files;
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
+
+use super::connections::{Connection, Connections};
+use crate::REPLY_WITHIN;
+use crate::config::QuerierConfig;
+
+/// The limit on a request's line and headers together. A larger request gets a 431.
+const MAX_HEADER_BYTES: usize = 16 << 10;
+/// All that a client may send before the TLS handshake is done. A browser's is about 2 KiB.
+const MAX_HANDSHAKE_BYTES: u64 = 16 << 10;
+/// What the kernel may queue for a client that does not read. Its default is megabytes.
+const MAX_UNSENT_BYTES: u32 = 64 << 10;
+/// Connections that the kernel holds until we accept them. A store's hosts may all call at once.
+const BACKLOG: u32 = 4096;
+
+pub struct Server {
+    listener: TcpListener,
+    tls: TlsAcceptor,
+}
+
+impl Server {
+    pub fn bind(config: &QuerierConfig) -> Result<Self> {
+        // Raise the open-file limit. At the usual 1,024, connections would leave no files for the
+        // ledger.
+        let mut files = getrlimit(Resource::Nofile);
+        files.current = files.maximum;
+        setrlimit(Resource::Nofile, files).ok();
+        let tls = tls(config)?;
+        let listener = listen(config.listen_https)
+            .with_context(|| format!("cannot listen on {}", config.listen_https))?;
+        Ok(Self { listener, tls })
+    }
+
+    /// Serves until `stop` resolves, and then finishes the requests in flight.
+    pub async fn serve<T>(
+        self,
+        router: Router,
+        connections: &Connections,
+        stop: impl Future<Output = T>,
+    ) -> T {
+        let (stopping, mut stop) = (watch::Sender::new(()), pin!(stop));
+        let outcome = loop {
+            let accepted = tokio::select! {
+                outcome = &mut stop => break outcome,
+                accepted = self.listener.accept() => accepted,
+            };
+            let Ok((socket, peer)) = accepted.inspect_err(|error| {
+                tracing::warn!(%error, "cannot accept a connection");
+            }) else {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                continue;
+            };
+            let connection = Arc::new(connections.accept(peer.ip()));
+            let (tls, router, stopping) = (self.tls.clone(), router.clone(), stopping.subscribe());
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = connection.must_close() => {}
+                    _ = serve_requests(socket, tls, router, &connection, stopping) => {}
+                }
+            });
+        };
+        drop(self.listener);
+        tracing::info!("stopping, once the questions in flight are answered");
+        stopping.send_replace(());
+        tokio::time::timeout(REPLY_WITHIN, stopping.closed()).await.ok();
+        outcome
+    }
+}
+
+/// Serves one connection. Each request carries its [`Connection`], so that the credential check can
+/// mark it as authenticated.
+async fn serve_requests(
+    socket: TcpStream,
+    tls: TlsAcceptor,
+    router: Router,
+    connection: &Arc<Connection>,
+    mut stopping: watch::Receiver<()>,
+) -> Result<()> {
+    socket.set_nodelay(true)?;
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
+    let (reader, writer) = socket.into_split();
+    let mut stream = tokio::select! {
+        stream = tls.accept(tokio::io::join(reader.take(MAX_HANDSHAKE_BYTES), writer)) => stream?,
+        _ = stopping.changed() => return Ok(()),
+    };
+    stream.get_mut().0.reader_mut().set_limit(u64::MAX);
+
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request| {
+        connection.requested();
+        request.extensions_mut().insert(connection.clone());
+        router.call(request)
+    });
+    let mut http = http1::Builder::new();
+    http.max_buf_size(MAX_HEADER_BYTES).header_read_timeout(None);
+    let mut serving = pin!(http.serve_connection(TokioIo::new(stream), service));
+    tokio::select! {
+        ended = &mut serving => return Ok(ended?),
+        _ = stopping.changed() => serving.as_mut().graceful_shutdown(),
+    }
+    Ok(serving.await?)
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+fn tls(config: &QuerierConfig) -> Result<TlsAcceptor> {
+    let (cert, key) = (config.tls_cert.display(), config.tls_key.display());
+    let chain = CertificateDer::pem_slice_iter(&files::read(&config.tls_cert)?)
+        .collect::<Result<_, _>>()
+        .with_context(|| format!("{cert} is not a PEM certificate"))?;
+    let private = PrivateKeyDer::from_pem_slice(&files::read(&config.tls_key)?)
+        .with_context(|| format!("{key} is not a PEM private key"))?;
+    let provider = tallyproof_api::tls::provider();
+    let mut server = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, private)
+        .with_context(|| format!("{cert} and {key} do not make a pair"))?;
+    server.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(Arc::new(server).into())
+}

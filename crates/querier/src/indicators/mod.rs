@@ -1,0 +1,155 @@
+//! Published indicators: their rows in the ledger, and the list that agents fetch.
+//!
+//! A name is never used twice, and what it looks for never changes. So a host cannot answer from an
+//! older rule of the same name, and a saved answer means one thing.
+
+mod catalogue;
+mod questions;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyproof_api::indicators::{Act, Published};
+use tallyproof_indicators::{Definition, MAX_INDICATORS, MAX_LIST_BYTES, scanner};
+use tallyproof_ledger::Change;
+use tokio::sync::{Semaphore, watch};
+
+pub use self::catalogue::Catalogue;
+pub use self::questions::{check, warning};
+use crate::tables::{self, INDICATOR_DEFINITIONS, INDICATOR_VERSION, INDICATORS};
+use crate::{Refusal, Service, ledger_deadline, run_blocking};
+
+/// The time allowed for compiling rules. The scanner is killed 2 s later, which leaves time to save
+/// and to reply within 5 s.
+const COMPILE_WITHIN: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+const VERSION_KEY: &str = "version";
+const RACED: &str = "another indicator changed at the same moment: try again";
+
+/// This querier's copy of the catalogue.
+pub type Indicators = watch::Sender<Arc<Catalogue>>;
+
+/// Keeps our copy, and what our sweeps tell agents, in step with the ledger.
+pub async fn follow(service: Arc<Service>) {
+    service.fleet.settled().await;
+    let mut revisions = service.ledger.watch(INDICATORS);
+    loop {
+        revisions.mark_unchanged();
+        let ledger = service.clone();
+        match run_blocking(move || Catalogue::read(&ledger.ledger)).await {
+            Ok(catalogue) => {
+                let hint = catalogue.hint(service.fleet.newest().registered);
+                service.indicators.send_replace(catalogue.into());
+                service
+                    .overlay
+                    .tell(move |querier, now, _| querier.set_indicators(now, hint))
+                    .await;
+            }
+            Err(refusal) => {
+                tracing::warn!(refusal.reason, "cannot read the indicators");
+                tokio::time::sleep(RETRY_AFTER).await;
+                continue;
+            }
+        }
+        if revisions.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Returns the indicator, and whether it is new. A repeat with the same definition changes nothing.
+pub async fn publish(
+    service: &Service,
+    by: &str,
+    (name, description): (String, String),
+    mut definition: Definition,
+) -> Result<(Published, bool), Refusal> {
+    definition.hashes.iter_mut().for_each(|hash| hash.make_ascii_lowercase());
+    definition.check().map_err(|error| Refusal::bad_request(error.to_string()))?;
+    let rules = compile(&definition).await?;
+    let (change, published) = next_version(service, by).await?;
+    let (mut all, digest): (Vec<Published>, _) =
+        (tables::all(&service.ledger, INDICATORS)?, definition.digest());
+    match all.iter().find(|it| it.name == name) {
+        Some(same) if same.digest == digest && same.withdrawn.is_none() => {
+            return Ok((same.clone(), false));
+        }
+        Some(Published { published: Act { by, at, .. }, .. }) => {
+            return Err(Refusal::conflict(format!(
+                "{by} published {name} at {at}, and a name is used only once, so that answers \
+                 about it mean one thing: choose another"
+            )));
+        }
+        None => all.retain(|it| it.withdrawn.is_none()),
+    }
+    let bytes = definition.bytes();
+    if all.len() >= MAX_INDICATORS
+        || all.iter().map(|it| it.bytes).sum::<usize>() + bytes > MAX_LIST_BYTES
+    {
+        return Err(Refusal::conflict(format!(
+            "hosts scan for at most {MAX_INDICATORS} indicators, of {} KiB in all: withdraw some",
+            MAX_LIST_BYTES >> 10
+        )));
+    }
+    let change =
+        tables::also_audited(change, by, "indicator.publish", &format!("{name} ({digest})"));
+    let row = Published {
+        expression: format!("{}[{name:?}]", questions::VERDICTS),
+        name,
+        description,
+        rules,
+        hash_count: definition.hashes.len(),
+        path_count: definition.paths.len(),
+        bytes,
+        digest,
+        published,
+        withdrawn: None,
+    };
+    let change = change.put(INDICATOR_DEFINITIONS, &row.name, tables::encode(&definition));
+    let change = change.put(INDICATORS, &row.name, tables::encode(&row));
+    tables::commit(&service.ledger, change, RACED).await?;
+    Ok((row, true))
+}
+
+pub async fn withdraw(service: &Service, by: &str, name: &str) -> Result<(), Refusal> {
+    let (change, act) = next_version(service, by).await?;
+    let mut row = named(service, name)?;
+    if row.withdrawn.replace(act).is_some() {
+        return Ok(());
+    }
+    let change = tables::also_audited(change, by, "indicator.withdraw", name);
+    tables::commit(&service.ledger, change.put(INDICATORS, name, tables::encode(&row)), RACED).await
+}
+
+/// Reads the local copy, so the caller should sync the ledger first.
+pub fn named(service: &Service, name: &str) -> Result<Published, Refusal> {
+    tables::get(&service.ledger, INDICATORS, name)?
+        .ok_or_else(|| Refusal::not_found(format!("no indicator is named {name}")))
+}
+
+/// Starts a change that conflicts with any concurrent change to the indicators. Versions follow the
+/// clock, so that a version made after a restore is still newer than any that agents hold.
+async fn next_version(service: &Service, by: &str) -> Result<(Change, Act), Refusal> {
+    service.ledger.sync(ledger_deadline()).await?;
+    let (row, at) = (service.ledger.get(INDICATOR_VERSION, VERSION_KEY)?, tables::now());
+    let last: u32 = row.as_ref().map(tables::decode).transpose()?.unwrap_or(0);
+    let version = (last + 1).max(at.as_second().try_into().unwrap_or(0));
+    let change = Change::new()
+        .expect(INDICATOR_VERSION, VERSION_KEY, row.map(|row| row.revision))
+        .put(INDICATOR_VERSION, VERSION_KEY, tables::encode(&version));
+    Ok((change, Act { by: by.into(), at, version }))
+}
+
+/// Compiles the YARA rules and returns their names. It uses the agents' engine, in a separate
+/// process, so that a bad rule cannot crash the querier.
+async fn compile(definition: &Definition) -> Result<Vec<String>, Refusal> {
+    static TURN: Semaphore = Semaphore::const_new(1);
+    if !definition.has_rules() {
+        return Ok(Vec::new());
+    }
+    let (source, turn) = (definition.yara.clone(), TURN.acquire().await);
+    run_blocking(move || (scanner::compile(&source, COMPILE_WITHIN), turn).0)
+        .await
+        .map_err(|error| Refusal::unavailable(format!("cannot check the rules here: {error:#}")))?
+        .map_err(|complaint| Refusal::bad_request(format!("fix the YARA rules: {}", complaint.0)))
+}

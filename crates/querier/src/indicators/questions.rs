@@ -1,0 +1,78 @@
+//! Keeps a host that has not been scanned from reading as a clean one.
+//!
+//! An unscanned host has no entry for the indicator, so `indicators["NAME"]` fails there. A
+//! question that searches the map instead, with `in`, `has` or a loop, would get "no", so it is
+//! refused.
+
+use std::time::{Duration, Instant};
+
+use tallyproof_api::indicators::Published;
+use tallyproof_question::{Question, nearest};
+use tallyproof_sketch::Answer;
+
+use crate::tables::{self, INDICATORS};
+use crate::{Refusal, Service};
+
+pub const VERDICTS: &str = "indicators";
+/// How long a question waits to hear whether an indicator has only just been published.
+const SYNC_WAIT: Duration = Duration::from_millis(300);
+
+/// Refuses a question that searches `indicators`, or names an unknown or withdrawn indicator.
+/// Nothing is refused until the first indicator is published.
+pub async fn check(service: &Service, question: &Question) -> Result<(), Refusal> {
+    if !question.names().iter().any(|name| name == VERDICTS) {
+        return Ok(());
+    }
+    let names = question.keys_of(VERDICTS);
+    let in_force = |name| {
+        let row = tables::get::<Published>(&service.ledger, INDICATORS, name);
+        row.is_ok_and(|row| row.is_some_and(|it| it.withdrawn.is_none()))
+    };
+    if names.as_ref().is_some_and(|names| names.iter().copied().all(in_force)) {
+        return Ok(());
+    }
+    let is_current = service.ledger.sync(Instant::now() + SYNC_WAIT).await.is_ok();
+    let all: Vec<Published> = tables::all(&service.ledger, INDICATORS)?;
+    let names = names.or_else(|| all.is_empty().then(Vec::new)).ok_or_else(|| {
+        Refusal::bad_request(
+            "name each indicator, as in `indicators[\"NAME\"]`: with `in`, `has` or a loop, a host \
+             that has not been scanned yet would pass for a clean one. To ask how far scans have \
+             got, use `indicator_scans[\"NAME\"].state`",
+        )
+    })?;
+    for name in names {
+        let reason = match all.iter().find(|it| it.name == name) {
+            Some(Published { withdrawn: Some(act), .. }) => {
+                format!(
+                    "{} withdrew `{name}` at {}, so hosts no longer scan for it",
+                    act.by, act.at
+                )
+            }
+            None if is_current && !all.is_empty() => {
+                let in_force = all.iter().filter(|it| it.withdrawn.is_none());
+                let hint = nearest(name, in_force.map(|it| &*it.name))
+                    .map_or(String::new(), |meant| format!("; did you mean `{meant}`?"));
+                format!("no indicator is named `{name}`{hint}")
+            }
+            _ => continue,
+        };
+        return Err(Refusal::bad_request(reason));
+    }
+    Ok(())
+}
+
+/// Says what the failures in an answer about indicators mean.
+pub fn warning(answer: &Answer) -> Option<String> {
+    let failed = answer.failed_count;
+    if failed == 0 || !answer.expression.contains(VERDICTS) {
+        return None;
+    }
+    let question = Question::compile(&answer.expression).ok()?;
+    let first = *question.keys_of(VERDICTS)?.first()?;
+    let hosts = if failed == 1 { "1 host is".into() } else { format!("{failed} hosts are") };
+    let other_cause = if question.facts().count() > 1 { ", or failed on another fact" } else { "" };
+    Some(format!(
+        "{hosts} not scanned yet{other_cause}. That counts as failed, and does not mean clean. \
+         `indicator_scans[{first:?}].state` says why."
+    ))
+}

@@ -1,0 +1,202 @@
+//! The leader checks the monitors that are due, as many together as one sweep has room for.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use jiff::Timestamp;
+use tallyproof_api::monitor::{Delivery, Event};
+use tallyproof_ledger::{Change, Changed, Revision};
+use tallyproof_sketch::{AgentSet, Answer, Verdicts};
+use tokio::task::JoinSet;
+
+use super::matches::Matches;
+use super::{
+    CHECKS, DEFINITIONS, EVENTS, KEPT_CHECKS, KEPT_EVENTS, MATCHES, OUTBOX, STATES, Stored,
+    numbered, read_all, state, webhook,
+};
+use crate::asking::pipeline;
+use crate::asking::sweeper::Counted;
+use crate::{REPLY_WITHIN, Refusal, Service, ledger_deadline, run_blocking, tables};
+
+/// Three quarters of what a sweep carries, so that analysts' questions can still join it.
+const MAX_TOGETHER: usize = Verdicts::MAX_QUERIES * 3 / 4;
+const MAX_BYTES_TOGETHER: usize = 600;
+
+/// Under this one name, all monitors together get one analyst's share of the fleet.
+const ASKER: &str = "monitor:";
+
+#[derive(Default)]
+struct Owner {
+    last_checked: Option<Revision>,
+    turns: usize,
+}
+
+pub async fn run(service: Arc<Service>) {
+    service.fleet.settled().await;
+    let mut definitions = service.ledger.watch(DEFINITIONS);
+    loop {
+        definitions.mark_unchanged();
+        let (began, now) = (Instant::now(), Timestamp::now());
+        let due = match service.ledger.is_leader() {
+            true => read_all(&service.ledger).map(|all| next_group(all, now)).unwrap_or_default(),
+            false => Vec::new(),
+        };
+        if due.is_empty() {
+            let next_second = Duration::from_millis(1001 - now.subsec_millisecond() as u64);
+            tokio::time::timeout(next_second, definitions.changed()).await.ok();
+            continue;
+        }
+        let checks = due.into_iter().map(|monitor| check(service.clone(), monitor, now));
+        for refusal in JoinSet::from_iter(checks).join_all().await.into_iter().flat_map(Result::err)
+        {
+            tracing::warn!(refusal.reason, "a monitor's check was not recorded");
+        }
+        // Rest for as long as the checks took, so that monitors use the fleet at most half of the
+        // time.
+        tokio::time::sleep(began.elapsed().max(Duration::from_millis(50))).await;
+    }
+}
+
+/// Owners take turns, so that one's many monitors cannot hold up another's few. Ledger revisions
+/// order the last checks without depending on any clock.
+fn next_group(mut monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
+    let mut owners: HashMap<String, Owner> = HashMap::new();
+    for monitor in &monitors {
+        let owner = owners.entry(monitor.definition.owner().into()).or_default();
+        owner.last_checked = owner.last_checked.max(monitor.state_revision);
+    }
+    monitors.retain(|Stored { definition, state, revision, .. }| {
+        state.checked_revision != *revision
+            || state.is_due(definition.every_s, definition.above, now)
+    });
+    monitors.sort_by_key(|monitor| monitor.state_revision.unwrap_or(monitor.revision));
+    let with_turn = |monitor: Stored| {
+        let owner = owners.get_mut(monitor.definition.owner()).expect("every owner was listed");
+        owner.turns += 1;
+        ((owner.turns, owner.last_checked), monitor)
+    };
+    let mut queue: Vec<_> = monitors.into_iter().map(with_turn).collect();
+    queue.sort_by_key(|&(turn, _)| turn);
+    let mut monitors: Vec<_> = queue.into_iter().map(|(_, monitor)| monitor).collect();
+    let sizes = monitors.iter().scan(0, |bytes, monitor| {
+        *bytes += monitor.definition.expression.len();
+        Some(*bytes)
+    });
+    let fitting = sizes.take_while(|&bytes| bytes <= MAX_BYTES_TOGETHER).count();
+    monitors.truncate(fitting.clamp(1, MAX_TOGETHER));
+    monitors
+}
+
+async fn check(service: Arc<Service>, monitor: Stored, at: Timestamp) -> Result<(), Refusal> {
+    let (definition, name) = (&monitor.definition, &monitor.definition.name);
+    let (mut change, mut state) = (monitor.expected_by(Change::new()), monitor.state.clone());
+    let before: AgentSet = tables::get(&service.ledger, MATCHES, name)?.unwrap_or_default();
+    let (mut check, counted) = match ask(&service, &definition.expression, before.clone()).await {
+        Ok((counted, matches)) => {
+            if matches.all != before {
+                change = change.put(MATCHES, name, tables::encode(&matches.all));
+            }
+            state.unconfirmed_hosts = matches.unconfirmed_hosts;
+            state.warnings = counted.answer.warnings.clone();
+            (state::answered(at, &counted.answer, matches.unconfirmed), Some(counted))
+        }
+        Err(refusal) => (state::refused(at, refusal.reason), None),
+    };
+    let events = state.update(check.clone(), definition.above);
+
+    let mut hosts = Vec::new();
+    if let Some(counted) = counted.filter(|_| !events.is_empty()) {
+        hosts = counted.answer.hosts.clone();
+        check.answer_id = save(&service, &monitor, counted).await;
+    }
+
+    change = change.put(CHECKS, &numbered(name, state.checks), tables::encode(&check));
+    if let Some(oldest) = state.checks.checked_sub(KEPT_CHECKS) {
+        change = change.delete(CHECKS, &numbered(name, oldest));
+    }
+    for &kind in &events {
+        // The ID is random and not the event's number, which would be reused after a restore.
+        let id = webhook::new_id();
+        let payload = webhook::payload(&service, definition, kind, Some(&check), &hosts);
+        let delivery = definition.webhook.as_ref().map(|_| Delivery::default());
+        let key = numbered(name, state.events);
+        if delivery.is_some() {
+            change = change.put(OUTBOX, &key, Vec::new());
+        }
+        change = change.put(EVENTS, &key, tables::encode(&Event { id, payload, delivery }));
+        if let Some(oldest) = state.events.checked_sub(KEPT_EVENTS).map(|it| numbered(name, it)) {
+            change = change.delete(EVENTS, &oldest).delete(OUTBOX, &oldest);
+        }
+        state.events += 1;
+    }
+    (state.last_check, state.checked_revision) = (Some(check), monitor.revision);
+    state.checks += 1;
+    change = change.put(STATES, name, tables::encode(&state));
+
+    // After a conflict the monitor is due again, unless another leader has just checked it.
+    if service.ledger.change(change, ledger_deadline()).await? != Changed::Conflict {
+        events.iter().for_each(|event| tracing::info!(monitor = name, ?event, "a monitor changed"));
+    }
+    Ok(())
+}
+
+async fn ask(
+    service: &Arc<Service>,
+    expression: &str,
+    before: AgentSet,
+) -> Result<(Counted, Matches), Refusal> {
+    let counted = pipeline::collect(service, &request(ASKER.into(), expression)).await?;
+    let service = service.clone();
+    run_blocking(move || {
+        let matches = Matches::after(&before, &counted.evidence, &service.fleet)?;
+        Ok((counted, matches))
+    })
+    .await
+}
+
+/// Returns the answer's ID if it was saved. An alarm goes out even if it was not.
+async fn save(service: &Service, monitor: &Stored, counted: Counted) -> Option<String> {
+    let asker = format!("{ASKER}{}", monitor.definition.name);
+    let request = request(asker, &monitor.definition.expression);
+    let json = pipeline::save(service, &request, counted).await.ok()?;
+    let answer: Answer = serde_json::from_slice(&json).ok()?;
+    answer.saved.then(|| answer.id.to_string())
+}
+
+fn request(asker: String, expression: &str) -> pipeline::Request {
+    let received = Instant::now();
+    pipeline::Request {
+        expression: expression.into(),
+        options: Default::default(),
+        asker,
+        idempotency_key: None,
+        only_if_saved: false,
+        received,
+        deadline: received + REPLY_WITHIN,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::super::Definition;
+    use super::*;
+    use tallyproof_api::token::{Role, Token};
+
+    fn due(owner: &str, expression: &str, checked: Revision) -> Stored {
+        let new = serde_json::from_value(json!({ "where": expression })).unwrap();
+        let definition = Definition::new("m", &new, &Token::new(owner.into(), Role::Analyst), None);
+        Stored { definition, revision: 1, state: Default::default(), state_revision: Some(checked) }
+    }
+
+    #[test]
+    fn one_owners_backlog_does_not_hold_up_anothers_monitor() {
+        for expression in ["true".into(), "x".repeat(MAX_BYTES_TOGETHER)] {
+            let backlog = (10..29).chain([31]).map(|checked| due("ann", &expression, checked));
+            let all = backlog.chain([due("bob", "true", 30)]).collect();
+            assert_eq!(next_group(all, Timestamp::UNIX_EPOCH)[0].definition.owner(), "bob");
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! One call to a webhook, signed as <https://www.standardwebhooks.com> describes.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use jiff::Timestamp;
+use standardwebhooks::{HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHOOK_TIMESTAMP};
+use tallyproof_api::monitor::{Check, EventData, EventType, Format, Payload};
+use ureq::http::{Request, Uri};
+use url::Url;
+
+use super::{Definition, Webhook, find};
+use crate::{Refusal, Service, run_blocking, tables};
+
+/// The shortest timeout that the standard advises.
+pub const TIMEOUT: Duration = Duration::from_secs(15);
+/// An admin is waiting for the outcome, which is due within 5 s.
+const TEST_TIMEOUT: Duration = Duration::from_secs(4);
+
+const SECRET_PREFIX: &str = "whsec_";
+const MAX_URL_BYTES: usize = 2048;
+const HOSTS_SENT: usize = 10;
+
+/// Calls a monitor's webhook once, now.
+pub async fn test(service: &Service, by: &str, name: &str) -> Result<(), Refusal> {
+    let monitor = find(service, name).await?;
+    let Some(webhook) = &monitor.definition.webhook else {
+        return Err(Refusal::conflict(format!("{name} has no webhook")));
+    };
+    let check = monitor.state.last_check.as_ref();
+    let payload = payload(service, &monitor.definition, EventType::Test, check, &[]);
+    tracing::info!(monitor = name, by, "testing a webhook");
+    let outcome = call(service, webhook, &new_id(), &payload, TEST_TIMEOUT).await;
+    outcome.map_err(|error| Refusal::new(StatusCode::FAILED_DEPENDENCY, error))
+}
+
+/// Any reader may see the error, so it holds neither the URL nor anything that the receiver sent.
+pub(super) async fn call(
+    service: &Service,
+    webhook: &Webhook,
+    id: &str,
+    payload: &Payload,
+    timeout: Duration,
+) -> Result<(), String> {
+    let outcome = match signed(webhook, id, payload) {
+        Ok(request) => {
+            let outbound = service.outbound.clone();
+            run_blocking(move || outbound.send(request, timeout).map(|reply| reply.status())).await
+        }
+        Err(error) => Err(format!("cannot be called ({error})")),
+    };
+    let outcome = outcome.and_then(|status| match status.is_success() {
+        true => Ok(()),
+        false => Err(format!("replied with HTTP status {}", status.as_u16())),
+    });
+    service.metrics.called_webhook(outcome.is_ok());
+    outcome.map_err(|problem| format!("the webhook {problem}"))
+}
+
+pub(super) fn payload(
+    service: &Service,
+    monitor: &Definition,
+    kind: EventType,
+    check: Option<&Check>,
+    hosts: &[String],
+) -> Payload {
+    let Definition { name, above, .. } = monitor;
+    let count = check.and_then(|check| check.count);
+    let matching = match count.unwrap_or(0) {
+        1 => "1 host matches".into(),
+        count => format!("{count} hosts match"),
+    };
+    let reason = check.and_then(|check| check.reason.as_deref()).unwrap_or_default();
+    let text = match kind {
+        EventType::Firing => format!("{name} is firing: {matching}, which is above {above}"),
+        EventType::Spread => {
+            let unconfirmed = check.map(|check| check.unconfirmed).filter(|&hosts| hosts > 0);
+            let more = unconfirmed.map(|it| format!(" and {it} more did when they last answered"));
+            let more = more.unwrap_or_default();
+            format!("{name} is spreading: {matching}{more}, at least twice as many as before")
+        }
+        EventType::Recovered => format!("{name} has recovered: {matching}"),
+        EventType::Suspect => format!("{name} gets suspect answers, which may be low: {reason}"),
+        EventType::Stopped => format!("{name} gets no answers: {reason}"),
+        EventType::Resumed => format!("{name} gets verified answers again: {matching}"),
+        EventType::Test => format!("{name} can reach this webhook. This is only a test"),
+    };
+    let data = EventData {
+        monitor: name.clone(),
+        expression: monitor.expression.clone(),
+        above: *above,
+        count,
+        status: check.map(|check| check.status),
+        answer_id: check.and_then(|check| check.answer_id.clone()),
+        hosts: hosts.iter().take(HOSTS_SENT).cloned().collect(),
+        text,
+        url: format!("{}/#/monitors?name={name}", service.config.console_url()),
+    };
+    Payload { kind, timestamp: tables::now(), data }
+}
+
+/// Returns the scheme, host and port, which are no secret.
+pub fn check_url(text: &str) -> Result<String, Refusal> {
+    let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    let is_usable = text.len() <= MAX_URL_BYTES
+        && text.parse::<Uri>().is_ok_and(|uri| uri.scheme().is_some() && uri.host().is_some());
+    url.filter(|_| is_usable).map(|url| url.origin().ascii_serialization()).ok_or_else(|| {
+        Refusal::bad_request(format!(
+            "`webhook` must be a URL that starts with https:// or http://, of at most \
+             {MAX_URL_BYTES} bytes"
+        ))
+    })
+}
+
+pub fn check_secret(secret: &str) -> Result<(), Refusal> {
+    match secret.strip_prefix(SECRET_PREFIX).map(|encoded| STANDARD.decode(encoded)) {
+        Some(Ok(key)) if (24..=64).contains(&key.len()) => Ok(()),
+        _ => Err(Refusal::bad_request(format!(
+            "`secret` must be {SECRET_PREFIX} and then 24 to 64 random bytes in base64"
+        ))),
+    }
+}
+
+pub fn new_secret() -> String {
+    format!("{SECRET_PREFIX}{}", STANDARD.encode(rand::random::<[u8; 32]>()))
+}
+
+pub fn new_id() -> String {
+    format!("msg_{}", hex::encode(rand::random::<[u8; 16]>()))
+}
+
+fn signed(webhook: &Webhook, id: &str, payload: &Payload) -> anyhow::Result<Request<Vec<u8>>> {
+    let body = match webhook.format {
+        Format::Json => serde_json::to_vec(payload)?,
+        Format::Slack => serde_json::to_vec(&serde_json::json!({ "text": slack(&payload.data) }))?,
+    };
+    let now = Timestamp::now().as_second();
+    let signature = standardwebhooks::Webhook::new(&webhook.secret)?.sign(id, now, &body)?;
+    Ok(Request::post(&webhook.url)
+        .header("content-type", "application/json")
+        .header(HEADER_WEBHOOK_ID, id)
+        .header(HEADER_WEBHOOK_TIMESTAMP, now)
+        .header(HEADER_WEBHOOK_SIGNATURE, signature)
+        .body(body)?)
+}
+
+/// Formats an event for Slack. The text is escaped, since it can hold a host's name, which must not
+/// become a link or a mention.
+fn slack(event: &EventData) -> String {
+    let escape = |text: &str| text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
+    let [text, expression] = [&event.text, &event.expression].map(|text| escape(text));
+    format!("{text}.\n`{expression}`\n<{}|Open in Tallyproof>", event.url)
+}

@@ -1,0 +1,55 @@
+//! HTTP calls from a querier to services outside the fleet.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use anyhow::Result;
+use tallyproof_api::client::root_certs;
+use ureq::http::{Request, Response};
+use ureq::tls::TlsConfig;
+use ureq::{Body, Error};
+
+use crate::config::QuerierConfig;
+
+/// It uses the proxy in `HTTPS_PROXY`, if any, and follows no redirect.
+#[derive(Clone)]
+pub struct Outbound(ureq::Agent);
+
+impl Outbound {
+    pub fn new(config: &QuerierConfig) -> Result<Self> {
+        let tls = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(tallyproof_api::tls::provider())
+            .root_certs(root_certs(config.outbound_ca_cert.as_deref())?)
+            .build();
+        let http = ureq::Agent::config_builder()
+            .tls_config(tls)
+            .http_status_as_error(false)
+            .max_redirects(0)
+            // Calls are rare, so an idle connection would often be dead by the next one.
+            .max_idle_connections(0)
+            .user_agent(concat!("tallyproof/", env!("CARGO_PKG_VERSION")))
+            .build();
+        Ok(Self(http.new_agent()))
+    }
+
+    /// Blocks for up to `timeout`, which also covers reading the body. An error is a phrase such as
+    /// "refused the connection", and never holds the URL, which may be a secret.
+    pub fn send(
+        &self,
+        request: Request<Vec<u8>>,
+        timeout: Duration,
+    ) -> Result<Response<Body>, String> {
+        let request = self.0.configure_request(request).timeout_global(Some(timeout)).build();
+        self.0.run(request).map_err(|error| match error {
+            Error::Timeout(_) => format!("did not reply within {:.0} s", timeout.as_secs_f64()),
+            Error::Io(error) if error.kind() == ErrorKind::ConnectionRefused => {
+                "refused the connection".into()
+            }
+            Error::BadUri(_) => "has a URL that cannot be used".into(),
+            error if error.to_string().contains("UnknownIssuer") => {
+                "has a certificate from an unknown authority: set `outbound_ca_cert`".into()
+            }
+            error => format!("cannot be reached ({error})"),
+        })
+    }
+}

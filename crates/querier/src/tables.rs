@@ -1,0 +1,119 @@
+//! The ledger's small tables, mostly of JSON rows, and the audit log that records changes to them.
+
+use jiff::Timestamp;
+use miniz_oxide::deflate::compress_to_vec_zlib;
+use miniz_oxide::inflate::decompress_to_vec_zlib;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tallyproof_ledger::{Change, Changed, Ledger, Row, Scan};
+use utoipa::ToSchema;
+
+use crate::{Refusal, ledger_deadline};
+
+/// By the hash of the token.
+pub const TOKENS: &str = "tokens";
+/// From a token's name to its newest hash. A name is never used twice, so `asked_by` means one token.
+pub const TOKEN_NAMES: &str = "token-names";
+/// By the hash of the session's secret.
+pub const SESSIONS: &str = "sessions";
+/// By the relay's name.
+pub const QUARANTINE: &str = "quarantine";
+/// By the question's name.
+pub const QUESTIONS: &str = "questions";
+/// The registry's changes since its last snapshot. See [`super::history`].
+pub const AMENDMENTS: &str = "amendments";
+/// The registry's last snapshot, in pieces.
+pub const SNAPSHOTS: &str = "registry-snapshots";
+/// Edits that are waiting for the next version, by what they are about.
+pub const PENDING: &str = "pending-edits";
+/// The salt of each fleet key that is accepted, by its public half. See [`super::keys`].
+pub const KEYS: &str = "keys";
+/// The `HOST:PORT` of each relay that is given by name. See [`super::relay_addresses`].
+pub const DNS_NAMES: &str = "relay-dns-names";
+/// The last two periods' batches of check-ins, in the order of writing. These rows are packed.
+pub const CHECK_INS: &str = "check-in-batches";
+/// One packed row, with the state of every host that is silent without notice.
+pub const SILENCES: &str = "silences";
+/// What is remembered of each recent question's matches, packed, by the hash of its text.
+pub const EARLIER_MATCHES: &str = "earlier-matches";
+/// Batches of notices of switching off and on, in the order of writing. These rows are postcard.
+pub const NOTICES: &str = "notices";
+/// Clones' reports of themselves, by their key and run. See [`super::clones`].
+pub const CLONES: &str = "clones";
+/// Indicators and their definitions, both by the indicator's name.
+pub const INDICATORS: &str = "indicators";
+pub const INDICATOR_DEFINITIONS: &str = "indicator-definitions";
+/// One row, which every change to an indicator expects and replaces, so that such changes are
+/// serialised.
+pub const INDICATOR_VERSION: &str = "indicator-version";
+pub const AUDIT: &str = "audit";
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct AuditEntry {
+    #[schema(value_type = String, format = DateTime)]
+    pub at: Timestamp,
+    /// A token's or a person's name, or a querier's when it acted by itself.
+    pub by: String,
+    #[schema(example = "token.revoke")]
+    pub action: String,
+    pub subject: String,
+}
+
+/// Starts a change with its audit log entry, so that the change and the entry are saved together or
+/// not at all.
+pub fn audited(by: &str, action: &str, subject: &str) -> Change {
+    also_audited(Change::new(), by, action, subject)
+}
+
+pub fn also_audited(change: Change, by: &str, action: &str, subject: &str) -> Change {
+    let (by, action, subject) = (by.into(), action.into(), subject.into());
+    change.append(AUDIT, encode(&AuditEntry { at: now(), by, action, subject }))
+}
+
+/// Makes the change, or refuses with `conflict` if something that it expects does not hold.
+pub async fn commit(ledger: &Ledger, change: Change, conflict: &str) -> Result<(), Refusal> {
+    match ledger.change(change, ledger_deadline()).await? {
+        Changed::Done(_) => Ok(()),
+        Changed::Conflict => Err(Refusal::conflict(conflict)),
+    }
+}
+
+/// Reads this querier's copy, which may lag unless the ledger was just synced.
+pub fn get<T: DeserializeOwned>(
+    ledger: &Ledger,
+    table: &str,
+    key: &str,
+) -> Result<Option<T>, Refusal> {
+    ledger.get(table, key)?.as_ref().map(decode).transpose()
+}
+
+pub fn all<T: DeserializeOwned>(ledger: &Ledger, table: &str) -> Result<Vec<T>, Refusal> {
+    ledger.scan(table, Scan::default())?.iter().map(decode).collect()
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("a row always encodes")
+}
+
+pub fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Refusal> {
+    serde_json::from_slice(&row.value).map_err(|error| unreadable(row, error))
+}
+
+/// For rows that list many hosts: postcard, compressed with zlib.
+pub fn pack(value: &impl Serialize) -> Vec<u8> {
+    compress_to_vec_zlib(&postcard::to_stdvec(value).expect("a row always encodes"), 3)
+}
+
+pub fn unpack<T: DeserializeOwned>(row: &Row) -> Result<T, Refusal> {
+    let bytes = decompress_to_vec_zlib(&row.value).map_err(|error| unreadable(row, error))?;
+    postcard::from_bytes(&bytes).map_err(|error| unreadable(row, error))
+}
+
+fn unreadable(row: &Row, error: impl std::fmt::Display) -> Refusal {
+    Refusal::unavailable(format!("cannot read {:?} ({error}): upgrade this querier", row.key))
+}
+
+/// To the second, which is all that a person reading a log wants.
+pub fn now() -> Timestamp {
+    Timestamp::now().round(jiff::Unit::Second).expect("the present is far from the end of time")
+}

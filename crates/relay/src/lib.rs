@@ -1,0 +1,10 @@
+//! The relay's service. It takes its link as an argument, so that a test rig can give it a bad one.
+
+mod config;
+mod enrol;
+mod relay_view;
+mod service;
+
+pub use self::config::RelayConfig;
+pub use self::enrol::enrol;
+pub use self::service::{RelayNode, run};

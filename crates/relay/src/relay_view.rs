@@ -1,0 +1,154 @@
+//! Keeping a relay's view current.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tallyproof_api::client::Client;
+use tallyproof_api::enrolment::{
+    Member, Readmission, RelayApplication, RelayIdentity, RelayViewUpdate,
+};
+use tallyproof_daemon::background_fetch::{BackgroundFetch, Caller, Fetched, get_or_ask_back_in};
+use tallyproof_files as files;
+use tallyproof_net::Waker;
+use tallyproof_protocol::Relay;
+use tallyproof_registry::{RelayView, SecretKey};
+
+use crate::config::RelayConfig;
+
+/// Spreads out the requests of relays that all start, or all hear of a new version, at once.
+const SPREAD: Duration = Duration::from_secs(1);
+/// The longest retry pause. It is short, because hosts may go unheard while the relay view is
+/// stale.
+const RETRY_AT_MOST: Duration = Duration::from_secs(10);
+/// Anyone can send a datagram under an unknown key, so such datagrams trigger a fetch at most this
+/// often.
+const UNKNOWN_KEY_BACKOFF: Duration = Duration::from_secs(15);
+/// A large relay view is megabytes, and an old copy only means a longer delta after a restart.
+const SAVE_AT_MOST_EVERY: Duration = Duration::from_secs(60);
+
+/// The relay's certificate, which is kept in the same directory as `chart_file`.
+pub const CERTIFICATE_FILE: &str = "certificate.json";
+
+pub struct RelayViewUpdater {
+    fetcher: BackgroundFetch<Fetched>,
+    /// `None` for a relay that was enrolled by the first release.
+    readmission: Option<Readmission<RelayApplication>>,
+    path: PathBuf,
+    saved_version: u32,
+    save_after: Instant,
+    unknown_key_after: Instant,
+}
+
+/// The newest relay view on this relay's disk.
+pub fn load(config: &RelayConfig) -> Result<RelayView> {
+    let first = RelayView::from_bytes(&files::read(&config.chart_file)?).with_context(|| {
+        format!("{} is not a relay view: enrol this relay again", config.chart_file.display())
+    })?;
+    let saved = files::read(&path(config)).ok().and_then(|bytes| intact(&bytes));
+    let newer = saved.filter(|it| it.fleet_key == first.fleet_key && it.version > first.version);
+    Ok(newer.unwrap_or(first))
+}
+
+impl RelayViewUpdater {
+    pub fn new(config: &RelayConfig, key: &SecretKey, view: &RelayView, waker: Waker) -> Self {
+        let caller = Caller {
+            member: Member::Relay(view.relay),
+            key: key.clone(),
+            queriers: config.queriers.clone(),
+            ca_cert: config.ca_cert.clone(),
+        };
+        let readmission = files::read(&config.chart_file.with_file_name(CERTIFICATE_FILE));
+        Self {
+            fetcher: BackgroundFetch::new(caller, waker, SPREAD),
+            readmission: readmission.ok().and_then(|json| serde_json::from_slice(&json).ok()),
+            path: path(config),
+            saved_version: view.version,
+            save_after: Instant::now(),
+            unknown_key_after: Instant::now(),
+        }
+    }
+
+    pub fn due(&self) -> Option<Instant> {
+        self.fetcher.due()
+    }
+
+    pub fn update(&mut self, relay: &mut Relay) {
+        let may_lack_key = relay.take_saw_unknown_key() && Instant::now() >= self.unknown_key_after;
+        if may_lack_key {
+            self.unknown_key_after = Instant::now() + UNKNOWN_KEY_BACKOFF;
+        }
+        if may_lack_key || relay.wanted_version().is_some() {
+            self.fetcher.expedite(SPREAD, RETRY_AT_MOST);
+        }
+        let request = |_: &Caller| {
+            let path = format!("/v1/chart?have={}", relay.view().version);
+            let readmission = self.readmission.clone().map(|it| ("/v1/readmissions/relays", it));
+            move |client: &Client| get_or_ask_back_in(client, &path, readmission)
+        };
+        let Some(fetched) = self.fetcher.poll(request) else { return };
+        match fetched.and_then(|fetched| self.apply(relay, fetched)) {
+            Ok((_, again)) if relay.wanted_version().is_none() => self.fetcher.rest(again),
+            Ok((true, _)) => self.fetcher.rest(SPREAD),
+            // The querier that replied does not have the wanted version yet.
+            Ok((false, _)) => self.fetcher.back_off(),
+            Err(error) => {
+                tracing::info!("cannot check for a newer relay view: {error:#}");
+                self.fetcher.back_off();
+            }
+        }
+        if Instant::now() >= self.save_after {
+            self.save(relay.view());
+        }
+    }
+
+    pub fn save(&mut self, view: &RelayView) {
+        if view.version > self.saved_version {
+            let bytes = view.to_bytes();
+            let checked = [blake3::hash(&bytes).as_bytes(), &bytes[..]].concat();
+            files::write(&self.path, &checked).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            self.saved_version = view.version;
+            self.save_after = Instant::now() + SAVE_AT_MOST_EVERY;
+        }
+    }
+
+    /// Returns whether the relay view changed, and when to look again.
+    fn apply(&mut self, relay: &mut Relay, fetched: Fetched) -> Result<(bool, Duration)> {
+        let (view, again) = match fetched {
+            Fetched::Readmitted(reply) => (Some(reply.json::<RelayIdentity>()?.view), SPREAD),
+            Fetched::Got(reply) => {
+                let RelayViewUpdate { signed_delta, again_in_s } =
+                    postcard::from_bytes(&reply.body)?;
+                let view = signed_delta.map(|delta| relay.view().updated(&delta)).transpose()?;
+                (view, Duration::from_secs(again_in_s.into()))
+            }
+        };
+        let Some(view) = view else { return Ok((false, again)) };
+        tracing::debug!(version = view.version, "updated the relay view");
+        if view.contradicts(relay.view()) {
+            tracing::warn!("the registry was restored, so this relay is starting afresh");
+            self.fetcher.caller.member = Member::Relay(view.relay);
+            let contacts = relay.contacts();
+            *relay = Relay::new(self.fetcher.caller.key.clone(), view);
+            relay.restore(contacts);
+            self.save_after = Instant::now();
+        } else {
+            if view.rotations != relay.view().rotations {
+                self.save_after = Instant::now();
+            }
+            relay.update(view);
+        }
+        Ok((true, again))
+    }
+}
+
+/// Checks the saved view against its hash. Otherwise a key corrupted on disk would survive every
+/// later delta.
+fn intact(file: &[u8]) -> Option<RelayView> {
+    let (hash, bytes) = file.split_first_chunk::<32>()?;
+    (blake3::hash(bytes) == *hash).then(|| RelayView::from_bytes(bytes).ok())?
+}
+
+fn path(config: &RelayConfig) -> PathBuf {
+    config.data_dir.join("newest-chart.bin")
+}

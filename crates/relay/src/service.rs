@@ -1,0 +1,87 @@
+//! The relay service: one thread, one socket, and no secret but its own key.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tallyproof_daemon::stop::Stop;
+use tallyproof_files as files;
+use tallyproof_net::{Driver, Link, UdpLink};
+use tallyproof_protocol::{Node, Relay};
+use tallyproof_registry::{RelayView, SecretKey};
+
+use crate::config::RelayConfig;
+use crate::relay_view::{self, RelayViewUpdater};
+
+/// Agents' addresses are saved to disk when they have changed. The pause between checks is short
+/// while agents are arriving, and doubles once they stop.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+/// A relay, or something that wraps one.
+pub trait RelayNode: Node {
+    fn relay(&mut self) -> &mut Relay;
+}
+
+impl RelayNode for Relay {
+    fn relay(&mut self) -> &mut Relay {
+        self
+    }
+}
+
+/// Relays until SIGTERM or SIGINT.
+pub fn run<L: Link, N: RelayNode>(
+    config: RelayConfig,
+    wrap_link: impl FnOnce(UdpLink) -> L,
+    wrap_node: impl FnOnce(Relay, &SecretKey, &RelayView) -> N,
+) -> Result<()> {
+    let key = files::read_key(&config.key_file)?;
+    let view = relay_view::load(&config)?;
+    let mut link = UdpLink::bind(config.listen_udp)
+        .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
+    link.set_offload(config.udp_offload);
+    let stop = Stop::on_signal(&link.waker())?;
+    let mut updater = RelayViewUpdater::new(&config, &key, &view, link.waker());
+    let mut driver = Driver::new(wrap_link(link));
+
+    let mut relay = Relay::new(key.clone(), view.clone());
+    let addresses = config.data_dir.join("contacts.bin");
+    // Without the saved addresses, agents are unreachable until they notice the silence and send a
+    // hello.
+    if let Some(known) = files::read(&addresses).ok().and_then(|b| postcard::from_bytes(&b).ok()) {
+        relay.restore(known);
+    }
+    let mut node = wrap_node(relay, &key, &view);
+    tracing::info!(listen = %config.listen_udp, version = view.version, "relaying");
+    drop(view);
+
+    let mut saved = Vec::new();
+    let mut pause = SHORTEST_PAUSE;
+    let mut save_at = Instant::now() + pause;
+    while !stop.requested() {
+        let until = updater.due().map_or(save_at, |due| due.min(save_at));
+        driver.run_once_until(&mut node, Some(until)).context("the relay's socket failed")?;
+        updater.update(node.relay());
+        if Instant::now() >= save_at {
+            let changed = save_addresses(node.relay(), &addresses, &mut saved);
+            pause = if changed { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
+            save_at = Instant::now() + pause;
+        }
+    }
+    save_addresses(node.relay(), &addresses, &mut saved);
+    updater.save(node.relay().view());
+    Ok(())
+}
+
+/// Saves the agents' addresses if they have changed, and returns whether they had.
+fn save_addresses(relay: &Relay, path: &Path, saved: &mut Vec<u8>) -> bool {
+    let bytes = postcard::to_stdvec(&relay.contacts()).expect("addresses always encode");
+    let changed = bytes != *saved;
+    if changed {
+        if let Err(error) = files::write(path, &bytes) {
+            tracing::warn!("{error:#}; a restart will take longer to find its agents");
+        }
+        *saved = bytes;
+    }
+    changed
+}

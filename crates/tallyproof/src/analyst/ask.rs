@@ -1,0 +1,145 @@
+use std::process::ExitCode;
+
+use anstream::eprintln;
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tallyproof_api::client::{Client, Reply};
+use tallyproof_daemon::cli::Connection;
+use tallyproof_question::QuestionError;
+use tallyproof_sketch::{Answer, AskOptions, Status};
+
+use super::display;
+use super::export::Export;
+use super::terminal::{RED, harmless, paint, print_json, with_progress};
+
+pub const REFUSED: u8 = 5;
+
+/// Ask the fleet a question
+///
+/// Exits with 0 if the answer is verified and saved, 3 if it is suspect, 4 if it is incomplete, 5
+/// if the question was refused or no querier replied, and 6 if it is verified but not saved.
+#[derive(Args)]
+#[command(after_help = r#"Examples:
+  tallyproof ask 'patch == "7.2" && "CVE-2026-31337" in signatures'
+  tallyproof ask 'region == "west" && version(patch) < "7.10"' --all
+  tallyproof ask 'size(signatures) > 0' --by patch
+  tallyproof ask 'patch == "7.2"' --by region --export unpatched.csv
+  tallyproof ask --named unpatched --json | jq -r '.hosts[]'"#)]
+pub struct Ask {
+    #[command(flatten)]
+    wording: Wording,
+    /// Changes nothing, since every count is exact and every answer lists its hosts
+    #[arg(long = "census", hide = true)]
+    _census: bool,
+    /// Break the matches down by the value of this CEL expression
+    #[arg(long, value_name = "EXPR")]
+    by: Option<String>,
+    /// Write the answer's hosts to a .csv or .jsonl file
+    #[arg(long, value_name = "FILE", value_parser = Export::parse)]
+    export: Option<Export>,
+    /// List every host, store and relay that the answer names
+    #[arg(long)]
+    all: bool,
+    /// Print the answer as the API gave it
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// A question, spelt out or by name.
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+pub struct Wording {
+    /// A CEL expression over one host's facts and labels
+    expression: Option<String>,
+    /// Ask the question that was saved under this name in the console
+    #[arg(long, value_name = "NAME")]
+    named: Option<String>,
+}
+
+impl Ask {
+    pub fn run(self) -> Result<ExitCode> {
+        let client = self.connection.client()?;
+        let expression = self.wording.expression(&client)?;
+        let options = AskOptions { group_by: self.by };
+        let reply = ask(&client, &expression, &options);
+        if self.json {
+            print_json(&reply.body)?;
+        }
+        let Some(answer) = answer_or_complain(reply, &expression)? else {
+            return Ok(ExitCode::from(REFUSED));
+        };
+        if self.json {
+            display::warnings(&answer.warnings).iter().for_each(|line| eprintln!("{line}"));
+            display::likely_mistakes(&client, &answer).iter().for_each(|line| eprintln!("{line}"));
+            display::partial_hosts(&answer).iter().for_each(|line| eprintln!("{line}"));
+            display::unsaved(&answer).iter().for_each(|line| eprintln!("{line}"));
+        } else {
+            display::answer(&answer, Some(&client), self.all)?;
+            display::saved(&answer)?;
+        }
+        if let Some(export) = self.export {
+            ensure!(answer.saved, "nothing was exported, since the answer was not saved");
+            export.write(&client, &answer.id.to_string(), None)?;
+        }
+        Ok(ExitCode::from(exit_code(&answer)))
+    }
+}
+
+impl Wording {
+    pub fn expression(self, client: &Client) -> Result<String> {
+        let Some(name) = self.named else { return Ok(self.expression.unwrap_or_default()) };
+        let list: Value = client.get("/v1/questions")?.success()?.json()?;
+        let questions = || list["questions"].as_array().into_iter().flatten();
+        let found = questions().find(|question| question["name"] == name);
+        found.and_then(|question| Some(question["where"].as_str()?.into())).with_context(|| {
+            let names: Vec<_> = questions().filter_map(|other| other["name"].as_str()).collect();
+            format!("no question is named {name:?}. These are: {names:?}")
+        })
+    }
+}
+
+/// If no querier replies, returns a 503 refusal, so that scripts always get the same JSON shape.
+pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Reply {
+    with_progress("Asking the fleet", || client.ask_with(expression, options)).unwrap_or_else(
+        |error| {
+            let refusal = json!({ "status": "refused", "reason": format!("{error:#}") });
+            Reply { status: 503, body: refusal.to_string().into() }
+        },
+    )
+}
+
+/// Explains a refusal on stderr, with a caret under any mistake.
+pub fn answer_or_complain(reply: Reply, expression: &str) -> Result<Option<Answer>> {
+    #[derive(Deserialize)]
+    struct Position {
+        line: usize,
+        column: usize,
+    }
+
+    let position = reply.json::<Position>();
+    let message = match reply.success() {
+        Ok(reply) => return reply.json().map(Some),
+        Err(reason) => reason.to_string(),
+    };
+    eprintln!("{} {}", paint(RED.bold(), "refused:"), harmless(&message));
+    if let Ok(Position { line, column }) = position {
+        let caret = QuestionError { message, line, column }.caret(expression);
+        let (source, mark) = caret.split_once('\n').unwrap_or_default();
+        eprintln!("  {source}\n  {}", paint(RED.bold(), mark));
+    }
+    Ok(None)
+}
+
+pub fn exit_code(answer: &Answer) -> u8 {
+    match answer.status {
+        Status::Verified if answer.saved => 0,
+        Status::Verified => 6,
+        Status::Suspect => 3,
+        Status::Incomplete => 4,
+        Status::Refused => REFUSED,
+    }
+}

@@ -1,0 +1,327 @@
+//! An answer, laid out for a terminal.
+
+use std::io;
+
+use anstyle::Style;
+use serde::Deserialize;
+use serde_json::json;
+use tallyproof_api::client::Client;
+use tallyproof_sketch::{Answer, HostState, Status};
+
+use super::explain::{self, Split};
+use super::groups;
+use super::terminal::{
+    BLUE, BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, number, paint, percent, print, roughly,
+    table, wrap,
+};
+
+const NAMES_SHOWN: usize = 10;
+const BAR_CELLS: u64 = 60;
+
+pub const UNHEARD_STORES: &str = "Any of their hosts may match. `tallyproof store outages` says \
+    which are down and which are cut off.";
+const UNPROVEN_RELAYS: &str = "Unproven: a dead relay or a firewall can look the same. \
+    `tallyproof stores` shows which unheard stores use them.";
+
+/// Prints a whole answer. With a client, it also looks up the hosts' stores and regions, and any
+/// misspelt fact names.
+pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Result<()> {
+    let limit = if in_full { usize::MAX } else { NAMES_SHOWN };
+    // Print the count first, so that it does not wait for the API lookups below.
+    print(summary(answer))?;
+    print(warnings(&answer.warnings))?;
+    print(client.into_iter().flat_map(|client| likely_mistakes(client, answer)))?;
+    print(bar(answer))?;
+    print(groups::chart(answer, in_full))?;
+    let has_more = has_more_matches(answer) || (answer.saved && answer.failed_count > 0);
+    match client.filter(|_| has_more) {
+        Some(client) if in_full => return saved_lists(answer, client),
+        _ => print(hosts(answer, client, limit))?,
+    }
+    if client.is_some() && has_more_matches(answer) {
+        print([paint(DIM, format!("  {}", how_to_list(answer)))])?;
+    }
+    print(missing(answer, limit))?;
+    print(unheard(answer, client.is_some() && answer.saved, limit))?;
+    print(relays(answer, limit))
+}
+
+/// One name to a line, since there may be hundreds of thousands.
+fn saved_lists(answer: &Answer, client: &Client) -> io::Result<()> {
+    for (title, state) in [
+        ("Hosts that match", HostState::Matched),
+        ("Hosts on which the question failed", HostState::Failed),
+        ("Unheard hosts", HostState::Unheard),
+    ] {
+        let list = client.answer_hosts(&answer.id.to_string(), state).map_err(io::Error::other)?;
+        let lines = list.hosts.iter().map(|host| format!("  {}", harmless(host))).collect();
+        print(section(title, lines, list.hosts.len(), usize::MAX))?;
+    }
+    print(missing(answer, usize::MAX))?;
+    print(relays(answer, usize::MAX))
+}
+
+/// Whether more matches are saved with the answer than its `hosts` field lists.
+fn has_more_matches(answer: &Answer) -> bool {
+    explain::has_full_lists(answer) && answer.saved && explain::lists_only_some(answer)
+}
+
+fn how_to_list(answer: &Answer) -> String {
+    format!("For every match: tallyproof show {} --hosts matched", answer.id)
+}
+
+/// A warning that the `hosts` field lists only some of the matches.
+pub fn partial_hosts(answer: &Answer) -> Option<String> {
+    has_more_matches(answer)
+        .then(|| format!("`hosts` has only the matches that signed. {}", how_to_list(answer)))
+}
+
+pub fn saved(answer: &Answer) -> io::Result<()> {
+    let line = unsaved(answer).unwrap_or_else(|| paint(DIM, format!("Saved as {}", answer.id)));
+    print([String::new(), line])
+}
+
+pub fn unsaved(answer: &Answer) -> Option<String> {
+    let text = "NOT SAVED: too few queriers confirmed it. Keep this output.";
+    (!answer.saved).then(|| paint(RED.bold(), text))
+}
+
+pub fn tone(answer: &Answer) -> Style {
+    match answer.status {
+        Status::Verified
+            if !explain::fails_too_often(answer) && answer.unheard_stores.is_empty() =>
+        {
+            GREEN
+        }
+        Status::Refused => RED,
+        _ => YELLOW,
+    }
+}
+
+/// The count in a table, where there is no room for words.
+pub fn count(answer: &Answer) -> String {
+    match answer.count {
+        Some(count) if answer.exact => number(count),
+        Some(count) if explain::has_full_lists(answer) && answer.status == Status::Verified => {
+            number(count)
+        }
+        Some(count) if explain::is_sample(answer) => format!("~{}", number(count)),
+        Some(count) => format!("{}+", number(count)),
+        None => "?".into(),
+    }
+}
+
+/// Not wrapped, so that a fix can be copied whole.
+pub fn warnings(texts: &[String]) -> Vec<String> {
+    let line = |text: &String| format!("{} {}", paint(YELLOW.bold(), "warning:"), harmless(text));
+    texts.iter().map(line).collect()
+}
+
+/// Lists unknown fact names, if the question or its `group_by` failed on too many hosts.
+pub fn likely_mistakes(client: &Client, answer: &Answer) -> Vec<String> {
+    let has_no_value = matches!(answer.groups.as_deref(), Some([only]) if only.failed);
+    let question = explain::fails_too_often(answer).then_some(&answer.expression);
+    let failed = question.into_iter().chain(answer.group_by.iter().filter(|_| has_no_value));
+    failed.flat_map(|expression| unknown_facts(client, expression)).collect()
+}
+
+pub fn unknown_facts(client: &Client, expression: &str) -> Vec<String> {
+    #[derive(Deserialize)]
+    struct Checked {
+        unknown: Vec<Unknown>,
+    }
+    #[derive(Deserialize)]
+    struct Unknown {
+        name: String,
+        nearest: Option<String>,
+    }
+
+    let reply = client.post("/v1/check", &json!({ "where": expression }));
+    let checked = reply.and_then(|reply| reply.json::<Checked>());
+    let line = |Unknown { name, nearest }| {
+        let guess = nearest.map(|name| format!(" Did you mean `{name}`?")).unwrap_or_default();
+        paint(YELLOW, harmless(&format!("No fact named `{name}` is known.{guess}")))
+    };
+    checked.into_iter().flat_map(|checked| checked.unknown).map(line).collect()
+}
+
+fn summary(answer: &Answer) -> Vec<String> {
+    let status = paint(tone(answer).bold(), explain::status(answer).to_uppercase());
+    let mut lines = vec![format!("{status}  {}", paint(BOLD, explain::headline(answer)))];
+    lines.extend(wrap("", explain::account(answer).split(' ')));
+    let mut text = String::new();
+    // The interval assumes that unheard hosts match as often as the rest. That may be false for a
+    // suspect answer, so the interval is left out.
+    let interval = answer.interval.filter(|_| answer.status != Status::Suspect);
+    if let Some([low, high]) = interval.filter(|[low, high]| low < high) {
+        text += &format!("95% interval: {} to {}. ", number(low), number(high));
+    }
+    if let Some(receipts) = answer.matching_receipts.filter(|_| explain::is_sample(answer)) {
+        text += &format!("The count is from a sample; receipts say {}. ", number(receipts));
+    }
+    if let Some(reason) = &answer.reason {
+        text += &format!("Why: {}. ", harmless(reason));
+    }
+    text += explain::advice(answer);
+    lines.extend(wrap("", text.split(' ')));
+    lines.extend(answer.facts_age_s.filter(|&age_s| age_s > 0).map(facts_age));
+    lines
+}
+
+fn facts_age(age_s: u32) -> String {
+    let age =
+        if age_s < 120 { format!("{age_s} s") } else { format!("{} min", age_s.div_ceil(60)) };
+    paint(DIM, format!("The facts were at most {age} old."))
+}
+
+/// Each part has its own character, so that the bar reads without colour too.
+fn bar(answer: &Answer) -> Vec<String> {
+    let Split { matched, not_matched, failed, unheard, switched_off } = explain::split(answer);
+    let has_receipts = explain::has_receipts(answer);
+    let parts = [
+        ("█", BLUE, "matched", matched),
+        ("░", PLAIN, "did not match", not_matched),
+        ("x", RED, "failed", failed),
+        ("?", YELLOW, "unheard", unheard),
+        ("-", DIM, "switched off", switched_off),
+    ];
+    // Answers from the first release have no count of switched-off hosts.
+    let parts = &parts[..if has_receipts { 5 } else { 4 }];
+    let registered = answer.registered.max(1);
+    let (mut bar, mut legend) = (String::from("  "), Vec::new());
+    for &(mark, style, label, hosts) in parts {
+        let cells = ((hosts * BAR_CELLS + registered / 2) / registered).max(hosts.min(1));
+        bar += &paint(style, mark.repeat(cells.min(BAR_CELLS) as usize));
+        let figure = match hosts {
+            _ if has_receipts => number(hosts),
+            _ if label == "matched" => count(answer),
+            0 => "none seen".into(),
+            _ => format!("~{}", roughly(hosts)),
+        };
+        let share = paint(DIM, format!("{:>7}", percent(hosts as f64 / registered as f64)));
+        legend.push(format!("  {} {label:<14}{figure:>10} {share}", paint(style, mark)));
+        let kinds = [("away", answer.away), ("cut off", answer.cut_off)];
+        for (kind, hosts) in kinds.into_iter().filter(|it| it.1 > 0 && label == "unheard") {
+            legend.push(paint(DIM, format!("      {kind:<12}{:>10}", number(hosts))));
+        }
+    }
+    bar += &paint(DIM, format!(" {} hosts", number(answer.registered)));
+    [vec![String::new(), bar], legend].concat()
+}
+
+fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> {
+    #[derive(Deserialize)]
+    struct Places {
+        places: Vec<Place>,
+    }
+    #[derive(Deserialize)]
+    struct Place {
+        region: String,
+        store: String,
+        host: String,
+    }
+
+    let title = match answer.exact {
+        _ if explain::lists_only_some(answer) => "A random sample of the matches",
+        true => "Hosts that match",
+        false => "Hosts that are proven to match",
+    };
+    // Pick names at even steps. They are sorted, so the first few would all be from one store.
+    let (total, few) = (answer.hosts.len(), answer.hosts.len().min(limit));
+    let shown: Vec<_> = (0..few).map(|n| &answer.hosts[n * total / few]).collect();
+    let places = client.filter(|_| !shown.is_empty()).and_then(|client| {
+        client.post("/v1/places", &json!({ "hosts": shown })).ok()?.json::<Places>().ok()
+    });
+    let Some(Places { places }) = places.filter(|found| found.places.len() == shown.len()) else {
+        return names(title, &answer.hosts, limit);
+    };
+    let rows: Vec<_> = (places.into_iter())
+        .map(|place| {
+            [(DIM, format!("  {}", place.region)), (DIM, place.store), (PLAIN, place.host)]
+        })
+        .collect();
+    section(title, table(&rows), total, limit)
+}
+
+/// Each list of what the count leaves out, with what to do about it.
+fn missing(answer: &Answer, limit: usize) -> Vec<String> {
+    let lists = [
+        (
+            "Withheld hosts",
+            &answer.withheld_hosts,
+            "Their receipts say that they match, and their witnesses never arrived. Treat them as \
+             matches. If it happens again, run `tallyproof store move STORE`.",
+        ),
+        (
+            "Earlier matches that are now unheard",
+            &answer.silent_hosts,
+            "Relays may be hiding them. Look at these hosts directly.",
+        ),
+        (
+            "Earlier matches that have switched off",
+            &answer.switched_off_hosts,
+            "Malware can stop an agent too. Check that they are really off.",
+        ),
+        ("Unheard stores", &answer.unheard_stores, UNHEARD_STORES),
+    ];
+    let list =
+        |(title, all, step): (&str, &Vec<String>, &str)| with_step(names(title, all, limit), step);
+    lists.into_iter().flat_map(list).collect()
+}
+
+fn unheard(answer: &Answer, can_fetch: bool, limit: usize) -> Vec<String> {
+    let shown: Vec<_> = answer.unheard_hosts.iter().take(limit).map(|it| harmless(it)).collect();
+    if shown.is_empty() {
+        return Vec::new();
+    }
+    let total = answer.unheard_count;
+    let mut lines = vec![String::new(), paint(BOLD, format!("Unheard hosts ({})", number(total)))];
+    lines.extend(wrap("  ", shown.iter().map(String::as_str)));
+    let more = total.saturating_sub(shown.len() as u64);
+    if more > 0 {
+        let more = format!("  and {} more. The likeliest matches come first.", number(more));
+        lines.push(paint(DIM, more));
+    }
+    if more > 0 && can_fetch {
+        lines.push(paint(DIM, format!("  For all: tallyproof show {} --hosts unheard", answer.id)));
+    }
+    lines
+}
+
+/// Appends advice on what to do next to a section, unless the section is empty.
+fn with_step(mut section: Vec<String>, step: &str) -> Vec<String> {
+    if !section.is_empty() {
+        section.extend(wrap("  ", step.split(' ')).into_iter().map(|line| paint(DIM, line)));
+    }
+    section
+}
+
+fn names(title: &str, names: &[String], limit: usize) -> Vec<String> {
+    let shown: Vec<_> = names.iter().take(limit).map(|name| harmless(name)).collect();
+    section(title, wrap("  ", shown.iter().map(String::as_str)), names.len(), limit)
+}
+
+fn relays(answer: &Answer, limit: usize) -> Vec<String> {
+    let mut relays: Vec<_> = answer.named_relays.iter().collect();
+    relays.sort_by_key(|named| !named.proven);
+    let lines = relays.iter().take(limit).map(|named| {
+        let name = paint(if named.proven { RED } else { YELLOW }, harmless(&named.relay));
+        format!("  {name} {}", explain::charge(named))
+    });
+    let step = match relays.iter().all(|named| named.proven) {
+        true => "They are quarantined. `tallyproof relays --proof RELAY` prints the proof.",
+        false => UNPROVEN_RELAYS,
+    };
+    with_step(section("Named relays", lines.collect(), relays.len(), limit), step)
+}
+
+fn section(title: &str, mut lines: Vec<String>, total: usize, limit: usize) -> Vec<String> {
+    if total == 0 {
+        return Vec::new();
+    }
+    if total > limit {
+        lines.push(paint(DIM, format!("  and {} more, which --all lists", total - limit)));
+    }
+    [vec![String::new(), paint(BOLD, format!("{title} ({})", number(total as u64)))], lines]
+        .concat()
+}

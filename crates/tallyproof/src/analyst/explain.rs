@@ -1,0 +1,279 @@
+//! What an answer means, in plain words. The console's `explain.js` says the same.
+
+use tallyproof_sketch::{Answer, MAX_LISTED_HOSTS, NamedRelay, Offence, Status};
+
+use super::terminal::{number, percent, plural, roughly};
+
+/// If at least this share of hosts fail, the question is more likely at fault than the hosts.
+const NEARLY_ALL: f64 = 0.9;
+
+/// A share of the fleet below this is shown as a number of hosts instead of a percentage.
+const NOTABLE_SHARE: f64 = 0.01;
+
+/// Up to this share of the fleet, hosts that are away do not explain a suspect answer.
+const USUAL_SILENCE: f64 = 0.1;
+
+/// The registered hosts, by what their receipts said.
+#[derive(Debug, PartialEq)]
+pub struct Split {
+    pub matched: u64,
+    pub not_matched: u64,
+    pub failed: u64,
+    pub unheard: u64,
+    pub switched_off: u64,
+}
+
+pub fn split(answer: &Answer) -> Split {
+    let matched = answer.matching_receipts.or(answer.count).unwrap_or(0);
+    let (complement, switched_off) = (answer.complement.unwrap_or(0), answer.switched_off);
+    let heard = matched + complement;
+    let failed = complement
+        .min((answer.error_share * heard.saturating_sub(answer.not_asked) as f64).round() as u64);
+    let unheard = answer.registered.saturating_sub(heard + switched_off);
+    Split { matched, not_matched: complement - failed, failed, unheard, switched_off }
+}
+
+/// Answers of the first release have no receipts, so their split is estimated from a sample.
+pub fn has_receipts(answer: &Answer) -> bool {
+    answer.matching_receipts.is_some() || answer.unheard_count + answer.switched_off > 0
+}
+
+/// Whether the count is that of the receipts, and every match is saved with the answer. Before
+/// evidence version 3, that took a census.
+pub fn has_full_lists(answer: &Answer) -> bool {
+    answer.estimate.is_some() || answer.census
+}
+
+/// Whether the count is scaled up from a sample of the matches.
+pub fn is_sample(answer: &Answer) -> bool {
+    !answer.exact && !has_full_lists(answer) && lists_only_some(answer)
+}
+
+/// Whether `hosts` has fewer matches than were counted.
+pub fn lists_only_some(answer: &Answer) -> bool {
+    answer.count.is_some_and(|count| count > answer.hosts.len() as u64)
+}
+
+/// The question with its options, as they would be given to `ask`.
+pub fn question(answer: &Answer) -> String {
+    let by = answer.group_by.as_ref().map(|by| format!("  --by {by}")).unwrap_or_default();
+    format!("{}{by}", answer.expression)
+}
+
+/// Which part of an answer the evidence proves, and which rests on the querier's word.
+pub fn basis(answer: &Answer) -> Option<String> {
+    let count = answer.count.filter(|_| has_full_lists(answer))?;
+    let mut text = match answer.hosts.len() as u64 {
+        _ if count == 0 => "There is no match for the evidence to prove.".into(),
+        signed if count == signed => "Every match signed the evidence.".into(),
+        signed => {
+            format!("Of the {} matches, {} signed the evidence.", number(count), number(signed))
+        }
+    };
+    if let (Some(matches), Some(others)) = (answer.estimate, answer.complement_estimate) {
+        let [matches, others] = [matches, others].map(number);
+        text += &format!(
+            " The witnesses alone give estimates of {matches} that match and {others} that do not."
+        );
+    }
+    Some(text + " The rest comes from receipts, and rests on the querier's word.")
+}
+
+pub fn switched_off_share(answer: &Answer) -> f64 {
+    answer.switched_off as f64 / answer.registered.max(1) as f64
+}
+
+/// Whether the question failed on so many hosts that it has not been answered.
+pub fn fails_too_often(answer: &Answer) -> bool {
+    let reason = answer.reason.as_deref().unwrap_or_default();
+    answer.error_share >= NEARLY_ALL || reason.starts_with("the question failed")
+}
+
+pub fn status(answer: &Answer) -> &'static str {
+    match answer.status {
+        Status::Verified => "verified",
+        Status::Suspect => "suspect",
+        Status::Incomplete => "incomplete",
+        Status::Refused => "refused",
+    }
+}
+
+/// Says "No host matches" only if every host answered no. For any other count of zero, the headline
+/// starts with what is unknown.
+pub fn headline(answer: &Answer) -> String {
+    let Some(count) = answer.count else { return "No answer from the fleet".into() };
+    let matches = match count {
+        0 if answer.error_share >= NEARLY_ALL => {
+            "the question failed on nearly all the rest".into()
+        }
+        0 => "no match among the rest".into(),
+        _ if is_sample(answer) => format!("about {} hosts match", number(count)),
+        _ => {
+            let is_whole = has_full_lists(answer) && answer.status == Status::Verified;
+            let bound = if answer.exact || is_whole { "" } else { "at least " };
+            let verb = if count == 1 { "matches" } else { "match" };
+            format!("{bound}{} {verb}", plural(count, "host"))
+        }
+    };
+    match answer.status {
+        Status::Suspect if is_much_withheld(answer) => withholding(answer),
+        Status::Suspect => format!("{}; {matches}", absence(answer)),
+        _ if answer.error_share >= NEARLY_ALL => "The question failed on nearly every host".into(),
+        _ if fails_too_often(answer) => {
+            format!("The question failed on {}; {matches}", plural(split(answer).failed, "host"))
+        }
+        Status::Incomplete if count == 0 => "Time ran out before any match was proven".into(),
+        Status::Incomplete => format!("Time ran out; so far, {matches}"),
+        _ if count > 0 => matches[..1].to_uppercase() + &matches[1..] + &lacking_stores(answer),
+        _ if !answer.unheard_stores.is_empty() => {
+            format!("No match was found{}", lacking_stores(answer))
+        }
+        _ if gaps(answer).is_empty() => "No host matches".into(),
+        _ => "No match among the hosts that could answer".into(),
+    }
+}
+
+fn lacking_stores(answer: &Answer) -> String {
+    match answer.unheard_stores.len() as u64 {
+        0 => String::new(),
+        1 => ", but 1 whole store was not heard".into(),
+        stores => format!(", but {} whole stores were not heard", number(stores)),
+    }
+}
+
+/// The line beside the count, which says what the count leaves out.
+pub fn account(answer: &Answer) -> String {
+    match gaps(answer).join(", ") {
+        gaps if !gaps.is_empty() => format!("Not in the count: {gaps}."),
+        _ if answer.not_asked > 0 => "Every host that could match was heard.".into(),
+        _ if has_receipts(answer) => "Every registered host was heard.".into(),
+        _ => "No host was seen to be missing, but only a sample was checked.".into(),
+    }
+}
+
+fn gaps(answer: &Answer) -> Vec<String> {
+    let Split { failed, unheard, switched_off, .. } = split(answer);
+    let hosts = |hosts| match has_receipts(answer) {
+        true => plural(hosts, "host"),
+        false => format!("about {} hosts", roughly(hosts)),
+    };
+    let earlier = |names: &[String]| match names.len() {
+        0 => None,
+        MAX_LISTED_HOSTS.. => Some(format!("{MAX_LISTED_HOSTS} or more matched before")),
+        some => Some(format!("{some} matched before")),
+    };
+    let stores = answer.unheard_stores.len() as u64;
+    let stores = (stores > 0).then(|| plural(stores, "whole store"));
+    let [away, cut_off] = [(answer.away, "away"), (answer.cut_off, "cut off")]
+        .map(|(hosts, state)| (hosts > 0).then(|| format!("{} {state}", number(hosts))));
+    let part = |count, what, details: &[Option<String>]| {
+        let details = details.iter().flatten().cloned().collect::<Vec<_>>().join(", ");
+        match (count, details.is_empty()) {
+            (0, true) => None,
+            (0, false) => Some(format!("some hosts {what} ({details})")),
+            (_, true) => Some(format!("{} {what}", hosts(count))),
+            (_, false) => Some(format!("{} {what} ({details})", hosts(count))),
+        }
+    };
+    // In answers from the first release the estimated parts may not add up, so a remainder counts
+    // as unheard only if the answer reports silence.
+    let unheard = if answer.silent_share > 0.0 || answer.count.is_none() { unheard } else { 0 };
+    // A count from receipts includes the withheld matches.
+    let withheld = if has_full_lists(answer) { 0 } else { answer.withheld_hosts.len() as u64 };
+    let withheld = (withheld > 0).then(|| match is_sample(answer) {
+        true => format!("{} of the matches withheld", percent(withheld_share(answer))),
+        false => format!("{} withheld", plural(withheld, "matching host")),
+    });
+    let parts = [
+        withheld,
+        part(unheard, "unheard", &[away, cut_off, stores, earlier(&answer.silent_hosts)]),
+        part(switched_off, "switched off", &[earlier(&answer.switched_off_hosts)]),
+        part(failed, "on which the question failed", &[]),
+    ];
+    parts.into_iter().flatten().collect()
+}
+
+fn withheld_share(answer: &Answer) -> f64 {
+    let withheld = answer.withheld_hosts.len();
+    withheld as f64 / (withheld + answer.hosts.len()).max(1) as f64
+}
+
+/// Whether a suspect answer is better explained by withheld witnesses than by unheard hosts.
+fn is_much_withheld(answer: &Answer) -> bool {
+    withheld_share(answer) > answer.silent_share.min(0.1)
+}
+
+fn withholding(answer: &Answer) -> String {
+    let matched = split(answer).matched;
+    let say = if matched == 1 { "says that it matches" } else { "say that they match" };
+    let share = match answer.hosts.len() {
+        0 => "no witness arrived".into(),
+        _ => format!("{} of the witnesses never arrived", percent(withheld_share(answer))),
+    };
+    format!("{} {say}, but {share}", plural(matched, "host"))
+}
+
+fn absence(answer: &Answer) -> String {
+    let Answer { registered, switched_off, unheard_count: unheard, silent_share, .. } = *answer;
+    let absent = (switched_off + unheard) as f64 / registered.max(1) as f64;
+    let away = answer.away as f64 / registered.max(1) as f64;
+    if switched_off > unheard && (absent > 0.5 || unheard == 0) {
+        format!("{} of the fleet is switched off or unheard", percent(absent))
+    } else if silent_share - away >= NOTABLE_SHARE || silent_share > USUAL_SILENCE {
+        format!("No answer from {} of the fleet", percent(silent_share))
+    } else if unheard == 0 || !answer.silent_hosts.is_empty() {
+        "No answer from hosts that matched before".into()
+    } else {
+        format!("No answer from {}", plural(unheard, "host"))
+    }
+}
+
+pub fn advice(answer: &Answer) -> &'static str {
+    match answer.status {
+        Status::Suspect if is_much_withheld(answer) => {
+            "Relays may be hiding an outbreak. Treat the withheld hosts as matches."
+        }
+        Status::Suspect => "Treat the missing hosts as unknown, not as clean.",
+        _ if fails_too_often(answer) => "A host that fails is not a host that said no.",
+        Status::Verified if answer.silent_share > 0.0 => {
+            "Every witness is valid, and no more hosts are unheard than is tolerated."
+        }
+        Status::Verified => "Every witness is valid.",
+        Status::Incomplete | Status::Refused => "Do not rely on this count.",
+    }
+}
+
+pub fn offence(offence: Offence) -> &'static str {
+    match offence {
+        Offence::ForgedWitness => "signed a forged witness",
+        Offence::DroppedWitnesses => "is down, or drops witnesses",
+    }
+}
+
+pub fn charge(named: &NamedRelay) -> String {
+    format!("{} ({})", offence(named.offence), if named.proven { "proven" } else { "unproven" })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+
+    /// The console's tests read the same file, so the two cannot drift apart.
+    #[test]
+    fn every_kind_of_answer_reads_as_it_does_in_the_console() {
+        let cases = include_str!("../../tests/console/explanations.json");
+        let cases: Value = serde_json::from_str(cases).unwrap();
+        for case in cases["cases"].as_array().unwrap() {
+            let mut fields = cases["usual"].as_object().unwrap().clone();
+            fields.extend(case["answer"].as_object().unwrap().clone());
+            let answer: Answer = serde_json::from_value(fields.into()).unwrap();
+            let Split { matched, not_matched, failed, unheard, switched_off } = split(&answer);
+            let split = [matched, not_matched, failed, unheard, switched_off];
+            assert_eq!(headline(&answer), case["headline"]);
+            assert_eq!(account(&answer), case["account"]);
+            assert_eq!(Value::from(split), case["split"]);
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! `monitor`: questions that the queriers keep asking after the terminal has closed.
+
+use anstyle::Style;
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use jiff::Timestamp;
+use serde_json::{Value, json};
+use tallyproof_api::client::Client;
+use tallyproof_api::monitor::{
+    self, Check, Delivery, DeliveryState, Format, Health, MonitorHistory, Monitors, NewMonitor,
+};
+use tallyproof_daemon::cli::Connection;
+
+use super::display;
+use super::terminal::{
+    BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, heading, local_time, number, paint, print,
+    print_json, table, wrap,
+};
+use crate::{escaped, seconds};
+
+/// Have the queriers ask a question on a schedule, and call a webhook when the count is too high
+#[derive(Args)]
+#[command(after_help = r#"Examples:
+  tallyproof monitor set skimmer '"till-skimmer" in signatures' --every 1m --above 0
+  tallyproof monitor set disks 'disk_free_pct < 5' --above 100 --webhook URL --format slack
+  tallyproof monitor show skimmer"#)]
+pub struct Monitor {
+    #[command(subcommand)]
+    action: Action,
+    /// Print what the API returns
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Create a monitor, or replace all of its settings
+    Set {
+        /// The monitor's name, as shown in alerts and metrics
+        name: String,
+        /// A CEL expression, as for `ask`
+        expression: String,
+        /// How often to ask, such as 30s or 1h
+        #[arg(long, value_parser = seconds, value_name = "TIME", default_value = "1m")]
+        every: u32,
+        /// Fire when more hosts than this match
+        #[arg(long, value_name = "N", default_value_t = 0)]
+        above: u32,
+        /// The URL to POST the monitor's events to. Needs the admin role
+        #[arg(long, value_name = "URL")]
+        webhook: Option<String>,
+        /// The format of the webhook's request body
+        #[arg(long, requires = "webhook", default_value = "json")]
+        format: Format,
+        /// Sign the calls with this whsec_ secret [default: the current secret, or a new one]
+        #[arg(long, env = "TALLYPROOF_WEBHOOK_SECRET", hide_env_values = true)]
+        secret: Option<String>,
+        /// The token or person:NAME who may change it. Needs the admin role [default: you]
+        #[arg(long, value_name = "NAME")]
+        owner: Option<String>,
+    },
+    /// List every monitor, with its last count
+    List,
+    /// Show a monitor's latest checks and events
+    Show {
+        name: String,
+        /// The most checks, and the most events, to show
+        #[arg(long, short = 'n', value_name = "N", default_value_t = 10)]
+        limit: usize,
+    },
+    /// Call a monitor's webhook once, and say whether that worked
+    Test { name: String },
+    /// Delete a monitor and its history
+    Delete { name: String },
+}
+
+impl Monitor {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.client()?;
+        match self.action {
+            Action::Set { name, expression, every, above, webhook, format, secret, owner } => {
+                let new = NewMonitor {
+                    expression,
+                    every_s: every,
+                    above,
+                    webhook,
+                    format,
+                    secret,
+                    owner,
+                };
+                let reply = client.put(&path(&name), &new)?.success()?;
+                // Warn of unknown fact names now, since nobody will be watching when the first
+                // check fails.
+                let likely_mistakes = display::unknown_facts(&client, &new.expression);
+                likely_mistakes.iter().for_each(|line| anstream::eprintln!("{line}"));
+                if self.json {
+                    return Ok(print_json(&reply.body)?);
+                }
+                let monitor: monitor::Monitor = reply.json()?;
+                println!("{name} is {}.", rule(&monitor));
+                if let Some(secret) = monitor.secret {
+                    println!("Its calls are signed with {secret}");
+                    println!("Try the webhook with `tallyproof monitor test {name}`.");
+                }
+            }
+            Action::List => {
+                let reply = client.get("/v1/monitors")?.success()?;
+                match self.json {
+                    true => print_json(&reply.body)?,
+                    false => list(reply.json()?)?,
+                }
+            }
+            Action::Show { name, limit } => show(&client, &name, limit, self.json)?,
+            Action::Test { name } => {
+                client.post(&format!("{}/test", path(&name)), &json!({}))?.success()?;
+                println!("the webhook of {name} accepted the call");
+            }
+            Action::Delete { name } => {
+                client.delete(&path(&name))?.success()?;
+                println!("deleted {name}");
+            }
+        }
+        Ok(())
+    }
+}
+
+fn list(Monitors { monitors }: Monitors) -> Result<()> {
+    if monitors.is_empty() {
+        eprintln!("There are no monitors. `tallyproof monitor set` makes one.");
+        return Ok(());
+    }
+    let titles =
+        ["NAME", "STATE", "MATCHED", "ABOVE", "EVERY", "CHECKED", "OWNER", "WEBHOOK", "QUESTION"];
+    let mut rows = vec![heading(titles)];
+    for monitor in monitors {
+        let check = monitor.last_check.as_ref();
+        let webhook = match (&monitor.webhook, &monitor.webhook_error) {
+            (None, _) => (DIM, "none".into()),
+            (_, None) => (PLAIN, "set".into()),
+            (_, Some(_)) => (RED, "failing".into()),
+        };
+        rows.push([
+            (BOLD, monitor.name.clone()),
+            state(&monitor),
+            (BOLD, check.map(count).unwrap_or_default()),
+            (PLAIN, number(monitor.above.into())),
+            (PLAIN, period(monitor.every_s)),
+            (DIM, check.map(|check| time(check.at)).unwrap_or_default()),
+            (PLAIN, monitor.owner),
+            webhook,
+            (PLAIN, monitor.expression),
+        ]);
+    }
+    Ok(print(table(&rows))?)
+}
+
+fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
+    let monitor = client.get(&path(name))?.success()?;
+    let history = client.get(&format!("{}/history?limit={limit}", path(name)))?.success()?;
+    if json {
+        let mut both: serde_json::Map<String, Value> = monitor.json()?;
+        both.append(&mut history.json()?);
+        return Ok(print_json(&serde_json::to_vec(&both)?)?);
+    }
+    let (monitor, history): (monitor::Monitor, MonitorHistory) = (monitor.json()?, history.json()?);
+    let (style, state) = state(&monitor);
+    let mut lines = vec![
+        format!("{}  {}", paint(style.bold(), state.to_uppercase()), harmless(&monitor.expression)),
+        format!("It is {}. It belongs to {}.", rule(&monitor), harmless(&monitor.owner)),
+    ];
+    lines.extend(monitor.webhook.map(|url| format!("It calls {}", harmless(&url))));
+    lines.extend(display::warnings(&monitor.warnings));
+    if !monitor.unconfirmed_hosts.is_empty() {
+        lines.push("These matched, and count until they say no or are revoked:".into());
+        let hosts: Vec<_> = monitor.unconfirmed_hosts.iter().map(|host| harmless(host)).collect();
+        lines.extend(wrap("  ", hosts.iter().map(String::as_str)));
+    }
+
+    let mut events = vec![heading(["EVENT AT", "CALL", "WHAT HAPPENED"])];
+    events.extend(history.events.into_iter().map(|event| {
+        let payload = event.payload;
+        [(DIM, time(payload.timestamp)), delivery(event.delivery), (PLAIN, payload.data.text)]
+    }));
+    let mut checks = vec![heading(["CHECKED AT", "STATUS", "MATCHED", "SAVED ANSWER"])];
+    checks.extend(history.checks.iter().map(|check| {
+        let style = if check.health() == Health::Verified { GREEN } else { YELLOW };
+        [
+            (DIM, time(check.at)),
+            (style, format!("{:?}", check.status).to_lowercase()),
+            (BOLD, count(check)),
+            (DIM, check.answer_id.clone().unwrap_or_default()),
+        ]
+    }));
+    for table in [table(&events), table(&checks)].into_iter().filter(|rows| rows.len() > 1) {
+        lines.push(String::new());
+        lines.extend(table);
+    }
+    Ok(print(lines)?)
+}
+
+fn state(monitor: &monitor::Monitor) -> (Style, String) {
+    let (style, words) = match (monitor.firing_since.is_some(), monitor.health) {
+        (true, Health::Verified) => (RED, "firing"),
+        (true, Health::Suspect) => (RED, "firing, suspect"),
+        (true, Health::Stopped) => (RED, "firing, no answers"),
+        (false, Health::Suspect) => (YELLOW, "suspect"),
+        (false, Health::Stopped) => (YELLOW, "no answers"),
+        (false, Health::Verified) if monitor.last_check.is_none() => (DIM, "not checked yet"),
+        (false, Health::Verified) => (GREEN, "ok"),
+    };
+    (style, words.into())
+}
+
+fn delivery(delivery: Option<Delivery>) -> (Style, String) {
+    let Some(Delivery { state, attempts, error }) = delivery else { return (DIM, "none".into()) };
+    match (state, error) {
+        (DeliveryState::Delivered, _) => (GREEN, "delivered".into()),
+        (_, None) => (YELLOW, "waiting".into()),
+        (DeliveryState::Pending, Some(error)) => (RED, format!("attempt {attempts}: {error}")),
+        (DeliveryState::Failed, Some(error)) => (RED, format!("given up: {error}")),
+    }
+}
+
+fn rule(monitor: &monitor::Monitor) -> String {
+    let above = number(monitor.above.into());
+    format!("asked every {}, and fires above {above}", period(monitor.every_s))
+}
+
+fn period(every_s: u32) -> String {
+    humantime::format_duration(std::time::Duration::from_secs(every_s.into())).to_string()
+}
+
+fn count(check: &Check) -> String {
+    check.count.map_or("?".into(), number)
+}
+
+fn time(at: Timestamp) -> String {
+    local_time(&at.to_string(), "%Y-%m-%d %H:%M:%S")
+}
+
+fn path(name: &str) -> String {
+    format!("/v1/monitors/{}", escaped(name))
+}

@@ -1,0 +1,231 @@
+//! Reading what was saved: `history`, `show` and `evidence`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, ValueEnum};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tallyproof_api::client::Client;
+use tallyproof_daemon::cli::Connection;
+use tallyproof_files as files;
+use tallyproof_sketch::{Answer, HostState};
+
+use super::export::Export;
+use super::terminal::{
+    BOLD, DIM, PLAIN, harmless, heading, local_time, paint, percent, print, print_json, table,
+    with_progress,
+};
+use super::{display, explain};
+use crate::escaped;
+
+/// Search saved answers, newest first
+#[derive(Args)]
+#[command(after_help = "Examples:
+  tallyproof history
+  tallyproof history CVE-2026 --by ann --status suspect")]
+pub struct History {
+    /// Text to find in the expression, ignoring case
+    text: Option<String>,
+    /// Only questions asked with the token of this name
+    #[arg(long, value_name = "NAME")]
+    by: Option<String>,
+    /// Only answers with this status
+    #[arg(long, value_parser = ["verified", "suspect", "incomplete"])]
+    status: Option<String>,
+    /// How many to list at most
+    #[arg(long, short = 'n', value_name = "N", default_value_t = 20)]
+    limit: usize,
+    /// Print each answer as it was saved, one to a line
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// Show a saved answer
+#[derive(Args)]
+#[command(after_help = "Examples:
+  tallyproof show ID --all
+  tallyproof show ID --hosts unheard > to-chase.txt
+  tallyproof show ID --export hosts.csv")]
+pub struct Show {
+    /// The answer's ID, from `ask` or `history`
+    id: String,
+    /// List every host, store and relay that the answer names
+    #[arg(long)]
+    all: bool,
+    /// Print only the names of all hosts in this state, one to a line
+    #[arg(long, value_name = "STATE", conflicts_with = "all")]
+    hosts: Option<Hosts>,
+    /// Write the hosts chosen by --hosts, or else all of the answer's hosts, to a .csv or .jsonl
+    /// file
+    #[arg(long, value_name = "FILE", value_parser = Export::parse, conflicts_with_all = ["all", "json"])]
+    export: Option<Export>,
+    /// Print the answer as it was saved, or the list of hosts as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Hosts {
+    /// They match
+    Matched,
+    /// The question failed on them
+    Failed,
+    /// They had given notice that they were off
+    #[value(alias = "switched_off")]
+    SwitchedOff,
+    /// They were asked, were not heard, and gave no notice
+    Unheard,
+    /// They are unheard, and have for long been neither heard nor checked in
+    Away,
+    /// They are unheard, and have checked in since they fell silent
+    #[value(alias = "cut_off")]
+    CutOff,
+    /// Their receipt says that they match, and their witness never arrived
+    Withheld,
+}
+
+/// Download a saved answer's evidence, as JSON
+#[derive(Args)]
+#[command(after_help = "Example:
+  tallyproof evidence ID --output evidence.json --fleet fleet.json
+  tallyproof verify evidence.json --fleet fleet.json")]
+pub struct Evidence {
+    /// The answer's ID, from `ask` or `history`
+    id: String,
+    /// Write the evidence to this file instead of printing it
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Also download the signed registry, which `verify` needs, to this file
+    #[arg(long, value_name = "FILE")]
+    fleet: Option<PathBuf>,
+    /// Changes nothing, since evidence is always JSON
+    #[arg(long, hide = true)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl History {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.client()?;
+        let found = with_progress("Searching", || self.search(&client))?;
+        if self.json {
+            return Ok(found.iter().try_for_each(|answer| print_json(answer.get().as_bytes()))?);
+        }
+        if found.is_empty() {
+            eprintln!("No saved answer fits.");
+            return Ok(());
+        }
+        let titles =
+            ["ID", "ASKED", "BY", "STATUS", "MATCHED", "UNHEARD", "OFF", "FAILED", "QUESTION"];
+        let mut rows = vec![heading(titles)];
+        for answer in found {
+            let answer: Answer = serde_json::from_str(answer.get())?;
+            rows.push([
+                (DIM, answer.id.to_string()),
+                (PLAIN, local_time(&answer.asked_at, "%F %R")),
+                (PLAIN, answer.asked_by.clone().unwrap_or_default()),
+                (display::tone(&answer), explain::status(&answer).into()),
+                (BOLD, format!("{:>7}", display::count(&answer))),
+                (PLAIN, format!("{:>7}", percent(answer.silent_share))),
+                (PLAIN, format!("{:>6}", percent(explain::switched_off_share(&answer)))),
+                (PLAIN, format!("{:>6}", percent(answer.error_share))),
+                (PLAIN, explain::question(&answer)),
+            ]);
+        }
+        Ok(print(table(&rows))?)
+    }
+
+    fn search(&self, client: &Client) -> Result<Vec<Box<RawValue>>> {
+        #[derive(Deserialize)]
+        struct Page {
+            answers: Vec<Box<RawValue>>,
+            next: Option<u64>,
+        }
+
+        let [text, by, status] = [&self.text, &self.by, &self.status]
+            .map(|filter| escaped(filter.as_deref().unwrap_or_default()));
+        let search = format!("/v1/queries?text={text}&asked_by={by}&status={status}");
+        let (mut found, mut next) = (Vec::new(), Some(u64::MAX));
+        while let Some(before) = next.filter(|_| found.len() < self.limit) {
+            let path = format!("{search}&before={before}&limit={}", self.limit - found.len());
+            let page: Page = client.get(&path)?.success()?.json()?;
+            found.extend(page.answers);
+            next = page.next;
+        }
+        Ok(found)
+    }
+}
+
+impl Show {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.client()?;
+        let state = self.hosts.map(HostState::from);
+        if let Some(export) = &self.export {
+            return export.write(&client, &self.id, state);
+        }
+        if let Some(state) = state {
+            return self.list(&client, state);
+        }
+        let reply = client.get(&format!("/v1/queries/{}", escaped(&self.id)))?.success()?;
+        if self.json {
+            return Ok(print_json(&reply.body)?);
+        }
+        let answer: Answer = reply.json()?;
+        print(provenance(&answer))?;
+        Ok(display::answer(&answer, Some(&client), self.all)?)
+    }
+
+    fn list(&self, client: &Client, state: HostState) -> Result<()> {
+        let list = client.answer_hosts(&self.id, state)?;
+        if self.json {
+            return Ok(print_json(&serde_json::to_vec(&list)?)?);
+        }
+        if list.sampled {
+            eprintln!("The answer knows only of a sample of these hosts. There may be more.");
+        }
+        Ok(print(list.hosts.iter().map(|host| harmless(host)))?)
+    }
+}
+
+impl From<Hosts> for HostState {
+    fn from(hosts: Hosts) -> Self {
+        match hosts {
+            Hosts::Matched => Self::Matched,
+            Hosts::Failed => Self::Failed,
+            Hosts::SwitchedOff => Self::SwitchedOff,
+            Hosts::Unheard => Self::Unheard,
+            Hosts::Away => Self::Away,
+            Hosts::CutOff => Self::CutOff,
+            Hosts::Withheld => Self::Withheld,
+        }
+    }
+}
+
+impl Evidence {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.client()?;
+        let download = |path: &str| with_progress("Downloading", || client.get(path))?.success();
+        let evidence = download(&format!("/v1/queries/{}/evidence", escaped(&self.id)))?;
+        if let Some(file) = &self.fleet {
+            files::write(file, &download("/v1/fleet")?.body)?;
+        }
+        match &self.output {
+            Some(file) => files::write(file, &evidence.body),
+            None => Ok(print_json(&evidence.body)?),
+        }
+    }
+}
+
+/// What was asked, when and by whom, for a reader who was not there.
+pub fn provenance(answer: &Answer) -> [String; 3] {
+    let by = answer.asked_by.as_ref().map(|name| format!(" by {}", harmless(name)));
+    let at = local_time(&answer.asked_at, "%F %T %Z");
+    let asked = paint(DIM, format!("asked {at}{}", by.unwrap_or_default()));
+    [harmless(&explain::question(answer)), asked, String::new()]
+}

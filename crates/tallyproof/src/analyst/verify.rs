@@ -1,0 +1,89 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde::Serialize;
+use tallyproof_files as files;
+use tallyproof_registry::{Bytes, PublicKey, Registry};
+use tallyproof_sketch::Answer;
+
+use super::terminal::{DIM, GREEN, RED, harmless, paint, print, print_json, with_progress, wrap};
+use super::{display, explain, saved};
+
+/// Check an answer's evidence, offline
+///
+/// Checks every signature, and works out the count and status again. Exits with 0 if the evidence
+/// is valid, and 1 if it is rejected.
+///
+/// Anyone can make a registry, and evidence that is valid under it. So give --fleet-key, or compare
+/// the key that is printed with the one that you know.
+#[derive(Args)]
+#[command(after_help = "Example:
+  tallyproof evidence ID --output evidence.json --fleet fleet.json
+  tallyproof verify evidence.json --fleet fleet.json --fleet-key HEX")]
+pub struct Verify {
+    /// The evidence file, from `tallyproof evidence` or the console
+    evidence: PathBuf,
+    /// The signed registry, from `tallyproof evidence --fleet` or /v1/fleet
+    #[arg(long, value_name = "FILE")]
+    fleet: PathBuf,
+    /// Reject the evidence unless the fleet has used this key, which endorses any later one. If a key
+    /// was stolen, give one from after the theft
+    #[arg(long, value_name = "HEX")]
+    fleet_key: Option<Bytes<32>>,
+    /// List every host, store and relay that the answer names
+    #[arg(long)]
+    all: bool,
+    /// Print the answer that the evidence supports, and the `fleet_key`, as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Verified {
+    #[serde(flatten)]
+    answer: Answer,
+    fleet_key: Bytes<32>,
+}
+
+impl Verify {
+    pub fn run(self) -> Result<ExitCode> {
+        match with_progress("Checking", || self.check()) {
+            Ok(verified) if self.json => print_json(&serde_json::to_vec(&verified)?)?,
+            Ok(Verified { answer, fleet_key }) => {
+                let (id, witnesses) = (answer.id, answer.witnesses);
+                print([paint(GREEN, format!("Valid evidence for {id}: {witnesses} witnesses"))])?;
+                print([format!("Fleet key: {fleet_key}")])?;
+                let advice = "Any registry is trusted unless you give --fleet-key: check that this is yours.";
+                print(self.fleet_key.is_none().then(|| paint(DIM, advice)))?;
+                print(explain::basis(&answer).iter().flat_map(|text| wrap("", text.split(' '))))?;
+                print([String::new()])?;
+                print(saved::provenance(&answer))?;
+                display::answer(&answer, None, self.all)?;
+            }
+            Err(error) => {
+                let reason = harmless(&format!("{error:#}"));
+                anstream::eprintln!("{} {reason}", paint(RED.bold(), "rejected:"));
+                return Ok(ExitCode::FAILURE);
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn check(&self) -> Result<Verified> {
+        let evidence = files::read(&self.evidence)?;
+        let registry = Registry::from_signed_json(&files::read(&self.fleet)?)
+            .with_context(|| self.fleet.display().to_string())?;
+        let (first, fleet_key) =
+            (registry.fleet_key.0, self.fleet_key.unwrap_or(registry.fleet_key.0));
+        ensure!(
+            registry.keys().have_used(PublicKey(fleet_key)),
+            "{} is the registry of another fleet, or is older than that key. Its first key is {first}",
+            self.fleet.display()
+        );
+        let answer = tallyproof_sketch::verify(&evidence, &registry)
+            .with_context(|| self.evidence.display().to_string())?;
+        Ok(Verified { answer, fleet_key })
+    }
+}

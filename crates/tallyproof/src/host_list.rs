@@ -1,0 +1,93 @@
+//! `tallyproof host list`.
+
+use std::io::{self, BufWriter, Write};
+
+use anyhow::Result;
+use clap::{Args, ValueEnum};
+use tallyproof_api::client::Client;
+use tallyproof_api::hosts::{HostPage, HostState, ListedHost};
+
+use crate::escaped;
+
+#[derive(Args)]
+pub struct HostList {
+    /// Only the hosts in this state
+    #[arg(long)]
+    state: Option<HostState>,
+    /// Only this store's hosts
+    #[arg(long)]
+    store: Option<String>,
+    /// Stop after this many [default: all]
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+    /// One JSON object a line
+    #[arg(long)]
+    json: bool,
+}
+
+impl HostList {
+    pub fn run(self, client: &Client) -> Result<()> {
+        match self.print(client, &mut BufWriter::new(io::stdout().lock())) {
+            // The reader, such as `head`, closed the pipe.
+            Err(error) if is_broken_pipe(&error) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn print(&self, client: &Client, out: &mut impl Write) -> Result<()> {
+        let state = self.state.map(|state| format!("&state={}", name(state)));
+        let store = self.store.as_ref().map(|store| format!("&store={}", escaped(store)));
+        let filter: String = state.into_iter().chain(store).collect();
+        let (limit, mut listed) = (self.limit.unwrap_or(usize::MAX), 0);
+        let (mut next, mut current) = (Some(0), true);
+        while let Some(from) = next.filter(|_| listed < limit) {
+            let path = format!("/v1/hosts?from={from}&limit={}{filter}", limit - listed);
+            let page: HostPage = client.get(&path)?.success()?.json()?;
+            for host in &page.hosts {
+                if self.json {
+                    writeln!(out, "{}", serde_json::to_string(host)?)?;
+                } else {
+                    if listed == 0 {
+                        writeln!(
+                            out,
+                            "{}",
+                            row(["HOST", "STORE", "STATE", "LAST HEARD", "OFF UNTIL"])
+                        )?;
+                    }
+                    writeln!(out, "{}", describe(host))?;
+                }
+                listed += 1;
+            }
+            out.flush()?;
+            (next, current) = (page.next, current && page.current);
+        }
+        if !current {
+            eprintln!(
+                "warning: the querier could not reach the others, so this may be out of date"
+            );
+        }
+        if !self.json {
+            eprintln!("{listed} {}", if listed == 1 { "host" } else { "hosts" });
+        }
+        Ok(())
+    }
+}
+
+fn describe(ListedHost { host, store, presence, .. }: &ListedHost) -> String {
+    let heard = presence.last_heard_at.map_or("never".into(), |at| at.to_string());
+    let until = presence.off_until.map_or_else(String::new, |at| at.to_string());
+    let [host, store] = [host, store].map(|name| name.escape_debug().to_string());
+    row([&host, &store, &name(presence.state), &heard, &until])
+}
+
+fn row([host, store, state, heard, until]: [&str; 5]) -> String {
+    format!("{host:<24} {store:<10} {state:<13} {heard:<21} {until}").trim_end().into()
+}
+
+fn name(state: HostState) -> String {
+    state.to_possible_value().expect("no state is hidden").get_name().into()
+}
+
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}

@@ -1,0 +1,42 @@
+//! Shell completions and man pages, made from the same definitions as `--help`.
+
+use std::path::PathBuf;
+use std::{fs, io};
+
+use anyhow::{Context, Result};
+use clap::{Args, CommandFactory};
+use clap_complete::Shell;
+
+use crate::Cli;
+
+/// Print a shell's completion script
+#[derive(Args)]
+#[command(after_help = "Example:\n  source <(tallyproof completions bash)")]
+pub struct Completions {
+    shell: Shell,
+}
+
+/// Write a man page for each command
+#[derive(Args)]
+#[command(after_help = "Example:\n  tallyproof man-pages /usr/local/share/man/man1")]
+pub struct ManPages {
+    dir: PathBuf,
+}
+
+impl Completions {
+    pub fn run(self) {
+        clap_complete::generate(self.shell, &mut Cli::command(), "tallyproof", &mut io::stdout());
+    }
+}
+
+impl ManPages {
+    pub fn run(self) -> Result<()> {
+        fs::create_dir_all(&self.dir)
+            .and_then(|()| clap_mangen::generate_to(Cli::command(), &self.dir))
+            // This replaces the page of `tallyproof agent`, which has the same name and options.
+            .and_then(|()| {
+                clap_mangen::generate_to(tallyproof_agent::cli::Cli::command(), &self.dir)
+            })
+            .with_context(|| format!("cannot write to {}", self.dir.display()))
+    }
+}

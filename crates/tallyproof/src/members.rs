@@ -1,0 +1,147 @@
+//! An admin's commands for who is in the fleet.
+
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tallyproof_daemon::cli::Connection;
+
+use crate::clones::Clones;
+use crate::host_list::HostList;
+use crate::{escaped, seconds};
+
+/// List, look up, revoke and expire hosts
+#[derive(Args)]
+#[command(after_help = "Examples:
+  tallyproof host list --state unheard --store s0017
+  tallyproof host revoke s0017-pos-04
+  tallyproof host expire --unseen-for 30d --dry-run")]
+pub struct Host {
+    #[command(subcommand)]
+    action: HostAction,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum HostAction {
+    /// List hosts, with their state and when each was last heard
+    List(HostList),
+    /// Print a host's enrolment, state and last check-in, as JSON
+    Show { host: String },
+    /// List the machines that run with another host's key, such as copies of one disk image
+    Clones(Clones),
+    /// Remove hosts from the fleet. Returns once their keys are refused
+    Revoke {
+        #[arg(required = true)]
+        hosts: Vec<String>,
+    },
+    /// Remove the hosts that have stopped checking in, and print their names
+    Expire {
+        /// How long a host must have gone without checking in, such as 30d
+        #[arg(long, value_parser = seconds, value_name = "TIME")]
+        unseen_for: u32,
+        /// Print the hosts' names without removing them
+        #[arg(long)]
+        dry_run: bool,
+    },
+}
+
+/// Take a relay out of the fleet, and move its paths to others
+#[derive(Args)]
+pub struct RemoveRelay {
+    relay: String,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// Tell the relays that a querier has a new UDP address
+#[derive(Args)]
+pub struct MoveQuerier {
+    querier: String,
+    address: SocketAddr,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// Let a quarantined relay back in
+#[derive(Args)]
+pub struct Lift {
+    #[arg(required_unless_present = "all")]
+    relay: Option<String>,
+    /// Lift the quarantine of every relay
+    #[arg(long, conflicts_with = "relay")]
+    all: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Deserialize)]
+struct Names {
+    #[serde(alias = "hosts", alias = "lifted")]
+    names: Vec<String>,
+}
+
+impl Host {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.client()?;
+        let path = |host: &str| format!("/v1/hosts/{}", escaped(host));
+        match self.action {
+            HostAction::List(list) => list.run(&client)?,
+            HostAction::Clones(clones) => clones.run(&client)?,
+            HostAction::Show { host } => {
+                println!("{:#}", client.get(&path(&host))?.success()?.json::<Value>()?);
+            }
+            HostAction::Revoke { hosts } => {
+                // Submit all before waiting for any, so that they share one registry version.
+                for host in &hosts {
+                    client.delete(&path(host))?;
+                }
+                for host in &hosts {
+                    client.until_done(|client| client.delete(&path(host)))?;
+                    println!("revoked {host}");
+                }
+            }
+            HostAction::Expire { unseen_for, dry_run } => {
+                let expiry = json!({ "unseen_for_s": unseen_for, "dry_run": dry_run });
+                let Names { names } = client.post("/v1/expiries", &expiry)?.success()?.json()?;
+                names.iter().for_each(|host| println!("{}", host.escape_debug()));
+                eprintln!("{} {}", names.len(), if dry_run { "would expire" } else { "expired" });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl RemoveRelay {
+    pub fn run(self) -> Result<()> {
+        let path = format!("/v1/relays/{}", escaped(&self.relay));
+        self.connection.client()?.until_done(|client| client.delete(&path))?;
+        println!("removed {}", self.relay);
+        Ok(())
+    }
+}
+
+impl MoveQuerier {
+    pub fn run(self) -> Result<()> {
+        let path = format!("/v1/queriers/{}/address", escaped(&self.querier));
+        let body = json!({ "address": self.address });
+        self.connection.client()?.until_done(|client| client.put(&path, &body))?;
+        println!("moved {} to {}", self.querier, self.address);
+        Ok(())
+    }
+}
+
+impl Lift {
+    pub fn run(self) -> Result<()> {
+        let only = self.relay.map(|relay| format!("/{}", escaped(&relay))).unwrap_or_default();
+        let reply = self.connection.client()?.delete(&format!("/v1/quarantine{only}"))?;
+        let Names { names } = reply.success()?.json()?;
+        names
+            .iter()
+            .for_each(|relay| println!("lifted the quarantine of {}", relay.escape_debug()));
+        Ok(())
+    }
+}
