@@ -206,8 +206,8 @@ test("a script tag in a host name or an expression is only ever text", async () 
   const shown = await page.locator(".regions li").allTextContents();
   assert.deepEqual(shown.sort(), [...HOSTILE.slice(0, 3), "a\\u{202e}b"].sort());
   const csv = readFileSync(await download("Download CSV"), "utf8");
-  assert.match(csv, /^'=1\+1,s2,west,matched,true,/m);
-  assert.match(csv, /^"""><img src=x onerror=alert\(2\)>",s1,/m);
+  assert.match(csv, /^"'=1\+1","s2","west","every match heard","verified",/m);
+  assert.match(csv, /^"""><img src=x onerror=alert\(2\)>","s1"/m);
   await go("History");
   await see(".saved td", expression);
   assert.equal(await page.locator("main img, main script").count(), 0);
