@@ -77,12 +77,19 @@ impl Querier {
     /// it at a steady rate, which decides how soon a loss is noticed.
     pub fn ping(&mut self, out: &mut Outbox) {
         let hears_nobody = self.hears_nobody();
-        let (pings, own) = (&mut self.fleet.pings, self.next_serial.querier);
-        let before = pings.sent;
+        let pings = &mut self.fleet.pings;
         pings.sent += 1;
         pings.while_silent = if hears_nobody { pings.while_silent + 1 } else { 0 };
-        for (id, relay) in self.topology.registry.serving().filter(|(_, it)| it.parents.is_empty())
-        {
+        let tops = self.topology.registry.serving().filter(|(_, it)| it.parents.is_empty());
+        self.probe(&Vec::from_iter(tops.map(|(id, _)| id)), out);
+    }
+
+    /// Sends the latest ping to these relays, of any layer.
+    pub fn probe(&mut self, relays: &[RelayId], out: &mut Outbox) {
+        let (pings, own) = (&mut self.fleet.pings, self.next_serial.querier);
+        let before = pings.sent.saturating_sub(1);
+        for &id in relays {
+            let Some(relay) = self.topology.registry.relays.get(id.index()) else { continue };
             let Some(key) = self.topology.relay_key(id) else { continue };
             pings.links.entry(id).or_insert(Link {
                 answered: before,

@@ -143,6 +143,16 @@ impl Relay {
         Some(())
     }
 
+    /// Below the top, a relay takes nothing from a querier but a ping.
+    fn take_probe(&self, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
+        let (_, key) = self.neighbours.order_keys.first()?;
+        let Down::Ping(number) = key.open(frame)? else { return None };
+        out.write(*self.view.queriers.get(frame.id as usize)?, 1, |buffer| {
+            key.write(buffer, Kind::Pong, self.view.relay.0, &number, &[]);
+        });
+        Some(())
+    }
+
     /// Admits a new sweep. The MAC of an order for this relay also authenticates the sweep, and is
     /// much cheaper to check than the sweep's signature, so it is tried first.
     fn open(&mut self, now: Time, signed: SignedSweep, order: &Order) -> Option<usize> {
@@ -271,6 +281,7 @@ impl Node for Relay {
         let is_top = self.view.parents.is_empty();
         Frame::parse(datagram).and_then(|frame| match frame.kind {
             Kind::FromQuerier if is_top => self.take_down(now, frame, out),
+            Kind::FromQuerier => self.take_probe(frame, out),
             Kind::FromParent if !is_top => self.take_down(now, frame, out),
             Kind::FromChild => self.take_up(now, frame),
             Kind::FromAgent => self.take_from_agent(now, from, frame, out),

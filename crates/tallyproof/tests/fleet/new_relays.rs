@@ -1,5 +1,6 @@
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::rig::{Rig, eventually};
@@ -51,4 +52,21 @@ fn hosts_that_enrol_before_any_relay_has_a_place_are_heard_once_one_has() {
     assert_ne!(rig.ask("true").0, 0);
     rig.launch("r0");
     rig.await_hosts(0, 2);
+}
+
+#[test]
+fn a_store_is_not_moved_to_relays_that_have_died_since_they_were_placed() {
+    let mut rig = Rig::start(3, 12, 1);
+    let relays_of_store = |rig: &Rig| rig.get("/v1/stores")["stores"][0]["relays"].take();
+    let own = relays_of_store(&rig);
+    let mut spare = Vec::from_iter((0..12).map(|n| format!("r{n}")));
+    spare.retain(|it| rig.relay(it)["layer"] == 1 && !own.as_array().unwrap().contains(&json!(it)));
+    let (live, dead) = spare.split_at(3);
+    dead.iter().for_each(|relay| _ = rig.stop(relay, Signal::KILL));
+    rig.run(&["store", "move", "s0"]);
+    let new = relays_of_store(&rig);
+    assert!(live.iter().all(|it| new.as_array().unwrap().contains(&json!(it))), "{new}");
+
+    own.as_array().unwrap().iter().for_each(|it| _ = rig.stop(it.as_str().unwrap(), Signal::KILL));
+    assert!(rig.refusal(&["store", "move", "s0"]).contains("0 can take it"));
 }

@@ -1,19 +1,28 @@
 //! An admin's changes to one store: its relays, and whether it uses its LAN.
 
+use std::collections::HashSet;
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use tallyproof_protocol::Querier;
 use tallyproof_registry::{Edit, Registry, RelayId, StoreId};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Path};
 use super::fleet::names;
 use super::{App, done_from, pending};
-use crate::Refusal;
 use crate::fleet::edits::{Pending, Subject};
 use crate::fleet::quarantine;
+use crate::{Refusal, Service};
+
+/// The best of the spare relays are pinged, up to this many times each.
+const RELAYS_PINGED: usize = 64;
+const PINGS: usize = 15;
+const PING_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct StoreRelays {
@@ -29,10 +38,10 @@ pub struct Lan {
 
 /// Choose other relays for a store
 ///
-/// Needs the admin role, and changes nothing. The relays are drawn at random from those that are
-/// neither the store's present relays nor quarantined. Where possible, they are relays that this
-/// store has never been moved away from, are not accused, have no quarantined parent, and are in
-/// the less busy half.
+/// Needs the admin role, and changes nothing. The relays are drawn at random from those that
+/// answer a ping, and are neither the store's present relays nor quarantined. Where possible, they
+/// are relays that this store has never been moved away from, are not accused, have no quarantined
+/// parent, and are in the less busy half.
 #[utoipa::path(get, path = "/v1/stores/{store}/spare-relays", tag = "fleet",
     params(("store" = String, Path)),
     responses((status = 200, description = "Relays for the store.", body = StoreRelays)))]
@@ -49,11 +58,13 @@ pub async fn spare_relays(
         crate::asking::sweeper::health(&service).await?.named_relays.into_iter().map(|it| it.relay);
     let accused: Vec<_> = ids(&accused.collect::<Vec<_>>());
 
-    let chosen = choose(&registry, store, &quarantined, &accused);
     let needed = registry.stores[store.index()].relays.len().max(1);
+    let chosen =
+        running(&service, choose(&registry, store, &quarantined, &accused), needed).await?;
     if chosen.len() < needed {
         return Err(Refusal::conflict(format!(
-            "{name} needs {needed} other relays, and {} can take it: enrol more, or name them",
+            "{name} needs {needed} other relays, and {} can take it and answer pings: \
+             start or enrol more, or name them",
             chosen.len()
         )));
     }
@@ -132,6 +143,28 @@ pub async fn use_lan(
 pub fn find(registry: &Registry, name: &str) -> Result<StoreId, Refusal> {
     (registry.store_named(name))
         .ok_or_else(|| Refusal::not_found(format!("no store is named {name:?}")))
+}
+
+/// Those of `relays` that answer a ping, in the same order. Nothing else shows that an idle relay
+/// has died.
+async fn running(
+    service: &Service,
+    mut relays: Vec<RelayId>,
+    needed: usize,
+) -> Result<Vec<RelayId>, Refusal> {
+    relays.truncate(RELAYS_PINGED);
+    let mut answered = HashSet::new();
+    for _ in 0..PINGS {
+        let pinged = relays.clone();
+        service.overlay.tell(move |querier, _, out| querier.probe(&pinged, out)).await;
+        tokio::time::sleep(PING_EVERY).await;
+        answered.extend(service.overlay.read(Querier::relays_answering_pings).await?);
+        if relays.iter().take(needed).all(|relay| answered.contains(relay)) {
+            break;
+        }
+    }
+    relays.retain(|relay| answered.contains(relay));
+    Ok(relays)
 }
 
 /// Every relay that could take the store, best first. Ties are in random order, so that an attacker
