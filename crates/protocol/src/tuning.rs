@@ -9,15 +9,13 @@ pub struct Tuning {
     pub idle_sweep_every: Duration,
     /// The round trip that is assumed until one has been measured.
     pub initial_rtt: Duration,
-    /// How fast a sweep starts its flows.
+    /// How fast a sweep starts its flows, until the querier has learned better.
     pub hosts_per_s: f64,
 
     /// The least time between two orders for a part, or two requests to a host.
     pub shortest_pause: Duration,
     /// The pause grows with the time that has passed, up to this.
     pub longest_pause: Duration,
-    /// The most flows whose orders one sweep repeats in a second.
-    pub repeats_per_s: f64,
     /// Up to this many missing hosts of a part are asked by all its relays at once.
     pub few_hosts: usize,
     /// How long a relay holds news while it expects more.
@@ -63,11 +61,10 @@ pub const TUNING: Tuning = Tuning {
     sweep_lifetime: Duration::from_secs(6),
     idle_sweep_every: Duration::from_secs(14),
     initial_rtt: Duration::from_millis(200),
-    hosts_per_s: 4e6,
+    hosts_per_s: 1.5e6,
 
     shortest_pause: Duration::from_millis(40),
     longest_pause: Duration::from_millis(160),
-    repeats_per_s: 4000.0,
     few_hosts: 4,
     hold_news: Duration::from_millis(40),
 

@@ -84,9 +84,8 @@ struct OpenSweep {
     /// The facts that were evaluated, kept only if the sweep has a `group_by`. Few hosts are asked
     /// for a witness, so group values are computed on demand.
     host: Option<Arc<Host>>,
-    /// The number of the latest poll answered. Each poll is answered once, so a replay gets no
-    /// reply.
-    last_poll: u8,
+    /// How many polls it has answered.
+    polls: u8,
     /// By uplink.
     receipts: [Allowance; MAX_PATHS],
     witnesses: [Allowance; MAX_PATHS],
@@ -232,10 +231,14 @@ impl Agent {
         let copies = allowance.take(now - open.opened_at, copies)?;
         let asker = Asker { uplink: from, stamp, copies };
         match request {
-            Request::Collect { expected, absent } => {
+            // A host that has used up its polls takes it that its neighbours have too. Without
+            // that, a relay could make every host in turn poll all the others.
+            Request::Collect { expected, absent }
+                if self.segment.is_some() && open.polls < MAX_POLLS =>
+            {
                 self.collect(now, at, asker, (expected, absent), out);
             }
-            Request::Receipt => {
+            Request::Receipt | Request::Collect { .. } => {
                 let receipt = self.receipt(at)?;
                 self.reply(asker, &FromAgent::Receipt { sweep, receipt, echo: stamp }, out);
             }
@@ -258,12 +261,12 @@ impl Agent {
         let key = self.keyring.iter().find(|held| held.lan.verifies(frame))?.lan;
         segment.limiter.allows(now).then_some(())?;
         let at = self.evaluate(now, poll.sweep, frame.sweep)?;
-        (self.open[at].last_poll + 1..=MAX_POLLS).contains(&poll.attempt).then_some(())?;
-        self.open[at].last_poll = poll.attempt;
+        (self.open[at].polls < MAX_POLLS).then_some(())?;
+        self.open[at].polls += 1;
         let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(at)? };
         // Polling again takes only milliseconds, so the reply to a collector's first poll is sent
         // once.
-        let copies = if poll.attempt % TUNING.poll_attempts == 1 { 1 } else { TUNING.copies };
+        let copies = if poll.attempt == 1 { 1 } else { TUNING.copies };
         out.write(from, copies, |buffer| {
             key.write(buffer, Kind::ToCollector, frame.id, &reply, &[]);
         });
@@ -308,7 +311,7 @@ impl Agent {
         }
         let verdicts = opened.evaluate(&self.host, &self.keyring);
         let host = opened.has_groups().then(|| Arc::clone(&self.host));
-        let (last_poll, receipts, witnesses) = Default::default();
+        let (polls, receipts, witnesses) = Default::default();
         let opened_at = now;
         self.open.push(OpenSweep {
             id,
@@ -316,7 +319,7 @@ impl Agent {
             opened_at,
             verdicts,
             host,
-            last_poll,
+            polls,
             receipts,
             witnesses,
         });
@@ -377,15 +380,7 @@ impl Agent {
         let known = self.collections.iter().position(|it| it.sweep == sweep);
         let known = known.unwrap_or_else(|| {
             let own = Aggregate::single(self.place().1, receipt);
-            let earlier_polls = self.open[at].last_poll.next_multiple_of(TUNING.poll_attempts);
-            let mut collection = Collection::new(now, sweep, own, seats, earlier_polls);
-            // Without a limit on polls, a relay could make every host in turn poll all the others.
-            if self.segment.is_some() && earlier_polls < MAX_POLLS {
-                self.open[at].last_poll = earlier_polls + TUNING.poll_attempts;
-            } else {
-                collection.due = None;
-            }
-            self.collections.push(collection);
+            self.collections.push(Collection::new(now, sweep, own, seats));
             self.collections.len() - 1
         });
         self.collections[known].askers.retain(|it| it.uplink != asker.uplink);

@@ -46,9 +46,6 @@ pub struct Collection {
     expected: Seats,
     absent: Seats,
     polls: u8,
-    /// How many poll numbers the sweep's earlier collectors have used. Numbering continues from
-    /// here.
-    earlier_polls: u8,
     /// When to poll again or to report. `None` after the report has been sent.
     pub due: Option<Time>,
 }
@@ -65,10 +62,9 @@ impl Collection {
         sweep: SweepId,
         receipts: Aggregate,
         (expected, absent): (Seats, Seats),
-        earlier_polls: u8,
     ) -> Self {
         let (askers, due) = (Vec::new(), Some(now));
-        Self { sweep, askers, receipts, expected, absent, polls: 0, earlier_polls, due }
+        Self { sweep, askers, receipts, expected, absent, polls: 0, due }
     }
 
     /// Returns whether the receipt is news that came too late for the report, and one of few. If
@@ -93,7 +89,7 @@ impl Collection {
         }
         self.polls += 1;
         self.due = Some(now + self.timeout());
-        Step::Poll { attempt: self.earlier_polls + self.polls, wanted: self.wanted() }
+        Step::Poll { attempt: self.polls, wanted: self.wanted() }
     }
 
     fn wanted(&self) -> Seats {
@@ -105,7 +101,10 @@ impl Collection {
     }
 
     fn timeout(&self) -> std::time::Duration {
-        match (self.is_complete(), self.receipts.seats().len()) {
+        match (
+            self.is_complete() || self.polls == TUNING.poll_attempts,
+            self.receipts.seats().len(),
+        ) {
             (true, _) => TUNING.poll_timeout,
             (false, 1) => TUNING.first_poll_timeout,
             (false, _) => TUNING.poll_timeout * (1 << self.polls.saturating_sub(1)),

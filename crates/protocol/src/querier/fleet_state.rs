@@ -13,6 +13,7 @@ use tallyproof_sketch::Proof;
 use super::{
     Topology,
     blame::{CutOffStores, Droppers},
+    pace::Pace,
     patience::Patience,
     pings::Pings,
     sweep::{Absences, OpenSweep, Presence, next_round_trip},
@@ -40,6 +41,7 @@ pub struct FleetState {
     pub waited_for: HashMap<StoreId, u64>,
     pub quarantined: BTreeMap<RelayId, Proof>,
     parts: HashMap<PartId, Learned>,
+    pub pace: Pace,
     pub patience: Patience,
     pub droppers: Droppers,
     pub cut_off_stores: CutOffStores,
@@ -137,6 +139,9 @@ impl FleetState {
         self.unheard_stores = receipts.unheard_stores();
         self.unheard_hosts = receipts.counts().unheard;
         self.back_on = sweep.back_on();
+        if let Some(median) = sweep.median_round_trip() {
+            self.pace.update((topology.hosts.len(), sweep.queries.len()), sweep.spread, median);
+        }
         // Sweeps that were open together saw the same failure, which moves the lead once.
         for (part, lead) in sweep.failed_leads() {
             let has_moved = self.lead(part) != lead;

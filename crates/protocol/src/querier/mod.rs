@@ -8,6 +8,7 @@ mod blame;
 mod coverage;
 mod fleet_state;
 mod health;
+mod pace;
 mod patience;
 mod pings;
 mod queue;
@@ -41,7 +42,7 @@ pub use self::{
 use crate::{
     Node, Outbox, Time,
     tuning::TUNING,
-    wire::{Announcement, Down, Frame, IndicatorHint, Kind, Sweep, Up},
+    wire::{Announcement, Down, Frame, IndicatorHint, Kind, Mac, Sweep, Up},
 };
 
 pub struct Querier {
@@ -58,6 +59,8 @@ pub struct Querier {
     /// clock, for dating that sweep. `None` if idle sweeps are off.
     idle_sweep: Option<(Time, (Time, u64))>,
     events: VecDeque<Event>,
+    /// The MAC of the last datagram taken, so that its copies are dropped cheaply.
+    last_mac: Mac,
     rng: StdRng,
 }
 
@@ -92,6 +95,7 @@ impl Querier {
             earlier: EarlierMatches::default(),
             idle_sweep: None,
             events: VecDeque::new(),
+            last_mac: Mac::default(),
             rng,
         }
     }
@@ -271,6 +275,7 @@ impl Querier {
 
     /// Authenticates a datagram from a top relay, and hands its replies to their sweep.
     fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
+        (self.last_mac != frame.mac).then_some(())?;
         let (top, id) = (RelayId(frame.id), frame.peek()?);
         let sweep = self.sweeps.iter_mut().find(|it| it.signed.id() == id)?;
         let is_top = self.topology.registry.relays.get(top.index())?.parents.is_empty();
@@ -279,6 +284,7 @@ impl Querier {
         let Up { replies, .. } = sweep.receipts.topology.relay_key(top)?.open(frame)?;
         sweep.take(now, top, replies.into_owned(), &mut self.fleet);
         self.fleet.pings.heard(top);
+        self.last_mac = frame.mac;
         Some(())
     }
 }

@@ -50,6 +50,10 @@ impl Queue {
         self.0.len()
     }
 
+    pub fn fills_a_sweep(&self) -> bool {
+        fitting(&self.0) < self.0.len()
+    }
+
     /// Takes as many of the oldest questions as fit into one sweep.
     pub fn take(&mut self) -> Vec<Request> {
         self.0.drain(..fitting(&self.0)).collect()

@@ -18,17 +18,26 @@ const IDLE_QUESTION: &str = "false";
 /// A question is accepted only if its sweep is expected to start within this time.
 const MAX_QUEUE_WAIT: Duration = Duration::from_millis(1600);
 
+const BURST: u32 = 3;
+
 pub struct Schedule {
     sweep_time: Duration,
     /// When the sweeps so far would have had their time, if they had run one after another.
     free_at: Time,
+    /// When the latest sweep will have started all its flows.
+    started_at: Time,
     /// The serial numbers of the sweeps that have yet to hear most parts.
     busy: Vec<u32>,
 }
 
 impl Default for Schedule {
     fn default() -> Self {
-        Self { sweep_time: TUNING.initial_rtt, free_at: Time::default(), busy: Vec::new() }
+        Self {
+            sweep_time: TUNING.initial_rtt,
+            free_at: Time::default(),
+            started_at: Time::default(),
+            busy: Vec::new(),
+        }
     }
 }
 
@@ -42,14 +51,26 @@ impl Schedule {
         let at = self.busy.iter().position(|&it| it == sweep.signed.sweep.serial.number);
         if let Some(at) = at.filter(|_| !sweep.is_busy(now) || sweep.is_over(now)) {
             self.busy.remove(at);
-            self.sweep_time = (self.sweep_time * 3 + (now - sweep.started_at)) / 4;
+            self.sweep_time =
+                (self.sweep_time * 3 + (now - sweep.started_at).max(sweep.spread)) / 4;
         }
     }
 
-    /// A sweep may start one sweep's time early, so that a question seldom waits on a quiet fleet.
-    fn next_start(&self) -> Option<Time> {
-        let early = self.sweep_time.as_micros() as u64;
-        (self.busy.len() < 2).then_some(Time { micros: self.free_at.micros.saturating_sub(early) })
+    /// A few sweeps may start early, so that a question seldom waits on a quiet fleet. One that is
+    /// full would gain nothing by waiting for more questions.
+    fn next_start(&self, is_full: bool) -> Option<Time> {
+        let early = (self.gap() * BURST).as_micros() as u64;
+        let free_at = Time { micros: self.free_at.micros.saturating_sub(early) };
+        (self.busy.len() < 2).then_some(if is_full {
+            self.started_at
+        } else {
+            free_at.max(self.started_at)
+        })
+    }
+
+    /// Fewer and fuller sweeps are cheaper for narrow stores.
+    fn gap(&self) -> Duration {
+        self.sweep_time * 2
     }
 }
 
@@ -61,7 +82,7 @@ pub fn time_needed() -> Duration {
 impl Querier {
     /// About how many more questions could be started in time.
     pub fn room(&self, now: Time) -> usize {
-        let left = MAX_QUEUE_WAIT.saturating_sub(self.schedule.free_at - now);
+        let left = MAX_QUEUE_WAIT.saturating_sub(self.schedule.started_at - now);
         let gap = self.schedule.sweep_time().max(TUNING.initial_rtt);
         self.queue.room(1 + left.div_duration_f64(gap) as usize)
     }
@@ -70,7 +91,7 @@ impl Querier {
     pub(super) fn next_start(&self) -> Option<Time> {
         let idle_at = self.idle_sweep.map(|(due, _)| due);
         let wanted = if self.queue.len() > 0 { Some(Time::default()) } else { idle_at };
-        Some(wanted?.max(self.schedule.next_start()?))
+        Some(wanted?.max(self.schedule.next_start(self.queue.fills_a_sweep())?))
     }
 
     pub(super) fn start_sweep(&mut self, now: Time) {
@@ -91,7 +112,10 @@ impl Querier {
         }
         let (serial, topology) = (self.next_serial, Arc::clone(&self.topology));
         self.next_serial.number += 1;
-        self.schedule.free_at = self.schedule.free_at.max(now) + self.schedule.sweep_time();
+        let gap = self.schedule.gap();
+        self.schedule.free_at = (self.schedule.free_at.max(now) + gap).min(now + gap * (BURST + 1));
+        self.schedule.started_at =
+            now + self.fleet.pace.spread(topology.hosts.len(), requests.len()) * 5 / 4;
         self.schedule.busy.push(serial.number);
         self.sweeps.push(OpenSweep::new(
             now,

@@ -24,10 +24,11 @@ pub struct Budget {
     bytes_per_s: f64,
     /// When all that has been spent will have been earned again.
     repaid_at: Time,
-    /// Whether the budget has run short since the rate was last reviewed.
-    was_short: bool,
-    /// Replies to earlier requests do not show the effect of the latest change.
-    changed_at: Time,
+    /// When the budget first ran short at this rate. Only later requests show whether the link can
+    /// take the rate, since the first of a burst meet no queue.
+    short_at: Option<Time>,
+    /// Replies to earlier requests do not show the effect of the latest cut.
+    cut_at: Time,
     samples: ArrayVec<Duration, SAMPLES>,
     /// The latest median, and the least, which is the round trip with empty queues.
     round_trips: Option<(Duration, Duration)>,
@@ -40,14 +41,14 @@ pub struct Budget {
 
 impl Default for Budget {
     fn default() -> Self {
-        let (repaid_at, was_short, changed_at, samples, round_trips, asked, answered) =
+        let (repaid_at, short_at, cut_at, samples, round_trips, asked, answered) =
             Default::default();
         let bytes_per_s = TUNING.initial_budget;
         Self {
             bytes_per_s,
             repaid_at,
-            was_short,
-            changed_at,
+            short_at,
+            cut_at,
             samples,
             round_trips,
             asked,
@@ -59,9 +60,11 @@ impl Default for Budget {
 }
 
 impl Budget {
-    /// When the next request may leave.
-    pub fn ready_at(&self) -> Time {
-        Time { micros: self.repaid_at.micros.saturating_sub(TUNING.queueing.as_micros() as u64) }
+    /// When the next request may leave. Repeats get only what first requests leave over, or a store
+    /// that fell behind would spend its budget on old sweeps and never catch up.
+    pub fn ready_at(&self, is_repeat: bool) -> Time {
+        let credit = if is_repeat { TUNING.queueing / 4 } else { TUNING.queueing };
+        Time { micros: self.repaid_at.micros.saturating_sub(credit.as_micros() as u64) }
     }
 
     /// How many copies of a request, and of its reply, there is room for.
@@ -70,14 +73,14 @@ impl Budget {
     }
 
     fn is_short(&self, now: Time) -> bool {
-        self.repaid_at - now > TUNING.queueing / 2
+        self.repaid_at - now > TUNING.queueing / 4
     }
 
     /// Pays for a request and its reply. Uplinks are about three times narrower upwards.
     pub fn spend(&mut self, now: Time, bytes_down: usize, bytes_up: usize) {
         let seconds = (bytes_down + 3 * bytes_up) as f64 / self.bytes_per_s;
         self.repaid_at = self.repaid_at.max(now) + Duration::from_secs_f64(seconds);
-        self.was_short |= self.is_short(now);
+        self.short_at = self.short_at.or(self.is_short(now).then_some(now));
     }
 
     /// `counted` is how many copies of the reply to expect, for the measure of loss.
@@ -103,7 +106,7 @@ impl Budget {
 
     pub fn take_echo(&mut self, now: Time, stamp: Stamp) {
         let sample = Duration::from_millis(clock_ms(now).wrapping_sub(stamp.sent_ms).into());
-        if sample <= now - self.changed_at {
+        if sample <= now - self.cut_at {
             self.samples.push(sample);
         }
         if self.samples.is_full() {
@@ -115,13 +118,6 @@ impl Budget {
 
     pub fn round_trip(&self) -> Duration {
         self.round_trips.map_or(TUNING.initial_rtt, |(latest, _)| latest)
-    }
-
-    /// How much longer the queue on the store's uplink is than a relay may cause.
-    pub fn queue(&self) -> Duration {
-        self.round_trips.map_or(Duration::ZERO, |(latest, least)| {
-            latest.saturating_sub(least + TUNING.queueing)
-        })
     }
 
     pub fn readings(&self, over_lan: usize) -> Readings {
@@ -137,13 +133,18 @@ impl Budget {
         // for congested for ever.
         let least = self.round_trips.map_or(median, |(_, it)| median.min(it + it / 256));
         self.round_trips = Some((median, least));
-        if median > least + TUNING.queueing {
-            (self.bytes_per_s, self.changed_at) = (self.bytes_per_s * 0.7, now);
-        } else if self.was_short && median < least + TUNING.queueing / 2 {
-            (self.bytes_per_s, self.changed_at) = (self.bytes_per_s * 1.3, now);
-        }
+        let was_tried = self.short_at.is_some_and(|at| median <= now - at);
+        let factor = if median > least + TUNING.queueing {
+            self.cut_at = now;
+            0.7
+        } else if was_tried && median < least + TUNING.queueing / 2 {
+            1.1
+        } else {
+            1.0
+        };
+        self.short_at = self.short_at.filter(|_| !was_tried && factor == 1.0);
         let (slowest, fastest) = (TUNING.initial_budget / 16.0, TUNING.initial_budget * 16.0);
-        (self.bytes_per_s, self.was_short) = (self.bytes_per_s.clamp(slowest, fastest), false);
+        self.bytes_per_s = (self.bytes_per_s * factor).clamp(slowest, fastest);
     }
 }
 
@@ -208,7 +209,7 @@ mod tests {
         let mut link = Link::new(50);
         assert_eq!(link.time(&[50; SAMPLES]), 1.0);
         link.budget.spend(link.now, TUNING.initial_budget as usize, 0);
-        assert!(link.budget.ready_at() > link.now && link.budget.is_short(link.now));
+        assert!(link.budget.ready_at(false) > link.now && link.budget.is_short(link.now));
         assert!(link.time(&[50; SAMPLES]) > 1.0);
     }
 

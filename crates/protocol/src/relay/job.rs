@@ -1,8 +1,6 @@
 //! What a relay does for one part in one sweep: it asks for the missing receipts or witnesses, pass
 //! after pass, and reports what comes. It stops soon after the querier's orders do.
 
-use std::time::Duration;
-
 use tallyproof_registry::{RelayView, SecretKey};
 
 use super::{budget::Budget, receipts::Receipts, stores::Part, witnesses::Witnesses};
@@ -38,8 +36,6 @@ pub struct Job {
     passed_at: Option<Time>,
     /// The seats of the present pass that the budget has yet to allow.
     queue: Seats,
-    /// Whether so many hosts are wanted that asking them all would lengthen a queue on the uplink.
-    is_for_many: bool,
     ask_at: Option<Time>,
     report_at: Option<Time>,
 }
@@ -89,7 +85,6 @@ impl Job {
             passes,
             passed_at,
             queue,
-            is_for_many: false,
             ask_at,
             report_at,
         }
@@ -184,10 +179,16 @@ impl Job {
         routes.iter().flat_map(|route| contents.iter().map(move |it| over(route, it))).collect()
     }
 
+    /// Whether the next request repeats one of this relay's, or of the relay that it is helping.
+    fn is_repeating(&self) -> bool {
+        let is_first_pass = self.passes == 0 || (self.passes == 1 && !self.queue.is_empty());
+        matches!(self.goods, Goods::Receipts(_)) && !(is_first_pass && self.round == 0)
+    }
+
     fn wanted(&self, cx: &Context<'_>) -> Wanted {
         match &self.goods {
             _ if cx.now >= self.expires_at => Wanted::default(),
-            Goods::Receipts(goods) => goods.wanted(cx),
+            Goods::Receipts(goods) => goods.wanted(),
             Goods::Witnesses(goods) => goods.wanted(),
         }
     }
@@ -197,20 +198,25 @@ impl Job {
         let Wanted { collectors, in_turn } = self.wanted(cx);
         let wanted = collectors | in_turn;
         self.queue = self.queue & wanted;
-        self.is_for_many = wanted.len() as f64 >= MANY_HOSTS;
         let next_pass = self.passed_at.filter(|_| self.queue.is_empty());
         // The first replies get time to arrive, and so do later ones if a repeat would be costly.
         let cost = if self.passes == 1 { 1.0 } else { (wanted.len() as f64 / MANY_HOSTS).min(1.0) };
-        let in_flight = (cx.budget.round_trip() * 3 / 2).min(TUNING.longest_pause).mul_f64(cost)
-            + if self.is_for_many { cx.budget.queue() } else { Duration::ZERO };
+        let in_flight =
+            (cx.budget.round_trip() * 3 / 2).min(TUNING.longest_pause * 2).mul_f64(cost);
         let due =
             next_pass.map_or(cx.now, |at| at + TUNING.pause(at - self.started_at).max(in_flight));
-        self.ask_at = (!wanted.is_empty()).then_some(due.max(cx.budget.ready_at()));
+        self.ask_at =
+            (!wanted.is_empty()).then_some(due.max(cx.budget.ready_at(self.is_repeating())));
         wanted.len()
     }
 
     /// Starts a pass or goes on with one, as far as the store's budget allows.
     fn pass(&mut self, cx: &mut Context<'_>, out: &mut Outbox) {
+        if let Goods::Receipts(goods) = &mut self.goods
+            && self.queue.is_empty()
+        {
+            goods.begin_pass(cx);
+        }
         let Wanted { collectors, in_turn } = self.wanted(cx);
         if self.queue.is_empty() {
             let own = in_turn.iter().filter(|&seat| self.turn.has(seat, self.passes));
@@ -218,7 +224,7 @@ impl Job {
             self.passes = self.passes.wrapping_add(1);
         }
         for seat in (self.queue & collectors).iter().chain((self.queue & in_turn).iter()) {
-            if cx.budget.ready_at() > cx.now + TUNING.queueing / 10 {
+            if cx.budget.ready_at(self.is_repeating()) > cx.now + TUNING.queueing / 10 {
                 break;
             }
             self.queue -= Seats::only(seat);
@@ -235,7 +241,7 @@ impl Job {
         out: &mut Outbox,
     ) -> Option<()> {
         let (request, is_counted) = match &mut self.goods {
-            Goods::Receipts(goods) => goods.request(seat, collects),
+            Goods::Receipts(goods) => goods.request(cx.now, seat, collects),
             Goods::Witnesses(goods) => (goods.request(seat)?, false),
         };
         let link = cx.part.link(seat)?;
@@ -251,10 +257,7 @@ impl Job {
         };
         // A host that is asked to testify has sent a receipt, so it has the sweep.
         let sweep = if let Request::Witness(_) = request { &[][..] } else { &cx.sweep.bytes };
-        // If many hosts are still missing after a request each, more copies would only add to the cause.
-        let is_congested = self.passes > self.turn.of || !cx.budget.queue().is_zero();
-        let copies = if self.is_for_many && is_congested { 1 } else { cx.budget.copies(cx.now) };
-        let copies = copies + u8::from(matches!(request, Request::Collect { .. }));
+        let copies = cx.budget.copies(cx.now) + u8::from(collects);
         let all = usize::from(copies);
         cx.budget.spend(cx.now, all * (OVERHEAD_BYTES + sweep.len()), all * reply_bytes);
         let stamp =

@@ -18,12 +18,18 @@ use crate::{
 /// For fewer hosts than this, a collector would save nothing.
 const SMALLEST_SEGMENT: usize = 3;
 
+/// If this many collectors have answered and much of a segment is still missing, its LAN is broken.
+/// If more than this many have been silent, many hosts may have died together.
+const COLLECTORS: usize = 2;
+
 pub struct Receipts {
     /// What the querier lacked in its latest order.
     expected: Seats,
     absent: Seats,
     method: Method,
-    started_at: Time,
+    /// How many collectors in a row have had their time, and when the present ones were first asked.
+    timeouts: usize,
+    collectors_asked_at: Option<Time>,
     segments: Vec<Segment>,
     /// The hosts whose address is known, less the absent ones that have stopped saying hello.
     in_reach: Seats,
@@ -59,12 +65,12 @@ impl Receipts {
         let segments = (method == Method::OverLan).then(|| cx.part.segments().into_values());
         let segments = segments.into_iter().flatten().map(segment).collect();
         let (asked, pieces, reported, direct, collectors, over_lan) = Default::default();
-        let started_at = cx.now;
         Self {
             expected,
             absent,
             method,
-            started_at,
+            timeouts: 0,
+            collectors_asked_at: None,
             segments,
             in_reach,
             isolated,
@@ -117,14 +123,18 @@ impl Receipts {
             }
             return is_news;
         }
+        // Later collectors may find that the hosts have answered all the polls that they will.
+        let is_first = (segment.members & self.collectors).is_empty();
         for seat in (((segment.members & self.expected) | heard) - Seats::only(collector)).iter() {
             if let Some(link) = part.link_mut(seat) {
-                link.lan_misses =
-                    if heard.contains(seat) { 0 } else { link.lan_misses.saturating_add(1) };
+                link.lan_misses = if heard.contains(seat) {
+                    0
+                } else {
+                    link.lan_misses.saturating_add(is_first.into())
+                };
             }
         }
         self.collectors.insert(collector);
-        self.isolated = part.isolated();
         if !(heard & self.missing()).is_empty() {
             self.pieces.push(receipts.clone());
             self.over_lan |= heard;
@@ -135,30 +145,40 @@ impl Receipts {
     /// While much of a segment is missing, it is left to collectors, except for the hosts that polls
     /// have lately not reached. Whoever is left is asked directly, absent or not: a host that is
     /// slow or off the LAN would otherwise stay absent for ever.
-    pub fn wanted(&self, cx: &Context<'_>) -> Wanted {
-        let (missing, timeouts) = (self.missing(), self.timeouts(cx));
+    pub fn wanted(&self) -> Wanted {
+        let (missing, timeouts) = (self.missing(), self.timeouts);
         let (mut collectors, mut polled) = (Seats::default(), Seats::default());
         for Segment { members, candidates } in
             self.segments.iter().filter(|_| self.method == Method::OverLan)
         {
-            let is_untried = timeouts == 0 && (*members & self.collectors).is_empty();
+            let answered = (*members & self.collectors).len();
+            let is_untried = timeouts == 0 && answered == 0;
             let pollable = if is_untried { missing } else { missing & self.expected };
             let on_lan = (*members & pollable) - self.isolated;
             // Isolated hosts are polled once too, so that the relay notices when the LAN is mended.
             let worth = if is_untried { *members & missing } else { on_lan };
-            // Each timeout doubles the collectors, in case many hosts have died together.
-            let fresh = candidates.iter().copied().filter(|&it| !self.collectors.contains(it));
-            let drawn: Seats = fresh.skip((1 << timeouts) - 1).take(1 << timeouts).collect();
-            if worth.len() >= SMALLEST_SEGMENT.max(members.len() / 4) && !drawn.is_empty() {
-                (collectors, polled) = (collectors | drawn, polled | on_lan);
+            let fresh =
+                candidates.iter().filter(|&&it| !(self.collectors | self.direct).contains(it));
+            let is_worth_it =
+                worth.len() >= SMALLEST_SEGMENT.max(members.len() / 4) && answered < COLLECTORS;
+            if let Some(&collector) = fresh.cycle().nth(timeouts).filter(|_| is_worth_it) {
+                collectors.insert(collector);
+                polled |= if timeouts <= COLLECTORS { on_lan } else { Seats::default() };
             }
         }
         let in_turn = (missing & self.in_reach) - polled - collectors - (self.absent & self.asked);
         Wanted { collectors, in_turn }
     }
 
+    /// Turns to the next collectors if the present ones have had their time.
+    pub fn begin_pass(&mut self, cx: &Context<'_>) {
+        let timeout = cx.budget.round_trip() + TUNING.longest_pause;
+        let is_over = self.collectors_asked_at.take_if(|at| cx.now - *at >= timeout).is_some();
+        self.timeouts += usize::from(is_over);
+    }
+
     /// The request for a wanted host, and whether that host should answer at once if it gets it.
-    pub fn request(&mut self, seat: u8, collects: bool) -> (Request, bool) {
+    pub fn request(&mut self, now: Time, seat: u8, collects: bool) -> (Request, bool) {
         let segment = self.segments.iter().find(|it| collects && it.members.contains(seat));
         let Some(Segment { members, .. }) = segment else {
             self.asked.insert(seat);
@@ -167,6 +187,7 @@ impl Receipts {
                 self.expected.contains(seat) && !self.isolated.contains(seat),
             );
         };
+        self.collectors_asked_at.get_or_insert(now);
         let missing = *members & self.missing();
         let expected = (missing & self.expected) - self.isolated;
         (Request::Collect { expected, absent: missing - expected }, self.expected.contains(seat))
@@ -202,12 +223,6 @@ impl Receipts {
     fn missing(&self) -> Seats {
         let trusted = if self.method == Method::Singly { Seats::default() } else { self.over_lan };
         (self.expected | self.absent) - self.direct - trusted
-    }
-
-    /// How many times over a collector has had its time.
-    fn timeouts(&self, cx: &Context<'_>) -> usize {
-        let timeout = cx.budget.round_trip() + TUNING.longest_pause;
-        (cx.now - self.started_at).div_duration_f64(timeout).min(8.0) as usize
     }
 }
 

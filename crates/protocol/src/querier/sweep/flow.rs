@@ -25,6 +25,10 @@ pub struct Flow {
     /// hosts the others have brought.
     pub lead: Option<(RelayId, usize)>,
     pub rescued: usize,
+    /// Whether the other relays have been asked for the expected hosts.
+    is_helped: bool,
+    /// The time to its median host in this sweep.
+    pub sample: Option<Duration>,
     /// The hosts that should be running, and have yet to be heard.
     pub expected: Seats,
     /// The other hosts that have yet to be heard.
@@ -71,6 +75,8 @@ pub struct Rounds {
     sent: u8,
     /// Whether there is something to ask for that no order has had.
     has_new: bool,
+    /// Whether the next round is due at once.
+    is_urgent: bool,
     /// When the latest order with something new was sent, and when the latest of all.
     began_at: Time,
     sent_at: Time,
@@ -86,17 +92,16 @@ impl Rounds {
     }
 
     /// Returns the number of the next round, if that is due. A request is first repeated once its
-    /// reply is late. The more flows are `lacking`, the longer each waits for its turn. A part
+    /// reply is late. No repeat comes sooner than the flow's `turn`. A part
     /// that has no other `routes` does not back off, since its repeats are small and often lost.
     pub fn take(
         &mut self,
         now: Time,
         (round_trip, routes): (Duration, usize),
-        lacking: usize,
+        turn: Duration,
     ) -> Option<u8> {
-        let turn = Duration::from_secs_f64(lacking as f64 / TUNING.repeats_per_s);
         let due = match self.has_new {
-            _ if self.sent == 0 => now,
+            _ if std::mem::take(&mut self.is_urgent) || self.sent == 0 => now,
             true => self.sent_at + TUNING.shortest_pause,
             false => {
                 let late_at = self.began_at + round_trip.min(2 * TUNING.longest_pause);
@@ -134,6 +139,8 @@ impl Flow {
         Self {
             lead: None,
             rescued: 0,
+            is_helped: false,
+            sample: None,
             expected: seats - resting - excused,
             absent: seats & (resting | excused),
             resting,
@@ -168,8 +175,27 @@ impl Flow {
         self.heard > 0 && self.expected.is_empty()
     }
 
-    pub fn is_late(&self, now: Time) -> bool {
-        self.asked_at + self.round_trip * 5 / 4 <= now
+    /// Whether all the store's relays are to share the next round. They do once the lead is late,
+    /// unless it is still working through many hosts: more relays would only lengthen the store's
+    /// queue. A lead that merely trickles gets that benefit of the doubt for a limited time.
+    pub fn calls_for_help(&mut self, now: Time, turn: Duration) -> bool {
+        let is_working = self.expected.len() > TUNING.few_hosts
+            && now < self.heard_at + self.round_trip
+            && now < self.asked_at + TUNING.longest_outage * 2 / 3;
+        if !self.is_helped
+            && !is_working
+            && self.asked_at + self.round_trip + turn.max(TUNING.shortest_pause) <= now
+        {
+            (self.is_helped, self.receipt_orders.is_urgent) = (true, true);
+            self.due_at = if self.heard > 0 { now + self.round_trip } else { self.due_at };
+        }
+        self.is_helped
+    }
+
+    /// Whether the store kept up with this sweep, so that its relays had the budget to answer.
+    pub fn kept_up(&self) -> bool {
+        self.expected.len() <= TUNING.few_hosts
+            && self.heard_at - self.asked_at < TUNING.longest_outage
     }
 
     /// Silence until `time` says nothing of this part.
@@ -197,7 +223,7 @@ impl Flow {
             self.absent_due_at = now + self.round_trip;
         }
         if !(seats & self.expected).is_empty() {
-            if had_most {
+            if had_most && self.is_helped {
                 self.lateness = self.lateness.max((now - self.due_at) / lacked.max(1) as u32);
             }
             self.due_at = self.due_at.max(now);
@@ -214,7 +240,7 @@ impl Flow {
             let estimate = if self.is_guess { sample } else { self.round_trip };
             self.round_trip = next_round_trip(estimate, sample);
         }
-        self.due_at = now + self.round_trip;
+        (self.due_at, self.sample) = (now + self.round_trip, self.sample.or(median));
         median
     }
 
@@ -227,6 +253,8 @@ impl Flow {
         let for_expected = match (self.heard, self.expected.len() as u32) {
             (_, 0) => Time::default(),
             (0, _) => until(self.due_at, TUNING.longest_outage),
+            // No host is given up on the word of one relay.
+            _ if !self.is_helped => until(self.due_at, TUNING.longest_outage),
             (_, lacking) => {
                 let each = patience.max(TUNING.longest_outage.mul_f64(self.weight));
                 until(self.due_at, (each * lacking).min(TUNING.longest_outage))
@@ -247,9 +275,9 @@ impl Flow {
 
     /// Whether to go on ordering receipts. That outlasts the answer, to tell late hosts from dead
     /// ones.
-    pub fn lacks_receipts(&self, now: Time, patience: Duration) -> bool {
+    pub fn lacks_receipts(&self, now: Time, patience: Duration, last_moment: Time) -> bool {
         match self.expected.is_empty() {
-            false => now < self.due_at + TUNING.longest_outage,
+            false => now < self.waits_until(TUNING.longest_outage, last_moment),
             true => {
                 (self.heard == 0 && now < self.absent_due_at + patience)
                     || now < self.resting_until()
@@ -301,7 +329,7 @@ impl Flow {
 
 /// The estimate falls at once and rises slowly, so it stays near the round trip with empty queues.
 pub fn next_round_trip(estimate: Duration, sample: Duration) -> Duration {
-    sample.min(estimate * 6 / 5).min(TUNING.longest_outage * 2 / 3)
+    sample.min(estimate * 17 / 16).min(TUNING.longest_outage * 2 / 3)
 }
 
 #[cfg(test)]

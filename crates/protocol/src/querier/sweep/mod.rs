@@ -33,6 +33,9 @@ use crate::{
 /// Orders that fall due within this time leave together, and share datagrams.
 const TICK: Duration = Duration::from_millis(8);
 
+/// A repeat, which sets every relay of a store to work, costs about this many first rounds.
+const REPEAT_COST: f64 = 4.0;
+
 pub struct OpenSweep {
     pub signed: SignedSweep,
     pub started_at: Time,
@@ -44,8 +47,12 @@ pub struct OpenSweep {
     flows: Vec<Flow>,
     /// The parts that some query could still have to wait for.
     awaited: Vec<usize>,
-    /// How many flows sent orders, or meant to send more, at the last tick.
-    lacking_flows: usize,
+    /// The parts that may have more orders to send. News puts a part back on both these lists.
+    lacking: Vec<usize>,
+    /// The time over which the flows start, and how long it takes those that lack something to be
+    /// repeated once each.
+    pub spread: Duration,
+    repeat_turn: Duration,
     /// How many hosts have been heard.
     heard: usize,
     /// How many flows may have running hosts, and how many have been heard and lack nothing.
@@ -80,7 +87,8 @@ impl OpenSweep {
         let open = |(index, request)| OpenQuery::new(request, index, &signed, &topology, rng);
         let queries = requests.into_iter().enumerate().map(open).collect();
         let receipts = Receipts::new(Arc::clone(&topology), &fleet.absences);
-        let flows = plan_flows(now, &receipts, fleet, rng);
+        let spread = fleet.pace.spread(topology.hosts.len(), signed.sweep.queries());
+        let flows = plan_flows((now, spread), &receipts, fleet, rng);
         Self {
             signed,
             started_at: now,
@@ -89,7 +97,9 @@ impl OpenSweep {
             queries,
             reports: Reports::new(&topology.registry),
             awaited: (0..flows.len()).collect(),
-            lacking_flows: flows.len(),
+            lacking: (0..flows.len()).collect(),
+            spread,
+            repeat_turn: Duration::ZERO,
             heard: 0,
             expecting: flows.iter().filter(|it| !(it.expected | it.probes).is_empty()).count(),
             completed: 0,
@@ -124,11 +134,12 @@ impl OpenSweep {
         }
 
         let is_awaited = |&part: &usize| {
-            let flow = &self.flows[part];
-            now < flow.waits_until(self.patience, self.last_moment)
+            now < self.flows[part].waits_until(self.patience, self.last_moment)
                 && topology.routes(part).iter().any(|route| fleet.is_open(route))
         };
-        self.awaited = (0..self.flows.len()).filter(is_awaited).collect();
+        self.awaited.sort_unstable();
+        self.awaited.dedup();
+        self.awaited.retain(is_awaited);
         let coming: usize = self.awaited.iter().map(|&part| self.flows[part].expected.len()).sum();
         let share = self.heard as f64 / (self.heard + coming).max(1) as f64;
         for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
@@ -136,12 +147,17 @@ impl OpenSweep {
             for agent in query.request_due(if is_waiting { share } else { 1.0 }) {
                 let place = topology.place(agent).expect("only members are heard");
                 self.flows[place.part as usize].request(now, place.seat, query.index);
+                self.lacking.push(place.part as usize);
             }
         }
 
-        let is_lacking =
-            |&part: &usize| !self.flows[part].has_started(now) || self.order(now, part, fleet);
-        self.lacking_flows = (0..topology.parts.len()).filter(is_lacking).count();
+        let mut lacking = std::mem::take(&mut self.lacking);
+        lacking.sort_unstable();
+        lacking.dedup();
+        lacking.retain(|&part| !self.flows[part].has_started(now) || self.order(now, part, fleet));
+        self.lacking = lacking;
+        let share = self.lacking.len() as f64 / self.flows.len().max(1) as f64;
+        self.repeat_turn = self.spread.mul_f64(share * REPEAT_COST);
         self.orders.send(&self.signed, now - self.started_at < 2 * TICK, &topology, out);
         self.tick_at = now + TICK;
     }
@@ -175,7 +191,8 @@ impl OpenSweep {
 
     /// Whether most parts have yet to bring all their receipts.
     pub fn is_busy(&self, now: Time) -> bool {
-        self.completed * 2 < self.expecting && now - self.started_at < TUNING.longest_outage
+        self.completed * 2 < self.expecting
+            && now - self.started_at < self.spread + TUNING.longest_outage
     }
 
     pub fn has_heard_anybody(&self) -> bool {
@@ -186,8 +203,9 @@ impl OpenSweep {
     /// were once too late would never be expected again. One that has heard nobody stays open, as
     /// the sign that the querier may be cut off.
     pub fn is_over(&self, now: Time) -> bool {
-        let is_listening = self.heard == 0 || now - self.started_at < TUNING.longest_outage;
-        let is_idle = self.lacking_flows == 0 && self.awaited.is_empty() && !is_listening;
+        let is_listening =
+            self.heard == 0 || now - self.started_at < self.spread + TUNING.longest_outage;
+        let is_idle = self.lacking.is_empty() && self.awaited.is_empty() && !is_listening;
         self.queries.iter().all(|it| it.is_answered)
             && (is_idle || now - self.started_at >= TUNING.sweep_lifetime)
     }
@@ -207,18 +225,29 @@ impl OpenSweep {
             || (self.has_receipts_for(&self.queries[index]) && now >= self.last_moment)
     }
 
+    /// The median, over the flows that have been heard, of the time to their median host.
+    pub fn median_round_trip(&self) -> Option<Duration> {
+        let mut samples = Vec::from_iter(self.flows.iter().filter_map(|flow| flow.sample));
+        samples.sort_unstable();
+        samples.get(samples.len() / 2).copied()
+    }
+
     /// For each part, how long it had to wait for a late host.
     pub fn lateness(&self) -> Vec<Duration> {
         self.flows.iter().map(|flow| flow.lateness).collect()
     }
 
-    /// Each part that has brought witnesses, with the first few of their hosts.
+    /// Each part that kept up and has brought witnesses, with the first few of their hosts.
     pub fn witnessed(&self) -> impl Iterator<Item = (usize, Vec<AgentId>)> {
         let topology = &self.receipts.topology;
         let hosts = move |(part, flow): (usize, &Flow)| {
             (part, flow.testified.keys().map(|&seat| topology.host(part, seat).0).collect())
         };
-        self.flows.iter().enumerate().filter(|(_, flow)| !flow.testified.is_empty()).map(hosts)
+        self.flows
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.kept_up() && !it.testified.is_empty())
+            .map(hosts)
     }
 
     /// The hosts that were heard although they had given notice of being off.
@@ -245,7 +274,7 @@ impl OpenSweep {
 
 /// The flows start one after another, those with the longest round trip first.
 fn plan_flows(
-    now: Time,
+    (now, spread): (Time, Duration),
     receipts: &Receipts,
     fleet: &FleetState,
     rng: &mut impl CryptoRng,
@@ -257,7 +286,7 @@ fn plan_flows(
     order.sort_by_key(|&part| Reverse(learned[part].round_trip));
     let (mut starts, mut hosts) = (vec![now; order.len()], 0);
     for part in order {
-        starts[part] = now + Duration::from_secs_f64(hosts as f64 / TUNING.hosts_per_s);
+        starts[part] = now + spread.mul_f64(hosts as f64 / topology.hosts.len() as f64);
         hosts += topology.parts[part].seats.len();
     }
     let tolerated = topology.registry.settings.tolerance() * hosts as f64;

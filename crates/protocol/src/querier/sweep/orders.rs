@@ -1,6 +1,9 @@
 //! Turns what a flow lacks into orders over several routes, and packs them into datagrams.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tallyproof_registry::RelayId;
 
@@ -41,11 +44,15 @@ impl OpenSweep {
     /// The work is the lead relay's, and the others only probe. Once it is late, they all share it.
     fn order_receipts(&mut self, now: Time, part: usize, fleet: &FleetState) -> bool {
         let (topology, flow) = (&*self.receipts.topology, &mut self.flows[part]);
-        if !flow.receipt_orders.is_unsent() && !flow.lacks_receipts(now, self.patience) {
+        if !flow.receipt_orders.is_unsent()
+            && !flow.lacks_receipts(now, self.patience, self.last_moment)
+        {
             return false;
         }
+        let is_late =
+            !flow.receipt_orders.is_unsent() && flow.calls_for_help(now, self.repeat_turn);
         let way = (flow.round_trip, topology.routes(part).len());
-        let Some(round) = flow.receipt_orders.take(now, way, self.lacking_flows) else {
+        let Some(round) = flow.receipt_orders.take(now, way, self.repeat_turn) else {
             return true;
         };
         let relays = routes(
@@ -57,12 +64,11 @@ impl OpenSweep {
         let number = fleet.lead(topology.parts[part].id);
         let lead = number % relays.len().max(1);
         flow.lead = flow.lead.or_else(|| Some((*relays.get(lead)?[0].last()?, number)));
-        let is_late = round > 0 && flow.is_late(now);
         for (at, routes) in relays.iter().enumerate() {
             let (mut expected, mut absent, mut turn) = (flow.expected, flow.probes, Turn::ALONE);
             let (routes, copies) = if is_late {
                 turn = Turn::among(at, relays.len(), expected.len());
-                repeat_over(routes, &relays, self.lacking_flows)
+                repeat_over(routes, &relays, self.repeat_turn)
             } else if at == lead {
                 absent = if round == 0 { flow.absent } else { absent };
                 (&routes[..], copies(&relays[at..=at]))
@@ -98,7 +104,7 @@ impl OpenSweep {
             return false;
         }
         let way = (flow.round_trip, topology.routes(part).len());
-        let Some(round) = flow.witness_orders.take(now, way, self.lacking_flows) else {
+        let Some(round) = flow.witness_orders.take(now, way, self.repeat_turn) else {
             return true;
         };
         let request = |(seat, queries)| {
@@ -120,7 +126,7 @@ impl OpenSweep {
             let turn = Turn::among(at, relays.len(), requests.len());
             // One route to each relay is nearly always enough, and each costs a signature check.
             let (routes, copies) = match flow.witness_orders.is_repeat() {
-                true => repeat_over(routes, &relays, self.lacking_flows),
+                true => repeat_over(routes, &relays, self.repeat_turn),
                 false => (&routes[..1], TUNING.copies),
             };
             for route in routes.iter().filter(|route| !is_check || is_unproven(route)) {
@@ -161,14 +167,14 @@ fn routes<'a>(
 }
 
 /// Which of the routes to a relay a repeat takes, and in how many copies. That relay may be the
-/// only one that works, so each route carries enough copies to get through on its own. While many
-/// flows are `lacking`, each takes one route at a time.
+/// only one that works, so each route carries enough copies to get through on its own. While so many
+/// flows lack something that each must wait its `turn`, each takes one route at a time.
 fn repeat_over<'a, 'b>(
     routes: &'a [&'b Route],
     relays: &[Vec<&Route>],
-    lacking: usize,
+    turn: Duration,
 ) -> (&'a [&'b Route], u8) {
-    let is_crowded = lacking as f64 > TUNING.repeats_per_s * TUNING.shortest_pause.as_secs_f64();
+    let is_crowded = turn > TUNING.shortest_pause;
     (if is_crowded { &routes[..1] } else { routes }, copies(relays).max(TUNING.copies))
 }
 

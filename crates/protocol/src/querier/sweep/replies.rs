@@ -64,6 +64,8 @@ impl OpenSweep {
         let median = flow.hear(now, new);
         self.completed += usize::from(!was_complete && flow.is_complete());
         self.heard += new.len();
+        self.awaited.push(part);
+        self.lacking.push(part);
         fleet.hear(now, id, new, median, readings);
         Some(())
     }

@@ -27,7 +27,7 @@ fn waits_until(flow: &Flow) -> Time {
 
 #[test]
 fn a_part_is_waited_for_by_how_many_hosts_it_lacks_and_no_longer_than_an_outage() {
-    let mut flow = flow(Seats::default());
+    let mut flow = Flow { is_helped: true, ..flow(Seats::default()) };
     assert_eq!(waits_until(&flow), at(200) + TUNING.longest_outage);
     for (heard, allowance) in
         [(0..60, TUNING.longest_outage), (60..98, 2 * PATIENCE), (98..99, PATIENCE)]
@@ -36,7 +36,7 @@ fn a_part_is_waited_for_by_how_many_hosts_it_lacks_and_no_longer_than_an_outage(
         assert_eq!(waits_until(&flow), at(400) + allowance);
     }
     flow.hear(at(200), seats(99..100));
-    assert!(waits_until(&flow) <= at(200) && !flow.lacks_receipts(at(200), PATIENCE));
+    assert!(waits_until(&flow) <= at(200) && !flow.lacks_receipts(at(200), PATIENCE, at(3000)));
 }
 
 #[test]
@@ -68,15 +68,20 @@ fn resting_hosts_are_waited_for_again_once_most_of_them_are_back() {
 fn a_missing_host_is_still_asked_after_the_wait_for_it_has_ended() {
     let mut flow = flow(Seats::default());
     flow.hear(at(200), seats(1..100));
-    assert!(flow.lacks_receipts(waits_until(&flow) + PATIENCE, PATIENCE));
-    assert!(!flow.lacks_receipts(at(400) + TUNING.longest_outage, PATIENCE));
+    flow.is_helped = true;
+    assert!(flow.lacks_receipts(waits_until(&flow) + PATIENCE, PATIENCE, at(3000)));
+    assert!(!flow.lacks_receipts(at(400) + TUNING.longest_outage, PATIENCE, at(3000)));
 }
 
-/// When a flow sends its orders in the first second, while this many flows lack something.
-fn orders_sent_at(lacking: usize) -> Vec<u64> {
+/// When a flow sends its orders in the first second, if its turn comes this seldom.
+fn orders_sent_at(turn_ms: u64) -> Vec<u64> {
     let mut rounds = flow(Seats::default()).receipt_orders;
     (0..1000)
-        .filter(|&ms| rounds.take(at(ms), (Duration::from_millis(120), 9), lacking).is_some())
+        .filter(|&ms| {
+            rounds
+                .take(at(ms), (Duration::from_millis(120), 9), Duration::from_millis(turn_ms))
+                .is_some()
+        })
         .collect()
 }
 
@@ -87,5 +92,5 @@ fn an_order_is_first_repeated_when_its_reply_is_late_and_then_ever_more_slowly()
 
 #[test]
 fn the_more_flows_lack_something_the_less_often_each_repeats() {
-    assert_eq!(orders_sent_at(TUNING.repeats_per_s as usize / 4), [0, 370, 620, 870]);
+    assert_eq!(orders_sent_at(250), [0, 370, 620, 870]);
 }
