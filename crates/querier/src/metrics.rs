@@ -1,21 +1,11 @@
-//! What `/metrics` reports. `packaging/alerts.yml` has rules for it.
+//! The counters that `/metrics` reports. `packaging/alerts.yml` has rules for it.
 
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use prometheus::core::Collector;
-use prometheus::{
-    Gauge, Histogram, HistogramOpts, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder,
-};
-use tallyproof_api::monitor::{Health, Monitor};
-use tallyproof_api::outages::OutageState;
-use tallyproof_api::token::Role;
-use tallyproof_presence::State;
-use tallyproof_protocol::Querier;
-
-use crate::asking::sweeper;
-use crate::fleet::{clones, presence, quarantine};
-use crate::{Service, monitors};
+use prometheus::proto::MetricFamily;
+use prometheus::{Histogram, HistogramOpts, IntCounterVec, Opts, Registry};
 
 const BUCKETS_S: [f64; 16] =
     [0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 4.0, 5.0];
@@ -86,124 +76,23 @@ impl Metrics {
         self.check_ins.with_label_values(&[&recorded.to_string()]).inc();
     }
 
+    pub fn gather(&self) -> Vec<MetricFamily> {
+        self.registry.gather()
+    }
+
     pub fn responded(&self, route: &str, code: StatusCode) {
         self.responses.with_label_values(&[route, code.as_str()]).inc();
     }
 }
 
-/// Renders the counters, and gauges that are read at the time of the call.
-pub async fn render(service: &Service) -> String {
-    let gauges = new_registry();
-    let gauge = |name: &str, help: &str, value: u64| {
-        register(&gauges, Gauge::new(name, help)).set(value as f64);
-    };
-    let ledger = service.ledger.status();
-    gauge("ready", "1 if this querier can save answers.", ledger.ready.into());
-    gauge("ledger_term", "The Raft term, which rises at each election.", ledger.term);
-    gauge("ledger_applied_index", "The last Raft entry applied here.", ledger.applied);
-    gauge("ledger_answers", "Saved answers held here.", ledger.answers);
-    gauge("ledger_disk_bytes", "The size of the data directory.", ledger.disk_bytes);
-    gauge(
-        "questions_in_flight",
-        "Questions being collected.",
-        service.admission.in_flight() as u64,
-    );
-
-    let open = Opts::new("https_connections", "Open now, by what they have shown.");
-    let open = register(&gauges, IntGaugeVec::new(open, &["pool"]));
-    let evicted = Opts::new("https_evictions_total", "Connections closed to make room.");
-    let evicted = register(&gauges, IntCounterVec::new(evicted, &["pool"]));
-    for pool in service.connections.stats() {
-        open.with_label_values(&[pool.name]).set(pool.open as i64);
-        evicted.with_label_values(&[pool.name]).inc_by(pool.evicted);
-    }
-
-    let fleet = service.fleet.registry();
-    gauge("registry_version", "The newest registry here.", fleet.version.into());
-    gauge("registered_hosts", "Hosts that count.", fleet.registered_in(fleet.version).into());
-    let switched_off = service.leases.switched_off().borrow().len() as u64;
-    gauge("switched_off_hosts", "Hosts whose notice of switching off is in force.", switched_off);
-    let cloned = clones::list(service).chunk_by(|a, b| a.0 == b.0).count() as u64;
-    gauge("cloned_hosts", "Hosts whose key is in use on another machine.", cloned);
-    let hosts = |state| service.presence.silences().in_state(state).count() as u64;
-    gauge("away_hosts", "Silent hosts that have stopped checking in.", hosts(State::Away));
-    gauge("cut_off_hosts", "Silent hosts that still check in.", hosts(State::CutOff));
-    gauge("check_in_period_seconds", "The fleet's setting.", fleet.settings.check_in_s.into());
-    let placed = fleet.placed().count() as u64;
-    gauge("relays", "Relays in service.", placed);
-    let waiting = fleet.serving().count() as u64 - placed;
-    gauge("waiting_relays", "Relays that have enrolled, and have not been seen to work.", waiting);
-    if let Ok(names) = quarantine::names(service) {
-        gauge("quarantined_relays", "Relays shut out on proof.", names.len() as u64);
-    }
-    if let Ok(state) = service.overlay.read(Querier::load).await {
-        let seconds = |name: &str, help: &str, value: Duration| {
-            register(&gauges, Gauge::new(name, help)).set(value.as_secs_f64());
-        };
-        seconds(
-            "sweep_seconds",
-            "How long most stores take to bring all their receipts.",
-            state.sweep_time,
-        );
-        seconds("patience_seconds", "How long a late host is waited for.", state.patience);
-        gauge("sweeps_started", "Sweeps since this querier started.", state.sweeps_started.into());
-        gauge("open_sweeps", "Sweeps in progress here.", state.open_sweeps as u64);
-        gauge(
-            "waiting_questions",
-            "Questions waiting for a sweep.",
-            state.waiting_questions as u64,
-        );
-    }
-    if let Ok(health) = sweeper::health(service).await {
-        let help = "Hosts that the last sweep did not hear, and that are not off or away.";
-        gauge("unheard_hosts", help, health.unheard_hosts.into());
-        gauge("unheard_stores", "Stores with no host heard.", health.unheard_stores.len() as u64);
-        let outages = presence::outages(service, &health.unheard_stores);
-        let stores = |state| outages.iter().filter(|it| it.state == state).count() as u64;
-        gauge("cut_off_stores", "Unheard stores that still check in.", stores(OutageState::CutOff));
-        let help = "Unheard stores that do not check in, and are not confirmed to be down.";
-        gauge("silent_stores", help, stores(OutageState::Silent));
-        gauge(
-            "named_relays",
-            "Relays accused, with proof or not.",
-            health.named_relays.len() as u64,
-        );
-    }
-    monitor_gauges(&gauges, &monitors::list(service, Role::Reader).unwrap_or_default());
-    let families = [service.metrics.registry.gather(), gauges.gather()].concat();
-    TextEncoder::new().encode_to_string(&families).expect("every family has a name and a sample")
-}
-
-/// Monitors are read from the ledger, so every querier reports these gauges.
-fn monitor_gauges(gauges: &Registry, monitors: &[Monitor]) {
-    let gauge = |name: &str, help: &str, read: fn(&Monitor) -> Option<i64>| {
-        let options = Opts::new(format!("monitor_{name}"), help);
-        let gauge = register(gauges, IntGaugeVec::new(options, &["monitor"]));
-        let values = monitors.iter().filter_map(|it| Some((&it.name, read(it)?)));
-        values.for_each(|(name, value)| gauge.with_label_values(&[name]).set(value));
-    };
-    gauge("matches", "Hosts that matched at the last check, if it gave a count.", |it| {
-        Some(it.last_check.as_ref()?.count? as i64)
-    });
-    gauge("threshold", "It fires above this many matches.", |it| Some(it.above.into()));
-    gauge("firing", "1 while it is firing.", |it| Some(it.firing_since.is_some().into()));
-    gauge("healthy", "0 while its answers are suspect or have stopped.", |it| {
-        Some((it.health == Health::Verified).into())
-    });
-    gauge("period_seconds", "How often it is due.", |it| Some(it.every_s.into()));
-    gauge("last_check_timestamp_seconds", "When it was last checked.", |it| {
-        Some(it.last_check.as_ref()?.at.as_second())
-    });
-    gauge("pending_calls", "Events that its webhook has yet to accept.", |it| {
-        Some(it.pending_calls as i64)
-    });
-}
-
-fn new_registry() -> Registry {
+pub fn new_registry() -> Registry {
     Registry::new_custom(Some("tallyproof".into()), None).expect("the prefix is valid")
 }
 
-fn register<C: Collector + Clone + 'static>(registry: &Registry, new: prometheus::Result<C>) -> C {
+pub fn register<C: Collector + Clone + 'static>(
+    registry: &Registry,
+    new: prometheus::Result<C>,
+) -> C {
     let metric = new.expect("metric names are valid");
     registry.register(Box::new(metric.clone())).expect("metric names are distinct");
     metric

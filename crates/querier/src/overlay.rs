@@ -12,8 +12,7 @@ use tallyproof_sketch::{AskOptions, Proof};
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::Refusal;
-use crate::asking::admission::is_fair_share;
+use crate::refusal::Refusal;
 
 const MAX_WAITING_COMMANDS: usize = 1024;
 /// A finding that does not fit is dropped. The next sweep finds it again.
@@ -164,6 +163,26 @@ impl<L: Link> Thread<L> {
         };
         if let Some(reply) = self.waiting.remove(&ticket) {
             reply.send(outcome).ok();
+        }
+    }
+}
+
+/// Whether a token with `held` questions in flight may start another, when the fleet has `room` for
+/// that many more. A token may hold up to four times the remaining room. The last unit of room is
+/// kept for tokens with nothing in flight.
+fn is_fair_share(held: usize, room: usize) -> bool {
+    held == 0 || held < 4 * room.saturating_sub(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_token_can_use_most_of_the_fleets_time_but_never_all() {
+        for window in 8..500 {
+            let held = (0..).find(|&held| !is_fair_share(held, window - held)).unwrap();
+            assert!(held * 10 >= window * 7 && held < window, "{held} of {window}");
         }
     }
 }

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Changed, Ledger, Row, Scan};
 use utoipa::ToSchema;
 
-use crate::{Refusal, ledger_deadline};
+use crate::deadlines::ledger_deadline;
+use crate::refusal::Refusal;
 
 /// By the hash of the token.
 pub const TOKENS: &str = "tokens";

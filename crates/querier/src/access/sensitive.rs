@@ -12,7 +12,9 @@ use tallyproof_api::token::Token;
 use tallyproof_ledger::{Ledger, Scan};
 use tallyproof_question::{Host, Question};
 
-use crate::{Refusal, ledger_deadline, tables};
+use crate::deadlines::ledger_deadline;
+use crate::refusal::Refusal;
+use crate::tables;
 
 /// By path, whether it is sensitive. A row is `false` only to override one of the defaults.
 const MARKS: &str = "sensitive-facts";

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use jiff::{SignedDuration, Timestamp};
 use tallyproof_api::token::{self, FIRST_NAME, Role, Token};
-use tallyproof_ledger::{Change, Revision};
+use tallyproof_ledger::{Change, Ledger, Revision};
 use tokio::sync::Semaphore;
 
+use crate::deadlines::ledger_deadline;
+use crate::refusal::Refusal;
 use crate::tables::{self, SESSIONS, TOKEN_NAMES, TOKENS};
-use crate::{Refusal, Service, ledger_deadline};
 
 /// An unknown token may have just been created at another querier, so we sync with the leader and
 /// look again. This limits how many such syncs unauthenticated clients can cause at once.
@@ -19,6 +20,12 @@ const SECOND_LOOK: Duration = Duration::from_millis(1000);
 /// A token that rotates itself keeps its old secret this long at least, in case the reply is lost.
 const LEAST_OWN_OVERLAP_S: u32 = 300;
 const RACED: &str = "this token has just been changed by someone else: try again";
+
+pub struct TokenStore {
+    ledger: Ledger,
+    /// The hash of the token that the fleet started with.
+    first_hash: String,
+}
 
 pub struct Rotated {
     pub secret: String,
@@ -33,132 +40,168 @@ struct Stored {
     token: Token,
 }
 
-/// Looks up the secret of a token or a session, and checks that it is still valid.
-pub async fn authenticate(service: &Service, secret: &str) -> Result<Token, Refusal> {
-    let (hash, is_session) = (token::hash(secret), token::is_session(secret));
-    let look = || match is_session {
-        true => tables::get(&service.ledger, SESSIONS, &hash),
-        false => by_hash(service, &hash),
-    };
-    let mut found = look()?;
-    if found.is_none() && token::is_well_formed(secret) {
-        // If the token cannot be checked, reply 503 and not 401, so that the client tries another
-        // querier.
-        let unsure =
-            || Refusal::unavailable("this querier cannot check that token now: ask another");
-        let _turn = SECOND_LOOKS.try_acquire().map_err(|_| unsure())?;
-        service.ledger.sync(Instant::now() + SECOND_LOOK).await.map_err(|_| unsure())?;
-        found = look()?;
+impl TokenStore {
+    pub fn new(ledger: Ledger, first_hash: String) -> Self {
+        Self { ledger, first_hash }
     }
-    let problem = match found {
-        Some(token) if token.revoked_at.is_none() && !token.has_expired() => return Ok(token),
-        _ if is_session => {
-            return Err(Refusal::unauthorized("your session has ended: sign on again"));
+
+    /// Looks up the secret of a token or a session, and checks that it is still valid.
+    pub async fn authenticate(&self, secret: &str) -> Result<Token, Refusal> {
+        let (hash, is_session) = (token::hash(secret), token::is_session(secret));
+        let look = || match is_session {
+            true => tables::get(&self.ledger, SESSIONS, &hash),
+            false => self.by_hash(&hash),
+        };
+        let mut found = look()?;
+        if found.is_none() && token::is_well_formed(secret) {
+            // If the token cannot be checked, reply 503 and not 401, so that the client tries another
+            // querier.
+            let unsure =
+                || Refusal::unavailable("this querier cannot check that token now: ask another");
+            let _turn = SECOND_LOOKS.try_acquire().map_err(|_| unsure())?;
+            self.ledger.sync(Instant::now() + SECOND_LOOK).await.map_err(|_| unsure())?;
+            found = look()?;
         }
-        None => "this token is not one of this fleet's",
-        Some(Token { revoked_at: Some(_), .. }) => "this token has been revoked",
-        Some(token) if newest_hash(service, &token.name)? != Some(hash) => {
-            "this token has been rotated"
+        let problem = match found {
+            Some(token) if token.revoked_at.is_none() && !token.has_expired() => return Ok(token),
+            _ if is_session => {
+                return Err(Refusal::unauthorized("your session has ended: sign on again"));
+            }
+            None => "this token is not one of this fleet's",
+            Some(Token { revoked_at: Some(_), .. }) => "this token has been revoked",
+            Some(token) if self.newest_hash(&token.name)? != Some(hash) => {
+                "this token has been rotated"
+            }
+            Some(_) => "this token has expired",
+        };
+        Err(Refusal::unauthorized(format!("{problem}: ask an admin for a new one")))
+    }
+
+    /// Returns the secret, which is not kept.
+    pub async fn create(&self, by: &str, token: &Token) -> Result<String, Refusal> {
+        let taken =
+            format!("there has already been a token named {}: choose another name", token.name);
+        if token.name == FIRST_NAME {
+            return Err(Refusal::conflict(taken));
         }
-        Some(_) => "this token has expired",
-    };
-    Err(Refusal::unauthorized(format!("{problem}: ask an admin for a new one")))
-}
-
-/// Returns the secret, which is not kept.
-pub async fn create(service: &Service, by: &str, token: &Token) -> Result<String, Refusal> {
-    let taken = format!("there has already been a token named {}: choose another name", token.name);
-    if token.name == FIRST_NAME {
-        return Err(Refusal::conflict(taken));
-    }
-    let secret = token::generate();
-    let subject = format!("{} ({})", token.name, token.rights());
-    let change =
-        tables::audited(by, "token.create", &subject).expect(TOKEN_NAMES, &token.name, None);
-    tables::commit(&service.ledger, with_newest(change, &secret, token), &taken).await?;
-    Ok(secret)
-}
-
-/// Gives the token a new secret. No earlier one works for more than `overlap_s` from now.
-pub async fn rotate(
-    service: &Service,
-    by: &str,
-    name: &str,
-    overlap_s: u32,
-    expires_at: Option<Timestamp>,
-) -> Result<Rotated, Refusal> {
-    let secrets = secrets(service, name).await?;
-    let newest = newest_hash(service, name)?;
-    let old = secrets.iter().find(|it| Some(&it.hash) == newest.as_ref());
-    let old = &old.ok_or_else(|| Refusal::conflict(RACED))?.token;
-    if old.revoked_at.is_some() {
-        return Err(Refusal::conflict(format!("{name} has been revoked: create another token")));
-    }
-    let now = tables::now();
-    let expires_at = expires_at.or(old.expires_at);
-    let token = Token { expires_at, rotated_at: Some(now), ..old.clone() };
-    if token.has_expired() {
-        return Err(Refusal::conflict(format!("{name} has expired: give it a new lifetime too")));
+        let secret = token::generate();
+        let subject = format!("{} ({})", token.name, token.rights());
+        let change =
+            tables::audited(by, "token.create", &subject).expect(TOKEN_NAMES, &token.name, None);
+        tables::commit(&self.ledger, with_newest(change, &secret, token), &taken).await?;
+        Ok(secret)
     }
 
-    let overlap_s = if name == by { overlap_s.max(LEAST_OWN_OVERLAP_S) } else { overlap_s };
-    // With no overlap, the old secret expires at the epoch, so that a querier with a slow clock
-    // refuses it too.
-    let end = match overlap_s {
-        0 => Timestamp::UNIX_EPOCH,
-        _ => now + SignedDuration::from_secs(overlap_s.into()),
-    };
-    let ends = |token: &Token| token.expires_at.map_or(end, |at| at.min(end));
-    let old_expires_at = ends(old).max(now);
-    let subject = format!("{name} (overlap {overlap_s} s)");
-    let change = edited(tables::audited(by, "token.rotate", &subject), secrets, |old| {
-        old.expires_at = Some(ends(old));
-    });
-    let secret = token::generate();
-    tables::commit(&service.ledger, with_newest(change, &secret, &token), RACED).await?;
-    Ok(Rotated { secret, token, old_expires_at })
-}
-
-pub async fn revoke(service: &Service, by: &str, name: &str) -> Result<(), Refusal> {
-    if name == by {
-        let reason = "a token cannot revoke itself, lest no admin be left: use another admin token";
-        return Err(Refusal::conflict(reason));
-    }
-    let mut secrets = secrets(service, name).await?;
-    secrets.retain(|it| it.token.revoked_at.is_none());
-    if secrets.is_empty() {
-        return Ok(());
-    }
-    let change = edited(tables::audited(by, "token.revoke", name), secrets, |token| {
-        token.revoked_at = Some(tables::now());
-    });
-    tables::commit(&service.ledger, change, RACED).await
-}
-
-pub fn exists(service: &Service, name: &str) -> Result<bool, Refusal> {
-    Ok(newest_hash(service, name)?.is_some())
-}
-
-pub fn list(service: &Service) -> Result<Vec<Token>, Refusal> {
-    let mut tokens = Vec::new();
-    for Stored { hash, token, .. } in stored(service)? {
-        if newest_hash(service, &token.name)? == Some(hash) {
-            tokens.push(token);
+    /// Gives the token a new secret. No earlier one works for more than `overlap_s` from now.
+    pub async fn rotate(
+        &self,
+        by: &str,
+        name: &str,
+        overlap_s: u32,
+        expires_at: Option<Timestamp>,
+    ) -> Result<Rotated, Refusal> {
+        let secrets = self.secrets(name).await?;
+        let newest = self.newest_hash(name)?;
+        let old = secrets.iter().find(|it| Some(&it.hash) == newest.as_ref());
+        let old = &old.ok_or_else(|| Refusal::conflict(RACED))?.token;
+        if old.revoked_at.is_some() {
+            return Err(Refusal::conflict(format!(
+                "{name} has been revoked: create another token"
+            )));
         }
-    }
-    tokens.sort_by(|a, b| a.name.cmp(&b.name));
-    Ok(tokens)
-}
+        let now = tables::now();
+        let expires_at = expires_at.or(old.expires_at);
+        let token = Token { expires_at, rotated_at: Some(now), ..old.clone() };
+        if token.has_expired() {
+            return Err(Refusal::conflict(format!(
+                "{name} has expired: give it a new lifetime too"
+            )));
+        }
 
-/// Syncs the ledger, and returns every secret that this token has had.
-async fn secrets(service: &Service, name: &str) -> Result<Vec<Stored>, Refusal> {
-    service.ledger.sync(ledger_deadline()).await?;
-    let mut secrets = stored(service)?;
-    secrets.retain(|it| it.token.name == name);
-    if secrets.is_empty() {
-        return Err(Refusal::not_found(format!("there is no token named {name}")));
+        let overlap_s = if name == by { overlap_s.max(LEAST_OWN_OVERLAP_S) } else { overlap_s };
+        // With no overlap, the old secret expires at the epoch, so that a querier with a slow clock
+        // refuses it too.
+        let end = match overlap_s {
+            0 => Timestamp::UNIX_EPOCH,
+            _ => now + SignedDuration::from_secs(overlap_s.into()),
+        };
+        let ends = |token: &Token| token.expires_at.map_or(end, |at| at.min(end));
+        let old_expires_at = ends(old).max(now);
+        let subject = format!("{name} (overlap {overlap_s} s)");
+        let change = edited(tables::audited(by, "token.rotate", &subject), secrets, |old| {
+            old.expires_at = Some(ends(old));
+        });
+        let secret = token::generate();
+        tables::commit(&self.ledger, with_newest(change, &secret, &token), RACED).await?;
+        Ok(Rotated { secret, token, old_expires_at })
     }
-    Ok(secrets)
+
+    pub async fn revoke(&self, by: &str, name: &str) -> Result<(), Refusal> {
+        if name == by {
+            let reason =
+                "a token cannot revoke itself, lest no admin be left: use another admin token";
+            return Err(Refusal::conflict(reason));
+        }
+        let mut secrets = self.secrets(name).await?;
+        secrets.retain(|it| it.token.revoked_at.is_none());
+        if secrets.is_empty() {
+            return Ok(());
+        }
+        let change = edited(tables::audited(by, "token.revoke", name), secrets, |token| {
+            token.revoked_at = Some(tables::now());
+        });
+        tables::commit(&self.ledger, change, RACED).await
+    }
+
+    pub fn exists(&self, name: &str) -> Result<bool, Refusal> {
+        Ok(self.newest_hash(name)?.is_some())
+    }
+
+    pub fn list(&self) -> Result<Vec<Token>, Refusal> {
+        let mut tokens = Vec::new();
+        for Stored { hash, token, .. } in self.stored()? {
+            if self.newest_hash(&token.name)? == Some(hash) {
+                tokens.push(token);
+            }
+        }
+        tokens.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(tokens)
+    }
+
+    /// Syncs the ledger, and returns every secret that this token has had.
+    async fn secrets(&self, name: &str) -> Result<Vec<Stored>, Refusal> {
+        self.ledger.sync(ledger_deadline()).await?;
+        let mut secrets = self.stored()?;
+        secrets.retain(|it| it.token.name == name);
+        if secrets.is_empty() {
+            return Err(Refusal::not_found(format!("there is no token named {name}")));
+        }
+        Ok(secrets)
+    }
+
+    fn newest_hash(&self, name: &str) -> Result<Option<String>, Refusal> {
+        let stored = tables::get(&self.ledger, TOKEN_NAMES, name)?;
+        Ok(stored.or_else(|| (name == FIRST_NAME).then(|| self.first_hash.clone())))
+    }
+
+    fn stored(&self) -> Result<Vec<Stored>, Refusal> {
+        let mut all = Vec::new();
+        for row in self.ledger.scan(TOKENS, Default::default())? {
+            let token = tables::decode(&row)?;
+            all.push(Stored { hash: row.key, revision: Some(row.revision), token });
+        }
+        let hash = self.first_hash.clone();
+        if all.iter().all(|it| it.hash != hash) {
+            all.push(Stored { hash, revision: None, token: first() });
+        }
+        Ok(all)
+    }
+
+    /// The first token is known from the config, and has a row only once it is revoked or rotated.
+    fn by_hash(&self, hash: &str) -> Result<Option<Token>, Refusal> {
+        let stored = tables::get(&self.ledger, TOKENS, hash)?;
+        Ok(stored.or_else(|| (hash == self.first_hash).then(first)))
+    }
 }
 
 /// Applies `edit` to each secret. The change expects each row as it was read, so a rotation and a
@@ -174,30 +217,6 @@ fn with_newest(change: Change, secret: &str, token: &Token) -> Change {
     let hash = token::hash(secret);
     let change = change.put(TOKEN_NAMES, &token.name, tables::encode(&hash));
     change.put(TOKENS, &hash, tables::encode(token))
-}
-
-fn newest_hash(service: &Service, name: &str) -> Result<Option<String>, Refusal> {
-    let stored = tables::get(&service.ledger, TOKEN_NAMES, name)?;
-    Ok(stored.or_else(|| (name == FIRST_NAME).then(|| service.config.first_token_hash.clone())))
-}
-
-fn stored(service: &Service) -> Result<Vec<Stored>, Refusal> {
-    let mut all = Vec::new();
-    for row in service.ledger.scan(TOKENS, Default::default())? {
-        let token = tables::decode(&row)?;
-        all.push(Stored { hash: row.key, revision: Some(row.revision), token });
-    }
-    let hash = service.config.first_token_hash.clone();
-    if all.iter().all(|it| it.hash != hash) {
-        all.push(Stored { hash, revision: None, token: first() });
-    }
-    Ok(all)
-}
-
-/// The first token is known from the config, and has a row only once it is revoked or rotated.
-fn by_hash(service: &Service, hash: &str) -> Result<Option<Token>, Refusal> {
-    let stored = tables::get(&service.ledger, TOKENS, hash)?;
-    Ok(stored.or_else(|| (hash == service.config.first_token_hash).then(first)))
 }
 
 fn first() -> Token {

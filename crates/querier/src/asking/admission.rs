@@ -6,7 +6,7 @@
 //! question ends.
 //!
 //! A large or struggling fleet has time for fewer questions than there are places. The protocol
-//! measures that, and [`is_fair_share`] divides it in the same way.
+//! measures that, and `is_fair_share` in [`crate::overlay`] divides it in the same way.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -54,13 +54,6 @@ impl Admission {
     }
 }
 
-/// Whether a token with `held` questions in flight may start another, when the fleet has `room` for
-/// that many more. A token may hold up to four times the remaining room. The last unit of room is
-/// kept for tokens with nothing in flight.
-pub fn is_fair_share(held: usize, room: usize) -> bool {
-    held == 0 || held < 4 * room.saturating_sub(1)
-}
-
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut places = self.admission.places();
@@ -90,14 +83,6 @@ mod tests {
         drop(greedy);
         assert_eq!(admission.in_flight(), 0);
         assert_eq!(grab(&admission, "script").len(), 48);
-    }
-
-    #[test]
-    fn one_token_can_use_most_of_the_fleets_time_but_never_all() {
-        for window in 8..500 {
-            let held = (0..).find(|&held| !is_fair_share(held, window - held)).unwrap();
-            assert!(held * 10 >= window * 7 && held < window, "{held} of {window}");
-        }
     }
 
     #[test]

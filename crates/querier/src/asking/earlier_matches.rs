@@ -6,39 +6,43 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyproof_ledger::{Change, Scan};
+use tallyproof_ledger::{Change, Ledger, Scan};
 use tallyproof_protocol::EarlierMatches;
 
+use crate::blocking::run_blocking;
+use crate::deadlines::ledger_deadline;
+use crate::fleet::registry::Fleet;
+use crate::overlay::Overlay;
+use crate::refusal::Refusal;
 use crate::tables::{self, EARLIER_MATCHES};
-use crate::{Refusal, Service, ledger_deadline, run_blocking};
 
 /// What is newer than this is learned again from the saved answers.
 const SAVE_EVERY: Duration = Duration::from_secs(10);
 
 /// Hands the saved memory to the protocol, and returns it.
-pub async fn restore(service: &Arc<Service>) -> Result<EarlierMatches, Refusal> {
-    let shared = service.clone();
+pub async fn restore(ledger: &Ledger, overlay: &Overlay) -> Result<EarlierMatches, Refusal> {
+    let shared = ledger.clone();
     let read = move || {
-        let rows = shared.ledger.scan(EARLIER_MATCHES, Scan::default())?;
+        let rows = shared.scan(EARLIER_MATCHES, Scan::default())?;
         rows.iter().map(tables::unpack).collect::<Result<EarlierMatches, _>>()
     };
     let saved = run_blocking(read).await?;
     let copy = saved.clone();
-    service.overlay.tell(move |querier, _, _| querier.restore_matches(copy)).await;
+    overlay.tell(move |querier, _, _| querier.restore_matches(copy)).await;
     Ok(saved)
 }
 
 /// Has the leader save the questions whose matches have changed, a row for each.
-pub async fn save(service: Arc<Service>) {
-    service.fleet.settled().await;
+pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
+    fleet.settled().await;
     // What the ledger holds, for as long as nobody else can have written to it.
     let mut saved = None;
     loop {
         tokio::time::sleep(SAVE_EVERY).await;
-        let term = service.ledger.status().term;
+        let term = ledger.status().term;
         let known = saved.take().filter(|(of, _)| *of == term).map(|(_, it)| it);
-        if service.ledger.is_leader() {
-            match save_changes(&service, known).await {
+        if ledger.is_leader() {
+            match save_changes(&ledger, &overlay, known).await {
                 Ok(now) => saved = Some((term, now)),
                 Err(refusal) => tracing::debug!(refusal.reason, "cannot save the earlier matches"),
             }
@@ -47,14 +51,15 @@ pub async fn save(service: Arc<Service>) {
 }
 
 async fn save_changes(
-    service: &Arc<Service>,
+    ledger: &Ledger,
+    overlay: &Overlay,
     known: Option<EarlierMatches>,
 ) -> Result<EarlierMatches, Refusal> {
     let old = match known {
         Some(old) => old,
-        None => restore(service).await?,
+        None => restore(ledger, overlay).await?,
     };
-    let new = service.overlay.read(|it| it.earlier_matches().clone()).await?;
+    let new = overlay.read(|it| it.earlier_matches().clone()).await?;
     let now = new.clone();
     let differences = move || {
         let mut changes = new.changes_since(&old).into_iter().peekable();
@@ -68,7 +73,7 @@ async fn save_changes(
         }))
     };
     if let Some(change) = run_blocking(differences).await {
-        service.ledger.change(change, ledger_deadline()).await?;
+        ledger.change(change, ledger_deadline()).await?;
     }
     Ok(now)
 }

@@ -8,13 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use tallyproof_ledger::NodeId;
+use tallyproof_ledger::{Ledger, NodeId};
 use tallyproof_protocol::Querier;
 
-use super::sweeper;
-use crate::Service;
+use crate::overlay::Overlay;
 
-const PING_EVERY: Duration = Duration::from_millis(100);
+pub const PING_EVERY: Duration = Duration::from_millis(100);
 /// Another querier must be ahead in this many reports in a row. Relays that fail or return for
 /// everyone are noticed by each querier at a slightly different moment.
 const REPORTS_AHEAD: u32 = 4;
@@ -25,8 +24,11 @@ const REST: Duration = Duration::from_secs(3);
 /// The longest that questions wait for the next leader. Electing one takes about ten trips between queriers.
 pub const ELECTION_WAIT: Duration = Duration::from_millis(600);
 
-#[derive(Default)]
-pub struct Handover(Mutex<State>);
+pub struct Handover {
+    ledger: Ledger,
+    overlay: Arc<Overlay>,
+    state: Mutex<State>,
+}
 
 #[derive(Default)]
 struct State {
@@ -46,6 +48,10 @@ struct Report {
 }
 
 impl Handover {
+    pub fn new(ledger: Ledger, overlay: Arc<Overlay>) -> Self {
+        Self { ledger, overlay, state: Default::default() }
+    }
+
     /// Whether this querier has handed over the lead since `then`, or was doing so at that time.
     pub fn has_given_way_since(&self, then: Instant) -> bool {
         self.state().gave_at.is_some_and(|at| then < at + ELECTION_WAIT)
@@ -56,8 +62,48 @@ impl Handover {
         self.state().led_at.map(|at| at + ELECTION_WAIT)
     }
 
+    /// How many stores this querier has a route to.
+    pub fn own_stores(&self) -> usize {
+        self.state().own_stores
+    }
+
+    /// Records that the leader has given way to this querier.
+    pub fn took_over(&self) {
+        self.state().took_at = Some(Instant::now());
+    }
+
+    pub async fn ping(self: Arc<Self>) {
+        let leaders = self.ledger.watch_leader();
+        loop {
+            self.overlay.tell(|querier, _, out| querier.ping(out)).await;
+            tokio::time::sleep(PING_EVERY).await;
+            let Ok(stores) = self.overlay.read(Querier::stores_in_reach).await else { return };
+            let mut state = self.state();
+            state.own_stores = stores;
+            state.led_at = leaders.borrow().map(|_| Instant::now()).or(state.led_at);
+        }
+    }
+
+    /// Handles a reach report at the leader. Returns whether the lead is handed to the querier `from`.
+    pub async fn take_report(&self, from: NodeId, stores: usize) -> bool {
+        let gives_way =
+            self.ledger.is_leader() && self.state().take_report(Instant::now(), from, stores);
+        if gives_way {
+            let own_stores = self.state().own_stores;
+            tracing::warn!(
+                to = from,
+                stores,
+                own_stores,
+                "another querier reaches more, and will lead"
+            );
+            self.ledger.hand_over(from).await;
+            self.overlay.tell(|querier, now, _| querier.cut_short(now)).await;
+        }
+        gives_way
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("nothing panics while holding this")
+        self.state.lock().expect("nothing panics while holding this")
     }
 }
 
@@ -78,49 +124,6 @@ impl State {
         }
         gives_way
     }
-}
-
-pub async fn ping(service: Arc<Service>) {
-    let leaders = service.ledger.watch_leader();
-    loop {
-        service.overlay.tell(|querier, _, out| querier.ping(out)).await;
-        tokio::time::sleep(PING_EVERY).await;
-        let Ok(stores) = service.overlay.read(Querier::stores_in_reach).await else { return };
-        let mut state = service.handover.state();
-        state.own_stores = stores;
-        state.led_at = leaders.borrow().map(|_| Instant::now()).or(state.led_at);
-    }
-}
-
-/// Reports this querier's reach to the leader. It is a separate task from [`ping`], so that a hung
-/// leader delays no ping.
-pub async fn report(service: Arc<Service>) {
-    service.fleet.settled().await;
-    loop {
-        tokio::time::sleep(PING_EVERY).await;
-        let stores = service.handover.state().own_stores;
-        if service.ledger.status().ready && sweeper::report_reach(&service, stores).await {
-            service.handover.state().took_at = Some(Instant::now());
-        }
-    }
-}
-
-/// Handles a reach report at the leader. Returns whether the lead is handed to the querier `from`.
-pub async fn take_report(service: &Service, from: NodeId, stores: usize) -> bool {
-    let gives_way = service.ledger.is_leader()
-        && service.handover.state().take_report(Instant::now(), from, stores);
-    if gives_way {
-        let own_stores = service.handover.state().own_stores;
-        tracing::warn!(
-            to = from,
-            stores,
-            own_stores,
-            "another querier reaches more, and will lead"
-        );
-        service.ledger.hand_over(from).await;
-        service.overlay.tell(|querier, now, _| querier.cut_short(now)).await;
-    }
-    gives_way
 }
 
 #[cfg(test)]

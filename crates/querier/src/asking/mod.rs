@@ -3,5 +3,6 @@
 pub mod admission;
 pub mod earlier_matches;
 pub mod handover;
+pub mod learning;
 pub mod pipeline;
 pub mod sweeper;

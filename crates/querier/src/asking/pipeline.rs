@@ -9,13 +9,16 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use tallyproof_ledger::{Keyed, Record, Saved, Summary};
+use tallyproof_ledger::{Keyed, Ledger, Record, Saved, Summary};
 use tallyproof_question::{MAX_EXPRESSION_BYTES, Question, lint};
 use tallyproof_sketch::{Answer, AskOptions, Status};
 use tokio::time::timeout_at;
 
-use super::sweeper::{self, Counted};
-use crate::{Refusal, Service, indicators};
+use super::admission::Admission;
+use super::sweeper::{Counted, Sweeper};
+use crate::indicators;
+use crate::metrics::Metrics;
+use crate::refusal::Refusal;
 
 /// The time kept at the end of a request for saving: this much, or a fifth of the request's time if
 /// that is less.
@@ -32,6 +35,13 @@ const NOT_SAVED: &str = "too few queriers confirmed an answer under this Idempot
 const CUT_OFF: &str = "this querier is out of touch with the others, and has no room: ask another";
 const NOT_FOUND: &str = "no answer to this question is known to have been saved: ask again";
 
+pub struct Pipeline {
+    ledger: Ledger,
+    admission: Admission,
+    sweeper: Arc<Sweeper>,
+    metrics: Arc<Metrics>,
+}
+
 pub struct Request {
     pub expression: String,
     pub options: AskOptions,
@@ -43,43 +53,155 @@ pub struct Request {
     pub deadline: Instant,
 }
 
-/// Runs in a task of its own, so that a query whose client has gone is still saved under its key.
-pub async fn answer(service: Arc<Service>, request: Request) -> Result<Bytes, Refusal> {
-    // If the key's answer is on our own disk, replay it without asking the fleet. A conclusive
-    // check takes a round trip to the leader, so it runs in parallel with the query.
-    if let Key::Used(earlier) = look_up(&service, &request, Instant::now()).await {
-        return replay(&request, earlier);
+impl Pipeline {
+    pub fn new(
+        ledger: Ledger,
+        admission: Admission,
+        sweeper: Arc<Sweeper>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        Self { ledger, admission, sweeper, metrics }
     }
-    let mut checking = pin!(async {
-        match look_up(&service, &request, request.halfway()).await {
-            Key::Used(earlier) => Some(replay(&request, earlier)),
-            Key::Unchecked => Some(Err(Refusal::unavailable(KEY_UNCHECKED))),
-            Key::Free => None,
+
+    /// Runs in a task of its own, so that a query whose client has gone is still saved under its key.
+    pub async fn answer(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+        // If the key's answer is on our own disk, replay it without asking the fleet. A conclusive
+        // check takes a round trip to the leader, so it runs in parallel with the query.
+        if let Key::Used(earlier) = self.look_up(&request, Instant::now()).await {
+            return replay(&request, earlier);
         }
-    });
-    let mut answering = pin!(async {
-        let counted = collect(&service, &request).await?;
-        save(&service, &request, counted).await
-    });
-    let reply = tokio::select! {
-        biased;
-        reply = &mut answering => match reply {
-            // Even if the query was refused, an answer may already be saved under the key.
-            Err(refusal) if refusal.is_temporary() => checking.await.unwrap_or(Err(refusal)),
+        let mut checking = pin!(async {
+            match self.look_up(&request, request.halfway()).await {
+                Key::Used(earlier) => Some(replay(&request, earlier)),
+                Key::Unchecked => Some(Err(Refusal::unavailable(KEY_UNCHECKED))),
+                Key::Free => None,
+            }
+        });
+        let mut answering = pin!(async {
+            let counted = self.collect(&request).await?;
+            self.save(&request, counted).await
+        });
+        let reply = tokio::select! {
+            biased;
+            reply = &mut answering => match reply {
+                // Even if the query was refused, an answer may already be saved under the key.
+                Err(refusal) if refusal.is_temporary() => checking.await.unwrap_or(Err(refusal)),
+                reply => reply,
+            },
+            settled = &mut checking => match settled {
+                Some(reply) => reply,
+                None => answering.await,
+            },
+        };
+        match reply {
+            // A querier that is cut off replies 503, because 429 would tell the client to wait when
+            // another querier could answer now.
+            Err(refusal) if refusal.is_overload() && self.is_cut_off(&request).await => {
+                Err(Refusal::unavailable(CUT_OFF))
+            }
             reply => reply,
-        },
-        settled = &mut checking => match settled {
-            Some(reply) => reply,
-            None => answering.await,
-        },
-    };
-    match reply {
-        // A querier that is cut off replies 503, because 429 would tell the client to wait when
-        // another querier could answer now.
-        Err(refusal) if refusal.is_overload() && is_cut_off(&service, &request).await => {
-            Err(Refusal::unavailable(CUT_OFF))
         }
-        reply => reply,
+    }
+
+    pub async fn collect(&self, request: &Request) -> Result<Counted, Refusal> {
+        if request.only_if_saved {
+            return Err(Refusal::unavailable(NOT_FOUND));
+        }
+        let allowed = request.deadline - request.received;
+        let place = self.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
+        let questions = request.compile()?;
+        for question in &questions {
+            indicators::check(&self.ledger, question).await?;
+        }
+        let facts_age_s = tallyproof_facts::max_age_s(questions.iter().flat_map(Question::facts));
+        let kept = KEPT_FOR_SAVING.min(allowed / 5);
+        // A busy leader's reply may take most of the time for saving, since none is left to ask again.
+        let times = (request.deadline - kept, request.deadline - kept / 4);
+        let asked =
+            self.sweeper.count(&request.expression, &request.options, place.others_held, times);
+        let mut counted = timeout_at(request.deadline.into(), asked).await.map_err(|_| {
+            Refusal::unavailable("this querier is too busy to answer: ask another")
+        })??;
+        counted.answer.facts_age_s = Some(facts_age_s);
+        Ok(counted)
+    }
+
+    pub async fn save(
+        &self,
+        request: &Request,
+        Counted { mut answer, evidence }: Counted,
+    ) -> Result<Bytes, Refusal> {
+        let collected = Instant::now();
+        answer.asked_by = Some(request.asker.clone());
+        let texts = [&request.expression].into_iter().chain(&request.options.group_by);
+        answer.warnings.extend(texts.flat_map(|text| lint(text).warnings));
+        answer.warnings.extend(indicators::warning(&answer));
+        answer.saved = true;
+        let status = status_name(answer.status);
+        let asked_at = answer.asked_at.parse::<jiff::Timestamp>().unwrap_or_default();
+        let record = Record {
+            key: request.scoped_key(),
+            summary: Summary {
+                id: answer.id.to_string(),
+                expression: request.expression.clone(),
+                asker: request.asker.clone(),
+                status: status.into(),
+                count: answer.count,
+                asked_at_ms: asked_at.as_millisecond() as u64,
+            },
+            answer: json(&answer),
+            evidence,
+        };
+        let as_saved = record.answer.clone();
+        let reply = match self.ledger.save(record, request.deadline).await {
+            Ok(Saved::New) => as_saved,
+            Ok(Saved::Earlier { answer, .. }) => return if_same_options(request, answer),
+            Ok(Saved::Conflict) => return Err(key_taken()),
+            Err(error) => {
+                // An answer under this key may have been replicated to our disk since the first
+                // look-up.
+                if let Key::Used(earlier) = self.look_up(request, Instant::now()).await {
+                    return replay(request, earlier);
+                }
+                tracing::warn!(id = %answer.id, %error, "an answer was not saved");
+                answer.saved = false;
+                json(&answer)
+            }
+        };
+        let (waited, saving) = (request.received.elapsed(), collected.elapsed());
+        self.metrics.answered(status, answer.saved, waited, saving);
+        tracing::info!(
+            id = %answer.id,
+            asked_by = request.asker,
+            status,
+            count = answer.count,
+            saved = answer.saved,
+            waited_ms = waited.as_millis() as u64,
+            saving_ms = saving.as_millis() as u64,
+            "answered"
+        );
+        match request.idempotency_key {
+            Some(_) if !answer.saved => Err(Refusal::unavailable(NOT_SAVED)),
+            _ => Ok(reply),
+        }
+    }
+
+    async fn look_up(&self, request: &Request, until: Instant) -> Key {
+        let Some(key) = request.scoped_key() else { return Key::Free };
+        match self.ledger.by_key(&key, until).await {
+            Ok(earlier) => earlier.map_or(Key::Free, Key::Used),
+            Err(_) => Key::Unchecked,
+        }
+    }
+
+    /// Whether this querier has lost its majority. The ledger's status is slow to show a partition, so
+    /// a querier that seems ready confirms it with a sync. A request with a key has just synced, to
+    /// check the key.
+    async fn is_cut_off(&self, request: &Request) -> bool {
+        let is_unproven = request.idempotency_key.is_none();
+        // A question may be refused after its halfway point, and a sync with no time always fails.
+        let until = request.halfway().max(Instant::now() + SYNC_WAIT).min(request.deadline);
+        !self.ledger.status().ready || is_unproven && self.ledger.sync(until).await.is_err()
     }
 }
 
@@ -91,107 +213,6 @@ enum Key {
     /// The key is not on our disk, and too few queriers were reachable to be sure that it is
     /// unused.
     Unchecked,
-}
-
-pub async fn collect(service: &Service, request: &Request) -> Result<Counted, Refusal> {
-    if request.only_if_saved {
-        return Err(Refusal::unavailable(NOT_FOUND));
-    }
-    let allowed = request.deadline - request.received;
-    let place = service.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
-    let questions = request.compile()?;
-    for question in &questions {
-        indicators::check(service, question).await?;
-    }
-    let facts_age_s = tallyproof_facts::max_age_s(questions.iter().flat_map(Question::facts));
-    let kept = KEPT_FOR_SAVING.min(allowed / 5);
-    // A busy leader's reply may take most of the time for saving, since none is left to ask again.
-    let times = (request.deadline - kept, request.deadline - kept / 4);
-    let asked =
-        sweeper::count(service, &request.expression, &request.options, place.others_held, times);
-    let mut counted = timeout_at(request.deadline.into(), asked)
-        .await
-        .map_err(|_| Refusal::unavailable("this querier is too busy to answer: ask another"))??;
-    counted.answer.facts_age_s = Some(facts_age_s);
-    Ok(counted)
-}
-
-pub async fn save(
-    service: &Service,
-    request: &Request,
-    Counted { mut answer, evidence }: Counted,
-) -> Result<Bytes, Refusal> {
-    let collected = Instant::now();
-    answer.asked_by = Some(request.asker.clone());
-    let texts = [&request.expression].into_iter().chain(&request.options.group_by);
-    answer.warnings.extend(texts.flat_map(|text| lint(text).warnings));
-    answer.warnings.extend(indicators::warning(&answer));
-    answer.saved = true;
-    let status = status_name(answer.status);
-    let asked_at = answer.asked_at.parse::<jiff::Timestamp>().unwrap_or_default();
-    let record = Record {
-        key: request.scoped_key(),
-        summary: Summary {
-            id: answer.id.to_string(),
-            expression: request.expression.clone(),
-            asker: request.asker.clone(),
-            status: status.into(),
-            count: answer.count,
-            asked_at_ms: asked_at.as_millisecond() as u64,
-        },
-        answer: json(&answer),
-        evidence,
-    };
-    let as_saved = record.answer.clone();
-    let reply = match service.ledger.save(record, request.deadline).await {
-        Ok(Saved::New) => as_saved,
-        Ok(Saved::Earlier { answer, .. }) => return if_same_options(request, answer),
-        Ok(Saved::Conflict) => return Err(key_taken()),
-        Err(error) => {
-            // An answer under this key may have been replicated to our disk since the first
-            // look-up.
-            if let Key::Used(earlier) = look_up(service, request, Instant::now()).await {
-                return replay(request, earlier);
-            }
-            tracing::warn!(id = %answer.id, %error, "an answer was not saved");
-            answer.saved = false;
-            json(&answer)
-        }
-    };
-    let (waited, saving) = (request.received.elapsed(), collected.elapsed());
-    service.metrics.answered(status, answer.saved, waited, saving);
-    tracing::info!(
-        id = %answer.id,
-        asked_by = request.asker,
-        status,
-        count = answer.count,
-        saved = answer.saved,
-        waited_ms = waited.as_millis() as u64,
-        saving_ms = saving.as_millis() as u64,
-        "answered"
-    );
-    match request.idempotency_key {
-        Some(_) if !answer.saved => Err(Refusal::unavailable(NOT_SAVED)),
-        _ => Ok(reply),
-    }
-}
-
-async fn look_up(service: &Service, request: &Request, until: Instant) -> Key {
-    let Some(key) = request.scoped_key() else { return Key::Free };
-    match service.ledger.by_key(&key, until).await {
-        Ok(earlier) => earlier.map_or(Key::Free, Key::Used),
-        Err(_) => Key::Unchecked,
-    }
-}
-
-/// Whether this querier has lost its majority. The ledger's status is slow to show a partition, so
-/// a querier that seems ready confirms it with a sync. A request with a key has just synced, to
-/// check the key.
-async fn is_cut_off(service: &Service, request: &Request) -> bool {
-    let is_unproven = request.idempotency_key.is_none();
-    // A question may be refused after its halfway point, and a sync with no time always fails.
-    let until = request.halfway().max(Instant::now() + SYNC_WAIT).min(request.deadline);
-    !service.ledger.status().ready || is_unproven && service.ledger.sync(until).await.is_err()
 }
 
 fn replay(request: &Request, earlier: Keyed) -> Result<Bytes, Refusal> {

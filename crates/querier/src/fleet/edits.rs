@@ -10,14 +10,16 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallyproof_ledger::{Change, Row, Scan};
+use tallyproof_ledger::{Change, Ledger, Row, Scan};
 use tallyproof_registry::{AgentId, Edit, PublicKey, Registry};
 
 use super::enrolment_request::{EnrolmentRequest, EnrolmentState};
-use super::registry::LoadedRegistry;
-use super::{history, keys, restore};
-use crate::tables::{self, AMENDMENTS, PENDING};
-use crate::{Refusal, Service, ledger_deadline, run_blocking, run_queued};
+use super::registry::{Fleet, LoadedRegistry};
+use super::{history, keys};
+use crate::blocking::{run_blocking, run_queued};
+use crate::deadlines::ledger_deadline;
+use crate::refusal::Refusal;
+use crate::tables::{self, PENDING};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The time between versions, for each relay that must fetch them.
@@ -39,9 +41,14 @@ pub struct Pending {
     pub subject: String,
 }
 
-/// Whether a whole version's worth of edits is already waiting.
-#[derive(Default)]
-pub struct Backlog(AtomicBool);
+pub struct Edits {
+    ledger: Ledger,
+    fleet: Arc<Fleet>,
+    /// This querier's name, under which it makes edits of its own.
+    pub own_name: String,
+    /// Whether a whole version's worth of edits is already waiting.
+    is_backlogged: AtomicBool,
+}
 
 /// What is known of one host, relay, store or other subject of edits. A subject can have only one
 /// pending edit.
@@ -55,45 +62,6 @@ pub struct Subject {
 }
 
 impl Subject {
-    pub async fn look_up(service: &Arc<Service>, kind: &str, name: &str) -> Result<Self, Refusal> {
-        let key = pending_key(kind, name);
-        // Most requests are repeats of a pending edit. Those are answered from the local copy,
-        // without syncing with the leader.
-        if !service.ledger.status().ready || service.ledger.get(PENDING, &key)?.is_none() {
-            service.ledger.sync(ledger_deadline()).await?;
-        }
-        // Read the pending edit before the registry, so that an edit being applied right now
-        // appears in at least one of them.
-        let pending = tables::get(&service.ledger, PENDING, &key)?.map(|row: Pending| row.edit);
-        let registry = current(service).await;
-        let agents = match kind {
-            "host" => {
-                let (service, registry, host) =
-                    (service.clone(), registry.clone(), name.to_owned());
-                run_queued(move || service.fleet.agents_named(&registry, &host)).await
-            }
-            _ => Vec::new(),
-        };
-        Ok(Self { key, pending, registry, agents })
-    }
-
-    /// Saves an edit for the next version, unless another is waiting. The caller's client repeats
-    /// its request until it sees the outcome, so losing that race is no error.
-    pub async fn submit(&self, service: &Service, pending: Pending) -> Result<(), Refusal> {
-        if self.pending.is_some() {
-            return Ok(());
-        }
-        // Refuse only enrolments during a backlog, so that a flood of them cannot block a
-        // revocation.
-        let joins = matches!(pending.edit, Edit::AddAgent { .. } | Edit::AddRelay { .. });
-        if joins && service.backlog.0.load(Ordering::Relaxed) {
-            let reason = "many hosts are waiting to enrol: try again in a few seconds";
-            return Err(Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason));
-        }
-        service.ledger.change(self.change(&pending), ledger_deadline()).await?;
-        Ok(())
-    }
-
     /// A ledger change that saves the edit, and conflicts if the subject already has a pending
     /// edit.
     pub fn change(&self, pending: &Pending) -> Change {
@@ -106,82 +74,121 @@ pub fn pending_key(kind: &str, name: &str) -> String {
     format!("{kind}/{name}")
 }
 
-/// The registry with every amendment that this querier's ledger has.
-pub async fn current(service: &Service) -> Arc<Registry> {
-    let revision = *service.ledger.watch(AMENDMENTS).borrow();
-    service.fleet.reflecting(revision).await
-}
+impl Edits {
+    pub fn new(ledger: Ledger, fleet: Arc<Fleet>, own_name: String) -> Self {
+        Self { ledger, fleet, own_name, is_backlogged: Default::default() }
+    }
 
-/// Turns pending edits into registry versions. Any querier could do this safely, but only the
-/// leader does, to avoid wasted work.
-pub async fn publish(service: Arc<Service>) {
-    service.fleet.settled().await;
-    let revisions = service.ledger.watch(PENDING);
-    let mut empty_at = None;
-    loop {
-        tokio::time::sleep(LOOK_EVERY).await;
-        let revision = *revisions.borrow();
-        if empty_at == Some(revision) {
-            continue;
+    pub async fn look_up(&self, kind: &str, name: &str) -> Result<Subject, Refusal> {
+        let key = pending_key(kind, name);
+        // Most requests are repeats of a pending edit. Those are answered from the local copy,
+        // without syncing with the leader.
+        if !self.ledger.status().ready || self.ledger.get(PENDING, &key)?.is_none() {
+            self.ledger.sync(ledger_deadline()).await?;
         }
-        let scan = Scan { limit: MAX_EDITS_PER_VERSION, ..Scan::default() };
-        let ledger = service.ledger.clone();
-        let Ok(rows) = run_blocking(move || ledger.scan(PENDING, scan)).await else { continue };
-        service.backlog.0.store(rows.len() == MAX_EDITS_PER_VERSION, Ordering::Relaxed);
-        if rows.is_empty() {
-            empty_at = Some(revision);
-        } else if service.leader() == Some(&service.config.name)
-            && Instant::now() >= next_version_due(&service)
-            && let Err(refusal) = make_version(&service, rows).await
-        {
-            tracing::warn!(refusal.reason, "cannot amend the registry yet");
+        // Read the pending edit before the registry, so that an edit being applied right now
+        // appears in at least one of them.
+        let pending = tables::get(&self.ledger, PENDING, &key)?.map(|row: Pending| row.edit);
+        let registry = self.fleet.current().await;
+        let agents = match kind {
+            "host" => {
+                let (fleet, registry, host) =
+                    (self.fleet.clone(), registry.clone(), name.to_owned());
+                run_queued(move || fleet.agents_named(&registry, &host)).await
+            }
+            _ => Vec::new(),
+        };
+        Ok(Subject { key, pending, registry, agents })
+    }
+
+    /// Saves an edit for the next version, unless another is waiting. The caller's client repeats
+    /// its request until it sees the outcome, so losing that race is no error.
+    pub async fn submit(&self, known: &Subject, pending: Pending) -> Result<(), Refusal> {
+        if known.pending.is_some() {
+            return Ok(());
         }
-    }
-}
-
-fn next_version_due(service: &Service) -> Instant {
-    let newest = service.fleet.newest();
-    let relays = newest.registry.serving().count() as u32;
-    newest.arrived
-        + (PACE_PER_RELAY * relays).max(PACE_PER_AGENT * newest.registered).max(LEAST_PACE)
-}
-
-async fn make_version(service: &Arc<Service>, rows: Vec<Row>) -> Result<(), Refusal> {
-    current(service).await;
-    let (loaded, shared) = (service.fleet.newest(), service.clone());
-    let change = run_blocking(move || plan(&shared, &loaded, &rows)).await?;
-    // After a conflict the rows are still there, or another querier has dealt with them.
-    service.ledger.change(change, ledger_deadline()).await?;
-    Ok(())
-}
-
-fn plan(service: &Service, loaded: &LoadedRegistry, rows: &[Row]) -> Result<Change, Refusal> {
-    let registry = &*loaded.registry;
-    let mut change = history::expect_newest(&service.ledger, registry)?;
-    let mut waiting = Vec::new();
-    for row in rows {
-        change = change.expect(PENDING, &row.key, Some(row.revision)).delete(PENDING, &row.key);
-        waiting.push(tables::decode::<Pending>(row)?);
-    }
-    // Revocations go first, so that a host cannot escape one by changing its name.
-    waiting.sort_by_key(|pending| !matches!(pending.edit, Edit::RemoveAgent(_)));
-
-    let mut batch = Batch::default();
-    for Pending { edit, by, action, subject } in waiting {
-        if batch.add(service, loaded, edit) {
-            change = tables::also_audited(change, &by, &action, &subject);
+        // Refuse only enrolments during a backlog, so that a flood of them cannot block a
+        // revocation.
+        let joins = matches!(pending.edit, Edit::AddAgent { .. } | Edit::AddRelay { .. });
+        if joins && self.is_backlogged.load(Ordering::Relaxed) {
+            let reason = "many hosts are waiting to enrol: try again in a few seconds";
+            return Err(Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason));
         }
+        self.ledger.change(known.change(&pending), ledger_deadline()).await?;
+        Ok(())
     }
-    if batch.edits.is_empty() {
-        return Ok(change);
-    }
-    for edit in &batch.edits {
-        if let Edit::Rotate(step) = edit {
-            change = keys::discard_unused(change, registry, *step);
+
+    /// Turns pending edits into registry versions. Any querier could do this safely, but only the
+    /// leader does, to avoid wasted work.
+    pub async fn publish(self: Arc<Self>) {
+        self.fleet.settled().await;
+        let revisions = self.ledger.watch(PENDING);
+        let mut empty_at = None;
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let revision = *revisions.borrow();
+            if empty_at == Some(revision) {
+                continue;
+            }
+            let scan = Scan { limit: MAX_EDITS_PER_VERSION, ..Scan::default() };
+            let ledger = self.ledger.clone();
+            let Ok(rows) = run_blocking(move || ledger.scan(PENDING, scan)).await else { continue };
+            self.is_backlogged.store(rows.len() == MAX_EDITS_PER_VERSION, Ordering::Relaxed);
+            if rows.is_empty() {
+                empty_at = Some(revision);
+            } else if self.ledger.is_leader()
+                && Instant::now() >= self.next_version_due()
+                && let Err(refusal) = self.make_version(rows).await
+            {
+                tracing::warn!(refusal.reason, "cannot amend the registry yet");
+            }
         }
     }
-    let amendment = registry.amendment_from(restore::least_version(), &batch.edits);
-    Ok(history::append(change, registry, &amendment))
+
+    fn next_version_due(&self) -> Instant {
+        let newest = self.fleet.newest();
+        let relays = newest.registry.serving().count() as u32;
+        newest.arrived
+            + (PACE_PER_RELAY * relays).max(PACE_PER_AGENT * newest.registered).max(LEAST_PACE)
+    }
+
+    async fn make_version(self: &Arc<Self>, rows: Vec<Row>) -> Result<(), Refusal> {
+        self.fleet.current().await;
+        let (loaded, shared) = (self.fleet.newest(), self.clone());
+        let change = run_blocking(move || shared.plan(&loaded, &rows)).await?;
+        // After a conflict the rows are still there, or another querier has dealt with them.
+        self.ledger.change(change, ledger_deadline()).await?;
+        Ok(())
+    }
+
+    fn plan(&self, loaded: &LoadedRegistry, rows: &[Row]) -> Result<Change, Refusal> {
+        let registry = &*loaded.registry;
+        let mut change = history::expect_newest(&self.ledger, registry)?;
+        let mut waiting = Vec::new();
+        for row in rows {
+            change = change.expect(PENDING, &row.key, Some(row.revision)).delete(PENDING, &row.key);
+            waiting.push(tables::decode::<Pending>(row)?);
+        }
+        // Revocations go first, so that a host cannot escape one by changing its name.
+        waiting.sort_by_key(|pending| !matches!(pending.edit, Edit::RemoveAgent(_)));
+
+        let mut batch = Batch::default();
+        for Pending { edit, by, action, subject } in waiting {
+            if batch.add(&self.fleet, loaded, edit) {
+                change = tables::also_audited(change, &by, &action, &subject);
+            }
+        }
+        if batch.edits.is_empty() {
+            return Ok(change);
+        }
+        for edit in &batch.edits {
+            if let Edit::Rotate(step) = edit {
+                change = keys::discard_unused(change, registry, *step);
+            }
+        }
+        let amendment = registry.amendment_from(least_version(), &batch.edits);
+        Ok(history::append(change, registry, &amendment))
+    }
 }
 
 /// The edits that go into one version.
@@ -196,7 +203,7 @@ struct Batch {
 
 impl Batch {
     /// Returns false for an edit that is dropped. Its client will ask again, and be told why.
-    fn add(&mut self, service: &Service, loaded: &LoadedRegistry, edit: Edit) -> bool {
+    fn add(&mut self, fleet: &Fleet, loaded: &LoadedRegistry, edit: Edit) -> bool {
         let registry = &*loaded.registry;
         let Edit::AddAgent { host, store, region, key } = edit else {
             let applies = still_applies(registry, &edit);
@@ -207,8 +214,7 @@ impl Batch {
             return applies;
         };
         let enrolment_request = EnrolmentRequest { host, store, region: Some(region), key };
-        let Ok(EnrolmentState::New { region, replaces }) =
-            enrolment_request.state(&service.fleet, loaded)
+        let Ok(EnrolmentState::New { region, replaces }) = enrolment_request.state(fleet, loaded)
         else {
             return false;
         };
@@ -246,4 +252,9 @@ fn still_applies(registry: &Registry, edit: &Edit) -> bool {
         Edit::MoveRelay(id, address) => registry.relays[id.index()].address != *address,
         Edit::MoveQuerier(id, address) => registry.queriers[id.index()].address != *address,
     }
+}
+
+/// The lowest number for a new version: the Unix time in seconds, which fits until 2106.
+fn least_version() -> u32 {
+    u32::try_from(jiff::Timestamp::now().as_second()).unwrap_or(0)
 }

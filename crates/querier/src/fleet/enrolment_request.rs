@@ -5,7 +5,7 @@
 use tallyproof_registry::{AgentId, PublicKey};
 
 use super::registry::{Fleet, LoadedRegistry};
-use crate::Refusal;
+use crate::refusal::Refusal;
 
 const DEFAULT_REGION: &str = "default";
 

@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
 use tallyproof_registry::{Amendment, Bytes, Registry};
 
-use super::edits;
+use super::registry::Fleet;
+use crate::blocking::run_blocking;
+use crate::refusal::Refusal;
 use crate::tables::{self, AMENDMENTS, SNAPSHOTS};
-use crate::{Refusal, Service, run_blocking};
 
 /// A snapshot is due after this many amendments: 43 minutes' worth with 3,000 relays.
 const MAX_AMENDMENTS: usize = 256;
@@ -84,20 +85,18 @@ pub fn first_snapshot(registry: &Registry) -> Vec<Change> {
     changes
 }
 
-pub async fn compact(service: Arc<Service>) {
-    service.fleet.settled().await;
-    let mut revisions = service.ledger.watch(AMENDMENTS);
+pub async fn compact(ledger: Ledger, fleet: Arc<Fleet>) {
+    fleet.settled().await;
+    let mut revisions = ledger.watch(AMENDMENTS);
     revisions.mark_changed();
     let mut tail = Tail::default();
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        if service.leader() != Some(&service.config.name)
-            || !matches!(revisions.has_changed(), Ok(true))
-        {
+        if !ledger.is_leader() || !matches!(revisions.has_changed(), Ok(true)) {
             continue;
         }
         revisions.mark_unchanged();
-        match compact_if_due(&service, std::mem::take(&mut tail)).await {
+        match compact_if_due(&ledger, &fleet, std::mem::take(&mut tail)).await {
             Ok(measured) => tail = measured,
             Err(refusal) => {
                 tracing::warn!(refusal.reason, "cannot save a snapshot of the registry yet");
@@ -137,17 +136,17 @@ impl Tail {
     }
 }
 
-async fn compact_if_due(service: &Arc<Service>, mut tail: Tail) -> Result<Tail, Refusal> {
-    let (registry, ledger) = (edits::current(service).await, service.ledger.clone());
+async fn compact_if_due(ledger: &Ledger, fleet: &Fleet, mut tail: Tail) -> Result<Tail, Refusal> {
+    let (registry, shared) = (fleet.current().await, ledger.clone());
     let version = registry.version;
     let plan = move || {
-        if !tail.measure(&ledger, version)? {
+        if !tail.measure(&shared, version)? {
             return Ok::<_, Refusal>((tail, Vec::new()));
         }
         let (mut changes, last) = snapshot(&registry, tail.head);
         let last = tail.keys.iter().fold(last, |last, key| last.delete(AMENDMENTS, key));
         // This also deletes the pieces of any snapshot that was begun and never finished.
-        let pieces = ledger.scan(SNAPSHOTS, Scan::default())?;
+        let pieces = shared.scan(SNAPSHOTS, Scan::default())?;
         let older = pieces.iter().filter(|piece| piece.key < key(version));
         changes.push(older.fold(last, |last, piece| last.delete(SNAPSHOTS, &piece.key)));
         Ok((Tail::default(), changes))
@@ -155,7 +154,7 @@ async fn compact_if_due(service: &Arc<Service>, mut tail: Tail) -> Result<Tail, 
     let (tail, changes) = run_blocking(plan).await?;
     if !changes.is_empty() {
         for change in changes {
-            tables::commit(&service.ledger, change, "another querier has saved one").await?;
+            tables::commit(ledger, change, "another querier has saved one").await?;
         }
         tracing::info!(version, "saved a snapshot of the registry");
     }

@@ -13,3 +13,4 @@ pub mod registry;
 pub mod relay_addresses;
 pub mod restore;
 pub mod rollout;
+pub mod rotation;

@@ -3,22 +3,26 @@
 //! It must have asked a querier for its view over HTTPS, and be answering that querier's pings at
 //! its registered address. So one that never starts, or that a firewall blocks, costs no store a path.
 
-use std::sync::Arc;
-
 use tallyproof_protocol::Querier;
 use tallyproof_registry::{Edit, Registry, RelayId};
 
-use super::edits::{Pending, Subject};
-use crate::{Refusal, Service};
+use super::edits::{Edits, Pending};
+use crate::overlay::Overlay;
+use crate::refusal::Refusal;
 
 /// The rate at which all waiting relays together ask again.
 const REQUESTS_PER_S: usize = 20;
 
 /// Call it when a relay asks for its view. If the relay is waiting, this returns in how many seconds
 /// it should ask again.
-pub async fn try_out(service: &Arc<Service>, registry: &Registry, relay: RelayId) -> Option<u32> {
+pub async fn try_out(
+    overlay: &Overlay,
+    edits: &Edits,
+    registry: &Registry,
+    relay: RelayId,
+) -> Option<u32> {
     let entry = registry.relays.get(relay.index()).filter(|entry| entry.is_waiting())?;
-    if let Err(refusal) = place_if_in_reach(service, relay, &entry.name).await {
+    if let Err(refusal) = place_if_in_reach(overlay, edits, relay, &entry.name).await {
         tracing::warn!(relay = entry.name, refusal.reason, "cannot give it a place yet");
     }
     let waiting = registry.serving().filter(|(_, entry)| entry.is_waiting()).count();
@@ -26,14 +30,16 @@ pub async fn try_out(service: &Arc<Service>, registry: &Registry, relay: RelayId
 }
 
 async fn place_if_in_reach(
-    service: &Arc<Service>,
+    overlay: &Overlay,
+    edits: &Edits,
     relay: RelayId,
     name: &str,
 ) -> Result<(), Refusal> {
-    if !service.overlay.read(Querier::relays_answering_pings).await?.contains(&relay) {
+    if !overlay.read(Querier::relays_answering_pings).await?.contains(&relay) {
         return Ok(());
     }
-    let (edit, by) = (Edit::PlaceRelay(relay), service.config.name.clone());
+    let (edit, by) = (Edit::PlaceRelay(relay), edits.own_name.clone());
     let pending = Pending { edit, by, action: "relay.place".into(), subject: name.into() };
-    Subject::look_up(service, "relay", name).await?.submit(service, pending).await
+    let known = edits.look_up("relay", name).await?;
+    edits.submit(&known, pending).await
 }

@@ -6,13 +6,17 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tallyproof_ledger::Change;
+use tallyproof_ledger::{Change, Ledger};
 use tallyproof_sketch::Proof;
 use tokio::sync::mpsc;
 use utoipa::ToSchema;
 
+use super::registry::Fleet;
+use crate::blocking::run_blocking;
+use crate::deadlines::ledger_deadline;
+use crate::overlay::Overlay;
+use crate::refusal::Refusal;
 use crate::tables::{self, QUARANTINE};
-use crate::{Refusal, Service, ledger_deadline, run_blocking};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -38,17 +42,22 @@ pub struct Named {
 }
 
 /// Saves each proof that this querier obtains, which quarantines the relay.
-pub async fn record(service: Arc<Service>, mut proofs: mpsc::Receiver<Proof>) {
+pub async fn record(
+    ledger: Ledger,
+    fleet: Arc<Fleet>,
+    own_name: String,
+    mut proofs: mpsc::Receiver<Proof>,
+) {
     let mut waiting = Vec::new();
     while proofs.recv_many(&mut waiting, PROOFS_PER_CHANGE).await > 0 {
-        let registry = service.fleet.registry();
+        let registry = fleet.registry();
         let row = |proof: Proof| {
             let relay = registry.relays.get(proof.relay().index())?.name.clone();
-            let found_by = service.config.name.clone();
+            let found_by = own_name.clone();
             Some((proof.relay(), Quarantined { relay, since: tables::now(), found_by, proof }))
         };
         let rows: BTreeMap<_, _> = waiting.drain(..).filter_map(row).collect();
-        while let Err(refusal) = impose(&service, rows.values()).await {
+        while let Err(refusal) = impose(&ledger, rows.values()).await {
             tracing::debug!(proofs = rows.len(), refusal.reason, "cannot save proofs yet");
             tokio::time::sleep(RETRY_AFTER).await;
         }
@@ -56,15 +65,13 @@ pub async fn record(service: Arc<Service>, mut proofs: mpsc::Receiver<Proof>) {
 }
 
 /// Passes the ledger's quarantine list to the protocol whenever it changes.
-pub async fn enforce(service: Arc<Service>) {
-    let mut revisions = service.ledger.watch(QUARANTINE);
+pub async fn enforce(ledger: Ledger, overlay: Arc<Overlay>) {
+    let mut revisions = ledger.watch(QUARANTINE);
     loop {
         revisions.mark_unchanged();
-        let reader = Arc::clone(&service);
+        let reader = ledger.clone();
         match run_blocking(move || proofs(&reader)).await {
-            Ok(proofs) => {
-                service.overlay.tell(|querier, _, _| querier.set_quarantine(proofs)).await
-            }
+            Ok(proofs) => overlay.tell(|querier, _, _| querier.set_quarantine(proofs)).await,
             Err(_) => {
                 tokio::time::sleep(RETRY_AFTER).await;
                 continue;
@@ -76,33 +83,30 @@ pub async fn enforce(service: Arc<Service>) {
     }
 }
 
-pub fn names(service: &Service) -> Result<Vec<String>, Refusal> {
-    let rows: Vec<Named> = tables::all(&service.ledger, QUARANTINE)?;
+pub fn names(ledger: &Ledger) -> Result<Vec<String>, Refusal> {
+    let rows: Vec<Named> = tables::all(ledger, QUARANTINE)?;
     Ok(rows.into_iter().map(|row| row.relay).collect())
 }
 
 /// Lifts the quarantine of `only`, or of every relay, and returns the names of those let back in.
-pub async fn lift(service: &Service, by: &str, only: Option<&str>) -> Result<Vec<String>, Refusal> {
-    service.ledger.sync(ledger_deadline()).await?;
-    let mut lifted = names(service)?;
+pub async fn lift(ledger: &Ledger, by: &str, only: Option<&str>) -> Result<Vec<String>, Refusal> {
+    ledger.sync(ledger_deadline()).await?;
+    let mut lifted = names(ledger)?;
     lifted.retain(|relay| only.is_none_or(|only| relay == only));
     if !lifted.is_empty() {
         let change = lifted.iter().fold(Change::new(), |change, relay| {
             tables::also_audited(change, by, "quarantine.lift", relay).delete(QUARANTINE, relay)
         });
-        tables::commit(&service.ledger, change, "try again").await?;
+        tables::commit(ledger, change, "try again").await?;
     }
     Ok(lifted)
 }
 
 /// Quarantines those of the relays that are not yet, in one change.
-async fn impose(
-    service: &Service,
-    rows: impl Iterator<Item = &Quarantined>,
-) -> Result<(), Refusal> {
+async fn impose(ledger: &Ledger, rows: impl Iterator<Item = &Quarantined>) -> Result<(), Refusal> {
     let (mut change, mut new) = (Change::new(), Vec::new());
     for row in rows {
-        if service.ledger.get(QUARANTINE, &row.relay)?.is_none() {
+        if ledger.get(QUARANTINE, &row.relay)?.is_none() {
             change = tables::also_audited(change, &row.found_by, "quarantine.impose", &row.relay)
                 .expect(QUARANTINE, &row.relay, None)
                 .put(QUARANTINE, &row.relay, tables::encode(row));
@@ -110,7 +114,7 @@ async fn impose(
         }
     }
     if !new.is_empty() {
-        tables::commit(&service.ledger, change, "another querier saved one of them first").await?;
+        tables::commit(ledger, change, "another querier saved one of them first").await?;
     }
     for relay in new {
         tracing::warn!(relay, "quarantined a relay that signed an invalid report");
@@ -118,7 +122,7 @@ async fn impose(
     Ok(())
 }
 
-fn proofs(service: &Service) -> Result<Vec<Proof>, Refusal> {
-    let rows: Vec<Quarantined> = tables::all(&service.ledger, QUARANTINE)?;
+fn proofs(ledger: &Ledger) -> Result<Vec<Proof>, Refusal> {
+    let rows: Vec<Quarantined> = tables::all(ledger, QUARANTINE)?;
     Ok(rows.into_iter().map(|row| row.proof).collect())
 }

@@ -2,21 +2,24 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tallyproof_api::identity::{CheckIn, Identity};
-use tallyproof_ledger::Revision;
+use tallyproof_ledger::{Ledger, Revision};
 use tallyproof_registry::{AgentId, PublicKey, Registry, StoreId, TopologyIndex};
 use tokio::sync::watch;
 
 use super::keys::{KeyFiles, Secrets};
-use crate::{Refusal, run_blocking};
+use crate::blocking::run_blocking;
+use crate::refusal::Refusal;
+use crate::tables::AMENDMENTS;
 
 /// A relay that is more versions behind than this is sent its whole relay view.
 const TOPOLOGY_INDEXES_KEPT: usize = 16;
 
 pub struct Fleet {
+    ledger: Ledger,
     /// To sign anything, use [`LoadedRegistry::secrets`], which follow rotations.
     pub files: KeyFiles,
     newest: watch::Sender<LoadedRegistry>,
@@ -52,11 +55,11 @@ struct HostIndex {
 }
 
 impl Fleet {
-    pub fn new(files: KeyFiles, registry: Arc<Registry>) -> Self {
+    pub fn new(ledger: Ledger, files: KeyFiles, registry: Arc<Registry>) -> Self {
         let secrets = Secrets::of(&files.first_fleet_key);
         let newest = watch::Sender::new(LoadedRegistry::new(registry, secrets, VecDeque::new()));
         let (in_force, hosts, document) = Default::default();
-        Self { files, newest, in_force, hosts, document }
+        Self { ledger, files, newest, in_force, hosts, document }
     }
 
     pub fn registry(&self) -> Arc<Registry> {
@@ -71,8 +74,9 @@ impl Fleet {
         self.newest.send_replace(loaded);
     }
 
-    /// Waits for the registry to reflect the ledger up to `revision`.
-    pub async fn reflecting(&self, revision: Revision) -> Arc<Registry> {
+    /// The registry with every amendment that this querier's ledger has.
+    pub async fn current(&self) -> Arc<Registry> {
+        let revision = *self.ledger.watch(AMENDMENTS).borrow();
         self.newest.subscribe().wait_for(|loaded| loaded.revision >= revision).await.ok();
         self.registry()
     }
@@ -88,6 +92,14 @@ impl Fleet {
     /// Resolves once this querier has caught up since it started.
     pub async fn settled(&self) {
         self.in_force.subscribe().wait_for(Option::is_some).await.ok();
+    }
+
+    /// Waits up to 500 ms for this querier to catch up after starting. Until then its disk may be
+    /// stale, and may still accept a revoked token or host.
+    pub async fn caught_up(&self) -> Result<(), Refusal> {
+        tokio::time::timeout(Duration::from_millis(500), self.settled())
+            .await
+            .map_err(|_| Refusal::not_ready(self.ledger.status().reason))
     }
 
     /// Every agent that has enrolled as `host`, oldest first. Only the last can still be enrolled.

@@ -8,14 +8,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyproof_ledger::Scan;
+use tallyproof_ledger::{Ledger, Scan};
 use tallyproof_registry::{Edit, PublicKey, RelayEntry};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::edits::{Pending, Subject};
+use super::edits::{Edits, Pending};
+use super::registry::Fleet;
+use crate::refusal::Refusal;
 use crate::tables::{self, DNS_NAMES};
-use crate::{Refusal, Service};
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// The pause between two look-ups, so a pass over 3,000 relays takes 30 s.
@@ -33,13 +34,13 @@ pub async fn resolve(given: &str, current: Option<SocketAddr>) -> Result<SocketA
 /// Records `given` if it is a DNS name, so that the leader keeps resolving it. If it is an IP
 /// address, forgets any earlier name.
 pub async fn record(
-    service: &Service,
+    ledger: &Ledger,
     (relay, key): (&str, &PublicKey),
     given: &str,
     by: &str,
 ) -> Result<(), Refusal> {
     let (row, name) = (row_key(relay, key), given.parse::<SocketAddr>().is_err().then_some(given));
-    if tables::get::<String>(&service.ledger, DNS_NAMES, &row)?.as_deref() == name {
+    if tables::get::<String>(ledger, DNS_NAMES, &row)?.as_deref() == name {
         return Ok(());
     }
     let change = tables::audited(by, "relay.address", &format!("{relay} is given as {given}"));
@@ -47,15 +48,15 @@ pub async fn record(
         Some(name) => change.put(DNS_NAMES, &row, tables::encode(&name)),
         None => change.delete(DNS_NAMES, &row),
     };
-    tables::commit(&service.ledger, change, "try again").await
+    tables::commit(ledger, change, "try again").await
 }
 
 /// Each relay's `HOST:PORT`, if it was given by name.
 pub struct DnsNames(HashMap<String, String>);
 
 impl DnsNames {
-    pub fn read(service: &Service) -> Result<Self, Refusal> {
-        let rows = service.ledger.scan(DNS_NAMES, Scan::default())?;
+    pub fn read(ledger: &Ledger) -> Result<Self, Refusal> {
+        let rows = ledger.scan(DNS_NAMES, Scan::default())?;
         let names = rows.iter().map(|row| Ok((row.key.clone(), tables::decode(row)?)));
         names.collect::<Result<_, Refusal>>().map(Self)
     }
@@ -65,22 +66,22 @@ impl DnsNames {
     }
 }
 
-pub async fn follow(service: Arc<Service>) {
-    service.fleet.settled().await;
+pub async fn follow(ledger: Ledger, fleet: Arc<Fleet>, edits: Arc<Edits>) {
+    fleet.settled().await;
     let mut lookups = JoinSet::new();
     loop {
         sleep(LOOK_EVERY).await;
-        let names = service.ledger.is_leader().then(|| DnsNames::read(&service));
+        let names = ledger.is_leader().then(|| DnsNames::read(&ledger));
         let Some(Ok(names)) = names else { continue };
         let named = |(_, relay): (_, &RelayEntry)| Some((relay.clone(), names.of(relay)?));
-        let relays: Vec<_> = service.fleet.registry().serving().filter_map(named).collect();
+        let relays: Vec<_> = fleet.registry().serving().filter_map(named).collect();
         for (relay, name) in relays {
             if lookups.len() == LOOKUPS_AT_ONCE {
                 lookups.join_next().await;
             }
-            let service = service.clone();
+            let (ledger, edits) = (ledger.clone(), edits.clone());
             lookups.spawn(async move {
-                if let Err(refusal) = move_if_needed(&service, &relay, &name).await {
+                if let Err(refusal) = move_if_needed(&ledger, &edits, &relay, &name).await {
                     tracing::warn!(relay.name, refusal.reason, "it keeps its last address");
                 }
             });
@@ -90,7 +91,8 @@ pub async fn follow(service: Arc<Service>) {
 }
 
 async fn move_if_needed(
-    service: &Arc<Service>,
+    ledger: &Ledger,
+    edits: &Edits,
     relay: &RelayEntry,
     name: &str,
 ) -> Result<(), Refusal> {
@@ -103,15 +105,13 @@ async fn move_if_needed(
     if new.is_ipv6() != old.is_ipv6() || new.ip().is_loopback() != old.ip().is_loopback() {
         return Err(Refusal::conflict(format!("{name} is now {new}, another kind of address")));
     }
-    let known = Subject::look_up(service, "relay", &relay.name).await?;
+    let known = edits.look_up("relay", &relay.name).await?;
     // The relay may have enrolled again, with another address, during the look-up.
-    let given =
-        tables::get::<String>(&service.ledger, DNS_NAMES, &row_key(&relay.name, &relay.key))?;
+    let given = tables::get::<String>(ledger, DNS_NAMES, &row_key(&relay.name, &relay.key))?;
     let id = known.registry.relay_named(&relay.name).filter(|_| given.as_deref() == Some(name));
     let Some(edit) = id.map(|id| Edit::MoveRelay(id, new)) else { return Ok(()) };
-    let (by, subject) =
-        (service.config.name.clone(), format!("{} from {old} to {new}", relay.name));
-    known.submit(service, Pending { edit, by, action: "relay.move".into(), subject }).await
+    let (by, subject) = (edits.own_name.clone(), format!("{} from {old} to {new}", relay.name));
+    edits.submit(&known, Pending { edit, by, action: "relay.move".into(), subject }).await
 }
 
 async fn look_up(given: &str, current: Option<SocketAddr>) -> Result<SocketAddr, Refusal> {

@@ -9,31 +9,36 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tallyproof_registry::Edit;
 
-use super::edits::{self, Pending, Subject};
-use crate::{Refusal, Service};
+use super::edits::{Edits, Pending};
+use super::registry::Fleet;
+use crate::refusal::Refusal;
 
-/// Whether this querier has requested a new version. A restore restarts every querier, so once is
-/// enough, and a node that lies about its version can cause at most one.
-#[derive(Default)]
-pub struct Renewal(AtomicBool);
-
-/// The lowest number for a new version: the Unix time in seconds, which fits until 2106.
-pub fn least_version() -> u32 {
-    u32::try_from(jiff::Timestamp::now().as_second()).unwrap_or(0)
+pub struct Renewal {
+    fleet: Arc<Fleet>,
+    edits: Arc<Edits>,
+    /// Whether this querier has requested a new version. A restore restarts every querier, so once is
+    /// enough, and a node that lies about its version can cause at most one.
+    is_requested: AtomicBool,
 }
 
-/// Requests a new version if `have`, the version that a node reports, is newer than the ledger's.
-pub async fn renew_if_lost(service: &Arc<Service>, have: u32) -> Result<(), Refusal> {
-    if service.renewal.0.load(Ordering::Relaxed) || have <= edits::current(service).await.version {
-        return Ok(());
+impl Renewal {
+    pub fn new(fleet: Arc<Fleet>, edits: Arc<Edits>) -> Self {
+        Self { fleet, edits, is_requested: Default::default() }
     }
-    // This querier may just be lagging. The look-up syncs it with the leader.
-    let known = Subject::look_up(service, "registry", "version").await?;
-    if have > known.registry.version {
-        let (by, action) = (service.config.name.clone(), "registry.renew".into());
-        let subject = format!("a node holds version {have}, which the ledger lacks");
-        known.submit(service, Pending { edit: Edit::Renew, by, action, subject }).await?;
-        service.renewal.0.store(true, Ordering::Relaxed);
+
+    /// Requests a new version if `have`, the version that a node reports, is newer than the ledger's.
+    pub async fn renew_if_lost(&self, have: u32) -> Result<(), Refusal> {
+        if self.is_requested.load(Ordering::Relaxed) || have <= self.fleet.current().await.version {
+            return Ok(());
+        }
+        // This querier may just be lagging. The look-up syncs it with the leader.
+        let known = self.edits.look_up("registry", "version").await?;
+        if have > known.registry.version {
+            let (by, action) = (self.edits.own_name.clone(), "registry.renew".into());
+            let subject = format!("a node holds version {have}, which the ledger lacks");
+            self.edits.submit(&known, Pending { edit: Edit::Renew, by, action, subject }).await?;
+            self.is_requested.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     }
-    Ok(())
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tallyproof_api::enrolment::Member;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::Refusal;
+use crate::refusal::Refusal;
 
 /// An honest node needs one, and a spare for when its last connection has died unnoticed.
 const MAX_PER_NODE: usize = 2;

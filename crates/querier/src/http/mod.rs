@@ -1,7 +1,8 @@
 //! The HTTPS server, its routes and the console. It calls the other parts, and none calls it.
 
 pub mod connections;
-pub mod console;
+mod console;
 pub mod downloads;
 pub mod routes;
 pub mod server;
+pub mod state;

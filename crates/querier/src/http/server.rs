@@ -22,8 +22,8 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use super::connections::{Connection, Connections};
-use crate::REPLY_WITHIN;
 use crate::config::QuerierConfig;
+use crate::deadlines::REPLY_WITHIN;
 
 /// The limit on a request's line and headers together. A larger request gets a 431.
 const MAX_HEADER_BYTES: usize = 16 << 10;

@@ -10,7 +10,7 @@ use tallyproof_ledger::Ledger;
 use tallyproof_protocol::wire::IndicatorHint;
 use tallyproof_registry::{PublicKey, SecretKey};
 
-use crate::Refusal;
+use crate::refusal::Refusal;
 use crate::tables::{self, INDICATOR_DEFINITIONS, INDICATORS};
 
 /// The load that agents' fetches may put on all the queriers together after a change. Each fetch

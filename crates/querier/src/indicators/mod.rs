@@ -11,13 +11,17 @@ use std::time::Duration;
 
 use tallyproof_api::indicators::{Act, Published};
 use tallyproof_indicators::{Definition, MAX_INDICATORS, MAX_LIST_BYTES, scanner};
-use tallyproof_ledger::Change;
+use tallyproof_ledger::{Change, Ledger};
 use tokio::sync::{Semaphore, watch};
 
 pub use self::catalogue::Catalogue;
 pub use self::questions::{check, warning};
+use crate::blocking::run_blocking;
+use crate::deadlines::ledger_deadline;
+use crate::fleet::registry::Fleet;
+use crate::overlay::Overlay;
+use crate::refusal::Refusal;
 use crate::tables::{self, INDICATOR_DEFINITIONS, INDICATOR_VERSION, INDICATORS};
-use crate::{Refusal, Service, ledger_deadline, run_blocking};
 
 /// The time allowed for compiling rules. The scanner is killed 2 s later, which leaves time to save
 /// and to reply within 5 s.
@@ -30,20 +34,22 @@ const RACED: &str = "another indicator changed at the same moment: try again";
 pub type Indicators = watch::Sender<Arc<Catalogue>>;
 
 /// Keeps our copy, and what our sweeps tell agents, in step with the ledger.
-pub async fn follow(service: Arc<Service>) {
-    service.fleet.settled().await;
-    let mut revisions = service.ledger.watch(INDICATORS);
+pub async fn follow(
+    indicators: Indicators,
+    ledger: Ledger,
+    fleet: Arc<Fleet>,
+    overlay: Arc<Overlay>,
+) {
+    fleet.settled().await;
+    let mut revisions = ledger.watch(INDICATORS);
     loop {
         revisions.mark_unchanged();
-        let ledger = service.clone();
-        match run_blocking(move || Catalogue::read(&ledger.ledger)).await {
+        let shared = ledger.clone();
+        match run_blocking(move || Catalogue::read(&shared)).await {
             Ok(catalogue) => {
-                let hint = catalogue.hint(service.fleet.newest().registered);
-                service.indicators.send_replace(catalogue.into());
-                service
-                    .overlay
-                    .tell(move |querier, now, _| querier.set_indicators(now, hint))
-                    .await;
+                let hint = catalogue.hint(fleet.newest().registered);
+                indicators.send_replace(catalogue.into());
+                overlay.tell(move |querier, now, _| querier.set_indicators(now, hint)).await;
             }
             Err(refusal) => {
                 tracing::warn!(refusal.reason, "cannot read the indicators");
@@ -59,7 +65,7 @@ pub async fn follow(service: Arc<Service>) {
 
 /// Returns the indicator, and whether it is new. A repeat with the same definition changes nothing.
 pub async fn publish(
-    service: &Service,
+    ledger: &Ledger,
     by: &str,
     (name, description): (String, String),
     mut definition: Definition,
@@ -67,9 +73,9 @@ pub async fn publish(
     definition.hashes.iter_mut().for_each(|hash| hash.make_ascii_lowercase());
     definition.check().map_err(|error| Refusal::bad_request(error.to_string()))?;
     let rules = compile(&definition).await?;
-    let (change, published) = next_version(service, by).await?;
+    let (change, published) = next_version(ledger, by).await?;
     let (mut all, digest): (Vec<Published>, _) =
-        (tables::all(&service.ledger, INDICATORS)?, definition.digest());
+        (tables::all(ledger, INDICATORS)?, definition.digest());
     match all.iter().find(|it| it.name == name) {
         Some(same) if same.digest == digest && same.withdrawn.is_none() => {
             return Ok((same.clone(), false));
@@ -107,31 +113,31 @@ pub async fn publish(
     };
     let change = change.put(INDICATOR_DEFINITIONS, &row.name, tables::encode(&definition));
     let change = change.put(INDICATORS, &row.name, tables::encode(&row));
-    tables::commit(&service.ledger, change, RACED).await?;
+    tables::commit(ledger, change, RACED).await?;
     Ok((row, true))
 }
 
-pub async fn withdraw(service: &Service, by: &str, name: &str) -> Result<(), Refusal> {
-    let (change, act) = next_version(service, by).await?;
-    let mut row = named(service, name)?;
+pub async fn withdraw(ledger: &Ledger, by: &str, name: &str) -> Result<(), Refusal> {
+    let (change, act) = next_version(ledger, by).await?;
+    let mut row = named(ledger, name)?;
     if row.withdrawn.replace(act).is_some() {
         return Ok(());
     }
     let change = tables::also_audited(change, by, "indicator.withdraw", name);
-    tables::commit(&service.ledger, change.put(INDICATORS, name, tables::encode(&row)), RACED).await
+    tables::commit(ledger, change.put(INDICATORS, name, tables::encode(&row)), RACED).await
 }
 
 /// Reads the local copy, so the caller should sync the ledger first.
-pub fn named(service: &Service, name: &str) -> Result<Published, Refusal> {
-    tables::get(&service.ledger, INDICATORS, name)?
+pub fn named(ledger: &Ledger, name: &str) -> Result<Published, Refusal> {
+    tables::get(ledger, INDICATORS, name)?
         .ok_or_else(|| Refusal::not_found(format!("no indicator is named {name}")))
 }
 
 /// Starts a change that conflicts with any concurrent change to the indicators. Versions follow the
 /// clock, so that a version made after a restore is still newer than any that agents hold.
-async fn next_version(service: &Service, by: &str) -> Result<(Change, Act), Refusal> {
-    service.ledger.sync(ledger_deadline()).await?;
-    let (row, at) = (service.ledger.get(INDICATOR_VERSION, VERSION_KEY)?, tables::now());
+async fn next_version(ledger: &Ledger, by: &str) -> Result<(Change, Act), Refusal> {
+    ledger.sync(ledger_deadline()).await?;
+    let (row, at) = (ledger.get(INDICATOR_VERSION, VERSION_KEY)?, tables::now());
     let last: u32 = row.as_ref().map(tables::decode).transpose()?.unwrap_or(0);
     let version = (last + 1).max(at.as_second().try_into().unwrap_or(0));
     let change = Change::new()

@@ -7,11 +7,12 @@
 use std::time::{Duration, Instant};
 
 use tallyproof_api::indicators::Published;
+use tallyproof_ledger::Ledger;
 use tallyproof_question::{Question, nearest};
 use tallyproof_sketch::Answer;
 
+use crate::refusal::Refusal;
 use crate::tables::{self, INDICATORS};
-use crate::{Refusal, Service};
 
 pub const VERDICTS: &str = "indicators";
 /// How long a question waits to hear whether an indicator has only just been published.
@@ -19,20 +20,20 @@ const SYNC_WAIT: Duration = Duration::from_millis(300);
 
 /// Refuses a question that searches `indicators`, or names an unknown or withdrawn indicator.
 /// Nothing is refused until the first indicator is published.
-pub async fn check(service: &Service, question: &Question) -> Result<(), Refusal> {
+pub async fn check(ledger: &Ledger, question: &Question) -> Result<(), Refusal> {
     if !question.names().iter().any(|name| name == VERDICTS) {
         return Ok(());
     }
     let names = question.keys_of(VERDICTS);
     let in_force = |name| {
-        let row = tables::get::<Published>(&service.ledger, INDICATORS, name);
+        let row = tables::get::<Published>(ledger, INDICATORS, name);
         row.is_ok_and(|row| row.is_some_and(|it| it.withdrawn.is_none()))
     };
     if names.as_ref().is_some_and(|names| names.iter().copied().all(in_force)) {
         return Ok(());
     }
-    let is_current = service.ledger.sync(Instant::now() + SYNC_WAIT).await.is_ok();
-    let all: Vec<Published> = tables::all(&service.ledger, INDICATORS)?;
+    let is_current = ledger.sync(Instant::now() + SYNC_WAIT).await.is_ok();
+    let all: Vec<Published> = tables::all(ledger, INDICATORS)?;
     let names = names.or_else(|| all.is_empty().then(Vec::new)).ok_or_else(|| {
         Refusal::bad_request(
             "name each indicator, as in `indicators[\"NAME\"]`: with `in`, `has` or a loop, a host \

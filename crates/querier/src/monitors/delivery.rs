@@ -10,12 +10,16 @@ use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
 use tallyproof_api::monitor::{Delivery, DeliveryState, Event};
-use tallyproof_ledger::{Change, Revision, Scan};
+use tallyproof_ledger::{Change, Ledger, Revision, Scan};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::{DEFINITIONS, EVENTS, OUTBOX, read, rows_of, webhook};
-use crate::{Refusal, Service, ledger_deadline, tables};
+use super::stored::{DEFINITIONS, EVENTS, OUTBOX, read, rows_of};
+use super::webhook::{self, Webhooks};
+use crate::deadlines::ledger_deadline;
+use crate::fleet::registry::Fleet;
+use crate::refusal::Refusal;
+use crate::tables;
 
 /// The wait after a failed call starts at `FIRST_RETRY`, and doubles up to `SLOWEST_RETRY`.
 const FIRST_RETRY: Duration = Duration::from_secs(1);
@@ -29,17 +33,17 @@ enum Attempt {
     Failed(Revision),
 }
 
-pub async fn run(service: Arc<Service>) {
-    service.fleet.settled().await;
-    let mut outbox = service.ledger.watch(OUTBOX);
+pub async fn run(ledger: Ledger, fleet: Arc<Fleet>, webhooks: Arc<Webhooks>) {
+    fleet.settled().await;
+    let mut outbox = ledger.watch(OUTBOX);
     let mut tasks: HashMap<String, JoinHandle<()>> = HashMap::new();
     loop {
         outbox.mark_unchanged();
         tasks.retain(|_, task| !task.is_finished());
-        if service.ledger.is_leader() {
-            for row in service.ledger.scan(OUTBOX, Scan::default()).unwrap_or_default() {
+        if ledger.is_leader() {
+            for row in ledger.scan(OUTBOX, Scan::default()).unwrap_or_default() {
                 let name = row.key.split('/').next().unwrap_or_default();
-                let start = || tokio::spawn(drain(service.clone(), name.into()));
+                let start = || tokio::spawn(drain(ledger.clone(), webhooks.clone(), name.into()));
                 tasks.entry(name.into()).or_insert_with(start);
             }
         }
@@ -47,15 +51,15 @@ pub async fn run(service: Arc<Service>) {
     }
 }
 
-async fn drain(service: Arc<Service>, name: String) {
+async fn drain(ledger: Ledger, webhooks: Arc<Webhooks>, name: String) {
     let mut wait = FIRST_RETRY;
-    while service.ledger.is_leader() {
-        match attempt(&service, &name).await {
+    while ledger.is_leader() {
+        match attempt(&ledger, &webhooks, &name).await {
             Ok(Attempt::NothingToSend) => return,
             Ok(Attempt::Settled) => wait = FIRST_RETRY,
             Ok(Attempt::Failed(revision)) => {
                 let jittered = wait.mul_f64(rand::random_range(0.8..1.2));
-                wait = match timeout(jittered, edited(&service, &name, revision)).await {
+                wait = match timeout(jittered, edited(&ledger, &name, revision)).await {
                     Ok(()) => FIRST_RETRY,
                     Err(_) => SLOWEST_RETRY.min(wait * 2),
                 };
@@ -69,8 +73,7 @@ async fn drain(service: Arc<Service>, name: String) {
 }
 
 /// Makes one call about the monitor's oldest pending event, and records how it went.
-async fn attempt(service: &Service, name: &str) -> Result<Attempt, Refusal> {
-    let ledger = &service.ledger;
+async fn attempt(ledger: &Ledger, webhooks: &Webhooks, name: &str) -> Result<Attempt, Refusal> {
     // Sync first, so that a leader that was paused does not send an event that its successor has
     // already delivered.
     ledger.sync(ledger_deadline()).await?;
@@ -83,7 +86,7 @@ async fn attempt(service: &Service, name: &str) -> Result<Attempt, Refusal> {
     let mut event: Event = tables::decode(&row)?;
     let webhook = monitor.definition.webhook.as_ref();
     let error = match webhook {
-        Some(to) => webhook::call(service, to, &event.id, &event.payload, webhook::TIMEOUT).await,
+        Some(to) => webhooks.call(to, &event.id, &event.payload, webhook::TIMEOUT).await,
         None => Err("the webhook was removed".into()),
     }
     .err();
@@ -112,8 +115,8 @@ async fn attempt(service: &Service, name: &str) -> Result<Attempt, Refusal> {
 }
 
 /// Resolves once the monitor is no longer at `revision`, so that a corrected URL is tried at once.
-async fn edited(service: &Service, name: &str, revision: Revision) {
-    let mut definitions = service.ledger.watch(DEFINITIONS);
-    let current = || service.ledger.get(DEFINITIONS, name).ok().flatten().map(|row| row.revision);
+async fn edited(ledger: &Ledger, name: &str, revision: Revision) {
+    let mut definitions = ledger.watch(DEFINITIONS);
+    let current = || ledger.get(DEFINITIONS, name).ok().flatten().map(|row| row.revision);
     while current() == Some(revision) && definitions.changed().await.is_ok() {}
 }

@@ -5,8 +5,8 @@
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{AgentSet, Evidence, Verdict};
 
-use crate::Refusal;
 use crate::fleet::registry::Fleet;
+use crate::refusal::Refusal;
 
 /// The most unconfirmed matches that a monitor names.
 const MAX_NAMED: usize = 100;

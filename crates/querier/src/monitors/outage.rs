@@ -8,11 +8,14 @@ use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
 use tallyproof_api::monitor::{Check, EventType, Health};
+use tallyproof_ledger::Ledger;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use super::{Stored, read, read_all, state, webhook};
-use crate::Service;
+use super::state;
+use super::stored::{Stored, read, read_all};
+use super::webhook::{self, Webhooks};
+use crate::fleet::registry::Fleet;
 
 /// An outage is reported after this long without a majority, which is far longer than an election
 /// or a restart takes.
@@ -21,9 +24,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const RETRY_EVERY: Duration = Duration::from_secs(30);
 const RESUMED_TRIES: usize = 10;
 
-pub async fn run(service: Arc<Service>) {
+pub async fn run(ledger: Ledger, fleet: Arc<Fleet>, webhooks: Arc<Webhooks>, own_name: String) {
     // Wait to catch up, since a stale disk may hold monitors that were deleted long ago.
-    service.fleet.settled().await;
+    fleet.settled().await;
     let mut in_touch_at = Instant::now();
     let mut tasks: HashMap<String, JoinHandle<()>> = HashMap::new();
     let mut looked_at = Instant::now();
@@ -33,45 +36,53 @@ pub async fn run(service: Arc<Service>) {
         // reconnect.
         let was_paused =
             std::mem::replace(&mut looked_at, Instant::now()).elapsed() > 5 * LOOK_EVERY;
-        if service.ledger.status().ready || was_paused {
+        if ledger.status().ready || was_paused {
             in_touch_at = Instant::now();
         }
         if in_touch_at.elapsed() < OUT_OF_TOUCH {
             continue;
         }
         tasks.retain(|_, task| !task.is_finished());
-        for monitor in read_all(&service.ledger).unwrap_or_default() {
+        for monitor in read_all(&ledger).unwrap_or_default() {
             let Stored { definition, state, .. } = &monitor;
             if definition.webhook.is_some()
                 && state.is_due(definition.every_s, definition.above, Timestamp::now())
             {
                 let name = definition.name.clone();
-                tasks.entry(name).or_insert_with(|| tokio::spawn(report(service.clone(), monitor)));
+                tasks.entry(name).or_insert_with(|| {
+                    tokio::spawn(report(
+                        ledger.clone(),
+                        webhooks.clone(),
+                        own_name.clone(),
+                        monitor,
+                    ))
+                });
             }
         }
     }
 }
 
 /// Tells the webhook that the monitor has stopped, and later that it has resumed.
-async fn report(service: Arc<Service>, monitor: Stored) {
+async fn report(ledger: Ledger, webhooks: Arc<Webhooks>, own_name: String, monitor: Stored) {
     let reason = format!(
         "{} is in touch with too few other queriers, so checks have stopped unless those are \
          carrying on without it",
-        service.config.name
+        own_name
     );
     let stopped = state::refused(Timestamp::now(), reason);
     let outage = format!("msg_{}_{}", monitor.definition.id, monitor.state.checks);
-    while !tell(&service, &monitor, format!("{outage}_stopped"), EventType::Stopped, &stopped).await
+    while !tell(&webhooks, &monitor, format!("{outage}_stopped"), EventType::Stopped, &stopped)
+        .await
     {
         sleep(RETRY_EVERY).await;
-        if service.ledger.status().ready {
+        if ledger.status().ready {
             return;
         }
     }
     let mut tries = 0;
     while tries < RESUMED_TRIES {
         sleep(LOOK_EVERY).await;
-        let now = match read(&service.ledger, &monitor.definition.name) {
+        let now = match read(&ledger, &monitor.definition.name) {
             Ok(Some(now)) if now.state.checks == monitor.state.checks => continue,
             // If the monitor is not verified, its ordinary events will report when it is again.
             Ok(Some(now)) if now.state.health == Health::Verified => now,
@@ -83,7 +94,7 @@ async fn report(service: Arc<Service>, monitor: Stored) {
         else {
             continue;
         };
-        if tell(&service, &now, format!("{outage}_resumed"), EventType::Resumed, check).await {
+        if tell(&webhooks, &now, format!("{outage}_resumed"), EventType::Resumed, check).await {
             return;
         }
         tries += 1;
@@ -93,13 +104,13 @@ async fn report(service: Arc<Service>, monitor: Stored) {
 
 /// Calls the webhook once. Returns false if the call should be retried.
 async fn tell(
-    service: &Service,
+    webhooks: &Webhooks,
     monitor: &Stored,
     id: String,
     kind: EventType,
     check: &Check,
 ) -> bool {
     let Some(to) = &monitor.definition.webhook else { return true };
-    let payload = webhook::payload(service, &monitor.definition, kind, Some(check), &[]);
-    webhook::call(service, to, &id, &payload, webhook::TIMEOUT).await.is_ok()
+    let payload = webhooks.payload(&monitor.definition, kind, Some(check), &[]);
+    webhooks.call(to, &id, &payload, webhook::TIMEOUT).await.is_ok()
 }

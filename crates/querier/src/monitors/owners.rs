@@ -4,9 +4,11 @@ use tallyproof_api::monitor::NewMonitor;
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger};
 
-use super::{DEFINITIONS, Definition};
-use crate::access::{sign_on, tokens};
-use crate::{Refusal, Service, tables};
+use super::stored::{DEFINITIONS, Definition};
+use crate::access::sign_on;
+use crate::access::tokens::TokenStore;
+use crate::refusal::Refusal;
+use crate::tables;
 
 /// One row, which every new monitor expects and replaces, so that racing requests cannot each take
 /// the last place.
@@ -18,7 +20,7 @@ const KEPT_FOR_ADMINS: usize = 50;
 const MAX_PER_ANALYST: usize = 20;
 
 /// Checks the settings that need an admin.
-pub fn check_settings(service: &Service, by: &Token, new: &NewMonitor) -> Result<(), Refusal> {
+pub fn check_settings(tokens: &TokenStore, by: &Token, new: &NewMonitor) -> Result<(), Refusal> {
     let is_admin = by.role == Role::Admin;
     if new.webhook.is_some() && !is_admin {
         return Err(Refusal::forbidden(
@@ -29,7 +31,7 @@ pub fn check_settings(service: &Service, by: &Token, new: &NewMonitor) -> Result
     if !is_admin {
         return Err(Refusal::forbidden("only an admin can give a monitor to another owner"));
     }
-    if sign_on::sessions::is_person(owner) || tokens::exists(service, owner)? {
+    if sign_on::sessions::is_person(owner) || tokens.exists(owner)? {
         return Ok(());
     }
     Err(Refusal::bad_request("`owner` must be a token's name, or `person:` and a person's"))

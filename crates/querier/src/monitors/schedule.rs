@@ -6,18 +6,24 @@ use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
 use tallyproof_api::monitor::{Delivery, Event};
-use tallyproof_ledger::{Change, Changed, Revision};
+use tallyproof_ledger::{Change, Changed, Ledger, Revision};
 use tallyproof_sketch::{AgentSet, Answer, Verdicts};
 use tokio::task::JoinSet;
 
 use super::matches::Matches;
-use super::{
+use super::state;
+use super::stored::{
     CHECKS, DEFINITIONS, EVENTS, KEPT_CHECKS, KEPT_EVENTS, MATCHES, OUTBOX, STATES, Stored,
-    numbered, read_all, state, webhook,
+    numbered, read_all,
 };
-use crate::asking::pipeline;
+use super::webhook::{self, Webhooks};
+use crate::asking::pipeline::{self, Pipeline};
 use crate::asking::sweeper::Counted;
-use crate::{REPLY_WITHIN, Refusal, Service, ledger_deadline, run_blocking, tables};
+use crate::blocking::run_blocking;
+use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
+use crate::fleet::registry::Fleet;
+use crate::refusal::Refusal;
+use crate::tables;
 
 /// Three quarters of what a sweep carries, so that analysts' questions can still join it.
 const MAX_TOGETHER: usize = Verdicts::MAX_QUERIES * 3 / 4;
@@ -26,35 +32,129 @@ const MAX_BYTES_TOGETHER: usize = 600;
 /// Under this one name, all monitors together get one analyst's share of the fleet.
 const ASKER: &str = "monitor:";
 
+pub struct Schedule {
+    ledger: Ledger,
+    fleet: Arc<Fleet>,
+    pipeline: Arc<Pipeline>,
+    webhooks: Arc<Webhooks>,
+}
+
 #[derive(Default)]
 struct Owner {
     last_checked: Option<Revision>,
     turns: usize,
 }
 
-pub async fn run(service: Arc<Service>) {
-    service.fleet.settled().await;
-    let mut definitions = service.ledger.watch(DEFINITIONS);
-    loop {
-        definitions.mark_unchanged();
-        let (began, now) = (Instant::now(), Timestamp::now());
-        let due = match service.ledger.is_leader() {
-            true => read_all(&service.ledger).map(|all| next_group(all, now)).unwrap_or_default(),
-            false => Vec::new(),
+impl Schedule {
+    pub fn new(
+        ledger: Ledger,
+        fleet: Arc<Fleet>,
+        pipeline: Arc<Pipeline>,
+        webhooks: Arc<Webhooks>,
+    ) -> Self {
+        Self { ledger, fleet, pipeline, webhooks }
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        self.fleet.settled().await;
+        let mut definitions = self.ledger.watch(DEFINITIONS);
+        loop {
+            definitions.mark_unchanged();
+            let (began, now) = (Instant::now(), Timestamp::now());
+            let due = match self.ledger.is_leader() {
+                true => read_all(&self.ledger).map(|all| next_group(all, now)).unwrap_or_default(),
+                false => Vec::new(),
+            };
+            if due.is_empty() {
+                let next_second = Duration::from_millis(1001 - now.subsec_millisecond() as u64);
+                tokio::time::timeout(next_second, definitions.changed()).await.ok();
+                continue;
+            }
+            let checks = due.into_iter().map(|monitor| self.clone().check(monitor, now));
+            for refusal in
+                JoinSet::from_iter(checks).join_all().await.into_iter().flat_map(Result::err)
+            {
+                tracing::warn!(refusal.reason, "a monitor's check was not recorded");
+            }
+            // Rest for as long as the checks took, so that monitors use the fleet at most half of the
+            // time.
+            tokio::time::sleep(began.elapsed().max(Duration::from_millis(50))).await;
+        }
+    }
+
+    async fn check(self: Arc<Self>, monitor: Stored, at: Timestamp) -> Result<(), Refusal> {
+        let (definition, name) = (&monitor.definition, &monitor.definition.name);
+        let (mut change, mut state) = (monitor.expected_by(Change::new()), monitor.state.clone());
+        let before: AgentSet = tables::get(&self.ledger, MATCHES, name)?.unwrap_or_default();
+        let (mut check, counted) = match self.ask(&definition.expression, before.clone()).await {
+            Ok((counted, matches)) => {
+                if matches.all != before {
+                    change = change.put(MATCHES, name, tables::encode(&matches.all));
+                }
+                state.unconfirmed_hosts = matches.unconfirmed_hosts;
+                state.warnings = counted.answer.warnings.clone();
+                (state::answered(at, &counted.answer, matches.unconfirmed), Some(counted))
+            }
+            Err(refusal) => (state::refused(at, refusal.reason), None),
         };
-        if due.is_empty() {
-            let next_second = Duration::from_millis(1001 - now.subsec_millisecond() as u64);
-            tokio::time::timeout(next_second, definitions.changed()).await.ok();
-            continue;
+        let events = state.update(check.clone(), definition.above);
+
+        let mut hosts = Vec::new();
+        if let Some(counted) = counted.filter(|_| !events.is_empty()) {
+            hosts = counted.answer.hosts.clone();
+            check.answer_id = self.save(&monitor, counted).await;
         }
-        let checks = due.into_iter().map(|monitor| check(service.clone(), monitor, now));
-        for refusal in JoinSet::from_iter(checks).join_all().await.into_iter().flat_map(Result::err)
-        {
-            tracing::warn!(refusal.reason, "a monitor's check was not recorded");
+
+        change = change.put(CHECKS, &numbered(name, state.checks), tables::encode(&check));
+        if let Some(oldest) = state.checks.checked_sub(KEPT_CHECKS) {
+            change = change.delete(CHECKS, &numbered(name, oldest));
         }
-        // Rest for as long as the checks took, so that monitors use the fleet at most half of the
-        // time.
-        tokio::time::sleep(began.elapsed().max(Duration::from_millis(50))).await;
+        for &kind in &events {
+            // The ID is random and not the event's number, which would be reused after a restore.
+            let id = webhook::new_id();
+            let payload = self.webhooks.payload(definition, kind, Some(&check), &hosts);
+            let delivery = definition.webhook.as_ref().map(|_| Delivery::default());
+            let key = numbered(name, state.events);
+            if delivery.is_some() {
+                change = change.put(OUTBOX, &key, Vec::new());
+            }
+            change = change.put(EVENTS, &key, tables::encode(&Event { id, payload, delivery }));
+            if let Some(oldest) = state.events.checked_sub(KEPT_EVENTS).map(|it| numbered(name, it))
+            {
+                change = change.delete(EVENTS, &oldest).delete(OUTBOX, &oldest);
+            }
+            state.events += 1;
+        }
+        (state.last_check, state.checked_revision) = (Some(check), monitor.revision);
+        state.checks += 1;
+        change = change.put(STATES, name, tables::encode(&state));
+
+        // After a conflict the monitor is due again, unless another leader has just checked it.
+        if self.ledger.change(change, ledger_deadline()).await? != Changed::Conflict {
+            events
+                .iter()
+                .for_each(|event| tracing::info!(monitor = name, ?event, "a monitor changed"));
+        }
+        Ok(())
+    }
+
+    async fn ask(&self, expression: &str, before: AgentSet) -> Result<(Counted, Matches), Refusal> {
+        let counted = self.pipeline.collect(&request(ASKER.into(), expression)).await?;
+        let fleet = self.fleet.clone();
+        run_blocking(move || {
+            let matches = Matches::after(&before, &counted.evidence, &fleet)?;
+            Ok((counted, matches))
+        })
+        .await
+    }
+
+    /// Returns the answer's ID if it was saved. An alarm goes out even if it was not.
+    async fn save(&self, monitor: &Stored, counted: Counted) -> Option<String> {
+        let asker = format!("{ASKER}{}", monitor.definition.name);
+        let request = request(asker, &monitor.definition.expression);
+        let json = self.pipeline.save(&request, counted).await.ok()?;
+        let answer: Answer = serde_json::from_slice(&json).ok()?;
+        answer.saved.then(|| answer.id.to_string())
     }
 }
 
@@ -88,82 +188,6 @@ fn next_group(mut monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
     monitors
 }
 
-async fn check(service: Arc<Service>, monitor: Stored, at: Timestamp) -> Result<(), Refusal> {
-    let (definition, name) = (&monitor.definition, &monitor.definition.name);
-    let (mut change, mut state) = (monitor.expected_by(Change::new()), monitor.state.clone());
-    let before: AgentSet = tables::get(&service.ledger, MATCHES, name)?.unwrap_or_default();
-    let (mut check, counted) = match ask(&service, &definition.expression, before.clone()).await {
-        Ok((counted, matches)) => {
-            if matches.all != before {
-                change = change.put(MATCHES, name, tables::encode(&matches.all));
-            }
-            state.unconfirmed_hosts = matches.unconfirmed_hosts;
-            state.warnings = counted.answer.warnings.clone();
-            (state::answered(at, &counted.answer, matches.unconfirmed), Some(counted))
-        }
-        Err(refusal) => (state::refused(at, refusal.reason), None),
-    };
-    let events = state.update(check.clone(), definition.above);
-
-    let mut hosts = Vec::new();
-    if let Some(counted) = counted.filter(|_| !events.is_empty()) {
-        hosts = counted.answer.hosts.clone();
-        check.answer_id = save(&service, &monitor, counted).await;
-    }
-
-    change = change.put(CHECKS, &numbered(name, state.checks), tables::encode(&check));
-    if let Some(oldest) = state.checks.checked_sub(KEPT_CHECKS) {
-        change = change.delete(CHECKS, &numbered(name, oldest));
-    }
-    for &kind in &events {
-        // The ID is random and not the event's number, which would be reused after a restore.
-        let id = webhook::new_id();
-        let payload = webhook::payload(&service, definition, kind, Some(&check), &hosts);
-        let delivery = definition.webhook.as_ref().map(|_| Delivery::default());
-        let key = numbered(name, state.events);
-        if delivery.is_some() {
-            change = change.put(OUTBOX, &key, Vec::new());
-        }
-        change = change.put(EVENTS, &key, tables::encode(&Event { id, payload, delivery }));
-        if let Some(oldest) = state.events.checked_sub(KEPT_EVENTS).map(|it| numbered(name, it)) {
-            change = change.delete(EVENTS, &oldest).delete(OUTBOX, &oldest);
-        }
-        state.events += 1;
-    }
-    (state.last_check, state.checked_revision) = (Some(check), monitor.revision);
-    state.checks += 1;
-    change = change.put(STATES, name, tables::encode(&state));
-
-    // After a conflict the monitor is due again, unless another leader has just checked it.
-    if service.ledger.change(change, ledger_deadline()).await? != Changed::Conflict {
-        events.iter().for_each(|event| tracing::info!(monitor = name, ?event, "a monitor changed"));
-    }
-    Ok(())
-}
-
-async fn ask(
-    service: &Arc<Service>,
-    expression: &str,
-    before: AgentSet,
-) -> Result<(Counted, Matches), Refusal> {
-    let counted = pipeline::collect(service, &request(ASKER.into(), expression)).await?;
-    let service = service.clone();
-    run_blocking(move || {
-        let matches = Matches::after(&before, &counted.evidence, &service.fleet)?;
-        Ok((counted, matches))
-    })
-    .await
-}
-
-/// Returns the answer's ID if it was saved. An alarm goes out even if it was not.
-async fn save(service: &Service, monitor: &Stored, counted: Counted) -> Option<String> {
-    let asker = format!("{ASKER}{}", monitor.definition.name);
-    let request = request(asker, &monitor.definition.expression);
-    let json = pipeline::save(service, &request, counted).await.ok()?;
-    let answer: Answer = serde_json::from_slice(&json).ok()?;
-    answer.saved.then(|| answer.id.to_string())
-}
-
 fn request(asker: String, expression: &str) -> pipeline::Request {
     let received = Instant::now();
     pipeline::Request {
@@ -181,7 +205,7 @@ fn request(asker: String, expression: &str) -> pipeline::Request {
 mod tests {
     use serde_json::json;
 
-    use super::super::Definition;
+    use super::super::stored::Definition;
     use super::*;
     use tallyproof_api::token::{Role, Token};
 

@@ -1,130 +1,122 @@
 //! One call to a webhook, signed as <https://www.standardwebhooks.com> describes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use jiff::Timestamp;
 use standardwebhooks::{HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHOOK_TIMESTAMP};
 use tallyproof_api::monitor::{Check, EventData, EventType, Format, Payload};
-use ureq::http::{Request, Uri};
-use url::Url;
+use tallyproof_ledger::Ledger;
+use ureq::http::Request;
 
-use super::{Definition, Webhook, find};
-use crate::{Refusal, Service, run_blocking, tables};
+use super::destination::Webhook;
+use super::stored::{Definition, find};
+use crate::blocking::run_blocking;
+use crate::metrics::Metrics;
+use crate::outbound::Outbound;
+use crate::refusal::Refusal;
+use crate::tables;
 
 /// The shortest timeout that the standard advises.
 pub const TIMEOUT: Duration = Duration::from_secs(15);
 /// An admin is waiting for the outcome, which is due within 5 s.
 const TEST_TIMEOUT: Duration = Duration::from_secs(4);
 
-const SECRET_PREFIX: &str = "whsec_";
-const MAX_URL_BYTES: usize = 2048;
 const HOSTS_SENT: usize = 10;
 
-/// Calls a monitor's webhook once, now.
-pub async fn test(service: &Service, by: &str, name: &str) -> Result<(), Refusal> {
-    let monitor = find(service, name).await?;
-    let Some(webhook) = &monitor.definition.webhook else {
-        return Err(Refusal::conflict(format!("{name} has no webhook")));
-    };
-    let check = monitor.state.last_check.as_ref();
-    let payload = payload(service, &monitor.definition, EventType::Test, check, &[]);
-    tracing::info!(monitor = name, by, "testing a webhook");
-    let outcome = call(service, webhook, &new_id(), &payload, TEST_TIMEOUT).await;
-    outcome.map_err(|error| Refusal::new(StatusCode::FAILED_DEPENDENCY, error))
+pub struct Webhooks {
+    outbound: Outbound,
+    metrics: Arc<Metrics>,
+    console_url: String,
 }
 
-/// Any reader may see the error, so it holds neither the URL nor anything that the receiver sent.
-pub(super) async fn call(
-    service: &Service,
-    webhook: &Webhook,
-    id: &str,
-    payload: &Payload,
-    timeout: Duration,
-) -> Result<(), String> {
-    let outcome = match signed(webhook, id, payload) {
-        Ok(request) => {
-            let outbound = service.outbound.clone();
-            run_blocking(move || outbound.send(request, timeout).map(|reply| reply.status())).await
-        }
-        Err(error) => Err(format!("cannot be called ({error})")),
-    };
-    let outcome = outcome.and_then(|status| match status.is_success() {
-        true => Ok(()),
-        false => Err(format!("replied with HTTP status {}", status.as_u16())),
-    });
-    service.metrics.called_webhook(outcome.is_ok());
-    outcome.map_err(|problem| format!("the webhook {problem}"))
-}
-
-pub(super) fn payload(
-    service: &Service,
-    monitor: &Definition,
-    kind: EventType,
-    check: Option<&Check>,
-    hosts: &[String],
-) -> Payload {
-    let Definition { name, above, .. } = monitor;
-    let count = check.and_then(|check| check.count);
-    let matching = match count.unwrap_or(0) {
-        1 => "1 host matches".into(),
-        count => format!("{count} hosts match"),
-    };
-    let reason = check.and_then(|check| check.reason.as_deref()).unwrap_or_default();
-    let text = match kind {
-        EventType::Firing => format!("{name} is firing: {matching}, which is above {above}"),
-        EventType::Spread => {
-            let unconfirmed = check.map(|check| check.unconfirmed).filter(|&hosts| hosts > 0);
-            let more = unconfirmed.map(|it| format!(" and {it} more did when they last answered"));
-            let more = more.unwrap_or_default();
-            format!("{name} is spreading: {matching}{more}, at least twice as many as before")
-        }
-        EventType::Recovered => format!("{name} has recovered: {matching}"),
-        EventType::Suspect => format!("{name} gets suspect answers, which may be low: {reason}"),
-        EventType::Stopped => format!("{name} gets no answers: {reason}"),
-        EventType::Resumed => format!("{name} gets verified answers again: {matching}"),
-        EventType::Test => format!("{name} can reach this webhook. This is only a test"),
-    };
-    let data = EventData {
-        monitor: name.clone(),
-        expression: monitor.expression.clone(),
-        above: *above,
-        count,
-        status: check.map(|check| check.status),
-        answer_id: check.and_then(|check| check.answer_id.clone()),
-        hosts: hosts.iter().take(HOSTS_SENT).cloned().collect(),
-        text,
-        url: format!("{}/#/monitors?name={name}", service.config.console_url()),
-    };
-    Payload { kind, timestamp: tables::now(), data }
-}
-
-/// Returns the scheme, host and port, which are no secret.
-pub fn check_url(text: &str) -> Result<String, Refusal> {
-    let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    let is_usable = text.len() <= MAX_URL_BYTES
-        && text.parse::<Uri>().is_ok_and(|uri| uri.scheme().is_some() && uri.host().is_some());
-    url.filter(|_| is_usable).map(|url| url.origin().ascii_serialization()).ok_or_else(|| {
-        Refusal::bad_request(format!(
-            "`webhook` must be a URL that starts with https:// or http://, of at most \
-             {MAX_URL_BYTES} bytes"
-        ))
-    })
-}
-
-pub fn check_secret(secret: &str) -> Result<(), Refusal> {
-    match secret.strip_prefix(SECRET_PREFIX).map(|encoded| STANDARD.decode(encoded)) {
-        Some(Ok(key)) if (24..=64).contains(&key.len()) => Ok(()),
-        _ => Err(Refusal::bad_request(format!(
-            "`secret` must be {SECRET_PREFIX} and then 24 to 64 random bytes in base64"
-        ))),
+impl Webhooks {
+    pub fn new(outbound: Outbound, metrics: Arc<Metrics>, console_url: String) -> Self {
+        Self { outbound, metrics, console_url }
     }
-}
 
-pub fn new_secret() -> String {
-    format!("{SECRET_PREFIX}{}", STANDARD.encode(rand::random::<[u8; 32]>()))
+    /// Calls a monitor's webhook once, now.
+    pub async fn test(&self, ledger: &Ledger, by: &str, name: &str) -> Result<(), Refusal> {
+        let monitor = find(ledger, name).await?;
+        let Some(webhook) = &monitor.definition.webhook else {
+            return Err(Refusal::conflict(format!("{name} has no webhook")));
+        };
+        let check = monitor.state.last_check.as_ref();
+        let payload = self.payload(&monitor.definition, EventType::Test, check, &[]);
+        tracing::info!(monitor = name, by, "testing a webhook");
+        let outcome = self.call(webhook, &new_id(), &payload, TEST_TIMEOUT).await;
+        outcome.map_err(|error| Refusal::new(StatusCode::FAILED_DEPENDENCY, error))
+    }
+
+    /// Any reader may see the error, so it holds neither the URL nor anything that the receiver sent.
+    pub(super) async fn call(
+        &self,
+        webhook: &Webhook,
+        id: &str,
+        payload: &Payload,
+        timeout: Duration,
+    ) -> Result<(), String> {
+        let outcome = match signed(webhook, id, payload) {
+            Ok(request) => {
+                let outbound = self.outbound.clone();
+                run_blocking(move || outbound.send(request, timeout).map(|reply| reply.status()))
+                    .await
+            }
+            Err(error) => Err(format!("cannot be called ({error})")),
+        };
+        let outcome = outcome.and_then(|status| match status.is_success() {
+            true => Ok(()),
+            false => Err(format!("replied with HTTP status {}", status.as_u16())),
+        });
+        self.metrics.called_webhook(outcome.is_ok());
+        outcome.map_err(|problem| format!("the webhook {problem}"))
+    }
+
+    pub(super) fn payload(
+        &self,
+        monitor: &Definition,
+        kind: EventType,
+        check: Option<&Check>,
+        hosts: &[String],
+    ) -> Payload {
+        let Definition { name, above, .. } = monitor;
+        let count = check.and_then(|check| check.count);
+        let matching = match count.unwrap_or(0) {
+            1 => "1 host matches".into(),
+            count => format!("{count} hosts match"),
+        };
+        let reason = check.and_then(|check| check.reason.as_deref()).unwrap_or_default();
+        let text = match kind {
+            EventType::Firing => format!("{name} is firing: {matching}, which is above {above}"),
+            EventType::Spread => {
+                let unconfirmed = check.map(|check| check.unconfirmed).filter(|&hosts| hosts > 0);
+                let more =
+                    unconfirmed.map(|it| format!(" and {it} more did when they last answered"));
+                let more = more.unwrap_or_default();
+                format!("{name} is spreading: {matching}{more}, at least twice as many as before")
+            }
+            EventType::Recovered => format!("{name} has recovered: {matching}"),
+            EventType::Suspect => {
+                format!("{name} gets suspect answers, which may be low: {reason}")
+            }
+            EventType::Stopped => format!("{name} gets no answers: {reason}"),
+            EventType::Resumed => format!("{name} gets verified answers again: {matching}"),
+            EventType::Test => format!("{name} can reach this webhook. This is only a test"),
+        };
+        let data = EventData {
+            monitor: name.clone(),
+            expression: monitor.expression.clone(),
+            above: *above,
+            count,
+            status: check.map(|check| check.status),
+            answer_id: check.and_then(|check| check.answer_id.clone()),
+            hosts: hosts.iter().take(HOSTS_SENT).cloned().collect(),
+            text,
+            url: format!("{}/#/monitors?name={name}", self.console_url),
+        };
+        Payload { kind, timestamp: tables::now(), data }
+    }
 }
 
 pub fn new_id() -> String {

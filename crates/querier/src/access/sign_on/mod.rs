@@ -14,14 +14,16 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use axum::http::StatusCode;
 use tallyproof_api::token::Token;
+use tallyproof_ledger::Ledger;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use url::Url;
 
 use self::person::Person;
 use self::provider::{Attempt, Provider};
+use crate::blocking::run_blocking;
 use crate::config::QuerierConfig;
 use crate::outbound::Outbound;
-use crate::{Refusal, Service, run_blocking};
+use crate::refusal::Refusal;
 
 /// Anyone may start to sign on, so only this many calls to the provider run at once.
 const TURNS: usize = 8;
@@ -31,16 +33,61 @@ const PERMIT_WAIT: Duration = Duration::from_millis(500);
 const PROVIDER_WAIT: Duration = Duration::from_millis(3500);
 
 pub struct SignOn {
-    provider: Arc<Provider>,
+    config: QuerierConfig,
+    /// `None` if this fleet has only tokens.
+    provider: Option<Arc<Provider>>,
     turns: Arc<Semaphore>,
 }
 
 impl SignOn {
     /// Does not call the provider, so a querier can start while the provider is down.
-    pub fn new(config: &QuerierConfig, outbound: &Outbound) -> Result<Option<Self>> {
-        let Some(settings) = &config.sign_on else { return Ok(None) };
-        let provider = Arc::new(Provider::new(settings, outbound.clone())?);
-        Ok(Some(Self { provider, turns: Arc::new(Semaphore::new(TURNS)) }))
+    pub fn new(config: &QuerierConfig, outbound: &Outbound) -> Result<Self> {
+        let provider = |settings| Provider::new(settings, outbound.clone()).map(Arc::new);
+        let provider = config.sign_on.as_ref().map(provider).transpose()?;
+        Ok(Self { config: config.clone(), provider, turns: Arc::new(Semaphore::new(TURNS)) })
+    }
+
+    /// Returns the provider's page, and the secret that [`Self::finish`] needs.
+    pub async fn begin(&self, origin: &str) -> Result<(Url, String), Refusal> {
+        let deadline = Instant::now() + PROVIDER_WAIT;
+        let provider = self.configured()?;
+        let secret = hex::encode(rand::random::<[u8; 32]>());
+        let attempt = Attempt::new(&secret, redirect_url(&self.config, origin)?);
+        let (permit, shared) = (self.permit().await?, provider.clone());
+        let page = run_blocking(move || (shared.page(attempt, deadline), permit).0).await?;
+        Ok((page, secret))
+    }
+
+    /// Returns a new session and its secret.
+    pub async fn finish(
+        &self,
+        ledger: &Ledger,
+        origin: &str,
+        secret: &str,
+        state: &str,
+        code: String,
+    ) -> Result<(Token, String), Refusal> {
+        let deadline = Instant::now() + PROVIDER_WAIT;
+        let provider = self.configured()?;
+        let attempt = Attempt::new(secret, redirect_url(&self.config, origin)?);
+        if !attempt.has_state(state) {
+            return Err(Refusal::unauthorized(
+                "this sign-on was not begun in this tab: sign on again",
+            ));
+        }
+        let (permit, shared) = (self.permit().await?, provider.clone());
+        // A code works only once, so check that the session can be saved before redeeming it. The
+        // browser can then retry at another querier.
+        ledger.sync(Instant::now() + Duration::from_secs(1)).await?;
+        let claims =
+            run_blocking(move || (shared.redeem(attempt, code, deadline), permit).0).await?;
+        let settings = &provider.settings;
+        sessions::begin(ledger, Person::from_claims(settings, &claims)?, settings.session_s).await
+    }
+
+    fn configured(&self) -> Result<&Arc<Provider>, Refusal> {
+        let reason = "this fleet has no sign-on: use a token, or add `[sign_on]` to querier.toml";
+        self.provider.as_ref().ok_or_else(|| Refusal::not_found(reason))
     }
 
     async fn permit(&self) -> Result<OwnedSemaphorePermit, Refusal> {
@@ -50,45 +97,6 @@ impl SignOn {
             Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason)
         })
     }
-}
-
-/// Returns the provider's page, and the secret that [`finish`] needs.
-pub async fn begin(service: &Service, origin: &str) -> Result<(Url, String), Refusal> {
-    let deadline = Instant::now() + PROVIDER_WAIT;
-    let sign_on = configured(service)?;
-    let secret = hex::encode(rand::random::<[u8; 32]>());
-    let attempt = Attempt::new(&secret, redirect_url(&service.config, origin)?);
-    let (permit, provider) = (sign_on.permit().await?, sign_on.provider.clone());
-    let page = run_blocking(move || (provider.page(attempt, deadline), permit).0).await?;
-    Ok((page, secret))
-}
-
-/// Returns a new session and its secret.
-pub async fn finish(
-    service: &Service,
-    origin: &str,
-    secret: &str,
-    state: &str,
-    code: String,
-) -> Result<(Token, String), Refusal> {
-    let deadline = Instant::now() + PROVIDER_WAIT;
-    let sign_on = configured(service)?;
-    let attempt = Attempt::new(secret, redirect_url(&service.config, origin)?);
-    if !attempt.has_state(state) {
-        return Err(Refusal::unauthorized("this sign-on was not begun in this tab: sign on again"));
-    }
-    let (permit, provider) = (sign_on.permit().await?, sign_on.provider.clone());
-    // A code works only once, so check that the session can be saved before redeeming it. The
-    // browser can then retry at another querier.
-    service.ledger.sync(Instant::now() + Duration::from_secs(1)).await?;
-    let claims = run_blocking(move || (provider.redeem(attempt, code, deadline), permit).0).await?;
-    let settings = &sign_on.provider.settings;
-    sessions::begin(service, Person::from_claims(settings, &claims)?, settings.session_s).await
-}
-
-fn configured(service: &Service) -> Result<&SignOn, Refusal> {
-    let reason = "this fleet has no sign-on: use a token, or add `[sign_on]` to querier.toml";
-    service.sign_on.as_ref().ok_or_else(|| Refusal::not_found(reason))
 }
 
 /// The provider sends a code only to one of the fleet's own consoles.

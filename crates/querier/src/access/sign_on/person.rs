@@ -4,8 +4,8 @@ use axum::http::StatusCode;
 use serde_json::Value;
 use tallyproof_api::token::Role;
 
-use crate::Refusal;
 use crate::config::SignOnConfig;
+use crate::refusal::Refusal;
 
 const MAX_NAME_BYTES: usize = 254;
 

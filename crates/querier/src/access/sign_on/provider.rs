@@ -21,9 +21,9 @@ use serde_json::{Map, Value, json};
 use tallyproof_files as files;
 use url::{Host, Url};
 
-use crate::Refusal;
 use crate::config::SignOnConfig;
 use crate::outbound::Outbound;
+use crate::refusal::Refusal;
 
 const MAX_REPLY_BYTES: u64 = 1 << 20;
 

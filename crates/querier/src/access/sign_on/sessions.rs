@@ -5,11 +5,12 @@ use std::cmp::Reverse;
 
 use jiff::SignedDuration;
 use tallyproof_api::token::{self, Token};
-use tallyproof_ledger::Change;
+use tallyproof_ledger::{Change, Ledger};
 
 use super::person::{Person, is_plain};
+use crate::deadlines::ledger_deadline;
+use crate::refusal::Refusal;
 use crate::tables::{self, SESSIONS};
-use crate::{Refusal, Service, ledger_deadline};
 
 /// No token's name has a colon, so a token cannot pass for a person.
 const NAME_PREFIX: &str = "person:";
@@ -18,7 +19,7 @@ const MAX_PER_PERSON: usize = 16;
 
 /// Creates a session, and deletes every session that has expired.
 pub(super) async fn begin(
-    service: &Service,
+    ledger: &Ledger,
     person: Person,
     lifetime_s: u32,
 ) -> Result<(Token, String), Refusal> {
@@ -30,7 +31,7 @@ pub(super) async fn begin(
         ..Token::new(format!("{NAME_PREFIX}{}", person.name), person.role)
     };
     let (expired, live): (Vec<_>, _) =
-        newest_first(service)?.into_iter().partition(|(_, other)| other.has_expired());
+        newest_first(ledger)?.into_iter().partition(|(_, other)| other.has_expired());
     let own = live.into_iter().filter(|(_, other)| other.name == session.name);
     let stale = expired.into_iter().chain(own.skip(MAX_PER_PERSON - 1));
 
@@ -38,29 +39,29 @@ pub(super) async fn begin(
     let subject = format!("{} ({})", session.name, session.rights());
     let change = tables::audited(&session.name, "session.begin", &subject);
     let change = change.put(SESSIONS, &token::hash(&secret), tables::encode(&session));
-    tables::commit(&service.ledger, without(change, stale), "try again").await?;
+    tables::commit(ledger, without(change, stale), "try again").await?;
     Ok((session, secret))
 }
 
-pub async fn end(service: &Service, name: &str, secret: &str) -> Result<(), Refusal> {
+pub async fn end(ledger: &Ledger, name: &str, secret: &str) -> Result<(), Refusal> {
     if !token::is_session(secret) {
         return Err(Refusal::conflict("this is a token, not a session: an admin can revoke it"));
     }
     let change = tables::audited(name, "session.end", name).delete(SESSIONS, &token::hash(secret));
-    tables::commit(&service.ledger, change, "try again").await
+    tables::commit(ledger, change, "try again").await
 }
 
 /// Ends all of a person's sessions. The `person:` prefix is optional.
-pub async fn end_all(service: &Service, by: &str, person: &str) -> Result<(), Refusal> {
+pub async fn end_all(ledger: &Ledger, by: &str, person: &str) -> Result<(), Refusal> {
     let name = format!("{NAME_PREFIX}{}", person.strip_prefix(NAME_PREFIX).unwrap_or(person));
-    service.ledger.sync(ledger_deadline()).await?;
-    let mut sessions = newest_first(service)?;
+    ledger.sync(ledger_deadline()).await?;
+    let mut sessions = newest_first(ledger)?;
     sessions.retain(|(_, session)| session.name == name);
     if sessions.is_empty() {
         return Err(Refusal::not_found(format!("{name} has no session")));
     }
     let change = without(tables::audited(by, "session.end", &name), sessions);
-    tables::commit(&service.ledger, change, "try again").await
+    tables::commit(ledger, change, "try again").await
 }
 
 /// Whether a session could have this name.
@@ -68,13 +69,13 @@ pub fn is_person(name: &str) -> bool {
     name.strip_prefix(NAME_PREFIX).is_some_and(is_plain)
 }
 
-pub fn list(service: &Service) -> Result<Vec<Token>, Refusal> {
-    let sessions = newest_first(service)?.into_iter().map(|(_, session)| session);
+pub fn list(ledger: &Ledger) -> Result<Vec<Token>, Refusal> {
+    let sessions = newest_first(ledger)?.into_iter().map(|(_, session)| session);
     Ok(sessions.filter(|session| !session.has_expired()).collect())
 }
 
-fn newest_first(service: &Service) -> Result<Vec<(String, Token)>, Refusal> {
-    let mut rows = service.ledger.scan(SESSIONS, Default::default())?;
+fn newest_first(ledger: &Ledger) -> Result<Vec<(String, Token)>, Refusal> {
+    let mut rows = ledger.scan(SESSIONS, Default::default())?;
     rows.sort_by_key(|row| Reverse(row.revision));
     rows.iter().map(|row| Ok((row.key.clone(), tables::decode(row)?))).collect()
 }

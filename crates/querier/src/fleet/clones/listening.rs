@@ -9,11 +9,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 use tallyproof_api::notice::LISTENING_LAPSES;
-use tallyproof_protocol::Querier;
 use tallyproof_registry::AgentId;
-
-use crate::overlay::unix_ms;
-use crate::{Refusal, Service};
 
 /// The time that an agent needs to reach its relays once it has given notice, and a second for the
 /// rounding of that notice's time.
@@ -51,16 +47,6 @@ struct Newcomers {
 /// When the latest sweep that asked a host began, and whether it heard the host.
 type Swept = Option<(u64, bool)>;
 
-pub async fn listen(service: &Service, newcomer: Newcomer) -> Result<Finding, Refusal> {
-    let (agent, registry) = (newcomer.agent, service.fleet.registry());
-    let swept = move |querier: &Querier| {
-        let last = querier.last_heard();
-        let was_asked = registry.agents.get(agent.index())?.counts_in(last.registry_version);
-        Some((last.swept_at.filter(|_| was_asked)?, !last.silent.contains_key(&agent)))
-    };
-    Ok(service.clones.listening.judge(newcomer, service.overlay.read(swept).await?, unix_ms()))
-}
-
 impl Listening {
     /// The hosts with a newcomer, and since when it has been silent.
     pub fn silent_since(&self, now_ms: u64) -> Vec<(AgentId, u64)> {
@@ -68,7 +54,7 @@ impl Listening {
         newcomers.asked.iter().map(|(&(agent, _), &[first, _])| (agent, first)).collect()
     }
 
-    fn judge(&self, newcomer: Newcomer, swept: Swept, now_ms: u64) -> Finding {
+    pub fn judge(&self, newcomer: Newcomer, swept: Swept, now_ms: u64) -> Finding {
         let (mut newcomers, key) = (self.newcomers(now_ms), (newcomer.agent, newcomer.run));
         let [first_ms, last_ms] = newcomers.asked.entry(key).or_insert([now_ms; 2]);
         *last_ms = now_ms;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Row};
 
 use super::table::{Entry, Table};
-use crate::Refusal;
+use crate::refusal::Refusal;
 use crate::tables::NOTICES;
 
 /// A row this old is rewritten without its superseded entries. So the log holds one entry for each

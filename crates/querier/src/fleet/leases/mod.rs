@@ -10,27 +10,39 @@ use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
 use tallyproof_api::notice::Notice;
-use tallyproof_ledger::{Revision, Scan};
+use tallyproof_ledger::{Ledger, Revision, Scan};
 use tallyproof_registry::AgentId;
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::table::Entry;
 use self::table::Table;
-use self::writer::Request;
-pub use self::writer::{compact, write};
+use super::registry::Fleet;
+use crate::blocking::run_blocking;
+use crate::deadlines::ledger_deadline;
+use crate::overlay::Overlay;
+use crate::refusal::Refusal;
 use crate::tables::NOTICES;
-use crate::{Refusal, Service, run_blocking};
 
 /// The list of switched-off hosts is rebuilt at most this often, since rebuilding visits every
 /// host.
 const PUBLISH_EVERY: Duration = Duration::from_millis(250);
+const MAX_WAITING: usize = 4096;
 const ROWS_AT_ONCE: usize = 256;
 
 pub struct Leases {
+    ledger: Ledger,
+    fleet: Arc<Fleet>,
+    /// How long a notice of switching off lasts.
+    off_lease_s: u32,
     table: Mutex<Table>,
     reader: tokio::sync::Mutex<Reader>,
     switched_off: watch::Sender<Arc<Vec<AgentId>>>,
     requests: mpsc::Sender<Request>,
+}
+
+pub enum Request {
+    Notice { agent: AgentId, notice: Notice, reply: oneshot::Sender<Result<Outcome, Refusal>> },
+    Heard { agents: Vec<AgentId>, sweep_began: Instant },
 }
 
 /// What became of a notice.
@@ -51,11 +63,15 @@ struct Reader {
 }
 
 impl Leases {
-    /// Also returns the inbox for [`write`].
-    pub fn new() -> (Self, mpsc::Receiver<Request>) {
-        let (requests, inbox) = mpsc::channel(writer::MAX_WAITING);
+    /// Also returns the inbox for [`Self::write`].
+    pub fn new(
+        ledger: Ledger,
+        fleet: Arc<Fleet>,
+        off_lease_s: u32,
+    ) -> (Self, mpsc::Receiver<Request>) {
+        let (requests, inbox) = mpsc::channel(MAX_WAITING);
         let (table, reader, switched_off) = Default::default();
-        (Self { table, reader, switched_off, requests }, inbox)
+        (Self { ledger, fleet, off_lease_s, table, reader, switched_off, requests }, inbox)
     }
 
     /// The registered hosts whose lease is in force, in order of ID. It is complete before this
@@ -93,90 +109,112 @@ impl Leases {
         self.table().get(agent)
     }
 
+    /// Keeps the published list in step with the ledger, the registry and the clock.
+    pub async fn follow(self: Arc<Self>) {
+        loop {
+            if let Err(refusal) = self.refresh().await {
+                tracing::debug!(refusal.reason, "cannot read the notices");
+            }
+            tokio::time::sleep(PUBLISH_EVERY).await;
+        }
+    }
+
+    /// Tells the protocol which hosts are switched off, and ends the leases of any that a sweep hears.
+    pub async fn follow_sweeps(
+        self: Arc<Self>,
+        overlay: Arc<Overlay>,
+        mut back_on: mpsc::Receiver<(Vec<AgentId>, Instant)>,
+    ) {
+        let mut switched_off = self.switched_off();
+        switched_off.mark_changed();
+        loop {
+            tokio::select! {
+                Ok(()) = switched_off.changed() => {
+                    let agents = switched_off.borrow_and_update().clone();
+                    overlay.tell(|querier, _, _| querier.set_switched_off(agents)).await;
+                }
+                Some((agents, sweep_began)) = back_on.recv() => self.heard(agents, sweep_began),
+                else => return,
+            }
+        }
+    }
+
+    /// Like [`Self::refresh`], but retries until the log can be read.
+    pub async fn catch_up(self: &Arc<Self>) {
+        while let Err(refusal) = self.refresh().await {
+            tracing::warn!(refusal.reason, "cannot read the notices");
+            tokio::time::sleep(PUBLISH_EVERY * 4).await;
+        }
+    }
+
+    /// Updates the list of switched-off hosts from this querier's copy of the ledger.
+    pub async fn refresh(self: &Arc<Self>) -> Result<(), Refusal> {
+        // Leases must expire even while the log cannot be read.
+        let read = self.read_new().await;
+        let mut reader = self.reader.lock().await;
+        let (registry, now_s) = (self.fleet.registry(), now_s());
+        let version = self.fleet.in_force().unwrap_or(registry.version);
+        let sources = Some((reader.revision, version));
+        if reader.published == sources && now_s < reader.next_expiry_s {
+            return read;
+        }
+        let shared = self.clone();
+        let list = move || {
+            let (mut agents, mut next_expiry_s) = (Vec::new(), i64::MAX);
+            for lease in shared.table().in_force(now_s) {
+                agents.push(lease.agent);
+                next_expiry_s = next_expiry_s.min(lease.ends_s());
+            }
+            agents
+                .retain(|id| registry.agents.get(id.index()).is_some_and(|a| a.counts_in(version)));
+            (Arc::new(agents), next_expiry_s)
+        };
+        let (agents, next_expiry_s) = run_blocking(list).await;
+        (reader.published, reader.next_expiry_s) = (sources, next_expiry_s);
+        if *self.switched_off.borrow() != agents {
+            self.switched_off.send_replace(agents);
+        }
+        read
+    }
+
+    /// Brings [`Leases::latest`] up to date with the leader's log.
+    pub async fn sync(self: &Arc<Self>) -> Result<(), Refusal> {
+        self.ledger.sync(ledger_deadline()).await?;
+        self.read_new().await
+    }
+
+    /// Merges unread rows into the table. Compaction rewrites the entries that it keeps under a new
+    /// key, so a querier that never read the deleted rows misses nothing.
+    async fn read_new(self: &Arc<Self>) -> Result<(), Refusal> {
+        let mut reader = self.reader.lock().await;
+        let revision = *self.ledger.watch(NOTICES).borrow();
+        while reader.revision != revision {
+            let scan =
+                Scan { after: reader.last_key.clone(), limit: ROWS_AT_ONCE, ..Scan::default() };
+            let shared = self.clone();
+            let merge = move || {
+                let rows = shared.ledger.scan(NOTICES, scan)?;
+                for row in &rows {
+                    let (batch, now) = (log::decode(row)?, Instant::now());
+                    let mut table = shared.table();
+                    batch.entries.into_iter().for_each(|entry| table.merge(entry, now));
+                }
+                Ok::<_, Refusal>(rows)
+            };
+            let mut rows = run_blocking(merge).await?;
+            if rows.len() < ROWS_AT_ONCE {
+                reader.revision = revision;
+            }
+            if let Some(last) = rows.pop() {
+                reader.last_key = Some(last.key);
+            }
+        }
+        Ok(())
+    }
+
     fn table(&self) -> MutexGuard<'_, Table> {
         self.table.lock().expect("nothing panics while holding the leases")
     }
-}
-
-/// Keeps the published list in step with the ledger, the registry and the clock.
-pub async fn follow(service: Arc<Service>) {
-    loop {
-        if let Err(refusal) = refresh(&service).await {
-            tracing::debug!(refusal.reason, "cannot read the notices");
-        }
-        tokio::time::sleep(PUBLISH_EVERY).await;
-    }
-}
-
-/// Like [`refresh`], but retries until the log can be read.
-pub async fn catch_up(service: &Arc<Service>) {
-    while let Err(refusal) = refresh(service).await {
-        tracing::warn!(refusal.reason, "cannot read the notices");
-        tokio::time::sleep(PUBLISH_EVERY * 4).await;
-    }
-}
-
-/// Updates the list of switched-off hosts from this querier's copy of the ledger.
-pub async fn refresh(service: &Arc<Service>) -> Result<(), Refusal> {
-    // Leases must expire even while the log cannot be read.
-    let read = read_new(service).await;
-    let mut reader = service.leases.reader.lock().await;
-    let (registry, now_s) = (service.fleet.registry(), now_s());
-    let version = service.fleet.in_force().unwrap_or(registry.version);
-    let sources = Some((reader.revision, version));
-    if reader.published == sources && now_s < reader.next_expiry_s {
-        return read;
-    }
-    let shared = service.clone();
-    let list = move || {
-        let (mut agents, mut next_expiry_s) = (Vec::new(), i64::MAX);
-        for lease in shared.leases.table().in_force(now_s) {
-            agents.push(lease.agent);
-            next_expiry_s = next_expiry_s.min(lease.ends_s());
-        }
-        agents.retain(|id| registry.agents.get(id.index()).is_some_and(|a| a.counts_in(version)));
-        (Arc::new(agents), next_expiry_s)
-    };
-    let (agents, next_expiry_s) = run_blocking(list).await;
-    (reader.published, reader.next_expiry_s) = (sources, next_expiry_s);
-    if *service.leases.switched_off.borrow() != agents {
-        service.leases.switched_off.send_replace(agents);
-    }
-    read
-}
-
-/// Brings [`Leases::latest`] up to date with the leader's log.
-pub async fn sync(service: &Arc<Service>) -> Result<(), Refusal> {
-    service.ledger.sync(crate::ledger_deadline()).await?;
-    read_new(service).await
-}
-
-/// Merges unread rows into the table. Compaction rewrites the entries that it keeps under a new
-/// key, so a querier that never read the deleted rows misses nothing.
-async fn read_new(service: &Arc<Service>) -> Result<(), Refusal> {
-    let mut reader = service.leases.reader.lock().await;
-    let revision = *service.ledger.watch(NOTICES).borrow();
-    while reader.revision != revision {
-        let scan = Scan { after: reader.last_key.clone(), limit: ROWS_AT_ONCE, ..Scan::default() };
-        let service = service.clone();
-        let merge = move || {
-            let rows = service.ledger.scan(NOTICES, scan)?;
-            for row in &rows {
-                let (batch, now) = (log::decode(row)?, Instant::now());
-                let mut table = service.leases.table();
-                batch.entries.into_iter().for_each(|entry| table.merge(entry, now));
-            }
-            Ok::<_, Refusal>(rows)
-        };
-        let mut rows = run_blocking(merge).await?;
-        if rows.len() < ROWS_AT_ONCE {
-            reader.revision = revision;
-        }
-        if let Some(last) = rows.pop() {
-            reader.last_key = Some(last.key);
-        }
-    }
-    Ok(())
 }
 
 fn now_s() -> i64 {

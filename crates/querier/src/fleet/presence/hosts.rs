@@ -8,9 +8,8 @@ use tallyproof_presence::{Silences, State};
 use tallyproof_protocol::LastHeard;
 use tallyproof_registry::{AgentEntry, AgentId};
 
-use super::{lock, refresh};
-use crate::asking::sweeper;
-use crate::{Refusal, Service};
+use super::{Presence, lock};
+use crate::refusal::Refusal;
 
 /// What sweeps have heard of one host.
 #[derive(Clone, Copy)]
@@ -24,20 +23,25 @@ struct Swept {
 
 /// What is known of the hosts at one moment.
 pub struct Snapshot {
+    presence: Arc<Presence>,
     swept: LastHeard,
     now: Timestamp,
     silences: Arc<Silences>,
 }
 
 impl Snapshot {
-    pub async fn take(service: &Arc<Service>) -> Result<Self, Refusal> {
-        refresh(service).await?;
-        let (swept, now) = (sweeper::last_heard(service).await?, Timestamp::now());
-        Ok(Self { swept, now, silences: service.presence.silences() })
+    /// `last_heard` fetches what the leader's sweeps have heard.
+    pub async fn take(
+        presence: Arc<Presence>,
+        last_heard: impl Future<Output = Result<LastHeard, Refusal>>,
+    ) -> Result<Self, Refusal> {
+        presence.refresh().await?;
+        let (swept, now) = (last_heard.await?, Timestamp::now());
+        Ok(Self { swept, now, silences: presence.silences(), presence })
     }
 
-    pub fn state(&self, service: &Service, id: AgentId, agent: &AgentEntry) -> HostState {
-        let notice = service.leases.latest(id);
+    pub fn state(&self, id: AgentId, agent: &AgentEntry) -> HostState {
+        let notice = self.presence.leases.latest(id);
         if agent.until.is_some() {
             return HostState::Revoked;
         }
@@ -49,7 +53,7 @@ impl Snapshot {
         let (silent_since, heard_at) = match self.swept(id, agent) {
             Some(Swept { heard: true, asked_at, .. }) => (None, Some(asked_at)),
             Some(Swept { asked_at, .. }) => (Some(asked_at), None),
-            None => (self.silent_since(id), self.checked_in_at(service, id)),
+            None => (self.silent_since(id), self.checked_in_at(id)),
         };
         // A receipt or check-in from before the host's last notice does not show that it is on now.
         // A notice's time is rounded down to the second, so one from the same second may be earlier.
@@ -62,9 +66,9 @@ impl Snapshot {
         }
     }
 
-    pub fn presence(&self, service: &Service, id: AgentId, agent: &AgentEntry) -> HostPresence {
-        let (state, notice) = (self.state(service, id, agent), service.leases.latest(id));
-        let checked_in_at = self.checked_in_at(service, id);
+    pub fn presence(&self, id: AgentId, agent: &AgentEntry) -> HostPresence {
+        let (state, notice) = (self.state(id, agent), self.presence.leases.latest(id));
+        let checked_in_at = self.checked_in_at(id);
         let receipt_at = self.swept(id, agent).and_then(|it| it.last_receipt_at);
         let last_heard_at = checked_in_at
             .max(notice.and_then(|notice| timestamp(notice.at_s)))
@@ -80,8 +84,8 @@ impl Snapshot {
         }
     }
 
-    fn checked_in_at(&self, service: &Service, id: AgentId) -> Option<Timestamp> {
-        let recent_s = lock(&service.presence.log).check_ins.last_s(id);
+    fn checked_in_at(&self, id: AgentId) -> Option<Timestamp> {
+        let recent_s = lock(&self.presence.log).check_ins.last_s(id);
         timestamp(recent_s.max(self.silences.get(id).and_then(|it| it.checked_in_s))?.into())
     }
 
@@ -101,16 +105,19 @@ impl Snapshot {
     }
 }
 
-/// The hosts that have been neither heard nor checked in since `cutoff`. Hosts that are switched
-/// off are not expected to do either, and are left out.
-pub fn unseen_since(service: &Service, cutoff: Timestamp) -> Vec<AgentId> {
-    let (silences, cutoff_s) = (service.presence.silences(), cutoff.as_second());
-    let log = lock(&service.presence.log);
-    let unseen = silences.iter().filter(|&(agent, silence)| {
-        i64::from(log.check_ins.last_s(agent).unwrap_or(0).max(silence.last_seen_s())) < cutoff_s
-            && service.leases.latest(agent).is_none_or(|notice| notice.at_s < cutoff_s)
-    });
-    unseen.map(|(agent, _)| agent).collect()
+impl Presence {
+    /// The hosts that have been neither heard nor checked in since `cutoff`. Hosts that are switched
+    /// off are not expected to do either, and are left out.
+    pub fn unseen_since(&self, cutoff: Timestamp) -> Vec<AgentId> {
+        let (silences, cutoff_s) = (self.silences(), cutoff.as_second());
+        let log = lock(&self.log);
+        let unseen = silences.iter().filter(|&(agent, silence)| {
+            i64::from(log.check_ins.last_s(agent).unwrap_or(0).max(silence.last_seen_s()))
+                < cutoff_s
+                && self.leases.latest(agent).is_none_or(|notice| notice.at_s < cutoff_s)
+        });
+        unseen.map(|(agent, _)| agent).collect()
+    }
 }
 
 fn timestamp(unix_s: i64) -> Option<Timestamp> {

@@ -4,28 +4,33 @@
 //! its sweeps, and saves the silent hosts' states in one row, by which every querier then judges.
 
 mod check_ins;
-mod hosts;
+pub mod hosts;
+mod log;
 mod outages;
-mod review;
+pub mod review;
 mod unlinked;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use jiff::Timestamp;
-use tallyproof_ledger::Revision;
-use tallyproof_presence::{Period, Silences};
+use ipnet::IpNet;
+use tallyproof_ledger::{Ledger, Revision};
+use tallyproof_presence::{Batch, Period, Silences};
 use tokio::sync::watch;
 
-pub use self::check_ins::record;
-use self::check_ins::{Log, Unsaved};
-pub use self::hosts::{Snapshot, unseen_since};
-pub use self::outages::outages;
-pub use self::review::{catch_up, confirm_outage, refresh, write};
+use self::log::Log;
 use self::unlinked::Unlinked;
-use crate::Service;
+use super::leases::Leases;
+use super::registry::Fleet;
+use crate::metrics::Metrics;
+use crate::overlay::Overlay;
 
-#[derive(Default)]
 pub struct Presence {
+    ledger: Ledger,
+    fleet: Arc<Fleet>,
+    overlay: Arc<Overlay>,
+    leases: Arc<Leases>,
+    metrics: Arc<Metrics>,
+    store_networks: Vec<IpNet>,
     unsaved: Mutex<Unsaved>,
     unlinked: Mutex<Unlinked>,
     log: Mutex<Log>,
@@ -33,32 +38,51 @@ pub struct Presence {
     saved: watch::Sender<(Arc<Silences>, Option<Revision>)>,
 }
 
+#[derive(Default)]
+struct Unsaved {
+    batch: Batch,
+    /// Whether the batch before this one has yet to be saved, after a failure.
+    is_failing: bool,
+}
+
 impl Presence {
+    pub fn new(
+        ledger: Ledger,
+        fleet: Arc<Fleet>,
+        overlay: Arc<Overlay>,
+        leases: Arc<Leases>,
+        metrics: Arc<Metrics>,
+        store_networks: Vec<IpNet>,
+    ) -> Self {
+        Self {
+            ledger,
+            fleet,
+            overlay,
+            leases,
+            metrics,
+            store_networks,
+            unsaved: Default::default(),
+            unlinked: Default::default(),
+            log: Default::default(),
+            saved: Default::default(),
+        }
+    }
+
     pub fn silences(&self) -> Arc<Silences> {
         self.saved.borrow().0.clone()
     }
-}
 
-pub fn start(service: &Arc<Service>) {
-    tokio::spawn(check_ins::save(service.clone()));
-    tokio::spawn(review::lead(service.clone()));
-    tokio::spawn(review::follow(service.clone()));
-}
-
-pub fn period(service: &Service) -> Period {
-    Period(service.fleet.registry().settings.check_in_s)
-}
-
-/// Sleeps until the next batch or review is due. A shorter period takes effect within a second.
-async fn pause(service: &Service) {
-    let began = tokio::time::Instant::now();
-    while let Some(left) = period(service).review_every().checked_sub(began.elapsed()) {
-        tokio::time::sleep(left.min(std::time::Duration::from_secs(1))).await;
+    pub fn period(&self) -> Period {
+        Period(self.fleet.registry().settings.check_in_s)
     }
-}
 
-fn now_s() -> u32 {
-    Timestamp::now().as_second() as u32
+    /// Sleeps until the next batch or review is due. A shorter period takes effect within a second.
+    async fn pause(&self) {
+        let began = tokio::time::Instant::now();
+        while let Some(left) = self.period().review_every().checked_sub(began.elapsed()) {
+            tokio::time::sleep(left.min(std::time::Duration::from_secs(1))).await;
+        }
+    }
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -7,52 +7,55 @@ use tallyproof_api::outages::{Outage, OutageState};
 use tallyproof_presence::State;
 use tallyproof_registry::StoreId;
 
-use crate::Service;
+use super::Presence;
 
-/// The gravest first. `unheard_stores` are those that the latest sweep did not hear.
-pub fn outages(service: &Service, unheard_stores: &[String]) -> Vec<Outage> {
-    let (fleet, silences) = (service.fleet.newest(), service.presence.silences());
-    let registry = &fleet.registry;
-    // By store and state, when each host was first missed.
-    let mut silent = BTreeMap::<StoreId, [Vec<u32>; 3]>::new();
-    for (agent, silence) in silences.iter() {
-        let Some(entry) = registry.agents.get(agent.index()) else { continue };
-        silent.entry(entry.store).or_default()[silence.state as usize].push(silence.missed_s);
-    }
-    let unheard_stores: HashSet<_> = unheard_stores.iter().collect();
-    let outage = |(id, entry): (StoreId, &tallyproof_registry::StoreEntry)| {
-        let mut missed_s = silent.remove(&id).unwrap_or_default();
-        let [unheard, cut_off, away] = missed_s.each_ref().map(|it| it.len() as u32);
-        let (state, of) = match unheard_stores.contains(&entry.name) {
-            true if cut_off > unheard => (OutageState::CutOff, State::CutOff),
-            true if unheard == 0 && 2 * away as usize > fleet.size_of(id) => {
-                (OutageState::Down, State::Away)
-            }
-            true => (OutageState::Silent, State::Unheard),
-            false if cut_off > 0 => (OutageState::PartlyCutOff, State::CutOff),
-            false => return None,
+impl Presence {
+    /// The gravest first. `unheard_stores` are those that the latest sweep did not hear.
+    pub fn outages(&self, unheard_stores: &[String]) -> Vec<Outage> {
+        let (fleet, silences) = (self.fleet.newest(), self.silences());
+        let registry = &fleet.registry;
+        // By store and state, when each host was first missed.
+        let mut silent = BTreeMap::<StoreId, [Vec<u32>; 3]>::new();
+        for (agent, silence) in silences.iter() {
+            let Some(entry) = registry.agents.get(agent.index()) else { continue };
+            silent.entry(entry.store).or_default()[silence.state as usize].push(silence.missed_s);
+        }
+        let unheard_stores: HashSet<_> = unheard_stores.iter().collect();
+        let outage = |(id, entry): (StoreId, &tallyproof_registry::StoreEntry)| {
+            let mut missed_s = silent.remove(&id).unwrap_or_default();
+            let [unheard, cut_off, away] = missed_s.each_ref().map(|it| it.len() as u32);
+            let (state, of) = match unheard_stores.contains(&entry.name) {
+                true if cut_off > unheard => (OutageState::CutOff, State::CutOff),
+                true if unheard == 0 && 2 * away as usize > fleet.size_of(id) => {
+                    (OutageState::Down, State::Away)
+                }
+                true => (OutageState::Silent, State::Unheard),
+                false if cut_off > 0 => (OutageState::PartlyCutOff, State::CutOff),
+                false => return None,
+            };
+            let missed_s = &mut missed_s[of as usize];
+            missed_s.sort_unstable();
+            let since_s = missed_s.get(missed_s.len() / 2);
+            Some(Outage {
+                store: entry.name.clone(),
+                region: fleet.region_of(id, None).map(Into::into),
+                state,
+                advice: state.advice().into(),
+                hosts: fleet.size_of(id),
+                unheard,
+                cut_off,
+                away,
+                since: since_s.and_then(|&at_s| Timestamp::from_second(at_s.into()).ok()),
+                relays: entry
+                    .relays
+                    .iter()
+                    .map(|it| registry.relays[it.index()].name.clone())
+                    .collect(),
+            })
         };
-        let missed_s = &mut missed_s[of as usize];
-        missed_s.sort_unstable();
-        let since_s = missed_s.get(missed_s.len() / 2);
-        Some(Outage {
-            store: entry.name.clone(),
-            region: fleet.region_of(id, None).map(Into::into),
-            state,
-            advice: state.advice().into(),
-            hosts: fleet.size_of(id),
-            unheard,
-            cut_off,
-            away,
-            since: since_s.and_then(|&at_s| Timestamp::from_second(at_s.into()).ok()),
-            relays: entry
-                .relays
-                .iter()
-                .map(|it| registry.relays[it.index()].name.clone())
-                .collect(),
-        })
-    };
-    let mut outages: Vec<_> = (0..).map(StoreId).zip(&registry.stores).filter_map(outage).collect();
-    outages.sort_by_key(|it| (it.state, std::cmp::Reverse(it.cut_off + it.unheard)));
-    outages
+        let mut outages: Vec<_> =
+            (0..).map(StoreId).zip(&registry.stores).filter_map(outage).collect();
+        outages.sort_by_key(|it| (it.state, std::cmp::Reverse(it.cut_off + it.unheard)));
+        outages
+    }
 }

@@ -8,12 +8,13 @@ use tallyproof_presence::Silences;
 use tallyproof_protocol::LastHeard;
 use tallyproof_registry::{AgentId, StoreId};
 
-use super::{lock, now_s, pause};
-use crate::asking::sweeper;
-use crate::fleet::leases;
+use super::log::now_s;
+use super::{Presence, lock};
+use crate::blocking::run_blocking;
+use crate::deadlines::ledger_deadline;
 use crate::overlay::unix_ms;
+use crate::refusal::Refusal;
 use crate::tables::{self, SILENCES};
-use crate::{Refusal, Service, ledger_deadline, run_blocking};
 
 const ROW: &str = "hosts";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -25,123 +26,126 @@ pub fn write(change: Change, silences: &Silences) -> Change {
     change.put(SILENCES, ROW, tables::pack(silences))
 }
 
-/// Keeps the protocol on the saved states.
-pub async fn follow(service: Arc<Service>) {
-    let mut revisions = service.ledger.watch(SILENCES);
-    loop {
-        catch_up(&service).await;
-        if revisions.changed().await.is_err() {
-            return;
+impl Presence {
+    /// Keeps the protocol on the saved states.
+    pub async fn follow(self: Arc<Self>) {
+        let mut revisions = self.ledger.watch(SILENCES);
+        loop {
+            self.catch_up().await;
+            if revisions.changed().await.is_err() {
+                return;
+            }
         }
     }
-}
 
-/// Like [`refresh`], but retries until the ledger can be read.
-pub async fn catch_up(service: &Arc<Service>) {
-    while let Err(refusal) = refresh(service).await {
-        tracing::warn!(refusal.reason, "cannot read the hosts' states");
-        tokio::time::sleep(RETRY_AFTER).await;
-    }
-}
-
-/// Reads the states and the check-ins from this querier's copy of the ledger.
-pub async fn refresh(service: &Arc<Service>) -> Result<(), Refusal> {
-    let shared = service.clone();
-    let read = move || {
-        // Holding the log also keeps two readers from publishing out of order.
-        let mut log = lock(&shared.presence.log);
-        log.read_new(&shared)?;
-        let known = shared.presence.saved.borrow().1;
-        let row = shared.ledger.get(SILENCES, ROW)?.filter(|row| Some(row.revision) != known);
-        if let Some(row) = row {
-            let silences = Arc::new(tables::unpack(&row)?);
-            shared.presence.saved.send_replace((silences, Some(row.revision)));
+    /// Like [`Self::refresh`], but retries until the ledger can be read.
+    pub async fn catch_up(self: &Arc<Self>) {
+        while let Err(refusal) = self.refresh().await {
+            tracing::warn!(refusal.reason, "cannot read the hosts' states");
+            tokio::time::sleep(RETRY_AFTER).await;
         }
-        Ok::<_, Refusal>(())
-    };
-    run_blocking(read).await?;
-    let saved = service.presence.saved.subscribe();
-    service.overlay.tell(move |querier, _, _| saved.borrow().0.tell(querier)).await;
-    Ok(())
-}
+    }
 
-/// Reviews the silent hosts for as long as this querier leads. One that is cut off from the others
-/// can save nothing, and so ages nobody.
-pub async fn lead(service: Arc<Service>) {
-    service.fleet.settled().await;
-    let mut followed_at = unix_ms();
-    loop {
-        pause(&service).await;
-        let outcome = if service.ledger.is_leader() {
-            review(&service, followed_at).await
-        } else {
-            followed_at = unix_ms();
-            refresh(&service).await
+    /// Reads the states and the check-ins from this querier's copy of the ledger.
+    pub async fn refresh(self: &Arc<Self>) -> Result<(), Refusal> {
+        let shared = self.clone();
+        let read = move || {
+            // Holding the log also keeps two readers from publishing out of order.
+            let mut log = lock(&shared.log);
+            log.read_new(&shared.ledger)?;
+            let known = shared.saved.borrow().1;
+            let row = shared.ledger.get(SILENCES, ROW)?.filter(|row| Some(row.revision) != known);
+            if let Some(row) = row {
+                let silences = Arc::new(tables::unpack(&row)?);
+                shared.saved.send_replace((silences, Some(row.revision)));
+            }
+            Ok::<_, Refusal>(())
         };
-        if let Err(refusal) = outcome {
-            tracing::debug!(refusal.reason, "cannot review the silent hosts");
+        run_blocking(read).await?;
+        let saved = self.saved.subscribe();
+        self.overlay.tell(move |querier, _, _| saved.borrow().0.tell(querier)).await;
+        Ok(())
+    }
+
+    /// Reviews the silent hosts for as long as this querier leads. One that is cut off from the others
+    /// can save nothing, and so ages nobody.
+    pub async fn lead(self: Arc<Self>) {
+        self.fleet.settled().await;
+        let mut followed_at = unix_ms();
+        loop {
+            self.pause().await;
+            let outcome = if self.ledger.is_leader() {
+                self.review(followed_at).await
+            } else {
+                followed_at = unix_ms();
+                self.refresh().await
+            };
+            if let Err(refusal) = outcome {
+                tracing::debug!(refusal.reason, "cannot review the silent hosts");
+            }
         }
     }
-}
 
-/// Goes only by a sweep since `followed_at`, since a follower's may be hours old.
-async fn review(service: &Arc<Service>, followed_at: u64) -> Result<(), Refusal> {
-    service.ledger.sync(ledger_deadline()).await?;
-    refresh(service).await?;
-    leases::refresh(service).await?;
-    let sweep: LastHeard = service.overlay.read(|it| it.last_heard().clone()).await?;
-    if sweep.swept_at < Some(followed_at) {
-        return Ok(());
-    }
-    let shared = service.clone();
-    let plan = move || {
-        let (old, revision) = shared.presence.saved.borrow().clone();
-        let new = reviewed(&shared, &old, &sweep);
-        let trim = lock(&shared.presence.log).trim(&shared);
-        if new == *old { trim } else { Some(replace(trim.unwrap_or_default(), revision, &new)) }
-    };
-    if let Some(change) = run_blocking(plan).await {
-        service.ledger.change(change, ledger_deadline()).await?;
-    }
-    Ok(())
-}
-
-/// Counts the unheard hosts of these stores as away, and returns how many they are. `audit` is
-/// saved with the change.
-pub async fn confirm_outage(
-    service: &Arc<Service>,
-    stores: &[StoreId],
-    audit: impl Fn(usize) -> Change,
-) -> Result<usize, Refusal> {
-    for _ in 0..TRIES {
-        service.ledger.sync(ledger_deadline()).await?;
-        refresh(service).await?;
-        // The leader's last review may be some seconds older than the outage.
-        let sweep = sweeper::last_heard(service).await?;
-        let (old, revision) = service.presence.saved.borrow().clone();
-        let (shared, stores) = (service.clone(), stores.to_vec());
-        let confirm = move || {
-            let (mut new, registry) = (reviewed(&shared, &old, &sweep), shared.fleet.registry());
-            let is_down = |it: AgentId| stores.contains(&registry.agents[it.index()].store);
-            (new.confirm_down(is_down), new)
+    /// Goes only by a sweep since `followed_at`, since a follower's may be hours old.
+    async fn review(self: &Arc<Self>, followed_at: u64) -> Result<(), Refusal> {
+        self.ledger.sync(ledger_deadline()).await?;
+        self.refresh().await?;
+        self.leases.refresh().await?;
+        let sweep: LastHeard = self.overlay.read(|it| it.last_heard().clone()).await?;
+        if sweep.swept_at < Some(followed_at) {
+            return Ok(());
+        }
+        let shared = self.clone();
+        let plan = move || {
+            let (old, revision) = shared.saved.borrow().clone();
+            let new = shared.reviewed(&old, &sweep);
+            let trim = lock(&shared.log).trim(shared.period());
+            if new == *old { trim } else { Some(replace(trim.unwrap_or_default(), revision, &new)) }
         };
-        let (hosts, new) = run_blocking(confirm).await;
-        if hosts == 0 {
-            return Ok(0);
+        if let Some(change) = run_blocking(plan).await {
+            self.ledger.change(change, ledger_deadline()).await?;
         }
-        let change = replace(audit(hosts), revision, &new);
-        if let Changed::Done(_) = service.ledger.change(change, ledger_deadline()).await? {
-            return Ok(hosts);
-        }
+        Ok(())
     }
-    Err(Refusal::unavailable("the hosts' states keep changing: try again"))
-}
 
-fn reviewed(service: &Service, old: &Silences, sweep: &LastHeard) -> Silences {
-    let (mut new, off) = (old.clone(), service.leases.switched_off().borrow().clone());
-    let check_ins = &lock(&service.presence.log).check_ins;
-    new.review(now_s(), &service.fleet.registry(), (sweep, &off), check_ins);
-    new
+    /// Counts the unheard hosts of these stores as away, and returns how many they are. `audit` is
+    /// saved with the change. `last_heard` fetches what the leader's sweeps have heard.
+    pub async fn confirm_outage<F: Future<Output = Result<LastHeard, Refusal>>>(
+        self: &Arc<Self>,
+        stores: &[StoreId],
+        last_heard: impl Fn() -> F,
+        audit: impl Fn(usize) -> Change,
+    ) -> Result<usize, Refusal> {
+        for _ in 0..TRIES {
+            self.ledger.sync(ledger_deadline()).await?;
+            self.refresh().await?;
+            // The leader's last review may be some seconds older than the outage.
+            let sweep = last_heard().await?;
+            let (old, revision) = self.saved.borrow().clone();
+            let (shared, stores) = (self.clone(), stores.to_vec());
+            let confirm = move || {
+                let (mut new, registry) = (shared.reviewed(&old, &sweep), shared.fleet.registry());
+                let is_down = |it: AgentId| stores.contains(&registry.agents[it.index()].store);
+                (new.confirm_down(is_down), new)
+            };
+            let (hosts, new) = run_blocking(confirm).await;
+            if hosts == 0 {
+                return Ok(0);
+            }
+            let change = replace(audit(hosts), revision, &new);
+            if let Changed::Done(_) = self.ledger.change(change, ledger_deadline()).await? {
+                return Ok(hosts);
+            }
+        }
+        Err(Refusal::unavailable("the hosts' states keep changing: try again"))
+    }
+
+    fn reviewed(&self, old: &Silences, sweep: &LastHeard) -> Silences {
+        let (mut new, off) = (old.clone(), self.leases.switched_off().borrow().clone());
+        let check_ins = &lock(&self.log).check_ins;
+        new.review(now_s(), &self.fleet.registry(), (sweep, &off), check_ins);
+        new
+    }
 }
 
 fn replace(change: Change, revision: Option<Revision>, silences: &Silences) -> Change {

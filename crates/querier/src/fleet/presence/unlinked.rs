@@ -5,8 +5,6 @@ use std::time::Instant;
 
 use tallyproof_registry::AgentId;
 
-use super::{Presence, lock};
-
 /// An agent with no working relay checks in this often, to see whether its store has been moved.
 const UNLINKED_EVERY_S: u32 = 30;
 /// When many agents are unlinked they check in less often, so that one querier gets about this
@@ -24,7 +22,7 @@ pub struct Unlinked {
 }
 
 impl Unlinked {
-    fn record(&mut self, agent: AgentId, now: Instant) -> u32 {
+    pub fn record(&mut self, agent: AgentId, now: Instant) -> u32 {
         let (age, period) = (now - *self.since.get_or_insert(now), self.pause_s() * 2);
         let periods = age.as_secs() / u64::from(period);
         if periods > 0 {
@@ -37,13 +35,6 @@ impl Unlinked {
 
     fn pause_s(&self) -> u32 {
         (self.agents.len().max(self.earlier) as u32 / UNLINKED_PER_S).max(UNLINKED_EVERY_S)
-    }
-}
-
-impl Presence {
-    /// Returns how long this agent should wait between check-ins while it stays unlinked.
-    pub fn record_unlinked(&self, agent: AgentId) -> u32 {
-        lock(&self.unlinked).record(agent, Instant::now())
     }
 }
 

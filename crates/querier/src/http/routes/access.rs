@@ -1,18 +1,20 @@
 //! Tokens, and the audit log.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::token::{Role, Token};
-use tallyproof_ledger::Scan;
+use tallyproof_ledger::{Ledger, Scan};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Body, Path, Query, Reader, check_name};
-use super::{App, catch_up};
-use crate::Refusal;
-use crate::access::tokens;
+use super::replies::catch_up;
+use crate::access::tokens::{self, TokenStore};
+use crate::refusal::Refusal;
 use crate::tables::{self, AUDIT, AuditEntry};
 
 #[derive(Deserialize, ToSchema)]
@@ -90,9 +92,13 @@ pub async fn whoami(Reader(token): Reader) -> Json<Token> {
 /// Needs the admin role.
 #[utoipa::path(get, path = "/v1/tokens", tag = "access",
     responses((status = 200, description = "All tokens, including revoked ones.", body = Tokens)))]
-pub async fn tokens(State(service): App, _: Admin) -> Result<Json<Tokens>, Refusal> {
-    catch_up(&service).await;
-    Ok(Json(Tokens { tokens: tokens::list(&service)? }))
+pub async fn tokens(
+    State(ledger): State<Ledger>,
+    State(tokens): State<Arc<TokenStore>>,
+    _: Admin,
+) -> Result<Json<Tokens>, Refusal> {
+    catch_up(&ledger).await;
+    Ok(Json(Tokens { tokens: tokens.list()? }))
 }
 
 /// Create a token
@@ -101,7 +107,7 @@ pub async fn tokens(State(service): App, _: Admin) -> Result<Json<Tokens>, Refus
 #[utoipa::path(post, path = "/v1/tokens", tag = "access", request_body = NewToken,
     responses((status = 201, description = "The token and its secret.", body = CreatedToken)))]
 pub async fn create_token(
-    State(service): App,
+    State(tokens): State<Arc<TokenStore>>,
     Admin(admin): Admin,
     Body(new): Body<NewToken>,
 ) -> Result<(StatusCode, Json<CreatedToken>), Refusal> {
@@ -113,7 +119,7 @@ pub async fn create_token(
         expires_at: new.expires_in_s.map(from_now),
         ..Token::new(new.name, new.role)
     };
-    let token = tokens::create(&service, &admin.name, &details).await?;
+    let token = tokens.create(&admin.name, &details).await?;
     Ok((StatusCode::CREATED, Json(CreatedToken { token, details })))
 }
 
@@ -124,7 +130,7 @@ pub async fn create_token(
     params(("name" = String, Path)), request_body = TokenRotation,
     responses((status = 200, description = "The token and its new secret.", body = RotatedToken)))]
 pub async fn rotate_token(
-    State(service): App,
+    State(tokens): State<Arc<TokenStore>>,
     Admin(admin): Admin,
     Path(name): Path,
     Body(rotation): Body<TokenRotation>,
@@ -132,7 +138,7 @@ pub async fn rotate_token(
     check_name("a token's name", &name)?;
     let expires_at = rotation.expires_in_s.map(from_now);
     let tokens::Rotated { secret, token, old_expires_at } =
-        tokens::rotate(&service, &admin.name, &name, rotation.overlap_s, expires_at).await?;
+        tokens.rotate(&admin.name, &name, rotation.overlap_s, expires_at).await?;
     Ok(Json(RotatedToken { new: CreatedToken { token: secret, details: token }, old_expires_at }))
 }
 
@@ -142,12 +148,12 @@ pub async fn rotate_token(
 #[utoipa::path(delete, path = "/v1/tokens/{name}", tag = "access", params(("name" = String, Path)),
     responses((status = 204, description = "Revoked.")))]
 pub async fn revoke_token(
-    State(service): App,
+    State(tokens): State<Arc<TokenStore>>,
     Admin(admin): Admin,
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
     check_name("a token's name", &name)?;
-    tokens::revoke(&service, &admin.name, &name).await?;
+    tokens.revoke(&admin.name, &name).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -158,17 +164,17 @@ pub async fn revoke_token(
 #[utoipa::path(get, path = "/v1/audit", tag = "access", params(Page),
     responses((status = 200, description = "One page.", body = Audit)))]
 pub async fn audit(
-    State(service): App,
+    State(ledger): State<Ledger>,
     _: Admin,
     Query(page): Query<Page>,
 ) -> Result<Json<Audit>, Refusal> {
     if page.before.as_ref().is_some_and(|before| before.len() > 64) {
         return Err(Refusal::bad_request("`before` must be the `next` of an earlier page"));
     }
-    catch_up(&service).await;
+    catch_up(&ledger).await;
     let limit = page.limit.unwrap_or(100).clamp(1, 1000);
     let scan = Scan { after: page.before, reverse: true, limit, ..Scan::default() };
-    let rows = service.ledger.scan(AUDIT, scan)?;
+    let rows = ledger.scan(AUDIT, scan)?;
     let entries = rows.iter().map(tables::decode).collect::<Result<_, _>>()?;
     Ok(Json(Audit { entries, next: rows.get(limit - 1).map(|row| row.key.clone()) }))
 }

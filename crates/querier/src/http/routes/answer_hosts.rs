@@ -7,14 +7,18 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use tallyproof_ledger::Ledger;
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{AgentList, HostList, HostLists, HostState, Rejection};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Path, Query, Reader};
 use super::queries::no_answer;
-use super::{App, json_bytes};
-use crate::{Refusal, ledger_deadline, run_queued};
+use super::replies::json_bytes;
+use crate::blocking::run_queued;
+use crate::deadlines::ledger_deadline;
+use crate::fleet::registry::Fleet;
+use crate::refusal::Refusal;
 
 /// The export is streamed in chunks of this many rows, since a whole fleet's is tens of megabytes.
 const ROWS_PER_CHUNK: usize = 512;
@@ -66,12 +70,13 @@ struct Row<'a> {
     params(("id" = String, Path), WhichHosts),
     responses((status = 200, description = "The hosts.", body = HostList)))]
 pub async fn list(
-    app: App,
+    State(ledger): State<Ledger>,
+    State(fleet): State<Arc<Fleet>>,
     _: Reader,
     Path(id): Path,
     Query(WhichHosts { state }): Query<WhichHosts>,
 ) -> Result<Response, Refusal> {
-    let (lists, registry) = read(app, &id, Some(state)).await?;
+    let (lists, registry) = read(&ledger, &fleet, &id, Some(state)).await?;
     let json = run_queued(move || serde_json::to_vec(&lists[0].named(&registry))).await;
     Ok(json_bytes(json.expect("names always encode").into()))
 }
@@ -86,12 +91,13 @@ pub async fn list(
     responses((status = 200, description = "The hosts, sorted by state and then by name.",
         content((String = "text/csv"), (String = "application/jsonl")))))]
 pub async fn export(
-    app: App,
+    State(ledger): State<Ledger>,
+    State(fleet): State<Arc<Fleet>>,
     _: Reader,
     Path(id): Path,
     Query(WhichExport { format, state }): Query<WhichExport>,
 ) -> Result<Response, Refusal> {
-    let (lists, registry) = read(app, &id, state).await?;
+    let (lists, registry) = read(&ledger, &fleet, &id, state).await?;
     let (media_type, heading) = match format {
         Format::Csv => ("text/csv; charset=utf-8", Some(Ok(COLUMNS.into()))),
         Format::Jsonl => ("application/jsonl", None),
@@ -109,12 +115,13 @@ pub async fn export(
 
 /// One list for `state`, or else all of them, and the registry that names their hosts.
 async fn read(
-    State(service): App,
+    ledger: &Ledger,
+    fleet: &Fleet,
     id: &str,
     state: Option<HostState>,
 ) -> Result<(Vec<AgentList>, Arc<Registry>), Refusal> {
-    let evidence = service.ledger.evidence(id, ledger_deadline()).await?.ok_or_else(no_answer)?;
-    let registry = service.fleet.registry();
+    let evidence = ledger.evidence(id, ledger_deadline()).await?.ok_or_else(no_answer)?;
+    let registry = fleet.registry();
     // Our registry, or our release, may be older than that of the querier which answered.
     let unreadable = |error: Rejection| {
         Refusal::unavailable(format!(

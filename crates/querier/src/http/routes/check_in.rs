@@ -12,12 +12,19 @@ use tallyproof_api::signed_request::ENCRYPTED;
 use tallyproof_registry::RelayViewDelta;
 use utoipa::IntoParams;
 
-use super::App;
 use super::extract::Query;
 use super::signed::{Enrolled, encrypted_json};
-use crate::fleet::{edits, new_relays, presence, restore};
+use crate::blocking::run_queued;
+use crate::fleet::edits::Edits;
+use crate::fleet::leases::Leases;
+use crate::fleet::new_relays;
+use crate::fleet::presence::Presence;
+use crate::fleet::registry::Fleet;
+use crate::fleet::restore::Renewal;
 use crate::http::connections::Connection;
-use crate::{Refusal, run_queued};
+use crate::http::downloads::Downloads;
+use crate::overlay::Overlay;
+use crate::refusal::Refusal;
 
 /// The rate at which all relays together poll for a new relay view.
 const VIEW_CHECKS_PER_S: u32 = 3;
@@ -54,18 +61,23 @@ pub struct AgentState {
     responses((status = 200, description = "A signed delta, if there is anything newer.",
         content_type = "application/octet-stream")))]
 pub async fn relay_view(
-    State(service): App,
+    State(fleet): State<Arc<Fleet>>,
+    State(overlay): State<Arc<Overlay>>,
+    State(edits): State<Arc<Edits>>,
+    State(renewal): State<Arc<Renewal>>,
+    State(downloads): State<Arc<Downloads>>,
     Enrolled(member, _): Enrolled,
     Query(Have { have }): Query<Have>,
 ) -> Result<Response, Refusal> {
     let Member::Relay(relay) = member else { return Err(not_yours()) };
-    let download = service.downloads.begin(member)?;
-    restore::renew_if_lost(&service, have).await?;
-    let version = edits::current(&service).await.version;
-    let newest = service.fleet.newest();
+    let download = downloads.begin(member)?;
+    renewal.renew_if_lost(have).await?;
+    let version = fleet.current().await.version;
+    let newest = fleet.newest();
     let usual_s =
         (newest.registry.relays.len() as u32 / VIEW_CHECKS_PER_S).max(LOOK_AT_MOST_EVERY_S);
-    let usual_s = new_relays::try_out(&service, &newest.registry, relay).await.unwrap_or(usual_s);
+    let usual_s =
+        new_relays::try_out(&overlay, &edits, &newest.registry, relay).await.unwrap_or(usual_s);
     let again_in_s = if have > version { WHEN_AHEAD_S } else { usual_s };
     let draw = move || {
         let old = newest
@@ -89,20 +101,23 @@ pub async fn relay_view(
     responses((status = 200, description = "The agent's credentials, and its store's relays.",
         content_type = ENCRYPTED)))]
 pub async fn store_config(
-    State(service): App,
+    State(fleet): State<Arc<Fleet>>,
+    State(renewal): State<Arc<Renewal>>,
+    State(leases): State<Arc<Leases>>,
+    State(presence): State<Arc<Presence>>,
     Enrolled(member, key): Enrolled,
     Extension(connection): Extension<Arc<Connection>>,
     Query(AgentState { have, unlinked, routine }): Query<AgentState>,
 ) -> Result<Response, Refusal> {
     let Member::Agent(agent) = member else { return Err(not_yours()) };
-    let recorded = presence::record(&service, agent, connection.source, routine);
-    restore::renew_if_lost(&service, have).await?;
-    let newest = service.fleet.newest();
+    let recorded = presence.record(agent, connection.source, routine);
+    renewal.renew_if_lost(have).await?;
+    let newest = fleet.newest();
     let again_in_s = match have > newest.registry.version {
         true => Some(WHEN_AHEAD_S),
-        false => unlinked.then(|| service.presence.record_unlinked(agent)),
+        false => unlinked.then(|| presence.record_unlinked(agent)),
     };
-    let latest_notice = service.leases.latest(agent).map(|entry| entry.notice());
+    let latest_notice = leases.latest(agent).map(|entry| entry.notice());
     Ok(encrypted_json(
         key,
         &CheckIn { recorded, again_in_s, latest_notice, ..newest.check_in(agent)? },

@@ -8,14 +8,18 @@ use axum::{Extension, Json};
 use jiff::Timestamp;
 use tallyproof_api::clones::{ADVICE, CloneList, CloneNoted, CloneReport};
 use tallyproof_api::enrolment::Member;
+use tallyproof_ledger::Ledger;
 
 use super::extract::{Admin, Body, Path, Reader};
+use super::replies::catch_up;
 use super::signed::Enrolled;
-use super::{App, catch_up};
-use crate::fleet::clones;
-use crate::fleet::edits::Subject;
+use crate::blocking::run_blocking;
+use crate::fleet::clones::Clones;
+use crate::fleet::edits::Edits;
+use crate::fleet::leases::Leases;
+use crate::fleet::registry::Fleet;
 use crate::http::connections::Connection;
-use crate::{Refusal, run_blocking};
+use crate::refusal::Refusal;
 
 const MAX_MACHINE_CHARS: usize = 200;
 
@@ -24,9 +28,13 @@ const MAX_MACHINE_CHARS: usize = 200;
 /// They answer no questions. Until each has an identity of its own, its host is never called clean.
 #[utoipa::path(get, path = "/v1/clones", tag = "fleet", operation_id = "list_clones",
     responses((status = 200, description = "The clones that are running.", body = CloneList)))]
-pub async fn list(State(service): App, _: Reader) -> Json<CloneList> {
-    catch_up(&service).await;
-    let clones = run_blocking(move || clones::list(&service)).await;
+pub async fn list(
+    State(ledger): State<Ledger>,
+    State(clones): State<Arc<Clones>>,
+    _: Reader,
+) -> Json<CloneList> {
+    catch_up(&ledger).await;
+    let clones = run_blocking(move || clones.list()).await;
     let clones = clones.into_iter().map(|(_, clone)| clone).collect();
     Json(CloneList { clones, advice: ADVICE.into() })
 }
@@ -38,7 +46,9 @@ pub async fn list(State(service): App, _: Reader) -> Json<CloneList> {
     request_body = CloneReport,
     responses((status = 200, description = "The report is noted.", body = CloneNoted)))]
 pub async fn report(
-    State(service): App,
+    State(fleet): State<Arc<Fleet>>,
+    State(leases): State<Arc<Leases>>,
+    State(clones): State<Arc<Clones>>,
     Extension(connection): Extension<Arc<Connection>>,
     Enrolled(member, _): Enrolled,
     Body(mut report): Body<CloneReport>,
@@ -49,9 +59,9 @@ pub async fn report(
     // This ends up in logs and terminals.
     let is_plain = |c: &char| c.is_ascii_graphic() || *c == ' ';
     report.machine = report.machine.chars().filter(is_plain).take(MAX_MACHINE_CHARS).collect();
-    let (registry, address) = (service.fleet.registry(), connection.source.to_string());
-    clones::record(&service, &registry.agents[agent.index()], report, address).await?;
-    let notice = service.leases.latest(agent);
+    let (registry, address) = (fleet.registry(), connection.source.to_string());
+    clones.record(&registry.agents[agent.index()], report, address).await?;
+    let notice = leases.latest(agent);
     let host_is_off = notice.is_some_and(|it| it.is_off_at(Timestamp::now().as_second()));
     Ok(Json(CloneNoted { host_is_off }))
 }
@@ -63,12 +73,13 @@ pub async fn report(
 #[utoipa::path(delete, path = "/v1/clones/{host}", tag = "fleet", operation_id = "dismiss_clones",
     params(("host" = String, Path)), responses((status = 204, description = "Forgotten.")))]
 pub async fn dismiss(
-    State(service): App,
+    State(edits): State<Arc<Edits>>,
+    State(clones): State<Arc<Clones>>,
     Admin(admin): Admin,
     Path(host): Path,
 ) -> Result<StatusCode, Refusal> {
-    let known = Subject::look_up(&service, "host", &host).await?;
+    let known = edits.look_up("host", &host).await?;
     let id = known.agents.last().ok_or_else(|| super::members::unknown("host", &host))?;
-    clones::dismiss(&service, &known.registry.agents[id.index()], &admin.name).await?;
+    clones.dismiss(&known.registry.agents[id.index()], &admin.name).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -8,15 +8,19 @@ use tallyproof_api::enrolment::{
     AgentApplication, Certificate, Member, RelayApplication, RelayIdentity,
 };
 use tallyproof_api::signed_request::ENCRYPTED;
+use tallyproof_ledger::Ledger;
 use tallyproof_registry::{AgentId, Edit, PublicKey, RelayId};
 
 use super::extract::{Body, Claimed, NewAgent, NewRelay, check_name};
+use super::replies::{json_bytes, pending};
 use super::signed::{Signed, encrypted_json};
-use super::{App, json_bytes, pending};
-use crate::fleet::edits::{Pending, Subject};
+use crate::blocking::run_queued;
+use crate::fleet::edits::{Edits, Pending, Subject};
 use crate::fleet::enrolment_request::{EnrolmentRequest, EnrolmentState};
+use crate::fleet::registry::Fleet;
 use crate::fleet::relay_addresses;
-use crate::{Refusal, Service, run_queued};
+use crate::http::downloads::Downloads;
+use crate::refusal::Refusal;
 
 const READMIT_RELAY: &str = "relay.readmit";
 
@@ -29,17 +33,18 @@ const READMIT_RELAY: &str = "relay.readmit";
     responses((status = 200, description = "The agent's credentials.", content_type = ENCRYPTED),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
 pub async fn agent(
-    State(service): App,
+    State(fleet): State<Arc<Fleet>>,
+    State(edits): State<Arc<Edits>>,
     NewAgent(token): NewAgent,
     signed: Signed,
     Body(application): Body<AgentApplication>,
 ) -> Result<Response, Refusal> {
-    let key = applicant(&service, &signed, application.key)?;
+    let key = applicant(&signed, application.key)?;
     let (moves, enrolment_request) = (application.moves, enrolment_request(application)?);
-    let known = Subject::look_up(&service, "host", &enrolment_request.host).await?;
-    let newest = service.fleet.newest();
+    let known = edits.look_up("host", &enrolment_request.host).await?;
+    let newest = fleet.newest();
     if let EnrolmentState::New { replaces: Some(id), .. } =
-        enrolment_request.state(&service.fleet, &newest)?
+        enrolment_request.state(&fleet, &newest)?
         && !moves
     {
         let old = &newest.registry.agents[id.index()];
@@ -50,11 +55,12 @@ pub async fn agent(
             newest.registry.stores[old.store.index()].name
         )));
     }
-    let Some(id) = admit(&service, &known, enrolment_request, token.name, "host.enrol").await?
+    let Some(id) =
+        admit(&fleet, &edits, &known, enrolment_request, token.name, "host.enrol").await?
     else {
         return Ok(pending());
     };
-    Ok(encrypted_json(key, &service.fleet.newest().identity(id)?))
+    Ok(encrypted_json(key, &fleet.newest().identity(id)?))
 }
 
 /// Take back a host that a restore has forgotten
@@ -66,37 +72,38 @@ pub async fn agent(
     responses((status = 200, description = "The same reply as a check-in gives.", content_type = ENCRYPTED),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
 pub async fn readmit_agent(
-    State(service): App,
+    State(fleet): State<Arc<Fleet>>,
+    State(edits): State<Arc<Edits>>,
     Claimed(certificate): Claimed,
     signed: Signed,
     Body(application): Body<AgentApplication>,
 ) -> Result<Response, Refusal> {
-    let key = applicant(&service, &signed, application.key)?;
-    let signer = signer(&service, &certificate, &application.terms()).await?;
+    let key = applicant(&signed, application.key)?;
+    let signer = signer(&fleet, &certificate, &application.terms()).await?;
     let mut enrolment_request = enrolment_request(application)?;
-    let known = Subject::look_up(&service, "host", &enrolment_request.host).await?;
-    let newest = service.fleet.newest();
+    let known = edits.look_up("host", &enrolment_request.host).await?;
+    let newest = fleet.newest();
 
     // If the key's current entry is at least as new as the certificate, keep the entry, so that a
     // stale certificate cannot undo a move.
-    let id = service.fleet.latest_with_key(&newest.registry, &enrolment_request.key).filter(|id| {
+    let id = fleet.latest_with_key(&newest.registry, &enrolment_request.key).filter(|id| {
         let entry = &newest.registry.agents[id.index()];
         entry.until.is_none() && entry.since >= certificate.version
     });
     let id = match id {
         Some(id) => Some(id),
         None => {
-            check_accepted(&service, signer)?;
+            check_accepted(&fleet, signer)?;
             let store = newest.registry.store_named(&enrolment_request.store);
             enrolment_request
                 .region
                 .take_if(|_| store.and_then(|id| newest.region_of(id, None)).is_some());
-            admit(&service, &known, enrolment_request, service.config.name.clone(), "host.readmit")
+            admit(&fleet, &edits, &known, enrolment_request, edits.own_name.clone(), "host.readmit")
                 .await?
         }
     };
     let Some(id) = id else { return Ok(pending()) };
-    Ok(encrypted_json(key, &service.fleet.newest().check_in(id)?))
+    Ok(encrypted_json(key, &fleet.newest().check_in(id)?))
 }
 
 /// Enrol or move a relay
@@ -108,13 +115,16 @@ pub async fn readmit_agent(
     responses((status = 200, description = "The relay's view, which holds no secret, and its certificate.", body = Object),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
 pub async fn relay(
-    State(service): App,
+    State(ledger): State<Ledger>,
+    State(fleet): State<Arc<Fleet>>,
+    State(edits): State<Arc<Edits>>,
+    State(downloads): State<Arc<Downloads>>,
     NewRelay(token): NewRelay,
     signed: Signed,
     Body(application): Body<RelayApplication>,
 ) -> Result<Response, Refusal> {
-    applicant(&service, &signed, application.key)?;
-    admit_relay(&service, application, token.name, "relay.enrol").await
+    applicant(&signed, application.key)?;
+    admit_relay(&ledger, &fleet, &edits, &downloads, application, token.name, "relay.enrol").await
 }
 
 /// Take back a relay that a restore has forgotten
@@ -125,14 +135,26 @@ pub async fn relay(
     responses((status = 200, description = "The same reply as an enrolment gives.", body = Object),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
 pub async fn readmit_relay(
-    State(service): App,
+    State(ledger): State<Ledger>,
+    State(fleet): State<Arc<Fleet>>,
+    State(edits): State<Arc<Edits>>,
+    State(downloads): State<Arc<Downloads>>,
     Claimed(certificate): Claimed,
     signed: Signed,
     Body(application): Body<RelayApplication>,
 ) -> Result<Response, Refusal> {
-    applicant(&service, &signed, application.key)?;
-    check_accepted(&service, signer(&service, &certificate, &application.terms()).await?)?;
-    admit_relay(&service, application, service.config.name.clone(), READMIT_RELAY).await
+    applicant(&signed, application.key)?;
+    check_accepted(&fleet, signer(&fleet, &certificate, &application.terms()).await?)?;
+    admit_relay(
+        &ledger,
+        &fleet,
+        &edits,
+        &downloads,
+        application,
+        edits.own_name.clone(),
+        READMIT_RELAY,
+    )
+    .await
 }
 
 fn enrolment_request(application: AgentApplication) -> Result<EnrolmentRequest, Refusal> {
@@ -147,14 +169,15 @@ fn enrolment_request(application: AgentApplication) -> Result<EnrolmentRequest, 
 /// Returns the agent's ID if it is already enrolled as requested. Otherwise queues the registry
 /// edit and returns `None`.
 async fn admit(
-    service: &Service,
+    fleet: &Fleet,
+    edits: &Edits,
     known: &Subject,
     enrolment_request: EnrolmentRequest,
     by: String,
     action_if_new: &str,
 ) -> Result<Option<AgentId>, Refusal> {
-    let newest = service.fleet.newest();
-    let (region, replaces) = match enrolment_request.state(&service.fleet, &newest)? {
+    let newest = fleet.newest();
+    let (region, replaces) = match enrolment_request.state(fleet, &newest)? {
         EnrolmentState::Enrolled(id) => return Ok(Some(id)),
         EnrolmentState::New { region, replaces } => (region, replaces),
     };
@@ -168,12 +191,15 @@ async fn admit(
         }
     };
     let edit = Edit::AddAgent { host, store, region, key };
-    known.submit(service, Pending { edit, by, action: action.into(), subject }).await?;
+    edits.submit(known, Pending { edit, by, action: action.into(), subject }).await?;
     Ok(None)
 }
 
 async fn admit_relay(
-    service: &Arc<Service>,
+    ledger: &Ledger,
+    fleet: &Fleet,
+    edits: &Edits,
+    downloads: &Downloads,
     application: RelayApplication,
     by: String,
     action: &str,
@@ -181,7 +207,7 @@ async fn admit_relay(
     check_name("a relay's name", &application.name)?;
     let terms = application.terms();
     let RelayApplication { name, address: given, key, .. } = application;
-    let known = Subject::look_up(service, "relay", &name).await?;
+    let known = edits.look_up("relay", &name).await?;
     let entry = |id: RelayId| &known.registry.relays[id.index()];
     let own = known.registry.relay_named(&name).filter(|&id| entry(id).key == key);
     // A relay's name cannot be reused, because saved answers and the quarantine blame relays by
@@ -195,13 +221,12 @@ async fn admit_relay(
         Some(current) if action == READMIT_RELAY => current,
         current => {
             let address = relay_addresses::resolve(&given, current).await?;
-            relay_addresses::record(service, (&name, &key), &given, &by).await?;
+            relay_addresses::record(ledger, (&name, &key), &given, &by).await?;
             address
         }
     };
     if let Some(id) = own.filter(|&id| entry(id).address == address) {
-        let (download, newest) =
-            (service.downloads.begin(Member::Relay(id))?, service.fleet.newest());
+        let (download, newest) = (downloads.begin(Member::Relay(id))?, fleet.newest());
         let certificate =
             Certificate::new(&newest.secrets.in_force, newest.registry.version, &terms);
         let draw = move || {
@@ -222,18 +247,18 @@ async fn admit_relay(
             (Edit::AddRelay { name, key, address }, action, subject)
         }
     };
-    known.submit(service, Pending { edit, by, action: action.into(), subject }).await?;
+    edits.submit(&known, Pending { edit, by, action: action.into(), subject }).await?;
     Ok(pending())
 }
 
 /// Finds which fleet key, current or past, signed the certificate.
 async fn signer(
-    service: &Service,
+    fleet: &Fleet,
     certificate: &Certificate,
     terms: &[u8],
 ) -> Result<PublicKey, Refusal> {
-    service.caught_up().await?;
-    let (registry, certificate, terms) = (service.fleet.registry(), *certificate, terms.to_vec());
+    fleet.caught_up().await?;
+    let (registry, certificate, terms) = (fleet.registry(), *certificate, terms.to_vec());
     let find = move || {
         let later = registry.rotations.iter().rev().map(|rotation| rotation.key);
         later.chain([registry.fleet_key]).find(|key| certificate.covers(&terms, key))
@@ -244,17 +269,17 @@ async fn signer(
 
 /// Refuses a certificate signed by a retired key. Otherwise a thief of that key could enrol a host
 /// and be given the new secrets.
-fn check_accepted(service: &Service, signer: PublicKey) -> Result<(), Refusal> {
-    let is_accepted = service.fleet.registry().keys().accepted().any(|it| it.key == signer);
+fn check_accepted(fleet: &Fleet, signer: PublicKey) -> Result<(), Refusal> {
+    let is_accepted = fleet.registry().keys().accepted().any(|it| it.key == signer);
     let reason = "the key that signed this has been retired: use `tallyproof enrol`";
     is_accepted.then_some(()).ok_or_else(|| Refusal::unauthorized(reason))
 }
 
 /// Checks that the request is fresh, and from the holder of the key that it names. Otherwise an old
 /// application could be sent again, to undo a move.
-fn applicant(service: &Service, signed: &Signed, key: PublicKey) -> Result<PublicKey, Refusal> {
+fn applicant(signed: &Signed, key: PublicKey) -> Result<PublicKey, Refusal> {
     if !key.is_sound() {
         return Err(Refusal::bad_request("the key is weak: use `tallyproof enrol`"));
     }
-    signed.check(service, key).map(|()| key)
+    signed.check(key).map(|()| key)
 }

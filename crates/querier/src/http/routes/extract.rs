@@ -1,6 +1,7 @@
 //! Who is calling and what they sent, with every mistake turned into a [`Refusal`].
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
@@ -11,9 +12,9 @@ use tallyproof_api::enrolment::Certificate;
 use tallyproof_api::signed_request::RequestSignature;
 use tallyproof_api::token::{Role, Token};
 
-use crate::access::tokens;
 use crate::http::connections::{Connection, Owner};
-use crate::{Refusal, Service};
+use crate::http::state::AppState;
+use crate::refusal::Refusal;
 
 const MAX_NAME_BYTES: usize = 128;
 
@@ -24,14 +25,14 @@ macro_rules! role {
             #[allow(dead_code, reason = "most handlers need only the check")] pub Token,
         );
 
-        impl FromRequestParts<Arc<Service>> for $name {
+        impl FromRequestParts<AppState> for $name {
             type Rejection = Refusal;
 
             async fn from_request_parts(
                 parts: &mut Parts,
-                service: &Arc<Service>,
+                app: &AppState,
             ) -> Result<Self, Refusal> {
-                authorize(parts, service, $role).await.map(Self)
+                authorize(parts, app, $role).await.map(Self)
             }
         }
     };
@@ -42,6 +43,10 @@ role!(Analyst, Role::Analyst);
 role!(Admin, Role::Admin);
 role!(NewAgent, Role::Agent);
 role!(NewRelay, Role::Relay);
+
+/// When a request's headers arrived, which is when its five seconds start.
+#[derive(Clone, Copy)]
+pub struct Received(pub Instant);
 
 /// A certificate, which the handler must check against the application that comes with it.
 pub struct Claimed(pub Certificate);
@@ -83,10 +88,10 @@ pub fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
     )))
 }
 
-async fn authorize(parts: &Parts, service: &Service, needed: Role) -> Result<Token, Refusal> {
+async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token, Refusal> {
     let secret = bearer(&parts.headers)?;
-    service.caught_up().await?;
-    let token = tokens::authenticate(service, secret).await?;
+    app.fleet.caught_up().await?;
+    let token = app.tokens.authenticate(secret).await?;
     vouch(parts, Owner::Token(token.name.clone()));
     if token.role.may_act_as(needed) {
         return Ok(token);

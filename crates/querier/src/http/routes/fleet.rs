@@ -1,22 +1,27 @@
 //! The registry, the state of its relays and stores, and the quarantine.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Serialize;
+use tallyproof_ledger::Ledger;
 use tallyproof_protocol::Health;
 use tallyproof_registry::{Registry, RelayId, StoreId};
 use tallyproof_sketch::Offence;
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Path, Reader};
-use super::{App, catch_up, json_bytes};
+use super::replies::{catch_up, json_bytes};
+use crate::asking::sweeper::Sweeper;
+use crate::deadlines::ledger_deadline;
 use crate::fleet::quarantine::{self, Quarantined};
+use crate::fleet::registry::Fleet;
 use crate::fleet::relay_addresses::DnsNames;
+use crate::refusal::Refusal;
 use crate::tables::{self, QUARANTINE};
-use crate::{Refusal, ledger_deadline};
 
 #[derive(Serialize, ToSchema)]
 pub struct Relays {
@@ -108,20 +113,25 @@ pub struct Lifted {
 #[utoipa::path(get, path = "/v1/fleet", tag = "fleet",
     responses((status = 200, description = "The registry, at about 200 bytes a host.",
         body = Object)))]
-pub async fn registry(State(service): App, _: Reader) -> Response {
-    json_bytes(service.fleet.document().await)
+pub async fn registry(State(fleet): State<Arc<Fleet>>, _: Reader) -> Response {
+    json_bytes(fleet.document().await)
 }
 
 /// List relays and their state
 #[utoipa::path(get, path = "/v1/relays", tag = "fleet",
     responses((status = 200, description = "The relays that are enrolled.", body = Relays)))]
-pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refusal> {
-    catch_up(&service).await;
-    let named = crate::asking::sweeper::health(&service).await?.named_relays;
+pub async fn relays(
+    State(ledger): State<Ledger>,
+    State(fleet): State<Arc<Fleet>>,
+    State(sweeper): State<Arc<Sweeper>>,
+    _: Reader,
+) -> Result<Json<Relays>, Refusal> {
+    catch_up(&ledger).await;
+    let named = sweeper.health().await?.named_relays;
     let accused: HashMap<_, _> = named.iter().map(|named| (&named.relay, named.offence)).collect();
-    let quarantined: HashSet<_> = quarantine::names(&service)?.into_iter().collect();
-    let registry = service.fleet.registry();
-    let dns_names = DnsNames::read(&service)?;
+    let quarantined: HashSet<_> = quarantine::names(&ledger)?.into_iter().collect();
+    let registry = fleet.registry();
+    let dns_names = DnsNames::read(&ledger)?;
     let relays = registry.serving().map(|(_, entry)| {
         let (state, offence) = match accused.get(&entry.name) {
             _ if quarantined.contains(&entry.name) => {
@@ -149,10 +159,14 @@ pub async fn relays(State(service): App, _: Reader) -> Result<Json<Relays>, Refu
 /// List stores and their state
 #[utoipa::path(get, path = "/v1/stores", tag = "fleet",
     responses((status = 200, description = "The stores that have hosts.", body = Stores)))]
-pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refusal> {
-    let Health { unheard_stores, flows, .. } = crate::asking::sweeper::health(&service).await?;
+pub async fn stores(
+    State(fleet): State<Arc<Fleet>>,
+    State(sweeper): State<Arc<Sweeper>>,
+    _: Reader,
+) -> Result<Json<Stores>, Refusal> {
+    let Health { unheard_stores, flows, .. } = sweeper.health().await?;
     let unheard: HashSet<_> = unheard_stores.into_iter().collect();
-    let registry = service.fleet.registry();
+    let registry = fleet.registry();
     let mut members = vec![(0, None); registry.stores.len()];
     for (_, agent) in registry.members() {
         let (agents, region) = &mut members[agent.store.index()];
@@ -181,23 +195,24 @@ pub async fn stores(State(service): App, _: Reader) -> Result<Json<Stores>, Refu
 /// List quarantined relays, with the proofs against them
 #[utoipa::path(get, path = "/v1/quarantine", tag = "fleet",
     responses((status = 200, description = "The relays, in order of name.", body = Quarantine)))]
-pub async fn quarantined(State(service): App, _: Reader) -> Result<Json<Quarantine>, Refusal> {
-    catch_up(&service).await;
-    Ok(Json(Quarantine { relays: tables::all(&service.ledger, QUARANTINE)? }))
+pub async fn quarantined(
+    State(ledger): State<Ledger>,
+    _: Reader,
+) -> Result<Json<Quarantine>, Refusal> {
+    catch_up(&ledger).await;
+    Ok(Json(Quarantine { relays: tables::all(&ledger, QUARANTINE)? }))
 }
 
 /// Read the proof against one relay
 #[utoipa::path(get, path = "/v1/quarantine/{relay}", tag = "fleet", params(("relay" = String, Path)),
     responses((status = 200, description = "The proof.", body = Quarantined)))]
 pub async fn proof(
-    State(service): App,
+    State(ledger): State<Ledger>,
     _: Reader,
     Path(relay): Path,
 ) -> Result<Json<Quarantined>, Refusal> {
-    service.ledger.sync(ledger_deadline()).await?;
-    tables::get(&service.ledger, QUARANTINE, &relay)?
-        .map(Json)
-        .ok_or_else(|| not_quarantined(&relay))
+    ledger.sync(ledger_deadline()).await?;
+    tables::get(&ledger, QUARANTINE, &relay)?.map(Json).ok_or_else(|| not_quarantined(&relay))
 }
 
 /// Lift one relay's quarantine
@@ -206,11 +221,11 @@ pub async fn proof(
 #[utoipa::path(delete, path = "/v1/quarantine/{relay}", tag = "fleet", params(("relay" = String, Path)),
     responses((status = 200, description = "Lifted.", body = Lifted)))]
 pub async fn lift(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Admin(admin): Admin,
     Path(relay): Path,
 ) -> Result<Json<Lifted>, Refusal> {
-    let lifted = quarantine::lift(&service, &admin.name, Some(&relay)).await?;
+    let lifted = quarantine::lift(&ledger, &admin.name, Some(&relay)).await?;
     if lifted.is_empty() { Err(not_quarantined(&relay)) } else { Ok(Json(Lifted { lifted })) }
 }
 
@@ -219,8 +234,11 @@ pub async fn lift(
 /// Needs the admin role.
 #[utoipa::path(delete, path = "/v1/quarantine", tag = "fleet",
     responses((status = 200, description = "Lifted.", body = Lifted)))]
-pub async fn lift_all(State(service): App, Admin(admin): Admin) -> Result<Json<Lifted>, Refusal> {
-    Ok(Json(Lifted { lifted: quarantine::lift(&service, &admin.name, None).await? }))
+pub async fn lift_all(
+    State(ledger): State<Ledger>,
+    Admin(admin): Admin,
+) -> Result<Json<Lifted>, Refusal> {
+    Ok(Json(Lifted { lifted: quarantine::lift(&ledger, &admin.name, None).await? }))
 }
 
 fn not_quarantined(relay: &str) -> Refusal {

@@ -1,15 +1,21 @@
 //! How this querier is doing.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
+use tallyproof_ledger::Ledger;
 use utoipa::ToSchema;
 
-use super::App;
 use super::extract::Reader;
-use crate::{Refusal, metrics};
+use super::gauges;
+use crate::config::QuerierConfig;
+use crate::fleet::registry::Fleet;
+use crate::http::state::AppState;
+use crate::refusal::Refusal;
 
 #[derive(Serialize, ToSchema)]
 pub struct QuerierStatus {
@@ -33,20 +39,26 @@ pub struct QuerierStatus {
 /// Describe this querier
 #[utoipa::path(get, path = "/v1/status", tag = "health",
     responses((status = 200, description = "This querier's own view.", body = QuerierStatus)))]
-pub async fn status(State(service): App, _: Reader) -> Json<QuerierStatus> {
-    let (ledger, registry) = (service.ledger.status(), service.fleet.registry());
-    let peers = &service.config.peers;
+pub async fn status(
+    State(ledger): State<Ledger>,
+    State(config): State<Arc<QuerierConfig>>,
+    State(fleet): State<Arc<Fleet>>,
+    _: Reader,
+) -> Json<QuerierStatus> {
+    let (status, registry) = (ledger.status(), fleet.registry());
+    let peers = &config.peers;
+    let leader = (1..).zip(peers).find(|(id, _)| Some(*id) == status.leader);
     Json(QuerierStatus {
-        querier: service.config.name.clone(),
+        querier: config.name.clone(),
         version: env!("CARGO_PKG_VERSION"),
-        ready: ledger.ready,
-        reason: ledger.reason,
-        leader: service.leader().map(Into::into),
+        ready: status.ready,
+        reason: status.reason,
+        leader: leader.map(|(_, peer)| peer.name.clone()),
         queriers: peers.iter().map(|peer| peer.url.clone()).collect(),
         registry_version: registry.version,
-        registry_version_in_force: service.fleet.in_force(),
+        registry_version_in_force: fleet.in_force(),
         registered: registry.registered_in(registry.version),
-        saved_answers: ledger.answers,
+        saved_answers: status.answers,
     })
 }
 
@@ -60,17 +72,20 @@ pub async fn healthz() -> &'static str {
 /// Check that this querier can answer and save
 #[utoipa::path(get, path = "/readyz", tag = "health", security(()),
     responses((status = 200, description = "This querier is ready.", body = String)))]
-pub async fn readyz(State(service): App) -> Result<&'static str, Refusal> {
-    match service.ledger.status() {
-        ledger if ledger.ready && service.fleet.in_force().is_some() => Ok("ready\n"),
-        ledger => Err(Refusal::not_ready(ledger.reason)),
+pub async fn readyz(
+    State(ledger): State<Ledger>,
+    State(fleet): State<Arc<Fleet>>,
+) -> Result<&'static str, Refusal> {
+    match ledger.status() {
+        status if status.ready && fleet.in_force().is_some() => Ok("ready\n"),
+        status => Err(Refusal::not_ready(status.reason)),
     }
 }
 
 /// Read Prometheus metrics
 #[utoipa::path(get, path = "/metrics", tag = "health",
     responses((status = 200, description = "Metrics in the text format.", body = String)))]
-pub async fn metrics(State(service): App, _: Reader) -> Response {
+pub async fn metrics(State(state): State<AppState>, _: Reader) -> Response {
     let format = [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)];
-    (format, metrics::render(&service).await).into_response()
+    (format, gauges::render(&state).await).into_response()
 }

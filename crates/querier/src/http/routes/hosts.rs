@@ -1,5 +1,6 @@
 //! Which hosts are on: their own notices, and the list that an operator reads.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Json;
@@ -11,17 +12,21 @@ use tallyproof_api::clones::Sign;
 use tallyproof_api::enrolment::Member;
 use tallyproof_api::hosts::{HostPage, HostState, ListedHost};
 use tallyproof_api::notice::{NextSerial, Notice, Power};
+use tallyproof_ledger::Ledger;
 use tallyproof_registry::AgentId;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Body, Query, Reader};
+use super::replies::{LISTING_WAIT, pending};
 use super::signed::Enrolled;
-use super::{App, LISTING_WAIT, pending};
-use crate::asking::sweeper;
+use crate::asking::sweeper::Sweeper;
+use crate::blocking::run_queued;
 use crate::fleet::clones::{Finding, Newcomer};
-use crate::fleet::leases::{self, Entry, Outcome};
-use crate::fleet::presence::Snapshot;
-use crate::{Refusal, run_queued};
+use crate::fleet::leases::{Entry, Leases, Outcome};
+use crate::fleet::presence::Presence;
+use crate::fleet::presence::hosts::Snapshot;
+use crate::fleet::registry::Fleet;
+use crate::refusal::Refusal;
 
 const MAX_PAGE: usize = 10_000;
 /// The most hosts examined for one page, which bounds its time.
@@ -51,13 +56,18 @@ pub struct WrongSerial {
 #[utoipa::path(get, path = "/v1/hosts", tag = "fleet", operation_id = "list_hosts", params(Filter),
     responses((status = 200, description = "One page.", body = HostPage)))]
 pub async fn list(
-    State(service): App,
+    State(ledger): State<Ledger>,
+    State(fleet): State<Arc<Fleet>>,
+    State(leases): State<Arc<Leases>>,
+    State(presence): State<Arc<Presence>>,
+    State(sweeper): State<Arc<Sweeper>>,
     _: Reader,
     Query(filter): Query<Filter>,
 ) -> Result<Json<HostPage>, Refusal> {
-    let current = service.ledger.sync(Instant::now() + LISTING_WAIT).await.is_ok();
-    leases::refresh(&service).await?;
-    let (snapshot, registry) = (Snapshot::take(&service).await?, service.fleet.registry());
+    let current = ledger.sync(Instant::now() + LISTING_WAIT).await.is_ok();
+    leases.refresh().await?;
+    let (snapshot, registry) =
+        (Snapshot::take(presence.clone(), sweeper.last_heard()).await?, fleet.registry());
     let find = |name: &String| {
         let store = registry.stores.iter().position(|store| store.name == *name);
         store.ok_or_else(|| Refusal::not_found(format!("no store is named {name:?}")))
@@ -70,12 +80,12 @@ pub async fn list(
             .filter(|(_, agent)| store.is_none_or(|store| agent.store.index() == store));
         let mut hosts = Vec::new();
         for (id, agent) in agents.by_ref().take(MAX_JUDGED) {
-            if filter.state.is_none_or(|state| state == snapshot.state(&service, id, agent)) {
+            if filter.state.is_none_or(|state| state == snapshot.state(id, agent)) {
                 hosts.push(ListedHost {
                     host: agent.host.clone(),
                     store: registry.stores[agent.store.index()].name.clone(),
                     region: agent.region.clone(),
-                    presence: snapshot.presence(&service, id, agent),
+                    presence: snapshot.presence(id, agent),
                 });
             }
             if hosts.len() == limit {
@@ -96,7 +106,8 @@ pub async fn list(
         (status = 423, description = "Another agent is answering with this key.", body = Refusal),
         (status = 409, description = "The notice has the wrong serial.", body = WrongSerial)))]
 pub async fn notice(
-    State(service): App,
+    State(leases): State<Arc<Leases>>,
+    State(sweeper): State<Arc<Sweeper>>,
     Enrolled(member, _): Enrolled,
     Body(notice): Body<Notice>,
 ) -> Result<Response, Refusal> {
@@ -105,12 +116,12 @@ pub async fn notice(
     };
     if notice.power == Power::Starting {
         let other_run = |it: &Entry| it.lease_s == 0 && it.run != notice.run;
-        if service.leases.latest(agent).filter(other_run).is_some() {
+        if leases.latest(agent).filter(other_run).is_some() {
             // It may just have given notice of switching off, at another querier. Then it must not be
             // listened for, or its own receipts would make it a clone.
-            leases::sync(&service).await?;
+            leases.sync().await?;
         }
-        let latest = service.leases.latest(agent);
+        let latest = leases.latest(agent);
         // What follows is decided on this querier's copy of the log, so insist on the serial that
         // follows from that copy. If the copy is stale, the notice is then refused.
         let next_serial = latest.map_or(1, |latest| latest.serial.saturating_add(1));
@@ -119,7 +130,7 @@ pub async fn notice(
         }
         if let Some(other) = latest.filter(other_run) {
             let newcomer = Newcomer { agent, run: notice.run, other_started_s: other.at_s };
-            match sweeper::listen(&service, newcomer).await? {
+            match sweeper.listen(newcomer).await? {
                 Finding::Alone => {}
                 Finding::NotYetKnown => return Ok(pending()),
                 Finding::HeardElsewhere => {
@@ -128,7 +139,7 @@ pub async fn notice(
             }
         }
     }
-    let Outcome { taken, next_serial } = service.leases.submit(agent, notice).await?;
+    let Outcome { taken, next_serial } = leases.submit(agent, notice).await?;
     Ok(if taken {
         Json(NextSerial { next_serial }).into_response()
     } else {

@@ -1,5 +1,6 @@
 //! Publishing and withdrawing indicators, and the route by which agents fetch them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -11,13 +12,18 @@ use tallyproof_api::enrolment::Member;
 use tallyproof_api::indicators::Published;
 use tallyproof_api::signed_request::ENCRYPTED;
 use tallyproof_indicators::{Definition, MAX_DEFINITION_BYTES};
+use tallyproof_ledger::Ledger;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Body, Path, Query, Reader, check_name};
+use super::replies::catch_up;
 use super::signed::{Enrolled, encrypted};
-use super::{App, catch_up};
+use crate::deadlines::ledger_deadline;
+use crate::fleet::registry::Fleet;
+use crate::http::downloads::Downloads;
+use crate::indicators::{self, Indicators};
+use crate::refusal::Refusal;
 use crate::tables::{self, INDICATOR_DEFINITIONS, INDICATORS};
-use crate::{Refusal, indicators, ledger_deadline};
 
 /// Leaves room for JSON's escapes.
 pub const MAX_BODY_BYTES: usize = 3 * MAX_DEFINITION_BYTES;
@@ -68,9 +74,12 @@ pub struct Versions {
 #[utoipa::path(get, path = "/v1/indicators", tag = "indicators", operation_id = "list_indicators",
     responses((status = 200, description = "All, including withdrawn ones.",
         body = IndicatorListing)))]
-pub async fn list(State(service): App, _: Reader) -> Result<Json<IndicatorListing>, Refusal> {
-    catch_up(&service).await;
-    let mut indicators: Vec<Published> = tables::all(&service.ledger, INDICATORS)?;
+pub async fn list(
+    State(ledger): State<Ledger>,
+    _: Reader,
+) -> Result<Json<IndicatorListing>, Refusal> {
+    catch_up(&ledger).await;
+    let mut indicators: Vec<Published> = tables::all(&ledger, INDICATORS)?;
     indicators.sort_by_key(|it| std::cmp::Reverse(it.published.version));
     Ok(Json(IndicatorListing { indicators }))
 }
@@ -81,18 +90,18 @@ pub async fn list(State(service): App, _: Reader) -> Result<Json<IndicatorListin
     responses((status = 200, description = "The indicator and its definition.",
         body = IndicatorInFull)))]
 pub async fn show(
-    State(service): App,
+    State(ledger): State<Ledger>,
     _: Reader,
     Path(name): Path,
 ) -> Result<Json<IndicatorInFull>, Refusal> {
     check_name("an indicator's name", &name)?;
-    if indicators::named(&service, &name).is_ok() {
-        catch_up(&service).await;
+    if indicators::named(&ledger, &name).is_ok() {
+        catch_up(&ledger).await;
     } else {
-        service.ledger.sync(ledger_deadline()).await?;
+        ledger.sync(ledger_deadline()).await?;
     }
-    let published = indicators::named(&service, &name)?;
-    let definition = tables::get(&service.ledger, INDICATOR_DEFINITIONS, &name)?
+    let published = indicators::named(&ledger, &name)?;
+    let definition = tables::get(&ledger, INDICATOR_DEFINITIONS, &name)?
         .ok_or_else(|| Refusal::not_ready(None))?;
     Ok(Json(IndicatorInFull { published, definition }))
 }
@@ -106,7 +115,7 @@ pub async fn show(
     responses((status = 201, description = "Published.", body = Published),
         (status = 200, description = "Already published.", body = Published)))]
 pub async fn publish(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Admin(admin): Admin,
     Path(name): Path,
     Body(NewIndicator { description, yara, hashes, paths }): Body<NewIndicator>,
@@ -118,7 +127,7 @@ pub async fn publish(
     }
     let definition = Definition { yara, hashes, paths };
     let (published, is_new) =
-        indicators::publish(&service, &admin.name, (name, description), definition).await?;
+        indicators::publish(&ledger, &admin.name, (name, description), definition).await?;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(published)))
 }
 
@@ -129,12 +138,12 @@ pub async fn publish(
 #[utoipa::path(delete, path = "/v1/indicators/{name}", tag = "indicators", operation_id = "withdraw_indicator",
     params(("name" = String, Path)), responses((status = 204, description = "Withdrawn.")))]
 pub async fn withdraw(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Admin(admin): Admin,
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
     check_name("an indicator's name", &name)?;
-    indicators::withdraw(&service, &admin.name, &name).await?;
+    indicators::withdraw(&ledger, &admin.name, &name).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -146,20 +155,22 @@ pub async fn withdraw(
     responses((status = 200, description = "A delta, and a signature on the list that it leads to.",
         content_type = ENCRYPTED)))]
 pub async fn delta(
-    State(service): App,
+    State(fleet): State<Arc<Fleet>>,
+    State(indicators): State<Indicators>,
+    State(downloads): State<Arc<Downloads>>,
     Enrolled(member, key): Enrolled,
     Query(Versions { have, want }): Query<Versions>,
 ) -> Result<Response, Refusal> {
     let Member::Agent(_) = member else {
         return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents scan for indicators"));
     };
-    let mut copies = service.indicators.subscribe();
+    let mut copies = indicators.subscribe();
     let caught_up = copies.wait_for(|catalogue| catalogue.version() >= want);
     let catalogue = match tokio::time::timeout(CATCH_UP_WAIT, caught_up).await {
         Ok(Ok(catalogue)) => catalogue.clone(),
         _ => return Err(Refusal::not_ready(None)),
     };
-    let download = service.downloads.begin(member)?;
-    let delta = catalogue.reply(have, &service.fleet.newest().secrets.in_force);
+    let download = downloads.begin(member)?;
+    let delta = catalogue.reply(have, &fleet.newest().secrets.in_force);
     Ok(encrypted(key, &delta, |message| download.of(message)))
 }

@@ -1,6 +1,7 @@
 //! The fleet's keys, and rotating them.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
@@ -8,15 +9,18 @@ use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::Deserialize;
 use tallyproof_api::keys::{KeyState, KeyStatus, RotationBegun};
+use tallyproof_ledger::Ledger;
 use tallyproof_registry::{Edit, Registry, RotationStep};
 use utoipa::ToSchema;
 
-use super::App;
 use super::extract::{Admin, Body, Reader};
+use super::replies::catch_up;
+use crate::blocking::run_queued;
 use crate::fleet::edits::{self, pending_key};
-use crate::fleet::keys::{self, SUBJECT};
+use crate::fleet::registry::Fleet;
+use crate::fleet::rotation::{Rotator, SUBJECT};
+use crate::refusal::Refusal;
 use crate::tables::{self, PENDING};
-use crate::{Refusal, run_queued};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -29,21 +33,25 @@ pub struct RotationRequest {
 /// Describe the fleet's keys, and any rotation that is under way
 #[utoipa::path(get, path = "/v1/keys", tag = "fleet", operation_id = "keys",
     responses((status = 200, description = "Public keys and progress.", body = KeyStatus)))]
-pub async fn show(State(service): App, _: Reader) -> Result<Json<KeyStatus>, Refusal> {
-    super::catch_up(&service).await;
+pub async fn show(
+    State(ledger): State<Ledger>,
+    State(fleet): State<Arc<Fleet>>,
+    State(rotator): State<Arc<Rotator>>,
+    _: Reader,
+) -> Result<Json<KeyStatus>, Refusal> {
+    catch_up(&ledger).await;
     // Read the pending edit before the registry, so that a step being applied right now appears in
     // at least one of them.
     let pending: Option<edits::Pending> =
-        tables::get(&service.ledger, PENDING, &pending_key(SUBJECT.0, SUBJECT.1))?;
-    let registry = edits::current(&service).await;
+        tables::get(&ledger, PENDING, &pending_key(SUBJECT.0, SUBJECT.1))?;
+    let registry = fleet.current().await;
     let (keys, shared) = (registry.keys(), registry.clone());
     let staged_key = match pending.map(|it| it.edit) {
         Some(Edit::Rotate(RotationStep::Stage(key, _))) => Some(key),
         _ => keys.under_way().filter(|it| it.since.is_none()).map(|it| it.key),
     };
     let last = registry.rotations.last();
-    let is_settled =
-        last.is_none_or(|it| it.finished.is_some() && service.fleet.in_force() >= it.finished);
+    let is_settled = last.is_none_or(|it| it.finished.is_some() && fleet.in_force() >= it.finished);
     let switches: Vec<_> = registry.rotations.iter().filter_map(|it| it.since).collect();
     Ok(Json(KeyStatus {
         state: match staged_key {
@@ -55,8 +63,7 @@ pub async fn show(State(service): App, _: Reader) -> Result<Json<KeyStatus>, Ref
         since: switches.last().and_then(|&version| Timestamp::from_second(version.into()).ok()),
         rotations: switches.len(),
         staged_key,
-        progress: keys::progress(&service, &registry)?
-            .filter(|it| Some(it.fleet_key) == staged_key),
+        progress: rotator.progress(&registry)?.filter(|it| Some(it.fleet_key) == staged_key),
         revoked_with_secret: run_queued(move || revoked_with_secret(&shared)).await,
     }))
 }
@@ -69,11 +76,11 @@ pub async fn show(State(service): App, _: Reader) -> Result<Json<KeyStatus>, Ref
     request_body = RotationRequest,
     responses((status = 202, description = "The rotation has begun.", body = RotationBegun)))]
 pub async fn rotate(
-    State(service): App,
+    State(rotator): State<Arc<Rotator>>,
     Admin(admin): Admin,
     Body(RotationRequest { force }): Body<RotationRequest>,
 ) -> Result<(StatusCode, Json<RotationBegun>), Refusal> {
-    let staged_key = keys::stage(&service, admin.name, force).await?;
+    let staged_key = rotator.stage(admin.name, force).await?;
     Ok((StatusCode::ACCEPTED, Json(RotationBegun { staged_key })))
 }
 

@@ -1,6 +1,7 @@
 //! An admin's changes to who is in the fleet.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
@@ -8,17 +9,22 @@ use axum::response::Response;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::hosts::HostPresence;
-use tallyproof_ledger::Change;
+use tallyproof_ledger::{Change, Ledger};
 use tallyproof_registry::{AgentEntry, Edit, QuerierId};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Path, Reader};
-use super::{App, done_from, pending};
-use crate::fleet::edits::{self, Pending, Subject};
-use crate::fleet::leases;
-use crate::fleet::presence::{self, Snapshot};
+use super::replies::{done_from, pending};
+use crate::asking::sweeper::Sweeper;
+use crate::blocking::run_blocking;
+use crate::deadlines::ledger_deadline;
+use crate::fleet::edits::{self, Edits, Pending};
+use crate::fleet::leases::Leases;
+use crate::fleet::presence::Presence;
+use crate::fleet::presence::hosts::Snapshot;
+use crate::fleet::registry::Fleet;
+use crate::refusal::Refusal;
 use crate::tables::{self, PENDING};
-use crate::{Refusal, ledger_deadline, run_blocking};
 
 const MAX_EXPIRED_AT_ONCE: usize = 10_000;
 
@@ -61,12 +67,20 @@ pub struct Move {
 /// Describe a host
 #[utoipa::path(get, path = "/v1/hosts/{host}", tag = "enrolment", params(("host" = String, Path)),
     responses((status = 200, description = "The host's latest enrolment.", body = Host)))]
-pub async fn host(State(service): App, _: Reader, Path(host): Path) -> Result<Json<Host>, Refusal> {
-    let known = Subject::look_up(&service, "host", &host).await?;
+pub async fn host(
+    State(edits): State<Arc<Edits>>,
+    State(leases): State<Arc<Leases>>,
+    State(presence): State<Arc<Presence>>,
+    State(sweeper): State<Arc<Sweeper>>,
+    _: Reader,
+    Path(host): Path,
+) -> Result<Json<Host>, Refusal> {
+    let known = edits.look_up("host", &host).await?;
     let id = *known.agents.last().ok_or_else(|| unknown("host", &host))?;
     let agent = &known.registry.agents[id.index()];
-    leases::refresh(&service).await?;
-    let presence = Snapshot::take(&service).await?.presence(&service, id, agent);
+    leases.refresh().await?;
+    let presence =
+        Snapshot::take(presence.clone(), sweeper.last_heard()).await?.presence(id, agent);
     Ok(Json(Host {
         host,
         store: known.registry.stores[agent.store.index()].name.clone(),
@@ -85,25 +99,27 @@ pub async fn host(State(service): App, _: Reader, Path(host): Path) -> Result<Js
     responses((status = 204, description = "New questions leave the host out."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn revoke_host(
-    State(service): App,
+    State(fleet): State<Arc<Fleet>>,
+    State(edits): State<Arc<Edits>>,
+    State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
     Path(host): Path,
 ) -> Result<Response, Refusal> {
-    let known = Subject::look_up(&service, "host", &host).await?;
+    let known = edits.look_up("host", &host).await?;
     if let Some(Edit::AddAgent { .. }) = known.pending {
         return Err(still_enrolling(&host));
     }
     let id = *known.agents.last().ok_or_else(|| unknown("host", &host))?;
     let agent = &known.registry.agents[id.index()];
     if let Some(until) = agent.until {
-        let latest = service.fleet.latest_with_key(&known.registry, &agent.key).unwrap_or(id);
+        let latest = fleet.latest_with_key(&known.registry, &agent.key).unwrap_or(id);
         if let AgentEntry { host: name, until: None, .. } = &known.registry.agents[latest.index()] {
             return Err(Refusal::conflict(format!("{host} was renamed: revoke {name} instead")));
         }
-        return Ok(done_from(&service, until).await);
+        return Ok(done_from(&sweeper, until).await);
     }
     let (edit, action) = (Edit::RemoveAgent(id), "host.revoke".into());
-    known.submit(&service, Pending { edit, by: admin.name, action, subject: host }).await?;
+    edits.submit(&known, Pending { edit, by: admin.name, action, subject: host }).await?;
     Ok(pending())
 }
 
@@ -114,23 +130,25 @@ pub async fn revoke_host(
 #[utoipa::path(post, path = "/v1/expiries", tag = "enrolment", request_body = Expiry,
     responses((status = 200, description = "The hosts.", body = Expired)))]
 pub async fn expire_hosts(
-    State(service): App,
+    State(ledger): State<Ledger>,
+    State(fleet): State<Arc<Fleet>>,
+    State(leases): State<Arc<Leases>>,
+    State(presence): State<Arc<Presence>>,
     Admin(admin): Admin,
     Body(expiry): Body<Expiry>,
 ) -> Result<Json<Expired>, Refusal> {
-    let least_s = 3 * presence::period(&service).0;
+    let least_s = 3 * presence.period().0;
     if expiry.unseen_for_s < least_s {
         let reason = format!("healthy hosts would expire too: allow at least {least_s} seconds");
         return Err(Refusal::bad_request(reason));
     }
-    service.ledger.sync(ledger_deadline()).await?;
-    leases::refresh(&service).await?;
-    presence::refresh(&service).await?;
+    ledger.sync(ledger_deadline()).await?;
+    leases.refresh().await?;
+    presence.refresh().await?;
     let cutoff = Timestamp::now() - SignedDuration::from_secs(expiry.unseen_for_s.into());
-    let shared = service.clone();
-    let unseen = run_blocking(move || presence::unseen_since(&shared, cutoff)).await;
+    let unseen = run_blocking(move || presence.unseen_since(cutoff)).await;
 
-    let registry = edits::current(&service).await;
+    let registry = fleet.current().await;
     let (mut change, mut hosts) = (Change::new(), Vec::new());
     let members = unseen.into_iter().map(|id| (id, &registry.agents[id.index()]));
     for (id, agent) in members.filter(|(_, agent)| agent.until.is_none()).take(MAX_EXPIRED_AT_ONCE)
@@ -141,7 +159,7 @@ pub async fn expire_hosts(
         hosts.push(agent.host.clone());
     }
     if !expiry.dry_run && !hosts.is_empty() {
-        tables::commit(&service.ledger, change, "try again").await?;
+        tables::commit(&ledger, change, "try again").await?;
     }
     Ok(Json(Expired { hosts }))
 }
@@ -153,21 +171,22 @@ pub async fn expire_hosts(
     responses((status = 204, description = "Removed."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn remove_relay(
-    State(service): App,
+    State(edits): State<Arc<Edits>>,
+    State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
     Path(name): Path,
 ) -> Result<Response, Refusal> {
-    let known = Subject::look_up(&service, "relay", &name).await?;
+    let known = edits.look_up("relay", &name).await?;
     if let Some(Edit::AddRelay { .. }) = known.pending {
         return Err(still_enrolling(&name));
     }
     let Some(id) = known.registry.relay_named(&name) else {
         let removed = known.registry.relays.iter().any(|relay| relay.name == name);
         removed.then_some(()).ok_or_else(|| unknown("relay", &name))?;
-        return Ok(done_from(&service, known.registry.version).await);
+        return Ok(done_from(&sweeper, known.registry.version).await);
     };
     let (edit, action) = (Edit::RemoveRelay(id), "relay.remove".into());
-    known.submit(&service, Pending { edit, by: admin.name, action, subject: name }).await?;
+    edits.submit(&known, Pending { edit, by: admin.name, action, subject: name }).await?;
     Ok(pending())
 }
 
@@ -179,21 +198,22 @@ pub async fn remove_relay(
     responses((status = 204, description = "Moved."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn move_querier(
-    State(service): App,
+    State(edits): State<Arc<Edits>>,
+    State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
     Path(name): Path,
     Body(Move { address }): Body<Move>,
 ) -> Result<Response, Refusal> {
-    let known = Subject::look_up(&service, "querier", &name).await?;
+    let known = edits.look_up("querier", &name).await?;
     let mut queriers = (0..).map(QuerierId).zip(&known.registry.queriers);
     let (id, entry) =
         queriers.find(|(_, entry)| entry.name == name).ok_or_else(|| unknown("querier", &name))?;
     if entry.address == address && known.pending.is_none() {
-        return Ok(done_from(&service, known.registry.version).await);
+        return Ok(done_from(&sweeper, known.registry.version).await);
     }
     let (edit, subject) = (Edit::MoveQuerier(id, address), format!("{name} to {address}"));
     let action = "querier.move".into();
-    known.submit(&service, Pending { edit, by: admin.name, action, subject }).await?;
+    edits.submit(&known, Pending { edit, by: admin.name, action, subject }).await?;
     Ok(pending())
 }
 

@@ -7,6 +7,7 @@ mod clones;
 mod enrol;
 mod extract;
 mod fleet;
+mod gauges;
 mod health;
 mod hosts;
 mod indicators;
@@ -18,6 +19,7 @@ mod places;
 mod queries;
 mod question_help;
 mod questions;
+mod replies;
 mod schemas;
 mod sensitive;
 mod settings;
@@ -39,42 +41,39 @@ use utoipa::openapi::OpenApi;
 use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouterExt};
 use utoipa_axum::routes;
 
+use self::extract::Received;
+use self::replies::json_bytes;
 use super::console;
-use crate::{REPLY_WITHIN, Refusal, Service};
+use super::state::AppState;
+use crate::deadlines::REPLY_WITHIN;
+use crate::metrics::Metrics;
+use crate::refusal::Refusal;
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 /// Handlers enforce their own deadlines. This timeout catches a client that stalls in mid-request.
 const LAST_RESORT: Duration = REPLY_WITHIN.saturating_add(Duration::from_millis(200));
-/// How long a listing waits to hear of recent changes before it settles for this querier's copy.
-const LISTING_WAIT: Duration = Duration::from_millis(300);
-
-type App = State<Arc<Service>>;
-
-/// When a request's headers arrived, which is when its five seconds start.
-#[derive(Clone, Copy)]
-struct Received(Instant);
 
 pub fn openapi() -> OpenApi {
     schemas::complete(documented().into_openapi())
 }
 
-pub fn router(service: Arc<Service>) -> Router {
+pub fn router(state: AppState) -> Router {
     let document = Bytes::from(openapi().to_json().expect("the document always encodes"));
     Router::from(documented())
         .route("/openapi.json", get(async || json_bytes(document)))
-        .merge(console::routes(&service.config.peers))
+        .merge(console::routes(&state.config.peers))
         .fallback(async || Refusal::not_found("there is no such route: see /openapi.json"))
         .method_not_allowed_fallback(async || {
             let reason = "this route does not take that method: see /openapi.json";
             Refusal::new(StatusCode::METHOD_NOT_ALLOWED, reason)
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(from_fn_with_state(service.clone(), around_every_request))
-        .layer(console::allow_other_queriers(&service.config.peers))
-        .with_state(service)
+        .layer(from_fn_with_state(state.metrics.clone(), around_every_request))
+        .layer(console::allow_other_queriers(&state.config.peers))
+        .with_state(state)
 }
 
-fn documented() -> OpenApiRouter<Arc<Service>> {
+fn documented() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
         .routes(routes!(queries::ask, queries::history))
         .routes(routes!(queries::answer))
@@ -139,42 +138,19 @@ fn documented() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(health::metrics))
 }
 
-async fn around_every_request(State(service): App, mut request: Request, next: Next) -> Response {
+async fn around_every_request(
+    State(metrics): State<Arc<Metrics>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
     request.extensions_mut().insert(Received(Instant::now()));
     let route = request.extensions().get::<MatchedPath>().cloned();
     let mut response = tokio::time::timeout(LAST_RESORT, next.run(request))
         .await
         .unwrap_or_else(|_| Refusal::unavailable("this took too long: try again").into_response());
-    service
-        .metrics
-        .responded(route.as_ref().map_or("other", MatchedPath::as_str), response.status());
+    metrics.responded(route.as_ref().map_or("other", MatchedPath::as_str), response.status());
     let headers = response.headers_mut();
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     response
-}
-
-/// JSON that must reach the client exactly as it was stored.
-fn json_bytes(json: Bytes) -> Response {
-    ([(header::CONTENT_TYPE, "application/json")], json).into_response()
-}
-
-/// The reply to a change that is saved but has not taken effect.
-fn pending() -> Response {
-    let headers = [(header::RETRY_AFTER, "1")];
-    (StatusCode::ACCEPTED, headers, axum::Json(serde_json::json!({ "status": "pending" })))
-        .into_response()
-}
-
-/// The reply to a change that is in the registry from `version` on.
-async fn done_from(service: &Service, version: u32) -> Response {
-    if crate::asking::sweeper::is_in_force(service, version).await {
-        StatusCode::NO_CONTENT.into_response()
-    } else {
-        pending()
-    }
-}
-
-async fn catch_up(service: &Service) {
-    service.ledger.sync(Instant::now() + LISTING_WAIT).await.ok();
 }

@@ -1,16 +1,22 @@
 //! Questions that the queriers ask on a schedule.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use tallyproof_api::monitor::{Monitor, MonitorHistory, Monitors, NewMonitor};
+use tallyproof_ledger::Ledger;
 use utoipa::IntoParams;
 
 use super::extract::{Admin, Analyst, Body, Path, Query, Reader, check_name};
-use super::{App, catch_up};
-use crate::Refusal;
-use crate::monitors::{self, KEPT_CHECKS};
+use super::replies::catch_up;
+use crate::access::tokens::TokenStore;
+use crate::monitors;
+use crate::monitors::stored::KEPT_CHECKS;
+use crate::monitors::webhook::Webhooks;
+use crate::refusal::Refusal;
 
 const NAME: &str = "a monitor's name";
 
@@ -24,9 +30,12 @@ pub struct Latest {
 /// List monitors
 #[utoipa::path(get, path = "/v1/monitors", tag = "monitors", operation_id = "list_monitors",
     responses((status = 200, description = "All monitors.", body = Monitors)))]
-pub async fn list(State(service): App, Reader(token): Reader) -> Result<Json<Monitors>, Refusal> {
-    catch_up(&service).await;
-    Ok(Json(Monitors { monitors: monitors::list(&service, token.role)? }))
+pub async fn list(
+    State(ledger): State<Ledger>,
+    Reader(token): Reader,
+) -> Result<Json<Monitors>, Refusal> {
+    catch_up(&ledger).await;
+    Ok(Json(Monitors { monitors: monitors::list(&ledger, token.role)? }))
 }
 
 /// Describe a monitor
@@ -34,13 +43,13 @@ pub async fn list(State(service): App, Reader(token): Reader) -> Result<Json<Mon
     params(("name" = String, Path)),
     responses((status = 200, description = "The monitor and its last check.", body = Monitor)))]
 pub async fn show(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Reader(token): Reader,
     Path(name): Path,
 ) -> Result<Json<Monitor>, Refusal> {
     check_name(NAME, &name)?;
-    catch_up(&service).await;
-    monitors::show(&service, token.role, &name).await.map(Json)
+    catch_up(&ledger).await;
+    monitors::show(&ledger, token.role, &name).await.map(Json)
 }
 
 /// Create or replace a monitor
@@ -53,13 +62,14 @@ pub async fn show(
     responses((status = 200, description = "The monitor, with its webhook secret.",
         body = Monitor)))]
 pub async fn set(
-    State(service): App,
+    State(ledger): State<Ledger>,
+    State(tokens): State<Arc<TokenStore>>,
     Analyst(token): Analyst,
     Path(name): Path,
     Body(new): Body<NewMonitor>,
 ) -> Result<Json<Monitor>, Refusal> {
     check_name(NAME, &name)?;
-    monitors::set(&service, &token, &name, new).await.map(Json)
+    monitors::set(&ledger, &tokens, &token, &name, new).await.map(Json)
 }
 
 /// Delete a monitor
@@ -69,12 +79,12 @@ pub async fn set(
 #[utoipa::path(delete, path = "/v1/monitors/{name}", tag = "monitors", operation_id = "delete_monitor",
     params(("name" = String, Path)), responses((status = 204, description = "Deleted.")))]
 pub async fn delete(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Analyst(token): Analyst,
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
     check_name(NAME, &name)?;
-    monitors::delete(&service, &token, &name).await?;
+    monitors::delete(&ledger, &token, &name).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -85,15 +95,15 @@ pub async fn delete(
     params(("name" = String, Path), Latest),
     responses((status = 200, description = "The latest checks and events.", body = MonitorHistory)))]
 pub async fn history(
-    State(service): App,
+    State(ledger): State<Ledger>,
     _: Reader,
     Path(name): Path,
     Query(Latest { limit }): Query<Latest>,
 ) -> Result<Json<MonitorHistory>, Refusal> {
     check_name(NAME, &name)?;
-    catch_up(&service).await;
+    catch_up(&ledger).await;
     let limit = limit.unwrap_or(100).clamp(1, KEPT_CHECKS as usize);
-    monitors::history(&service, &name, limit).await.map(Json)
+    monitors::history(&ledger, &name, limit).await.map(Json)
 }
 
 /// Test a monitor's webhook
@@ -103,12 +113,13 @@ pub async fn history(
 #[utoipa::path(post, path = "/v1/monitors/{name}/test", tag = "monitors", operation_id = "test_monitor",
     params(("name" = String, Path)), responses((status = 204, description = "The webhook accepted the call.")))]
 pub async fn test(
-    State(service): App,
+    State(ledger): State<Ledger>,
+    State(webhooks): State<Arc<Webhooks>>,
     Admin(admin): Admin,
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
     check_name(NAME, &name)?;
-    catch_up(&service).await;
-    monitors::test(&service, &admin.name, &name).await?;
+    catch_up(&ledger).await;
+    webhooks.test(&ledger, &admin.name, &name).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -1,17 +1,24 @@
 //! Stores that are silent or cut off, and an operator's word that one is down.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
 use tallyproof_api::outages::{Confirmed, Outages};
+use tallyproof_ledger::Ledger;
 use tallyproof_presence::State as Silent;
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Reader};
-use super::{App, catch_up, stores};
-use crate::asking::sweeper;
-use crate::fleet::presence;
-use crate::{Refusal, tables};
+use super::replies::catch_up;
+use super::stores;
+use crate::asking::sweeper::Sweeper;
+use crate::fleet::leases::Leases;
+use crate::fleet::presence::Presence;
+use crate::fleet::registry::Fleet;
+use crate::refusal::Refusal;
+use crate::tables;
 
 #[derive(Deserialize, ToSchema)]
 pub struct Confirmation {
@@ -22,20 +29,26 @@ pub struct Confirmation {
 /// List the stores that are silent, or have hosts cut off
 #[utoipa::path(get, path = "/v1/outages", tag = "fleet", operation_id = "list_outages",
     responses((status = 200, description = "The stores.", body = Outages)))]
-pub async fn list(State(service): App, _: Reader) -> Result<Json<Outages>, Refusal> {
-    catch_up(&service).await;
-    presence::refresh(&service).await?;
-    let unheard_stores = sweeper::health(&service).await?.unheard_stores;
-    let silences = service.presence.silences();
+pub async fn list(
+    State(ledger): State<Ledger>,
+    State(leases): State<Arc<Leases>>,
+    State(presence): State<Arc<Presence>>,
+    State(sweeper): State<Arc<Sweeper>>,
+    _: Reader,
+) -> Result<Json<Outages>, Refusal> {
+    catch_up(&ledger).await;
+    presence.refresh().await?;
+    let unheard_stores = sweeper.health().await?.unheard_stores;
+    let silences = presence.silences();
     let [unheard, cut_off, away] =
         [Silent::Unheard, Silent::CutOff, Silent::Away].map(|it| silences.in_state(it).count());
     Ok(Json(Outages {
-        stores: presence::outages(&service, &unheard_stores),
+        stores: presence.outages(&unheard_stores),
         unheard,
         cut_off,
         away,
-        switched_off: service.leases.switched_off().borrow().len(),
-        check_in_s: presence::period(&service).0,
+        switched_off: leases.switched_off().borrow().len(),
+        check_in_s: presence.period().0,
     }))
 }
 
@@ -48,18 +61,20 @@ pub async fn list(State(service): App, _: Reader) -> Result<Json<Outages>, Refus
     request_body = Confirmation,
     responses((status = 200, description = "Saved, and in the audit log.", body = Confirmed)))]
 pub async fn confirm(
-    State(service): App,
+    State(fleet): State<Arc<Fleet>>,
+    State(presence): State<Arc<Presence>>,
+    State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
     Body(Confirmation { stores: names }): Body<Confirmation>,
 ) -> Result<Json<Confirmed>, Refusal> {
-    let registry = service.fleet.registry();
+    let registry = fleet.registry();
     let stores = names.iter().map(|name| stores::find(&registry, name));
     let stores = stores.collect::<Result<Vec<_>, _>>()?;
     let audit = |hosts| {
         let subject = format!("{} with {hosts} unheard", names.join(" "));
         tables::audited(&admin.name, "store.outage", &subject)
     };
-    match presence::confirm_outage(&service, &stores, audit).await? {
+    match presence.confirm_outage(&stores, || sweeper.last_heard(), audit).await? {
         0 => Err(Refusal::conflict(
             "no host there is unheard: each is heard, away or switched off, or still checks in",
         )),

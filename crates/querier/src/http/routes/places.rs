@@ -1,14 +1,15 @@
 //! Looks up hosts' stores and regions. An answer has only the hosts' names, to keep it small.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::App;
 use super::extract::{Body, Reader};
+use crate::fleet::registry::Fleet;
 
 /// Enough for the longest names in the fullest answer.
 pub const MAX_BODY_BYTES: usize = 256 << 10;
@@ -38,11 +39,11 @@ pub struct Place {
 #[utoipa::path(post, path = "/v1/places", tag = "fleet", request_body = Hosts,
     responses((status = 200, description = "The hosts that were found.", body = Places)))]
 pub async fn places(
-    State(service): App,
+    State(fleet): State<Arc<Fleet>>,
     _: Reader,
     Body(Hosts { mut hosts }): Body<Hosts>,
 ) -> Json<Places> {
-    let registry = service.fleet.registry();
+    let registry = fleet.registry();
     // Search on a blocking thread, since a pass over the whole registry would delay other requests.
     let search = move || {
         let agents = registry.agents.iter().rev().filter(|agent| hosts.remove(&agent.host));

@@ -1,5 +1,6 @@
 //! Asking, and reading what was saved.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -10,16 +11,18 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyproof_api::token::Token;
-use tallyproof_ledger::HistoryFilter;
+use tallyproof_ledger::{HistoryFilter, Ledger};
 use tallyproof_question::Question;
 use tallyproof_sketch::{Answer, AskOptions};
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{Analyst, Body, Path, Query, Reader};
-use super::{App, Received, catch_up, json_bytes};
+use super::extract::{Analyst, Body, Path, Query, Reader, Received};
+use super::replies::{catch_up, json_bytes};
 use crate::access::sensitive::{self, Hidden};
-use crate::asking::pipeline;
-use crate::{REPLY_WITHIN, Refusal, Service, ledger_deadline, run_blocking};
+use crate::asking::pipeline::{self, Pipeline};
+use crate::blocking::run_blocking;
+use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
+use crate::refusal::Refusal;
 
 const MAX_KEY_BYTES: usize = 255;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
@@ -78,7 +81,8 @@ pub struct History {
         description = "A repeat by the same token, at any querier, returns the answer saved under this key. If the key cannot be checked, or the answer cannot be saved, the reply is 503.")),
     responses((status = 200, description = "The answer. Look at `status` and `saved`.", body = Answer)))]
 pub async fn ask(
-    State(service): App,
+    State(ledger): State<Ledger>,
+    State(pipeline): State<Arc<Pipeline>>,
     Extension(Received(received)): Extension<Received>,
     Analyst(token): Analyst,
     headers: HeaderMap,
@@ -87,7 +91,7 @@ pub async fn ask(
     let group_by = ask.group_by.map(|it| it.trim().to_owned());
     // The pipeline refuses an expression that does not compile, and says what is wrong with it.
     let valid = group_by.as_deref().filter(|it| Question::compile(it).is_ok());
-    check_groups(&service, &token, valid).await?;
+    check_groups(&ledger, &token, valid).await?;
     let timeout = ask.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
     let request = pipeline::Request {
         expression: ask.expression,
@@ -98,7 +102,7 @@ pub async fn ask(
         received,
         deadline: received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN),
     };
-    let answered = tokio::spawn(pipeline::answer(service, request)).await;
+    let answered = tokio::spawn(pipeline.answer(request)).await;
     answered.map_err(|_| Refusal::unavailable("this querier is stopping"))?.map(json_bytes)
 }
 
@@ -109,11 +113,11 @@ pub async fn ask(
 #[utoipa::path(get, path = "/v1/queries/{id}", tag = "queries", params(("id" = String, Path)),
     responses((status = 200, description = "The answer.", body = Answer)))]
 pub async fn answer(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Reader(token): Reader,
     Path(id): Path,
 ) -> Result<Response, Refusal> {
-    show(&service, &token, service.ledger.answer(&id, ledger_deadline()).await?).await
+    show(&ledger, &token, ledger.answer(&id, ledger_deadline()).await?).await
 }
 
 /// Read a saved answer's evidence
@@ -122,18 +126,18 @@ pub async fn answer(
 #[utoipa::path(get, path = "/v1/queries/{id}/evidence", tag = "queries", params(("id" = String, Path)),
     responses((status = 200, description = "The evidence, as docs/protocol.md describes it.", body = Object)))]
 pub async fn evidence(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Reader(token): Reader,
     Path(id): Path,
 ) -> Result<Response, Refusal> {
-    show(&service, &token, service.ledger.evidence(&id, ledger_deadline()).await?).await
+    show(&ledger, &token, ledger.evidence(&id, ledger_deadline()).await?).await
 }
 
 /// Search saved answers
 #[utoipa::path(get, path = "/v1/queries", tag = "queries", params(Search),
     responses((status = 200, description = "One page.", body = History)))]
 pub async fn history(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Reader(token): Reader,
     Query(search): Query<Search>,
 ) -> Result<Json<History>, Refusal> {
@@ -146,8 +150,8 @@ pub async fn history(
         before: search.before,
         limit: search.limit.unwrap_or_default(),
     };
-    let page = service.ledger.history(filter).await?;
-    let hidden = Hidden::from(&service.ledger, &token)?;
+    let page = ledger.history(filter).await?;
+    let hidden = Hidden::from(&ledger, &token)?;
     let redact = move || {
         let answers = page.items.iter().flat_map(|item| hidden.redact(&item.answer));
         answers.flat_map(|answer| serde_json::from_slice(&answer)).collect()
@@ -156,21 +160,21 @@ pub async fn history(
 }
 
 /// Replies with a saved answer or its evidence, if `token` may see its groups.
-async fn show(service: &Service, token: &Token, saved: Option<Bytes>) -> Result<Response, Refusal> {
+async fn show(ledger: &Ledger, token: &Token, saved: Option<Bytes>) -> Result<Response, Refusal> {
     let saved = saved.ok_or_else(no_answer)?;
-    check_groups(service, token, sensitive::group_by_of(&saved)?.as_deref()).await?;
+    check_groups(ledger, token, sensitive::group_by_of(&saved)?.as_deref()).await?;
     Ok(json_bytes(saved))
 }
 
 async fn check_groups(
-    service: &Service,
+    ledger: &Ledger,
     token: &Token,
     group_by: Option<&str>,
 ) -> Result<(), Refusal> {
     let Some(group_by) = group_by.filter(|_| !token.may_see_sensitive()) else { return Ok(()) };
     // A fact may have just been marked at another querier.
-    catch_up(service).await;
-    Hidden::from(&service.ledger, token)?.check(group_by)
+    catch_up(ledger).await;
+    Hidden::from(ledger, token)?.check(group_by)
 }
 
 fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Refusal> {

@@ -4,18 +4,20 @@
 //! they have, so it knows only those in its config and those in questions that worked.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use tallyproof_ledger::HistoryFilter;
+use tallyproof_ledger::{HistoryFilter, Ledger};
 use tallyproof_question::{Host, Lint, Question, lint, nearest};
 use tallyproof_sketch::Answer;
 use utoipa::ToSchema;
 
-use super::App;
 use super::extract::{Body, Reader};
-use crate::{Refusal, Service, indicators};
+use crate::config::QuerierConfig;
+use crate::indicators::{self, Indicators};
+use crate::refusal::Refusal;
 
 const ANSWERS_LEARNED_FROM: usize = 100;
 
@@ -59,8 +61,13 @@ pub struct Unknown {
 #[utoipa::path(get, path = "/v1/facts", tag = "questions",
     responses((status = 200, description = "Facts from the config and recent answers.",
         body = Facts)))]
-pub async fn facts(State(service): App, _: Reader) -> Json<Facts> {
-    let facts = known(&service).await.into_iter();
+pub async fn facts(
+    State(ledger): State<Ledger>,
+    State(config): State<Arc<QuerierConfig>>,
+    State(indicators): State<Indicators>,
+    _: Reader,
+) -> Json<Facts> {
+    let facts = known(&ledger, &config, &indicators).await.into_iter();
     Json(Facts { facts: facts.map(|(name, description)| Fact { name, description }).collect() })
 }
 
@@ -71,13 +78,15 @@ pub async fn facts(State(service): App, _: Reader) -> Json<Facts> {
 #[utoipa::path(post, path = "/v1/check", tag = "questions", request_body = Draft,
     responses((status = 200, description = "The expression is valid.", body = Checked)))]
 pub async fn check(
-    State(service): App,
+    State(ledger): State<Ledger>,
+    State(config): State<Arc<QuerierConfig>>,
+    State(indicators): State<Indicators>,
     _: Reader,
     Body(draft): Body<Draft>,
 ) -> Result<Json<Checked>, Refusal> {
     let question = Question::compile(&draft.expression)?;
-    indicators::check(&service, &question).await?;
-    let known = known(&service).await;
+    indicators::check(&ledger, &question).await?;
+    let known = known(&ledger, &config, &indicators).await;
     let unknown = question.names().iter().filter(|name| !known.contains_key(*name)).map(|name| {
         let nearest = nearest(name, known.keys().map(String::as_str)).map(Into::into);
         Unknown { name: name.clone(), nearest }
@@ -86,26 +95,30 @@ pub async fn check(
     Ok(Json(Checked { unknown: unknown.collect(), warnings, fixed }))
 }
 
-async fn known(service: &Service) -> BTreeMap<String, String> {
-    let learned = learned(service).await.into_iter();
+async fn known(
+    ledger: &Ledger,
+    config: &QuerierConfig,
+    indicators: &Indicators,
+) -> BTreeMap<String, String> {
+    let learned = learned(ledger).await.into_iter();
     let mut known: BTreeMap<_, _> =
         learned.map(|name| (name, "it worked in a recent question".into())).collect();
-    if service.config.facts.is_empty() {
+    if config.facts.is_empty() {
         known.extend(tallyproof_facts::KNOWN.map(|(name, what)| (name.into(), what.into())));
     }
-    if !service.indicators.borrow().all.is_empty() {
+    if !indicators.borrow().all.is_empty() {
         let about_scans =
             tallyproof_facts::KNOWN.into_iter().filter(|it| it.0.starts_with("indicator"));
         known.extend(about_scans.map(|(name, what)| (name.into(), what.into())));
     }
-    known.extend(service.config.facts.clone());
+    known.extend(config.facts.clone());
     known.extend(Host::LABELS.map(|name| (name.into(), "a label from the registry".into())));
     known
 }
 
-async fn learned(service: &Service) -> Vec<String> {
+async fn learned(ledger: &Ledger) -> Vec<String> {
     let filter = HistoryFilter { limit: ANSWERS_LEARNED_FROM, ..HistoryFilter::default() };
-    let saved = service.ledger.history(filter).await.map(|page| page.items).unwrap_or_default();
+    let saved = ledger.history(filter).await.map(|page| page.items).unwrap_or_default();
     let read_names = move || {
         let answers = saved.iter().flat_map(|item| serde_json::from_slice::<Answer>(&item.answer));
         let expressions: BTreeSet<_> =

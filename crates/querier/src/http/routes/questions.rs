@@ -11,9 +11,11 @@ use tallyproof_question::Question;
 use utoipa::ToSchema;
 
 use super::extract::{Analyst, Body, Path, Reader, check_name};
-use super::{App, catch_up};
+use super::replies::catch_up;
+use crate::deadlines::ledger_deadline;
+use crate::indicators;
+use crate::refusal::Refusal;
 use crate::tables::{self, QUESTIONS};
-use crate::{Refusal, indicators, ledger_deadline};
 
 const MAX_QUESTIONS: usize = 1000;
 
@@ -45,9 +47,9 @@ pub struct Questions {
 /// List named questions
 #[utoipa::path(get, path = "/v1/questions", tag = "questions", operation_id = "list_questions",
     responses((status = 200, description = "The questions, by name.", body = Questions)))]
-pub async fn list(State(service): App, _: Reader) -> Result<Json<Questions>, Refusal> {
-    catch_up(&service).await;
-    Ok(Json(Questions { questions: tables::all(&service.ledger, QUESTIONS)? }))
+pub async fn list(State(ledger): State<Ledger>, _: Reader) -> Result<Json<Questions>, Refusal> {
+    catch_up(&ledger).await;
+    Ok(Json(Questions { questions: tables::all(&ledger, QUESTIONS)? }))
 }
 
 /// Name a question
@@ -57,15 +59,15 @@ pub async fn list(State(service): App, _: Reader) -> Result<Json<Questions>, Ref
     params(("name" = String, Path)), request_body = Wording,
     responses((status = 200, description = "The saved question.", body = NamedQuestion)))]
 pub async fn name(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Analyst(token): Analyst,
     Path(name): Path,
     Body(Wording { expression, description }): Body<Wording>,
 ) -> Result<Json<NamedQuestion>, Refusal> {
     check_name("a question's name", &name)?;
-    indicators::check(&service, &Question::compile(&expression)?).await?;
-    let (_, change) = change_by(&service.ledger, &token, "question.name", &name).await?;
-    let others = service.ledger.scan(QUESTIONS, Default::default())?;
+    indicators::check(&ledger, &Question::compile(&expression)?).await?;
+    let (_, change) = change_by(&ledger, &token, "question.name", &name).await?;
+    let others = ledger.scan(QUESTIONS, Default::default())?;
     if others.iter().filter(|row| row.key != name).count() >= MAX_QUESTIONS {
         return Err(Refusal::conflict(format!(
             "{MAX_QUESTIONS} questions have names: delete some"
@@ -79,7 +81,7 @@ pub async fn name(
         named_at: tables::now(),
     };
     let change = change.put(QUESTIONS, &question.name, tables::encode(&question));
-    tables::commit(&service.ledger, change, "try again").await?;
+    tables::commit(&ledger, change, "try again").await?;
     Ok(Json(question))
 }
 
@@ -89,16 +91,16 @@ pub async fn name(
 #[utoipa::path(delete, path = "/v1/questions/{name}", tag = "questions", operation_id = "forget_question",
     params(("name" = String, Path)), responses((status = 204, description = "Forgotten.")))]
 pub async fn forget(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Analyst(token): Analyst,
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
     check_name("a question's name", &name)?;
-    let (exists, change) = change_by(&service.ledger, &token, "question.forget", &name).await?;
+    let (exists, change) = change_by(&ledger, &token, "question.forget", &name).await?;
     if !exists {
         return Err(Refusal::not_found(format!("no question is named {name}")));
     }
-    tables::commit(&service.ledger, change.delete(QUESTIONS, &name), "try again").await?;
+    tables::commit(&ledger, change.delete(QUESTIONS, &name), "try again").await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -4,7 +4,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, Secur
 use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa::{PartialSchema, ToSchema};
 
-use crate::Refusal;
+use crate::refusal::Refusal;
 
 /// Adds the title, the bearer token, and the refusals that any route may give.
 pub fn complete(mut document: OpenApi) -> OpenApi {

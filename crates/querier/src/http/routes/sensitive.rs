@@ -6,12 +6,13 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Serialize;
+use tallyproof_ledger::Ledger;
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Path, Reader};
-use super::{App, catch_up};
-use crate::Refusal;
+use super::replies::catch_up;
 use crate::access::sensitive;
+use crate::refusal::Refusal;
 
 #[derive(Serialize, ToSchema)]
 pub struct SensitiveFacts {
@@ -26,9 +27,12 @@ pub struct SensitiveFacts {
 /// its evidence.
 #[utoipa::path(get, path = "/v1/sensitive-facts", tag = "access", operation_id = "list_sensitive_facts",
     responses((status = 200, description = "All of them.", body = SensitiveFacts)))]
-pub async fn list(State(service): App, _: Reader) -> Result<Json<SensitiveFacts>, Refusal> {
-    catch_up(&service).await;
-    Ok(Json(SensitiveFacts { facts: sensitive::list(&service.ledger)? }))
+pub async fn list(
+    State(ledger): State<Ledger>,
+    _: Reader,
+) -> Result<Json<SensitiveFacts>, Refusal> {
+    catch_up(&ledger).await;
+    Ok(Json(SensitiveFacts { facts: sensitive::list(&ledger)? }))
 }
 
 /// Mark a fact as sensitive
@@ -39,11 +43,11 @@ pub async fn list(State(service): App, _: Reader) -> Result<Json<SensitiveFacts>
         description = "A fact's name and then any members, with dots between. `*` is any one member. A list's items take no step.")),
     responses((status = 204, description = "Marked.")))]
 pub async fn mark(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Admin(admin): Admin,
     Path(path): Path,
 ) -> Result<StatusCode, Refusal> {
-    sensitive::mark(&service.ledger, &admin.name, &path).await.map(|()| StatusCode::NO_CONTENT)
+    sensitive::mark(&ledger, &admin.name, &path).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Stop treating a fact as sensitive
@@ -52,9 +56,9 @@ pub async fn mark(
 #[utoipa::path(delete, path = "/v1/sensitive-facts/{path}", tag = "access", operation_id = "unmark_fact",
     params(("path" = String, Path)), responses((status = 204, description = "Unmarked.")))]
 pub async fn unmark(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Admin(admin): Admin,
     Path(path): Path,
 ) -> Result<StatusCode, Refusal> {
-    sensitive::unmark(&service.ledger, &admin.name, &path).await.map(|()| StatusCode::NO_CONTENT)
+    sensitive::unmark(&ledger, &admin.name, &path).await.map(|()| StatusCode::NO_CONTENT)
 }

@@ -1,16 +1,21 @@
 //! The fleet's settings, some of which an admin can change while it runs.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
+use tallyproof_ledger::Ledger;
 use tallyproof_registry::{Edit, Settings};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Reader};
-use super::{App, done_from, pending};
-use crate::Refusal;
-use crate::fleet::edits::{Pending, Subject};
+use super::replies::{catch_up, done_from, pending};
+use crate::asking::sweeper::Sweeper;
+use crate::fleet::edits::{Edits, Pending};
+use crate::fleet::registry::Fleet;
+use crate::refusal::Refusal;
 
 /// A setting that is left out stays as it is.
 #[derive(Deserialize, ToSchema)]
@@ -33,9 +38,13 @@ pub struct SettingsChange {
 /// Read the fleet's settings
 #[utoipa::path(get, path = "/v1/settings", tag = "fleet", operation_id = "settings",
     responses((status = 200, description = "The signed registry's settings.", body = Object)))]
-pub async fn show(State(service): App, _: Reader) -> Json<Settings> {
-    super::catch_up(&service).await;
-    Json(crate::fleet::edits::current(&service).await.settings)
+pub async fn show(
+    State(ledger): State<Ledger>,
+    State(fleet): State<Arc<Fleet>>,
+    _: Reader,
+) -> Json<Settings> {
+    catch_up(&ledger).await;
+    Json(fleet.current().await.settings)
 }
 
 /// Change the fleet's settings
@@ -46,11 +55,12 @@ pub async fn show(State(service): App, _: Reader) -> Json<Settings> {
     responses((status = 204, description = "New questions use the new settings."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn change(
-    State(service): App,
+    State(edits): State<Arc<Edits>>,
+    State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
     Body(change): Body<SettingsChange>,
 ) -> Result<Response, Refusal> {
-    let known = Subject::look_up(&service, "registry", "settings").await?;
+    let known = edits.look_up("registry", "settings").await?;
     let old = known.registry.settings;
     let new = Settings {
         tolerated_offline: change.tolerated_offline.unwrap_or(old.tolerated_offline),
@@ -61,11 +71,11 @@ pub async fn change(
     };
     new.check().map_err(|error| Refusal::bad_request(error.to_string()))?;
     if new == old && known.pending.is_none() {
-        return Ok(done_from(&service, known.registry.version).await);
+        return Ok(done_from(&sweeper, known.registry.version).await);
     }
     let (edit, subject) = (Edit::Configure(new), differences(&old, &new));
     let action = "settings.change".into();
-    known.submit(&service, Pending { edit, by: admin.name, action, subject }).await?;
+    edits.submit(&known, Pending { edit, by: admin.name, action, subject }).await?;
     Ok(pending())
 }
 

@@ -1,17 +1,21 @@
 //! Signing on with the fleet's identity provider, and the sessions that come of it.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::token::Token;
+use tallyproof_ledger::Ledger;
 use utoipa::ToSchema;
 
 use super::access::CreatedToken;
 use super::extract::{Admin, Body, Path, Reader, bearer};
-use super::{App, catch_up};
-use crate::Refusal;
-use crate::access::sign_on::{self, sessions};
+use super::replies::catch_up;
+use crate::access::sign_on::{SignOn, sessions};
+use crate::config::QuerierConfig;
+use crate::refusal::Refusal;
 
 #[derive(Serialize, ToSchema)]
 pub struct SignOnOffer {
@@ -53,18 +57,18 @@ pub struct Sessions {
 /// Say whether people can sign on
 #[utoipa::path(get, path = "/v1/sign-on", tag = "access", security(()),
     responses((status = 200, description = "What this querier offers.", body = SignOnOffer)))]
-pub async fn offer(State(service): App) -> Json<SignOnOffer> {
-    Json(SignOnOffer { issuer: service.config.sign_on.as_ref().map(|it| it.issuer.clone()) })
+pub async fn offer(State(config): State<Arc<QuerierConfig>>) -> Json<SignOnOffer> {
+    Json(SignOnOffer { issuer: config.sign_on.as_ref().map(|it| it.issuer.clone()) })
 }
 
 /// Begin to sign on
 #[utoipa::path(post, path = "/v1/sign-on", tag = "access", security(()), request_body = BeginSignOn,
     responses((status = 200, description = "Where to send the browser.", body = SignOnBegun)))]
 pub async fn begin(
-    State(service): App,
+    State(sign_on): State<Arc<SignOn>>,
     Body(request): Body<BeginSignOn>,
 ) -> Result<Json<SignOnBegun>, Refusal> {
-    let (url, secret) = sign_on::begin(&service, &request.origin).await.inspect_err(log)?;
+    let (url, secret) = sign_on.begin(&request.origin).await.inspect_err(log)?;
     Ok(Json(SignOnBegun { url: url.into(), secret }))
 }
 
@@ -76,10 +80,11 @@ pub async fn begin(
     request_body = FinishSignOn,
     responses((status = 201, description = "The session and its secret.", body = CreatedToken)))]
 pub async fn finish(
-    State(service): App,
+    State(ledger): State<Ledger>,
+    State(sign_on): State<Arc<SignOn>>,
     Body(FinishSignOn { origin, secret, state, code }): Body<FinishSignOn>,
 ) -> Result<(StatusCode, Json<CreatedToken>), Refusal> {
-    let finished = sign_on::finish(&service, &origin, &secret, &state, code).await;
+    let finished = sign_on.finish(&ledger, &origin, &secret, &state, code).await;
     let (details, token) = finished.inspect_err(log)?;
     Ok((StatusCode::CREATED, Json(CreatedToken { token, details })))
 }
@@ -88,11 +93,11 @@ pub async fn finish(
 #[utoipa::path(post, path = "/v1/sign-out", tag = "access",
     responses((status = 204, description = "The session that was sent has ended.")))]
 pub async fn sign_out(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Reader(session): Reader,
     headers: HeaderMap,
 ) -> Result<StatusCode, Refusal> {
-    sessions::end(&service, &session.name, bearer(&headers)?).await?;
+    sessions::end(&ledger, &session.name, bearer(&headers)?).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -101,9 +106,12 @@ pub async fn sign_out(
 /// Needs the admin role.
 #[utoipa::path(get, path = "/v1/sessions", tag = "access",
     responses((status = 200, description = "The active sessions.", body = Sessions)))]
-pub async fn list_sessions(State(service): App, _: Admin) -> Result<Json<Sessions>, Refusal> {
-    catch_up(&service).await;
-    Ok(Json(Sessions { sessions: sessions::list(&service)? }))
+pub async fn list_sessions(
+    State(ledger): State<Ledger>,
+    _: Admin,
+) -> Result<Json<Sessions>, Refusal> {
+    catch_up(&ledger).await;
+    Ok(Json(Sessions { sessions: sessions::list(&ledger)? }))
 }
 
 /// End all of a person's sessions
@@ -112,11 +120,11 @@ pub async fn list_sessions(State(service): App, _: Admin) -> Result<Json<Session
 #[utoipa::path(delete, path = "/v1/sessions/{name}", tag = "access",
     params(("name" = String, Path)), responses((status = 204, description = "Ended.")))]
 pub async fn end_sessions(
-    State(service): App,
+    State(ledger): State<Ledger>,
     Admin(admin): Admin,
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
-    sessions::end_all(&service, &admin.name, &name).await?;
+    sessions::end_all(&ledger, &admin.name, &name).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

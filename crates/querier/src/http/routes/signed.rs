@@ -16,14 +16,16 @@ use tallyproof_api::signed_request::{
 };
 use tallyproof_registry::PublicKey;
 
-use super::App;
 use super::extract::{bearer, vouch};
+use crate::access::challenges::Challenges;
 use crate::http::connections::Owner;
-use crate::{Refusal, Service};
+use crate::http::state::AppState;
+use crate::refusal::Refusal;
 
 /// A request's signature, which the handler must [`check`](Self::check) once it knows whose key to
 /// expect. [`super::extract::Body`] checks that the body is the one that was signed.
 pub struct Signed {
+    challenges: Arc<Challenges>,
     signature: RequestSignature,
     method: Method,
     uri: Uri,
@@ -44,19 +46,19 @@ pub struct Enrolled(pub Member, pub PublicKey);
 /// A reply of type `application/vnd.tallyproof.encrypted` is encrypted to the node's key.
 #[utoipa::path(get, path = "/v1/challenge", tag = "enrolment", security(()),
     responses((status = 200, description = "A new challenge.", body = Challenge)))]
-pub async fn challenge(State(service): App) -> Json<Challenge> {
-    Json(service.challenges.issue(Instant::now()))
+pub async fn challenge(State(challenges): State<Arc<Challenges>>) -> Json<Challenge> {
+    Json(challenges.issue(Instant::now()))
 }
 
 impl Signed {
     /// Refuses unless `key` signed the request, and this is the first that was seen of it.
-    pub fn check(&self, service: &Service, key: PublicKey) -> Result<(), Refusal> {
+    pub fn check(&self, key: PublicKey) -> Result<(), Refusal> {
         let path = self.uri.path_and_query().map_or("", |it| it.as_str());
         let head = RequestHead { method: self.method.as_str(), path, token: &self.token };
         if !self.signature.is_by(key, head) {
             return Err(Refusal::unauthorized("this node's key did not sign this request"));
         }
-        if !service.challenges.redeem(self.signature.challenge, Instant::now()) {
+        if !self.challenges.redeem(self.signature.challenge, Instant::now()) {
             let reason = "this request is stale, or a replay: sign it with a new challenge";
             return Err(Refusal::new(StatusCode::PRECONDITION_FAILED, reason));
         }
@@ -64,10 +66,10 @@ impl Signed {
     }
 }
 
-impl<S: Send + Sync> FromRequestParts<S> for Signed {
+impl FromRequestParts<AppState> for Signed {
     type Rejection = Refusal;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, app: &AppState) -> Result<Self, Refusal> {
         let signature = parts.headers.get(SIGNATURE_HEADER);
         let signature: RequestSignature =
             signature.and_then(|it| it.to_str().ok()?.parse().ok()).ok_or_else(|| {
@@ -78,22 +80,25 @@ impl<S: Send + Sync> FromRequestParts<S> for Signed {
             })?;
         parts.extensions.insert(signature);
         let token = bearer(&parts.headers)?.into();
-        Ok(Self { signature, method: parts.method.clone(), uri: parts.uri.clone(), token })
+        Ok(Self {
+            challenges: app.challenges.clone(),
+            signature,
+            method: parts.method.clone(),
+            uri: parts.uri.clone(),
+            token,
+        })
     }
 }
 
-impl FromRequestParts<Arc<Service>> for Enrolled {
+impl FromRequestParts<AppState> for Enrolled {
     type Rejection = Refusal;
 
-    async fn from_request_parts(
-        parts: &mut Parts,
-        service: &Arc<Service>,
-    ) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, app: &AppState) -> Result<Self, Refusal> {
         let stranger = || Refusal::unauthorized("this route is for enrolled agents and relays");
-        let signed = Signed::from_request_parts(parts, service).await?;
+        let signed = Signed::from_request_parts(parts, app).await?;
         let member = signed.token.parse().map_err(|()| stranger())?;
-        service.caught_up().await?;
-        let registry = service.fleet.registry();
+        app.fleet.caught_up().await?;
+        let registry = app.fleet.registry();
         let (key, has_left) = match member {
             Member::Agent(id) => {
                 registry.agents.get(id.index()).map(|a| (a.key, a.until.is_some()))
@@ -101,7 +106,7 @@ impl FromRequestParts<Arc<Service>> for Enrolled {
             Member::Relay(id) => registry.relays.get(id.index()).map(|r| (r.key, r.removed)),
         }
         .ok_or_else(stranger)?;
-        signed.check(service, key)?;
+        signed.check(key)?;
         if has_left {
             let reason = "this key has been taken out of the fleet: enrol again with a new one";
             return Err(Refusal::unauthorized(reason));

@@ -1,6 +1,7 @@
 //! An admin's changes to one store: its relays, and whether it uses its LAN.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -8,16 +9,19 @@ use axum::extract::State;
 use axum::response::Response;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use tallyproof_ledger::Ledger;
 use tallyproof_protocol::Querier;
 use tallyproof_registry::{Edit, Registry, RelayId, StoreId};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Path};
 use super::fleet::names;
-use super::{App, done_from, pending};
-use crate::fleet::edits::{Pending, Subject};
+use super::replies::{done_from, pending};
+use crate::asking::sweeper::Sweeper;
+use crate::fleet::edits::{Edits, Pending};
 use crate::fleet::quarantine;
-use crate::{Refusal, Service};
+use crate::overlay::Overlay;
+use crate::refusal::Refusal;
 
 /// The best of the spare relays are pinged, up to this many times each.
 const RELAYS_PINGED: usize = 64;
@@ -46,21 +50,23 @@ pub struct Lan {
     params(("store" = String, Path)),
     responses((status = 200, description = "Relays for the store.", body = StoreRelays)))]
 pub async fn spare_relays(
-    State(service): App,
+    State(ledger): State<Ledger>,
+    State(overlay): State<Arc<Overlay>>,
+    State(edits): State<Arc<Edits>>,
+    State(sweeper): State<Arc<Sweeper>>,
     _: Admin,
     Path(name): Path,
 ) -> Result<Json<StoreRelays>, Refusal> {
-    let registry = Subject::look_up(&service, "store", &name).await?.registry;
+    let registry = edits.look_up("store", &name).await?.registry;
     let store = find(&registry, &name)?;
     let ids = |names: &[String]| names.iter().filter_map(|it| registry.relay_named(it)).collect();
-    let quarantined: Vec<_> = ids(&quarantine::names(&service)?);
-    let accused =
-        crate::asking::sweeper::health(&service).await?.named_relays.into_iter().map(|it| it.relay);
+    let quarantined: Vec<_> = ids(&quarantine::names(&ledger)?);
+    let accused = sweeper.health().await?.named_relays.into_iter().map(|it| it.relay);
     let accused: Vec<_> = ids(&accused.collect::<Vec<_>>());
 
     let needed = registry.stores[store.index()].relays.len().max(1);
     let chosen =
-        running(&service, choose(&registry, store, &quarantined, &accused), needed).await?;
+        running(&overlay, choose(&registry, store, &quarantined, &accused), needed).await?;
     if chosen.len() < needed {
         return Err(Refusal::conflict(format!(
             "{name} needs {needed} other relays, and {} can take it and answer pings: \
@@ -79,19 +85,21 @@ pub async fn spare_relays(
     responses((status = 204, description = "New questions use the new relays. Agents follow by themselves."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn move_store(
-    State(service): App,
+    State(ledger): State<Ledger>,
+    State(edits): State<Arc<Edits>>,
+    State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
     Path(name): Path,
     Body(StoreRelays { relays: wanted }): Body<StoreRelays>,
 ) -> Result<Response, Refusal> {
-    let known = Subject::look_up(&service, "store", &name).await?;
+    let known = edits.look_up("store", &name).await?;
     let (registry, store) = (&known.registry, find(&known.registry, &name)?);
     let (present, lowest) = (&registry.stores[store.index()].relays, registry.lowest_relays());
     if wanted.len() != present.len() {
         let reason = format!("{name} has {} relays, so name that many", present.len());
         return Err(Refusal::bad_request(reason));
     }
-    let (quarantined, mut relays) = (quarantine::names(&service)?, Vec::new());
+    let (quarantined, mut relays) = (quarantine::names(&ledger)?, Vec::new());
     for relay in &wanted {
         let problem = match registry.relay_named(relay) {
             None => "is not a relay of this fleet",
@@ -107,12 +115,12 @@ pub async fn move_store(
         return Err(Refusal::conflict(format!("{relay:?} {problem}: choose another")));
     }
     if relays.iter().all(|relay| present.contains(relay)) && known.pending.is_none() {
-        return Ok(done_from(&service, registry.version).await);
+        return Ok(done_from(&sweeper, registry.version).await);
     }
     let subject =
         format!("{name} from {} to {}", names(registry, present).join(" "), wanted.join(" "));
     let (edit, action) = (Edit::MoveStore(store, relays), "store.move".into());
-    known.submit(&service, Pending { edit, by: admin.name, action, subject }).await?;
+    edits.submit(&known, Pending { edit, by: admin.name, action, subject }).await?;
     Ok(pending())
 }
 
@@ -124,19 +132,20 @@ pub async fn move_store(
     responses((status = 204, description = "In force. Agents learn of it when they next check in."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn use_lan(
-    State(service): App,
+    State(edits): State<Arc<Edits>>,
+    State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
     Path(name): Path,
     Body(Lan { lan }): Body<Lan>,
 ) -> Result<Response, Refusal> {
-    let known = Subject::look_up(&service, "store", &name).await?;
+    let known = edits.look_up("store", &name).await?;
     let store = find(&known.registry, &name)?;
     if known.registry.without_lan.contains(&store) != lan && known.pending.is_none() {
-        return Ok(done_from(&service, known.registry.version).await);
+        return Ok(done_from(&sweeper, known.registry.version).await);
     }
     let (edit, action) = (Edit::UseLan(store, lan), "store.lan".into());
     let subject = format!("{name} {}", if lan { "on" } else { "off" });
-    known.submit(&service, Pending { edit, by: admin.name, action, subject }).await?;
+    edits.submit(&known, Pending { edit, by: admin.name, action, subject }).await?;
     Ok(pending())
 }
 
@@ -148,7 +157,7 @@ pub fn find(registry: &Registry, name: &str) -> Result<StoreId, Refusal> {
 /// Those of `relays` that answer a ping, in the same order. Nothing else shows that an idle relay
 /// has died.
 async fn running(
-    service: &Service,
+    overlay: &Overlay,
     mut relays: Vec<RelayId>,
     needed: usize,
 ) -> Result<Vec<RelayId>, Refusal> {
@@ -156,9 +165,9 @@ async fn running(
     let mut answered = HashSet::new();
     for _ in 0..PINGS {
         let pinged = relays.clone();
-        service.overlay.tell(move |querier, _, out| querier.probe(&pinged, out)).await;
+        overlay.tell(move |querier, _, out| querier.probe(&pinged, out)).await;
         tokio::time::sleep(PING_EVERY).await;
-        answered.extend(service.overlay.read(Querier::relays_answering_pings).await?);
+        answered.extend(overlay.read(Querier::relays_answering_pings).await?);
         if relays.iter().take(needed).all(|relay| answered.contains(relay)) {
             break;
         }

@@ -4,8 +4,6 @@
 //! random salt in the ledger. So a querier with an empty disk recovers them all, and a backup holds
 //! none.
 
-mod rotation;
-
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -14,9 +12,8 @@ use tallyproof_files as files;
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_registry::{PublicKey, Registry, RotationStep, Secret, SecretKey};
 
-pub use self::rotation::{SUBJECT, advance, progress, stage};
-use crate::Refusal;
 use crate::config::QuerierConfig;
+use crate::refusal::Refusal;
 use crate::tables::{self, KEYS};
 
 /// The keys in a querier's files.
@@ -38,10 +35,10 @@ pub struct Secrets {
 
 /// The ledger's row for one key.
 #[derive(Serialize, Deserialize)]
-struct Salted {
-    salt: Secret,
+pub struct Salted {
+    pub salt: Secret,
     /// Whether the rotation to this key goes ahead even if many hosts fail to fetch it.
-    force: bool,
+    pub force: bool,
 }
 
 impl KeyFiles {
@@ -102,11 +99,11 @@ pub fn discard_unused(change: Change, registry: &Registry, step: RotationStep) -
     unused.into_iter().fold(change, |change, key| change.delete(KEYS, &row_key(&key)))
 }
 
-fn salted(querier_key: &SecretKey, salt: &Secret) -> SecretKey {
+pub fn salted(querier_key: &SecretKey, salt: &Secret) -> SecretKey {
     let root = querier_key.derive("tallyproof fleet keys v1");
     SecretKey::from_seed(blake3::keyed_hash(&root.0, &salt.0).into())
 }
 
-fn row_key(key: &PublicKey) -> String {
+pub fn row_key(key: &PublicKey) -> String {
     key.0.to_string()
 }

@@ -1,0 +1,21 @@
+//! Work that would hold up the threads that serve requests.
+
+use tokio::sync::Semaphore;
+
+/// Runs work that takes milliseconds, off the threads that serve requests.
+pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and will drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Like [`run_blocking`], for work that thousands of nodes may ask for at once. At most two such
+/// jobs run at once, so that questions always find a free thread and a free core.
+pub async fn run_queued<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    static TURNS: Semaphore = Semaphore::const_new(2);
+    let turn = TURNS.acquire().await;
+    run_blocking(move || (work(), turn).0).await
+}

@@ -1,0 +1,12 @@
+//! How long a request may take.
+
+use std::time::{Duration, Instant};
+
+/// A reply is promised within 5 s, and 400 ms of that is left for it to reach the client.
+pub const REPLY_WITHIN: Duration = Duration::from_millis(4600);
+/// How long a request may wait for the other queriers, other than to save an answer.
+const LEDGER_WAIT: Duration = Duration::from_millis(2000);
+
+pub fn ledger_deadline() -> Instant {
+    Instant::now() + LEDGER_WAIT
+}

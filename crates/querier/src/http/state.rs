@@ -1,0 +1,52 @@
+//! The parts that routes may call. A handler names those that it needs, as `State` arguments.
+
+use std::sync::Arc;
+
+use axum::extract::FromRef;
+use tallyproof_ledger::Ledger;
+
+use super::connections::Connections;
+use super::downloads::Downloads;
+use crate::access::challenges::Challenges;
+use crate::access::sign_on::SignOn;
+use crate::access::tokens::TokenStore;
+use crate::asking::admission::Admission;
+use crate::asking::pipeline::Pipeline;
+use crate::asking::sweeper::Sweeper;
+use crate::config::QuerierConfig;
+use crate::fleet::clones::Clones;
+use crate::fleet::edits::Edits;
+use crate::fleet::leases::Leases;
+use crate::fleet::presence::Presence;
+use crate::fleet::registry::Fleet;
+use crate::fleet::restore::Renewal;
+use crate::fleet::rotation::Rotator;
+use crate::indicators::Indicators;
+use crate::metrics::Metrics;
+use crate::monitors::webhook::Webhooks;
+use crate::overlay::Overlay;
+
+#[derive(Clone, FromRef)]
+pub struct AppState {
+    pub config: Arc<QuerierConfig>,
+    pub ledger: Ledger,
+    pub overlay: Arc<Overlay>,
+    pub metrics: Arc<Metrics>,
+    pub tokens: Arc<TokenStore>,
+    pub sign_on: Arc<SignOn>,
+    pub challenges: Arc<Challenges>,
+    pub fleet: Arc<Fleet>,
+    pub edits: Arc<Edits>,
+    pub renewal: Arc<Renewal>,
+    pub rotator: Arc<Rotator>,
+    pub leases: Arc<Leases>,
+    pub presence: Arc<Presence>,
+    pub clones: Arc<Clones>,
+    pub admission: Admission,
+    pub sweeper: Arc<Sweeper>,
+    pub pipeline: Arc<Pipeline>,
+    pub indicators: Indicators,
+    pub webhooks: Arc<Webhooks>,
+    pub connections: Connections,
+    pub downloads: Arc<Downloads>,
+}

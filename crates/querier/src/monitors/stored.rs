@@ -1,0 +1,162 @@
+//! A monitor's rows in the ledger.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tallyproof_api::monitor::{Event, Monitor, NewMonitor};
+use tallyproof_api::token::{Role, Token};
+use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
+
+use super::destination::{self, Webhook};
+use super::state::State;
+use crate::deadlines::ledger_deadline;
+use crate::refusal::Refusal;
+use crate::tables;
+
+/// A [`Definition`] by name.
+pub const DEFINITIONS: &str = "monitors";
+/// A [`State`] by name.
+pub const STATES: &str = "monitor-states";
+/// The set of its matches by name. A row changes only together with that monitor's state.
+pub const MATCHES: &str = "monitor-matches";
+/// Checks and events are keyed by [`numbered`].
+pub const CHECKS: &str = "monitor-checks";
+pub const EVENTS: &str = "monitor-events";
+/// An empty row under the key of each event that has yet to be delivered.
+pub const OUTBOX: &str = "monitor-outbox";
+
+/// The checks kept for each monitor. At one check a minute that is a day.
+pub const KEPT_CHECKS: u64 = 1440;
+pub const KEPT_EVENTS: u64 = 100;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Definition {
+    pub name: String,
+    /// Random, so that a later monitor of the same name uses different IDs for its outage events.
+    pub id: String,
+    pub expression: String,
+    pub every_s: u32,
+    pub above: u32,
+    pub webhook: Option<Webhook>,
+    /// The owner, unless that is whoever set it.
+    pub given_to: Option<String>,
+    pub set_by: String,
+    pub set_at: Timestamp,
+}
+
+/// A monitor as it was read, with the revisions that a change to it must expect.
+#[derive(Clone)]
+pub struct Stored {
+    pub definition: Definition,
+    pub revision: Revision,
+    pub state: State,
+    pub state_revision: Option<Revision>,
+}
+
+/// Syncs with the leader before reporting that the monitor does not exist.
+pub async fn find(ledger: &Ledger, name: &str) -> Result<Stored, Refusal> {
+    if let Some(stored) = read(ledger, name)? {
+        return Ok(stored);
+    }
+    ledger.sync(ledger_deadline()).await?;
+    read(ledger, name)?.ok_or_else(|| missing(name))
+}
+
+pub fn read(ledger: &Ledger, name: &str) -> Result<Option<Stored>, Refusal> {
+    ledger.get(DEFINITIONS, name)?.map(|row| Stored::new(ledger, &row)).transpose()
+}
+
+pub fn read_all(ledger: &Ledger) -> Result<Vec<Stored>, Refusal> {
+    ledger.scan(DEFINITIONS, Scan::default())?.iter().map(|row| Stored::new(ledger, row)).collect()
+}
+
+/// Keys that sort by monitor, and then by number. No name holds a slash.
+pub fn numbered(name: &str, number: u64) -> String {
+    format!("{name}/{number:012}")
+}
+
+pub fn rows_of(name: &str) -> Scan {
+    Scan { prefix: format!("{name}/"), ..Scan::default() }
+}
+
+pub fn missing(name: &str) -> Refusal {
+    Refusal::not_found(format!("there is no monitor named {name}"))
+}
+
+impl Definition {
+    pub fn new(name: &str, new: &NewMonitor, by: &Token, old: Option<&Self>) -> Self {
+        let old_secret = old.and_then(|old| Some(old.webhook.as_ref()?.secret.clone()));
+        let webhook = new.webhook.clone().map(|url| Webhook {
+            url,
+            format: new.format,
+            secret: new.secret.clone().or(old_secret).unwrap_or_else(destination::new_secret),
+        });
+        Self {
+            name: name.into(),
+            id: old.map_or_else(|| hex::encode(rand::random::<[u8; 12]>()), |old| old.id.clone()),
+            expression: new.expression.clone(),
+            every_s: new.every_s,
+            above: new.above,
+            webhook,
+            given_to: new.owner.clone(),
+            set_by: by.name.clone(),
+            set_at: tables::now(),
+        }
+    }
+
+    pub fn owner(&self) -> &str {
+        self.given_to.as_ref().unwrap_or(&self.set_by)
+    }
+}
+
+impl Stored {
+    pub fn new(ledger: &Ledger, definition: &Row) -> Result<Self, Refusal> {
+        let state = ledger.get(STATES, &definition.key)?;
+        Ok(Self {
+            definition: tables::decode(definition)?,
+            revision: definition.revision,
+            state: state.as_ref().map(tables::decode).transpose()?.unwrap_or_default(),
+            state_revision: state.map(|row| row.revision),
+        })
+    }
+
+    pub fn expected_by(&self, change: Change) -> Change {
+        let name = &self.definition.name;
+        change.expect(DEFINITIONS, name, Some(self.revision)).expect(
+            STATES,
+            name,
+            self.state_revision,
+        )
+    }
+
+    pub fn view(&self, ledger: &Ledger, role: Role) -> Result<Monitor, Refusal> {
+        let Self { definition, state, .. } = self.clone();
+        let pending = ledger.scan(OUTBOX, rows_of(&definition.name))?;
+        let oldest: Option<Event> = match pending.first() {
+            Some(row) => tables::get(ledger, EVENTS, &row.key)?,
+            None => None,
+        };
+        let url = |Webhook { url, .. }| match role {
+            Role::Admin => url,
+            _ => destination::check_url(&url).unwrap_or_default(),
+        };
+        Ok(Monitor {
+            owner: definition.owner().into(),
+            name: definition.name,
+            expression: definition.expression,
+            every_s: definition.every_s,
+            above: definition.above,
+            format: definition.webhook.as_ref().map(|it| it.format).unwrap_or_default(),
+            webhook: definition.webhook.map(url),
+            secret: None,
+            set_by: definition.set_by,
+            set_at: definition.set_at,
+            firing_since: state.firing_since,
+            health: state.shown_health(),
+            warnings: state.warnings,
+            unconfirmed_hosts: state.unconfirmed_hosts,
+            last_check: state.last_check,
+            pending_calls: pending.len(),
+            webhook_error: oldest.and_then(|event| event.delivery?.error),
+        })
+    }
+}

@@ -1,0 +1,290 @@
+//! Starts the querier: the HTTPS API and the ledger on tokio, and the protocol on its own thread.
+//!
+//! This is the only place where the parts are made, and handed each other.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tallyproof_files as files;
+use tallyproof_ledger::{Ledger, PeerTls};
+use tallyproof_net::{Link, UdpLink};
+use tallyproof_protocol::Topology;
+use tallyproof_registry::{MAX_TOLERATED_OFFLINE, QuerierId, Registry, SecretKey};
+use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::access::sign_on::SignOn;
+use crate::access::tokens::TokenStore;
+use crate::asking::admission::Admission;
+use crate::asking::handover::Handover;
+use crate::asking::pipeline::Pipeline;
+use crate::asking::sweeper::Sweeper;
+use crate::asking::{earlier_matches, learning};
+use crate::config::QuerierConfig;
+use crate::fleet::clones::Clones;
+use crate::fleet::edits::Edits;
+use crate::fleet::keys::KeyFiles;
+use crate::fleet::leases::Leases;
+use crate::fleet::presence::Presence;
+use crate::fleet::registry::Fleet;
+use crate::fleet::restore::Renewal;
+use crate::fleet::rollout::Rollout;
+use crate::fleet::rotation::Rotator;
+use crate::fleet::{history, quarantine, relay_addresses};
+use crate::http::connections::Connections;
+use crate::http::routes;
+use crate::http::server::Server;
+use crate::http::state::AppState;
+use crate::indicators::{self, Indicators};
+use crate::metrics::Metrics;
+use crate::monitors::schedule::Schedule;
+use crate::monitors::webhook::Webhooks;
+use crate::monitors::{delivery, outage};
+use crate::outbound::Outbound;
+use crate::overlay::{Findings, Overlay};
+
+/// The work here is light, and more threads would only wake each other.
+const API_THREADS: usize = 3;
+const LEDGER_THREADS: usize = 2;
+
+/// Serves until SIGTERM or SIGINT, and then finishes the questions in flight.
+pub fn run<L: Link>(
+    config: QuerierConfig,
+    wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
+    adjust_ledger: impl FnOnce(tallyproof_ledger::Config) -> tallyproof_ledger::Config,
+) -> Result<()> {
+    let runtime = |name: &str, threads| {
+        Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
+    };
+    // Separate runtimes, so that a burst of TLS handshakes cannot delay a Raft heartbeat and cause
+    // an election.
+    let (api, ledger) = (runtime("api", API_THREADS)?, runtime("ledger", LEDGER_THREADS)?);
+    let outcome = api.block_on(serve(config, wrap_link, adjust_ledger, ledger.handle()));
+    api.shutdown_timeout(Duration::from_secs(1));
+    ledger.shutdown_timeout(Duration::from_secs(1));
+    outcome
+}
+
+async fn serve<L: Link>(
+    config: QuerierConfig,
+    wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
+    adjust_ledger: impl FnOnce(tallyproof_ledger::Config) -> tallyproof_ledger::Config,
+    ledger_runtime: &Handle,
+) -> Result<()> {
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let keys = KeyFiles::read(&config)?;
+    let (id, registry) = first_registry(&config, &keys.first_fleet_key)?;
+    let mut link = UdpLink::bind(config.listen_udp)
+        .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
+    link.set_offload(config.udp_offload);
+    let server = Server::bind(&config)?;
+    let outbound = Outbound::new(&config)?;
+    let sign_on = SignOn::new(&config, &outbound)?;
+
+    let settings = adjust_ledger(ledger_config(&config)?);
+    let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
+    let topology = Arc::new(Topology::new(&keys.first_fleet_key, registry.clone(), None));
+    let (overlay, findings) = Overlay::start(id, topology.clone(), link, wrap_link)?;
+    let (config, overlay) = (Arc::new(config), Arc::new(overlay));
+    let fleet = Arc::new(Fleet::new(ledger.clone(), keys, registry));
+    let core = Core { config, ledger, fleet, overlay, metrics: Arc::new(Metrics::new()) };
+
+    let (edits, rotator) = core.start_registry();
+    let (leases, presence) = core.start_presence(topology, findings);
+    let clones = Arc::new(Clones::new(core.ledger(), core.fleet(), core.overlay(), core.name()));
+    let admission = Admission::new(core.config.max_in_flight);
+    let (sweeper, pipeline) = core.start_asking(clones.clone(), admission.clone());
+    let webhooks = core.start_monitors(pipeline.clone(), outbound);
+    let indicators = Indicators::default();
+    tokio::spawn(indicators::follow(
+        indicators.clone(),
+        core.ledger(),
+        core.fleet(),
+        core.overlay(),
+    ));
+
+    let (Core { config, ledger, fleet, overlay, metrics }, connections) =
+        (core, Connections::default());
+    tracing::info!(name = config.name, listen = %config.listen_https, "serving");
+    let router = routes::router(AppState {
+        ledger: ledger.clone(),
+        overlay: overlay.clone(),
+        connections: connections.clone(),
+        tokens: TokenStore::new(ledger.clone(), config.first_token_hash.clone()).into(),
+        renewal: Renewal::new(fleet.clone(), edits.clone()).into(),
+        challenges: Arc::default(),
+        downloads: Arc::default(),
+        sign_on: sign_on.into(),
+        config,
+        metrics,
+        fleet,
+        edits,
+        rotator,
+        leases,
+        presence,
+        clones,
+        admission,
+        sweeper,
+        pipeline,
+        indicators,
+        webhooks,
+    });
+    let stop = async {
+        tokio::select! {
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+            () = overlay.failed() => Err(anyhow::anyhow!("the querier's UDP socket failed")),
+        }
+    };
+    let outcome = server.serve(router, &connections, stop).await;
+    ledger.shutdown().await;
+    outcome
+}
+
+/// What the other parts are made from. It lasts only while they are started.
+struct Core {
+    config: Arc<QuerierConfig>,
+    ledger: Ledger,
+    fleet: Arc<Fleet>,
+    overlay: Arc<Overlay>,
+    metrics: Arc<Metrics>,
+}
+
+impl Core {
+    fn start_registry(&self) -> (Arc<Edits>, Arc<Rotator>) {
+        let edits = Arc::new(Edits::new(self.ledger(), self.fleet(), self.name()));
+        let rotator =
+            Arc::new(Rotator::new(self.ledger(), self.fleet(), self.overlay(), edits.clone()));
+        tokio::spawn(edits.clone().publish());
+        tokio::spawn(rotator.clone().advance());
+        tokio::spawn(relay_addresses::follow(self.ledger(), self.fleet(), edits.clone()));
+        tokio::spawn(history::compact(self.ledger(), self.fleet()));
+        (edits, rotator)
+    }
+
+    /// Starts all that tells the protocol whom to ask and whom to expect.
+    fn start_presence(
+        &self,
+        first: Arc<Topology>,
+        findings: Findings,
+    ) -> (Arc<Leases>, Arc<Presence>) {
+        let (leases, notices) = Leases::new(self.ledger(), self.fleet(), self.config.off_lease_s);
+        let (leases, networks) = (Arc::new(leases), self.config.store_networks.clone());
+        let presence = Arc::new(Presence::new(
+            self.ledger(),
+            self.fleet(),
+            self.overlay(),
+            leases.clone(),
+            self.metrics.clone(),
+            networks,
+        ));
+        let catch_up = {
+            let (leases, presence) = (leases.clone(), presence.clone());
+            let (ledger, overlay) = (self.ledger(), self.overlay());
+            async move {
+                leases.catch_up().await;
+                presence.catch_up().await;
+                if let Err(refusal) = earlier_matches::restore(&ledger, &overlay).await {
+                    tracing::warn!(refusal.reason, "cannot read the earlier matches");
+                }
+            }
+        };
+        let rollout = Arc::new(Rollout::new(self.ledger(), self.fleet(), self.overlay()));
+        tokio::spawn(rollout.follow(first, catch_up));
+        tokio::spawn(presence.clone().save());
+        tokio::spawn(presence.clone().lead());
+        tokio::spawn(presence.clone().follow());
+        tokio::spawn(leases.clone().follow());
+        tokio::spawn(leases.clone().write(notices));
+        tokio::spawn(leases.clone().compact());
+        tokio::spawn(leases.clone().follow_sweeps(self.overlay(), findings.back_on));
+        tokio::spawn(quarantine::record(self.ledger(), self.fleet(), self.name(), findings.proofs));
+        tokio::spawn(quarantine::enforce(self.ledger(), self.overlay()));
+        (leases, presence)
+    }
+
+    fn start_asking(
+        &self,
+        clones: Arc<Clones>,
+        admission: Admission,
+    ) -> (Arc<Sweeper>, Arc<Pipeline>) {
+        let handover = Arc::new(Handover::new(self.ledger(), self.overlay()));
+        let sweeper = Arc::new(Sweeper::new(
+            self.ledger(),
+            self.fleet(),
+            self.overlay(),
+            handover.clone(),
+            clones,
+        ));
+        tokio::spawn(learning::follow(self.ledger(), self.fleet(), self.overlay()));
+        tokio::spawn(earlier_matches::save(self.ledger(), self.fleet(), self.overlay()));
+        tokio::spawn(handover.ping());
+        tokio::spawn(sweeper.clone().report_reach());
+        sweeper.serve();
+        let pipeline =
+            Pipeline::new(self.ledger(), admission, sweeper.clone(), self.metrics.clone());
+        (sweeper, pipeline.into())
+    }
+
+    fn start_monitors(&self, pipeline: Arc<Pipeline>, outbound: Outbound) -> Arc<Webhooks> {
+        let console_url = self.config.console_url().into();
+        let webhooks = Arc::new(Webhooks::new(outbound, self.metrics.clone(), console_url));
+        let schedule = Schedule::new(self.ledger(), self.fleet(), pipeline, webhooks.clone());
+        tokio::spawn(Arc::new(schedule).run());
+        tokio::spawn(delivery::run(self.ledger(), self.fleet(), webhooks.clone()));
+        tokio::spawn(outage::run(self.ledger(), self.fleet(), webhooks.clone(), self.name()));
+        webhooks
+    }
+
+    fn ledger(&self) -> Ledger {
+        self.ledger.clone()
+    }
+
+    fn fleet(&self) -> Arc<Fleet> {
+        self.fleet.clone()
+    }
+
+    fn overlay(&self) -> Arc<Overlay> {
+        self.overlay.clone()
+    }
+
+    fn name(&self) -> String {
+        self.config.name.clone()
+    }
+}
+
+fn first_registry(config: &QuerierConfig, key: &SecretKey) -> Result<(QuerierId, Arc<Registry>)> {
+    let path = config.registry_file.display();
+    let mut registry = Registry::from_bytes(&files::read(&config.registry_file)?)
+        .with_context(|| format!("{path} is damaged: copy it from another querier"))?;
+    ensure!(
+        registry.fleet_key == key.public(),
+        "{} is not the key of the fleet in {path}",
+        config.key_file.display()
+    );
+    // The first release accepted any tolerance, and a fleet that it created must still start.
+    if registry.settings.tolerance() < registry.settings.tolerated_offline {
+        registry.settings.tolerated_offline = registry.settings.tolerance();
+        tracing::warn!("{path} tolerates too many silent hosts: using {MAX_TOLERATED_OFFLINE}");
+    }
+    let position = (registry.queriers.iter().position(|querier| querier.name == config.name))
+        .with_context(|| format!("{path} has no querier named {:?}: fix `name`", config.name))?;
+    Ok((QuerierId(position as u8), Arc::new(registry)))
+}
+
+/// The queriers' numbers in the ledger are their places in `peers`, from 1.
+pub fn ledger_config(config: &QuerierConfig) -> Result<tallyproof_ledger::Config> {
+    let secrets = KeyFiles::read(config)?.peer_secrets();
+    let numbered = || (1..).zip(&config.peers);
+    let (id, _) = (numbered().find(|(_, peer)| peer.name == config.name))
+        .context("`peers` must list this querier too")?;
+    Ok(tallyproof_ledger::Config::new(
+        id,
+        config.data_dir.clone(),
+        config.listen_ledger,
+        numbered().map(|(id, peer)| (id, peer.ledger.clone())).collect(),
+        PeerTls::from_secrets(&secrets[0], &secrets[1..]),
+    ))
+}
