@@ -15,12 +15,13 @@ const ENDLESS: &str = "rule Endless { condition: for all i in (0..9999999999) : 
 
 struct Host {
     dir: TempDir,
+    root: &'static str,
     limits: String,
 }
 
 impl Host {
     fn new(limits: &str) -> Self {
-        let host = Self { dir: tempfile::tempdir().unwrap(), limits: limits.into() };
+        let host = Self { dir: tempfile::tempdir().unwrap(), root: ".", limits: limits.into() };
         host.plant("opt/till/receipt", "milk");
         host
     }
@@ -45,7 +46,7 @@ impl Host {
     fn scan(&self, arguments: &[&str]) -> String {
         self.plant(
             "agent.toml",
-            format!("[facts]\nroot = '.'\n[facts.indicators]\n{}", self.limits),
+            format!("[facts]\nroot = '{}'\n[facts.indicators]\n{}", self.root, self.limits),
         );
         let mut command = Command::new(env!("CARGO_BIN_EXE_tallyproof"));
         command.args(["indicator", "try", "--agent-config"]).arg(self.path("agent.toml"));
@@ -96,11 +97,23 @@ fn nothing_is_read_outside_the_hosts_paths() {
 #[test]
 fn a_file_system_that_is_mounted_under_a_path_is_searched() {
     // Linux mounts `/dev/shm` under `/dev`, so this needs no privileges.
-    let (host, mounted) =
-        (Host::new("paths = ['/dev']"), tempfile::tempdir_in("/dev/shm").unwrap());
-    symlink("/dev", host.path("dev")).unwrap();
+    let (host, mounted) = (
+        Host { root: "/", ..Host::new("paths = ['/dev']") },
+        tempfile::tempdir_in("/dev/shm").unwrap(),
+    );
     fs::write(mounted.path().join("skimmer"), "track2=").unwrap();
     assert!(host.scan_with(RULE).starts_with("found /dev/shm/"));
+}
+
+#[test]
+fn in_a_container_an_absolute_link_does_not_make_the_host_clean() {
+    let host = Host::new("");
+    host.plant("elsewhere/tmp/skimmer", "track2=");
+    symlink("/elsewhere/../elsewhere/tmp", host.path("tmp")).unwrap();
+    assert_eq!(host.scan(&["--path", "/tmp/skim*"]), "found /elsewhere/tmp/skimmer");
+    assert!(host.scan_with(RULE).contains("does not allow /tmp"));
+    symlink("/loop", host.path("loop")).unwrap();
+    assert!(host.scan(&["--path", "/loop/a"]).contains("not scanned"));
 }
 
 #[test]
@@ -174,7 +187,7 @@ fn a_path_outside_the_limits_is_not_scanned_whether_or_not_it_exists() {
     let host = Host::new("name_paths = ['/opt']\nexclude = ['/opt/keys']");
     host.plant("etc/shadow", "");
     host.plant("opt/keys/a", "");
-    symlink(host.path("etc"), host.path("opt/link")).unwrap();
+    symlink("/etc", host.path("opt/link")).unwrap();
     for path in ["/etc/shadow", "/etc/none", "/none/a", "/*", "/opt/link/shadow", "/opt/*/a"] {
         assert!(host.scan(&["--path", path]).contains("does not allow"), "{path}");
     }

@@ -41,12 +41,18 @@ pub fn search(scan: &Scan, scope: &Scope, budget: &Budget) -> Result<Outcome> {
         hashes,
         cleared: Cleared::load(&scan.cleared),
     };
+    // A path that the kernel would follow out of the host's files cannot be searched. Its target is
+    // not searched in its place, since `exclude` would not apply there.
+    let (paths, astray): (Vec<_>, Vec<_>) = (limits.paths.iter().map(|path| scope.locate(path)))
+        .partition(|path| scope.resolve(path).ok() == path.canonicalize().ok());
     let walk = |path| {
-        let walk = WalkDir::new(scope.locate(path)).into_iter();
+        let walk = WalkDir::new(path).into_iter();
         walk.filter_entry(|entry| !scope.excludes(entry.path()) && !files::is_kernel_state(entry))
     };
-    let (mut outcome, mut has_looked, mut is_whole_walk) = (Outcome::Clean, false, true);
-    let entries = limits.paths.iter().map(AsRef::as_ref).flat_map(walk);
+    let mut outcome =
+        astray.first().map_or(Outcome::Clean, |it| Outcome::OutsideLimits(scope.shown(it)));
+    let (mut has_looked, mut is_whole_walk) = (false, true);
+    let entries = paths.iter().flat_map(walk);
     for entry in large_last(entries, limits.max_file_bytes) {
         has_looked |= entry.is_ok();
         outcome = outcome.then(match entry {

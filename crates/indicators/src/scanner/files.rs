@@ -2,16 +2,19 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result};
 use glob::{MatchOptions, Pattern};
 use rustix::fs::{Mode, OFlags, StatFs, statfs};
+use rustix::io::Errno;
 use walkdir::DirEntry;
 
 use crate::Limits;
 
 const MAX_SHOWN_BYTES: usize = 256;
+/// In one path, as in Linux.
+const MAX_LINKS: u32 = 40;
 /// proc, sysfs and both versions of cgroup, as statfs(2) numbers them.
 const KERNEL_FILE_SYSTEMS: [u32; 4] = [0x9fa0, 0x6265_6572, 0x0027_e0eb, 0x6367_7270];
 
@@ -36,6 +39,31 @@ impl Scope {
     /// The path at which this process sees the host's `path`. The two differ in a container.
     pub fn locate(&self, path: &Path) -> PathBuf {
         self.root.join(path.strip_prefix("/").unwrap_or(path))
+    }
+
+    /// Follows links as the host would. In a container, the kernel would take an absolute link into
+    /// the container's own files, where nothing is found.
+    pub fn resolve(&self, located: &Path) -> io::Result<PathBuf> {
+        let (mut resolved, mut rest, mut links) = (self.root.clone(), self.on_host(located), 0);
+        loop {
+            let mut components = rest.components();
+            let (Some(first), mut after) = (components.next(), components.as_path().to_owned())
+            else {
+                return Ok(resolved);
+            };
+            match first {
+                Component::RootDir | Component::Prefix(_) => resolved.clone_from(&self.root),
+                Component::ParentDir if resolved != self.root => _ = resolved.pop(),
+                Component::ParentDir | Component::CurDir => {}
+                Component::Normal(name) if resolved.join(name).symlink_metadata()?.is_symlink() => {
+                    links += 1;
+                    (links <= MAX_LINKS).then_some(()).ok_or(Errno::LOOP)?;
+                    after = resolved.join(name).read_link()?.join(after);
+                }
+                Component::Normal(name) => resolved.push(name),
+            }
+            rest = after;
+        }
     }
 
     pub fn excludes(&self, located: &Path) -> bool {

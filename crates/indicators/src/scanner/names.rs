@@ -24,7 +24,7 @@ struct Search<'a> {
 pub fn search(scan: &Scan, scope: &Scope, budget: &Budget) -> Result<Outcome> {
     let resolve = |path: &PathBuf| {
         let path = scope.locate(path);
-        path.canonicalize().unwrap_or(path)
+        scope.resolve(&path).unwrap_or(path)
     };
     let allowed = scan.limits.name_paths.iter().map(resolve).collect();
     let (search, mut outcome) = (Search { scope, budget, allowed }, Outcome::Clean);
@@ -68,7 +68,7 @@ impl Search<'_> {
             // Outside the allowed paths, the outcome must not even reveal whether a directory
             // exists.
             let leads_inside = self.allowed.iter().any(|allowed| allowed.starts_with(path));
-            return match path.canonicalize() {
+            return match self.scope.resolve(path) {
                 _ if !self.allows(path) && !leads_inside => outside(),
                 Ok(directory) => self.under(&directory, rest),
                 Err(error) => self.failed(path, &error),
