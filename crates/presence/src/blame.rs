@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyproof_registry::{Registry, RelayId, StoreId};
 
 /// The relays that have two or more `cut_off` stores which their parents do not explain, each with
-/// those stores. One store accuses nobody, since its own firewall looks the same.
+/// those stores, and then the relays that their parents do explain. One store accuses nobody, since
+/// its own firewall looks the same.
 pub(crate) fn suspects(
     registry: &Registry,
     cut_off: &[StoreId],
     heard: &[StoreId],
-) -> Vec<(RelayId, Vec<StoreId>)> {
+) -> [Vec<(RelayId, Vec<StoreId>)>; 2] {
     if cut_off.len() < 2 {
-        return Vec::new();
+        return Default::default();
     }
     let mesh = Mesh(registry);
     let in_use = mesh.all_above(heard);
@@ -34,12 +35,12 @@ pub(crate) fn suspects(
         *votes.entry(mesh.layer_of(*relay)).or_default() +=
             if explained.contains(relay) { 1 } else { -1 };
     }
-    behind.retain(|relay, _| {
+    let (accused, excused) = behind.into_iter().partition(|(relay, _)| {
         let has_way_up =
             registry.relays[relay.index()].parents.iter().any(|it| in_use.contains(it));
         !explained.contains(relay) || (has_way_up && votes[&mesh.layer_of(*relay)] <= 0)
     });
-    behind.into_iter().collect()
+    [accused, excused]
 }
 
 #[derive(Clone, Copy)]

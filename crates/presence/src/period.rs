@@ -4,6 +4,9 @@ use std::{ops::Add, time::Duration};
 
 use rand::{Rng, RngExt};
 
+/// An agent that has just started checks in before it has linked, and may take 10 s to link.
+pub(crate) const LINKED_WITHIN_S: u32 = 15;
+
 /// In seconds.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Period(pub u32);
@@ -34,10 +37,9 @@ impl Period {
         2 * self.0
     }
 
-    /// How long a host must be cut off before that counts against a relay. An agent that has just
-    /// started checks in before it has linked, and may take 10 s to link.
+    /// How long a host must be cut off before that counts against a relay.
     pub(crate) fn blame_after_s(self) -> u32 {
-        (self.0 / 2).max(15)
+        (self.0 / 2).max(LINKED_WITHIN_S)
     }
 
     pub fn duration(self) -> Duration {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_protocol::{LastHeard, Querier};
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 
-use crate::{CheckIns, Period, blame};
+use crate::{CheckIns, Period, blame, check_ins::Latest, period::LINKED_WITHIN_S};
 
 /// The share of a store's heard hosts that must have checked in twice in two periods.
 const USUAL_CHECK_INS: f64 = 0.9;
@@ -28,6 +28,10 @@ pub struct Silences {
     paths: BTreeMap<StoreId, Vec<RelayId>>,
     /// Each relay that its stores' check-ins accuse, with those stores.
     suspects: Vec<(RelayId, Vec<StoreId>)>,
+    /// The same for the relays whose stores a layer above explains.
+    excused: Vec<(RelayId, Vec<StoreId>)>,
+    /// When the layer that had explained a relay's stores let some store through again.
+    recovered_s: BTreeMap<RelayId, u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,18 +54,21 @@ pub enum State {
 }
 
 /// One store's hosts, counted.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Store {
     members: u32,
     /// Their latest check-in was from outside.
     outside: u32,
+    /// Their latest check-in was from inside, and in the last period.
+    inside: u32,
     heard: u32,
     /// Heard, and inside. `punctual` of them have checked in twice in two periods.
     neighbours: u32,
     punctual: u32,
-    /// Silent without notice, and not away. `long_cut_off` of them count against the relays.
+    /// Silent without notice, and not away.
     unheard: u32,
-    long_cut_off: u32,
+    /// For each of those that count against the relays, until when it is known to have been cut off.
+    long_cut_off: Vec<u32>,
     away: u32,
 }
 
@@ -84,6 +91,7 @@ impl Silences {
             let (store, latest) = (&mut stores[entry.store.index()], check_ins.latest(agent));
             store.members += 1;
             store.outside += u32::from(latest.is_outside);
+            store.inside += u32::from(!latest.is_outside && latest.at_s + period.0 > now_s);
             while last_heard.next_if(|&(&it, _)| it < agent).is_some() {}
             if let Some((_, heard_at)) = last_heard.next_if(|&(&it, _)| it == agent) {
                 if switched_off.binary_search(&agent).is_err() {
@@ -108,9 +116,7 @@ impl Silences {
         for (agent, id, silence) in &mut silent {
             let (store, latest) = (&mut stores[id.index()], check_ins.latest(*agent));
             if latest.at_s > silence.last_seen_s() {
-                // If most of a store calls from outside, it is the store's address that has changed.
-                silence
-                    .check_in(latest.at_s, latest.is_outside && 2 * store.outside < store.members);
+                silence.check_in(latest, store.has_its_usual_address());
             }
             if silence.state != State::Away && silence.last_seen_s() <= since_s {
                 silence.state = if store.is_checking_in() { State::Away } else { State::Unheard };
@@ -124,15 +130,33 @@ impl Silences {
             }
             self.paths.entry(*id).or_insert_with(|| relays.clone());
             let until_s = silence.checked_in_s.min(Some(swept_s));
-            store.long_cut_off += u32::from(until_s >= Some(*cut_off_s + period.blame_after_s()));
+            let is_long = |&until_s: &u32| until_s >= *cut_off_s + period.blame_after_s();
+            store.long_cut_off.extend(until_s.filter(is_long));
         }
         self.hosts = silent.into_iter().map(|(agent, _, silence)| (agent, silence)).collect();
+        self.recovered_s.retain(|_, at_s| *at_s > since_s);
+        self.accuse(now_s, registry, &stores);
+    }
 
+    /// What a layer above explained never counts against a relay. When that layer recovers, the
+    /// stores that are slow to return, or have lost power meanwhile, must show afresh that they run.
+    fn accuse(&mut self, now_s: u32, registry: &Registry, stores: &[Store]) {
         let those = |is: fn(&Store) -> bool| {
-            Vec::from_iter((0..).map(StoreId).zip(&stores).filter(|it| is(it.1)).map(|it| it.0))
+            Vec::from_iter((0..).map(StoreId).zip(stores).filter(|it| is(it.1)).map(|it| it.0))
         };
         let heard = those(|it| it.heard > it.unheard);
-        self.suspects = blame::suspects(registry, &those(Store::is_cut_off), &heard);
+        let cut_off = those(|it| it.is_cut_off_after(0));
+        let [mut accused, excused] = blame::suspects(registry, &cut_off, &heard);
+        let earlier = std::mem::replace(&mut self.excused, excused);
+        if earlier.iter().flat_map(|it| &it.1).any(|it| heard.binary_search(it).is_ok()) {
+            self.recovered_s.extend(earlier.iter().map(|&(relay, _)| (relay, now_s)));
+        }
+        accused.retain_mut(|(relay, its)| {
+            let after_s = self.recovered_s.get(relay).map_or(0, |at_s| at_s + LINKED_WITHIN_S);
+            its.retain(|it| stores[it.index()].is_cut_off_after(after_s));
+            its.len() >= 2
+        });
+        self.suspects = accused;
     }
 
     /// Takes an operator's word that these hosts are down, and returns how many that made away.
@@ -179,9 +203,9 @@ impl Silence {
     }
 
     /// No relay is expected to reach a laptop that is outside its store.
-    fn check_in(&mut self, at_s: u32, is_outside: bool) {
+    fn check_in(&mut self, Latest { at_s, is_outside, .. }: Latest, is_store_inside: bool) {
         self.checked_in_s = Some(at_s);
-        self.state = if is_outside { State::Away } else { State::CutOff };
+        self.state = if is_outside && is_store_inside { State::Away } else { State::CutOff };
         self.cut_off_s = (!is_outside).then(|| self.cut_off_s.unwrap_or(at_s));
     }
 }
@@ -193,10 +217,17 @@ impl Store {
             && f64::from(self.punctual) >= USUAL_CHECK_INS * f64::from(self.neighbours)
     }
 
+    /// If not, a host that calls from outside may well be in the store, which a relay can push onto a
+    /// backup link. Hosts that are switched off call from nowhere, and must not outvote the rest.
+    fn has_its_usual_address(&self) -> bool {
+        2 * self.outside < self.members && self.inside > self.heard - self.neighbours
+    }
+
     /// Away hosts count too, or a few stolen agents would be most of a store that is down.
-    fn is_cut_off(&self) -> bool {
+    fn is_cut_off_after(&self, after_s: u32) -> bool {
         let not_off = self.heard + self.unheard + self.away;
-        self.long_cut_off >= HOSTS_TO_BLAME && 2 * self.long_cut_off > not_off
+        let cut_off = self.long_cut_off.iter().filter(|&&it| it > after_s).count() as u32;
+        cut_off >= HOSTS_TO_BLAME && 2 * cut_off > not_off
     }
 }
 

@@ -19,6 +19,8 @@ struct Fleet {
     sweep: LastHeard,
     check_ins: CheckIns,
     silences: Silences,
+    /// Switched off, throughout `run`.
+    off: Vec<AgentId>,
     rng: StdRng,
 }
 
@@ -38,8 +40,8 @@ impl Fleet {
         let timers = (0..stores * STORE)
             .map(|_| Routine::new(time(now_s), Period(PERIOD), &mut rng))
             .collect();
-        let (sweep, check_ins, silences) = Default::default();
-        let mut fleet = Self { registry, now_s, timers, sweep, check_ins, silences, rng };
+        let (sweep, check_ins, silences, off) = Default::default();
+        let mut fleet = Self { registry, now_s, timers, sweep, check_ins, silences, off, rng };
         fleet.run(2 * PERIOD, |_| false, |_| true);
         fleet
     }
@@ -65,7 +67,7 @@ impl Fleet {
             }
             self.check_ins.merge(self.now_s, &batch);
             self.sweep(&silent);
-            self.review(&[]);
+            self.review(&self.off.clone());
             away.extend(self.hosts(State::Away));
         }
         away.into_iter().collect()
@@ -312,5 +314,78 @@ fn the_new_relays_of_cut_off_stores_are_not_named_before_the_agents_can_have_fol
     for _ in 0..PERIOD / 2 {
         fleet.run(2, is_theirs, |_| true);
         assert_eq!(fleet.named(), []);
+    }
+}
+
+/// A relay can push a store onto a backup link, by flooding its usual one.
+#[test]
+fn hidden_hosts_of_a_store_that_calls_from_a_new_address_by_night_are_not_away() {
+    let off = Vec::from_iter((8..STORE).map(AgentId));
+    for hidden in [2, 8] {
+        let mut fleet = small();
+        fleet.now_s += PERIOD;
+        fleet.sweep(|n| n < hidden || (8..STORE).contains(&n));
+        fleet.review(&off);
+        fleet.now_s += 1;
+        let agents = (0..8).map(|n| (AgentId(n), Kind::Outside)).collect();
+        fleet.check_ins.merge(fleet.now_s, &Batch { at_s: fleet.now_s, agents });
+        fleet.review(&off);
+        assert_eq!(fleet.hosts(State::CutOff), Vec::from_iter(0..hidden));
+    }
+}
+
+#[test]
+fn no_relay_is_named_for_laptops_that_call_from_outside_while_their_stores_are_dark() {
+    let mut fleet = Fleet::new(100, 150, 3);
+    let (_, stores) = fleet.relay_of_two();
+    let is_theirs = |n| stores.contains(&(n / STORE));
+    for _ in 0..4 {
+        fleet.run(PERIOD / 2, is_theirs, |n| !is_theirs(n));
+        fleet.check_in((0..100 * STORE).filter(|&n| is_theirs(n) && n % STORE < 12), Kind::Outside);
+        assert_eq!(fleet.named(), []);
+    }
+}
+
+#[test]
+fn no_relay_is_named_for_stores_that_are_slow_to_return_when_the_layer_above_lets_them() {
+    let mut fleet = Fleet::new(100, 150, 3);
+    fleet.run(2 * PERIOD, |_| true, |_| true);
+    for _ in 0..5 {
+        fleet.run(2, |n| (n / STORE).is_multiple_of(3), |_| true);
+        assert_eq!(fleet.named(), []);
+    }
+    fleet.run(PERIOD, |n| (n / STORE).is_multiple_of(3), |_| true);
+    assert_ne!(fleet.named(), []);
+}
+
+#[test]
+fn no_relay_is_named_for_stores_that_lost_power_while_the_layer_above_cut_them_off() {
+    let mut fleet = Fleet::new(100, 150, 3);
+    let (_, stores) = fleet.relay_of_two();
+    let is_theirs = |n| stores.contains(&(n / STORE));
+    fleet.run(2 * PERIOD, |_| true, |_| true);
+    for _ in 0..3 * PERIOD / 2 {
+        fleet.run(2, is_theirs, |n| !is_theirs(n));
+        assert_eq!(fleet.named(), []);
+    }
+}
+
+/// With few neighbours, chance alone can make them punctual and a hidden host late.
+#[test]
+fn relays_that_let_some_check_ins_through_make_few_hidden_hosts_of_tiny_stores_away() {
+    for (running, at_most) in [(2, 30), (4, 20), (8, 10)] {
+        let off = (0..200 * STORE).filter(|n| n % STORE >= running).map(AgentId);
+        let (off, mut most) = (Vec::from_iter(off), 0);
+        for share in [0.05, 0.1, 0.2, 0.3] {
+            let (mut fleet, mut rng) = (Fleet::new(200, 12, 3), StdRng::seed_from_u64(2));
+            fleet.off = off.clone();
+            for _ in 0..10 {
+                let is_silent = |n| n % STORE >= running / 2;
+                fleet.run(PERIOD, is_silent, |n| n % STORE < running && rng.random_bool(share));
+                most = most.max(fleet.hosts(State::Away).len());
+            }
+        }
+        println!("{running} running in each: {most} of {}", 100 * running);
+        assert!(most <= at_most);
     }
 }
