@@ -61,7 +61,8 @@ impl Range<'_> {
             }
         };
         self.corrupt(Mode::Drop, &coalition)?;
-        let observations = self.ask_any();
+        let start = self.rig.wait(Duration::ZERO);
+        let mut observations = self.ask_any();
         self.figures.most(
             "most hosts behind the coalition",
             Target::None,
@@ -70,7 +71,14 @@ impl Range<'_> {
         self.note_suspect("suspect", AtLeast(95), &observations);
         if let Some(relay) = coalition.first().filter(|_| is_alone) {
             let name = &registry.relays[relay.index()].name;
-            // Its stores are silent altogether, which is no evidence against any relay.
+            // Its stores' silence is no evidence against it, until their check-ins show that they run.
+            let period = Duration::from_secs(registry.settings.check_in_s.into());
+            let names_it =
+                |all: &[Observation]| all.iter().any(|it| it.named(false).any(|it| it == name));
+            while !names_it(&observations) && self.rig.wait(period / 20) < start + period * 2 {
+                observations.extend(self.ask(&[40], 1, Duration::ZERO));
+            }
+            self.figures.share("named within two periods", AtLeast(100), [names_it(&observations)]);
             let dark = mesh.stores_behind(&coalition).into_iter();
             let dark = Vec::from_iter(dark.map(|store| &registry.stores[store.index()]));
             let lists_them = |observation: &Observation| {
