@@ -66,6 +66,13 @@ groups:
         annotations:
           summary: "{{ $value }} hosts have clones, which are in no count and make small counts suspect. Run `tallyproof host clones`."
 
+      - alert: TallyproofRelaysDown
+        expr: min(tallyproof_down_relays) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} relays answer no pings. `tallyproof relays` lists them."
+
       - alert: TallyproofRelaysAccused
         expr: min(tallyproof_named_relays - tallyproof_quarantined_relays) > 0
         for: 30m

@@ -12,6 +12,8 @@ use crate::tuning::TUNING;
 pub struct Health {
     pub unheard_stores: Vec<String>,
     pub named_relays: Vec<NamedRelay>,
+    /// The relays that answer no pings.
+    pub down_relays: Vec<String>,
     /// By store, for those that have been heard.
     pub flows: BTreeMap<String, FlowHealth>,
     /// How many hosts the latest sweep did not hear, and had no notice from.
@@ -75,7 +77,9 @@ impl Querier {
             };
             Some((registry.stores[store.index()].name.clone(), flow))
         };
+        let down = registry.serving().filter(|&(id, _)| self.fleet.pings.is_down(id));
         Health {
+            down_relays: down.map(|(_, it)| it.name.clone()).collect(),
             unheard_hosts: self.fleet.unheard_hosts,
             flows: self.topology.stores().filter_map(flow).collect(),
             unheard_stores: stores.map(|store| store.name.clone()).collect(),

@@ -203,7 +203,8 @@ impl Querier {
     /// keeps the querier ready to take over, so relays gain nothing by waiting for a failover.
     pub fn learn_from(&mut self, unix_ms: u64, saved: &Statement) {
         self.learn_matches(unix_ms, saved);
-        if self.fleet.last_heard.swept_at < Some(unix_ms) {
+        // An answer that left some hosts unasked does not show that they were heard.
+        if self.fleet.last_heard.swept_at < Some(unix_ms) && saved.hosts.not_asked.is_empty() {
             self.fleet.last_heard.update(unix_ms, saved.registry_version, saved.hosts.silent());
             let unheard = self.topology.seats_of(saved.hosts.unheard.iter());
             self.fleet.miss(&self.topology, unheard.into_iter());

@@ -1,4 +1,4 @@
-//! Which top relays this querier can reach, whether or not it is sweeping.
+//! Which top relays this querier can reach, whether or not it is sweeping, and which relays are down.
 //!
 //! Only an authentic, fresh pong counts. So a relay can misrepresent its own link, but not the link
 //! of any other relay.
@@ -20,6 +20,11 @@ const MISSES: u64 = 4;
 /// this many pings, every store counts as out of reach. That is longer than a slow link or a full
 /// queue explains.
 const PINGS_WHILE_SILENT: u32 = 10;
+/// The querier that watches the fleet sends one ping in this many to each lower relay, or one in
+/// `WHILE_IN_DOUBT` after a miss, until it has missed `MISSES_WHEN_DOWN` in a row.
+const TO_LOWER_RELAYS: u64 = 100;
+const WHILE_IN_DOUBT: u64 = 5;
+const MISSES_WHEN_DOWN: u64 = 12;
 const COPIES: u8 = 2;
 
 #[derive(Default)]
@@ -38,6 +43,8 @@ struct Link {
     /// The value of `sent` when the relay was last heard.
     heard_after: u64,
     has_answered: bool,
+    /// How many pings the relay has been sent since it was last heard.
+    missed: u64,
 }
 
 impl Pings {
@@ -50,9 +57,21 @@ impl Pings {
         self.links.get(&top).is_none_or(|link| self.sent - link.heard_after <= MISSES)
     }
 
+    pub fn is_down(&self, relay: RelayId) -> bool {
+        self.links.get(&relay).is_some_and(|link| link.missed > MISSES_WHEN_DOWN)
+    }
+
+    /// Whether the latest ping goes to this lower relay too.
+    fn is_due(&self, relay: RelayId) -> bool {
+        let is_in_doubt =
+            !self.is_down(relay) && self.links.get(&relay).is_some_and(|link| link.missed > 0);
+        let every = if is_in_doubt { WHILE_IN_DOUBT } else { TO_LOWER_RELAYS };
+        (self.sent + u64::from(relay.0)).is_multiple_of(every)
+    }
+
     /// A reply to a sweep is as good as a pong, which a busy link may drop.
     pub fn heard(&mut self, top: RelayId) {
-        self.links.entry(top).and_modify(|link| link.heard_after = self.sent);
+        self.links.entry(top).and_modify(|link| (link.heard_after, link.missed) = (self.sent, 0));
     }
 
     pub fn take_pong(&mut self, topology: &Topology, frame: Frame<'_>) -> Option<()> {
@@ -60,7 +79,7 @@ impl Pings {
         let link = self.links.get_mut(&top)?;
         let is_new = link.answered < number && number <= self.sent;
         (is_new && topology.relay_key(top)?.verifies(frame)).then_some(())?;
-        *link = Link { answered: number, heard_after: self.sent, has_answered: true };
+        *link = Link { answered: number, heard_after: self.sent, has_answered: true, missed: 0 };
         Some(())
     }
 }
@@ -73,15 +92,19 @@ impl Querier {
         answered.map(|(&id, _)| id).filter(|&id| pings.is_in_reach(id)).collect()
     }
 
-    /// Pings every relay without parents: the top ones, and those that are waiting for a place. Call
-    /// it at a steady rate, which decides how soon a loss is noticed.
+    /// Pings every relay without parents: the top ones, and those that are waiting for a place. While
+    /// it watches the fleet, it pings a few of the others too. Call it at a steady rate, which decides
+    /// how soon a loss is noticed.
     pub fn ping(&mut self, out: &mut Outbox) {
         let hears_nobody = self.hears_nobody();
         let pings = &mut self.fleet.pings;
         pings.sent += 1;
         pings.while_silent = if hears_nobody { pings.while_silent + 1 } else { 0 };
-        let tops = self.topology.registry.serving().filter(|(_, it)| it.parents.is_empty());
-        self.probe(&Vec::from_iter(tops.map(|(id, _)| id)), out);
+        let is_due = |relay| self.idle_sweep.is_some() && pings.is_due(relay);
+        let relays = self.topology.registry.serving();
+        let due = relays.filter(|&(id, it)| it.parents.is_empty() || is_due(id));
+        let due = Vec::from_iter(due.map(|(id, _)| id));
+        self.probe(&due, out);
     }
 
     /// Sends the latest ping to these relays, of any layer.
@@ -91,11 +114,13 @@ impl Querier {
         for &id in relays {
             let Some(relay) = self.topology.registry.relays.get(id.index()) else { continue };
             let Some(key) = self.topology.relay_key(id) else { continue };
-            pings.links.entry(id).or_insert(Link {
+            let link = pings.links.entry(id).or_insert(Link {
                 answered: before,
                 heard_after: before,
                 has_answered: false,
+                missed: 0,
             });
+            link.missed += 1;
             out.write(relay.address, COPIES, |buffer| {
                 key.write(buffer, Kind::FromQuerier, own.0.into(), &Down::Ping(pings.sent), &[]);
             });

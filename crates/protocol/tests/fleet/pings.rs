@@ -137,3 +137,38 @@ fn hosts_that_an_answer_took_for_hidden_cannot_be_hidden_from_a_querier_that_has
     let answer = world.ask("n < 8");
     assert_eq!((answer.status, answer.silent_hosts.len()), (Status::Suspect, 8));
 }
+
+#[test]
+fn relays_of_any_layer_are_down_while_they_answer_no_pings_and_loss_makes_no_other_so() {
+    let mut world = World::new(240, 150, 3, 8);
+    world.watch();
+    let dead = [tops(&world)[0], world.store_relays(0)[0]];
+    let mut names = dead.map(|it| world.registry.relays[it.index()].name.clone());
+    names.sort();
+    let down_after = |world: &mut World, seconds| {
+        (0..seconds).for_each(|_| _ = ping(world));
+        let mut down = world.querier.health().down_relays;
+        down.sort();
+        down
+    };
+    world.kill(&dead);
+    assert_eq!(down_after(&mut world, 17), names);
+    world.heal();
+    assert!(down_after(&mut world, 31).is_empty());
+}
+
+#[test]
+fn an_answer_that_left_hosts_unasked_does_not_tell_the_next_querier_that_they_were_heard() {
+    let mut world = World::new(240, 8, 3, 9);
+    world.unplug(|n| n == 0);
+    world.ask("true");
+    let whole = world.evidence.take().unwrap().statement;
+    let mut scoped = whole.clone();
+    std::mem::swap(&mut scoped.hosts.unheard, &mut scoped.hosts.not_asked);
+
+    world.restart_querier(9);
+    [(1, &whole), (2, &scoped), (3, &whole)]
+        .iter()
+        .for_each(|it| world.querier.learn_from(it.0, it.1));
+    assert_eq!(Vec::from_iter(world.querier.last_heard().silent.values().copied()), [None]);
+}

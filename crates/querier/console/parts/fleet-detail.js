@@ -9,12 +9,20 @@ import { reach } from "./fleet-map.js";
 import { nameList } from "./hosts.js";
 
 const CHIPS_SHOWN = 18;
-const TONES = { ok: "good", unheard: "warn", waiting: "warn", accused: "warn", quarantined: "bad" };
+const TONES = {
+  ok: "good",
+  unheard: "warn",
+  waiting: "warn",
+  down: "warn",
+  accused: "warn",
+  quarantined: "bad",
+};
 const MEANINGS = {
   unheard:
     "None of its hosts is heard, so answers say nothing about them. If its link is up, give it other relays with `tallyproof store move`.",
   waiting:
     "It has enrolled, and gets no paths until it has been seen to work. If it is running, check that the queriers can reach its address over UDP.",
+  down: "It answers no pings. If it is running, check that the queriers can reach its address over UDP.",
   accused: `It ${OFFENCES.dropped_witnesses}. A firewall can look the same. Nothing is proven, so it stays in service.`,
   quarantined: `It ${OFFENCES.forged_witness}. Answers are built from the other paths.`,
 };
@@ -33,6 +41,7 @@ export function troubleView(fleet, choose) {
   const lists = [
     list("quarantined", "Quarantined relays"),
     list("accused", "Accused relays"),
+    list("down", "Relays that are down"),
     list("waiting", "Waiting relays"),
     list("unheard", "Unheard stores"),
   ];

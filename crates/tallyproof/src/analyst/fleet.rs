@@ -20,9 +20,9 @@ use crate::escaped;
 
 const SLOW_STORES: usize = 20;
 
-/// List relays that are accused, quarantined or waiting
+/// List relays that are down, accused, quarantined or waiting
 ///
-/// A relay is quarantined on proof that it lied. An accused relay may just be down.
+/// A relay is quarantined on proof that it lied. One that is down answers no pings.
 /// A waiting relay has enrolled, and has not yet been seen to work.
 #[derive(Args)]
 #[command(after_help = "Examples:
@@ -111,8 +111,9 @@ impl Relays {
             let count = |state| all.iter().filter(|relay| relay.state == state).count();
             let (quarantined, accused) = (count("quarantined"), count("accused"));
             format!(
-                "{} relays: {quarantined} quarantined, {accused} accused, {} waiting",
+                "{} relays: {quarantined} quarantined, {accused} accused, {} down, {} waiting",
                 number(all.len() as u64),
+                count("down"),
                 count("waiting")
             )
         };

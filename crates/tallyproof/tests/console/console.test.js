@@ -430,7 +430,7 @@ test("a forger is named, its proof is a click away, and an admin can lift its qu
   // Pause the forger first, or it would be quarantined again at once.
   await lab.fault("pause", forger);
   await press("Lift quarantine");
-  await see(".detail .badge", /^(ok|accused)$/);
+  await see(".detail .badge", /^(ok|accused|down)$/);
   await lab.fault("resume", forger);
   await heal();
 });

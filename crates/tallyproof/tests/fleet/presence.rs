@@ -1,5 +1,5 @@
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tallyproof_querier::config::QuerierConfig;
 
 use crate::rig::{Rig, eventually};
@@ -26,11 +26,30 @@ fn a_killed_agent_is_away_and_expires_and_agents_that_lose_their_relay_never_do(
 
     rig.stop("r0", Signal::KILL);
     await_state(&rig, "h1", "cut_off");
+    eventually("the relay is down", || rig.relay("r0")["state"] == "down");
+    assert!(rig.run(&["relays"]).contains(" 1 down"));
     let expire = || rig.run(&["host", "expire", "--unseen-for", "60s", "--dry-run"]);
     eventually("the killed host would expire", || !expire().is_empty());
     assert_eq!(expire().trim(), "h0");
     let outages = rig.get("/v1/outages");
     assert_eq!([&outages["cut_off"], &outages["away"]], [5, 1], "{outages}");
+}
+
+/// Frozen agents look just like agents behind a flooded uplink.
+#[test]
+fn the_hosts_of_a_silent_store_do_not_expire_until_its_outage_is_confirmed() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.run(&["settings", "--check-in-s", "10"]);
+    rig.add(&["h0".into(), "h1".into()]);
+    rig.await_hosts(0, 2);
+    ["h0", "h1"].iter().for_each(|name| rig.signal(name, Signal::STOP));
+    await_state(&rig, "h0", "unheard");
+    std::thread::sleep(std::time::Duration::from_secs(33));
+    let expire = || rig.run(&["host", "expire", "--unseen-for", "30s", "--dry-run"]);
+    assert_eq!(expire(), "");
+    let stores = ["h0", "h1"].map(|name| host(&rig, name)["store"].clone());
+    rig.client.post("/v1/outages", &json!({ "stores": stores })).unwrap().success().unwrap();
+    eventually("both would expire", || expire().lines().count() == 2);
 }
 
 #[test]

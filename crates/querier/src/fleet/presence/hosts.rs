@@ -106,14 +106,16 @@ impl Snapshot {
 }
 
 impl Presence {
-    /// The hosts that have been neither heard nor checked in since `cutoff`. Hosts that are switched
+    /// The away hosts that have been neither heard nor checked in since `cutoff`. An unheard one may
+    /// be running behind a flooded uplink. Hosts that are switched
     /// off are not expected to do either, and are left out.
     pub fn unseen_since(&self, cutoff: Timestamp) -> Vec<AgentId> {
         let (silences, cutoff_s) = (self.silences(), cutoff.as_second());
         let log = lock(&self.log);
         let unseen = silences.iter().filter(|&(agent, silence)| {
-            i64::from(log.check_ins.last_s(agent).unwrap_or(0).max(silence.last_seen_s()))
-                < cutoff_s
+            silence.state == State::Away
+                && i64::from(log.check_ins.last_s(agent).unwrap_or(0).max(silence.last_seen_s()))
+                    < cutoff_s
                 && self.leases.latest(agent).is_none_or(|notice| notice.at_s < cutoff_s)
         });
         unseen.map(|(agent, _)| agent).collect()

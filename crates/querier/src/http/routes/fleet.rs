@@ -48,7 +48,9 @@ pub enum RelayState {
     Ok,
     /// Enrolled, but not yet seen to work, so it has no paths.
     Waiting,
-    /// Named without proof: replies do not come through it, or it serves an unheard store.
+    /// It answers no pings from the leading querier. It has an `offence` too if it is accused.
+    Down,
+    /// Named without proof: replies do not come through it, or two of its stores are cut off.
     Accused,
     /// Shut out of the fleet on proof that it lied. `/v1/quarantine/{relay}` has the proof.
     Quarantined,
@@ -127,7 +129,8 @@ pub async fn relays(
     _: Reader,
 ) -> Result<Json<Relays>, Refusal> {
     catch_up(&ledger).await;
-    let named = sweeper.health().await?.named_relays;
+    let Health { named_relays: named, down_relays, .. } = sweeper.health().await?;
+    let down: HashSet<_> = down_relays.into_iter().collect();
     let accused: HashMap<_, _> = named.iter().map(|named| (&named.relay, named.offence)).collect();
     let quarantined: HashSet<_> = quarantine::names(&ledger)?.into_iter().collect();
     let registry = fleet.registry();
@@ -137,8 +140,9 @@ pub async fn relays(
             _ if quarantined.contains(&entry.name) => {
                 (RelayState::Quarantined, Some(Offence::ForgedWitness))
             }
-            Some(&offence) => (RelayState::Accused, Some(offence)),
             None if entry.is_waiting() => (RelayState::Waiting, None),
+            offence if down.contains(&entry.name) => (RelayState::Down, offence.copied()),
+            Some(&offence) => (RelayState::Accused, Some(offence)),
             None => (RelayState::Ok, None),
         };
         let (name, address) = (entry.name.clone(), entry.address.to_string());

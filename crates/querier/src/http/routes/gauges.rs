@@ -82,6 +82,7 @@ pub async fn render(app: &AppState) -> String {
         gauge("cut_off_stores", "Unheard stores that still check in.", stores(OutageState::CutOff));
         let help = "Unheard stores that do not check in, and are not confirmed to be down.";
         gauge("silent_stores", help, stores(OutageState::Silent));
+        gauge("down_relays", "Relays that answer no pings.", health.down_relays.len() as u64);
         gauge(
             "named_relays",
             "Relays accused, with proof or not.",

@@ -125,8 +125,8 @@ pub async fn revoke_host(
 
 /// Expire the hosts that have stopped checking in
 ///
-/// Needs the admin role. The hosts leave with the next registry version. A host that is switched
-/// off stays until its lease has ended.
+/// Needs the admin role. The hosts leave with the next registry version. Only hosts that are away
+/// expire, so those of a silent store stay until its outage is confirmed.
 #[utoipa::path(post, path = "/v1/expiries", tag = "enrolment", request_body = Expiry,
     responses((status = 200, description = "The hosts.", body = Expired)))]
 pub async fn expire_hosts(
