@@ -5,6 +5,8 @@
 pub mod client;
 pub mod clones;
 pub mod enrolment;
+pub mod explain;
+pub mod figures;
 pub mod hosts;
 pub mod identity;
 pub mod indicators;

@@ -35,7 +35,11 @@ export async function ask(where, options = {}) {
 
   async function post(origin, headers) {
     const body = { where, ...options, timeout_ms: Math.round(left() - TRAVEL_MS) };
-    const reply = await exchange(origin, "POST", "/v1/queries", { body, headers, signal });
+    const reply = await exchange(origin, "POST", "/v1/queries?explain=true", {
+      body,
+      headers,
+      signal,
+    });
     if (worth(reply) > worth(best)) best = reply;
     if (worth(reply) === FINAL && !signal.aborted) {
       settled.abort();

@@ -50,7 +50,7 @@ export function askPage({ where, by, answer: id }, left) {
   }
 
   if (id) {
-    const saved = get(`/v1/queries/${encodeURIComponent(id)}`);
+    const saved = get(`/v1/queries/${encodeURIComponent(id)}?explain=true`);
     show("Reading the saved answer…", saved).then((answer) => answer && showQuestion(answer));
   }
   return [h("h1.unseen", "Ask"), box.element, result, box.help];

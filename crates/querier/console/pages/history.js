@@ -26,7 +26,7 @@ export function historyPage({ text = "", asked_by = "", status = "" }) {
   const footer = h("p.quiet", { role: "status" }, "Searching…");
 
   async function load(before) {
-    const query = new URLSearchParams({ text, asked_by, status, limit: PAGE_SIZE });
+    const query = new URLSearchParams({ text, asked_by, status, limit: PAGE_SIZE, explain: true });
     if (before != null) query.set("before", before);
     const { answers, next } = await get(`/v1/queries?${query}`);
     rows.append(...answers.map(row));

@@ -9,6 +9,7 @@ import { accountView, statusBadge, warningsView } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";
 import { editor } from "../parts/editor.js";
 import * as explain from "../explain.js";
+import sentences from "../sentences.js";
 
 const PERIODS_S = [
   [2, "2 seconds"],
@@ -84,7 +85,7 @@ export function watchPage({ where }, left) {
 }
 
 async function earlierAnswers(where) {
-  const search = new URLSearchParams({ where, limit: EARLIER_POINTS });
+  const search = new URLSearchParams({ where, limit: EARLIER_POINTS, explain: true });
   const { answers } = await get(`/v1/queries?${search}`).catch(() => ({ answers: [] }));
   return answers
     .filter((answer) => Date.now() - new Date(answer.asked_at) < EARLIER_MS)
@@ -93,7 +94,8 @@ async function earlierAnswers(where) {
 
 /** A point for a time at which there was no answer. It is drawn as a gap, and not as zero. */
 function gap(asked, refusal) {
-  return { asked_at: asked, status: "refused", count: null, reason: refusal.message, refusal };
+  const [explanation, reason] = [{ headline: sentences.no_answer }, refusal.message];
+  return { asked_at: asked, status: "refused", count: null, reason, refusal, explanation };
 }
 
 function watchView(where, points) {

@@ -4,6 +4,7 @@ import { file, get, mayAsk, post, session } from "../api.js";
 import { button, download, fill, h, link, withCode } from "../dom.js";
 import { csv, moment, number, percent, plural, roughly, sentence } from "../format.js";
 import * as explain from "../explain.js";
+import sentences from "../sentences.js";
 import { fixButton, slip } from "./editor.js";
 import { groupsView } from "./groups.js";
 import { hostsView, nameList, placesOf } from "./hosts.js";
@@ -245,23 +246,14 @@ function trouble(answer) {
         : `Unproven: ${explain.OFFENCES[offence] ?? offence}. A firewall can look the same.`,
   );
   const sections = [
+    names("Withheld hosts", sentences.withheld_hosts, withheld_hosts, { tone: "bad" }),
+    names("Earlier matches now unheard", sentences.silent_hosts, silent_hosts),
+    names("Earlier matches switched off", sentences.switched_off_hosts, switched_off_hosts),
     names(
-      "Withheld hosts",
-      "Their receipts say that they match, and their witnesses never arrived. Treat them as matches. If it happens again, run `tallyproof store move STORE`.",
-      withheld_hosts,
-      { tone: "bad" },
+      "Unheard stores",
+      `${sentences.unheard_stores} The Outages page says which are down and which are cut off.`,
+      answer.unheard_stores.map(store),
     ),
-    names(
-      "Earlier matches now unheard",
-      "Relays may be hiding them. Look at these hosts directly.",
-      silent_hosts,
-    ),
-    names(
-      "Earlier matches switched off",
-      "Malware can stop an agent too. Check that they are really off.",
-      switched_off_hosts,
-    ),
-    names("Unheard stores", explain.UNHEARD_STORES, answer.unheard_stores.map(store)),
     ...[...charges].map(([charge, relays]) =>
       names("Named relays", charge, relays.map(relay), { tone: relays[0].proven ? "bad" : "warn" }),
     ),
@@ -277,7 +269,7 @@ function unheardHosts({ id, saved, unheard_count: total, unheard_hosts: hosts = 
     download(`unheard-${id}.csv`, new Blob([csv(rows)], { type: "text/csv" }));
   };
   const some = total > hosts.length ? `These are ${hosts.length} of them. ` : "";
-  return names("Unheard hosts", `${some}The likeliest matches come first.`, hosts, {
+  return names("Unheard hosts", some + sentences.unheard_hosts, hosts, {
     total,
     action: saved && h("div.row.actions", button("", "Download all unheard hosts", downloadAll)),
   });

@@ -44,7 +44,7 @@ export function scanProgress(where, gone) {
     }
   }
 
-  get(`/v1/queries?${new URLSearchParams({ where, limit: 1 })}`).then(
+  get(`/v1/queries?${new URLSearchParams({ where, limit: 1, explain: true })}`).then(
     ({ answers: [saved] }) => {
       if (hasAnswer) return;
       if (saved) show(saved);

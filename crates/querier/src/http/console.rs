@@ -5,60 +5,20 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{HeaderName, HeaderValue, Method, header};
 use axum::routing::get;
+use bytes::Bytes;
+use include_dir::{Dir, include_dir};
+use tallyproof_api::explain;
 use tower_http::cors::CorsLayer;
 
 use crate::config::Peer;
 
-macro_rules! files {
-    ($($name:literal),* $(,)?) => {
-        &[$(($name, include_str!(concat!("../../console/", $name)))),*]
-    };
-}
-
-const FILES: &[(&str, &str)] = files![
-    "index.html",
-    "icon.svg",
-    "css/base.css",
-    "css/answer.css",
-    "css/groups.css",
-    "css/indicators.css",
-    "css/pages.css",
-    "css/monitors.css",
-    "api.js",
-    "dom.js",
-    "failover.js",
-    "format.js",
-    "main.js",
-    "explain.js",
-    "sign-on.js",
-    "pages/ask.js",
-    "pages/fleet.js",
-    "pages/history.js",
-    "pages/indicators.js",
-    "pages/monitors.js",
-    "pages/outages.js",
-    "pages/sign-in.js",
-    "pages/watch.js",
-    "parts/answer.js",
-    "parts/chart.js",
-    "parts/clones.js",
-    "parts/editor.js",
-    "parts/fleet-detail.js",
-    "parts/fleet-map.js",
-    "parts/flows.js",
-    "parts/groups.js",
-    "parts/hosts.js",
-    "parts/lists.js",
-    "parts/keys.js",
-    "parts/monitor-form.js",
-    "parts/questions.js",
-    "parts/scan-progress.js",
-    "parts/sensitive.js",
-];
+static FILES: Dir = include_dir!("$CARGO_MANIFEST_DIR/console");
 
 pub fn routes<S: Clone + Send + Sync + 'static>(peers: &[Peer]) -> Router<S> {
     let policy = content_security_policy(peers);
-    FILES.iter().fold(Router::new(), |router, &(name, content)| {
+    let sentences = format!("export default {};\n", explain::fixed_sentences());
+    let files = files_in(&FILES).into_iter().chain([("sentences.js", sentences.into())]);
+    files.fold(Router::new(), |router, (name, content)| {
         let path = if name == "index.html" { "/".into() } else { format!("/console/{name}") };
         let headers = [
             (header::CONTENT_TYPE, HeaderValue::from_static(media_type(name))),
@@ -78,6 +38,11 @@ pub fn allow_other_queriers(peers: &[Peer]) -> CorsLayer {
         .allow_methods([Method::GET, Method::POST, Method::PUT, Method::DELETE])
         .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE, key])
         .max_age(Duration::from_secs(3600))
+}
+
+fn files_in(dir: &'static Dir) -> Vec<(&'static str, Bytes)> {
+    let own = dir.files().filter_map(|file| Some((file.path().to_str()?, file.contents().into())));
+    own.chain(dir.dirs().flat_map(files_in)).collect()
 }
 
 /// With no trusted types allowed, the browser refuses to turn any string into markup or code.

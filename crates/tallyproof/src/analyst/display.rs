@@ -6,20 +6,18 @@ use anstyle::Style;
 use serde::Deserialize;
 use serde_json::json;
 use tallyproof_api::client::Client;
+use tallyproof_api::explain::{self, Split, Tone};
+use tallyproof_api::figures::{number, percent, roughly};
 use tallyproof_sketch::{Answer, HostState, Status};
 
-use super::explain::{self, Split};
 use super::groups;
 use super::terminal::{
-    BLUE, BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, number, paint, percent, print, roughly,
-    table, wrap,
+    BLUE, BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, paint, print, table, wrap,
 };
 
 const NAMES_SHOWN: usize = 10;
 const BAR_CELLS: u64 = 60;
 
-pub const UNHEARD_STORES: &str = "Any of their hosts may match. `tallyproof store outages` says \
-    which are down and which are cut off.";
 const UNPROVEN_RELAYS: &str = "Unproven: a dead relay or a firewall can look the same. \
     `tallyproof stores` shows which unheard stores use them.";
 
@@ -86,25 +84,23 @@ pub fn unsaved(answer: &Answer) -> Option<String> {
     (!answer.saved).then(|| paint(RED.bold(), text))
 }
 
+pub fn about_unheard_stores() -> String {
+    let where_to_look = "`tallyproof store outages` says which are down and which are cut off.";
+    format!("{} {where_to_look}", explain::UNHEARD_STORES)
+}
+
 pub fn tone(answer: &Answer) -> Style {
-    match answer.status {
-        Status::Verified
-            if !explain::fails_too_often(answer) && answer.unheard_stores.is_empty() =>
-        {
-            GREEN
-        }
-        Status::Refused => RED,
-        _ => YELLOW,
+    match explain::tone(answer) {
+        Tone::Good => GREEN,
+        Tone::Warn => YELLOW,
+        Tone::Bad => RED,
     }
 }
 
 /// The count in a table, where there is no room for words.
 pub fn count(answer: &Answer) -> String {
     match answer.count {
-        Some(count) if answer.exact => number(count),
-        Some(count) if explain::has_full_lists(answer) && answer.status == Status::Verified => {
-            number(count)
-        }
+        Some(count) if explain::is_whole(answer) => number(count),
         Some(count) if explain::is_sample(answer) => format!("~{}", number(count)),
         Some(count) => format!("{}+", number(count)),
         None => "?".into(),
@@ -246,23 +242,14 @@ fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> 
 /// Each list of what the count leaves out, with what to do about it.
 fn missing(answer: &Answer, limit: usize) -> Vec<String> {
     let lists = [
-        (
-            "Withheld hosts",
-            &answer.withheld_hosts,
-            "Their receipts say that they match, and their witnesses never arrived. Treat them as \
-             matches. If it happens again, run `tallyproof store move STORE`.",
-        ),
-        (
-            "Earlier matches that are now unheard",
-            &answer.silent_hosts,
-            "Relays may be hiding them. Look at these hosts directly.",
-        ),
+        ("Withheld hosts", &answer.withheld_hosts, explain::WITHHELD_HOSTS),
+        ("Earlier matches that are now unheard", &answer.silent_hosts, explain::SILENT_HOSTS),
         (
             "Earlier matches that have switched off",
             &answer.switched_off_hosts,
-            "Malware can stop an agent too. Check that they are really off.",
+            explain::SWITCHED_OFF_HOSTS,
         ),
-        ("Unheard stores", &answer.unheard_stores, UNHEARD_STORES),
+        ("Unheard stores", &answer.unheard_stores, &about_unheard_stores()),
     ];
     let list =
         |(title, all, step): (&str, &Vec<String>, &str)| with_step(names(title, all, limit), step);
@@ -279,7 +266,7 @@ fn unheard(answer: &Answer, can_fetch: bool, limit: usize) -> Vec<String> {
     lines.extend(wrap("  ", shown.iter().map(String::as_str)));
     let more = total.saturating_sub(shown.len() as u64);
     if more > 0 {
-        let more = format!("  and {} more. The likeliest matches come first.", number(more));
+        let more = format!("  and {} more. {}", number(more), explain::UNHEARD_HOSTS);
         lines.push(paint(DIM, more));
     }
     if more > 0 && can_fetch {

@@ -9,13 +9,15 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tallyproof_api::client::Client;
+use tallyproof_api::explain;
+use tallyproof_api::figures::number;
 use tallyproof_daemon::cli::Connection;
 use tallyproof_sketch::Offence;
 
+use super::display;
 use super::terminal::{
-    BOLD, DIM, GREEN, PLAIN, RED, YELLOW, heading, number, paint, print, print_json, table, wrap,
+    BOLD, DIM, GREEN, PLAIN, RED, YELLOW, heading, paint, print, print_json, table, wrap,
 };
-use super::{display, explain};
 use crate::escaped;
 
 const SLOW_STORES: usize = 20;
@@ -182,7 +184,8 @@ impl Stores {
         let client = self.listing.connection.client()?;
         let slowest = self.slow.then_some(SLOW_STORES);
         if self.listing.run(&client, "stores", slowest, summary, titles, row)? {
-            let step = format!("Unheard stores are in no count. {}", display::UNHEARD_STORES);
+            let step =
+                format!("Unheard stores are in no count. {}", display::about_unheard_stores());
             print(wrap("", step.split(' ')).into_iter().map(|line| paint(DIM, line)))?;
         }
         Ok(())

@@ -1,9 +1,10 @@
 //! An answer's groups, as a bar chart. The console's `groups.js` says the same.
 
 use serde_json::Value;
+use tallyproof_api::figures::{number, plural};
 use tallyproof_sketch::{Answer, Group, Status};
 
-use super::terminal::{BLUE, BOLD, DIM, PLAIN, harmless, number, paint, plural, table, wrap};
+use super::terminal::{BLUE, BOLD, DIM, PLAIN, harmless, paint, table, wrap};
 
 const BAR_CELLS: u64 = 24;
 const GROUPS_SHOWN: usize = 20;

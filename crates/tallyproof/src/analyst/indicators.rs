@@ -11,6 +11,8 @@ use serde::Deserialize;
 use serde_json::json;
 use tallyproof_agent::cli::Settings;
 use tallyproof_api::client::Client;
+use tallyproof_api::explain::{self, Split};
+use tallyproof_api::figures::{number, plural};
 use tallyproof_api::indicators::Published;
 use tallyproof_daemon::cli::Connection;
 use tallyproof_files as files;
@@ -19,8 +21,7 @@ use tallyproof_indicators::scanner::{self, Outcome, Scan};
 use tallyproof_sketch::Answer;
 
 use super::display;
-use super::explain::{self, Split};
-use super::terminal::{harmless, heading, number, plural, print, print_json, table};
+use super::terminal::{harmless, heading, print, print_json, table};
 use crate::{escaped, seconds};
 
 const ASK_EVERY: Duration = Duration::from_secs(3);

@@ -2,7 +2,6 @@
 
 mod ask;
 mod display;
-mod explain;
 mod export;
 mod fleet;
 mod groups;

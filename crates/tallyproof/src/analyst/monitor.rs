@@ -6,6 +6,7 @@ use clap::{Args, Subcommand};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tallyproof_api::client::Client;
+use tallyproof_api::figures::number;
 use tallyproof_api::monitor::{
     self, Check, Delivery, DeliveryState, Format, Health, MonitorHistory, Monitors, NewMonitor,
 };
@@ -13,8 +14,8 @@ use tallyproof_daemon::cli::Connection;
 
 use super::display;
 use super::terminal::{
-    BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, heading, local_time, number, paint, print,
-    print_json, table, wrap,
+    BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, heading, local_time, paint, print, print_json,
+    table, wrap,
 };
 use crate::{escaped, seconds};
 

@@ -7,16 +7,17 @@ use clap::{Args, ValueEnum};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tallyproof_api::client::Client;
+use tallyproof_api::explain;
+use tallyproof_api::figures::percent;
 use tallyproof_daemon::cli::Connection;
 use tallyproof_files as files;
 use tallyproof_sketch::{Answer, HostState};
 
+use super::display;
 use super::export::Export;
 use super::terminal::{
-    BOLD, DIM, PLAIN, harmless, heading, local_time, paint, percent, print, print_json, table,
-    with_progress,
+    BOLD, DIM, PLAIN, harmless, heading, local_time, paint, print, print_json, table, with_progress,
 };
-use super::{display, explain};
 use crate::escaped;
 
 /// Search saved answers, newest first

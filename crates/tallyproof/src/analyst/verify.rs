@@ -4,12 +4,13 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
+use tallyproof_api::explain;
 use tallyproof_files as files;
 use tallyproof_registry::{Bytes, PublicKey, Registry};
 use tallyproof_sketch::Answer;
 
 use super::terminal::{DIM, GREEN, RED, harmless, paint, print, print_json, with_progress, wrap};
-use super::{display, explain, saved};
+use super::{display, saved};
 
 /// Check an answer's evidence, offline
 ///

@@ -5,12 +5,14 @@ use std::time::{Duration, Instant};
 use anstream::eprintln;
 use anyhow::Result;
 use clap::Args;
+use tallyproof_api::explain;
+use tallyproof_api::figures::{number, percent};
 use tallyproof_daemon::cli::Connection;
 use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use super::ask::{self, REFUSED, Wording};
-use super::terminal::{BOLD, DIM, RED, local_time, number, paint, percent, print, print_json};
-use super::{display, explain};
+use super::display;
+use super::terminal::{BOLD, DIM, RED, local_time, paint, print, print_json};
 use crate::seconds;
 
 /// Ask again and again, to see whether a count is growing
@@ -157,7 +159,7 @@ mod tests {
     use super::*;
 
     fn changes<const N: usize>(answers: [(&str, u64, [u64; 2]); N]) -> [&'static str; N] {
-        let cases = include_str!("../../tests/console/explanations.json");
+        let cases = include_str!("../../../api/src/explain/cases.json");
         let (cases, mut trend) = (serde_json::from_str::<Value>(cases).unwrap(), Trend::default());
         answers.map(|(status, count, interval)| {
             let mut answer = cases["usual"].clone();

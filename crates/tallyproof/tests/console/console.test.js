@@ -110,7 +110,7 @@ test("an answer says what rests on the querier, and finds and exports any host",
   assert.deepEqual(await page.locator(".groups .figure").allTextContents(), ["552", "548"]);
   await see(
     ".lists",
-    RegExp(`Of the 1,100 matches, ${FULL_SAMPLE} signed.*querier’s word.*first 60 of 1,100`),
+    RegExp(`Of the 1,100 matches, ${FULL_SAMPLE} signed.*querier's word.*first 60 of 1,100`),
   );
   await photograph(page, "lists");
   await page.getByLabel("Find a host").fill("till-1199");
@@ -156,22 +156,13 @@ test("no match, failure and silence each read differently", async () => {
   assert.deepEqual(await figures(), ["0", "0", "1,200", "0", "0"]);
   await page.locator(".likely-mistakes").getByRole("button", { name: "patch" }).click();
   assert.equal(await page.locator("#where").inputValue(), 'patch == "7.2"');
-
-  const { usual, cases } = JSON.parse(readFileSync(new URL("explanations.json", import.meta.url)));
-  const read = async (answer) => {
-    const { account, headline, split } = await import("/console/explain.js");
-    const parts = Object.values(split(answer));
-    return { headline: headline(answer), account: account(answer), split: parts };
-  };
-  for (const { answer, ...expected } of cases) {
-    assert.deepEqual(await page.evaluate(read, { ...usual, ...answer }), expected);
-  }
 });
 
 test("an answer that the first release saved shows its figures as estimates", async () => {
-  const { usual } = JSON.parse(readFileSync(new URL("explanations.json", import.meta.url)));
-  const json = { ...usual, silent_share: 0.005, complement: 398_000 };
-  await page.route(`**/v1/queries/${usual.id}`, (route) => route.fulfill({ json }));
+  const cases = new URL("../../../api/src/explain/cases.json", import.meta.url);
+  const { usual, first_release } = JSON.parse(readFileSync(cases));
+  const json = { ...usual, ...first_release };
+  await page.route(`**/v1/queries/${usual.id}?*`, (route) => route.fulfill({ json }));
   await page.goto(`${lab.queriers[0].url}/#/ask?answer=${usual.id}`);
   assert.equal(await account(), "Not in the count: about 2,000 hosts unheard.");
   assert.deepEqual(await figures(), ["0", "≈ 398,000", "None seen", "≈ 2,000"]);

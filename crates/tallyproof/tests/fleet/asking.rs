@@ -41,6 +41,20 @@ fn an_answer_is_saved_reads_back_the_same_everywhere_and_verifies_offline() {
 }
 
 #[test]
+fn an_answer_is_explained_on_request_and_saved_without_its_explanation() {
+    let rig = Rig::start(3, 3, 4);
+    let reply = rig.client.post("/v1/queries?explain=true", &json!({ "where": QUESTION }));
+    let mut answer: Value = reply.unwrap().json().unwrap();
+    let path = format!("/v1/queries/{}", answer["id"].as_str().unwrap());
+    assert_eq!(answer["explanation"]["headline"], "2 hosts match", "{answer}");
+    assert_eq!(rig.get(&format!("{path}?explain=true")), answer);
+    assert_eq!(rig.get("/v1/queries?text=patch&explain=true")["answers"], json!([answer]));
+
+    answer.as_object_mut().unwrap().remove("explanation");
+    assert_eq!(rig.get(&path), answer);
+}
+
+#[test]
 fn each_answer_counts_once_against_the_store_that_it_waited_for() {
     let rig = Rig::start(3, 3, 4);
     let terms = || {

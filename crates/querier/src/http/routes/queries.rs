@@ -10,6 +10,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tallyproof_api::explain::Explanation;
 use tallyproof_api::token::Token;
 use tallyproof_ledger::{HistoryFilter, Ledger};
 use tallyproof_question::Question;
@@ -68,24 +69,41 @@ pub struct Search {
 pub struct History {
     /// Newest first. A page may be short and still have a `next`. Groups of sensitive facts are
     /// left out, unless the caller has the right to see them.
-    #[schema(value_type = Vec<Answer>)]
+    #[schema(value_type = Vec<ExplainedAnswer>)]
     answers: Vec<Box<RawValue>>,
     next: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct ExplainedAnswer {
+    #[serde(flatten)]
+    answer: Answer,
+    /// Only with `explain=true`.
+    explanation: Option<Explanation>,
+}
+
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Explain {
+    /// Add an `explanation` to each answer. The reply is then no longer the bytes that were saved.
+    #[serde(default)]
+    explain: bool,
 }
 
 /// Ask the fleet a question
 ///
 /// Replies within 5 s. Needs the analyst role.
 #[utoipa::path(post, path = "/v1/queries", tag = "queries", request_body = Ask,
-    params(("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
+    params(Explain, ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
         description = "A repeat by the same token, at any querier, returns the answer saved under this key. If the key cannot be checked, or the answer cannot be saved, the reply is 503.")),
-    responses((status = 200, description = "The answer. Look at `status` and `saved`.", body = Answer)))]
+    responses((status = 200, description = "The answer. Look at `status` and `saved`.", body = ExplainedAnswer)))]
 pub async fn ask(
     State(ledger): State<Ledger>,
     State(pipeline): State<Arc<Pipeline>>,
     Extension(Received(received)): Extension<Received>,
     Analyst(token): Analyst,
     headers: HeaderMap,
+    Query(explain): Query<Explain>,
     Body(ask): Body<Ask>,
 ) -> Result<Response, Refusal> {
     let group_by = ask.group_by.map(|it| it.trim().to_owned());
@@ -103,21 +121,24 @@ pub async fn ask(
         deadline: received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN),
     };
     let answered = tokio::spawn(pipeline.answer(request)).await;
-    answered.map_err(|_| Refusal::unavailable("this querier is stopping"))?.map(json_bytes)
+    let answer = answered.map_err(|_| Refusal::unavailable("this querier is stopping"))??;
+    explain.add_to(answer).map(json_bytes)
 }
 
 /// Read a saved answer
 ///
 /// Returns the same bytes that the asker got. The reply is 404 only when it is certain that no such
 /// answer exists. An answer that is grouped by a sensitive fact needs the right to see those.
-#[utoipa::path(get, path = "/v1/queries/{id}", tag = "queries", params(("id" = String, Path)),
-    responses((status = 200, description = "The answer.", body = Answer)))]
+#[utoipa::path(get, path = "/v1/queries/{id}", tag = "queries", params(("id" = String, Path), Explain),
+    responses((status = 200, description = "The answer.", body = ExplainedAnswer)))]
 pub async fn answer(
     State(ledger): State<Ledger>,
     Reader(token): Reader,
     Path(id): Path,
+    Query(explain): Query<Explain>,
 ) -> Result<Response, Refusal> {
-    show(&ledger, &token, ledger.answer(&id, ledger_deadline()).await?).await
+    let saved = ledger.answer(&id, ledger_deadline()).await?;
+    explain.add_to(if_allowed(&ledger, &token, saved).await?).map(json_bytes)
 }
 
 /// Read a saved answer's evidence
@@ -130,16 +151,18 @@ pub async fn evidence(
     Reader(token): Reader,
     Path(id): Path,
 ) -> Result<Response, Refusal> {
-    show(&ledger, &token, ledger.evidence(&id, ledger_deadline()).await?).await
+    let saved = ledger.evidence(&id, ledger_deadline()).await?;
+    if_allowed(&ledger, &token, saved).await.map(json_bytes)
 }
 
 /// Search saved answers
-#[utoipa::path(get, path = "/v1/queries", tag = "queries", params(Search),
+#[utoipa::path(get, path = "/v1/queries", tag = "queries", params(Search, Explain),
     responses((status = 200, description = "One page.", body = History)))]
 pub async fn history(
     State(ledger): State<Ledger>,
     Reader(token): Reader,
     Query(search): Query<Search>,
+    Query(explain): Query<Explain>,
 ) -> Result<Json<History>, Refusal> {
     let given = |text: Option<String>| text.filter(|text| !text.is_empty());
     let filter = HistoryFilter {
@@ -154,16 +177,35 @@ pub async fn history(
     let hidden = Hidden::from(&ledger, &token)?;
     let redact = move || {
         let answers = page.items.iter().flat_map(|item| hidden.redact(&item.answer));
+        let answers = answers.flat_map(|answer| explain.add_to(answer.into()));
         answers.flat_map(|answer| serde_json::from_slice(&answer)).collect()
     };
     Ok(Json(History { answers: run_blocking(redact).await, next: page.next }))
 }
 
-/// Replies with a saved answer or its evidence, if `token` may see its groups.
-async fn show(ledger: &Ledger, token: &Token, saved: Option<Bytes>) -> Result<Response, Refusal> {
+impl Explain {
+    fn add_to(self, json: Bytes) -> Result<Bytes, Refusal> {
+        if !self.explain {
+            return Ok(json);
+        }
+        // serde's message could quote a sensitive value.
+        let unreadable =
+            |_| Refusal::unavailable("cannot read a saved answer: upgrade this querier");
+        let answer = serde_json::from_slice(&json).map_err(unreadable)?;
+        let explained = ExplainedAnswer { explanation: Some(Explanation::of(&answer)), answer };
+        Ok(serde_json::to_vec(&explained).expect("an answer always encodes").into())
+    }
+}
+
+/// A saved answer or its evidence, if `token` may see its groups.
+async fn if_allowed(
+    ledger: &Ledger,
+    token: &Token,
+    saved: Option<Bytes>,
+) -> Result<Bytes, Refusal> {
     let saved = saved.ok_or_else(no_answer)?;
     check_groups(ledger, token, sensitive::group_by_of(&saved)?.as_deref()).await?;
-    Ok(json_bytes(saved))
+    Ok(saved)
 }
 
 async fn check_groups(

@@ -1,11 +1,11 @@
-//! What an answer means, in plain words. The console's `explain.js` says the same.
+//! The sentences about an answer.
 
 use tallyproof_sketch::{Answer, MAX_LISTED_HOSTS, NamedRelay, Offence, Status};
 
-use super::terminal::{number, percent, plural, roughly};
-
-/// If at least this share of hosts fail, the question is more likely at fault than the hosts.
-const NEARLY_ALL: f64 = 0.9;
+use super::reading::{
+    NEARLY_ALL, Split, fails_too_often, has_full_lists, has_receipts, is_sample, is_whole, split,
+};
+use crate::figures::{number, percent, plural, roughly};
 
 /// A share of the fleet below this is shown as a number of hosts instead of a percentage.
 const NOTABLE_SHARE: f64 = 0.01;
@@ -13,46 +13,16 @@ const NOTABLE_SHARE: f64 = 0.01;
 /// Up to this share of the fleet, hosts that are away do not explain a suspect answer.
 const USUAL_SILENCE: f64 = 0.1;
 
-/// The registered hosts, by what their receipts said.
-#[derive(Debug, PartialEq)]
-pub struct Split {
-    pub matched: u64,
-    pub not_matched: u64,
-    pub failed: u64,
-    pub unheard: u64,
-    pub switched_off: u64,
-}
+pub const NO_ANSWER: &str = "No answer from the fleet";
 
-pub fn split(answer: &Answer) -> Split {
-    let matched = answer.matching_receipts.or(answer.count).unwrap_or(0);
-    let (complement, switched_off) = (answer.complement.unwrap_or(0), answer.switched_off);
-    let heard = matched + complement;
-    let failed = complement
-        .min((answer.error_share * heard.saturating_sub(answer.not_asked) as f64).round() as u64);
-    let unheard = answer.registered.saturating_sub(heard + switched_off);
-    Split { matched, not_matched: complement - failed, failed, unheard, switched_off }
-}
-
-/// Answers of the first release have no receipts, so their split is estimated from a sample.
-pub fn has_receipts(answer: &Answer) -> bool {
-    answer.matching_receipts.is_some() || answer.unheard_count + answer.switched_off > 0
-}
-
-/// Whether the count is that of the receipts, and every match is saved with the answer. Before
-/// evidence version 3, that took a census.
-pub fn has_full_lists(answer: &Answer) -> bool {
-    answer.estimate.is_some() || answer.census
-}
-
-/// Whether the count is scaled up from a sample of the matches.
-pub fn is_sample(answer: &Answer) -> bool {
-    !answer.exact && !has_full_lists(answer) && lists_only_some(answer)
-}
-
-/// Whether `hosts` has fewer matches than were counted.
-pub fn lists_only_some(answer: &Answer) -> bool {
-    answer.count.is_some_and(|count| count > answer.hosts.len() as u64)
-}
+/// What to do about each of an answer's lists.
+pub const WITHHELD_HOSTS: &str = "Their receipts say that they match, and their witnesses never \
+    arrived. Treat them as matches. If it happens again, run `tallyproof store move STORE`.";
+pub const SILENT_HOSTS: &str = "Relays may be hiding them. Look at these hosts directly.";
+pub const SWITCHED_OFF_HOSTS: &str =
+    "Malware can stop an agent too. Check that they are really off.";
+pub const UNHEARD_HOSTS: &str = "The likeliest matches come first.";
+pub const UNHEARD_STORES: &str = "Any of their hosts may match.";
 
 /// The question with its options, as they would be given to `ask`.
 pub fn question(answer: &Answer) -> String {
@@ -79,16 +49,6 @@ pub fn basis(answer: &Answer) -> Option<String> {
     Some(text + " The rest comes from receipts, and rests on the querier's word.")
 }
 
-pub fn switched_off_share(answer: &Answer) -> f64 {
-    answer.switched_off as f64 / answer.registered.max(1) as f64
-}
-
-/// Whether the question failed on so many hosts that it has not been answered.
-pub fn fails_too_often(answer: &Answer) -> bool {
-    let reason = answer.reason.as_deref().unwrap_or_default();
-    answer.error_share >= NEARLY_ALL || reason.starts_with("the question failed")
-}
-
 pub fn status(answer: &Answer) -> &'static str {
     match answer.status {
         Status::Verified => "verified",
@@ -101,7 +61,7 @@ pub fn status(answer: &Answer) -> &'static str {
 /// Says "No host matches" only if every host answered no. For any other count of zero, the headline
 /// starts with what is unknown.
 pub fn headline(answer: &Answer) -> String {
-    let Some(count) = answer.count else { return "No answer from the fleet".into() };
+    let Some(count) = answer.count else { return NO_ANSWER.into() };
     let matches = match count {
         0 if answer.error_share >= NEARLY_ALL => {
             "the question failed on nearly all the rest".into()
@@ -109,8 +69,7 @@ pub fn headline(answer: &Answer) -> String {
         0 => "no match among the rest".into(),
         _ if is_sample(answer) => format!("about {} hosts match", number(count)),
         _ => {
-            let is_whole = has_full_lists(answer) && answer.status == Status::Verified;
-            let bound = if answer.exact || is_whole { "" } else { "at least " };
+            let bound = if is_whole(answer) { "" } else { "at least " };
             let verb = if count == 1 { "matches" } else { "match" };
             format!("{bound}{} {verb}", plural(count, "host"))
         }
@@ -252,28 +211,4 @@ pub fn offence(offence: Offence) -> &'static str {
 
 pub fn charge(named: &NamedRelay) -> String {
     format!("{} ({})", offence(named.offence), if named.proven { "proven" } else { "unproven" })
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::Value;
-
-    use super::*;
-
-    /// The console's tests read the same file, so the two cannot drift apart.
-    #[test]
-    fn every_kind_of_answer_reads_as_it_does_in_the_console() {
-        let cases = include_str!("../../tests/console/explanations.json");
-        let cases: Value = serde_json::from_str(cases).unwrap();
-        for case in cases["cases"].as_array().unwrap() {
-            let mut fields = cases["usual"].as_object().unwrap().clone();
-            fields.extend(case["answer"].as_object().unwrap().clone());
-            let answer: Answer = serde_json::from_value(fields.into()).unwrap();
-            let Split { matched, not_matched, failed, unheard, switched_off } = split(&answer);
-            let split = [matched, not_matched, failed, unheard, switched_off];
-            assert_eq!(headline(&answer), case["headline"]);
-            assert_eq!(account(&answer), case["account"]);
-            assert_eq!(Value::from(split), case["split"]);
-        }
-    }
 }

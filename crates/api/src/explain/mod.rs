@@ -1,0 +1,108 @@
+//! What an answer means, in plain words. The command line calls this, and the console gets the
+//! same words from a querier, so each is written once.
+
+mod reading;
+mod sentences;
+
+use serde::Serialize;
+use serde_json::{Value, json};
+use tallyproof_sketch::{Answer, Offence};
+use utoipa::ToSchema;
+
+pub use self::reading::*;
+pub use self::sentences::*;
+
+/// An answer in words, for a person to read. It is not saved, and its wording may change.
+#[derive(Serialize, ToSchema)]
+pub struct Explanation {
+    #[schema(example = "4,081 hosts match")]
+    headline: String,
+    /// What the count leaves out.
+    account: String,
+    advice: &'static str,
+    /// Which part the evidence proves. Null for an answer that saved no full lists.
+    basis: Option<String>,
+    tone: Tone,
+    split: Split,
+    /// If false, `split` is estimated from a sample.
+    has_receipts: bool,
+    /// Whether every match is saved with the answer.
+    has_full_lists: bool,
+    /// Whether `hosts` has fewer matches than were counted.
+    lists_only_some: bool,
+    /// Whether the count needs no "about" or "at least".
+    is_whole: bool,
+    /// Whether the count is scaled up from a sample.
+    is_sample: bool,
+    /// Whether the question failed on so many hosts that it has not been answered.
+    fails_too_often: bool,
+}
+
+impl Explanation {
+    pub fn of(answer: &Answer) -> Self {
+        Self {
+            headline: headline(answer),
+            account: account(answer),
+            advice: advice(answer),
+            basis: basis(answer),
+            tone: tone(answer),
+            split: split(answer),
+            has_receipts: has_receipts(answer),
+            has_full_lists: has_full_lists(answer),
+            lists_only_some: lists_only_some(answer),
+            is_whole: is_whole(answer),
+            is_sample: is_sample(answer),
+            fails_too_often: fails_too_often(answer),
+        }
+    }
+}
+
+/// The sentences that are the same for every answer, for the console.
+pub fn fixed_sentences() -> Value {
+    json!({
+        "no_answer": NO_ANSWER,
+        "withheld_hosts": WITHHELD_HOSTS,
+        "silent_hosts": SILENT_HOSTS,
+        "switched_off_hosts": SWITCHED_OFF_HOSTS,
+        "unheard_hosts": UNHEARD_HOSTS,
+        "unheard_stores": UNHEARD_STORES,
+        "offences": {
+            "forged_witness": offence(Offence::ForgedWitness),
+            "dropped_witnesses": offence(Offence::DroppedWitnesses),
+        },
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_kind_of_answer_has_its_own_words() {
+        let cases = include_str!("cases.json");
+        let cases: Value = serde_json::from_str(cases).unwrap();
+        for case in cases["cases"].as_array().unwrap() {
+            let mut fields = cases["usual"].as_object().unwrap().clone();
+            fields.extend(case["answer"].as_object().unwrap().clone());
+            let answer: Answer = serde_json::from_value(fields.into()).unwrap();
+            let Split { matched, not_matched, failed, unheard, switched_off } = split(&answer);
+            let split = [matched, not_matched, failed, unheard, switched_off];
+            assert_eq!(headline(&answer), case["headline"]);
+            assert_eq!(account(&answer), case["account"]);
+            assert_eq!(Value::from(split), case["split"]);
+        }
+    }
+
+    /// The console's tests show this explanation, since no querier now makes such an answer.
+    #[test]
+    fn an_answer_of_the_first_release_is_explained_as_an_estimate() {
+        let cases: Value = serde_json::from_str(include_str!("cases.json")).unwrap();
+        let mut fields = cases["usual"].as_object().unwrap().clone();
+        fields.extend(cases["first_release"].as_object().unwrap().clone());
+        let expected = fields.remove("explanation").unwrap();
+        assert_eq!(
+            json!(Explanation::of(&serde_json::from_value(fields.into()).unwrap())),
+            expected
+        );
+    }
+}

@@ -1,0 +1,83 @@
+//! What an answer's fields add up to, in every release that has saved answers.
+
+use serde::Serialize;
+use tallyproof_sketch::{Answer, Status};
+use utoipa::ToSchema;
+
+/// If at least this share of hosts fail, the question is more likely at fault than the hosts.
+pub(super) const NEARLY_ALL: f64 = 0.9;
+
+/// The registered hosts, by what their receipts said.
+#[derive(Debug, PartialEq, Serialize, ToSchema)]
+pub struct Split {
+    pub matched: u64,
+    pub not_matched: u64,
+    pub failed: u64,
+    pub unheard: u64,
+    pub switched_off: u64,
+}
+
+/// How far an answer can be relied on.
+#[derive(Clone, Copy, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Tone {
+    Good,
+    Warn,
+    Bad,
+}
+
+pub fn split(answer: &Answer) -> Split {
+    let matched = answer.matching_receipts.or(answer.count).unwrap_or(0);
+    let (complement, switched_off) = (answer.complement.unwrap_or(0), answer.switched_off);
+    let heard = matched + complement;
+    let failed = complement
+        .min((answer.error_share * heard.saturating_sub(answer.not_asked) as f64).round() as u64);
+    let unheard = answer.registered.saturating_sub(heard + switched_off);
+    Split { matched, not_matched: complement - failed, failed, unheard, switched_off }
+}
+
+/// Answers of the first release have no receipts, so their split is estimated from a sample.
+pub fn has_receipts(answer: &Answer) -> bool {
+    answer.matching_receipts.is_some() || answer.unheard_count + answer.switched_off > 0
+}
+
+/// Whether the count is that of the receipts, and every match is saved with the answer. Before
+/// evidence version 3, that took a census.
+pub fn has_full_lists(answer: &Answer) -> bool {
+    answer.estimate.is_some() || answer.census
+}
+
+/// Whether the count is scaled up from a sample of the matches.
+pub fn is_sample(answer: &Answer) -> bool {
+    !answer.exact && !has_full_lists(answer) && lists_only_some(answer)
+}
+
+/// Whether `hosts` has fewer matches than were counted.
+pub fn lists_only_some(answer: &Answer) -> bool {
+    answer.count.is_some_and(|count| count > answer.hosts.len() as u64)
+}
+
+pub fn switched_off_share(answer: &Answer) -> f64 {
+    answer.switched_off as f64 / answer.registered.max(1) as f64
+}
+
+/// Whether the question failed on so many hosts that it has not been answered.
+pub fn fails_too_often(answer: &Answer) -> bool {
+    let reason = answer.reason.as_deref().unwrap_or_default();
+    answer.error_share >= NEARLY_ALL || reason.starts_with("the question failed")
+}
+
+/// Whether the count can be given as it is, with no "about" or "at least".
+pub fn is_whole(answer: &Answer) -> bool {
+    answer.exact || has_full_lists(answer) && answer.status == Status::Verified
+}
+
+pub fn tone(answer: &Answer) -> Tone {
+    match answer.status {
+        Status::Verified if !fails_too_often(answer) && answer.unheard_stores.is_empty() => {
+            Tone::Good
+        }
+        Status::Refused => Tone::Bad,
+        _ => Tone::Warn,
+    }
+}
