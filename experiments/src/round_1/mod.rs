@@ -5,9 +5,9 @@
 //! them private. Those two files are compiled here as well, so there is only one copy of them.
 
 mod call;
-#[path = "../../../crates/sketch/src/evidence/v1/roll_call.rs"]
+#[path = "../../../crates/sketch/src/evidence/old/v1/roll_call.rs"]
 mod roll_call;
-#[path = "../../../crates/sketch/src/evidence/v1/tally.rs"]
+#[path = "../../../crates/sketch/src/evidence/old/v1/tally.rs"]
 mod tally;
 
 pub use self::{

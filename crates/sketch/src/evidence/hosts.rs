@@ -83,9 +83,8 @@ impl HostLists {
     pub fn states(&self) -> &'static [HostState] {
         use HostState::*;
         match &self.0 {
-            AnyEvidence::V3(_) => &[Matched, Failed, Unheard, SwitchedOff],
-            AnyEvidence::V2(it) if it.is_census() => &[Matched, Failed, Unheard, SwitchedOff],
-            _ => &[Matched, Withheld, Unheard],
+            AnyEvidence::Old(it) if !it.is_census() => &[Matched, Withheld, Unheard],
+            _ => &[Matched, Failed, Unheard, SwitchedOff],
         }
     }
 
@@ -96,9 +95,8 @@ impl HostLists {
         state: HostState,
     ) -> Result<Option<AgentList>, Rejection> {
         let mut list = match &self.0 {
-            AnyEvidence::V1(evidence) => evidence.hosts(registry, state)?,
-            AnyEvidence::V2(evidence) => evidence.hosts(registry, state)?,
-            AnyEvidence::V3(evidence) => Some(evidence.statement.list(registry, state)?),
+            AnyEvidence::Old(evidence) => evidence.hosts(registry, state)?,
+            AnyEvidence::Present(evidence) => Some(evidence.statement.list(registry, state)?),
         };
         if let Some(list) = &mut list {
             list.agents.sort_by_key(|agent| &registry.agents[agent.index()].host);

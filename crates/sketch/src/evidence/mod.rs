@@ -4,15 +4,15 @@ mod answer;
 mod checks;
 mod host_sets;
 mod hosts;
+mod old;
 mod proof_sketch;
 mod reason;
-mod v1;
-mod v2;
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Bytes, Registry, SecretKey, Signature};
 
 use self::checks::{Checker, parse_strictly, signed_bytes};
+use self::old::OldEvidence;
 pub use self::{
     checks::Rejection,
     host_sets::HostSets,
@@ -102,16 +102,14 @@ pub struct OpenedWitness {
 /// Checks evidence of any version, and works out its answer again.
 pub fn verify(json: &[u8], registry: &Registry) -> Result<Answer, Rejection> {
     match AnyEvidence::from_json(json)? {
-        AnyEvidence::V1(evidence) => evidence.verify(registry),
-        AnyEvidence::V2(evidence) => evidence.verify(registry),
-        AnyEvidence::V3(evidence) => evidence.verify(registry),
+        AnyEvidence::Old(evidence) => evidence.verify(registry),
+        AnyEvidence::Present(evidence) => evidence.verify(registry),
     }
 }
 
 enum AnyEvidence {
-    V1(Box<v1::Evidence>),
-    V2(Box<v2::Evidence>),
-    V3(Box<Evidence>),
+    Old(OldEvidence),
+    Present(Box<Evidence>),
 }
 
 impl AnyEvidence {
@@ -120,11 +118,11 @@ impl AnyEvidence {
         struct Versioned {
             version: Option<u64>,
         }
-        match serde_json::from_slice::<Versioned>(json)?.version {
-            None => Ok(Self::V1(parse_strictly(json)?)),
-            Some(2) => Ok(Self::V2(parse_strictly(json)?)),
-            Some(3) => Ok(Self::V3(parse_strictly(json)?)),
-            Some(other) => Err(needs_newer_release(other)),
+        let Versioned { version } = serde_json::from_slice(json)?;
+        match (OldEvidence::from_json(version, json), version.unwrap_or_default()) {
+            (Some(old), _) => old.map(Self::Old),
+            (None, 3) => parse_strictly(json).map(Self::Present),
+            (None, other) => Err(needs_newer_release(other)),
         }
     }
 }

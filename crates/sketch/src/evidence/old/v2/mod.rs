@@ -13,7 +13,7 @@ use self::{
     runs::Runs,
     tally::{Coverage, Sample, Tally, Tolerance},
 };
-use super::{
+use crate::evidence::{
     AgentList, HostState, MAX_LISTED_HOSTS,
     checks::{self, Checker, Rejection},
     covered, sorted,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Registry, Signature};
 
 use self::tally::{Line, Sample};
-use super::{
+use crate::evidence::{
     AgentList, HostState,
     checks::{self, Checker, Rejection},
     covered, sorted,
