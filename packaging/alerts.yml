@@ -78,7 +78,7 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: Relays are down, drop replies, or serve stores that are cut off. `tallyproof relays` lists them.
+          summary: Relays are down, drop replies, or serve stores that are cut off. `tallyproof relay list` lists them.
 
       # Keep this a little under `tallyproof settings --tolerated-absent`, which is 0.9 by default.
       - alert: TallyproofMostHostsSwitchedOff

@@ -57,7 +57,7 @@ def add_fleet_key(parser):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("evidence", type=Path, help="the file from `tallyproof evidence`")
+    parser.add_argument("evidence", type=Path, help="the file from `tallyproof answer evidence`")
     parser.add_argument("--fleet", type=Path, required=True, metavar="FILE", help="the reply to /v1/fleet")
     add_fleet_key(parser)
     arguments = parser.parse_args()

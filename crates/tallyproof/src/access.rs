@@ -7,7 +7,7 @@ use tallyproof_api::client::Client;
 use tallyproof_api::token::{self, Role};
 use tallyproof_daemon::cli::Connection;
 
-use crate::{escaped, seconds};
+use crate::arguments::{escaped, seconds};
 
 /// Create, list, rotate and revoke tokens
 #[derive(Args)]
@@ -56,7 +56,7 @@ enum TokenAction {
     Revoke { name: String },
 }
 
-/// List and end the sessions of people who have signed on to the console
+/// List and end the sessions of people who have signed on
 #[derive(Args)]
 #[command(after_help = "Examples:
   tallyproof session list

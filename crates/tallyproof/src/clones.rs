@@ -5,7 +5,7 @@ use clap::Args;
 use tallyproof_api::client::Client;
 use tallyproof_api::clones::{CloneList, ListedClone};
 
-use crate::escaped;
+use crate::arguments::escaped;
 
 #[derive(Args)]
 pub struct Clones {

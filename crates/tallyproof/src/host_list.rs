@@ -7,7 +7,7 @@ use clap::{Args, ValueEnum};
 use tallyproof_api::client::Client;
 use tallyproof_api::hosts::{HostPage, HostState, ListedHost};
 
-use crate::escaped;
+use crate::arguments::escaped;
 
 #[derive(Args)]
 pub struct HostList {

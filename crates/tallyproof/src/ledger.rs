@@ -10,7 +10,9 @@ use tallyproof_querier::config::QuerierConfig;
 
 const DAY_S: u64 = 24 * 3600;
 
-/// Back up, restore and manage the saved answers. Needs a querier's config and key, not a token
+/// Back up, restore and manage the saved answers
+///
+/// Needs a querier's config and key, not a token.
 #[derive(Args)]
 pub struct Ledger {
     #[command(subcommand)]

@@ -2,7 +2,9 @@
 
 mod access;
 mod analyst;
+mod arguments;
 mod clones;
+mod help;
 mod host_list;
 mod keys;
 mod ledger;
@@ -10,23 +12,22 @@ mod manual;
 mod members;
 mod outages;
 mod sensitive;
+mod services;
 mod settings;
 mod setup;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tallyproof_agent::AgentConfig;
 use tallyproof_agent::cli::ShowFacts;
 use tallyproof_daemon::cli::{Service, exit_code};
-use tallyproof_querier::config::QuerierConfig;
-use tallyproof_relay::RelayConfig;
 
 /// Ask a question of a whole fleet, and get a count that no relay can fake.
 #[derive(Parser)]
 #[command(name = "tallyproof", version)]
-pub struct Cli {
+struct Cli {
     #[command(subcommand)]
     command: Command,
 }
@@ -38,34 +39,39 @@ enum Command {
     Facts(ShowFacts),
     Ledger(ledger::Ledger),
     Init(setup::Init),
-    Certify(setup::Certify),
     Enrol(setup::Enrol),
     Host(members::Host),
     Store(settings::Store),
     Settings(settings::Settings),
     Keys(keys::Keys),
-    RemoveRelay(members::RemoveRelay),
-    MoveQuerier(members::MoveQuerier),
-    Lift(members::Lift),
     Token(access::Token),
     Session(access::Session),
     Sensitive(sensitive::Sensitive),
     Audit(access::Audit),
-    /// Run a querier
-    Querier(Service),
-    /// Run an agent
+    Querier(services::Querier),
+    /// Run an agent, as `tallyproof-agent` does
     Agent(Service),
-    /// Run a relay
-    Relay(Service),
+    Relay(services::Relay),
     /// Print the API's OpenAPI document
     Openapi,
     Completions(manual::Completions),
     ManPages(manual::ManPages),
+
+    // Earlier spellings, which scripts still use.
+    #[command(hide = true)]
+    Certify(setup::Certify),
+    #[command(hide = true)]
+    RemoveRelay(members::RemoveRelay),
+    #[command(hide = true)]
+    MoveQuerier(members::MoveQuerier),
+    #[command(hide = true)]
+    Lift(members::Lift),
 }
 
 fn main() -> ExitCode {
     tallyproof_indicators::scanner::run_if_called();
-    exit_code(run(Cli::parse().command))
+    let cli = Cli::from_arg_matches(&help::grouped(Cli::command()).get_matches());
+    exit_code(run(cli.unwrap_or_else(|error| error.exit()).command))
 }
 
 fn run(command: Command) -> Result<ExitCode> {
@@ -76,7 +82,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Certify(certify) => certify.run()?,
         Command::Enrol(enrol) => enrol.run()?,
         Command::Host(host) => host.run()?,
-        Command::Store(store) => store.run()?,
+        Command::Store(store) => return store.run(),
         Command::Settings(settings) => settings.run()?,
         Command::Keys(keys) => keys.run()?,
         Command::RemoveRelay(remove) => remove.run()?,
@@ -86,39 +92,55 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Session(session) => session.run()?,
         Command::Sensitive(sensitive) => sensitive.run()?,
         Command::Audit(audit) => audit.run()?,
-        Command::Querier(service) => {
-            let config = QuerierConfig::load(&service.start("querier"))?;
-            tallyproof_querier::run(config, |link| link, |ledger| ledger)?;
-        }
+        Command::Querier(querier) => querier.run()?,
         Command::Agent(service) => {
             tallyproof_agent::run(AgentConfig::load(&service.start("agent"))?)?
         }
-        Command::Relay(service) => {
-            let config = RelayConfig::load(&service.start("relay"))?;
-            tallyproof_relay::run(config, |link| link, |relay, _, _| relay)?;
-        }
+        Command::Relay(relay) => return relay.run(),
         Command::Openapi => println!("{}", tallyproof_querier::openapi().to_pretty_json()?),
         Command::Facts(facts) => facts.run()?,
-        Command::Completions(completions) => completions.run(),
-        Command::ManPages(pages) => pages.run()?,
+        Command::Completions(completions) => completions.run(Cli::command()),
+        Command::ManPages(pages) => pages.run(Cli::command())?,
     }
     Ok(ExitCode::SUCCESS)
-}
-
-/// Parses a length of time such as `90m`, `12h` or `30d`.
-fn seconds(text: &str) -> Result<u32, String> {
-    let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
-    u32::try_from(duration.as_secs()).map_err(|_| "that is too long".into())
-}
-
-/// Makes a name safe to put in a URL.
-fn escaped(name: &str) -> impl std::fmt::Display {
-    percent_encoding::utf8_percent_encode(name, percent_encoding::NON_ALPHANUMERIC)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn help_lists_each_command_under_one_heading() {
+        let program = Cli::command();
+        let shown = program.get_subcommands().filter(|it| !it.is_hide_set());
+        let mut shown: Vec<_> = shown.map(|it| it.get_name()).collect();
+        let mut listed = help::GROUPS.map(|(_, names)| names).concat();
+        shown.sort_unstable();
+        listed.sort_unstable();
+        assert_eq!(listed, shown);
+    }
+
+    #[test]
+    fn earlier_spellings_take_the_same_arguments_as_their_verbs() {
+        for (old, new, arguments) in [
+            ("history", "answer list", "CVE --by ann"),
+            ("show", "answer show", "ID --all"),
+            ("evidence", "answer evidence", "ID --fleet fleet.json"),
+            ("relays", "relay list", "--all --config client.toml"),
+            ("stores", "store list", "--slow --config client.toml"),
+            ("remove-relay", "relay remove", "r1"),
+            ("lift", "relay lift", "--all"),
+            ("move-querier", "querier move", "q1 192.0.2.1:7441"),
+            ("certify", "querier certify", "fleet q1 q1.example"),
+            ("relay", "relay run", "--config relay.toml --log-json"),
+            ("querier", "querier run", "--config querier.toml"),
+        ] {
+            for command in [old, new] {
+                let line = format!("tallyproof {command} {arguments}");
+                Cli::try_parse_from(line.split(' ')).unwrap_or_else(|error| panic!("{error}"));
+            }
+        }
+    }
 
     #[test]
     fn switched_off_may_have_a_hyphen_or_an_underscore() {

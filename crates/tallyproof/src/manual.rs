@@ -4,10 +4,8 @@ use std::path::PathBuf;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use clap::{Args, CommandFactory};
+use clap::{Args, Command, CommandFactory};
 use clap_complete::Shell;
-
-use crate::Cli;
 
 /// Print a shell's completion script
 #[derive(Args)]
@@ -24,15 +22,15 @@ pub struct ManPages {
 }
 
 impl Completions {
-    pub fn run(self) {
-        clap_complete::generate(self.shell, &mut Cli::command(), "tallyproof", &mut io::stdout());
+    pub fn run(self, mut program: Command) {
+        clap_complete::generate(self.shell, &mut program, "tallyproof", &mut io::stdout());
     }
 }
 
 impl ManPages {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, program: Command) -> Result<()> {
         fs::create_dir_all(&self.dir)
-            .and_then(|()| clap_mangen::generate_to(Cli::command(), &self.dir))
+            .and_then(|()| clap_mangen::generate_to(program, &self.dir))
             // This replaces the page of `tallyproof agent`, which has the same name and options.
             .and_then(|()| {
                 clap_mangen::generate_to(tallyproof_agent::cli::Cli::command(), &self.dir)

@@ -8,9 +8,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyproof_daemon::cli::Connection;
 
+use crate::arguments::{escaped, seconds};
 use crate::clones::Clones;
 use crate::host_list::HostList;
-use crate::{escaped, seconds};
 
 /// List, look up, revoke and expire hosts
 #[derive(Args)]

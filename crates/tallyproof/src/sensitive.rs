@@ -6,11 +6,13 @@ use serde::Deserialize;
 use serde_json::json;
 use tallyproof_daemon::cli::Connection;
 
-use crate::escaped;
+use crate::arguments::escaped;
 
 const PATH: &str = "/v1/sensitive-facts";
 
-/// List and mark the facts that need a token made with --sensitive, to group by or to read as groups
+/// List and mark the facts whose values only some may see
+///
+/// It takes a token made with --sensitive to group by one, or to read such groups.
 #[derive(Args)]
 #[command(after_help = "Examples:
   tallyproof sensitive list

@@ -1,5 +1,7 @@
 //! An admin's commands for how a running fleet, or one of its stores, is set up.
 
+use std::process::ExitCode;
+
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
 use serde::{Deserialize, Serialize};
@@ -7,7 +9,8 @@ use serde_json::json;
 use tallyproof_api::client::Client;
 use tallyproof_daemon::cli::Connection;
 
-use crate::{escaped, outages};
+use crate::arguments::escaped;
+use crate::{analyst, outages};
 
 /// Show the fleet's settings as JSON, after changing any that are given
 #[derive(Args)]
@@ -31,7 +34,7 @@ pub struct Settings {
     connection: Connection,
 }
 
-/// List and confirm outages, move a store to other relays, or turn its LAN off or on
+/// List stores and outages, move a store, or turn its LAN off or on
 #[derive(Args)]
 #[command(after_help = "Examples:
   tallyproof store outages
@@ -48,6 +51,7 @@ pub struct Store {
 
 #[derive(Subcommand)]
 enum StoreAction {
+    List(analyst::Stores),
     /// List the stores that are silent, or have hosts cut off
     Outages {
         #[arg(long)]
@@ -72,7 +76,10 @@ enum StoreAction {
         to: Vec<String>,
     },
     /// Say whether a store's agents may talk to each other
-    Lan { store: String, state: Switch },
+    Lan {
+        store: String,
+        state: Switch,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -106,10 +113,11 @@ impl Settings {
 }
 
 impl Store {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self) -> Result<ExitCode> {
         let client = self.connection.client()?;
         let path = |store: &str, part: &str| format!("/v1/stores/{}/{part}", escaped(store));
         match self.action {
+            StoreAction::List(list) => return analyst::Command::Stores(list).run(),
             StoreAction::Outages { json } => outages::list(&client, json)?,
             StoreAction::ConfirmOutage { stores, region } => {
                 outages::confirm(&client, stores, region)?
@@ -133,7 +141,7 @@ impl Store {
                 }
             }
         }
-        Ok(())
+        Ok(ExitCode::SUCCESS)
     }
 }
 

@@ -57,7 +57,7 @@ pub struct Init {
 
 /// Give a querier a new HTTPS certificate and key
 #[derive(Args)]
-#[command(after_help = "Example:\n  tallyproof certify fleet q2 q2.example.com")]
+#[command(after_help = "Example:\n  tallyproof querier certify fleet q2 q2.example.com")]
 pub struct Certify {
     /// The directory that `init` made
     dir: PathBuf,

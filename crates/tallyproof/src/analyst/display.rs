@@ -19,7 +19,7 @@ const NAMES_SHOWN: usize = 10;
 const BAR_CELLS: u64 = 60;
 
 const UNPROVEN_RELAYS: &str = "Unproven: a dead relay or a firewall can look the same. \
-    `tallyproof stores` shows which unheard stores use them.";
+    `tallyproof store list` shows which unheard stores use them.";
 
 /// Prints a whole answer. With a client, it also looks up the hosts' stores and regions, and any
 /// misspelt fact names.
@@ -65,7 +65,7 @@ fn has_more_matches(answer: &Answer) -> bool {
 }
 
 fn how_to_list(answer: &Answer) -> String {
-    format!("For every match: tallyproof show {} --hosts matched", answer.id)
+    format!("For every match: tallyproof answer show {} --hosts matched", answer.id)
 }
 
 /// A warning that the `hosts` field lists only some of the matches.
@@ -270,7 +270,10 @@ fn unheard(answer: &Answer, can_fetch: bool, limit: usize) -> Vec<String> {
         lines.push(paint(DIM, more));
     }
     if more > 0 && can_fetch {
-        lines.push(paint(DIM, format!("  For all: tallyproof show {} --hosts unheard", answer.id)));
+        lines.push(paint(
+            DIM,
+            format!("  For all: tallyproof answer show {} --hosts unheard", answer.id),
+        ));
     }
     lines
 }
@@ -296,7 +299,7 @@ fn relays(answer: &Answer, limit: usize) -> Vec<String> {
         format!("  {name} {}", explain::charge(named))
     });
     let step = match relays.iter().all(|named| named.proven) {
-        true => "They are quarantined. `tallyproof relays --proof RELAY` prints the proof.",
+        true => "They are quarantined. `tallyproof relay list --proof RELAY` prints the proof.",
         false => UNPROVEN_RELAYS,
     };
     with_step(section("Named relays", lines.collect(), relays.len(), limit), step)

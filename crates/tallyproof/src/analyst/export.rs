@@ -8,7 +8,7 @@ use tallyproof_files as files;
 use tallyproof_sketch::HostState;
 
 use super::terminal::with_progress;
-use crate::escaped;
+use crate::arguments::escaped;
 
 /// A file for an answer's hosts, whose extension gives the format.
 #[derive(Clone)]

@@ -1,4 +1,4 @@
-//! Who is unheard, slow or under suspicion: `relays` and `stores`.
+//! Who is unheard, slow or under suspicion: `relay list` and `store list`.
 
 use std::cmp::Reverse;
 
@@ -18,7 +18,7 @@ use super::display;
 use super::terminal::{
     BOLD, DIM, GREEN, PLAIN, RED, YELLOW, heading, paint, print, print_json, table, wrap,
 };
-use crate::escaped;
+use crate::arguments::escaped;
 
 const SLOW_STORES: usize = 20;
 
@@ -28,9 +28,9 @@ const SLOW_STORES: usize = 20;
 /// A waiting relay has enrolled, and has not yet been seen to work.
 #[derive(Args)]
 #[command(after_help = "Examples:
-  tallyproof relays
-  tallyproof relays --all --json
-  tallyproof relays --proof r0042 > proof.json")]
+  tallyproof relay list
+  tallyproof relay list --all --json
+  tallyproof relay list --proof r0042 > proof.json")]
 pub struct Relays {
     #[command(flatten)]
     listing: Listing,
@@ -47,9 +47,9 @@ pub struct Relays {
 /// that order. LOSS, each way, and BUDGET, the rate at which it is asked, are what a relay reports.
 #[derive(Args)]
 #[command(after_help = "Examples:
-  tallyproof stores
-  tallyproof stores --slow
-  tallyproof stores s0017 s0018")]
+  tallyproof store list
+  tallyproof store list --slow
+  tallyproof store list s0017 s0018")]
 pub struct Stores {
     #[command(flatten)]
     listing: Listing,

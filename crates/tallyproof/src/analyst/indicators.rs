@@ -22,7 +22,7 @@ use tallyproof_sketch::Answer;
 
 use super::display;
 use super::terminal::{harmless, heading, print, print_json, table};
-use crate::{escaped, seconds};
+use crate::arguments::{escaped, seconds};
 
 const ASK_EVERY: Duration = Duration::from_secs(3);
 

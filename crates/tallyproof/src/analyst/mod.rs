@@ -18,18 +18,37 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
+pub use self::fleet::{Relays, Stores};
+
 #[derive(Subcommand)]
 pub enum Command {
     Ask(ask::Ask),
     Watch(watch::Watch),
     Monitor(monitor::Monitor),
-    History(saved::History),
-    Show(saved::Show),
-    Evidence(saved::Evidence),
+    /// List and show saved answers, and download their evidence
+    #[command(subcommand)]
+    Answer(AnswerAction),
     Verify(verify::Verify),
     Indicator(indicators::Indicator),
-    Relays(fleet::Relays),
-    Stores(fleet::Stores),
+
+    // Earlier spellings, which scripts still use.
+    #[command(hide = true)]
+    History(saved::History),
+    #[command(hide = true)]
+    Show(saved::Show),
+    #[command(hide = true)]
+    Evidence(saved::Evidence),
+    #[command(hide = true)]
+    Relays(Relays),
+    #[command(hide = true)]
+    Stores(Stores),
+}
+
+#[derive(Subcommand)]
+pub enum AnswerAction {
+    List(saved::History),
+    Show(saved::Show),
+    Evidence(saved::Evidence),
 }
 
 impl Command {
@@ -39,9 +58,13 @@ impl Command {
             Self::Ask(ask) => ask.run(),
             Self::Watch(watch) => watch.run(),
             Self::Monitor(monitor) => monitor.run().map(succeeded),
-            Self::History(history) => history.run().map(succeeded),
-            Self::Show(show) => show.run().map(succeeded),
-            Self::Evidence(evidence) => evidence.run().map(succeeded),
+            Self::Answer(AnswerAction::List(history)) | Self::History(history) => {
+                history.run().map(succeeded)
+            }
+            Self::Answer(AnswerAction::Show(show)) | Self::Show(show) => show.run().map(succeeded),
+            Self::Answer(AnswerAction::Evidence(evidence)) | Self::Evidence(evidence) => {
+                evidence.run().map(succeeded)
+            }
             Self::Verify(verify) => verify.run(),
             Self::Indicator(indicator) => indicator.run().map(succeeded),
             Self::Relays(relays) => relays.run().map(succeeded),

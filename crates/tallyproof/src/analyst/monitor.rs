@@ -17,9 +17,9 @@ use super::terminal::{
     BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, heading, local_time, paint, print, print_json,
     table, wrap,
 };
-use crate::{escaped, seconds};
+use crate::arguments::{escaped, seconds};
 
-/// Have the queriers ask a question on a schedule, and call a webhook when the count is too high
+/// Ask on a schedule, and call a webhook when the count is too high
 #[derive(Args)]
 #[command(after_help = r#"Examples:
   tallyproof monitor set skimmer '"till-skimmer" in signatures' --every 1m --above 0

@@ -1,4 +1,4 @@
-//! Reading what was saved: `history`, `show` and `evidence`.
+//! Reading what was saved: the verbs of `answer`.
 
 use std::path::PathBuf;
 
@@ -18,13 +18,13 @@ use super::export::Export;
 use super::terminal::{
     BOLD, DIM, PLAIN, harmless, heading, local_time, paint, print, print_json, table, with_progress,
 };
-use crate::escaped;
+use crate::arguments::escaped;
 
 /// Search saved answers, newest first
 #[derive(Args)]
 #[command(after_help = "Examples:
-  tallyproof history
-  tallyproof history CVE-2026 --by ann --status suspect")]
+  tallyproof answer list
+  tallyproof answer list CVE-2026 --by ann --status suspect")]
 pub struct History {
     /// Text to find in the expression, ignoring case
     text: Option<String>,
@@ -47,11 +47,11 @@ pub struct History {
 /// Show a saved answer
 #[derive(Args)]
 #[command(after_help = "Examples:
-  tallyproof show ID --all
-  tallyproof show ID --hosts unheard > to-chase.txt
-  tallyproof show ID --export hosts.csv")]
+  tallyproof answer show ID --all
+  tallyproof answer show ID --hosts unheard > to-chase.txt
+  tallyproof answer show ID --export hosts.csv")]
 pub struct Show {
-    /// The answer's ID, from `ask` or `history`
+    /// The answer's ID, from `ask` or `answer list`
     id: String,
     /// List every host, store and relay that the answer names
     #[arg(long)]
@@ -93,10 +93,10 @@ enum Hosts {
 /// Download a saved answer's evidence, as JSON
 #[derive(Args)]
 #[command(after_help = "Example:
-  tallyproof evidence ID --output evidence.json --fleet fleet.json
+  tallyproof answer evidence ID --output evidence.json --fleet fleet.json
   tallyproof verify evidence.json --fleet fleet.json")]
 pub struct Evidence {
-    /// The answer's ID, from `ask` or `history`
+    /// The answer's ID, from `ask` or `answer list`
     id: String,
     /// Write the evidence to this file instead of printing it
     #[arg(long, short, value_name = "FILE")]

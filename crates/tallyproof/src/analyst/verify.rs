@@ -21,12 +21,12 @@ use super::{display, saved};
 /// the key that is printed with the one that you know.
 #[derive(Args)]
 #[command(after_help = "Example:
-  tallyproof evidence ID --output evidence.json --fleet fleet.json
+  tallyproof answer evidence ID --output evidence.json --fleet fleet.json
   tallyproof verify evidence.json --fleet fleet.json --fleet-key HEX")]
 pub struct Verify {
-    /// The evidence file, from `tallyproof evidence` or the console
+    /// The evidence file, from `tallyproof answer evidence` or the console
     evidence: PathBuf,
-    /// The signed registry, from `tallyproof evidence --fleet` or /v1/fleet
+    /// The signed registry, from `tallyproof answer evidence --fleet` or /v1/fleet
     #[arg(long, value_name = "FILE")]
     fleet: PathBuf,
     /// Reject the evidence unless the fleet has used this key, which endorses any later one. If a key

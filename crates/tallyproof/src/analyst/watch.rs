@@ -13,7 +13,7 @@ use tallyproof_sketch::{Answer, AskOptions, Status};
 use super::ask::{self, REFUSED, Wording};
 use super::display;
 use super::terminal::{BOLD, DIM, RED, local_time, paint, print, print_json};
-use crate::seconds;
+use crate::arguments::seconds;
 
 /// Ask again and again, to see whether a count is growing
 ///

@@ -447,7 +447,7 @@ test("when relays drop, the answer is suspect and leads with the silence", async
   await see(".trouble .card", /Unheard stores.*The Outages page/);
   const { stdout } = await lab.tallyproof("show", page.url().slice(-32));
   assert.match(stdout, /Not in the count: [\d,]+ hosts unheard \(\d+ whole stores/);
-  assert.match(stdout, /For all: tallyproof show \w+ --hosts unheard/);
+  assert.match(stdout, /For all: tallyproof answer show \w+ --hosts unheard/);
   const all = readFileSync(await download("Download all unheard hosts"), "utf8");
   assert.equal(all.match(/"unheard"/g).length, Number((await figures())[3].replace(",", "")));
   await page.getByRole("link", { name: "See who is out of reach" }).click();
