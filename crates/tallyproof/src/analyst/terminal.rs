@@ -7,7 +7,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anstyle::{AnsiColor, Style};
-use jiff::{Timestamp, tz::TimeZone};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use textwrap::{Options, WordSplitter};
 
 pub const PLAIN: Style = Style::new();
 pub const BOLD: Style = Style::new().bold();
@@ -66,16 +68,11 @@ pub fn with_progress<T>(doing: &str, work: impl FnOnce() -> T) -> T {
 
 /// Breaks words into lines that each start with `indent`.
 pub fn wrap<'a>(indent: &str, words: impl IntoIterator<Item = &'a str>) -> Vec<String> {
-    let mut lines: Vec<String> = Vec::new();
-    for word in words {
-        match lines.last_mut() {
-            Some(line) if line.chars().count() + word.chars().count() < WIDTH => {
-                line.extend([" ", word]);
-            }
-            _ => lines.push(format!("{indent}{word}")),
-        }
-    }
-    lines
+    let text = words.into_iter().collect::<Vec<_>>().join(" ");
+    // A host's name stays whole, hyphens and all, so that it can be copied.
+    let options = Options::new(WIDTH).break_words(false).word_splitter(WordSplitter::NoHyphenation);
+    let lines = textwrap::wrap(&text, options.initial_indent(indent).subsequent_indent(indent));
+    lines.into_iter().filter(|_| !text.is_empty()).map(Into::into).collect()
 }
 
 /// Lines up columns. Cells are made harmless here, and the first row is the heading.
@@ -105,6 +102,16 @@ pub fn local_time(rfc_3339: &str, format: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn wrapping_fills_lines_and_keeps_names_whole() {
+        let lines = wrap("  ", ["s0017-pos-04"; 7]);
+        assert_eq!(
+            lines,
+            [["  s0017-pos-04", &" s0017-pos-04".repeat(5)].concat(), "  s0017-pos-04".into()]
+        );
+        assert!(wrap("  ", []).is_empty());
+    }
 
     #[test]
     fn hostile_text_cannot_drive_the_terminal_and_other_text_is_left_alone() {
