@@ -21,15 +21,15 @@ pub const SESSIONS: &str = "sessions";
 pub const QUARANTINE: &str = "quarantine";
 /// By the question's name.
 pub const QUESTIONS: &str = "questions";
-/// The registry's changes since its last snapshot. See [`super::history`].
+/// The registry's changes since its last snapshot. See [`crate::fleet::history`].
 pub const AMENDMENTS: &str = "amendments";
 /// The registry's last snapshot, in pieces.
 pub const SNAPSHOTS: &str = "registry-snapshots";
 /// Edits that are waiting for the next version, by what they are about.
 pub const PENDING: &str = "pending-edits";
-/// The salt of each fleet key that is accepted, by its public half. See [`super::keys`].
+/// The salt of each fleet key that is accepted, by its public half. See [`crate::fleet::keys`].
 pub const KEYS: &str = "keys";
-/// The `HOST:PORT` of each relay that is given by name. See [`super::relay_addresses`].
+/// The `HOST:PORT` of each relay that is given by name. See [`crate::fleet::relay_addresses`].
 pub const DNS_NAMES: &str = "relay-dns-names";
 /// The last two periods' batches of check-ins, in the order of writing. These rows are packed.
 pub const CHECK_INS: &str = "check-in-batches";
@@ -39,7 +39,7 @@ pub const SILENCES: &str = "silences";
 pub const EARLIER_MATCHES: &str = "earlier-matches";
 /// Batches of notices of switching off and on, in the order of writing. These rows are postcard.
 pub const NOTICES: &str = "notices";
-/// Clones' reports of themselves, by their key and run. See [`super::clones`].
+/// Clones' reports of themselves, by their key and run. See [`crate::fleet::clones`].
 pub const CLONES: &str = "clones";
 /// Indicators and their definitions, both by the indicator's name.
 pub const INDICATORS: &str = "indicators";

@@ -129,8 +129,8 @@ impl Sweeper {
         counted.or_else(|refusal| partial.ok_or(refusal))
     }
 
-    /// Reports this querier's reach to the leader. It is a separate task from [`Handover::ping`], so that a hung
-    /// leader delays no ping.
+    /// Reports this querier's reach to the leader. It is a separate task from [`Handover::ping`],
+    /// so that a hung leader delays no ping.
     pub async fn report_reach(self: Arc<Self>) {
         self.fleet.settled().await;
         loop {
