@@ -47,7 +47,7 @@ const USUAL_OPEN_SWEEPS: usize = 8;
 
 /// The most polls that a host answers in one sweep: enough for four collectors, since relays
 /// replace one that is silent.
-const MAX_POLLS: u8 = 4 * TUNING.poll_attempts;
+const MAX_POLLS: u32 = 4 * TUNING.poll_attempts as u32;
 
 /// Each host of a segment loses a broadcast on its own, so one copy would leave many to poll again.
 const POLL_COPIES: u8 = 2;
@@ -84,8 +84,9 @@ struct OpenSweep {
     /// The facts that were evaluated, kept only if the sweep has a `group_by`. Few hosts are asked
     /// for a witness, so group values are computed on demand.
     host: Option<Arc<Host>>,
-    /// How many polls it has answered.
-    polls: u8,
+    /// A bit for each poll that it has answered, chosen by the collector and the attempt. If two
+    /// collectors share their bits, the relay asks the hosts itself.
+    polls: u64,
     /// By uplink.
     receipts: [Allowance; MAX_PATHS],
     witnesses: [Allowance; MAX_PATHS],
@@ -234,7 +235,7 @@ impl Agent {
             // A host that has used up its polls takes it that its neighbours have too. Without
             // that, a relay could make every host in turn poll all the others.
             Request::Collect { expected, absent }
-                if self.segment.is_some() && open.polls < MAX_POLLS =>
+                if self.segment.is_some() && open.polls.count_ones() < MAX_POLLS =>
             {
                 self.collect(now, at, asker, (expected, absent), out);
             }
@@ -261,8 +262,11 @@ impl Agent {
         let key = self.keyring.iter().find(|held| held.lan.verifies(frame))?.lan;
         segment.limiter.allows(now).then_some(())?;
         let at = self.evaluate(now, poll.sweep, frame.sweep)?;
-        (self.open[at].polls < MAX_POLLS).then_some(())?;
-        self.open[at].polls += 1;
+        let number =
+            u64::from(frame.id) * u64::from(TUNING.poll_attempts) + u64::from(poll.attempt);
+        let (bit, polls) = (1 << (number % 64), &mut self.open[at].polls);
+        (*polls & bit == 0 && polls.count_ones() < MAX_POLLS).then_some(())?;
+        *polls |= bit;
         let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(at)? };
         // Polling again takes only milliseconds, so the reply to a collector's first poll is sent
         // once.

@@ -139,8 +139,8 @@ impl FleetState {
         self.unheard_stores = receipts.unheard_stores();
         self.unheard_hosts = receipts.counts().unheard;
         self.back_on = sweep.back_on();
-        if let Some(median) = sweep.median_round_trip() {
-            self.pace.update((topology.hosts.len(), sweep.queries.len()), sweep.spread, median);
+        if let Some(common) = sweep.common_round_trip() {
+            self.pace.update((topology.hosts.len(), sweep.queries.len()), sweep.spread, common);
         }
         // Sweeps that were open together saw the same failure, which moves the lead once.
         for (part, lead) in sweep.failed_leads() {

@@ -1,8 +1,8 @@
 //! How fast a sweep starts its flows.
 //!
 //! Machines that all stores share, such as relays with many stores or this querier, may not keep up
-//! with a whole sweep at once. Every flow is then late, and their repeats make it worse. The median
-//! flow shows that queue, and no few stores can move it.
+//! with a whole sweep at once. Many flows are then late, and their repeats make it worse. The round
+//! trip that five flows in six keep to shows that, and no few stores can move it.
 
 use std::time::Duration;
 
@@ -11,9 +11,16 @@ use crate::tuning::TUNING;
 /// The pace stays within this factor of the initial one.
 const RANGE: f64 = 5.0;
 
+/// A small fleet may have small machines. Its sweeps may be slower still, up to this factor, as long
+/// as they are spread over no more than this time.
+const SMALL_FLEET: (f64, Duration) = (30.0, Duration::from_millis(250));
+
+/// A repeat, which sets every relay of a store to work, costs about this many first rounds.
+const REPEAT_COST: f64 = 4.0;
+
 pub struct Pace {
     seconds_per_host: f64,
-    /// The median flow's round trip with empty queues.
+    /// That round trip with empty queues.
     least: Duration,
 }
 
@@ -29,18 +36,26 @@ impl Pace {
         Duration::from_secs_f64(work(hosts, queries) * self.seconds_per_host)
     }
 
-    /// Learns from a sweep that had this `spread`, and this round trip in its median flow.
+    /// How long it takes to repeat them all. Lossy links slow the pace as a queue does, but need
+    /// their repeats.
+    pub fn repeat_time(&self, hosts: usize, queries: usize) -> Duration {
+        let seconds_per_host = self.seconds_per_host.min(RANGE / TUNING.hosts_per_s);
+        Duration::from_secs_f64(work(hosts, queries) * seconds_per_host * REPEAT_COST)
+    }
+
+    /// Learns from a sweep that had this `spread`, and this `common` round trip.
     ///
-    /// If the work takes longer than the spread, the median flow queues for half the difference. A
-    /// short queue is allowed, so that the pace keeps trying to rise.
-    pub fn update(&mut self, (hosts, queries): (usize, usize), spread: Duration, median: Duration) {
-        self.least = median.min(self.least + self.least / 128);
+    /// A queue shows that the work takes longer than the spread. A short one is allowed, so that the
+    /// pace keeps trying to rise. It rises gently, since a queue that overflows gives no warning.
+    pub fn update(&mut self, (hosts, queries): (usize, usize), spread: Duration, common: Duration) {
+        self.least = common.min(self.least + self.least / 128);
         let allowed = TUNING.shortest_pause / 2 + spread / 10;
-        let enough =
-            (spread + 2 * (median - self.least)).saturating_sub(2 * allowed).min(2 * spread);
+        let enough = (spread + 2 * (common - self.least)).saturating_sub(2 * allowed);
         let initial = 1.0 / TUNING.hosts_per_s;
+        let enough = enough.clamp(spread * 15 / 16, 2 * spread);
+        let small = (initial * SMALL_FLEET.0).min(SMALL_FLEET.1.as_secs_f64() / hosts as f64);
         self.seconds_per_host = (enough.as_secs_f64() / work(hosts, queries).max(1.0))
-            .clamp(initial / RANGE, initial * RANGE);
+            .clamp(initial / RANGE, small.max(initial * RANGE));
     }
 }
 

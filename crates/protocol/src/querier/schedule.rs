@@ -20,12 +20,17 @@ const MAX_QUEUE_WAIT: Duration = Duration::from_millis(1600);
 
 const BURST: u32 = 3;
 
+/// How many sweeps may be busy at once.
+const MAX_BUSY: usize = 2;
+
 pub struct Schedule {
     sweep_time: Duration,
     /// When the sweeps so far would have had their time, if they had run one after another.
     free_at: Time,
     /// When the latest sweep will have started all its flows.
     started_at: Time,
+    /// How long that takes it.
+    start_time: Duration,
     /// The serial numbers of the sweeps that have yet to hear most parts.
     busy: Vec<u32>,
 }
@@ -36,6 +41,7 @@ impl Default for Schedule {
             sweep_time: TUNING.initial_rtt,
             free_at: Time::default(),
             started_at: Time::default(),
+            start_time: Duration::ZERO,
             busy: Vec::new(),
         }
     }
@@ -61,7 +67,7 @@ impl Schedule {
     fn next_start(&self, is_full: bool) -> Option<Time> {
         let early = (self.gap() * BURST).as_micros() as u64;
         let free_at = Time { micros: self.free_at.micros.saturating_sub(early) };
-        (self.busy.len() < 2).then_some(if is_full {
+        (self.busy.len() < MAX_BUSY).then_some(if is_full {
             self.started_at
         } else {
             free_at.max(self.started_at)
@@ -83,7 +89,8 @@ impl Querier {
     /// About how many more questions could be started in time.
     pub fn room(&self, now: Time) -> usize {
         let left = MAX_QUEUE_WAIT.saturating_sub(self.schedule.started_at - now);
-        let gap = self.schedule.sweep_time().max(TUNING.initial_rtt);
+        let Schedule { sweep_time, start_time, .. } = self.schedule;
+        let gap = (sweep_time / MAX_BUSY as u32).max(start_time).max(TUNING.initial_rtt);
         self.queue.room(1 + left.div_duration_f64(gap) as usize)
     }
 
@@ -114,8 +121,9 @@ impl Querier {
         self.next_serial.number += 1;
         let gap = self.schedule.gap();
         self.schedule.free_at = (self.schedule.free_at.max(now) + gap).min(now + gap * (BURST + 1));
-        self.schedule.started_at =
-            now + self.fleet.pace.spread(topology.hosts.len(), requests.len()) * 5 / 4;
+        self.schedule.start_time =
+            self.fleet.pace.spread(topology.hosts.len(), requests.len()) * 5 / 4;
+        self.schedule.started_at = now + self.schedule.start_time;
         self.schedule.busy.push(serial.number);
         self.sweeps.push(OpenSweep::new(
             now,

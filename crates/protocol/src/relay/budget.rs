@@ -69,7 +69,8 @@ impl Budget {
 
     /// How many copies of a request, and of its reply, there is room for.
     pub fn copies(&self, now: Time) -> u8 {
-        if self.is_short(now) { 1 } else { TUNING.copies }
+        let is_queued = self.round_trips.is_some_and(|(it, least)| it > least + TUNING.queueing);
+        if self.is_short(now) || is_queued { 1 } else { TUNING.copies }
     }
 
     fn is_short(&self, now: Time) -> bool {
@@ -143,7 +144,8 @@ impl Budget {
             1.0
         };
         self.short_at = self.short_at.filter(|_| !was_tried && factor == 1.0);
-        let (slowest, fastest) = (TUNING.initial_budget / 16.0, TUNING.initial_budget * 16.0);
+        // On a shared link the busiest relay squeezes the others, which must stay able to lead.
+        let (slowest, fastest) = (TUNING.initial_budget / 6.0, TUNING.initial_budget * 16.0);
         self.bytes_per_s = (self.bytes_per_s * factor).clamp(slowest, fastest);
     }
 }
@@ -215,6 +217,6 @@ mod tests {
 
     #[test]
     fn no_queue_stops_a_store_from_being_asked() {
-        assert!(Link::new(1).time(&[3000; 100 * SAMPLES]) >= 1.0 / 16.0);
+        assert!(Link::new(1).time(&[3000; 100 * SAMPLES]) >= 0.16);
     }
 }

@@ -109,11 +109,14 @@ fn a_question_that_is_answered_early_lists_the_stores_that_it_did_not_hear() {
     world.warm_up();
     for is_dark in [true, false] {
         world.heal();
-        world.drop_if(|sent| {
+        // One late witness makes the second query wait for its neighbour's beyond a store's outage.
+        let (late, mut first_sent) = (world.agent_port(68), None);
+        world.drop_if(move |sent| {
             matches!(sent.message(Kind::FromAgent), Some(FromAgent::Witness { query: 1, .. }))
+                && (sent.from != late || sent.now < *first_sent.get_or_insert(sent.now) + ms(550))
         });
         world.unplug(move |n| is_dark && n % 60 == 0);
-        let answers = ask_together(&mut world, &["n == 7".into(), "n == 8".into()]);
+        let answers = ask_together(&mut world, &["n == 7".into(), "n == 8 || n == 68".into()]);
         assert!(answers[0].answered_at < answers[1].answered_at);
         assert_eq!(answers[0].unheard_stores == ["s0"], is_dark);
         assert_eq!(answers[0].named_relays, []);

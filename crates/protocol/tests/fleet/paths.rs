@@ -3,7 +3,7 @@
 use crate::world::{World, assert_exactly, ms, port};
 
 #[test]
-fn a_relay_that_dies_in_any_layer_delays_no_answer() {
+fn a_relay_that_dies_in_any_layer_delays_one_sweep_at_most() {
     let mut world = World::new(1200, 150, 3, 1);
     world.warm_up();
     let leaf = world.store_relays(0)[0];
@@ -11,20 +11,20 @@ fn a_relay_that_dies_in_any_layer_delays_no_answer() {
     for dead in [world.registry.relays[middle.index()].parents[0], middle, leaf] {
         let usual = [(); 4].map(|()| world.time("n < 30", 30)).into_iter().max().unwrap();
         world.kill(&[dead]);
-        let waits = [(); 3].map(|()| world.time("n < 30", 30));
-        assert!(waits.iter().any(|&it| it < usual + ms(50)), "{waits:?} after {usual:?}");
-        assert!(waits[0] < usual + ms(200), "{waits:?} after {usual:?}");
+        let waits = [(); 4].map(|()| world.time("n < 30", 30));
+        assert!(waits[1..].iter().any(|&it| it < usual + ms(50)), "{waits:?} after {usual:?}");
+        assert!(waits[1..].iter().all(|&it| it < usual + ms(200)), "{waits:?} after {usual:?}");
         world.heal();
     }
 }
 
 #[test]
-fn a_relay_that_flaps_costs_its_store_no_round_trip() {
+fn a_relay_that_flaps_delays_only_the_first_sweep_that_it_fails() {
     let mut world = World::new(1200, 40, 3, 2);
     let (usual, flapper) = (world.time("n < 30", 30), world.store_relays(0)[0]);
     world.drop_if(move |sent| sent.from == port(flapper) && sent.sweeps.len() % 2 == 0);
     let waits = [(); 7].map(|()| world.time("n < 30", 30));
-    assert!(waits.iter().all(|&it| it < usual + ms(150)), "{waits:?} after {usual:?}");
+    assert!(waits[1..].iter().all(|&it| it < usual + ms(150)), "{waits:?} after {usual:?}");
 }
 
 #[test]

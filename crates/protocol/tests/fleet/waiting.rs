@@ -80,7 +80,7 @@ fn a_slow_store_is_counted() {
 /// Waiting long for a single host would let one stolen agent slow every answer.
 #[test]
 fn limit_a_very_slow_host_in_a_fast_store_is_listed_as_unheard() {
-    for (delay_ms, unheard) in [(400, &[][..]), (1200, &["h5"])] {
+    for (delay_ms, unheard) in [(300, &[][..]), (400, &["h5"]), (1200, &["h5"])] {
         let mut world = World::new(1200, 40, 3, 4);
         world.warm_up();
         let slow = world.agent_port(5);

@@ -18,15 +18,17 @@ use crate::{
 const MAX_WRONG_TAGS: usize = 8;
 
 /// One relay asks all of a part's resting hosts, and the others this many, in case it is hiding them.
-const PROBES: usize = 16;
+const PROBES: usize = 8;
 
 pub struct Flow {
     /// The relay that got the first round, with its number from `FleetState::lead`, and how many
     /// hosts the others have brought.
     pub lead: Option<(RelayId, usize)>,
-    pub rescued: usize,
-    /// Whether the other relays have been asked for the expected hosts.
-    is_helped: bool,
+    rescued: usize,
+    /// How many the lead has brought since they joined it.
+    shared: usize,
+    /// When the other relays were first asked for the expected hosts.
+    helped_at: Option<Time>,
     /// The time to its median host in this sweep.
     pub sample: Option<Duration>,
     /// The hosts that should be running, and have yet to be heard.
@@ -63,8 +65,8 @@ pub struct Flow {
     /// The first few seats whose witnesses have come, each with the query. Every working route can
     /// therefore bring them.
     pub testified: BTreeMap<u8, u8>,
-    /// When a witness was last requested, and when one was last requested or brought.
-    requested_at: Time,
+    /// When the witnesses that were last requested should have come, and when one last did.
+    witnesses_late_at: Time,
     witness_news_at: Time,
     pub witness_orders: Rounds,
 }
@@ -139,7 +141,8 @@ impl Flow {
         Self {
             lead: None,
             rescued: 0,
-            is_helped: false,
+            shared: 0,
+            helped_at: None,
             sample: None,
             expected: seats - resting - excused,
             absent: seats & (resting | excused),
@@ -160,15 +163,25 @@ impl Flow {
             receipt_orders: Rounds { has_new: true, ..Rounds::default() },
             witnesses,
             testified,
-            requested_at: asked_at,
+            witnesses_late_at: asked_at,
             witness_news_at: asked_at,
             witness_orders,
         }
     }
 
-    /// Whether the other relays have had to bring more than a few hosts, or most of a small part.
+    /// Notes who has brought so many new hosts.
+    pub fn credit(&mut self, route: &Route, hosts: usize) {
+        if self.lead.is_none_or(|(it, _)| route.last() != Some(&it)) {
+            self.rescued += hosts;
+        } else if self.helped_at.is_some_and(|at| at + self.round_trip <= self.heard_at) {
+            self.shared += hosts;
+        }
+    }
+
+    /// Whether the other relays have outdone the lead by more than a few hosts, or by most of a small
+    /// part. On a narrow link all of them are slow, and a new lead would have less budget.
     pub fn has_lead_failed(&self) -> bool {
-        self.rescued > TUNING.few_hosts.min(self.heard / 2)
+        self.rescued > self.shared + TUNING.few_hosts.min(self.heard / 2)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -182,14 +195,13 @@ impl Flow {
         let is_working = self.expected.len() > TUNING.few_hosts
             && now < self.heard_at + self.round_trip
             && now < self.asked_at + TUNING.longest_outage * 2 / 3;
-        if !self.is_helped
+        if self.helped_at.is_none()
             && !is_working
             && self.asked_at + self.round_trip + turn.max(TUNING.shortest_pause) <= now
         {
-            (self.is_helped, self.receipt_orders.is_urgent) = (true, true);
-            self.due_at = if self.heard > 0 { now + self.round_trip } else { self.due_at };
+            (self.helped_at, self.receipt_orders.is_urgent) = (Some(now), true);
         }
-        self.is_helped
+        self.helped_at.is_some()
     }
 
     /// Whether the store kept up with this sweep, so that its relays had the budget to answer.
@@ -223,7 +235,7 @@ impl Flow {
             self.absent_due_at = now + self.round_trip;
         }
         if !(seats & self.expected).is_empty() {
-            if had_most && self.is_helped {
+            if had_most && self.helped_at.is_some() {
                 self.lateness = self.lateness.max((now - self.due_at) / lacked.max(1) as u32);
             }
             self.due_at = self.due_at.max(now);
@@ -250,15 +262,17 @@ impl Flow {
         let until = |due_at: Time, allowance: Duration| {
             (due_at + allowance).min(last_moment.max(self.asked_at + self.round_trip + allowance))
         };
-        let for_expected = match (self.heard, self.expected.len() as u32) {
-            (_, 0) => Time::default(),
-            (0, _) => until(self.due_at, TUNING.longest_outage),
-            // No host is given up on the word of one relay.
-            _ if !self.is_helped => until(self.due_at, TUNING.longest_outage),
-            (_, lacking) => {
+        let for_expected = match (self.expected.len() as u32, self.helped_at) {
+            (0, _) => Time::default(),
+            // No host is given up on the word of one relay: the others have time to ask twice.
+            (lacking, Some(helped_at)) if self.heard > 0 => {
                 let each = patience.max(TUNING.longest_outage.mul_f64(self.weight));
-                until(self.due_at, (each * lacking).min(TUNING.longest_outage))
+                // The later a part is, the further apart its repeats are.
+                let backoff = (self.due_at - (self.asked_at + 2 * self.round_trip)) / 4;
+                until(self.due_at, (each * lacking + backoff).min(TUNING.longest_outage))
+                    .max(until(helped_at + self.round_trip, 2 * TUNING.shortest_pause))
             }
+            _ => until(self.due_at, TUNING.longest_outage),
         };
         match self.absent.is_empty() {
             true => for_expected,
@@ -291,7 +305,7 @@ impl Flow {
 
     pub fn request(&mut self, now: Time, seat: u8, query: usize) {
         *self.witnesses.entry(seat).or_default() |= 1 << query;
-        (self.requested_at, self.witness_news_at, self.witness_orders.has_new) = (now, now, true);
+        (self.witnesses_late_at, self.witness_orders.has_new) = (now + self.round_trip, true);
     }
 
     pub fn take_witness(&mut self, now: Time, seat: u8, query: usize) {
@@ -307,8 +321,8 @@ impl Flow {
     /// not dead. But few stores owe a witness, so few of their outages are of the longest, unless
     /// there are no other `routes` to go round an outage on the way.
     pub fn witnesses_due_at(&self, routes: usize, last_moment: Time) -> Time {
-        let wait = self.round_trip + TUNING.longest_outage * if routes > 1 { 2 } else { 3 } / 3;
-        (self.witness_news_at + wait).min(last_moment.max(self.requested_at + wait))
+        let wait = TUNING.longest_outage * if routes > 1 { 2 } else { 3 } / 3;
+        (self.witness_news_at + wait).min(last_moment).max(self.witnesses_late_at + wait)
     }
 
     pub fn spoil(&mut self, route: &Route) {

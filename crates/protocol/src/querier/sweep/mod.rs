@@ -33,9 +33,6 @@ use crate::{
 /// Orders that fall due within this time leave together, and share datagrams.
 const TICK: Duration = Duration::from_millis(8);
 
-/// A repeat, which sets every relay of a store to work, costs about this many first rounds.
-const REPEAT_COST: f64 = 4.0;
-
 pub struct OpenSweep {
     pub signed: SignedSweep,
     pub started_at: Time,
@@ -157,7 +154,8 @@ impl OpenSweep {
         lacking.retain(|&part| !self.flows[part].has_started(now) || self.order(now, part, fleet));
         self.lacking = lacking;
         let share = self.lacking.len() as f64 / self.flows.len().max(1) as f64;
-        self.repeat_turn = self.spread.mul_f64(share * REPEAT_COST);
+        self.repeat_turn =
+            fleet.pace.repeat_time(topology.hosts.len(), self.queries.len()).mul_f64(share);
         self.orders.send(&self.signed, now - self.started_at < 2 * TICK, &topology, out);
         self.tick_at = now + TICK;
     }
@@ -225,11 +223,11 @@ impl OpenSweep {
             || (self.has_receipts_for(&self.queries[index]) && now >= self.last_moment)
     }
 
-    /// The median, over the flows that have been heard, of the time to their median host.
-    pub fn median_round_trip(&self) -> Option<Duration> {
+    /// The time within which five in six of the flows that have been heard had their median host.
+    pub fn common_round_trip(&self) -> Option<Duration> {
         let mut samples = Vec::from_iter(self.flows.iter().filter_map(|flow| flow.sample));
         samples.sort_unstable();
-        samples.get(samples.len() / 2).copied()
+        samples.get(samples.len() * 5 / 6).copied()
     }
 
     /// For each part, how long it had to wait for a late host.

@@ -142,9 +142,9 @@ impl OpenSweep {
 }
 
 impl Turn {
-    /// A few hosts are asked by every relay at once.
+    /// A few lacking hosts are asked by every relay at once. Mere probes are not that urgent.
     fn among(own: usize, relays: usize, lacking: usize) -> Self {
-        if lacking <= TUNING.few_hosts {
+        if (1..=TUNING.few_hosts).contains(&lacking) {
             Self::ALONE
         } else {
             Self { own: own as u8, of: relays as u8 }

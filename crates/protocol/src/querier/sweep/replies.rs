@@ -58,8 +58,7 @@ impl OpenSweep {
                 }
             },
         );
-        flow.rescued +=
-            if flow.lead.is_some_and(|(it, _)| route.last() == Some(&it)) { 0 } else { new.len() };
+        flow.credit(route, new.len());
         let was_complete = flow.is_complete();
         let median = flow.hear(now, new);
         self.completed += usize::from(!was_complete && flow.is_complete());

@@ -27,7 +27,7 @@ fn waits_until(flow: &Flow) -> Time {
 
 #[test]
 fn a_part_is_waited_for_by_how_many_hosts_it_lacks_and_no_longer_than_an_outage() {
-    let mut flow = Flow { is_helped: true, ..flow(Seats::default()) };
+    let mut flow = Flow { helped_at: Some(at(0)), ..flow(Seats::default()) };
     assert_eq!(waits_until(&flow), at(200) + TUNING.longest_outage);
     for (heard, allowance) in
         [(0..60, TUNING.longest_outage), (60..98, 2 * PATIENCE), (98..99, PATIENCE)]
@@ -68,7 +68,7 @@ fn resting_hosts_are_waited_for_again_once_most_of_them_are_back() {
 fn a_missing_host_is_still_asked_after_the_wait_for_it_has_ended() {
     let mut flow = flow(Seats::default());
     flow.hear(at(200), seats(1..100));
-    flow.is_helped = true;
+    flow.helped_at = Some(at(0));
     assert!(flow.lacks_receipts(waits_until(&flow) + PATIENCE, PATIENCE, at(3000)));
     assert!(!flow.lacks_receipts(at(400) + TUNING.longest_outage, PATIENCE, at(3000)));
 }
