@@ -25,6 +25,17 @@ fn a_relay_is_not_named_for_one_host_that_has_no_link_to_it() {
 }
 
 #[test]
+fn a_relay_is_not_named_for_a_few_stolen_agents_that_claim_a_match_and_ignore_it() {
+    let mut world = World::with_stores(10_000, 1000, 3000, 3, 1);
+    let stolen = [0, 1000, 2000].map(|n| world.agent_port(n));
+    let relay = port(world.store_relays(0)[0]);
+    world.drop_if(move |sent| stolen.contains(&sent.from) && sent.to() == relay);
+    for _ in 0..20 {
+        assert_eq!(world.ask("n == 0 || n == 1000 || n == 2000").named_relays, []);
+    }
+}
+
+#[test]
 fn the_hosts_of_an_outbreak_that_relays_withhold_are_listed_in_the_first_query() {
     let mut world = World::with_stores(6000, 300, 900, 3, 71);
     for (stores, matches) in [(1, 5), (1, 20), (10, 10)] {

@@ -65,6 +65,9 @@ pub struct Flow {
     /// The first few seats whose witnesses have come, each with the query. Every working route can
     /// therefore bring them.
     pub testified: BTreeMap<u8, u8>,
+    /// A host drawn at random to testify too, if a relay is slow to bring their witnesses. The others
+    /// may be stolen agents, which claim a match and then ignore that relay.
+    pub control: Option<u8>,
     /// When the witnesses that were last requested should have come, and when one last did.
     witnesses_late_at: Time,
     witness_news_at: Time,
@@ -163,6 +166,7 @@ impl Flow {
             receipt_orders: Rounds { has_new: true, ..Rounds::default() },
             witnesses,
             testified,
+            control: None,
             witnesses_late_at: asked_at,
             witness_news_at: asked_at,
             witness_orders,
@@ -308,9 +312,14 @@ impl Flow {
         (self.witnesses_late_at, self.witness_orders.has_new) = (now + self.round_trip, true);
     }
 
+    pub fn needs_control(&self, now: Time) -> bool {
+        let wait = (2 * self.round_trip).min(TUNING.longest_outage / 2);
+        self.control.is_none() && self.witness_news_at + wait <= now
+    }
+
     pub fn take_witness(&mut self, now: Time, seat: u8, query: usize) {
         self.witness_news_at = now;
-        if self.testified.len() < FAILURES_TO_NAME {
+        if self.testified.len() < FAILURES_TO_NAME || self.control == Some(seat) {
             self.testified.entry(seat).or_insert(query as u8);
         }
         self.witnesses.entry(seat).and_modify(|queries| *queries &= !(1 << query));

@@ -151,7 +151,9 @@ impl OpenSweep {
         let mut lacking = std::mem::take(&mut self.lacking);
         lacking.sort_unstable();
         lacking.dedup();
-        lacking.retain(|&part| !self.flows[part].has_started(now) || self.order(now, part, fleet));
+        lacking.retain(|&part| {
+            !self.flows[part].has_started(now) || self.order(now, part, fleet, rng)
+        });
         self.lacking = lacking;
         let share = self.lacking.len() as f64 / self.flows.len().max(1) as f64;
         self.repeat_turn =

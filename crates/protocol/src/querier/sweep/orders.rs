@@ -5,9 +5,10 @@ use std::{
     time::Duration,
 };
 
+use rand::{Rng, seq::IteratorRandom};
 use tallyproof_registry::RelayId;
 
-use super::OpenSweep;
+use super::{OpenSweep, Presence};
 use crate::{
     Outbox, Time,
     querier::{Topology, fleet_state::FleetState},
@@ -37,8 +38,14 @@ pub struct Orders {
 
 impl OpenSweep {
     /// Queues the flow's next orders, if they are due. Returns whether more may follow.
-    pub(super) fn order(&mut self, now: Time, part: usize, fleet: &FleetState) -> bool {
-        self.order_receipts(now, part, fleet) | self.order_witnesses(now, part, fleet)
+    pub(super) fn order(
+        &mut self,
+        now: Time,
+        part: usize,
+        fleet: &FleetState,
+        rng: &mut impl Rng,
+    ) -> bool {
+        self.order_receipts(now, part, fleet) | self.order_witnesses(now, part, fleet, rng)
     }
 
     /// The work is the lead relay's, and the others only probe. Once it is late, they all share it.
@@ -92,7 +99,13 @@ impl OpenSweep {
     /// Every relay is asked for witnesses, since they are few and come last. One that has brought
     /// none is then asked for a few that others have brought, until it does. Whatever the loss, a
     /// relay that never does is dead or dropping.
-    fn order_witnesses(&mut self, now: Time, part: usize, fleet: &FleetState) -> bool {
+    fn order_witnesses(
+        &mut self,
+        now: Time,
+        part: usize,
+        fleet: &FleetState,
+        rng: &mut impl Rng,
+    ) -> bool {
         let (topology, flow) = (&*self.receipts.topology, &mut self.flows[part]);
         let is_unproven = |route: &Route| fleet.is_open(route) && !self.reports.have_crossed(route);
         let is_check = flow.witnesses.is_empty()
@@ -102,6 +115,15 @@ impl OpenSweep {
             || flow.witnesses_due_at(topology.routes(part).len(), self.last_moment) <= now
         {
             return false;
+        }
+        if is_check && flow.needs_control(now) {
+            let (query, agent) = (&mut self.queries[0], |seat| topology.host(part, seat).0);
+            let heard = self.receipts.seats(part, Presence::Heard).iter();
+            flow.control = heard.filter(|&it| !query.was_requested(agent(it))).choose(rng);
+            if let Some(seat) = flow.control {
+                query.request_extra(agent(seat));
+                flow.request(now, seat, query.index);
+            }
         }
         let way = (flow.round_trip, topology.routes(part).len());
         let Some(round) = flow.witness_orders.take(now, way, self.repeat_turn) else {

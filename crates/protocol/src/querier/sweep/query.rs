@@ -115,6 +115,11 @@ impl OpenQuery {
         new
     }
 
+    /// Expects a witness that is in neither sample, and so in no evidence.
+    pub fn request_extra(&mut self, agent: AgentId) {
+        self.witnesses.insert(agent, Slot::Requested);
+    }
+
     pub fn has_enough_witnesses(&self, is_given_up: impl Fn(AgentId) -> bool) -> bool {
         let has_enough = |sample: &Sketch, stragglers: usize| {
             let lacking = Vec::from_iter(sample.iter().filter(|&it| !self.has_answered(it)));
@@ -136,7 +141,7 @@ impl OpenQuery {
         }
     }
 
-    fn was_requested(&self, agent: AgentId) -> bool {
+    pub fn was_requested(&self, agent: AgentId) -> bool {
         self.witnesses.contains_key(&agent)
     }
 
