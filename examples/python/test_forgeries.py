@@ -61,6 +61,10 @@ class Forgery:
         evidence["withheld"] = [agent for agent in evidence["withheld"] if agent not in gone]
         evidence["not_awaited"] = encode(agents(evidence["not_awaited"], self.members) - set(gone))
 
+    def call_not_awaited(self, *hosts):
+        self.leave_out(*hosts)
+        self.evidence["not_awaited"] = encode({*hosts, *agents(self.evidence["not_awaited"], self.members)})
+
     def lose(self, state, how_many):
         """Puts the non-matches of highest rank in another state."""
         lost, self.others = self.others[-how_many:], self.others[:-how_many]
@@ -124,14 +128,30 @@ class ForgeryTest(LabTest):
             forgery.list_matches([*forgery.matches, forgery.witness(forgery.others)])
             self.assert_rejected(forgery, "disagree with a witness")
 
-    def test_a_match_added_and_called_not_awaited_raises_the_count_but_not_the_estimate(self):
+    def assert_only_incomplete(self, forgery):
+        self.assert_rejected(forgery, "result is wrong")
+        forgery.evidence["status"] = "incomplete"
+        self.assert_accepted(forgery)
+
+    def test_a_match_added_and_called_not_awaited_makes_the_answer_incomplete(self):
         forgery = self.forge(self.few)
         added = forgery.above("complement_cutoff", forgery.others)
         forgery.list_matches([*forgery.matches, added])
-        forgery.evidence["not_awaited"] = encode({added, *agents(self.few["not_awaited"], forgery.members)})
+        forgery.call_not_awaited(added)
+        self.assert_only_incomplete(forgery)
+
+    def test_only_a_twentieth_of_a_full_sample_may_be_called_not_awaited(self):
+        forgery = self.forge(self.many)
+        signed = [it["agent"] for it in self.many["witnesses"] if it["verdict"] == "match"]
+        forgery.call_not_awaited(*signed[512 - 25 :])
         self.assert_accepted(forgery)
-        honest, forged = (verify(evidence, self.registry) for evidence in (self.few, forgery.evidence))
-        self.assertEqual((forged["estimate"], forged["exact"]), (honest["estimate"], False))
+        forgery.call_not_awaited(signed[0])
+        self.assert_only_incomplete(forgery)
+
+    def test_evidence_with_no_witness_at_all_is_incomplete(self):
+        for forgery in map(self.forge, (self.few, self.many)):
+            forgery.call_not_awaited(*(it["agent"] for it in forgery.evidence["witnesses"]))
+            self.assert_only_incomplete(forgery)
 
     def test_a_match_dropped_under_the_cutoff_is_rejected(self):
         for evidence in (self.few, self.many):

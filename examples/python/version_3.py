@@ -47,7 +47,7 @@ def result(evidence, members):
     return {
         **counts,
         "interval": [matched, matched + extra(coverage, earlier)],
-        "status": status(evidence, len(members), matches),
+        "status": status(evidence, len(members), matches, list(sampled.values()).count("match")),
         "exact": counts["count"] == matches and evidence["complete"] and not mostly_failed(evidence),
         "registered": len(members),
         "witnesses": len(witnesses),
@@ -109,10 +109,12 @@ def scale(witnesses, members, below):
     return int(witnesses * (len(members) / max(len(below), 1)) + 0.5)
 
 
-def status(evidence, registered, matches):
+def status(evidence, registered, matches, sampled_matches):
     coverage, tolerance = evidence["coverage"], evidence["tolerance"]
     fleet, scope, ppm = coverage["fleet"], coverage["scope"], tolerance["unheard_ppm"]
     lost, everything = lost_and_all(evidence, matches)
+    not_awaited = sampled_matches - matches - len(evidence["withheld"])
+    unproven = not_awaited > (sampled_matches // 20 if coverage["matched"] > SKETCH else 0)
     if (
         any(too_silent(group, ppm) or many_unheard(group, ppm) for group in (fleet, scope))
         or silent(fleet) * 1_000_000 > registered * tolerance["silent_ppm"]
@@ -121,7 +123,7 @@ def status(evidence, registered, matches):
         or lost > 0.1 * everything
     ):
         return "suspect"
-    return "verified" if evidence["complete"] and not mostly_failed(evidence) else "incomplete"
+    return "verified" if evidence["complete"] and not (mostly_failed(evidence) or unproven) else "incomplete"
 
 
 def many_unheard(group, ppm):

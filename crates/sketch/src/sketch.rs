@@ -21,6 +21,10 @@ impl Sketch {
     /// Up to this many matches all testify. Beyond it, the estimate's standard error is 4.4%.
     pub const MATCHES: usize = 512;
 
+    /// The count comes from receipts, so if there are more matches than that, an answer need not
+    /// wait for one witness in this many.
+    pub const MATCHES_PER_STRAGGLER: usize = 20;
+
     /// How many of the hosts that do not match, or on which the question failed, testify. They
     /// also keep relays from telling which hosts match.
     pub const NON_MATCHES: usize = 88;

@@ -1,6 +1,6 @@
 //! From the account of who was heard and what they said, to a count and its status.
 
-use crate::{Coverage, Tolerance};
+use crate::{Coverage, Sketch, Tolerance};
 
 /// A little over the usual 1.96 for a 95% interval, because the counts involved are small.
 pub(crate) const STANDARD_ERRORS: f64 = 2.1;
@@ -28,6 +28,8 @@ pub struct Sample {
     pub witnessed: u32,
     /// How many more were waited for, and have no witness.
     pub withheld: u32,
+    /// How many more are in the sample, and were not waited for.
+    pub not_awaited: u32,
     /// Earlier matches that are now silent or switched off.
     pub missing_matches: u32,
 }
@@ -71,6 +73,8 @@ pub enum Failure {
          been scanned for: ask again when the scans have finished"
     )]
     Unscanned { failed: u32, heard: u32 },
+    #[error("the witnesses of {not_awaited} of {sampled} matches were not waited for: ask again")]
+    NotAwaited { not_awaited: u32, sampled: u32 },
 }
 
 impl Sample {
@@ -84,8 +88,19 @@ impl Sample {
             count,
             interval: [count, count + self.most_missed(count)],
             alarm: self.silence_alarm().or_else(|| self.loss_alarm()),
-            failure: (f64::from(failed) / f64::from(heard.max(1)) >= limit).then_some(failure),
+            failure: (f64::from(failed) / f64::from(heard.max(1)) >= limit)
+                .then_some(failure)
+                .or_else(|| self.unproven()),
         }
+    }
+
+    /// Without this limit, a querier could list any matches and prove none.
+    fn unproven(&self) -> Option<Failure> {
+        let Self { coverage, witnessed, withheld, not_awaited, .. } = *self;
+        let sampled = witnessed + withheld + not_awaited;
+        let is_full = coverage.matched as usize > Sketch::MATCHES;
+        let allowed = if is_full { sampled / Sketch::MATCHES_PER_STRAGGLER as u32 } else { 0 };
+        (not_awaited > allowed).then_some(Failure::NotAwaited { not_awaited, sampled })
     }
 
     pub(crate) fn warning(&self) -> Option<String> {
@@ -184,6 +199,7 @@ mod tests {
             reads_indicators: false,
             witnessed: matched,
             withheld: 0,
+            not_awaited: 0,
             missing_matches: 0,
         }
     }
@@ -278,6 +294,16 @@ mod tests {
     fn the_count_is_that_of_the_receipts_however_few_signed() {
         let tally = Sample { witnessed: 512, ..sample(40_000, 0, 0) }.tally();
         assert_eq!((tally.count, tally.interval), (40_000, [40_000, 40_000]));
+    }
+
+    #[test]
+    fn only_a_twentieth_of_a_full_sample_need_not_be_awaited() {
+        let is_answered = |matched: u32, not_awaited| {
+            let witnessed = matched.min(512) - not_awaited;
+            Sample { witnessed, not_awaited, ..sample(matched, 0, 0) }.tally().failure.is_none()
+        };
+        assert!(is_answered(512, 0) && is_answered(513, 25) && is_answered(40_000, 25));
+        assert!(!is_answered(512, 1) && !is_answered(513, 26) && !is_answered(40_000, 512));
     }
 
     #[test]

@@ -165,6 +165,7 @@ fn outcome(
         tolerance,
         witnessed: matched,
         withheld: 0,
+        not_awaited: 0,
         missing_matches: 0,
         reads_indicators: false,
     }

@@ -105,12 +105,14 @@ impl Statement {
     }
 
     fn sample(&self) -> Sample {
+        let is_match = |&agent: &AgentId| self.hosts.matched.contains(agent);
         Sample {
             coverage: self.coverage,
             tolerance: self.tolerance,
             reads_indicators: self.reads_indicators,
             witnessed: self.matches().count() as u32,
             withheld: self.withheld.len() as u32,
+            not_awaited: self.not_awaited.iter().filter(is_match).count() as u32,
             missing_matches: (self.silent_matches.len() + self.switched_off_matches.len()) as u32,
         }
     }

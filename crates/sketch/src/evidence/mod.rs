@@ -69,7 +69,7 @@ pub struct Statement {
     pub witnesses: Vec<OpenedWitness>,
     /// The matches in the sketch whose witness was waited for, and never arrived.
     pub withheld: Vec<AgentId>,
-    /// The rest of both sketches. Nothing follows from their lack of a witness.
+    /// The rest of both sketches. Too many matches here make the answer incomplete.
     pub not_awaited: AgentSet,
     /// A few of the unheard and away hosts, the likeliest matches first.
     pub unheard_examples: Vec<AgentId>,

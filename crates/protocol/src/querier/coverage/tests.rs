@@ -1,11 +1,11 @@
 use tallyproof_registry::{Bytes, QuerierId, Registry, SecretKey, Settings};
-use tallyproof_sketch::{Serial, Status};
+use tallyproof_sketch::{Serial, Status, Witness};
 
 use super::*;
 use crate::querier::{Topology, sweep::Absences};
 
 /// Four stores of 100 hosts, and so four parts. Only the first is heard. Ten of its hosts match,
-/// and no witness has come.
+/// and only they have testified.
 fn collected(expression: &str) -> Collected {
     let key = SecretKey::from_seed([1; 32]);
     let mut registry = Registry::new(key.public(), Settings::default());
@@ -17,6 +17,13 @@ fn collected(expression: &str) -> Collected {
     }
     let serial = Serial { querier: QuerierId(0), boot: Bytes([0; 4]), number: 0 };
     let query = Query { id: Bytes([2; 16]), serial, registry_version: registry.version };
+    let testify = |agent: AgentId| {
+        let digest = query.digest();
+        let opening = Opening::new(&registry.agent_secret(&key, agent), &digest, Verdict::Match);
+        let witness = Witness::sign(&key, &digest, agent, opening.seal(expression));
+        (witness.check(&digest, &key.public()).unwrap(), opening)
+    };
+    let witnesses = (0..10).map(AgentId).map(testify).collect();
     let topology = Arc::new(Topology::new(&key, registry.into(), None));
     let mut receipts = Receipts::new(topology, &Absences::default());
     for n in 0..100 {
@@ -26,8 +33,7 @@ fn collected(expression: &str) -> Collected {
         [Sketch::MATCHES, Sketch::NON_MATCHES].map(|it| Sketch::new(Bytes([3; 16]), it));
     let (expression, options) = (expression.into(), AskOptions::default());
     let asked = Asked { expression, options, times: [0; 2], query, index: 0 };
-    let sampled =
-        Sampled { matches, complement, witnesses: Vec::new(), not_awaited: BTreeSet::new() };
+    let sampled = Sampled { matches, complement, witnesses, not_awaited: BTreeSet::new() };
     let collected = Collected::new(asked, sampled, receipts.into(), EarlierMatches::default());
     Collected { complete: true, parts_not_awaited: vec![1, 2, 3], ..collected }
 }
@@ -59,6 +65,7 @@ fn hosts_in_scope_are_unheard_even_if_they_were_not_waited_for() {
 #[test]
 fn a_match_without_a_witness_is_withheld_only_if_it_was_waited_for() {
     let mut collected = collected("store == 's0' && infected");
+    collected.sampled.witnesses.clear();
     (0..4).for_each(|n| collected.sampled.matches.insert(AgentId(n)));
     collected.sampled.not_awaited = (1..4).map(AgentId).collect();
     let answer = answer(collected);

@@ -18,9 +18,7 @@ use crate::{
     wire::SignedSweep,
 };
 
-/// The count comes from receipts, so an answer need not wait for the last of a sample that is full
-/// anyway: one match in this many, and one non-match in that many.
-const MATCHES_PER_STRAGGLER: usize = 20;
+/// An answer need not wait for the witness of one non-match in this many.
 const NON_MATCHES_PER_STRAGGLER: usize = 10;
 
 pub struct OpenQuery {
@@ -137,7 +135,7 @@ impl OpenQuery {
         if self.sketch.cutoff() == Cutoff::ALL {
             0
         } else {
-            Sketch::MATCHES / MATCHES_PER_STRAGGLER
+            Sketch::MATCHES / Sketch::MATCHES_PER_STRAGGLER
         }
     }
 
