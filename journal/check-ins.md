@@ -77,6 +77,23 @@ That is as many check-ins as 400,000 hosts make in a period of 900 s, each with 
 
 The honest run was made with the old naming of silent stores taken out, as it now is.
 
+On the uneven profile, once answers were collected in flows, and after [the attack](attack-on-check-ins.md):
+
+    tallyproof-lab attack --simulated --profile uneven --agents 10000 --rate 30 --seed 1 honest-hour
+    tallyproof-lab attack --simulated --profile uneven --agents 20000 --check-in-s 120 --questions 30 --seed 2 hidden-by-day
+    tallyproof-lab attack --simulated --profile uneven --agents 20000 --check-in-s 120 --questions 30 --seed 3 hidden-by-night
+
+| | Honest | By day | By night |
+|---|--:|--:|--:|
+| `verified`, while no tolerance was exceeded | 1,649 of 1,650 | | |
+| `suspect`, with an eighth or a fifth hidden | | 60 of 60 | 60 of 60 |
+| `suspect`, with 3% hidden for ten periods, at once or gradually | | 120 of 120 | 120 of 120 |
+| Running hosts that passed for away | | 0 | 0 |
+| Droppers with two stores, named within two periods | | 33 of 33 | 39 of 39 |
+| Honest relays named | 0 | 0 | 0 |
+
+A tolerance was exceeded for the 301 s that a region had no power. With `--paths 1`, the relay that dropped half of 20,000 hosts was named within two periods, for each of three seeds.
+
 ## One crashed match
 
 A match that crashed between its receipt and its witness counted against every question, if its own had under five other matches. Now one missing host counts only against questions
