@@ -71,7 +71,7 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} relays answer no pings. `tallyproof relays` lists them."
+          summary: "{{ $value }} relays answer no pings. `tallyproof relay list` lists them."
 
       - alert: TallyproofRelaysAccused
         expr: min(tallyproof_named_relays - tallyproof_quarantined_relays) > 0
