@@ -134,7 +134,7 @@ impl Link for LanLink {
                 }
             })?;
         }
-        let lan = self.sockets.iter().flat_map(Sockets::both);
+        let lan = self.sockets.iter().flat_map(Sockets::all);
         lan.filter(|_| readable.next() == Some(true)).for_each(|socket| drain(socket, each));
         if let Some(changes) = self.changes.as_ref().filter(|_| readable.next() == Some(true)) {
             changes.clear(MAX_READS);

@@ -1,5 +1,6 @@
 //! The agent service: answers signed questions from facts that are gathered in the background.
 
+use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -34,13 +35,18 @@ enum Ended {
 
 /// Answers until SIGTERM or SIGINT, and then gives notice that it is switching off.
 pub fn run(config: AgentConfig) -> Result<()> {
+    run_until(config, Stop::on_signal)
+}
+
+/// Like [`run`], for a caller that has its own way to stop the agent.
+pub fn run_until(config: AgentConfig, stop: impl FnOnce(&Waker) -> io::Result<Stop>) -> Result<()> {
     let mut was_enrolled_at = enrolled_at(&config);
     let mut key = files::read_key(&config.key_file)?;
     let mut identity = identity::load(&config, &key)?;
     let mut link = UdpLink::bind(config.listen_udp)
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
-    let stop = Stop::on_signal(&link.waker())?;
+    let stop = stop(&link.waker())?;
     let (waker, mut driver) = (link.waker(), Driver::new(LanLink::new(link, &config)));
     while !stop.requested() {
         match answer_as(identity.clone(), &config, &key, &mut driver, &waker, &stop)? {

@@ -6,12 +6,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Args;
 use tallyproof_api::client::{Client, ClientConfig};
+use tallyproof_files::{config_root, data_root};
 
 use crate::logging;
-
-/// Each role has a directory of its own name under these.
-const CONFIG_ROOT: &str = "/etc/tallyproof";
-const DATA_ROOT: &str = "/var/lib/tallyproof";
 
 /// How a command finds the queriers.
 #[derive(Args)]
@@ -75,8 +72,8 @@ impl Enrolling {
     ) -> Result<()> {
         let fleet = self.connection.fleet()?;
         let data_dir = (self.data_dir.or_else(|| self.dir.as_ref().map(|dir| dir.join("data"))))
-            .unwrap_or_else(|| Path::new(DATA_ROOT).join(role));
-        let dir = self.dir.unwrap_or_else(|| Path::new(CONFIG_ROOT).join(role));
+            .unwrap_or_else(|| data_root().join(role));
+        let dir = self.dir.unwrap_or_else(|| config_root().join(role));
         let config = enrol(&dir, &data_dir, &fleet)?;
         println!("Enrolled. Start or restart it now: {command} --config {}", config.display());
         Ok(())
@@ -84,7 +81,7 @@ impl Enrolling {
 }
 
 pub fn default_config(role: &str) -> PathBuf {
-    Path::new(CONFIG_ROOT).join(role).join(format!("{role}.toml"))
+    config_root().join(role).join(format!("{role}.toml"))
 }
 
 /// Prints the error, if there is one.

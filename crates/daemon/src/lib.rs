@@ -5,4 +5,5 @@ pub mod background_fetch;
 pub mod cli;
 pub mod enrol;
 pub mod logging;
+mod platform;
 pub mod stop;

@@ -4,23 +4,35 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use signal_hook::consts::{SIGINT, SIGTERM};
 use tallyproof_net::Waker;
 
-pub struct Stop(Arc<AtomicBool>);
+use crate::platform;
+
+#[derive(Clone)]
+pub struct Stop {
+    pub(crate) flag: Arc<AtomicBool>,
+    pub(crate) waker: Waker,
+}
 
 impl Stop {
-    /// Watches for SIGTERM and SIGINT, which also end the link's wait.
+    /// A request to stop also ends the wait of `waker`'s link.
+    pub fn new(waker: &Waker) -> Self {
+        Self { flag: Arc::default(), waker: waker.clone() }
+    }
+
+    /// Takes SIGTERM and SIGINT, or Ctrl-C on Windows, as a request.
     pub fn on_signal(waker: &Waker) -> io::Result<Self> {
-        let flag = Arc::default();
-        for signal in [SIGTERM, SIGINT] {
-            signal_hook::flag::register(signal, Arc::clone(&flag))?;
-            signal_hook::low_level::pipe::register(signal, waker.pipe()?)?;
-        }
-        Ok(Self(flag))
+        let stop = Self::new(waker);
+        platform::request_on_signal(&stop)?;
+        Ok(stop)
+    }
+
+    pub fn request(&self) {
+        self.flag.store(true, Ordering::Relaxed);
+        self.waker.wake();
     }
 
     pub fn requested(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.flag.load(Ordering::Relaxed)
     }
 }

@@ -6,8 +6,6 @@
 
 use std::time::Duration;
 
-use nix::time::ClockId;
-
 /// The bound for facts from JSON files in the drop directory. It limits the age of the agent's copy
 /// of the file, and not of the file's contents.
 pub const DROPPED_S: u32 = 10;
@@ -18,11 +16,6 @@ pub const OSQUERY_S: u32 = 2 * 3600 + 60;
 /// Facts expire this much before their bound. The margin covers the time from that check to the end
 /// of an evaluation, and the scheduler tick by which a process's CPU clock may lag.
 pub const MARGIN: Duration = Duration::from_millis(100);
-
-/// The time since boot. Unlike `Instant`, it includes time during which the host was suspended.
-pub fn since_boot() -> Duration {
-    ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2.6.39").into()
-}
 
 /// The greatest age that any of these facts can have when an agent uses it, or 0 for none.
 pub fn max_age_s<'a>(facts: impl IntoIterator<Item = &'a str>) -> u32 {

@@ -1,13 +1,14 @@
 //! The `[facts]` table of an agent's config.
 
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyproof_indicators::Limits;
 
 use crate::age::{INDICATORS_S, OSQUERY_S, SIGNATURES_S};
+use crate::platform::{OSQUERY_LOGS, SURICATA_LOG};
 
 /// Leaves a minute for reading the log.
 const MAX_OSQUERY_AGE_S: u32 = OSQUERY_S - 60;
@@ -109,7 +110,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             root: "/".into(),
-            directory: "/etc/tallyproof/facts.d".into(),
+            directory: tallyproof_files::config_root().join("facts.d"),
             process_interval_s: None,
             indicators: Limits::default(),
             osquery: None,
@@ -121,14 +122,14 @@ impl Default for Config {
 
 impl Default for OsqueryConfig {
     fn default() -> Self {
-        let log = |kind| format!("/var/log/osquery/osqueryd.{kind}.log").into();
+        let log = |kind| Path::new(OSQUERY_LOGS).join(format!("osqueryd.{kind}.log"));
         Self { logs: vec![log("results"), log("snapshots")], max_age_s: MAX_OSQUERY_AGE_S }
     }
 }
 
 impl Default for SuricataConfig {
     fn default() -> Self {
-        Self { log: "/var/log/suricata/eve.json".into(), window_s: 24 * 3600, max_silence_s: 600 }
+        Self { log: SURICATA_LOG.into(), window_s: 24 * 3600, max_silence_s: 600 }
     }
 }
 

@@ -7,6 +7,7 @@
 mod age;
 mod config;
 mod merge;
+mod platform;
 mod scans;
 mod sources;
 mod stamp;
@@ -27,7 +28,7 @@ pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
 pub const KNOWN: [(&str, &str); 14] = [
-    ("os", "the distribution: os.id, os.version, os.name"),
+    ("os", "the operating system: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
     ("arch", "the processor's architecture"),
     ("hostname", "what the host calls itself"),

@@ -13,8 +13,8 @@ use serde_json::{Map, Value, json};
 use tallyproof_indicators::scanner::{self, Outcome, Scan};
 use tallyproof_indicators::{Indicator, Limits, List};
 
-use crate::age::since_boot;
 use crate::age::{INDICATORS_S, MARGIN};
+use crate::platform::since_boot;
 use crate::{Config, Facts};
 
 pub const NAMES: &[&str] = &["indicators", "indicator_scans"];

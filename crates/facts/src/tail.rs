@@ -1,9 +1,10 @@
 //! Follows a log as it grows and is rotated.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+use same_file::Handle;
 
 /// A longer line is cut short, so that its reader finds it malformed and knows of the loss.
 const MAX_LINE_BYTES: u64 = 1 << 20;
@@ -27,10 +28,10 @@ impl Tail {
     pub fn read(&mut self, mut each: impl FnMut(&[u8])) -> io::Result<()> {
         // Check the path before reading, so that the last lines of a log that is rotated meanwhile
         // are not missed.
-        let current = fs::metadata(&self.path);
+        let current = Handle::from_path(&self.path);
         if let Some(open) = &mut self.open {
             open.read(&mut each)?;
-            if open.inode == current?.ino() {
+            if open.identity == current? {
                 return Ok(());
             }
         }
@@ -40,7 +41,7 @@ impl Tail {
 
 struct OpenLog {
     reader: BufReader<File>,
-    inode: u64,
+    identity: Handle,
     /// The start of a line whose end has not been written yet.
     line: Vec<u8>,
     is_skipping_line: bool,
@@ -49,8 +50,13 @@ struct OpenLog {
 impl OpenLog {
     fn new(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
-        let inode = file.metadata()?.ino();
-        Ok(Self { reader: BufReader::new(file), inode, line: Vec::new(), is_skipping_line: false })
+        let identity = Handle::from_file(file.try_clone()?)?;
+        Ok(Self {
+            reader: BufReader::new(file),
+            identity,
+            line: Vec::new(),
+            is_skipping_line: false,
+        })
     }
 
     fn read(&mut self, each: &mut impl FnMut(&[u8])) -> io::Result<()> {
@@ -81,6 +87,7 @@ impl OpenLog {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::io::Write;
 
     use super::*;

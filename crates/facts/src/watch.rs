@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::age::since_boot;
 use crate::merge::{Part, merge};
+use crate::platform::since_boot;
 use crate::sources::{self, Source};
 use crate::{Config, Facts, Scans, scans};
 

@@ -1,5 +1,7 @@
 //! What an admin publishes.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -23,7 +25,7 @@ pub struct Definition {
     pub yara: String,
     /// SHA-256, SHA-1 or MD5 digests of whole files, in hex.
     pub hashes: Vec<String>,
-    /// Absolute paths. `*`, `?` and `[a-z]` match within one name.
+    /// Absolute paths, from `/` or a Windows drive. `*`, `?` and `[a-z]` match within one name.
     pub paths: Vec<String>,
 }
 
@@ -69,13 +71,22 @@ impl Definition {
     }
 }
 
-/// A glob pattern for each component of the path.
-pub(crate) fn name_patterns(path: &str) -> Result<Vec<glob::Pattern>> {
-    let (shown, names) = (start_of(path), path.split('/').filter(|name| !name.is_empty()));
-    let is_plain = |name| !matches!(name, "." | "..");
+/// The directory where the path starts, which is `/` or a Windows drive, and a glob pattern for each
+/// name after that.
+pub(crate) fn name_patterns(path: &str) -> Result<(PathBuf, Vec<glob::Pattern>)> {
+    let has_drive = matches!(path.as_bytes(), [b'A'..=b'Z' | b'a'..=b'z', b':', b'\\' | b'/', ..]);
+    let (top, rest) = match has_drive {
+        true => (format!(r"{}\", path[..2].to_uppercase()), &path[2..]),
+        false => ("/".into(), path),
+    };
+    let names = rest.split(|it| it == '/' || (has_drive && it == '\\')).filter(|it| !it.is_empty());
+    let (shown, is_plain) = (start_of(path), |name| !matches!(name, "." | ".."));
     ensure!(
-        path.starts_with('/') && names.clone().next().is_some() && names.clone().all(is_plain),
-        "{shown:?} is not a file's full path: start it with `/`, and leave out `.` and `..`"
+        (has_drive || path.starts_with('/'))
+            && names.clone().next().is_some()
+            && names.clone().all(is_plain),
+        "{shown:?} is not a file's full path: start it with `/` or a drive, as in `C:\\`, and \
+         leave out `.` and `..`"
     );
     ensure!(!path.contains('\0'), "{shown:?} holds a NUL, which no path can");
     ensure!(!path.contains("**"), "{shown:?} has `**`: write `*` once for each level instead");
@@ -83,7 +94,7 @@ pub(crate) fn name_patterns(path: &str) -> Result<Vec<glob::Pattern>> {
         glob::Pattern::new(name)
             .map_err(|error| anyhow::anyhow!("{shown:?} is not a pattern: {}", error.msg))
     };
-    names.map(pattern).collect()
+    Ok((top.into(), names.map(pattern).collect::<Result<_>>()?))
 }
 
 fn start_of(text: &str) -> &str {
@@ -93,6 +104,23 @@ fn start_of(text: &str) -> &str {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_backslash_separates_names_only_after_a_drive() {
+        let parts = |path| {
+            let (top, names) = name_patterns(path).unwrap();
+            format!(
+                "{} {}",
+                top.display(),
+                Vec::from_iter(names.iter().map(|it| it.as_str())).join(" ")
+            )
+        };
+        assert_eq!(parts(r"c:\Users\*/x.exe"), r"C:\ Users * x.exe");
+        assert_eq!(parts(r"/tmp/a\b"), r"/ tmp a\b");
+        for path in [r"C:\", "C:x", r"C:\a\..\b", r"\\server\share"] {
+            assert!(name_patterns(path).is_err(), "{path}");
+        }
+    }
 
     #[test]
     fn a_definition_that_could_never_match_as_meant_is_refused_with_the_reason() {

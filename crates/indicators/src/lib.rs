@@ -7,6 +7,7 @@
 mod indicator;
 mod limits;
 mod list;
+mod platform;
 pub mod scanner;
 
 pub use indicator::{Definition, Indicator, MAX_DEFINITION_BYTES};

@@ -5,12 +5,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::platform;
+
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// When false, nothing is fetched or scanned.
     pub enabled: bool,
-    /// The files under these are read, for YARA rules and hashes.
+    /// The files under these are read, for YARA rules and hashes. A name that is `*` stands for
+    /// every name in its directory.
     pub paths: Vec<PathBuf>,
     /// An indicator may ask whether a path exists under these.
     pub name_paths: Vec<PathBuf>,
@@ -29,11 +32,10 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        let paths = ["/tmp", "/var/tmp", "/dev/shm", "/usr/local/bin", "/usr/local/sbin", "/opt"];
         Self {
             enabled: true,
-            paths: paths.map(Into::into).into(),
-            name_paths: vec!["/".into()],
+            paths: platform::default_paths(),
+            name_paths: vec![platform::top_directory()],
             exclude: Vec::new(),
             max_file_bytes: 64 << 20,
             cpu_percent: 25,

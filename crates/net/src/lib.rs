@@ -1,13 +1,16 @@
 //! Runs a protocol state machine on a UDP socket: one thread, blocking, and no work while idle.
 
 mod driver;
-mod send;
+mod platform;
 mod udp;
 mod waker;
 
 use std::{io, net::SocketAddr, time::Instant};
 
 use tallyproof_protocol::Outbox;
+
+/// Names a socket to [`UdpLink::wait`], on any system.
+pub use rustix::fd::AsFd;
 
 pub use crate::{
     driver::{Clock, Driver},

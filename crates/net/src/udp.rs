@@ -1,30 +1,26 @@
 use std::{
-    io::{self, ErrorKind, IoSliceMut},
+    io::{self, ErrorKind},
     net::{SocketAddr, UdpSocket},
-    os::fd::{AsFd, BorrowedFd},
     time::{Duration, Instant, SystemTime},
 };
 
-use nix::sys::socket::{setsockopt, sockopt};
-use quinn_udp::{RecvMeta, UdpSocketState};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
+    fd::{AsFd, BorrowedFd},
     io::Errno,
 };
+use socket2::SockRef;
 use tallyproof_protocol::{Datagram, Outbox};
 
 use crate::{
-    Link, send,
+    Link,
+    platform::{Batches, may_refuse_offload, send_some},
     waker::{self, WakeReceiver, Waker},
 };
 
 /// A sweep's datagrams arrive in a burst, which must fit while the thread is busy. The kernel may
 /// grant less.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
-/// With receive offload (GRO), the kernel may join datagrams up to this size. Pages that it never
-/// writes cost no memory.
-const SLOT_BYTES: usize = 64 << 10;
-const SLOTS: usize = 16;
 /// Bounds one drain even under a flood, so that timers still fire.
 const MAX_BATCHES_PER_DRAIN: usize = 64;
 const MAX_PACKETS_PER_SEND: usize = 64;
@@ -37,8 +33,7 @@ pub const DEFAULT_OFFLOAD: bool = true;
 /// A UDP socket that sends and receives in batches.
 pub struct UdpLink {
     socket: UdpSocket,
-    state: UdpSocketState,
-    slots: Vec<u8>,
+    batches: Batches,
     copies_per_packet: u8,
     waker: Waker,
     wake_socket: WakeReceiver,
@@ -58,27 +53,17 @@ pub struct Arrival<'a> {
 impl UdpLink {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = UdpSocket::bind(address)?;
-        let state = UdpSocketState::new((&socket).into())?;
-        // `quinn-udp` enables these options for QUIC. We never read their data, and they cost time
-        // on every datagram.
-        let _ = setsockopt(&socket, sockopt::Ipv4PacketInfo, &false);
-        let _ = setsockopt(&socket, sockopt::IpRecvTos, &false);
-        setsockopt(&socket, sockopt::ReceiveTimestampns, &false)?;
-        // Only a privileged process may exceed `net.core.rmem_max`. Others get at most that much.
-        if setsockopt(&socket, sockopt::RcvBufForce, &SOCKET_BUFFER_BYTES).is_err() {
-            state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
-        }
-        state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+        let batches = Batches::new(&socket, SOCKET_BUFFER_BYTES)?;
+        SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         let (waker, wake_socket) = waker::pair()?;
-        let slots = vec![0; SLOTS * SLOT_BYTES];
         let mut link =
-            Self { socket, state, slots, copies_per_packet: 1, waker, wake_socket, unsent: 0 };
+            Self { socket, batches, copies_per_packet: 1, waker, wake_socket, unsent: 0 };
         link.set_offload(DEFAULT_OFFLOAD);
         Ok(link)
     }
 
     pub fn record_arrival_times(&mut self) -> io::Result<()> {
-        Ok(setsockopt(&self.socket, sockopt::ReceiveTimestampns, &true)?)
+        self.batches.record_arrival_times(&self.socket)
     }
 
     /// With offload (GSO), all copies of a datagram go to the kernel as one packet, which is split
@@ -86,8 +71,7 @@ impl UdpLink {
     /// drops every copy, and virtual interfaces never split it. Offload turns itself off if the
     /// kernel refuses it.
     pub fn set_offload(&mut self, offload: bool) {
-        let possible = self.state.max_gso_segments() > 1;
-        self.copies_per_packet = if offload && possible { send::MAX_COPIES_PER_PACKET } else { 1 };
+        self.copies_per_packet = if offload { self.batches.max_copies_per_packet() } else { 1 };
     }
 
     pub fn offloads(&self) -> bool {
@@ -104,7 +88,7 @@ impl UdpLink {
 
     /// The room that the kernel granted for datagrams that have not been read yet.
     pub fn receive_buffer_bytes(&self) -> io::Result<usize> {
-        self.state.recv_buffer_size((&self.socket).into())
+        SockRef::from(&self.socket).recv_buffer_size()
     }
 
     /// How many datagrams the kernel has refused to take.
@@ -163,27 +147,13 @@ impl UdpLink {
 
     /// Delivers what has arrived, without waiting. Returns false if more may be waiting.
     pub fn drain(&mut self, mut each: impl FnMut(Arrival<'_>)) -> io::Result<bool> {
-        let mut chunks = self.slots.chunks_mut(SLOT_BYTES);
-        let mut slots: [_; SLOTS] =
-            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        let mut details = [RecvMeta::default(); SLOTS];
         for _ in 0..MAX_BATCHES_PER_DRAIN {
-            let filled = match self.state.recv((&self.socket).into(), &mut slots, &mut details) {
-                Ok(filled) => filled,
+            match self.batches.read(&self.socket, &mut each) {
+                Ok(true) => {}
+                Ok(false) => return Ok(true),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(true),
-                Err(error) if is_about_a_peer(&error) => continue,
+                Err(error) if is_about_a_peer(&error) => {}
                 Err(error) => return Err(error),
-            };
-            for (slot, detail) in slots.iter().zip(&details).take(filled) {
-                let at = detail.timestamp.map(|since| SystemTime::UNIX_EPOCH + since);
-                let mut datagrams = slot[..detail.len].chunks(detail.stride.max(1)).peekable();
-                while let Some(bytes) = datagrams.next() {
-                    let more = (1..u8::MAX).map_while(|_| datagrams.next_if_eq(&bytes)).count();
-                    each(Arrival { from: detail.addr, bytes, copies: 1 + more as u8, at });
-                }
-            }
-            if filled < SLOTS.min(quinn_udp::BATCH_SIZE) {
-                return Ok(true);
             }
         }
         Ok(false)
@@ -191,7 +161,7 @@ impl UdpLink {
 
     fn send_batch(&mut self, mut batch: &[Datagram<'_>], deadline: &mut Option<Instant>) {
         while let Some(&first) = batch.first() {
-            let done = match send::some(&self.socket, batch) {
+            let done = match send_some(&self.socket, batch) {
                 Ok(sent) => sent,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     let until = *deadline.get_or_insert_with(|| Instant::now() + MAX_SEND_WAIT);
@@ -260,16 +230,11 @@ fn poll_until(watched: &mut [PollFd<'_>], until: Option<Instant>) -> io::Result<
     }
 }
 
-/// The errors that Linux returns when a route or an interface cannot checksum or split a packet.
-fn may_refuse_offload(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::INVAL | Errno::MSGSIZE))
-}
-
 /// Some systems report an ICMP error from an earlier send on the next read. The socket is fine.
 fn is_about_a_peer(error: &io::Error) -> bool {
     use ErrorKind::{ConnectionRefused, ConnectionReset, HostUnreachable, NetworkUnreachable};
     matches!(
         error.kind(),
         ConnectionRefused | ConnectionReset | HostUnreachable | NetworkUnreachable
-    )
+    ) || Errno::from_io_error(error) == Some(Errno::NETRESET)
 }

@@ -1,15 +1,16 @@
 use std::{
     io::{self, Read, Write},
-    os::unix::net::UnixStream,
     sync::Arc,
 };
 
+use crate::platform::{WakeSocket, wake_sockets};
+
 /// Interrupts a link's current or next wait, from any thread.
 #[derive(Clone, Debug)]
-pub struct Waker(Arc<UnixStream>);
+pub struct Waker(Arc<WakeSocket>);
 
 /// The end that a link watches.
-pub(crate) struct WakeReceiver(pub(crate) UnixStream);
+pub(crate) struct WakeReceiver(pub(crate) WakeSocket);
 
 impl Waker {
     pub fn wake(&self) {
@@ -18,13 +19,13 @@ impl Waker {
     }
 
     /// A stream on which any byte wakes the link, for use by a signal handler.
-    pub fn pipe(&self) -> io::Result<UnixStream> {
+    pub fn pipe(&self) -> io::Result<WakeSocket> {
         self.0.try_clone()
     }
 }
 
 pub(crate) fn pair() -> io::Result<(Waker, WakeReceiver)> {
-    let (writer, reader) = UnixStream::pair()?;
+    let (writer, reader) = wake_sockets()?;
     writer.set_nonblocking(true)?;
     reader.set_nonblocking(true)?;
     Ok((Waker(Arc::new(writer)), WakeReceiver(reader)))

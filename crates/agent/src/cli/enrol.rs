@@ -1,7 +1,10 @@
 //! The command that enrols this host.
 
+use std::path::{Path, PathBuf};
+
 use anyhow::Result;
 use clap::Args;
+use tallyproof_api::client::ClientConfig;
 use tallyproof_daemon::cli::Enrolling;
 
 use crate::enrol::{OldKey, enrol};
@@ -29,17 +32,26 @@ pub struct EnrolAgent {
 impl EnrolAgent {
     /// `command` is how this program runs the agent.
     pub fn run(self, enrolling: Enrolling, command: &str) -> Result<()> {
+        enrolling.run("agent", command, |dir, data_dir, fleet| self.enrol(dir, data_dir, fleet))
+    }
+
+    /// Returns the path of the config.
+    pub(crate) fn enrol(
+        self,
+        dir: &Path,
+        data_dir: &Path,
+        fleet: &ClientConfig,
+    ) -> Result<PathBuf> {
         let Self { host, store, region, moves, new_identity } = self;
-        let labels = [host.unwrap_or_else(platform::host_name), store, region.unwrap_or_default()];
+        let host = host.filter(|host| !host.is_empty()).unwrap_or_else(platform::host_name);
+        let labels = [host, store, region.unwrap_or_default()];
         let old_key = match (moves, new_identity) {
             (true, _) => OldKey::Move,
             (_, true) => OldKey::Replace,
             _ => OldKey::Keep,
         };
-        enrolling.run("agent", command, |dir, data_dir, fleet| {
-            let (config, it) = enrol(dir, data_dir, fleet, labels, old_key)?;
-            println!("This host is {}, in store {}, region {}.", it.host, it.store, it.region);
-            Ok(config)
-        })
+        let (config, it) = enrol(dir, data_dir, fleet, labels, old_key)?;
+        println!("This host is {}, in store {}, region {}.", it.host, it.store, it.region);
+        Ok(config)
     }
 }

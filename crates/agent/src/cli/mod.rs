@@ -10,7 +10,7 @@ use tallyproof_daemon::cli::{Enrolling, Service};
 pub use self::enrol::EnrolAgent;
 pub use self::facts::{Settings, ShowFacts};
 use crate::config::AgentConfig;
-use crate::service;
+use crate::{platform, service};
 
 /// Answer a Tallyproof fleet's questions about this host. With no command, it runs the agent.
 #[derive(Parser)]
@@ -40,6 +40,8 @@ enum Command {
         enrolling: Enrolling,
     },
     Facts(ShowFacts),
+    #[command(flatten)]
+    Platform(platform::Command),
 }
 
 impl Cli {
@@ -48,6 +50,7 @@ impl Cli {
             Command::Run(options) => service::run(AgentConfig::load(&options.start("agent"))?),
             Command::Enrol { agent, enrolling, .. } => agent.run(enrolling, "tallyproof-agent"),
             Command::Facts(facts) => facts.run(),
+            Command::Platform(command) => command.run(),
         }
     }
 }

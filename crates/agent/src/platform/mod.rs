@@ -1,9 +1,9 @@
 //! All that this crate needs of the operating system. Each system's module exports the same names.
 
 mod attachment;
-#[cfg(target_os = "linux")]
-mod linux;
+#[cfg_attr(target_os = "linux", path = "linux/mod.rs")]
+#[cfg_attr(windows, path = "windows/mod.rs")]
+mod os;
 
 pub use self::attachment::{Attachment, NoLan};
-#[cfg(target_os = "linux")]
-pub use self::linux::*;
+pub use self::os::*;

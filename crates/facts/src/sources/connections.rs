@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use netlink_packet_sock_diag::constants::{IPPROTO_TCP, TCP_ESTABLISHED};
 use serde_json::json;
 
 use super::Reader;
-use super::sockets::{Socket, Sockets};
+use super::sockets::{Kind, Socket};
 use crate::Facts;
+use crate::platform::Sockets;
 
 /// With more connections than this the source fails. A question could not loop over many more, and
 /// a truncated list would look complete.
@@ -25,7 +25,7 @@ impl Connections {
 
 impl Reader for Connections {
     fn read(&mut self) -> Result<Facts> {
-        let sockets = BTreeSet::from_iter(self.0.list("tcp", IPPROTO_TCP, TCP_ESTABLISHED)?);
+        let sockets = BTreeSet::from_iter(self.0.list(Kind::TcpConnection)?);
         ensure!(sockets.len() <= MAX_CONNECTIONS, "there are over {MAX_CONNECTIONS} connections");
         // An IPv6 socket shows an IPv4 peer as ::ffff:192.0.2.7, which no analyst would ask about.
         let describe = |Socket { local, remote }| {

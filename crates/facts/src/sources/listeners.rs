@@ -4,19 +4,14 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use netlink_packet_sock_diag::constants::{IPPROTO_TCP, IPPROTO_UDP, TCP_CLOSE, TCP_LISTEN};
 use serde_json::{Value, json};
 
 use super::Reader;
-use super::sockets::Sockets;
+use super::sockets::Kind;
 use crate::Facts;
+use crate::platform::Sockets;
 
 pub const NAMES: &[&str] = &["ports", "listeners"];
-
-/// Each protocol's name and number, and the kernel's state code for a listening socket. An
-/// unconnected UDP socket is in state `TCP_CLOSE`.
-const PROTOCOLS: [(&str, u8, u8); 2] =
-    [("tcp", IPPROTO_TCP, TCP_LISTEN), ("udp", IPPROTO_UDP, TCP_CLOSE)];
 
 pub struct Listeners(Sockets);
 
@@ -29,8 +24,8 @@ impl Listeners {
 impl Reader for Listeners {
     fn read(&mut self) -> Result<Facts> {
         let mut listeners = BTreeSet::new();
-        for (protocol, number, state) in PROTOCOLS {
-            let found = self.0.list(protocol, number, state)?;
+        for (protocol, kind) in [("tcp", Kind::TcpListener), ("udp", Kind::UdpListener)] {
+            let found = self.0.list(kind)?;
             listeners.extend(found.into_iter().map(|it| (protocol, it.local.1, it.local.0)));
         }
         let ports = listeners.iter().filter(|it| it.0 == "tcp").map(|it| it.1);

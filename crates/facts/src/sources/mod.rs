@@ -4,21 +4,20 @@ mod connections;
 mod directory;
 mod listeners;
 mod osquery;
-mod packages;
-mod processes;
-mod sock_diag;
-mod sockets;
+pub mod packages;
+pub mod processes;
+pub mod sockets;
 mod suricata;
-mod system;
+pub mod system;
 mod yara;
 
 use std::path::Path;
-use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use serde_json::Value;
 
+use crate::platform::{PACKAGES_EVERY_S, Packages, Processes};
 use crate::{Config, Facts, age};
 
 pub struct Source {
@@ -42,8 +41,8 @@ pub fn configured(config: &Config) -> Vec<Source> {
     let root = || config.root.clone();
     let mut sources = vec![
         source("the system", system::NAMES, 60, system::System(root())),
-        source("packages", &["packages"], 10, packages::Packages::new(root())),
-        source("processes", &["processes"], 3, processes::Processes::new(root())),
+        source("packages", &["packages"], PACKAGES_EVERY_S, Packages::new(root())),
+        source("processes", &["processes"], 3, Processes::new(root())),
         source("sockets", listeners::NAMES, 3, listeners::Listeners::new(root())),
         // The kernel walks its whole table of connections, which takes 2 ms on a large host.
         source("connections", &["connections"], 30, connections::Connections::new(root())),
@@ -90,18 +89,8 @@ fn source(
     Source { name, owns, interval, lifetime, reader: Box::new(reader) }
 }
 
-fn cannot_read(path: &Path) -> impl FnOnce() -> String {
+pub fn cannot_read(path: &Path) -> impl FnOnce() -> String {
     move || format!("cannot read {}", path.display())
-}
-
-/// What a program prints, if it succeeds.
-fn output_of(command: &mut Command) -> Result<String> {
-    let program = command.get_program().to_string_lossy().into_owned();
-    let output = command.stdin(Stdio::null()).output();
-    let output = output.with_context(|| format!("cannot run {program}; is it installed?"))?;
-    let complaint = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "{program} failed ({}): {}", output.status, complaint.trim());
-    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }
 
 #[cfg(test)]

@@ -1,62 +1,37 @@
 //! The operating system and the kernel.
 
-use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use jiff::Timestamp;
-use serde_json::{Value, json};
+use serde_json::Value;
 
-use super::{Reader, cannot_read, facts};
-use crate::Facts;
+use super::{Reader, facts};
+use crate::{Facts, platform};
 
 pub const NAMES: &[&str] = &["os", "kernel", "arch", "hostname", "booted_at"];
 
 /// Holds the root of the host's file system.
 pub struct System(pub PathBuf);
 
+/// What each platform reports of itself.
+pub struct Description {
+    /// Has `id`, `version` and `name`.
+    pub os: Value,
+    pub kernel: String,
+    pub hostname: String,
+    pub booted_at_s: i64,
+}
+
 impl Reader for System {
     fn read(&mut self) -> Result<Facts> {
-        let read = |path| {
-            let path = self.0.join(path);
-            fs::read_to_string(&path).with_context(cannot_read(&path))
-        };
-        let release = read("etc/os-release").or_else(|_| read("usr/lib/os-release"));
-        let boot_s = read("proc/stat")?
-            .lines()
-            .find_map(|line| line.strip_prefix("btime ")?.parse().ok())
-            .context("/proc/stat gives no boot time")?;
+        let Description { os, kernel, hostname, booted_at_s } = platform::describe_system(&self.0)?;
         Ok(facts([
-            ("os", operating_system(&release.unwrap_or_default())),
-            ("kernel", read("proc/sys/kernel/osrelease")?.trim().into()),
+            ("os", os),
+            ("kernel", kernel.into()),
             ("arch", std::env::consts::ARCH.into()),
-            ("hostname", read("proc/sys/kernel/hostname")?.trim().into()),
-            ("booted_at", Timestamp::from_second(boot_s)?.to_string().into()),
+            ("hostname", hostname.into()),
+            ("booted_at", Timestamp::from_second(booted_at_s)?.to_string().into()),
         ]))
-    }
-}
-
-/// See os-release(5), which also gives the defaults. A rolling release has no version.
-fn operating_system(release: &str) -> Value {
-    let field = |name: &str| {
-        let value = release.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix('='));
-        value.map(|value| value.trim().trim_matches(['"', '\'']))
-    };
-    json!({
-        "id": field("ID").unwrap_or("linux"),
-        "version": field("VERSION_ID").unwrap_or_default(),
-        "name": field("PRETTY_NAME").unwrap_or("Linux"),
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn os_release_is_read_with_or_without_quotes() {
-        let release = "ID_LIKE=\"rhel\"\nID=rocky\nVERSION_ID='9.4'\nPRETTY_NAME=\"Rocky 9.4\"\n";
-        let expected = json!({"id": "rocky", "version": "9.4", "name": "Rocky 9.4"});
-        assert_eq!(operating_system(release), expected);
     }
 }

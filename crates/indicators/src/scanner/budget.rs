@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
+use crate::platform::cpu_time;
 
 /// The scanner exits this long after its input closes, because its parent may have died and be
 /// unable to kill it.
@@ -35,8 +35,7 @@ impl Budget {
     /// Call it between files and pieces. It sleeps until the CPU time so far is within the share, and returns
     /// whether the scan may go on.
     pub fn rest(&self) -> bool {
-        let used = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-        let earned_at = used * 100 / self.cpu_percent.into();
+        let earned_at = cpu_time() * 100 / self.cpu_percent.into();
         let pause = earned_at.saturating_sub(self.started.elapsed());
         // Waking up costs CPU too, so pauses under 20 ms are deferred until they add up.
         let pause = if pause < Duration::from_millis(20) { Duration::ZERO } else { pause };

@@ -3,9 +3,10 @@
 
 use std::collections::HashSet;
 use std::fs::{self, Metadata};
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
+
+use crate::platform::{self, changed_at_s};
 
 /// A write through a memory map can leave a file's times as they were. So each scan also reads this
 /// share of the unchanged files.
@@ -16,7 +17,7 @@ const SETTLED_S: i64 = 2;
 /// 16 MB on disk. Files beyond this many are read in every scan.
 const MAX_FILES: usize = 1_000_000;
 
-/// Changes whenever the file is written or replaced. Its owner cannot set the ctime back.
+/// Changes whenever the file is written or replaced.
 type Stamp = [u8; 16];
 
 pub struct Cleared {
@@ -33,24 +34,28 @@ impl Cleared {
         Self { earlier, seen: HashSet::new(), started_s: now.as_secs() as i64 }
     }
 
-    pub fn may_skip(&mut self, file: &Metadata) -> bool {
-        let may_skip = self.earlier.remove(&stamp(file)) && !rand::random_bool(READ_ANYWAY);
+    pub fn may_skip(&mut self, path: &Path, file: &Metadata) -> bool {
+        let may_skip = self.earlier.remove(&stamp(path, file)) && !rand::random_bool(READ_ANYWAY);
         if may_skip {
-            self.add(file);
+            self.add(path, file);
         }
         may_skip
     }
 
     /// Records a file that did not match. Its metadata must have been taken before it was read.
-    pub fn add(&mut self, file: &Metadata) {
-        if file.ctime() < self.started_s - SETTLED_S && self.seen.len() < MAX_FILES {
-            self.seen.insert(stamp(file));
+    pub fn add(&mut self, path: &Path, file: &Metadata) {
+        if changed_at_s(file) < self.started_s - SETTLED_S && self.seen.len() < MAX_FILES {
+            self.seen.insert(stamp(path, file));
         }
     }
 
     /// Saves the stamps. After a complete walk, stamps that were not seen belong to deleted or
-    /// changed files, and are dropped.
-    pub fn save(self, path: &Path, is_whole_walk: bool) {
+    /// changed files, and are dropped. Where a file's owner can forge its stamp, all are dropped, so
+    /// that stamps serve only to resume a walk.
+    pub fn save(mut self, path: &Path, is_whole_walk: bool) {
+        if is_whole_walk && platform::OWNERS_CAN_FORGE_TIMES {
+            self.seen.clear();
+        }
         let unseen = self.earlier.iter().filter(|_| !is_whole_walk);
         let stamps: Vec<u8> =
             self.seen.iter().chain(unseen).take(MAX_FILES).flatten().copied().collect();
@@ -58,9 +63,8 @@ impl Cleared {
     }
 }
 
-fn stamp(file: &Metadata) -> Stamp {
-    let fields =
-        [file.dev(), file.ino(), file.len(), file.ctime() as u64, file.ctime_nsec() as u64];
+fn stamp(path: &Path, file: &Metadata) -> Stamp {
+    let fields = platform::version(path, file);
     let digest = blake3::hash(fields.map(u64::to_le_bytes).as_flattened());
     *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")
 }
@@ -76,11 +80,11 @@ mod tests {
         fs::write(&path, "harmless").unwrap();
         let before = fs::metadata(&path).unwrap();
         let is_ever_skipped =
-            |file: &Metadata| (0..20).any(|_| Cleared::load(&saved).may_skip(file));
+            |file: &Metadata| (0..20).any(|_| Cleared::load(&saved).may_skip(&path, file));
         let clear_after = |age_s| {
             let mut cleared =
-                Cleared { started_s: before.ctime() + age_s, ..Cleared::load(&saved) };
-            cleared.add(&before);
+                Cleared { started_s: changed_at_s(&before) + age_s, ..Cleared::load(&saved) };
+            cleared.add(&path, &before);
             cleared.save(&saved, true);
         };
         clear_after(0);

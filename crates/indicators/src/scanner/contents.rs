@@ -12,6 +12,7 @@ use super::files::{self, Contents, Scope};
 use super::pieces::LargeFile;
 use super::rules::Rules;
 use super::{Gap, Outcome, Scan};
+use crate::platform::canonical;
 
 /// The time limit for the rules, on a file that is read at once or for each piece of a larger one.
 const MAX_TIME_PER_PIECE: Duration = Duration::from_secs(10);
@@ -43,8 +44,9 @@ pub fn search(scan: &Scan, scope: &Scope, budget: &Budget) -> Result<Outcome> {
     };
     // A path that the kernel would follow out of the host's files cannot be searched. Its target is
     // not searched in its place, since `exclude` would not apply there.
-    let (paths, astray): (Vec<_>, Vec<_>) = (limits.paths.iter().map(|path| scope.locate(path)))
-        .partition(|path| scope.resolve(path).ok() == path.canonicalize().ok());
+    let (paths, astray): (Vec<_>, Vec<_>) =
+        (limits.paths.iter().flat_map(|path| files::expand(&scope.locate(path))))
+            .partition(|path| scope.resolve(path).ok() == canonical(path).ok());
     let walk = |path| {
         let walk = WalkDir::new(path).into_iter();
         walk.filter_entry(|entry| !scope.excludes(entry.path()) && !files::is_kernel_state(entry))
@@ -92,7 +94,9 @@ fn large_last(
 
 impl Search<'_> {
     fn examine(&mut self, entry: &DirEntry) -> Outcome {
-        if !files::is_file(entry) || entry.metadata().is_ok_and(|it| self.cleared.may_skip(&it)) {
+        if !files::is_file(entry)
+            || entry.metadata().is_ok_and(|it| self.cleared.may_skip(entry.path(), &it))
+        {
             return Outcome::Clean;
         }
         let (metadata, contents) = match files::read(entry, self.max_file_bytes) {
@@ -105,7 +109,7 @@ impl Search<'_> {
         match self.matches(&contents) {
             Ok(true) => Outcome::Found(self.scope.shown(entry.path())),
             Ok(false) => {
-                self.cleared.add(&metadata);
+                self.cleared.add(entry.path(), &metadata);
                 Outcome::Clean
             }
             Err(Gap::Unreadable) => Outcome::Unreadable(self.scope.shown(entry.path())),

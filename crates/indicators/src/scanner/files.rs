@@ -1,22 +1,22 @@
 //! Safe access to files whose owner may be hostile.
 
-use std::fs::{File, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Read};
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use glob::{MatchOptions, Pattern};
-use rustix::fs::{Mode, OFlags, StatFs, statfs};
-use rustix::io::Errno;
 use walkdir::DirEntry;
 
-use crate::Limits;
+use crate::{Limits, platform};
 
+/// How a pattern is held against a name or a path.
+pub const MATCHING: MatchOptions = MatchOptions {
+    case_sensitive: platform::NAMES_HAVE_CASE,
+    require_literal_separator: true,
+    require_literal_leading_dot: false,
+};
 const MAX_SHOWN_BYTES: usize = 256;
-/// In one path, as in Linux.
-const MAX_LINKS: u32 = 40;
-/// proc, sysfs and both versions of cgroup, as statfs(2) numbers them.
-const KERNEL_FILE_SYSTEMS: [u32; 4] = [0x9fa0, 0x6265_6572, 0x0027_e0eb, 0x6367_7270];
 
 pub enum Contents {
     Whole(Vec<u8>),
@@ -32,44 +32,23 @@ pub struct Scope {
 
 impl Scope {
     pub fn new(root: &Path, limits: &Limits) -> Result<Self> {
-        let root = root.canonicalize().with_context(|| format!("cannot read {root:?}"))?;
+        let root = platform::canonical(root).with_context(|| format!("cannot read {root:?}"))?;
         Ok(Self { root, exclusions: limits.exclusions()? })
     }
 
     /// The path at which this process sees the host's `path`. The two differ in a container.
     pub fn locate(&self, path: &Path) -> PathBuf {
-        self.root.join(path.strip_prefix("/").unwrap_or(path))
+        platform::locate(&self.root, path)
     }
 
-    /// Follows links as the host would. In a container, the kernel would take an absolute link into
-    /// the container's own files, where nothing is found.
+    /// Follows links as the host would.
     pub fn resolve(&self, located: &Path) -> io::Result<PathBuf> {
-        let (mut resolved, mut rest, mut links) = (self.root.clone(), self.on_host(located), 0);
-        loop {
-            let mut components = rest.components();
-            let (Some(first), mut after) = (components.next(), components.as_path().to_owned())
-            else {
-                return Ok(resolved);
-            };
-            match first {
-                Component::RootDir | Component::Prefix(_) => resolved.clone_from(&self.root),
-                Component::ParentDir if resolved != self.root => _ = resolved.pop(),
-                Component::ParentDir | Component::CurDir => {}
-                Component::Normal(name) if resolved.join(name).symlink_metadata()?.is_symlink() => {
-                    links += 1;
-                    (links <= MAX_LINKS).then_some(()).ok_or(Errno::LOOP)?;
-                    after = resolved.join(name).read_link()?.join(after);
-                }
-                Component::Normal(name) => resolved.push(name),
-            }
-            rest = after;
-        }
+        platform::resolve(&self.root, located)
     }
 
     pub fn excludes(&self, located: &Path) -> bool {
-        let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
         let mut patterns = self.exclusions.iter();
-        patterns.any(|it| it.matches_with(&self.on_host(located).to_string_lossy(), options))
+        patterns.any(|it| it.matches_with(&self.on_host(located).to_string_lossy(), MATCHING))
     }
 
     /// As the host would write it, and short enough for a fact.
@@ -80,15 +59,32 @@ impl Scope {
     }
 
     fn on_host(&self, located: &Path) -> PathBuf {
-        Path::new("/").join(located.strip_prefix(&self.root).unwrap_or(located))
+        platform::on_host(&self.root, located)
     }
+}
+
+/// Replaces each name that is `*` with every name in its directory. A directory that cannot be
+/// listed stays as it is, so that the walk reports it.
+pub fn expand(path: &Path) -> Vec<PathBuf> {
+    let Some(star) = path.ancestors().filter(|it| it.ends_with("*")).last() else {
+        return vec![path.into()];
+    };
+    let (directory, rest) = (star.with_file_name(""), path.strip_prefix(star).unwrap_or(path));
+    let under = |entry: fs::DirEntry| entry.path().iter().chain(rest).collect::<PathBuf>();
+    let list = || fs::read_dir(&directory)?.map(|entry| entry.map(under)).collect();
+    let listed: io::Result<Vec<_>> = list();
+    let again = |path: &PathBuf| match path.starts_with(star) {
+        // It is really named `*`.
+        true => vec![path.clone()],
+        false => expand(path),
+    };
+    listed.map_or_else(|_| vec![directory.clone()], |paths| paths.iter().flat_map(again).collect())
 }
 
 /// Whether a walk should pass over this directory, because the kernel makes up its files. Every
 /// other file system is entered, since a file could be planted there.
 pub fn is_kernel_state(entry: &DirEntry) -> bool {
-    let is_kernels = |it: StatFs| KERNEL_FILE_SYSTEMS.contains(&(it.f_type as u32));
-    entry.depth() > 0 && entry.file_type().is_dir() && statfs(entry.path()).is_ok_and(is_kernels)
+    entry.depth() > 0 && entry.file_type().is_dir() && platform::is_kernel_state(entry.path())
 }
 
 /// Whether the entry is a regular file. A symbolic link is followed only if the config itself names
@@ -100,11 +96,9 @@ pub fn is_file(entry: &DirEntry) -> bool {
 /// Opens a file, and reads it if it has at most `max_bytes`. `None` if it is no longer a regular file.
 ///
 /// The owner may replace the file with a pipe or a link, or truncate it. So it is opened with
-/// `O_NONBLOCK` and `O_NOFOLLOW`, and is copied instead of memory-mapped.
+/// care, and is copied instead of memory-mapped.
 pub fn read(entry: &DirEntry, max_bytes: u64) -> io::Result<Option<(Metadata, Contents)>> {
-    let mut flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY;
-    flags.set(OFlags::NOFOLLOW, entry.depth() > 0);
-    let file = File::from(rustix::fs::open(entry.path(), flags, Mode::empty())?);
+    let file = platform::open_untrusted(entry.path(), entry.depth() == 0)?;
     let metadata = file.metadata()?;
     if !metadata.is_file() {
         return Ok(None);
@@ -128,6 +122,17 @@ pub fn is_gone(error: &io::Error) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_star_in_a_configured_path_stands_for_each_name_in_its_directory() {
+        let dir = tempfile::tempdir().unwrap();
+        for user in ["ann", "*"] {
+            fs::create_dir(dir.path().join(user)).unwrap();
+        }
+        let mut paths = expand(&dir.path().join("*/tmp"));
+        paths.sort();
+        assert_eq!(paths, ["*/tmp", "ann/tmp"].map(|path| dir.path().join(path)));
+    }
 
     #[test]
     fn a_walk_passes_over_proc_and_enters_dev() {

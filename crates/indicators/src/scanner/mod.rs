@@ -19,24 +19,22 @@ mod signatures;
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{self, Child, Command, Stdio};
+use std::process::{self, Child, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{env, thread};
 
 use anyhow::{Context, Result, anyhow, bail};
-use rustix::process::{Resource, Rlimit, setrlimit};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::budget::Budget;
+use crate::platform::{self, limit_memory};
 use crate::{Definition, Limits};
 
-/// The `argv[0]` that marks a run of the program as the scanner.
+/// The argument that marks a run of the program as the scanner.
 const NAME: &str = "tallyproof-scanner";
-const LOWEST_PRIORITY: i32 = 19;
 const COMPILE_MEMORY_BYTES: u64 = 256 << 20;
 /// A child that has not stopped this long after it should have is killed.
 const GRACE: Duration = Duration::from_secs(2);
@@ -97,7 +95,7 @@ pub struct JobError(pub String);
 
 /// Call this first in `main`. In a scanner's process it does the job and never returns.
 pub fn run_if_called() {
-    if env::args_os().next().is_some_and(|name| name == NAME) {
+    if platform::is_called(NAME) {
         let result = work().map_err(|error| JobError(format!("{error:#}")));
         let printed = writeln!(io::stdout(), "{}", serde_json::json!(result));
         process::exit(printed.is_err().into());
@@ -130,9 +128,8 @@ fn run<T: DeserializeOwned>(
     within: Duration,
     is_wanted: &dyn Fn() -> bool,
 ) -> Result<Option<Result<T, JobError>>> {
-    // This link still leads to the running program after an upgrade has replaced its file.
-    let mut command = Command::new("/proc/self/exe");
-    command.arg0(NAME).env_clear().stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut command = platform::own_program(NAME).context("cannot find the scanner")?;
+    command.stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut child = command.stderr(Stdio::null()).spawn().context("cannot start the scanner")?;
     let output = exchange(&mut child, job, Instant::now() + within, is_wanted);
     if !matches!(output, Ok(Some(_))) {
@@ -182,7 +179,7 @@ fn work() -> Result<serde_json::Value> {
     // Scans run at the lowest priority, and go ahead even if that cannot be set. Compiling keeps
     // its priority, because a client is waiting for it.
     if !matches!(job, Job::Compile(_)) {
-        rustix::process::nice(LOWEST_PRIORITY).ok();
+        platform::lower_priority();
     }
     Ok(match job {
         Job::Compile(source) => {
@@ -195,11 +192,6 @@ fn work() -> Result<serde_json::Value> {
         }
         Job::Signatures(job) => signatures::scan(&job, &Budget::new(100)?)?.into_iter().collect(),
     })
-}
-
-fn limit_memory(bytes: u64) -> Result<()> {
-    let limit = Rlimit { current: Some(bytes), maximum: Some(bytes) };
-    setrlimit(Resource::Data, limit).context("cannot limit the scanner's memory")
 }
 
 /// Searches by name and then by contents. The outcome is any match, or else the first gap in the

@@ -10,7 +10,7 @@ use anyhow::Result;
 use glob::Pattern;
 
 use super::budget::Budget;
-use super::files::{Scope, is_gone};
+use super::files::{MATCHING, Scope, is_gone};
 use super::{Outcome, Scan};
 use crate::indicator::name_patterns;
 
@@ -29,7 +29,11 @@ pub fn search(scan: &Scan, scope: &Scope, budget: &Budget) -> Result<Outcome> {
     let allowed = scan.limits.name_paths.iter().map(resolve).collect();
     let (search, mut outcome) = (Search { scope, budget, allowed }, Outcome::Clean);
     for path in &scan.definition.paths {
-        outcome = outcome.then(search.under(&scope.locate(Path::new("/")), &name_patterns(path)?));
+        let (top, patterns) = name_patterns(path)?;
+        // A path of another platform's form cannot exist here.
+        if top.is_absolute() {
+            outcome = outcome.then(search.under(&scope.locate(&top), &patterns));
+        }
     }
     Ok(outcome)
 }
@@ -50,7 +54,7 @@ impl Search<'_> {
             let mut outcome = Outcome::Clean;
             for entry in fs::read_dir(directory)? {
                 let entry = entry?;
-                if pattern.matches(&entry.file_name().to_string_lossy()) {
+                if pattern.matches_with(&entry.file_name().to_string_lossy(), MATCHING) {
                     outcome = outcome.then(self.at(&entry.path(), rest));
                 }
                 if matches!(outcome, Outcome::Found(_)) || !self.budget.rest() {

@@ -1,13 +1,13 @@
 //! Finding the host's segment: the IPv4 subnet of the interface that leads to its relays.
 
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use ipnet::Ipv4Net;
 use nix::ifaddrs::getifaddrs;
 use nix::net::if_::InterfaceFlags;
 
-use crate::platform::attachment::{Attachment, NoLan};
+use crate::platform::attachment::{Attachment, NoLan, ends};
 
 /// `local` is the address that the agent's own socket is bound to. Nothing is sent.
 pub fn discover(local: IpAddr, relays: &[SocketAddr]) -> Result<Attachment, NoLan> {
@@ -31,16 +31,6 @@ pub fn discover(local: IpAddr, relays: &[SocketAddr]) -> Result<Attachment, NoLa
         None => String::new(),
     };
     Ok(Attachment { interface, address, gateway })
-}
-
-/// The source and destination that the kernel would give a datagram to `relay`.
-fn ends(local: IpAddr, relay: SocketAddr) -> Option<(Ipv4Addr, Ipv4Addr)> {
-    let socket = UdpSocket::bind((local, 0)).ok()?;
-    socket.connect(relay).ok()?;
-    match (socket.local_addr().ok()?.ip().to_canonical(), relay.ip().to_canonical()) {
-        (IpAddr::V4(source), IpAddr::V4(relay)) => Some((source, relay)),
-        _ => None,
-    }
 }
 
 fn can_broadcast(flags: InterfaceFlags, address: Ipv4Net) -> bool {

@@ -4,12 +4,8 @@ use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 
 use nix::sys::socket::{setsockopt, sockopt};
-use socket2::{Domain, Socket, Type};
 
-use crate::platform::attachment::Attachment;
-
-/// Room for the replies of a full part. The kernel may grant less, and the collector polls again.
-const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
+use crate::platform::attachment::{Attachment, broadcast_socket};
 
 pub struct Sockets {
     /// Bound to the broadcast address. All agents on a host share it, and each gets every poll.
@@ -21,13 +17,9 @@ pub struct Sockets {
 impl Sockets {
     pub fn open(at: &Attachment, port: u16) -> io::Result<Self> {
         let bind = |ip: Ipv4Addr, port, is_shared| -> io::Result<UdpSocket> {
-            let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
-            socket.set_nonblocking(true)?;
+            let socket = broadcast_socket()?;
             socket.set_reuse_address(is_shared)?;
-            socket.set_broadcast(true)?;
-            socket.set_ttl_v4(1)?;
             setsockopt(&socket, sockopt::DontRoute, &true)?;
-            socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
             // Before Linux 5.7 this needs a privilege. Binding to the address nearly always
             // suffices, so a failure is ignored.
             socket.bind_device(Some(at.interface.as_bytes())).ok();
@@ -43,7 +35,7 @@ impl Sockets {
         Ok(Self { own: own?, polls: bind(at.address.broadcast(), port, true)? })
     }
 
-    pub fn both(&self) -> [&UdpSocket; 2] {
+    pub fn all(&self) -> [&UdpSocket; 2] {
         [&self.polls, &self.own]
     }
 }

@@ -36,7 +36,7 @@ pub fn wait(
     changes: Option<&NetworkChanges>,
     until: Option<Instant>,
 ) -> io::Result<Vec<bool>> {
-    let lan = lan.into_iter().flat_map(Sockets::both).map(AsFd::as_fd);
+    let lan = lan.into_iter().flat_map(Sockets::all).map(AsFd::as_fd);
     let sources = [uplink.as_fd()].into_iter().chain(lan).chain(changes.map(|it| it.0.as_fd()));
     Ok(uplink.wait(sources, until)?.collect())
 }

@@ -1,7 +1,6 @@
 //! Asks the kernel for the sockets in one state, as `ss` does. See sock_diag(7).
 
 use std::io;
-use std::net::IpAddr;
 
 use anyhow::{Result, anyhow, bail};
 use netlink_packet_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
@@ -11,15 +10,10 @@ use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, Stat
 use netlink_sys::protocols::NETLINK_SOCK_DIAG;
 use netlink_sys::{Socket as Netlink, SocketAddr};
 
+use crate::sources::sockets::Socket;
+
 /// The kernel puts no more than this in one reply.
 const REPLY_BYTES: usize = 32 << 10;
-
-/// The address and port at each end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Socket {
-    pub local: (IpAddr, u16),
-    pub remote: (IpAddr, u16),
-}
 
 /// Over IPv4 and IPv6.
 pub fn sockets(protocol: u8, state: u8) -> Result<Vec<Socket>> {

@@ -10,10 +10,11 @@ use std::{
 use nix::sys::socket::{
     ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, sendmmsg, sendmsg,
 };
+use rustix::io::Errno;
 use tallyproof_protocol::Datagram;
 
 /// Keeps a send of full-sized copies under the 64 KiB that the kernel accepts.
-pub(crate) const MAX_COPIES_PER_PACKET: u8 = 32;
+pub const MAX_COPIES_PER_PACKET: u8 = 32;
 
 /// Sends the copies of one datagram, as one packet. It allocates nothing for a single copy.
 fn one(socket: &UdpSocket, Datagram { to, bytes, copies }: Datagram<'_>) -> io::Result<()> {
@@ -31,7 +32,7 @@ fn one(socket: &UdpSocket, Datagram { to, bytes, copies }: Datagram<'_>) -> io::
 ///
 /// All copies in one entry go as a single packet, which the kernel splits. Each call takes only one
 /// segment size, so the prefix ends where the datagram size changes.
-pub(crate) fn some(socket: &UdpSocket, batch: &[Datagram<'_>]) -> io::Result<usize> {
+pub fn send_some(socket: &UdpSocket, batch: &[Datagram<'_>]) -> io::Result<usize> {
     if let [only] = batch {
         return one(socket, *only).map(|()| 1);
     }
@@ -56,4 +57,9 @@ pub(crate) fn some(socket: &UdpSocket, batch: &[Datagram<'_>]) -> io::Result<usi
 
     let (socket, flags) = (socket.as_raw_fd(), MsgFlags::empty());
     Ok(sendmmsg(socket, &mut headers, &messages, addresses, split.as_slice(), flags)?.count())
+}
+
+/// The errors that Linux returns when a route or an interface cannot checksum or split a packet.
+pub fn may_refuse_offload(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::INVAL | Errno::MSGSIZE))
 }

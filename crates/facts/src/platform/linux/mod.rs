@@ -1,0 +1,31 @@
+mod packages;
+mod processes;
+mod sock_diag;
+mod sockets;
+mod system;
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+
+use nix::time::ClockId;
+
+pub use self::packages::{PACKAGES_EVERY_S, Packages};
+pub use self::processes::Processes;
+pub use self::sockets::Sockets;
+pub use self::system::describe_system;
+
+pub const OSQUERY_LOGS: &str = "/var/log/osquery";
+pub const SURICATA_LOG: &str = "/var/log/suricata/eve.json";
+
+pub type FileVersion = (u64, u64, i64, i64);
+
+pub fn file_version(path: &Path) -> io::Result<FileVersion> {
+    fs::metadata(path).map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
+}
+
+/// The time since boot. Unlike `Instant`, it includes time during which the host was suspended.
+pub fn since_boot() -> Duration {
+    ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2.6.39").into()
+}

@@ -1,0 +1,254 @@
+//! Running processes, without the kernel's own threads.
+//!
+//! Opening two files for each of 3,000 processes takes about 100 ms. But a process must run to change
+//! its name, command or user, and its CPU clock is far cheaper to read. So only those that are new,
+//! have run or have lost their parent are described again.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::DirEntryExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::time::TimeSpec;
+use nix::time::ClockId;
+use nix::unistd::Pid;
+use serde_json::json;
+use tallyproof_question::Fact;
+
+use crate::Facts;
+use crate::sources::processes::{MAX_BYTES_OF_ALL_COMMANDS, MAX_COMMAND_BYTES, MAX_PROCESSES};
+use crate::sources::{Reader, cannot_read};
+
+/// Enough for the lines that we need, which come first.
+const STATUS_BYTES: usize = 512;
+const ESRCH: i32 = 3;
+
+pub struct Processes {
+    proc: PathBuf,
+    /// Whether a pid in `proc` means the same process to our own system calls.
+    shares_pids: bool,
+    known: BTreeMap<u32, Process>,
+    /// The sum over `known`.
+    command_bytes: usize,
+    /// `known` as a fact, cached until `known` changes.
+    list: Option<Fact>,
+}
+
+struct Process {
+    /// The inode of its `/proc` directory, which differs for a later process with the same pid.
+    inode: u64,
+    /// Its CPU clock, and the clock's reading just before the process was described.
+    cpu: Option<(ClockId, TimeSpec)>,
+    parent: Option<u32>,
+    is_zombie: bool,
+    command_bytes: usize,
+    /// `None` for a kernel thread.
+    description: Option<Fact>,
+}
+
+impl Processes {
+    pub fn new(root: PathBuf) -> Self {
+        let proc = root.join("proc");
+        // This lists our pid in each namespace, from that of `proc` down to our own.
+        let status = fs::read_to_string(proc.join("self/status")).unwrap_or_default();
+        let pids = status.lines().find_map(|line| line.strip_prefix("NSpid:"));
+        let shares_pids = pids.is_some_and(|pids| pids.split_whitespace().count() == 1);
+        Self { proc, shares_pids, known: BTreeMap::new(), command_bytes: 0, list: None }
+    }
+
+    /// The pid and inode of every process, in order.
+    fn directories(&self) -> io::Result<Vec<(u32, u64)>> {
+        let mut found = Vec::with_capacity(self.known.len());
+        for entry in fs::read_dir(&self.proc)? {
+            let entry = entry?;
+            let pid = entry.file_name().to_str().and_then(|name| name.parse().ok());
+            found.extend(pid.map(|pid| (pid, entry.ino())));
+        }
+        found.sort_unstable();
+        Ok(found)
+    }
+
+    fn describe_again(&mut self, pid: u32, inode: u64) -> Result<()> {
+        let clock = self.shares_pids.then(|| ClockId::pid_cpu_clock_id(Pid::from_raw(pid as i32)));
+        let cpu = clock.and_then(Result::ok).and_then(|clock| Some((clock, clock.now().ok()?)));
+        let directory = self.proc.join(pid.to_string());
+        let before = self.known.remove(&pid);
+        self.command_bytes -= before.as_ref().map_or(0, |process| process.command_bytes);
+        let before = before.and_then(|process| process.description);
+        let now = match describe(pid, &directory, inode, cpu) {
+            Err(error) if has_exited(&error) => None,
+            process => {
+                let process = process.with_context(cannot_read(&directory))?;
+                self.command_bytes += process.command_bytes;
+                ensure!(self.command_bytes <= MAX_BYTES_OF_ALL_COMMANDS, "commands are too long");
+                self.known.entry(pid).or_insert(process).description.as_ref()
+            }
+        };
+        if before.as_ref() != now {
+            self.list = None;
+        }
+        Ok(())
+    }
+
+    fn update(&mut self) -> Result<()> {
+        let listed = self.directories().with_context(cannot_read(&self.proc))?;
+        ensure!(listed.len() <= MAX_PROCESSES, "there are over {MAX_PROCESSES} processes");
+        let count = self.known.len();
+        self.known.retain(|&pid, process| listed.binary_search(&(pid, process.inode)).is_ok());
+        self.command_bytes = self.known.values().map(|process| process.command_bytes).sum();
+        if self.known.len() < count {
+            self.list = None;
+        }
+
+        let (mut asleep, mut new) = (Vec::new(), Vec::new());
+        for (pid, inode) in listed {
+            match self.known.get(&pid) {
+                Some(process) if !process.has_run() => asleep.push((pid, inode, process.parent)),
+                Some(_) => self.describe_again(pid, inode)?,
+                None => new.push((pid, inode)),
+            }
+        }
+        // Add new processes last, so that one that reuses a dead parent's pid is not taken for that
+        // parent.
+        let is_orphan = |parent: Option<u32>| {
+            let is_alive = |pid| self.known.get(&pid).is_some_and(|it| !it.is_zombie);
+            parent.is_some_and(|pid| pid != 0 && !is_alive(pid))
+        };
+        asleep.retain(|&(_, _, parent)| is_orphan(parent));
+        let orphans = asleep.into_iter().map(|(pid, inode, _)| (pid, inode));
+        orphans.chain(new).try_for_each(|(pid, inode)| self.describe_again(pid, inode))
+    }
+}
+
+impl Reader for Processes {
+    fn read(&mut self) -> Result<Facts> {
+        ensure!(
+            self.proc.join("1/status").exists(),
+            "other users' processes are hidden; add the agent to the group named by /proc's `gid=`"
+        );
+        self.update().inspect_err(|_| (self.known, self.list) = Default::default())?;
+        let descriptions = self.known.values().filter_map(|it| it.description.as_ref());
+        let list = self.list.get_or_insert_with(|| descriptions.collect());
+        Ok(Facts::from([("processes".into(), list.clone())]))
+    }
+}
+
+impl Process {
+    fn has_run(&self) -> bool {
+        self.cpu.is_none_or(|(clock, then)| clock.now() != Ok(then))
+    }
+}
+
+fn describe(
+    pid: u32,
+    directory: &Path,
+    inode: u64,
+    cpu: Option<(ClockId, TimeSpec)>,
+) -> io::Result<Process> {
+    let (status, _) = read_start(&directory.join("status"), &mut [0; STATUS_BYTES])?;
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
+    let number = |name| field(name)?.split_whitespace().next()?.parse::<u32>().ok();
+    let (command, is_whole) = read_start(&directory.join("cmdline"), &mut [0; MAX_COMMAND_BYTES])?;
+    let command = is_whole.then(|| command.trim_end_matches('\0').replace('\0', " "));
+    let parent = number("PPid:");
+    // Kernel threads are `kthreadd` (pid 2) and its children, which a user process cannot fake.
+    let is_kernel_thread = command.as_deref() == Some("") && (pid == 2 || parent == Some(2));
+    let description = (!is_kernel_thread).then(|| {
+        let mut description = json!({
+            "pid": pid,
+            "parent": parent,
+            "uid": number("Uid:"),
+            "name": field("Name:\t"),
+        });
+        if let Some(command) = &command {
+            description["command"] = command.as_str().into();
+        }
+        Fact::from(description)
+    });
+    let is_zombie = field("State:\t").is_some_and(|state| state.starts_with(['Z', 'X']));
+    let command_bytes = command.map_or(0, |command| command.len());
+    Ok(Process { inode, cpu, parent, is_zombie, command_bytes, description })
+}
+
+/// The start of a file, and whether that is all of it. Invalid UTF-8 is replaced, so that a process
+/// cannot hide behind such a name.
+fn read_start(path: &Path, buffer: &mut [u8]) -> io::Result<(String, bool)> {
+    // The kernel gives all it has in one read, and a second would double the cost of a listing.
+    let length = File::open(path)?.read(buffer)?;
+    Ok((String::from_utf8_lossy(&buffer[..length]).into_owned(), length < buffer.len()))
+}
+
+fn has_exited(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::NotFound || error.raw_os_error() == Some(ESRCH)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::process::{Child, Command, Stdio};
+    use std::thread;
+    use std::time::Duration;
+
+    use serde_json::Value;
+
+    use super::*;
+
+    /// A shell, and the first line that it prints.
+    fn shell(script: &str) -> (Child, String) {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let (mut child, mut line) = (shell.spawn().unwrap(), String::new());
+        BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        (child, line.trim().into())
+    }
+
+    fn look(processes: &mut Processes, pid: u32) -> Value {
+        let list = processes.read().unwrap()["processes"].to_json();
+        list.as_array().unwrap().iter().find(|it| it["pid"] == pid).cloned().unwrap_or_default()
+    }
+
+    /// A process's description, once the process has gone to sleep.
+    fn settled(processes: &mut Processes, pid: u32) -> Value {
+        loop {
+            let description = look(processes, pid);
+            thread::sleep(Duration::from_millis(100));
+            if !processes.shares_pids || !processes.known[&pid].has_run() {
+                return description;
+            }
+        }
+    }
+
+    #[test]
+    fn a_known_process_is_described_again_when_it_renames_itself_or_runs_another_program() {
+        let script = "echo; read x; printf new >/proc/$$/comm; echo; read x; exec cat";
+        let (mut child, _) = shell(script);
+        let (mut processes, pid) = (Processes::new("/".into()), child.id());
+        assert_eq!(settled(&mut processes, pid)["name"], "sh");
+        for (input, name) in [("\n", "new"), ("\n\n", "cat")] {
+            child.stdin.as_mut().unwrap().write_all(input.as_bytes()).unwrap();
+            child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+            assert_eq!(settled(&mut processes, pid)["name"], name);
+        }
+        child.wait().unwrap();
+        assert_eq!(look(&mut processes, pid), Value::Null);
+    }
+
+    #[test]
+    fn a_sleeping_process_gets_its_new_parent_whether_or_not_the_old_one_is_reaped() {
+        for is_reaped in [false, true] {
+            let (mut parent, pid) = shell("exec 3<&0; cat <&3 & echo $!; wait");
+            let (mut processes, pid) = (Processes::new("/".into()), pid.parse().unwrap());
+            let _keeps_cat_asleep = parent.stdin.take();
+            assert_eq!(settled(&mut processes, pid)["parent"], parent.id());
+            parent.kill().unwrap();
+            while look(&mut Processes::new("/".into()), pid)["parent"] == parent.id() {}
+            if is_reaped {
+                parent.wait().unwrap();
+            }
+            assert_ne!(look(&mut processes, pid)["parent"], parent.id());
+            parent.wait().unwrap();
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The sockets in one state, from `sock_diag` or else from `/proc/net`.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::mem;
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use netlink_packet_sock_diag::constants::{
+    IPPROTO_TCP, IPPROTO_UDP, TCP_CLOSE, TCP_ESTABLISHED, TCP_LISTEN,
+};
+
+use super::sock_diag;
+use crate::sources::cannot_read;
+use crate::sources::sockets::{Kind, Socket};
+
+pub struct Sockets {
+    tables: PathBuf,
+    has_warned: bool,
+}
+
+impl Sockets {
+    pub fn new(root: PathBuf) -> Self {
+        Self { tables: root.join("proc/net"), has_warned: false }
+    }
+
+    pub fn list(&mut self, kind: Kind) -> Result<Vec<Socket>> {
+        let (protocol, number, state) = match kind {
+            Kind::TcpListener => ("tcp", IPPROTO_TCP, TCP_LISTEN),
+            // An unconnected UDP socket is in this state.
+            Kind::UdpListener => ("udp", IPPROTO_UDP, TCP_CLOSE),
+            Kind::TcpConnection => ("tcp", IPPROTO_TCP, TCP_ESTABLISHED),
+        };
+        // Fail if `root` has no `/proc/net`. With a wrong `root`, `sock_diag` would list a
+        // container's sockets as if they were the host's.
+        fs::metadata(&self.tables).with_context(cannot_read(&self.tables))?;
+        // A sandbox may forbid netlink, and a kernel may lack the protocol's module.
+        sock_diag::sockets(number, state).or_else(|error| {
+            if !mem::replace(&mut self.has_warned, true) {
+                tracing::info!("reading /proc/net, which costs more than sock_diag: {error}");
+            }
+            self.read_tables(protocol, state)
+        })
+    }
+
+    /// Costs about 50 times as much as asking `sock_diag`, and more with every open connection.
+    fn read_tables(&self, protocol: &str, state: u8) -> Result<Vec<Socket>> {
+        let (mut found, state) = (Vec::new(), format!("{state:02X}"));
+        let ipv6 = Some(self.tables.join(format!("{protocol}6"))).filter(|it| it.exists());
+        for table in [self.tables.join(protocol)].into_iter().chain(ipv6) {
+            let file = File::open(&table).with_context(cannot_read(&table))?;
+            for line in BufReader::new(file).lines() {
+                found.extend(socket(&line?, &state));
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// A row starts "SLOT: ADDRESS:PORT ADDRESS:PORT STATE", all in hexadecimal.
+fn socket(row: &str, state: &str) -> Option<Socket> {
+    let mut columns = row.split_ascii_whitespace();
+    let (local, remote) = (columns.nth(1)?, columns.next()?);
+    (columns.next()? == state).then_some(())?;
+    Some(Socket { local: endpoint(local)?, remote: endpoint(remote)? })
+}
+
+fn endpoint(column: &str) -> Option<(IpAddr, u16)> {
+    let (address, port) = column.split_once(':')?;
+    // The address is printed as 32-bit words in the processor's byte order.
+    let mut bytes = Vec::new();
+    for start in (0..address.len()).step_by(8) {
+        bytes.extend(u32::from_str_radix(address.get(start..start + 8)?, 16).ok()?.to_ne_bytes());
+    }
+    let address = match <[u8; 4]>::try_from(bytes.as_slice()) {
+        Ok(ipv4) => ipv4.into(),
+        Err(_) => <[u8; 16]>::try_from(bytes).ok()?.into(),
+    };
+    Some((address, u16::from_str_radix(port, 16).ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
+
+    use super::*;
+
+    #[test]
+    fn the_tables_in_proc_list_sockets_for_when_sock_diag_cannot() {
+        let tcp = TcpListener::bind("127.0.0.1:0").unwrap();
+        let udp = UdpSocket::bind("[::1]:0").or_else(|_| UdpSocket::bind("127.0.0.1:0")).unwrap();
+        let stream = TcpStream::connect(tcp.local_addr().unwrap()).unwrap();
+        let end = |at: std::io::Result<SocketAddr>| at.map(|at| (at.ip(), at.port())).unwrap();
+        let find = |protocol, state, local| {
+            let found = Sockets::new("/".into()).read_tables(protocol, state).unwrap();
+            found.into_iter().find(|it| it.local == local).expect(protocol)
+        };
+        find("tcp", TCP_LISTEN, end(tcp.local_addr()));
+        find("udp", TCP_CLOSE, end(udp.local_addr()));
+        let connection = find("tcp", TCP_ESTABLISHED, end(stream.local_addr()));
+        assert_eq!(connection.remote, end(tcp.local_addr()));
+    }
+
+    #[test]
+    fn a_protocol_that_sock_diag_lacks_is_an_error_and_not_an_empty_list() {
+        const UNASSIGNED: u8 = 200;
+        assert!(sock_diag::sockets(UNASSIGNED, TCP_LISTEN).is_err());
+    }
+}

@@ -1,0 +1,101 @@
+//! Installed programs and updates, from the registry.
+
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use winreg::{HKLM, HKU, RegKey};
+
+use crate::Facts;
+use crate::sources::packages::{Versions, add};
+use crate::sources::{Reader, facts};
+
+/// Nothing cheap tells that the lists are unchanged, and that of updates has thousands of keys.
+pub const PACKAGES_EVERY_S: u32 = 30;
+/// For 64-bit and 32-bit programs. The machine has both lists, and so has each user.
+const PROGRAMS: [&str; 2] = [
+    r"SOFTWARE\Microsoft\Windows\CurrentVersion\Uninstall",
+    r"SOFTWARE\WOW6432Node\Microsoft\Windows\CurrentVersion\Uninstall",
+];
+const UPDATES: &str =
+    r"SOFTWARE\Microsoft\Windows\CurrentVersion\Component Based Servicing\Packages";
+/// An update's `CurrentState` once it is in force, and not merely staged or awaiting a restart.
+const INSTALLED: u32 = 0x70;
+
+pub struct Packages;
+
+impl Packages {
+    pub fn new(_root: PathBuf) -> Self {
+        Self
+    }
+}
+
+impl Reader for Packages {
+    fn read(&mut self) -> Result<Facts> {
+        let mut packages = Versions::new();
+        let users = HKU.enum_keys().collect::<io::Result<Vec<_>>>().context("cannot list users")?;
+        for list in PROGRAMS {
+            for_each_entry(HKLM, list, "", |_, entry| add_program(&mut packages, entry))?;
+            for user in &users {
+                let list = format!(r"{user}\{list}");
+                for_each_entry(HKU, &list, "", |_, entry| add_program(&mut packages, entry))?;
+            }
+        }
+        for_each_entry(HKLM, UPDATES, "Package_for_", |name, it| {
+            add_update(&mut packages, name, it)
+        })?;
+        Ok(facts([("packages", packages.into())]))
+    }
+}
+
+/// Visits the keys under `list` whose names have this prefix. It fails if one cannot be read, since
+/// part of a list would pass for all of it.
+fn for_each_entry(
+    hive: &RegKey,
+    list: &str,
+    prefix: &str,
+    mut each: impl FnMut(&str, &RegKey),
+) -> Result<()> {
+    let mut visit = || -> io::Result<()> {
+        let Some(list) = open(hive, list)? else { return Ok(()) };
+        for name in list.enum_keys() {
+            let name = name?;
+            if name.starts_with(prefix) {
+                open(&list, &name)?.inspect(|entry| each(&name, entry));
+            }
+        }
+        Ok(())
+    };
+    visit().with_context(|| format!("cannot read {list}"))
+}
+
+fn open(parent: &RegKey, name: &str) -> io::Result<Option<RegKey>> {
+    match parent.open_subkey(name) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        key => key.map(Some),
+    }
+}
+
+fn add_program(packages: &mut Versions, entry: &RegKey) {
+    let text = |name| entry.get_value::<String, _>(name);
+    if let Ok(name) = text("DisplayName") {
+        add(packages, name.trim(), text("DisplayVersion").unwrap_or_default().trim());
+    }
+}
+
+/// A key's name is like `Package_for_KB5011048~31bf3856ad364e35~amd64~~10.0.9191.1`. A cumulative
+/// update has its number only in the path that it was installed from.
+fn add_update(packages: &mut Versions, name: &str, entry: &RegKey) {
+    let source: String = entry.get_value("InstallLocation").unwrap_or_default();
+    if entry.get_value("CurrentState").is_ok_and(|state: u32| state == INSTALLED)
+        && let Some(article) = article(name).or_else(|| article(&source))
+    {
+        add(packages, &article, name.rsplit('~').next().unwrap_or_default());
+    }
+}
+
+/// The first word like `KB5011048`.
+fn article(text: &str) -> Option<String> {
+    let mut words = text.split(|it: char| !it.is_ascii_alphanumeric()).map(str::to_uppercase);
+    words.find(|word| word.strip_prefix("KB").is_some_and(|number| number.parse::<u32>().is_ok()))
+}
