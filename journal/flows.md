@@ -1,0 +1,53 @@
+# A flow for each store
+
+Each part of a store has its own round trip, repeats and wait, and each relay learns its own budget for each store. One *primary* relay does the work over all its parents at once, and the store's other relays join in only when it is late.
+
+[docs/protocol.md](../docs/protocol.md#one-sweep) has the ten rules. They replace the trips and the pacer of `bcc8b30`. Unless a figure says otherwise it is one run of 20 to 120 questions, made to choose between designs. The last section has the longer runs.
+
+## The problem
+
+The querier treated 2,100 stores as one link, with one round trip, one rate, and trips that began and ended for everyone. On [the uneven fleet](uneven-lab.md) it verified 0 of 60 questions, and named 63 honest relays.
+
+## Three relays at once, which lost
+
+We first built what a model had suggested. Every order went to all three of a store's relays over all nine routes. The relays took turns to ask, and every reply went to all three.
+
+| At 50 questions a minute | `bcc8b30` | Three at once |
+|---|--:|--:|
+| Simulator, uneven, 200,000 agents: median | not verified | **1.38 s** |
+| Simulator, uniform, 400,000: median | 0.41 s | 0.60 s |
+| Real sockets, uniform, 400,000: verified | 40 of 40 | **14 of 40** |
+| CPU-seconds a question, and the relays' share of that | 7.5, 2.7 | 30.8, 21.0 |
+| Real sockets, uneven: verified | | 0 of 40 |
+
+Computing is free in the model and in the simulator. On real sockets three times as many relays had work, each woke far more often, and they fell behind. Their timers were fixed, so lateness brought repeats, and repeats more lateness.
+The 30.8 CPU-seconds therefore include that collapse, and we did not measure the design's cost on a machine that could carry it. On 3,000 separate relays it might well win. [The patch](../experiments/README.md) is kept.
+
+## What the primary relay needed
+
+Each row is a failure that a trace showed, and the rule that mended it.
+
+| Seen | Cause | Rule |
+|---|---|---|
+| Uneven median 2.3 s in the simulator | A slow host missed its collector's report, and was then asked directly: one more round trip, of 0.65 s by satellite. | Collectors forward late receipts. |
+| A large satellite store lacked 164 hosts at 3 s | One slow or lost collector sent its whole segment to direct requests, which filled the uplink. | While much of a segment is missing, it is left to the next collector. With the row above, the median fell to 1.8 s. |
+| At 600 a minute, DSL stores of over 500 hosts were never heard again | Old sweeps spent the whole budget on repeats, so new sweeps were late and needed repeats too. | Repeats get only what first requests leave over. |
+| Budgets of 16 Mbit/s on a link of 3 | The first replies of a burst meet no queue, and raised the rate. The rise then discarded the later replies, which showed the queue. | A rate changes only on replies to requests that tried it. |
+| With the machine shared, 12 of 30 verified | All flows started within 0.1 s whatever the fleet could do, and every timer fired. | The pace follows the median flow's queueing, and pauses grow with time. |
+| 96% of hosts unheard, for good | Hosts that had missed two sweeps were not waited for, and the sweep stopped listening before they answered. | A sweep listens for as long as an outage lasts, even if it waits for nobody. |
+| From reading the code | A primary could hide a few hosts from every answer, since the wait ended before the other relays' replies. | No host is given up until a round trip after the hedge. That costs about 0.05 s on the uniform fleet. |
+
+At 600 a minute on 200,000 simulated agents, those took the running hosts that went unheard from 101 in 10,000 to 2.6. Spacing partial sweeps twice as far apart took it to 0.8, since fewer sweeps carry the same questions.
+
+## Choices that differ from the model
+
+- **Relays learn the budget, and not the querier.** They see each request's delay, and the querier sees only a part's. Three relays then share a link as three connections do, and none can lower another's rate by lying.
+- **Agents do not cap their replies at a figure from the querier.** Honest repeats fall on a few hosts, so a store's budget divided among its hosts would silence exactly those. An agent instead spaces its answers to one relay ever further apart, and soon sends one copy.
+- **Loss is measured only for the operator.** Copies follow the budget, and not the loss.
+- **Witnesses that a store withholds name no relay.** A power cut between receipt and witness looks the same, and did in 5 of 3,000 seeds. The hosts are listed, and the answer is `suspect`.
+
+## Wrong guesses
+
+- We chose the first design by the simulator alone. It cannot show the cost of waking a process, which decided the design.
+- We took the querier's one thread for the bottleneck at 50 a minute, because queriers' CPU had trebled. A profile put that thread at about 0.17 s a question.
+- We blamed the budget's arithmetic for narrow stores twice, before a trace of one store's requests showed old sweeps crowding out new ones.
