@@ -283,9 +283,9 @@ impl Agent {
             self.keyring.iter().find_map(|held| held.lan.open(frame))?;
         let at = self.collections.iter().position(|it| it.sweep == sweep)?;
         if self.collections[at].take(now, seat, receipt) {
-            let receipts = Aggregate::single(seat, receipt);
-            let late = FromAgent::Collected { sweep, receipts, echo: None };
-            self.collections[at].askers.iter().for_each(|&asker| self.reply(asker, &late, out));
+            let Collection { receipts, askers, .. } = &self.collections[at];
+            let late = FromAgent::Collected { sweep, receipts: receipts.clone(), echo: None };
+            askers.iter().for_each(|&asker| self.reply(asker, &late, out));
         }
         self.set_timer();
         Some(())

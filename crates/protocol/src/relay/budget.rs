@@ -63,7 +63,7 @@ impl Budget {
     /// When the next request may leave. Repeats get only what first requests leave over, or a store
     /// that fell behind would spend its budget on old sweeps and never catch up.
     pub fn ready_at(&self, is_repeat: bool) -> Time {
-        let credit = if is_repeat { TUNING.queueing / 4 } else { TUNING.queueing };
+        let credit = if is_repeat { TUNING.queueing / 2 } else { TUNING.queueing };
         Time { micros: self.repaid_at.micros.saturating_sub(credit.as_micros() as u64) }
     }
 
@@ -74,12 +74,12 @@ impl Budget {
     }
 
     fn is_short(&self, now: Time) -> bool {
-        self.repaid_at - now > TUNING.queueing / 4
+        self.repaid_at - now > TUNING.queueing / 2
     }
 
     /// Pays for a request and its reply. Uplinks are about three times narrower upwards.
     pub fn spend(&mut self, now: Time, bytes_down: usize, bytes_up: usize) {
-        let seconds = (bytes_down + 3 * bytes_up) as f64 / self.bytes_per_s;
+        let seconds = bytes_down.max(3 * bytes_up) as f64 / self.bytes_per_s;
         self.repaid_at = self.repaid_at.max(now) + Duration::from_secs_f64(seconds);
         self.short_at = self.short_at.or(self.is_short(now).then_some(now));
     }
@@ -139,13 +139,16 @@ impl Budget {
             self.cut_at = now;
             0.7
         } else if was_tried && median < least + TUNING.queueing / 2 {
-            1.1
+            1.2
         } else {
             1.0
         };
-        self.short_at = self.short_at.filter(|_| !was_tried && factor == 1.0);
-        // On a shared link the busiest relay squeezes the others, which must stay able to lead.
-        let (slowest, fastest) = (TUNING.initial_budget / 6.0, TUNING.initial_budget * 16.0);
+        self.short_at = self.short_at.filter(|_| !was_tried);
+        // On a shared link the busiest relay squeezes the others, which must stay able to lead. And
+        // a relay that has sent little has not caused the queue.
+        let slowest =
+            self.bytes_per_s.min(TUNING.initial_budget / if was_tried { 4.0 } else { 1.0 });
+        let fastest = TUNING.initial_budget * 16.0;
         self.bytes_per_s = (self.bytes_per_s * factor).clamp(slowest, fastest);
     }
 }
@@ -171,6 +174,12 @@ mod tests {
             link
         }
 
+        /// Spends the budget.
+        fn busy(mut self) -> Self {
+            self.budget.spend(self.now, TUNING.initial_budget as usize, 0);
+            self
+        }
+
         /// Times one request after another. Returns the rate as a share of the initial one.
         fn time(&mut self, round_trips_ms: &[u64]) -> f64 {
             for &it in round_trips_ms {
@@ -184,8 +193,13 @@ mod tests {
 
     #[test]
     fn a_queue_lowers_the_rate_and_a_long_link_does_not() {
-        assert!(Link::new(50).time(&[650; SAMPLES]) < 1.0);
+        assert!(Link::new(50).busy().time(&[650; SAMPLES]) < 1.0);
         assert_eq!(Link::new(650).time(&[650; 10 * SAMPLES]), 1.0);
+    }
+
+    #[test]
+    fn a_queue_that_the_relay_cannot_have_caused_leaves_it_the_initial_rate() {
+        assert_eq!(Link::new(50).time(&[650; 10 * SAMPLES]), 1.0);
     }
 
     #[test]
@@ -199,7 +213,7 @@ mod tests {
 
     #[test]
     fn the_replies_that_were_in_one_queue_cut_the_rate_once() {
-        let (mut link, once) = (Link::new(50), Link::new(50).time(&[650; SAMPLES]));
+        let (mut link, once) = (Link::new(50).busy(), Link::new(50).busy().time(&[650; SAMPLES]));
         let stamp = link.budget.stamp(link.now, 0);
         link.now = link.now + Duration::from_millis(650);
         (0..10 * SAMPLES).for_each(|_| link.budget.take_echo(link.now, stamp));

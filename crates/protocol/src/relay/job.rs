@@ -66,9 +66,7 @@ pub struct Context<'a> {
 impl Job {
     pub fn new(task: &Task, cx: &Context<'_>) -> Self {
         let goods = match task.work {
-            Work::Receipts { expected, absent, method } => {
-                Goods::Receipts(Box::new(Receipts::new((expected, absent), method, cx)))
-            }
+            Work::Receipts { .. } => Goods::Receipts(Box::new(Receipts::new(cx))),
             Work::Witnesses(_) => Goods::Witnesses(Witnesses::default()),
         };
         let (routes, expires_at, passes, passed_at, queue, ask_at, report_at) = Default::default();
@@ -109,7 +107,7 @@ impl Job {
         let contents = match (&mut self.goods, task.work) {
             (Goods::Receipts(goods), Work::Receipts { expected, absent, method }) => {
                 if is_latest {
-                    goods.take_order((expected, absent), method, is_new_round);
+                    goods.take_order((expected, absent), (method, task.round), cx);
                 }
                 goods.lacking(self.part, cx)
             }
@@ -143,7 +141,10 @@ impl Job {
         // Only news is timed, so that no host can outvote the others.
         if is_news {
             echo.into_iter().for_each(|stamp| cx.budget.take_echo(cx.now, stamp));
-            let is_last = self.set_timer(cx) == 0;
+            // The last collector's aggregate is most of what there is to report.
+            let wanted = self.set_timer(cx);
+            let is_last = wanted.collectors.is_empty()
+                && (wanted.in_turn.is_empty() || matches!(reply, FromAgent::Collected { .. }));
             let due = if is_last { cx.now } else { cx.now + TUNING.hold_news };
             self.report_at = Some(self.report_at.map_or(due, |it| it.min(due)));
         }
@@ -193,21 +194,20 @@ impl Job {
         }
     }
 
-    /// Decides when to ask next. Returns how many hosts there are to ask.
-    fn set_timer(&mut self, cx: &Context<'_>) -> usize {
+    /// Decides when to ask next. Returns whom.
+    fn set_timer(&mut self, cx: &Context<'_>) -> Wanted {
         let Wanted { collectors, in_turn } = self.wanted(cx);
         let wanted = collectors | in_turn;
         self.queue = self.queue & wanted;
         let next_pass = self.passed_at.filter(|_| self.queue.is_empty());
         // The first replies get time to arrive, and so do later ones if a repeat would be costly.
         let cost = if self.passes == 1 { 1.0 } else { (wanted.len() as f64 / MANY_HOSTS).min(1.0) };
-        let in_flight =
-            (cx.budget.round_trip() * 3 / 2).min(TUNING.longest_pause * 2).mul_f64(cost);
+        let in_flight = (cx.budget.round_trip() * 3 / 2).min(TUNING.longest_pause).mul_f64(cost);
         let due =
             next_pass.map_or(cx.now, |at| at + TUNING.pause(at - self.started_at).max(in_flight));
         self.ask_at =
             (!wanted.is_empty()).then_some(due.max(cx.budget.ready_at(self.is_repeating())));
-        wanted.len()
+        Wanted { collectors, in_turn }
     }
 
     /// Starts a pass or goes on with one, as far as the store's budget allows.
@@ -258,7 +258,8 @@ impl Job {
         // A host that is asked to testify has sent a receipt, so it has the sweep.
         let sweep = if let Request::Witness(_) = request { &[][..] } else { &cx.sweep.bytes };
         let copies = cx.budget.copies(cx.now) + u8::from(collects);
-        let all = usize::from(copies);
+        // Relays that take turns share the uplink.
+        let all = usize::from(copies) * usize::from(self.turn.of.max(1));
         cx.budget.spend(cx.now, all * (OVERHEAD_BYTES + sweep.len()), all * reply_bytes);
         let stamp =
             cx.budget.stamp(cx.now, if is_counted && self.passes == 1 { copies } else { 0 });

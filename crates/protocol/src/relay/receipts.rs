@@ -19,14 +19,18 @@ use crate::{
 const SMALLEST_SEGMENT: usize = 3;
 
 /// If this many collectors have answered and much of a segment is still missing, its LAN is broken.
-/// If more than this many have been silent, many hosts may have died together.
+/// So it may be after more timeouts than this.
 const COLLECTORS: usize = 2;
 
+#[derive(Default)]
 pub struct Receipts {
+    round: Option<u8>,
     /// What the querier lacked in its latest order.
     expected: Seats,
     absent: Seats,
     method: Method,
+    /// Whether the relay has had the work from the first round on.
+    is_primary: bool,
     /// How many collectors in a row have had their time, and when the present ones were first asked.
     timeouts: usize,
     collectors_asked_at: Option<Time>,
@@ -53,48 +57,43 @@ struct Segment {
 }
 
 impl Receipts {
-    pub fn new((expected, absent): (Seats, Seats), method: Method, cx: &Context<'_>) -> Self {
-        let (linked, isolated) =
-            (cx.part.seats_where(|it| it.contact.is_some()), cx.part.isolated());
-        let in_reach = linked - (cx.part.seats_where(|it| it.hello_due_at < cx.now) - expected);
-        let segment = |members: Seats| {
-            let candidates = [expected, absent].map(|it| it & members & in_reach);
-            let candidates = candidates.into_iter().find(|it| !it.is_empty()).unwrap_or_default();
-            Segment { members, candidates: draw_collectors(candidates, cx) }
-        };
-        let segments = (method == Method::OverLan).then(|| cx.part.segments().into_values());
-        let segments = segments.into_iter().flatten().map(segment).collect();
-        let (asked, pieces, reported, direct, collectors, over_lan) = Default::default();
-        Self {
-            expected,
-            absent,
-            method,
-            timeouts: 0,
-            collectors_asked_at: None,
-            segments,
-            in_reach,
-            isolated,
-            asked,
-            pieces,
-            reported,
-            direct,
-            collectors,
-            over_lan,
-        }
+    pub fn new(cx: &Context<'_>) -> Self {
+        Self { isolated: cx.part.isolated(), ..Self::default() }
     }
 
     /// Later orders name only the few absent hosts that are to be asked again.
     pub fn take_order(
         &mut self,
         (expected, absent): (Seats, Seats),
-        method: Method,
-        is_new_round: bool,
+        (method, round): (Method, u8),
+        cx: &Context<'_>,
     ) {
-        (self.expected, self.absent, self.method) =
-            (expected, (self.absent | absent) - expected, method);
+        let is_new_round = self.round.replace(round) != Some(round);
         if is_new_round {
             self.asked -= absent;
         }
+        // The first order may have been only a probe, which gives no collector that is running.
+        if is_new_round
+            && self.expected.is_empty()
+            && (self.in_reach.is_empty() || !expected.is_empty())
+        {
+            self.plan(expected, absent, cx);
+            self.is_primary = round == 0;
+        }
+        (self.expected, self.absent, self.method) =
+            (expected, (self.absent | absent) - expected, method);
+    }
+
+    fn plan(&mut self, expected: Seats, absent: Seats, cx: &Context<'_>) {
+        let overdue = cx.part.seats_where(|it| it.hello_due_at < cx.now) - expected;
+        let in_reach = cx.part.seats_where(|it| it.contact.is_some()) - overdue;
+        let segment = |members: Seats| {
+            let candidates = [expected, absent].map(|it| it & members & in_reach);
+            let candidates = candidates.into_iter().find(|it| !it.is_empty()).unwrap_or_default();
+            Segment { members, candidates: draw_collectors(candidates, cx) }
+        };
+        self.segments = cx.part.segments().into_values().map(segment).collect();
+        (self.in_reach, self.timeouts) = (in_reach, 0);
     }
 
     /// Returns whether the receipt is news.
@@ -107,39 +106,34 @@ impl Receipts {
         is_news
     }
 
-    /// Returns whether the aggregate is news. After its first, a collector may only pass on late
-    /// receipts, one by one.
+    /// Returns whether the aggregate is news. A collector sends its aggregate again as it grows.
     pub fn take_collected(&mut self, collector: u8, receipts: &Aggregate, part: &mut Part) -> bool {
-        let heard = receipts.seats();
         let segment = self.segments.iter().find(|it| it.members.contains(collector));
-        let Some(segment) = segment else { return false };
-        if self.collectors.contains(collector) {
-            let is_news = self.method == Method::OverLan
-                && heard.len() == 1
-                && heard == heard & self.missing() & segment.members;
-            if is_news {
-                self.pieces.push(receipts.clone());
-                self.over_lan |= heard;
-            }
-            return is_news;
-        }
-        // Later collectors may find that the hosts have answered all the polls that they will.
-        let is_first = (segment.members & self.collectors).is_empty();
-        for seat in (((segment.members & self.expected) | heard) - Seats::only(collector)).iter() {
-            if let Some(link) = part.link_mut(seat) {
-                link.lan_misses = if heard.contains(seat) {
-                    0
-                } else {
-                    link.lan_misses.saturating_add(is_first.into())
-                };
+        let Some(&Segment { members, .. }) = segment else { return false };
+        let (heard, is_first) = (receipts.seats(), !self.collectors.contains(collector));
+        // Only a sweep's first collector shows whom polls do not reach. Later ones may find that
+        // the hosts have answered all the polls that they will.
+        if self.is_primary && (members & self.collectors).is_empty() {
+            for seat in ((members & (self.expected | heard)) - Seats::only(collector)).iter() {
+                if let Some(link) = part.link_mut(seat) {
+                    link.lan_misses =
+                        if heard.contains(seat) { 0 } else { link.lan_misses.saturating_add(1) };
+                }
             }
         }
         self.collectors.insert(collector);
-        if !(heard & self.missing()).is_empty() {
+        let is_news = !((heard - self.over_lan) & self.missing()).is_empty();
+        if is_news {
+            // It takes the place of its earlier versions, so that it can be folded with the rest.
+            let is_earlier =
+                |it: &Aggregate| it.seats().len() > 1 && (it.seats() - heard).is_empty();
+            self.reported -=
+                self.pieces[..self.reported].iter().filter(|it| is_earlier(it)).count();
+            self.pieces.retain(|it| !is_earlier(it));
             self.pieces.push(receipts.clone());
             self.over_lan |= heard;
         }
-        true
+        is_news || is_first
     }
 
     /// While much of a segment is missing, it is left to collectors, except for the hosts that polls
@@ -161,8 +155,12 @@ impl Receipts {
                 candidates.iter().filter(|&&it| !(self.collectors | self.direct).contains(it));
             let is_worth_it =
                 worth.len() >= SMALLEST_SEGMENT.max(members.len() / 4) && answered < COLLECTORS;
-            if let Some(&collector) = fresh.cycle().nth(timeouts).filter(|_| is_worth_it) {
-                collectors.insert(collector);
+            // Each timeout doubles the collectors, in case many hosts have died together.
+            let tried = (0..timeouts).map(collectors_at_once).sum();
+            let drawn: Seats =
+                fresh.cycle().skip(tried).take(collectors_at_once(timeouts)).copied().collect();
+            if is_worth_it && !drawn.is_empty() {
+                collectors |= drawn;
                 polled |= if timeouts <= COLLECTORS { on_lan } else { Seats::default() };
             }
         }
@@ -226,11 +224,16 @@ impl Receipts {
     }
 }
 
-/// Hosts that polls have missed come last, since they may be slow. The rest of the order depends
-/// only on the sweep, so a store's relays mostly agree on it without talking.
+fn collectors_at_once(timeouts: usize) -> usize {
+    1 << timeouts.min(3)
+}
+
+/// Hosts that polls have missed come last, since they may be slow. The rest of the order is new for
+/// each sweep and relay, so a dead or hostile collector is not met again and again.
 fn draw_collectors(seats: Seats, cx: &Context<'_>) -> Vec<u8> {
     let mut hasher = SipHasher13::new();
     hasher.write(&cx.sweep.id().0);
+    hasher.write_u32(cx.view.relay.0);
     let lot = |&seat: &u8| {
         let mut hasher = hasher;
         hasher.write_u8(seat);

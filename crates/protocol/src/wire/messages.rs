@@ -79,9 +79,10 @@ pub enum Work {
 }
 
 /// How a relay gathers receipts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Method {
     /// Ask each host, and fold the receipts into one aggregate.
+    #[default]
     Folded,
     /// Like `Folded`, but let a collector gather each segment's receipts.
     OverLan,
@@ -179,7 +180,7 @@ pub enum FromAgent {
     Collected {
         sweep: SweepId,
         receipts: Aggregate,
-        /// `None` on a receipt that reached the collector late, which no request prompted.
+        /// `None` if a late receipt, and no request, made the collector send it again.
         echo: Option<Stamp>,
     },
     Witness {

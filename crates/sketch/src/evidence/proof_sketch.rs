@@ -13,8 +13,16 @@ impl Statement {
 
     /// The hosts that were heard and rank under the cutoff for their verdict.
     pub fn sampled(&self, members: &[AgentId]) -> impl Iterator<Item = (AgentId, Verdict)> {
-        let heard = members.iter().filter_map(|&it| Some((it, self.hosts.verdict(it)?)));
-        heard.filter(|&(it, verdict)| self.cutoff_for(verdict).covers(Rank::of(&self.rank_key, it)))
+        let is_covered = |&it: &AgentId| {
+            let cutoff =
+                if self.hosts.matched.contains(it) { self.cutoff } else { self.complement_cutoff };
+            cutoff.covers(Rank::of(&self.rank_key, it))
+        };
+        members
+            .iter()
+            .copied()
+            .filter(is_covered)
+            .filter_map(|it| Some((it, self.hosts.verdict(it)?)))
     }
 
     /// The hosts that testified, are withheld or were not awaited must be exactly those that are

@@ -268,13 +268,14 @@ impl Flow {
         };
         let for_expected = match (self.expected.len() as u32, self.helped_at) {
             (0, _) => Time::default(),
-            // No host is given up on the word of one relay: the others have time to ask twice.
+            // No host is given up on the word of one relay.
             (lacking, Some(helped_at)) if self.heard > 0 => {
                 let each = patience.max(TUNING.longest_outage.mul_f64(self.weight));
                 // The later a part is, the further apart its repeats are.
                 let backoff = (self.due_at - (self.asked_at + 2 * self.round_trip)) / 4;
-                until(self.due_at, (each * lacking + backoff).min(TUNING.longest_outage))
-                    .max(until(helped_at + self.round_trip, 2 * TUNING.shortest_pause))
+                until(self.due_at, (each * lacking + backoff).min(TUNING.longest_outage)).max(
+                    until(helped_at + self.round_trip, patience.min(2 * TUNING.shortest_pause)),
+                )
             }
             _ => until(self.due_at, TUNING.longest_outage),
         };
@@ -352,7 +353,7 @@ impl Flow {
 
 /// The estimate falls at once and rises slowly, so it stays near the round trip with empty queues.
 pub fn next_round_trip(estimate: Duration, sample: Duration) -> Duration {
-    sample.min(estimate * 17 / 16).min(TUNING.longest_outage * 2 / 3)
+    sample.min(estimate * 33 / 32).min(TUNING.longest_outage * 2 / 3)
 }
 
 #[cfg(test)]
