@@ -51,7 +51,7 @@ impl Pace {
         // Delay that remains at the slowest pace is distance, and no queue.
         let is_slowest = self.seconds_per_host * TUNING.hosts_per_s >= RANGE * 0.99;
         self.least = common.min(if is_slowest { self.least * 65 / 64 } else { self.least });
-        let allowed = TUNING.shortest_pause / 2 + spread / 7;
+        let allowed = TUNING.shortest_pause / 2 + spread / 10;
         let enough = (spread + 2 * (common - self.least)).saturating_sub(2 * allowed);
         let initial = 1.0 / TUNING.hosts_per_s;
         let enough = enough.clamp(spread * 15 / 16, 2 * spread);
