@@ -68,7 +68,7 @@ pub const TUNING: Tuning = Tuning {
     few_hosts: 4,
     hold_news: Duration::from_millis(40),
 
-    longest_outage: Duration::from_millis(1400),
+    longest_outage: Duration::from_millis(1330),
     too_late: 1e-5,
     last_moment: 0.7,
 

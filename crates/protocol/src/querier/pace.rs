@@ -13,7 +13,7 @@ const RANGE: f64 = 5.0;
 
 /// A small fleet may have small machines. Its sweeps may be slower still, up to this factor, as long
 /// as they are spread over no more than this time.
-const SMALL_FLEET: (f64, Duration) = (30.0, Duration::from_millis(250));
+const SMALL_FLEET: (f64, Duration) = (60.0, Duration::from_millis(400));
 
 /// A repeat, which sets every relay of a store to work, costs about this many first rounds.
 const REPEAT_COST: f64 = 4.0;

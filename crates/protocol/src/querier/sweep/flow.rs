@@ -201,7 +201,7 @@ impl Flow {
             && now < self.asked_at + TUNING.longest_outage * 2 / 3;
         if self.helped_at.is_none()
             && !is_working
-            && self.asked_at + self.round_trip + turn.max(TUNING.shortest_pause) <= now
+            && self.asked_at + self.round_trip + turn.max(TUNING.shortest_pause / 2) <= now
         {
             (self.helped_at, self.receipt_orders.is_urgent) = (Some(now), true);
         }
