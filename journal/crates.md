@@ -1,0 +1,67 @@
+# Each role is a crate, and a host installs only the agent
+
+The agent, the relay, the querier, the API and the command line are separate crates, and `tallyproof-agent` is a program of 10.0 MB where every host had 30.4.
+Inside the querier, each part owns its state and is handed the parts that it calls.
+
+## The problem
+
+One crate of 19,600 lines was five programs. Every host installed Raft, an HTTP server and a console. The querier's modules all reached into one `Service` of 18 fields, so their imports ran in circles.
+The sentences about an answer were in Rust and again in JavaScript, and `--help` was one list of over 30 commands.
+
+## What was chosen
+
+These were reasoned, and no alternative was built.
+
+- **Two small crates beyond the roles.** `files` is below `api`, whose client reads certificates. `daemon` is above it, since it calls the queriers. As one crate they would have made a circle.
+- **A part with state is a struct, and the rest are functions of the ledger.** Routes take parts through axum's `FromRef`, so a handler's arguments say what it can touch. Only `/metrics` and the checks of credentials are given all of them.
+- **A part that needs one above it is handed a future.** So `fleet/` learns what the leader has heard without importing `asking/`.
+- **The querier explains an answer, on request.** With `?explain=true` it adds an `explanation`, and the console shows that. Saving the words would have frozen them, and left old answers with none.
+  A separate route would have failed just when the console fails over. The console still works out the trend of a watch, which it words in its own way.
+- **The earlier spellings of commands are hidden,** and share their arguments with the new verbs.
+
+## Figures
+
+The agent, from `cargo build --release` and `scripts/idle-agent target/release 300 120`, among 300 processes:
+
+| | |
+|---|--:|
+| Size | 9,986,784 bytes, or 11,944,776 with its symbols |
+| Its Debian package, from that build | 3.0 MB |
+| Crates that it is built from | 203, where the one program had 363 |
+| At rest | 11.8 MB, and 0.091% of a core |
+| At 50 questions a minute | 11.9 MB, and 0.108% of a core |
+
+`tallyproof-lab bench --agents 20000 --seed 1 --duration-s 60`, alternately, just before and after the split and the removal of `Service`. The machine's 32 cores were shared, at a load of 27 to 65. All 400 answers were verified.
+
+| | Before | After |
+|---|---|---|
+| Median wait, s | 0.465, 0.471, 0.460, 0.504 | 0.487, 0.472, 0.479, 0.461 |
+| Queriers' CPU-s a question | 0.146, 0.144, 0.157, 0.141 | 0.132, 0.144, 0.143, 0.175 |
+
+No difference shows through that noise. The relays' CPU, whose work is the same, rose and fell with the queriers'.
+
+**A first build got slower.** The release build with which `scripts/demo` begins took 23 CPU-minutes before and 25 after, or 4:14 and 4:57 with 8 jobs, one run each. There is now a third program to optimise and link. `.ci/run` was not timed.
+
+## Libraries
+
+`include_dir` replaced the list of the console's files, and `textwrap` our own wrapping. These remain by hand:
+
+| What | Why |
+|---|---|
+| Sets of hosts in evidence | Measured: `roaring` is twice the size where 5% of hosts are in a set ([exact-count](exact-count.md)). The bytes are also signed. |
+| Evaluating CEL | Measured: the library's interpreter cannot bound a question's cost, and is slower ([bounded-questions](bounded-questions.md)). Its parser is used. |
+| The datagrams, flows and sketch | They are our own idea. |
+| Pools of HTTPS connections, and admission | Their rules of fairness are the point, and hyper does the rest. |
+| Backing off in `BackgroundFetch` and the client | Events move the next try, which a library's retry loop does not allow. |
+| Headings in `--help` | clap has none for commands. |
+| Reading `/proc`, replacing a file by renaming, overriding a config from the environment, aligning a table, and commas in numbers | `procfs`, `tempfile`, `figment` and others could do these. **They were not tried or measured.** |
+
+## What a newcomer would miss
+
+**No stranger has tried the new layout.** Its author traced three changes through it: a fact, a route, and a field of an answer.
+
+- A fact is named in four places. Adding one to its reader alone fails a test about intervals, which does not say that `age.rs` lacks it.
+- A handler does nothing until it has a line in `documented`.
+- A field of an answer is filled in one of two crates, and needs a default for the answers that are already saved.
+
+[ARCHITECTURE.md](../ARCHITECTURE.md#where-to-add-things) now lists the places for each.
