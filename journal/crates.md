@@ -58,10 +58,31 @@ No difference shows through that noise. The relays' CPU, whose work is the same,
 
 ## What a newcomer would miss
 
-**No stranger has tried the new layout.** Its author traced three changes through it: a fact, a route, and a field of an answer.
+The layout's author traced three changes through it: a fact, a route, and a field of an answer.
 
 - A fact is named in four places. Adding one to its reader alone fails a test about intervals, which does not say that `age.rs` lacks it.
 - A handler does nothing until it has a line in `documented`.
 - A field of an answer is filled in one of two crates, and needs a default for the answers that are already saved.
 
 [ARCHITECTURE.md](../ARCHITECTURE.md#where-to-add-things) now lists the places for each.
+
+## A stranger's trial
+
+Someone new to the code then made those three changes at `6662ebd`, starting from the README and ARCHITECTURE.md. Together they passed `cargo check --workspace --all-targets` at the first try, and were thrown away.
+**They were not run or tested,** nor compiled for Windows, so the traps below were found by reading. Paths are under `crates/`.
+
+| Change | Edited | Also opened |
+|---|---|---|
+| The fact `uptime_days` | 4: `sources/system.rs`, `age.rs` and `lib.rs` in `facts/src/`, and [docs/questions.md](../docs/questions.md) | 6: `sources/mod.rs`, `merge.rs`, each platform's `system.rs`, `tests/this_host.rs`, and [docs/windows.md](../docs/windows.md) |
+| `GET /v1/version` | 2: `health.rs` and `mod.rs` in `querier/src/http/routes/` | 4: `extract.rs`, `schemas.rs`, and the tests `access.rs` and `sensitive.rs` |
+| `stores_heard` in an answer | 2: `answer.rs` and `evidence/answer.rs` in `sketch/src/` | 12: `evidence/mod.rs`, `host_sets.rs`, `checks.rs`, `tests/old_evidence.rs`, the registry's `registry.rs`, the querier's `pipeline.rs` and `sweeper.rs`, two of the lab's checks, two files of the Python verifier, and [docs/protocol.md](../docs/protocol.md) |
+
+The table in ARCHITECTURE.md led to every file that needed an edit. What was hard was to learn what else might break:
+
+- The recipe for a fact assumed a new reader. It left out an existing reader's `NAMES`, and the two platforms. A fact that `age.rs` lacks shortens the life of every other fact from its reader.
+- The recipe for a route did not say where the path is written, where the roles are, or that a handler that checks no credentials is open to anyone.
+- An answer is also built in `evidence/old/`, and every builder ends in `..Answer::default()`. So a field that nobody fills compiles, and reads as 0. Nothing said whether the signed `Statement` must change too. It need not.
+
+The recipes now say these things, and so do comments on `bound_s`, on `documented` and at the top of `answer.rs`.
+
+No code was changed. So a fact is still named in four places, and a forgotten age or role is still caught by a test and not by the compiler. Nothing catches a field that is never filled.

@@ -22,6 +22,8 @@ pub fn max_age_s<'a>(facts: impl IntoIterator<Item = &'a str>) -> u32 {
     facts.into_iter().map(bound_s).max().unwrap_or(0)
 }
 
+/// Every fact that a source owns needs a line here. One without is taken for a dropped file's, and
+/// since a source expires at the least bound of its facts, it would cut short all the others.
 pub fn bound_s(fact: &str) -> u32 {
     match fact {
         "processes" | "ports" | "listeners" => 5,

@@ -1,3 +1,10 @@
+//! An answer, as the API gives it and the ledger saves it. The doc comments on these types are
+//! published in the OpenAPI document.
+//!
+//! `evidence/answer.rs` fills in what the evidence shows, and `evidence/old/` does so for earlier
+//! formats. The querier's `asking/pipeline.rs` adds the rest. A field that none of them sets
+//! silently keeps its default.
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -73,6 +73,8 @@ pub fn router(state: AppState) -> Router {
         .with_state(state)
 }
 
+/// A handler is served only if it is listed here. Those in one `routes!` must share a path.
+/// Nothing here checks credentials. Each handler does, most by taking a role from `extract.rs`.
 fn documented() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
         .routes(routes!(queries::ask, queries::history))
