@@ -35,4 +35,5 @@ From nothing, `.ci/windows` takes 281 CPU-seconds, or 2 minutes with three jobs,
 - **The key was still open to all under Wine,** with mode 775, though its permissions are set to inherit nothing. With the directory above closed it is 770, against 644 for an ordinary file, and the test checks that.
 - **wixl 0.101 drops attributes without a word.** `HideTarget` and `IncludeMaximum` had no effect, and `MajorUpgrade` put the removal of the old version in the middle of the installation.
   Only reading the MSI's tables showed these. `build-msi` now sets the flag that hides the token, and the source spells out the upgrade.
+- **Wine cannot ask for a gateway's hardware address.** The same library reads it from the table of neighbours, so that the test's store can be behind a router.
 - **Wine 8 gives no process's command,** so that part of `processes` has never had a value.

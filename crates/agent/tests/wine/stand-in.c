@@ -1,5 +1,6 @@
-// A bcryptprimitives.dll for Wine only, which every Rust program loads. It fills two gaps in Wine 8.
+// A bcryptprimitives.dll for Wine only, which every Rust program loads. It fills three gaps in Wine 8.
 #include <windows.h>
+#include <iphlpapi.h>
 #include <ntsecapi.h>
 
 // Wine lacks this, and Rust's standard library imports it.
@@ -23,17 +24,30 @@ static SERVICE_STATUS_HANDLE WINAPI register_handler(LPCWSTR name, LPHANDLER_FUN
     return RegisterServiceCtrlHandlerExW(name, translate, context);
 }
 
-// Puts `register_handler` in the program's table of imports.
+// Wine's SendARP always fails, but its table of neighbours is the kernel's.
+static DWORD WINAPI look_up_neighbour(IPAddr of, IPAddr from, void *address, ULONG *length) {
+    struct { DWORD count; MIB_IPNETROW rows[64]; } table;
+    ULONG size = sizeof table;
+    if (GetIpNetTable((void *)&table, &size, FALSE)) return ERROR_NOT_FOUND;
+    for (MIB_IPNETROW *row = table.rows; row < table.rows + table.count; row++)
+        if (row->dwAddr == of) return memcpy(address, row->bPhysAddr, *length = 6), NO_ERROR;
+    return ERROR_NOT_FOUND;
+}
+
+// Puts those two in the program's table of imports.
 BOOL WINAPI DllMain(HINSTANCE library, DWORD reason, void *reserved) {
     if (reason != DLL_PROCESS_ATTACH) return TRUE;
     char *program = (char *)GetModuleHandleW(NULL);
     IMAGE_NT_HEADERS *headers = (void *)(program + ((IMAGE_DOS_HEADER *)program)->e_lfanew);
     IMAGE_DATA_DIRECTORY table = headers->OptionalHeader.DataDirectory[IMAGE_DIRECTORY_ENTRY_IAT];
     void **imports = (void **)(program + table.VirtualAddress);
-    void *original = GetProcAddress(GetModuleHandleA("advapi32"), "RegisterServiceCtrlHandlerExW");
+    void *registers = GetProcAddress(GetModuleHandleA("advapi32"), "RegisterServiceCtrlHandlerExW");
+    void *sends_arp = GetProcAddress(GetModuleHandleA("iphlpapi"), "SendARP");
     DWORD protection;
     VirtualProtect(imports, table.Size, PAGE_READWRITE, &protection);
-    for (size_t i = 0; i < table.Size / sizeof *imports; i++)
-        if (imports[i] && imports[i] == original) imports[i] = register_handler;
+    for (size_t i = 0; i < table.Size / sizeof *imports; i++) {
+        if (imports[i] && imports[i] == registers) imports[i] = register_handler;
+        if (imports[i] && imports[i] == sends_arp) imports[i] = look_up_neighbour;
+    }
     return TRUE;
 }
