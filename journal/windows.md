@@ -25,7 +25,7 @@ The alternatives here were reasoned about, and not built.
 
 ## Figures
 
-One run each, on a busy machine. The program is 11 MB in the `release` profile, and its MSI 5 MB. Once the packages are built, `scripts/test-mixed-fleet` takes 75 s.
+One run each, on a busy machine. The program is 8.3 MB, and its MSI 4.1 MB. Once the packages are built, `scripts/test-mixed-fleet` takes 91 s.
 From nothing, `.ci/windows` takes 281 CPU-seconds, or 2 minutes with three jobs, since Debian's compiler must also check the standard library. So CI runs it beside the tests, at the lowest priority.
 
 ## What failed
