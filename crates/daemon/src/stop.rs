@@ -10,8 +10,8 @@ use crate::platform;
 
 #[derive(Clone)]
 pub struct Stop {
-    pub(crate) flag: Arc<AtomicBool>,
-    pub(crate) waker: Waker,
+    flag: Arc<AtomicBool>,
+    waker: Waker,
 }
 
 impl Stop {
@@ -23,7 +23,7 @@ impl Stop {
     /// Takes SIGTERM and SIGINT, or Ctrl-C on Windows, as a request.
     pub fn on_signal(waker: &Waker) -> io::Result<Self> {
         let stop = Self::new(waker);
-        platform::request_on_signal(&stop)?;
+        platform::raise_on_signal(&stop.flag, waker)?;
         Ok(stop)
     }
 

@@ -2,6 +2,8 @@
 
 mod enrol;
 mod facts;
+#[cfg(windows)]
+mod windows;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
@@ -10,7 +12,7 @@ use tallyproof_daemon::cli::{Enrolling, Service};
 pub use self::enrol::EnrolAgent;
 pub use self::facts::{Settings, ShowFacts};
 use crate::config::AgentConfig;
-use crate::{platform, service};
+use crate::service;
 
 /// Answer a Tallyproof fleet's questions about this host. With no command, it runs the agent.
 #[derive(Parser)]
@@ -40,8 +42,9 @@ enum Command {
         enrolling: Enrolling,
     },
     Facts(ShowFacts),
+    #[cfg(windows)]
     #[command(flatten)]
-    Platform(platform::Command),
+    Windows(windows::Command),
 }
 
 impl Cli {
@@ -50,7 +53,8 @@ impl Cli {
             Command::Run(options) => service::run(AgentConfig::load(&options.start("agent"))?),
             Command::Enrol { agent, enrolling, .. } => agent.run(enrolling, "tallyproof-agent"),
             Command::Facts(facts) => facts.run(),
-            Command::Platform(command) => command.run(),
+            #[cfg(windows)]
+            Command::Windows(command) => command.run(),
         }
     }
 }

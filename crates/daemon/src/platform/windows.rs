@@ -1,8 +1,14 @@
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use crate::stop::Stop;
+use tallyproof_net::Waker;
 
-pub fn request_on_signal(stop: &Stop) -> io::Result<()> {
-    let stop = stop.clone();
-    ctrlc::set_handler(move || stop.request()).map_err(io::Error::other)
+pub fn raise_on_signal(flag: &Arc<AtomicBool>, waker: &Waker) -> io::Result<()> {
+    let (flag, waker) = (flag.clone(), waker.clone());
+    let raise = move || {
+        flag.store(true, Ordering::Relaxed);
+        waker.wake();
+    };
+    ctrlc::set_handler(raise).map_err(io::Error::other)
 }

@@ -16,8 +16,8 @@ use windows_service::service::{
 };
 use windows_service::service_manager::{ServiceManager, ServiceManagerAccess};
 
-use super::SERVICE;
-use crate::cli::EnrolAgent;
+use super::service::SERVICE;
+use crate::cli::enrol::EnrolAgent;
 
 const RESTART_AFTER: Duration = Duration::from_secs(2);
 

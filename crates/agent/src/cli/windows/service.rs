@@ -18,9 +18,11 @@ use windows_service::service::{
 use windows_service::service_control_handler::{self, ServiceControlHandlerResult as Handled};
 use windows_service::{define_windows_service, service_dispatcher};
 
-use super::SERVICE;
 use crate::config::AgentConfig;
 use crate::service::run_until;
+
+/// The service's name, as in `packaging/windows/agent.wxs`.
+pub const SERVICE: &str = "tallyproof-agent";
 
 /// The longest that a control waits for the agent, which tries to give notice for 3 s.
 const STOP_WITHIN: Duration = Duration::from_secs(4);
