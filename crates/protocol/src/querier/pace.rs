@@ -36,6 +36,12 @@ impl Pace {
         Duration::from_secs_f64(work(hosts, queries) * self.seconds_per_host)
     }
 
+    /// The least round trip that is believed of any part. Relays that hear of a sweep early can have
+    /// a part's receipts ready when its flow starts, which would leave the other relays no time.
+    pub fn shortest_trip(&self) -> Duration {
+        self.least / 2
+    }
+
     /// How long it takes to repeat them all. Lossy links slow the pace as a queue does, but need
     /// their repeats.
     pub fn repeat_time(&self, hosts: usize, queries: usize) -> Duration {

@@ -63,14 +63,16 @@ impl Schedule {
     }
 
     /// A few sweeps may start early, so that a question seldom waits on a quiet fleet. One that is
-    /// full would gain nothing by waiting for more questions.
+    /// full would gain nothing by waiting for more questions. However slow the latest sweeps were,
+    /// no question waits for so long that it would be refused.
     fn next_start(&self, is_full: bool) -> Option<Time> {
         let early = (self.gap() * BURST).as_micros() as u64;
         let free_at = Time { micros: self.free_at.micros.saturating_sub(early) };
+        let latest = self.started_at + MAX_QUEUE_WAIT.saturating_sub(self.start_time);
         (self.busy.len() < MAX_BUSY).then_some(if is_full {
             self.started_at
         } else {
-            free_at.max(self.started_at)
+            free_at.clamp(self.started_at, latest)
         })
     }
 

@@ -130,3 +130,14 @@ fn a_relay_cannot_make_the_querier_route_through_relays_of_its_choice() {
     assert_exactly(&world.ask("n < 30"), 30);
     assert!(orders.try_iter().all(|order| order.route[1].0 < 40));
 }
+
+/// Sweeps that lack most of the fleet are spaced widely, and the quick ones after them inherit that.
+#[test]
+fn no_question_is_refused_while_or_after_relays_hide_most_of_the_fleet() {
+    let mut world = World::new(1200, 12, 3, 90);
+    world.warm_up();
+    world.unplug(|n| n % 12 > 1);
+    (0..18).for_each(|_| assert_eq!(world.ask("n < 2").count, Some(2)));
+    world.heal();
+    (0..10).for_each(|_| assert_eq!(world.ask("n < 2").count, Some(2)));
+}

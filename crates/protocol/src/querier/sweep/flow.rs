@@ -46,7 +46,9 @@ pub struct Flow {
     weight: f64,
     heard: usize,
     pub round_trip: Duration,
-    /// Whether that is only a guess, which the first measure replaces outright.
+    /// No measure of it counts as less than this.
+    pub shortest_trip: Duration,
+    /// Whether the round trip is only a guess, which the first measure replaces outright.
     is_guess: bool,
     asked_at: Time,
     heard_at: Time,
@@ -156,6 +158,7 @@ impl Flow {
             weight,
             heard,
             round_trip,
+            shortest_trip: Duration::ZERO,
             is_guess: measured.is_none(),
             asked_at,
             heard_at: asked_at,
@@ -173,12 +176,14 @@ impl Flow {
         }
     }
 
-    /// Notes who has brought so many new hosts.
-    pub fn credit(&mut self, route: &Route, hosts: usize) {
+    /// Notes who has brought these new hosts. A top relay can write any route on a reply, so the
+    /// other relays get no credit for hosts that they have not been asked for.
+    pub fn credit(&mut self, route: &Route, seats: Seats) {
         if self.lead.is_none_or(|(it, _)| route.last() != Some(&it)) {
-            self.rescued += hosts;
+            self.rescued +=
+                if self.helped_at.is_some() { seats } else { seats & self.probes }.len();
         } else if self.helped_at.is_some_and(|at| at + self.round_trip <= self.heard_at) {
-            self.shared += hosts;
+            self.shared += seats.len();
         }
     }
 
@@ -251,7 +256,8 @@ impl Flow {
         if had_most {
             return None;
         }
-        let median = (self.heard > self.expected.len()).then_some(now - self.asked_at);
+        let elapsed = (now - self.asked_at).max(self.shortest_trip);
+        let median = (self.heard > self.expected.len()).then_some(elapsed);
         if let Some(sample) = median {
             let estimate = if self.is_guess { sample } else { self.round_trip };
             self.round_trip = next_round_trip(estimate, sample);

@@ -294,14 +294,16 @@ fn plan_flows(
         let [off, away] =
             [Presence::SwitchedOff, Presence::Away].map(|it| receipts.seats(part, it));
         let absent = (learned[part].resting, (off | away) - back_on[part]);
-        Flow::new(
+        let mut flow = Flow::new(
             starts[part],
             topology.parts[part].seats,
             absent,
             learned[part].round_trip,
             tolerated,
             rng,
-        )
+        );
+        flow.shortest_trip = fleet.pace.shortest_trip();
+        flow
     };
     (0..learned.len()).map(flow).collect()
 }

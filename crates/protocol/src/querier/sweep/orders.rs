@@ -28,6 +28,10 @@ const ROUTES_TO_RELAY: usize = 3;
 /// How many times a round crosses the network, over all its routes together.
 const COPIES_PER_ROUND: usize = 9;
 
+/// In one sweep of this many, every relay asks all of a part's absent hosts. Otherwise the lead
+/// alone could keep a running host switched off or away.
+const SWEEPS_PER_AUDIT: usize = 16;
+
 /// The orders that are about to leave, by top relay.
 #[derive(Default)]
 pub struct Orders {
@@ -71,8 +75,11 @@ impl OpenSweep {
         let number = fleet.lead(topology.parts[part].id);
         let lead = number % relays.len().max(1);
         flow.lead = flow.lead.or_else(|| Some((*relays.get(lead)?[0].last()?, number)));
+        let sweep = self.signed.sweep.serial.number as usize;
+        let is_audit = round == 0 && (sweep + part).is_multiple_of(SWEEPS_PER_AUDIT);
+        let probes = if is_audit { flow.absent } else { flow.probes };
         for (at, routes) in relays.iter().enumerate() {
-            let (mut expected, mut absent, mut turn) = (flow.expected, flow.probes, Turn::ALONE);
+            let (mut expected, mut absent, mut turn) = (flow.expected, probes, Turn::ALONE);
             let (routes, copies) = if is_late {
                 turn = Turn::among(at, relays.len(), expected.len());
                 repeat_over(routes, &relays, self.repeat_turn)

@@ -169,6 +169,7 @@ impl OpenQuery {
             Some(&Slot::Held(held, opening)) if held != witness => {
                 (Slot::Contradicted(held, opening), false)
             }
+            None => (Slot::Closed, false),
             _ => return false,
         };
         self.witnesses.insert(witness.agent, slot);

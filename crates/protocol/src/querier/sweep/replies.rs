@@ -58,7 +58,7 @@ impl OpenSweep {
                 }
             },
         );
-        flow.credit(route, new.len());
+        flow.credit(route, new);
         let was_complete = flow.is_complete();
         let median = flow.hear(now, new);
         self.completed += usize::from(!was_complete && flow.is_complete());

@@ -1,0 +1,115 @@
+//! A stolen agent speaks for its own host. It must not sway what relays do about its neighbours.
+
+use std::{cell::Cell, rc::Rc};
+
+use tallyproof_protocol::wire::{Aggregate, Content, FromAgent, Kind};
+use tallyproof_registry::{Bytes, RelayId};
+use tallyproof_sketch::{Receipt, Witness};
+
+use crate::{
+    interception::{datagram, matching_witness, reply, report},
+    lead_attacks::{STORES, fleet, lead_of_s0, plug_in, put_s0_behind_a_satellite},
+    world::{World, assert_exactly, ms, port},
+};
+
+/// Agent `n` tells `relay` that it has collected a receipt for seat 0, which it has made up.
+fn claim_to_have_collected(world: &mut World, n: usize, relay: RelayId) {
+    let message = FromAgent::Collected {
+        sweep: world.sweeps.last().unwrap().id(),
+        receipts: Aggregate::single(0, Receipt { ciphertext: 0, tag: 0 }),
+        echo: None,
+    };
+    let link = (world.agent_port(n), port(relay));
+    world.inject(link.0, link.1, datagram(link, (Kind::FromAgent, n as u32), &message, &[]));
+}
+
+/// The lead leaves the match out, and the agent tells the other relays that they need not ask it.
+#[test]
+fn an_agent_that_was_not_made_collector_cannot_answer_for_a_host_that_the_lead_leaves_out() {
+    let mut world = fleet(1);
+    world.loss = 0.0;
+    plug_in(&mut world);
+    put_s0_behind_a_satellite(&mut world);
+    world.warm_up();
+    let (lead, first) = (lead_of_s0(&mut world), world.agent_port(0));
+    // The match is missing from the lead's collector's report, and from the lead's own.
+    world
+        .drop_if(move |sent| sent.from == first && (sent.to() >= first || sent.to() == port(lead)));
+    let others = Vec::from_iter(world.store_relays(0).into_iter().filter(|&it| it != lead));
+    let short = (0..8).filter(|_| {
+        world.wait(2);
+        let answer = world.ask_while("n == 0", |world| {
+            others.iter().for_each(|&it| claim_to_have_collected(world, 2 * STORES, it));
+        });
+        answer.count != Some(1)
+    });
+    assert_eq!(short.count(), 0);
+}
+
+/// It matches all of a sweep's questions, and each of its witnesses claims to have queued.
+#[test]
+#[ignore = "still fails: see journal/attack-on-flows.md"]
+fn one_agents_many_witnesses_do_not_lower_its_stores_budget() {
+    let mut world = fleet(2);
+    plug_in(&mut world);
+    world.warm_up();
+    let budget = |world: &World| world.querier.health().flows["s0"].budget_kbit_s;
+    let (before, now_ms) = (budget(&world), Rc::new(Cell::new(0_u16)));
+    let clock = Rc::clone(&now_ms);
+    world.steal(0, move |_, mut message| {
+        if let FromAgent::Witness { echo, .. } = &mut message {
+            echo.sent_ms = clock.get().wrapping_sub(400);
+        }
+        Some(message)
+    });
+    for _ in 0..12 {
+        (0..16).for_each(|_| _ = world.submit("n == 0"));
+        for _ in 0..1500 {
+            world.tick();
+            now_ms.set((world.now.micros / 1000) as u16);
+        }
+    }
+    assert!(budget(&world) >= before, "{} after {before}", budget(&world));
+}
+
+/// Otherwise a top relay could keep the querier checking one stolen agent's signatures. That a
+/// forgery is not looked at shows in its author not being convicted.
+#[test]
+fn an_agent_that_signs_unasked_has_no_more_signatures_checked_in_that_query() {
+    let mut world = fleet(3);
+    world.warm_up();
+    let relay = world.store_relays(0)[0];
+    let top = world.registry.relays[relay.index()].parents[0];
+    world.unplug(|n| n == 0);
+    let began = world.now;
+    let answer = world.ask_while("n < 0", |world| {
+        let (sweep, elapsed) = (world.sweeps.last().unwrap().clone(), world.now - began);
+        if [ms(50), ms(100)].contains(&elapsed) {
+            let signed = matching_witness(world, &sweep, 0, "n < 0");
+            let forged = Witness { signature: Bytes([0; 64]), ..signed };
+            let witness = if elapsed == ms(50) { signed } else { forged };
+            let report = report(&world.registry, (&sweep, 0), relay, &[witness]);
+            world.reply_from(top, reply(&[top, relay], Content::Witnesses { query: 0, report }));
+        }
+    });
+    assert_exactly(&answer, 0);
+    assert!(world.proofs.is_empty());
+}
+
+/// Under 100,000 hosts, the fleet's patience follows its one latest host.
+#[test]
+fn limit_an_agent_that_is_always_late_makes_a_dead_host_elsewhere_cost_up_to_700_ms_more() {
+    let wait_for_a_dead_host = |delay_ms| {
+        let mut world = fleet(4);
+        let stolen = world.agent_port(0);
+        world.hold_back(move |it| it == stolen, delay_ms);
+        for _ in 0..12 {
+            world.ask("n < 0");
+            world.wait(2);
+        }
+        world.unplug(|n| n == 1);
+        world.time("store == 's1' && n == 31", 1)
+    };
+    let [usual, slowed] = [0, 1200].map(wait_for_a_dead_host);
+    assert!((usual + ms(300)..usual + ms(750)).contains(&slowed), "{slowed:?} for {usual:?}");
+}
