@@ -1,0 +1,66 @@
+# An attack on the flows
+
+Someone who had written none of the flows attacked them with hostile relays and stolen agents. Ten attacks worked: nine are fixed, each with a test, and what is left costs time or lists the hosts that it hides ([threat model](../docs/threat-model.md#limits)).
+
+The method was to read the rules, guess, and try each guess on a fleet in memory: 3,000 hosts in 30 stores, most often with 20% loss. Most of the tests are in `lead_attacks.rs` and `stolen_agents.rs`, in `crates/protocol/tests/fleet`.
+
+## What worked
+
+| Attack | Before | The rule now |
+|---|---|---|
+| The lead drops a satellite store that has a few dead hosts. The other relays had been sent only probes, so they drew their collectors from the dead. | 0 of 92 matches | A relay plans afresh when a probe is followed by real work. |
+| The lead has every host poll its segment, until none answers polls. | 18 of 100 matches | The new rules for collectors, below. The test now has ten matches. |
+| The lead leaves out one host of a satellite store. The other relays were waiting for collectors, and asked it too late. | Unheard in 1 sweep of 8, with no loss | The same. |
+| The lead leaves out a running host that had given notice. No other relay asked it. | Not counted in 40 sweeps | In one sweep of 16, all relays ask a part's absent hosts. |
+| A top relay writes another relay's route on the lead's replies. | The lead moved | Other relays get credit only for hosts that they were asked for. |
+| Relays bring receipts that they gathered before the flow began. The test seals them itself, since only a large fleet leaves time for that. | The store's round trip fell to 7 ms, and rises by only a sixteenth a sweep | No part's round trip counts as less than half of the fleet's. |
+| A top relay passes on witnesses that a stolen agent signed unasked. | Every one was checked | The first closes the agent's slot. |
+| Relays hide much of the fleet. `attack grid` found this one. | 6 of 1,300 questions got no answer | The spacing of sweeps never exceeds the queue's limit. |
+| A querier lists invented matches as `not_awaited`, or gives no witness at all. | `verified` | `incomplete`, beyond a twentieth of a full sample. |
+
+The first three were cured by changes to collectors that were made meanwhile for narrow stores: shorter pauses between passes, more collectors after each timeout, and another draw for each relay.
+Giving collectors a time and not a number of tries helped too, and was dropped once the tests passed without it. The second and third pass on one seed each, and earlier failed by only a few hosts or a few tens of milliseconds.
+
+## What is left
+
+- **One agent that matches 16 questions, and whose witnesses claim to have queued, cut its store's budget from 3,200 to 566 kbit/s.** Its test is ignored. Letting no host give more than three of the median's seven samples cures it, but then `one_that_is_three_times_as_slow_is_not_overrun_either` fails, for a reason not yet found.
+- A lead that trickles made a 0.4 s answer take up to 1.2 s. Since the latest changes to hedging, that one schedule no longer works, but the rule that allows it is unchanged.
+- One agent that is always late makes a dead host in another store cost 0.3 to 0.75 s more.
+
+## Wrong guesses
+
+- A shrunken round trip hid no host in ten sweeps, probably because the answer was still waiting for witnesses.
+- A stolen agent that claims to have collected a host does not hide it. The relay has already asked the host, and takes its receipt once the tag has proved wrong.
+
+Reading found no gain from the missing barrier, since no host is asked to testify before its receipt is in, and no message that crashes a node. Neither was tested beyond the existing tests and the grid.
+
+## Beside the old protocol
+
+`tallyproof-lab attack --simulated --agents 20000 --seed 22 grid forgers`, each trial on its own. The flows had these fixes, a cap on one host's samples, and the timed collectors that were dropped, but not the latest changes to hedging.
+Each mode has 100 answers: suspect / within 15% / only listed / missed.
+
+| Mode | `bcc8b30` | Flows | Flows, `--profile uneven` |
+|---|---|---|---|
+| all | 908 / 365 / 24 / 3 | 926 / 350 / 24 / 0 | 928 / 344 / 28 / 0 |
+| drop | 96 / 0 / 4 / 0 | 96 / 0 / 4 / 0 | 96 / 0 / 4 / 0 |
+| duplicate | 0 / 100 / 0 / 0 | 0 / 100 / 0 / 0 | 0 / 100 / 0 / 0 |
+| flood | 6 / 94 / 0 / 0 | 0 / 100 / 0 / 0 | 5 / 95 / 0 / 0 |
+| forge | 93 / 0 / 4 / 3 | 96 / 0 / 4 / 0 | 96 / 0 / 4 / 0 |
+| frame | 25 / 75 / 0 / 0 | 28 / 72 / 0 / 0 | 28 / 72 / 0 / 0 |
+| hide-fifth | 91 / 5 / 4 / 0 | 91 / 5 / 4 / 0 | 92 / 4 / 4 / 0 |
+| hide-learned | 100 / 0 / 0 / 0 | 100 / 0 / 0 / 0 | 96 / 4 / 0 / 0 |
+| hide-matches | 49 / 51 / 0 / 0 | 56 / 44 / 0 / 0 | 56 / 44 / 0 / 0 |
+| hide-outbreak | 83 / 17 / 0 / 0 | 78 / 22 / 0 / 0 | 78 / 22 / 0 / 0 |
+| hide-probing | 87 / 13 / 0 / 0 | 93 / 7 / 0 / 0 | 95 / 3 / 2 / 0 |
+| hide-stores | 88 / 0 / 12 / 0 | 88 / 0 / 12 / 0 | 88 / 0 / 12 / 0 |
+| replay | 100 / 0 / 0 / 0 | 100 / 0 / 0 / 0 | 100 / 0 / 0 / 0 |
+| stall | 90 / 10 / 0 / 0 | 100 / 0 / 0 / 0 | 98 / 0 / 2 / 0 |
+
+In all three, every verified answer's interval held the truth, and no exact answer lacked a match that was not listed.
+
+| `forgers` | `bcc8b30` | Flows | Flows, uneven |
+|---|--:|--:|--:|
+| Verified, saved and within 15% | 100 of 100 | 100 of 100 | 100 of 100 |
+| p99 | 498 ms | 806 ms | 3,317 ms |
+| Forgers named with proof | 15 of 15 | 15 of 15 | 15 of 15 |
+| Honest relays named | 0 | 0 | 0 |
