@@ -3,13 +3,9 @@
 use std::collections::BTreeSet;
 
 use tallyproof_protocol::wire::FromAgent;
-use tallyproof_sketch::{Answer, Status};
+use tallyproof_sketch::Status;
 
 use crate::world::{STORES, World, assert_exactly, port};
-
-fn named(answer: &Answer) -> BTreeSet<String> {
-    answer.named_relays.iter().map(|it| it.relay.clone()).collect()
-}
 
 /// As in a large fleet, few decoys pass through each relay, so a suspicion is seldom cleared.
 #[test]
@@ -68,17 +64,14 @@ fn no_relay_is_named_for_witnesses_that_are_lost_all_over_the_fleet() {
 
 /// Every store's relays are slow, and then one dies.
 #[test]
-fn no_live_relay_is_named_for_a_stall_while_the_whole_fleet_is_late() {
+fn no_relay_is_named_for_a_stall_while_the_whole_fleet_is_late() {
     let mut world = World::new(120, 40, 3, 73);
     world.warm_up();
     let lowest: BTreeSet<_> = (0..STORES).flat_map(|it| world.store_relays(it)).map(port).collect();
     world.hold_back(move |port| lowest.contains(&port), 500);
     (0..8).for_each(|_| assert_eq!(world.ask("n < 0").named_relays, []));
-    let dead = world.store_relays(0)[0];
-    world.kill(&[dead]);
-    (0..4).for_each(|_| {
-        assert!(named(&world.ask("n < 0")).is_subset(&[format!("r{}", dead.0)].into()))
-    });
+    world.kill(&world.store_relays(0)[..1]);
+    (0..4).for_each(|_| assert_eq!(world.ask("n < 0").named_relays, []));
 }
 
 #[test]

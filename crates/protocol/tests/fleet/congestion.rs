@@ -7,10 +7,9 @@ use tallyproof_sketch::Status;
 
 use crate::world::{World, assert_exactly, ms, port};
 
-/// The relays hold everything in their queues for half a second, so the replies take 1.3 s.
-#[test]
-fn witnesses_that_are_only_queued_are_not_sent_again_and_again() {
-    let mut world = World::new(1200, 40, 3, 1);
+/// The most times that one witness is sent on one path, while the relays hold everything in their
+/// queues for half a second. The replies then take 1.3 s.
+fn answers_during_a_stall(world: &mut World) -> usize {
     let sent = world.tap(|sent| match sent.message(Kind::FromAgent)? {
         FromAgent::Witness { .. } => Some((sent.from, sent.to())),
         _ => None,
@@ -22,8 +21,15 @@ fn witnesses_that_are_only_queued_are_not_sent_again_and_again() {
     world.pass(ms(1500));
     let mut counts = BTreeMap::<_, usize>::new();
     sent.try_iter().for_each(|path| *counts.entry(path).or_default() += 1);
-    let most = counts.into_values().max().unwrap();
-    assert!(most <= 6, "{most} answers on one path");
+    counts.into_values().max().unwrap()
+}
+
+#[test]
+fn witnesses_that_are_only_queued_are_not_sent_again_and_again() {
+    let (mut new, mut warm) = (World::new(1200, 40, 3, 1), World::new(1200, 40, 3, 1));
+    warm.warm_up();
+    let answers = [&mut new, &mut warm].map(answers_during_a_stall);
+    assert!(answers.iter().all(|&it| it <= 6), "{answers:?} answers on one path");
 }
 
 /// A starved fleet is silent too, and asking it without pause keeps it starved.
@@ -38,16 +44,16 @@ fn a_fleet_that_stays_silent_is_asked_far_less_and_in_no_more_sweeps() {
         world.wait(1);
         asks.try_iter().count()
     });
-    assert!(asked[2] * 4 < asked[0], "{asked:?}");
+    assert!(asked[1..].iter().all(|it| it * 4 < asked[0]), "{asked:?}");
     assert!(world.querier.load().sweep_time >= before);
 }
 
 /// What asking 12,000 hosts four times takes.
-const SWEEP: u64 = 4 * 12_000;
+pub const SWEEP: u64 = 4 * 12_000;
 
 /// Has all the relays share one interface, which passes so many asks in a millisecond and queues
 /// those of 40 ms. Returns a count of those that it has dropped.
-fn share_an_interface(world: &mut World, asks_per_ms: u64) -> Rc<Cell<u64>> {
+pub fn share_an_interface(world: &mut World, asks_per_ms: u64) -> Rc<Cell<u64>> {
     let (dropped, mut room, mut then) = (Rc::new(Cell::new(0)), 0, world.now);
     let counter = dropped.clone();
     world.drop_if(move |sent| {
@@ -66,8 +72,8 @@ fn share_an_interface(world: &mut World, asks_per_ms: u64) -> Rc<Cell<u64>> {
 }
 
 /// The asks that are dropped, and whether the count is exact, for the 12th to the 21st question on
-/// an interface that needs this long for a sweep.
-fn once_settled(sweep_ms: u64) -> Vec<(u64, bool)> {
+/// an interface that needs this long for a sweep. The first must drop more than `at_first`.
+fn once_settled(sweep_ms: u64, at_first: u64) -> Vec<(u64, bool)> {
     let mut world = World::with_stores(12_000, 120, 90, 3, 2);
     world.warm_up();
     let dropped = share_an_interface(&mut world, SWEEP / sweep_ms);
@@ -75,20 +81,20 @@ fn once_settled(sweep_ms: u64) -> Vec<(u64, bool)> {
         let answer = world.ask("n < 100");
         (dropped.take(), answer.status == Status::Verified && answer.count == Some(100))
     };
-    ask();
+    assert!(ask().0 > at_first);
     (0..20).map(|_| ask()).skip(10).collect()
 }
 
 #[test]
 fn an_interface_that_all_relays_share_is_not_overrun() {
-    let later = once_settled(125);
+    let later = once_settled(125, 0);
     assert!(later.iter().all(|&(dropped, _)| dropped < SWEEP / 4), "{later:?}");
     assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
 }
 
 #[test]
 fn one_that_is_three_times_as_slow_is_not_overrun_either() {
-    let later = once_settled(400);
+    let later = once_settled(400, SWEEP / 2);
     assert!(later.iter().all(|&(dropped, _)| dropped < SWEEP / 4), "{later:?}");
     assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
 }

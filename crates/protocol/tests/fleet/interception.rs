@@ -1,13 +1,13 @@
 //! Ways to watch, drop and change what nodes send. Each lasts until [`World::heal`].
 
-use std::{ops::Range, sync::mpsc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::mpsc, time::Duration};
 
 use serde::{Serialize, de::DeserializeOwned};
 use tallyproof_protocol::{
     Datagram, Outbox, Time,
     wire::{
         Aggregate, Content, Down, Frame, FromAgent, Kind, LinkKey, Order, PartId, Reply, Request,
-        Route, SignedSweep, Stamp, SweepId, ToAgent, Up,
+        Route, SignedSweep, Stamp, SweepId, ToAgent, Up, Work,
     },
 };
 use tallyproof_registry::{AgentId, Registry, RelayId};
@@ -176,6 +176,21 @@ impl World {
         let ask = ToAgent::Ask { relay, sweep: sweep.id(), stamp, copies: u8::MAX, request };
         let link = (port(relay), self.agent_port(n));
         self.inject(link.0, link.1, datagram(link, (Kind::ToAgent, n as u32), &ask, &sweep.bytes));
+    }
+
+    /// Asks a question, and returns by store a route to the relay that was its primary.
+    pub fn primary_routes(&mut self) -> BTreeMap<usize, Route> {
+        let orders = self.tap(|sent| sent.orders());
+        self.ask("n < 0");
+        let is_first = |it: &Order| {
+            it.task.round == 0
+                && matches!(it.task.work, Work::Receipts { expected, .. } if !expected.is_empty())
+        };
+        orders
+            .try_iter()
+            .filter(is_first)
+            .map(|it| (it.task.part.store.index(), it.route))
+            .collect()
     }
 
     /// These relays pass up receipts and no witness.

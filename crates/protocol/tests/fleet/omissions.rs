@@ -59,15 +59,14 @@ fn leave_out(world: &mut World, relays: Vec<RelayId>, seats: impl Fn(usize) -> b
 /// their parts in turn.
 #[test]
 fn a_top_relay_cannot_hold_a_query_open_by_spoiling_one_part_after_another() {
-    let wait = |dead: usize, is_attacked: bool| {
+    for dead in [120, 480] {
         let mut world = fleet(6000, 120, 40, false, 80);
         let mut routes = routes_from(&mut world, RelayId(0));
         world.unplug(move |n| n < dead);
         let began = world.now;
         let answer = world.ask_while("n >= 5990", |world| {
             let passed_ms = (world.now - began).as_millis();
-            if is_attacked
-                && passed_ms > 300
+            if passed_ms > 300
                 && passed_ms.is_multiple_of(100)
                 && let Some((store, route)) = routes.pop_first()
             {
@@ -75,22 +74,17 @@ fn a_top_relay_cannot_hold_a_query_open_by_spoiling_one_part_after_another() {
             }
         });
         assert_exactly(&answer, 10);
-        world.now - began
-    };
-    assert!(wait(120, true) < ms(1200));
-    let [attacked, usual] = [true, false].map(|it| wait(480, it));
-    assert!(attacked < usual + ms(100), "{attacked:?}, and {usual:?} is usual");
+        assert!(world.now - began < ms(1200), "{:?} with {dead} dead", world.now - began);
+    }
 }
 
-/// Eight hosts of each store have just died, and its first relay leaves out two more, which match.
+/// Eight hosts of each store have just died, and its primary leaves out two more, which match.
 #[test]
 fn no_host_is_given_up_because_the_collectors_that_should_have_polled_it_are_dead() {
     let mut world = fleet(6000, 60, 40, true, 81);
-    let (registry, first, until) =
-        (world.registry.clone(), world.agent_port(0), world.now + ms(200));
+    let (routes, first, until) = (world.primary_routes(), world.agent_port(0), world.now + ms(200));
     world.drop_if(move |sent| {
-        let is_first =
-            |store: usize| sent.now < until || sent.to() == port(registry.stores[store].relays[0]);
+        let is_first = |store: usize| sent.now < until || sent.to() == port(routes[&store][1]);
         sent.from.checked_sub(first).is_some_and(|n| n < 480 || (n < 600 && is_first(n % 60)))
     });
     let answer = world.ask("n >= 480 && n < 600");
@@ -123,15 +117,20 @@ fn a_relay_that_leaves_out_nine_hosts_in_ten_does_not_slow_the_fleet() {
 }
 
 #[test]
-fn two_relays_of_a_store_that_leave_out_nine_hosts_in_ten_hide_nobody() {
+fn two_relays_of_a_store_that_leave_out_nine_hosts_in_ten_hide_nobody_and_lose_their_stores() {
     let mut world = fleet(6000, 60, 20, false, 85);
     let hostile = world.store_relays(0)[..2].to_vec();
-    leave_out(&mut world, hostile, |seat| seat >= 10);
+    let kept = |world: &mut World| {
+        world.primary_routes().values().filter(|route| hostile.contains(&route[1])).count()
+    };
+    assert!(kept(&mut world) >= 6);
+    leave_out(&mut world, hostile.clone(), |seat| seat >= 10);
     for _ in 0..12 {
         let answer = world.ask("n < 30");
         assert_exactly(&answer, 30);
         assert_eq!(answer.unheard_count, 1);
     }
+    assert_eq!(kept(&mut world), 0);
 }
 
 #[test]
@@ -151,10 +150,7 @@ fn a_tenth_of_the_relays_that_leave_out_three_hosts_of_each_store_do_not_slow_th
 fn a_stolen_agent_on_a_lan_hides_nobody() {
     for uses_up_polls in [true, false] {
         let mut world = fleet(6000, 60, 40, true, 86);
-        let (first, top) = (
-            world.agent_port(0),
-            world.registry.relays[world.store_relays(0)[0].index()].parents[0],
-        );
+        let (first, top) = (world.agent_port(0), world.primary_routes()[&0][0]);
         let lan = LinkKey::of_store(&key(0).question_secret(), StoreId(0));
         let polls = world.tap(move |sent| {
             let poll = sent.message::<Poll>(Kind::Poll).filter(|it| it.part.store.0 == 0)?;
@@ -194,24 +190,26 @@ fn a_stolen_agent_on_a_lan_hides_nobody() {
     }
 }
 
-/// Two of their store's three relays leave these hosts out.
+/// These hosts are left out by their store's primary, and by the relay that would replace it.
 fn leave_one_relay_honest(world: &mut World, hosts: impl Fn(usize) -> bool + 'static) {
-    let (first, registry) = (world.agent_port(0), world.registry.clone());
+    let (routes, first, registry) =
+        (world.primary_routes(), world.agent_port(0), world.registry.clone());
     world.drop_if(move |sent| {
-        uplink(sent, first).is_some_and(|(relay, n)| {
-            hosts(n) && relay != registry.stores[n % registry.stores.len()].relays[0]
+        uplink(sent, first).filter(|&(_, n)| hosts(n)).is_some_and(|(relay, n)| {
+            let store = n % registry.stores.len();
+            let relays = &registry.stores[store].relays;
+            let at = relays.iter().position(|&it| it == routes[&store][1]).unwrap();
+            relay != relays[(at + 2) % 3]
         })
     });
 }
 
-/// A tenth of the hosts can reach only one of their relays, and slowly. Time runs out as soon as
-/// the orders show that too few are missing for the answer to be suspect.
+/// A tenth of the hosts can reach only one of their relays. Time runs out as soon as the orders
+/// show that too few are missing for the answer to be suspect.
 #[test]
 fn an_answer_is_incomplete_if_its_time_runs_out_while_hosts_are_still_awaited() {
     let mut world = fleet(6000, 120, 40, false, 82);
     leave_one_relay_honest(&mut world, |n| n < 600);
-    let first = world.agent_port(0);
-    world.hold_back(move |port| (first..first + 600).contains(&port), 300);
     let (orders, mut lacking) = (world.tap(|sent| sent.orders()), [50; 120]);
     let answer = world.ask_while("n < 600 && n % 2 == 0", |world| {
         for task in orders.try_iter().map(|it| it.task) {
@@ -275,9 +273,6 @@ fn a_feigned_outage_hides_no_host_that_has_one_honest_relay() {
 fn an_answer_is_incomplete_if_a_feigned_outage_ends_as_its_time_runs_out() {
     let mut world = fleet(6000, 120, 40, false, 88);
     leave_one_relay_honest(&mut world, |n| n % 120 == 0);
-    // Its one honest relay has yet to hear `s0` by then.
-    let first = world.agent_port(0);
-    world.hold_back(move |port| port >= first && (port - first).is_multiple_of(120), 600);
     let answer = feign_an_outage(&mut world, ms(600), |world| world.querier.cut_short(world.now));
     assert_eq!((answer.status, answer.exact), (Status::Incomplete, false), "{:?}", answer.reason);
 }

@@ -13,6 +13,7 @@ use tallyproof_registry::{AgentId, Bytes, Edit, QuerierId, RelayId, RelayViews, 
 use tallyproof_sketch::{Answer, Receipt, Serial, Witness};
 
 use crate::{
+    congestion::{SWEEP, share_an_interface},
     interception::{datagram, receipts_of, reply, report},
     world::{STORES, World, address, assert_exactly, key, ms, port},
 };
@@ -268,5 +269,22 @@ fn a_top_relay_that_drops_other_parts_in_each_sweep_delays_no_answer_for_long() 
         if let Some(due) = turn.checked_sub(6).and_then(|it| tickets.get(it)) {
             assert_exactly(&world.replies.remove(due).flatten().expect("it took over 1.4 s"), 40);
         }
+    }
+}
+
+/// If light loss counted as congestion, one relay could keep the fleet slow after it has recovered.
+#[test]
+fn a_top_relay_that_drops_a_few_parts_after_congestion_does_not_keep_the_sweeps_slow() {
+    let mut world = World::with_stores(12_000, 60, 40, 3, 2);
+    (0..6).for_each(|_| assert_exactly(&world.ask("n < 0"), 0));
+    share_an_interface(&mut world, SWEEP / 400);
+    (0..4).for_each(|_| _ = world.ask("n < 0"));
+    world.heal();
+    let before = world.querier.load().sweep_time;
+    drop_two_parts_of_each_sweep(&mut world, RelayId(0));
+    for _ in 0..4 {
+        assert_exactly(&world.ask("n % 60 < 2 && n < 1200"), 40);
+        let after = world.querier.load().sweep_time;
+        assert!(after < before * 4 / 3, "{before:?}, then {after:?}");
     }
 }

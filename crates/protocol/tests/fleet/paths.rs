@@ -6,14 +6,15 @@ use crate::world::{World, assert_exactly, ms, port};
 fn a_relay_that_dies_in_any_layer_delays_one_sweep_at_most() {
     let mut world = World::new(1200, 150, 3, 1);
     world.warm_up();
-    let leaf = world.store_relays(0)[0];
-    let middle = world.registry.relays[leaf.index()].parents[0];
-    for dead in [world.registry.relays[middle.index()].parents[0], middle, leaf] {
+    for layer in 0..3 {
+        let route = world.primary_routes().remove(&0).unwrap();
         let usual = [(); 4].map(|()| world.time("n < 30", 30)).into_iter().max().unwrap();
-        world.kill(&[dead]);
+        assert_eq!(world.primary_routes()[&0][2], route[2]);
+        world.kill(&[route[layer]]);
         let waits = [(); 4].map(|()| world.time("n < 30", 30));
         assert!(waits[1..].iter().any(|&it| it < usual + ms(50)), "{waits:?} after {usual:?}");
         assert!(waits[1..].iter().all(|&it| it < usual + ms(200)), "{waits:?} after {usual:?}");
+        assert_ne!(world.primary_routes()[&0][2], route[layer]);
         world.heal();
     }
 }
@@ -25,6 +26,7 @@ fn a_relay_that_flaps_delays_only_the_first_sweep_that_it_fails() {
     world.drop_if(move |sent| sent.from == port(flapper) && sent.sweeps.len() % 2 == 0);
     let waits = [(); 7].map(|()| world.time("n < 30", 30));
     assert!(waits[1..].iter().all(|&it| it < usual + ms(150)), "{waits:?} after {usual:?}");
+    (0..6).for_each(|_| assert!(!world.primary_routes()[&0].contains(&flapper)));
 }
 
 #[test]
