@@ -109,6 +109,49 @@ Somebody who had written none of them checked these. One had become looser, and 
 | The console's `a watch becomes a monitor ...` (`67afb01`) | Stricter. It still demands one firing, with its exact count, and now also that 10 is not above 10. Read and not run. |
 | `racing_repeats_save_one_answer_...` (`3d4da99`) | As strict. It demands exactly one answer, and after a sync a second one could not be missed. Reads without a sync are still checked on the line before. Read and not run. |
 
+## From `bcc8b30` to `7b1ab9e`: flows, exact counts and check-ins
+
+Somebody who had written none of them read the changes to `crates/protocol/tests`, the seeds' checks, and the lab's checkers, trials and interface tests, and ran the old limits against [the new protocol](flows.md).
+Counting tests that changed together as one, and leaving out mere renamings, there are 48 changes. 18 were as strict, and 10 lost their subject on purpose. 20 were looser: 8 are tightened, the system fails the old form of 9, and 3 are still to do.
+The lab's and the console's were read and not run.
+
+**As strict (18).** The stolen agent's count, whose old figure is now demanded of `estimate`. The ceiling on hosts that are off, now tested to the host. The monitors' 149 hosts, and their 21, which are over the same thresholds.
+The census's tests in `host_lists.rs`, with three rejections left to the sketch's tests. `check`, `bench`'s judge and the trials' `is_good`, which now bound or fix every count. The real LANs' firewall. The metric of one sweep for each question.
+The very slow host, garbage from other routes, a witness's size, the probe with a bad witness, and the tests that now read a store's round trip or budget for the fleet's. Three more changed a fault's timing, to keep their premise:
+
+- The hiders of `probing.rs` and `partial_hiding.rs` decide 150 ms later. Deciding at once they hide fewer (31 and 28 of 40, and 4 of 6), and each answer is still `suspect`.
+- Relays that stall a query hold it for 1,100 ms. At 980 ms it is verified, and the next query still notices the four silent matches.
+- The question that is answered early has a late witness. Without it both questions are answered together, and the store is still listed.
+
+**Gone on purpose (10).** Naming relays for a silent store, for withheld witnesses, and at once in `attack subtree`, which now allows two check-in periods. Counting trips. The census as a separate question, with its quota. Listing a dark store that is out of scope,
+and a closed store for its away hosts. Awaiting all 512 witnesses, so that the test of duplicates now ignores `complement_estimate`, and in a large answer `estimate` and `hosts`. Stolen agents' own verdicts, in the trials. Waiting for one sweep before the next, and not for two.
+
+| Tightened again | Had become | Now |
+|---|---|---|
+| The four tests in `omissions.rs` with one honest relay | That relay was the primary of `s0`, so two of them needed no hedge at all. Two also slowed the hosts down | The primary and its successor are hostile, and no host is slowed |
+| Dead collectors, and the stolen agent on a LAN | They struck a store's first relay, or its first parent | They strike the route that is in use |
+| `a_top_relay_cannot_hold_a_query_open_...` | With 480 dead, any time that an honest run took | 1,200 ms, as at first. It takes 825 |
+| Relays that die, flap or leave hosts out | Nothing said that they lose their stores | A primary is kept until it fails, and does not come back |
+| `a_top_relay_that_drops_a_few_parts_after_congestion_...` | Deleted, though there is a fleet-wide pace again | Restored, on the time between sweeps |
+| `no_relay_is_named_for_a_stall_...` | The killed relay could be named | None may be |
+| `congestion.rs` | Only a cold querier, only the third sweep of a silent fleet, and no proof that the interface overflows | A warm one too, the second sweep too, and the first must overflow |
+| `three_lossy_layers_...` | Its large count was only `incomplete`, and had 567 to 600 witnesses | One is `verified` too, and signed and not awaited make exactly 600 |
+
+| The system fails the old form | Old limit | Measured |
+|---|---|---|
+| `a_relay_does_not_win_the_routes_of_others_...`, deleted | No store won | **A hostile relay that answers ahead for five hosts of each store becomes the primary of 6 of 12 stores in one sweep.** With the old test's four hosts it wins none |
+| A fifth falls silent | The first answer in 1,300 ms | 1,801 and 1,817 ms, and then 353 |
+| A large outage is only probed | Under 12,000 requests in the second sweep | 79,646. The third keeps the limit |
+| Witnesses that are only queued | 12 orders on a route | 26, or 18 from a warm querier. Agents answer 5 times |
+| Questions that meet dead relays move their stores once | No store has 25 hosts asked again in the next question | 11 of the 100 stores in reach do |
+| A new querier with dead top relays | No first order goes to one | It no longer avoids them. The mean of eight waits is bounded; by the author's note a single one took 953 ms against 729 |
+| A silent fleet is probed once | Two trips | About 13,000 requests to 1,200 hosts in each sweep, after 73,200 in the first |
+| The faster shared interface overflows at first | Over 24,000 asks dropped | 11,592, already under the bound for later sweeps. So only the slower one shows that the pace adapts |
+| Links are out for each new datagram's first 90 ms | An exact count | Not run: by the author's note no two rounds have the same bytes, so it drops them all. Links are now out when first needed |
+
+**Looser without need, and still to do (3).** The seeds bounded each verified sample's error by 35% and 3 hosts, and now bound only `count`, so no `estimate` can fail a seed. They excuse any down host that the answer calls `not_asked`, without checking that it is out of scope.
+The refusal of an unknown state must name five of the seven states, where it had to name all.
+
 ## Their subject is gone
 
 - **Gossip and convoys:** the two tests of notes, and the fuzz input `endless-convoy`, a script for the old wire format. The fuzz targets still fail on a late answer or a timer that spins.
