@@ -11,6 +11,9 @@ use crate::tuning::TUNING;
 /// The pace stays within this factor of the initial one.
 const RANGE: f64 = 5.0;
 
+/// A longer spread would leave the last flows too little of a question's time.
+const LONGEST_SPREAD: Duration = Duration::from_millis(900);
+
 /// A small fleet may have small machines. Its sweeps may be slower still, up to this factor, as long
 /// as they are spread over no more than this time.
 const SMALL_FLEET: (f64, Duration) = (60.0, Duration::from_millis(400));
@@ -33,7 +36,7 @@ impl Default for Pace {
 impl Pace {
     /// The time over which to start the flows of this many hosts.
     pub fn spread(&self, hosts: usize, queries: usize) -> Duration {
-        Duration::from_secs_f64(work(hosts, queries) * self.seconds_per_host)
+        Duration::from_secs_f64(work(hosts, queries) * self.seconds_per_host).min(LONGEST_SPREAD)
     }
 
     /// The least round trip that is believed of any part. Relays that hear of a sweep early can have
@@ -55,7 +58,8 @@ impl Pace {
     /// pace keeps trying to rise. It rises gently, since a queue that overflows gives no warning.
     pub fn update(&mut self, (hosts, queries): (usize, usize), spread: Duration, common: Duration) {
         // Delay that remains at the slowest pace is distance, and no queue.
-        let is_slowest = self.seconds_per_host * TUNING.hosts_per_s >= RANGE * 0.99;
+        let is_slowest =
+            spread >= LONGEST_SPREAD || self.seconds_per_host * TUNING.hosts_per_s >= RANGE * 0.99;
         self.least = common.min(if is_slowest { self.least * 65 / 64 } else { self.least });
         let allowed = TUNING.shortest_pause / 2 + spread / 10;
         let enough = (spread + 2 * (common - self.least)).saturating_sub(2 * allowed);

@@ -11,7 +11,7 @@ mod receipts;
 mod replies;
 mod reports;
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use rand::{CryptoRng, RngExt};
 use tallyproof_registry::{AgentId, Bytes, StoreId};
@@ -237,16 +237,19 @@ impl OpenSweep {
         self.flows.iter().map(|flow| flow.lateness).collect()
     }
 
-    /// Each part that kept up and has brought witnesses, with the first few of their hosts.
+    /// Each part that has brought witnesses, with the first few of their hosts. A store's parts
+    /// share its uplink and its relays' budgets, so all of them must have kept up.
     pub fn witnessed(&self) -> impl Iterator<Item = (usize, Vec<AgentId>)> {
         let topology = &self.receipts.topology;
         let hosts = move |(part, flow): (usize, &Flow)| {
             (part, flow.testified.keys().map(|&seat| topology.host(part, seat).0).collect())
         };
-        self.flows
-            .iter()
-            .enumerate()
-            .filter(|(_, it)| it.kept_up() && !it.testified.is_empty())
+        let store = |part: usize| topology.parts[part].id.store;
+        let flows = self.flows.iter().enumerate();
+        let behind: BTreeSet<_> =
+            flows.clone().filter(|(_, it)| !it.kept_up()).map(|(part, _)| store(part)).collect();
+        flows
+            .filter(move |&(part, it)| !it.testified.is_empty() && !behind.contains(&store(part)))
             .map(hosts)
     }
 
