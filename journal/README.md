@@ -30,7 +30,8 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 
 | Entry | What won | By how much |
 |---|---|---|
-| [speed](speed.md) | The present figures, against their targets | A p99 of 0.84 s, against a target of 0.7. 1,200 a minute, against the first design's 360. |
+| [flows](flows.md) | A flow for each store with one primary relay, over three relays at once | On the uneven fleet, 30 of 30 verified against 0 of 60. The uniform fleet is slower than it was. |
+| [speed](speed.md) † | Round 2's figures, against their targets | A p99 of 0.84 s, against a target of 0.7. 1,200 a minute, against the first design's 360. |
 | [many-machines](many-machines.md) | The same on separate machines | On 30, all 300 verified with a median of 0.98 s, against 170 of 180 and 3 s. |
 | [one-sweep](one-sweep.md) | Joining the leader's sweep, over waiting for the next | A median of 0.80 s against 1.15 s. At 600 a minute, 250 of 250 verified against 165 of 200. |
 | [store-lans](store-lans.md) | A collector on each LAN, over asking each host | 130 bytes a host on the uplink, against 707. |
@@ -39,11 +40,11 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | [paths](paths.md) | A mesh, over three trees | With a tenth of the relays lost, 0.1% of agents are cut off, against 2%. |
 | [copies-or-acks](copies-or-acks.md) | Copies, over acknowledgements and an erasure code | A p99 of 190 ms against 329, in a model. |
 | [offload](offload.md) | UDP offload on by default | About 9.5 CPU-seconds a question, against 12.1. |
-| [congestion](congestion.md) | Relays retry in turn, only widespread or lasting loss slows a sweep, and a window bounds the hosts in flight | 30 of 30 verified on slow machines, against 0 of 24. In overload, 1,510 a minute against 470. |
-| [rate-limit](rate-limit.md) | Loss cuts the rate to what was delivered, and a rise that brings loss is taken back | 85 of 90 verified on slow machines without LANs, against 69. |
-| [bursts](bursts.md) | From the third trip on, relays send one more copy 100 ms later | On one very bad path, 21 of 2,000 not verified, against 281. |
+| [congestion](congestion.md) † | Relays retry in turn, only widespread or lasting loss slows a sweep, and a window bounds the hosts in flight | 30 of 30 verified on slow machines, against 0 of 24. In overload, 1,510 a minute against 470. |
+| [rate-limit](rate-limit.md) † | Loss cuts the rate to what was delivered, and a rise that brings loss is taken back | 85 of 90 verified on slow machines without LANs, against 69. |
+| [bursts](bursts.md) † | From the third trip on, relays send one more copy 100 ms later | On one very bad path, 21 of 2,000 not verified, against 281. |
 | [starvation](starvation.md) | Refusing as soon as a question cannot finish, and not repeating a silent fleet's probes | On a quarter of the cores, 40 of 40 verified at half size, against 0 of 50 at full size. In overload, no `suspect` answer against 37. |
-| [tuning](tuning.md) | The numbers in `tuning.rs` | |
+| [tuning](tuning.md) † | Round 2's numbers in `tuning.rs` | |
 | [growth](growth.md) | Accepting work that grows with the fleet | Right at 4,000,000 agents, for 1.7 CPU-seconds a sweep at the querier. |
 | [sweeps](sweeps.md) † | Spreading a sweep out, over sending waves in convoys | A p99 of 1.46 s against 1.62 s, which is within the noise. |
 | [overrun](overrun.md) † | Slowing down on loss, and spacing copies | On 30 machines, 170 of 180 verified against 81 of 120. |

@@ -33,7 +33,7 @@ Each row is a failure that a trace showed, and the rule that mended it.
 | A large satellite store lacked 164 hosts at 3 s | One slow or lost collector sent its whole segment to direct requests, which filled the uplink. | While much of a segment is missing, it is left to the next collector. With the row above, the median fell to 1.8 s. |
 | At 600 a minute, DSL stores of over 500 hosts were never heard again | Old sweeps spent the whole budget on repeats, so new sweeps were late and needed repeats too. | Repeats get only what first requests leave over. |
 | Budgets of 16 Mbit/s on a link of 3 | The first replies of a burst meet no queue, and raised the rate. The rise then discarded the later replies, which showed the queue. | A rate changes only on replies to requests that tried it. |
-| With the machine shared, 12 of 30 verified | All flows started within 0.1 s whatever the fleet could do, and every timer fired. | The pace follows the median flow's queueing, and pauses grow with time. |
+| With the machine shared, 12 of 30 verified | All flows started within 0.1 s whatever the fleet could do, and every timer fired. | The pace follows the flows' queueing, and pauses grow with time. |
 | 96% of hosts unheard, for good | Hosts that had missed two sweeps were not waited for, and the sweep stopped listening before they answered. | A sweep listens for as long as an outage lasts, even if it waits for nobody. |
 | From reading the code | A primary could hide a few hosts from every answer, since the wait ended before the other relays' replies. | No host is given up until a round trip after the hedge. That costs about 0.05 s on the uniform fleet. |
 
