@@ -2,17 +2,17 @@
 
 Someone who had written none of the flows attacked them with hostile relays and stolen agents. Ten attacks worked: nine are fixed, each with a test, and what is left costs time or lists the hosts that it hides ([threat model](../docs/threat-model.md#limits)).
 
-The method was to read the rules, guess, and try each guess on a fleet in memory: 3,000 hosts in 30 stores, most often with 20% loss. Most of the tests are in `lead_attacks.rs` and `stolen_agents.rs`, in `crates/protocol/tests/fleet`.
+The method was to read the rules, guess, and try each guess on a fleet in memory: 3,000 hosts in 30 stores, most often with 20% loss. Most of the tests are in `primary_attacks.rs` and `stolen_agents.rs`, in `crates/protocol/tests/fleet`.
 
 ## What worked
 
 | Attack | Before | The rule now |
 |---|---|---|
-| The lead drops a satellite store that has a few dead hosts. The other relays had been sent only probes, so they drew their collectors from the dead. | 0 of 92 matches | A relay plans afresh when a probe is followed by real work. |
-| The lead has every host poll its segment, until none answers polls. | 18 of 100 matches | The new rules for collectors, below. The test now has ten matches. |
-| The lead leaves out one host of a satellite store. The other relays were waiting for collectors, and asked it too late. | Unheard in 1 sweep of 8, with no loss | The same. |
-| The lead leaves out a running host that had given notice. No other relay asked it. | Not counted in 40 sweeps | In one sweep of 16, all relays ask a part's absent hosts. |
-| A top relay writes another relay's route on the lead's replies. | The lead moved | Other relays get credit only for hosts that they were asked for. |
+| The primary drops a satellite store that has a few dead hosts. The other relays had been sent only probes, so they drew their collectors from the dead. | 0 of 92 matches | A relay plans afresh when a probe is followed by real work. |
+| The primary has every host poll its segment, until none answers polls. | 18 of 100 matches | The new rules for collectors, below. The test now has ten matches. |
+| The primary leaves out one host of a satellite store. The other relays were waiting for collectors, and asked it too late. | Unheard in 1 sweep of 8, with no loss | The same. |
+| The primary leaves out a running host that had given notice. No other relay asked it. | Not counted in 40 sweeps | In one sweep of 16, all relays ask a part's absent hosts. |
+| A top relay writes another relay's route on the primary's replies. | The primary changed | Other relays get credit only for hosts that they were asked for. |
 | Relays bring receipts that they gathered before the flow began. The test seals them itself, since only a large fleet leaves time for that. | The store's round trip fell to 7 ms, and rises by only a sixteenth a sweep | No part's round trip counts as less than half of the fleet's. |
 | A top relay passes on witnesses that a stolen agent signed unasked. | Every one was checked | The first closes the agent's slot. |
 | Relays hide much of the fleet. `attack grid` found this one. | 6 of 1,300 questions got no answer | The spacing of sweeps never exceeds the queue's limit. |
@@ -24,7 +24,7 @@ Giving collectors a time and not a number of tries helped too, and was dropped o
 ## What is left
 
 - **One agent that matches 16 questions, and whose witnesses claim to have queued, cut its store's budget from 3,200 to 566 kbit/s.** Its test is ignored. Letting no host give more than three of the median's seven samples cures it, but then `one_that_is_three_times_as_slow_is_not_overrun_either` fails, for a reason not yet found.
-- A lead that trickles made a 0.4 s answer take up to 1.2 s. Since the latest changes to hedging, that one schedule no longer works, but the rule that allows it is unchanged.
+- A primary that trickles made a 0.4 s answer take up to 1.2 s. Since the latest changes to hedging, that one schedule no longer works, but the rule that allows it is unchanged.
 - One agent that is always late makes a dead host in another store cost 0.3 to 0.75 s more.
 
 ## Wrong guesses

@@ -56,7 +56,7 @@ pub struct Learned {
     missed: Seats,
     pub resting: Seats,
     pub readings: Readings,
-    /// How many times the lead has passed to the store's next relay.
+    /// How many times the next relay has become the primary.
     moves: usize,
 }
 
@@ -101,7 +101,7 @@ impl FleetState {
 
     /// Which of its relays gets a part's first round, counting round and round. A relay keeps that
     /// until it fails, so one that is dead or hostile costs the part time in only one sweep.
-    pub fn lead(&self, part: PartId) -> usize {
+    pub fn primary(&self, part: PartId) -> usize {
         part.store.index() + self.learned(part).moves
     }
 
@@ -142,9 +142,9 @@ impl FleetState {
         if let Some(common) = sweep.common_round_trip() {
             self.pace.update((topology.hosts.len(), sweep.queries.len()), sweep.spread, common);
         }
-        // Sweeps that were open together saw the same failure, which moves the lead once.
-        for (part, lead) in sweep.failed_leads() {
-            let has_moved = self.lead(part) != lead;
+        // Sweeps that were open together saw the same failure, which changes the primary once.
+        for (part, primary) in sweep.failed_primaries() {
+            let has_moved = self.primary(part) != primary;
             self.parts.entry(part).or_default().moves += usize::from(!has_moved);
         }
         self.miss(

@@ -144,7 +144,7 @@ impl Budget {
             1.0
         };
         self.short_at = self.short_at.filter(|_| !was_tried);
-        // On a shared link the busiest relay squeezes the others, which must stay able to lead. And
+        // On a shared link the busiest relay squeezes the others, which may have to take over. And
         // a relay that has sent little has not caused the queue.
         let slowest =
             self.bytes_per_s.min(TUNING.initial_budget / if was_tried { 4.0 } else { 1.0 });

@@ -103,7 +103,7 @@ fn assert_no_slower(
     let before = world.querier.load().sweep_time;
     leave_out(world, hostile, seats);
     let waits = Vec::from_iter((0..questions).map(|_| world.time("n < 30", 30)));
-    // The first sweep finds out that a lead is hostile.
+    // The first sweep finds out that a primary is hostile.
     assert!(waits[1..].iter().all(|&it| it < usual + ms(150)), "{waits:?} after {usual:?}");
     let after = world.querier.load().sweep_time;
     assert!(after < before * 5 / 4, "{after:?} after {before:?}");

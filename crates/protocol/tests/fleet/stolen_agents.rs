@@ -8,7 +8,7 @@ use tallyproof_sketch::{Receipt, Witness};
 
 use crate::{
     interception::{datagram, matching_witness, reply, report},
-    lead_attacks::{STORES, fleet, lead_of_s0, plug_in, put_s0_behind_a_satellite},
+    primary_attacks::{STORES, fleet, plug_in, primary_of_s0, put_s0_behind_a_satellite},
     world::{World, assert_exactly, ms, port},
 };
 
@@ -23,19 +23,20 @@ fn claim_to_have_collected(world: &mut World, n: usize, relay: RelayId) {
     world.inject(link.0, link.1, datagram(link, (Kind::FromAgent, n as u32), &message, &[]));
 }
 
-/// The lead leaves the match out, and the agent tells the other relays that they need not ask it.
+/// The primary leaves the match out, and the agent tells the other relays that they need not ask it.
 #[test]
-fn an_agent_that_was_not_made_collector_cannot_answer_for_a_host_that_the_lead_leaves_out() {
+fn an_agent_that_was_not_made_collector_cannot_answer_for_a_host_that_the_primary_leaves_out() {
     let mut world = fleet(1);
     world.loss = 0.0;
     plug_in(&mut world);
     put_s0_behind_a_satellite(&mut world);
     world.warm_up();
-    let (lead, first) = (lead_of_s0(&mut world), world.agent_port(0));
-    // The match is missing from the lead's collector's report, and from the lead's own.
-    world
-        .drop_if(move |sent| sent.from == first && (sent.to() >= first || sent.to() == port(lead)));
-    let others = Vec::from_iter(world.store_relays(0).into_iter().filter(|&it| it != lead));
+    let (primary, first) = (primary_of_s0(&mut world), world.agent_port(0));
+    // The match is missing from the primary's collector's report, and from the primary's own.
+    world.drop_if(move |sent| {
+        sent.from == first && (sent.to() >= first || sent.to() == port(primary))
+    });
+    let others = Vec::from_iter(world.store_relays(0).into_iter().filter(|&it| it != primary));
     let short = (0..8).filter(|_| {
         world.wait(2);
         let answer = world.ask_while("n == 0", |world| {

@@ -21,11 +21,11 @@ const MAX_WRONG_TAGS: usize = 8;
 const PROBES: usize = 8;
 
 pub struct Flow {
-    /// The relay that got the first round, with its number from `FleetState::lead`, and how many
+    /// The relay that got the first round, with its number from `FleetState::primary`, and how many
     /// hosts the others have brought.
-    pub lead: Option<(RelayId, usize)>,
+    pub primary: Option<(RelayId, usize)>,
     rescued: usize,
-    /// How many the lead has brought since they joined it.
+    /// How many the primary has brought since they joined it.
     shared: usize,
     /// When the other relays were first asked for the expected hosts.
     helped_at: Option<Time>,
@@ -144,7 +144,7 @@ impl Flow {
         let resting_weight = (weight * resting.len() as f64).min(1.0);
         let (heard, lateness, spoiled, witnesses, testified, witness_orders) = Default::default();
         Self {
-            lead: None,
+            primary: None,
             rescued: 0,
             shared: 0,
             helped_at: None,
@@ -179,7 +179,7 @@ impl Flow {
     /// Notes who has brought these new hosts. A top relay can write any route on a reply, so the
     /// other relays get no credit for hosts that they have not been asked for.
     pub fn credit(&mut self, route: &Route, seats: Seats) {
-        if self.lead.is_none_or(|(it, _)| route.last() != Some(&it)) {
+        if self.primary.is_none_or(|(it, _)| route.last() != Some(&it)) {
             self.rescued +=
                 if self.helped_at.is_some() { seats } else { seats & self.probes }.len();
         } else if self.helped_at.is_some_and(|at| at + self.round_trip <= self.heard_at) {
@@ -187,9 +187,9 @@ impl Flow {
         }
     }
 
-    /// Whether the other relays have outdone the lead by more than a few hosts, or by most of a small
-    /// part. On a narrow link all of them are slow, and a new lead would have less budget.
-    pub fn has_lead_failed(&self) -> bool {
+    /// Whether the other relays have outdone the primary by more than a few hosts, or by most of a
+    /// small part. On a narrow link all of them are slow, and a new primary would have less budget.
+    pub fn has_primary_failed(&self) -> bool {
         self.rescued > self.shared + TUNING.few_hosts.min(self.heard / 2)
     }
 
@@ -197,9 +197,9 @@ impl Flow {
         self.heard > 0 && self.expected.is_empty()
     }
 
-    /// Whether all the store's relays are to share the next round. They do once the lead is late,
-    /// unless it is still working through many hosts: more relays would only lengthen the store's
-    /// queue. A lead that merely trickles gets that benefit of the doubt for a limited time.
+    /// Whether all the store's relays are to share the next round. They do once the primary is
+    /// late, unless it is still working through many hosts: more relays would only lengthen the
+    /// store's queue. One that merely trickles gets that benefit of the doubt for a limited time.
     pub fn calls_for_help(&mut self, now: Time, turn: Duration) -> bool {
         let is_working = self.expected.len() > TUNING.few_hosts
             && now < self.heard_at + self.round_trip

@@ -210,12 +210,12 @@ impl OpenSweep {
             && (is_idle || now - self.started_at >= TUNING.sweep_lifetime)
     }
 
-    /// The parts whose lead relay has failed them, each with the number of that lead.
-    pub fn failed_leads(&self) -> impl Iterator<Item = (PartId, usize)> {
+    /// The parts whose primary relay has failed them, each with the number of that primary.
+    pub fn failed_primaries(&self) -> impl Iterator<Item = (PartId, usize)> {
         let flows = self.receipts.topology.parts.iter().zip(&self.flows);
         flows
-            .filter(|(_, flow)| flow.has_lead_failed())
-            .filter_map(|(part, flow)| Some((part.id, flow.lead?.1)))
+            .filter(|(_, flow)| flow.has_primary_failed())
+            .filter_map(|(part, flow)| Some((part.id, flow.primary?.1)))
     }
 
     /// Whether a query that must be answered now has had its time. No late witness makes it

@@ -28,7 +28,7 @@ const ROUTES_TO_RELAY: usize = 3;
 /// How many times a round crosses the network, over all its routes together.
 const COPIES_PER_ROUND: usize = 9;
 
-/// In one sweep of this many, every relay asks all of a part's absent hosts. Otherwise the lead
+/// In one sweep of this many, every relay asks all of a part's absent hosts. Otherwise the primary
 /// alone could keep a running host switched off or away.
 const SWEEPS_PER_AUDIT: usize = 16;
 
@@ -52,7 +52,7 @@ impl OpenSweep {
         self.order_receipts(now, part, fleet) | self.order_witnesses(now, part, fleet, rng)
     }
 
-    /// The work is the lead relay's, and the others only probe. Once it is late, they all share it.
+    /// The work is the primary's, and the other relays only probe. Once it is late, all share it.
     fn order_receipts(&mut self, now: Time, part: usize, fleet: &FleetState) -> bool {
         let (topology, flow) = (&*self.receipts.topology, &mut self.flows[part]);
         if !flow.receipt_orders.is_unsent()
@@ -72,9 +72,9 @@ impl OpenSweep {
             part,
             self.signed.sweep.serial.number as usize + usize::from(round),
         );
-        let number = fleet.lead(topology.parts[part].id);
-        let lead = number % relays.len().max(1);
-        flow.lead = flow.lead.or_else(|| Some((*relays.get(lead)?[0].last()?, number)));
+        let number = fleet.primary(topology.parts[part].id);
+        let primary = number % relays.len().max(1);
+        flow.primary = flow.primary.or_else(|| Some((*relays.get(primary)?[0].last()?, number)));
         let sweep = self.signed.sweep.serial.number as usize;
         let is_audit = round == 0 && (sweep + part).is_multiple_of(SWEEPS_PER_AUDIT);
         let probes = if is_audit { flow.absent } else { flow.probes };
@@ -83,7 +83,7 @@ impl OpenSweep {
             let (routes, copies) = if is_late {
                 turn = Turn::among(at, relays.len(), expected.len());
                 repeat_over(routes, &relays, self.repeat_turn)
-            } else if at == lead {
+            } else if at == primary {
                 absent = if round == 0 { flow.absent } else { absent };
                 (&routes[..], copies(&relays[at..=at]))
             } else if round == 0 && !absent.is_empty() {

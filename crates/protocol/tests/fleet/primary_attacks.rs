@@ -33,8 +33,8 @@ pub fn put_s0_behind_a_satellite(world: &mut World) {
 }
 
 /// The relay that is next given the first round of `s0`.
-pub fn lead_of_s0(world: &mut World) -> RelayId {
-    let leads = world.tap(|sent| {
+pub fn primary_of_s0(world: &mut World) -> RelayId {
+    let primaries = world.tap(|sent| {
         sent.orders().into_iter().filter_map(|order| match order.task.work {
             Work::Receipts { expected, .. } if !expected.is_empty() => {
                 (order.task.part.store == StoreId(0)).then(|| *order.route.last().unwrap())
@@ -44,7 +44,7 @@ pub fn lead_of_s0(world: &mut World) -> RelayId {
     });
     world.ask("n < 0");
     world.wait(2);
-    leads.try_recv().unwrap()
+    primaries.try_recv().unwrap()
 }
 
 /// Nothing passes from these hosts to the relay, which hides them if it alone asks them.
@@ -61,47 +61,47 @@ fn sweeps_until_counted(world: &mut World, expression: &str) -> Option<usize> {
 }
 
 #[test]
-fn a_lead_cannot_keep_a_host_that_is_back_on_switched_off() {
+fn a_primary_cannot_keep_a_host_that_is_back_on_switched_off() {
     let mut world = fleet(1);
     world.warm_up();
-    let lead = lead_of_s0(&mut world);
+    let primary = primary_of_s0(&mut world);
     world.switch_off((0..1500).step_by(STORES).map(|n| n as u32));
     world.unplug(|n| n % STORES == 0 && (1..1500).contains(&n));
-    leave_out(&mut world, lead, |n| n == 0);
+    leave_out(&mut world, primary, |n| n == 0);
     let sweeps = sweeps_until_counted(&mut world, "n == 0");
     assert!(sweeps.is_some_and(|it| it < 16), "{sweeps:?}");
 }
 
-/// The other relays are sent probes before they are sent the hosts that the lead has dropped.
+/// The other relays are sent probes before they are sent the hosts that the primary has dropped.
 #[test]
-fn a_lead_that_drops_a_slow_store_with_resting_hosts_hides_none_of_it() {
+fn a_primary_that_drops_a_slow_store_with_resting_hosts_hides_none_of_it() {
     let mut world = fleet(2);
     plug_in(&mut world);
     put_s0_behind_a_satellite(&mut world);
     world.unplug(|n| n % STORES == 0 && n >= 2760);
     world.warm_up();
-    let lead = lead_of_s0(&mut world);
-    world.kill(&[lead]);
+    let primary = primary_of_s0(&mut world);
+    world.kill(&[primary]);
     for _ in 0..3 {
         assert_exactly(&world.ask("n % 30 == 0 && n < 2760"), 92);
     }
 }
 
-/// The lead has every host of a segment poll the others, which then answer no more polls.
+/// The primary has every host of a segment poll the others, which then answer no more polls.
 #[test]
-fn a_lead_that_uses_up_a_segments_polls_hides_none_of_it() {
+fn a_primary_that_uses_up_a_segments_polls_hides_none_of_it() {
     let mut world = fleet(3);
     plug_in(&mut world);
     put_s0_behind_a_satellite(&mut world);
     world.warm_up();
-    let lead = lead_of_s0(&mut world);
-    world.kill(&[lead]);
+    let primary = primary_of_s0(&mut world);
+    world.kill(&[primary]);
     let mut known = world.sweeps.len();
     let answer = world.ask_while("n % 300 == 0", |world| {
         if let Some(sweep) = world.sweeps.get(known).cloned() {
             known += 1;
             let request = Request::Collect { expected: (0..100).collect(), absent: <_>::default() };
-            (0..3000).step_by(STORES).for_each(|n| world.ask_agent(lead, n, &sweep, request));
+            (0..3000).step_by(STORES).for_each(|n| world.ask_agent(primary, n, &sweep, request));
         }
     });
     assert_exactly(&answer, 10);
@@ -117,8 +117,8 @@ fn receipts_that_were_gathered_early_do_not_shorten_the_wait_for_the_other_relay
     world.loss = 0.0;
     world.slow_down(0..STORES, 200);
     world.warm_up();
-    let lead = lead_of_s0(&mut world);
-    leave_out(&mut world, lead, |n| n == 0);
+    let primary = primary_of_s0(&mut world);
+    leave_out(&mut world, primary, |n| n == 0);
     let registry = world.registry.clone();
     let orders = world.tap(|sent| sent.orders());
     let mut missed = 0;
@@ -149,17 +149,17 @@ fn receipts_that_were_gathered_early_do_not_shorten_the_wait_for_the_other_relay
     assert!(missed == 0 && learned > ms(100), "{missed} missed, {learned:?}");
 }
 
-/// It passes the lead's receipts off as another relay's, so that the lead seems to have failed.
+/// It passes the primary's receipts off as another relay's, so that the primary seems to have failed.
 #[test]
-fn a_top_relay_cannot_choose_a_stores_lead() {
+fn a_top_relay_cannot_choose_a_stores_primary() {
     let mut world = fleet(5);
     world.loss = 0.0;
     world.warm_up();
-    let lead = lead_of_s0(&mut world);
+    let primary = primary_of_s0(&mut world);
     let parents = |relay: RelayId| world.registry.relays[relay.index()].parents.clone();
-    let others = world.store_relays(0).into_iter().filter(|&it| it != lead);
+    let others = world.store_relays(0).into_iter().filter(|&it| it != primary);
     let mut pairs = others.flat_map(|it| parents(it).into_iter().map(move |top| (top, it)));
-    let (top, other) = pairs.find(|(top, _)| parents(lead).contains(top)).unwrap();
+    let (top, other) = pairs.find(|(top, _)| parents(primary).contains(top)).unwrap();
     world.hold_back(move |it| (1..=40).contains(&it) && it != port(top), 5);
     world.corrupt(&[top], move |_, it| match it.content {
         Content::Receipts { part, .. } if part.store == StoreId(0) => {
@@ -167,5 +167,5 @@ fn a_top_relay_cannot_choose_a_stores_lead() {
         }
         _ => Some(it),
     });
-    assert_eq!(BTreeSet::from_iter((0..8).map(|_| lead_of_s0(&mut world))), [lead].into());
+    assert_eq!(BTreeSet::from_iter((0..8).map(|_| primary_of_s0(&mut world))), [primary].into());
 }
