@@ -112,7 +112,7 @@ Somebody who had written none of them checked these. One had become looser, and 
 ## From `bcc8b30` to `7b1ab9e`: flows, exact counts and check-ins
 
 Somebody who had written none of them read the changes to `crates/protocol/tests`, the seeds' checks, and the lab's checkers, trials and interface tests, and ran the old limits against [the new protocol](flows.md).
-Counting tests that changed together as one, and leaving out mere renamings, there are 48 changes. 18 were as strict, and 10 lost their subject on purpose. 20 were looser: 8 are tightened, the system fails the old form of 9, and 3 are still to do.
+Counting tests that changed together as one, and leaving out mere renamings, there are 48 changes. 18 were as strict, and 10 lost their subject on purpose. 20 were looser: 9 are tightened, the system fails the old form of 8, and 3 are still to do.
 The lab's and the console's were read and not run.
 
 **As strict (18).** The stolen agent's count, whose old figure is now demanded of `estimate`. The ceiling on hosts that are off, now tested to the host. The monitors' 149 hosts, and their 21, which are over the same thresholds.
@@ -133,13 +133,13 @@ and a closed store for its away hosts. Awaiting all 512 witnesses, so that the t
 | `a_top_relay_cannot_hold_a_query_open_...` | With 480 dead, any time that an honest run took | 1,200 ms, as at first. It takes 825 |
 | Relays that die, flap or leave hosts out | Nothing said that they lose their stores | A primary is kept until it fails, and does not come back |
 | `a_top_relay_that_drops_a_few_parts_after_congestion_...` | Deleted, though there is a fleet-wide pace again | Restored, on the time between sweeps |
+| `a_relay_does_not_win_the_stores_of_others_...` | Deleted, though primaries can be won. At `7b1ab9e`, answering ahead for five hosts of each store made one relay the primary of 6 of 12 | Restored, with 4, 5 and 100 hosts. It passes since `4cd91ee` |
 | `no_relay_is_named_for_a_stall_...` | The killed relay could be named | None may be |
 | `congestion.rs` | Only a cold querier, only the third sweep of a silent fleet, and no proof that the interface overflows | A warm one too, the second sweep too, and the first must overflow |
 | `three_lossy_layers_...` | Its large count was only `incomplete`, and had 567 to 600 witnesses | One is `verified` too, and signed and not awaited make exactly 600 |
 
-| The system fails the old form | Old limit | Measured |
+| The system fails the old form | Old limit | Measured at `7b1ab9e` |
 |---|---|---|
-| `a_relay_does_not_win_the_routes_of_others_...`, deleted | No store won | **A hostile relay that answers ahead for five hosts of each store becomes the primary of 6 of 12 stores in one sweep.** With the old test's four hosts it wins none |
 | A fifth falls silent | The first answer in 1,300 ms | 1,801 and 1,817 ms, and then 353 |
 | A large outage is only probed | Under 12,000 requests in the second sweep | 79,646. The third keeps the limit |
 | Witnesses that are only queued | 12 orders on a route | 26, or 18 from a warm querier. Agents answer 5 times |

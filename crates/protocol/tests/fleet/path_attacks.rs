@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyproof_protocol::{
     Node, Outbox,
     wire::{
-        Aggregate, Content, Down, IndicatorHint, Kind, Method, Order, PartId, Reply, Request,
-        Route, Seats, SignedSweep, Sweep, Task, Turn, Up, WitnessRequest, Work,
+        Aggregate, Content, Down, FromAgent, IndicatorHint, Kind, Method, Order, PartId, Reply,
+        Request, Route, Seats, SignedSweep, Sweep, Task, Turn, Up, WitnessRequest, Work,
     },
 };
 use tallyproof_registry::{AgentId, Bytes, Edit, QuerierId, RelayId, RelayViews, StoreId};
@@ -206,6 +206,43 @@ fn a_report_about_a_host_that_has_just_enrolled_does_not_discredit_the_relays_ab
         Some(Reply { content: Content::Witnesses { query: 0, report }, ..reply })
     });
     (0..3).for_each(|_| assert_exactly(&world.ask("n < 30"), 30));
+}
+
+/// The hostile relay asks some hosts of every store without an order, and sends their receipts
+/// singly while the primaries are still aggregating.
+#[test]
+fn a_relay_does_not_win_the_stores_of_others_by_answering_ahead_of_them() {
+    let (fleet, hostile) = (|| World::new(1200, 3, 3, 66), RelayId(0));
+    let stores_led = |world: &mut World| -> BTreeSet<_> {
+        world.primary_routes().into_iter().filter(|it| it.1[0] == hostile).map(|it| it.0).collect()
+    };
+    let own = stores_led(&mut fleet());
+    for hosts in [4, 5, 100] {
+        let mut world = fleet();
+        let first = world.agent_port(0);
+        let receipts = world.tap(move |sent| match sent.message(Kind::FromAgent)? {
+            FromAgent::Receipt { receipt, .. } if sent.to() == port(hostile) => {
+                Some((sent.from - first, receipt))
+            }
+            _ => None,
+        });
+        let mut unasked = 0..hosts * STORES;
+        world.ask_while("n < 30", |world| {
+            if let Some(sweep) = world.sweeps.first().cloned() {
+                unasked
+                    .by_ref()
+                    .for_each(|n| world.ask_agent(hostile, n, &sweep, Request::Receipt));
+            }
+            for (n, receipt) in receipts.try_iter() {
+                let entry = &world.registry.agents[n];
+                let (part, seat) = PartId::of(entry.store, entry.seat);
+                let content = receipts_of(part, Aggregate::single(seat, receipt));
+                world.reply_from(hostile, reply(&[hostile], content));
+            }
+        });
+        let led = stores_led(&mut world);
+        assert!(led.is_subset(&own), "{led:?} after {own:?}, with {hosts} hosts");
+    }
 }
 
 /// The attacker needs no key, only one overheard datagram from the querier.
