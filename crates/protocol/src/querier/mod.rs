@@ -301,11 +301,11 @@ impl Node for Querier {
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         while self.wake_at().is_some_and(|due| due <= now) {
-            self.events
-                .extend(self.queue.take_late(now, schedule::time_needed()).map(Event::Refused));
             if self.next_start().is_some_and(|start| start <= now) {
                 self.start_sweep(now);
             }
+            self.events
+                .extend(self.queue.take_late(now, schedule::time_needed()).map(Event::Refused));
             for _ in 0..self.sweeps.len() {
                 let mut sweep = self.sweeps.remove(0);
                 let is_kept = sweep.wake_at() > now || self.advance(now, &mut sweep, out);

@@ -100,7 +100,10 @@ impl Querier {
     pub(super) fn next_start(&self) -> Option<Time> {
         let idle_at = self.idle_sweep.map(|(due, _)| due);
         let wanted = if self.queue.len() > 0 { Some(Time::default()) } else { idle_at };
-        Some(wanted?.max(self.schedule.next_start(self.queue.fills_a_sweep())?))
+        let spaced = self.schedule.next_start(self.queue.fills_a_sweep())?;
+        // A question that has lost time, as at a change of leader, cannot wait as long as others.
+        let last = self.queue.next_late(time_needed()).map(|it| it.max(self.schedule.started_at));
+        Some(wanted?.max(last.map_or(spaced, |it| it.min(spaced))))
     }
 
     pub(super) fn start_sweep(&mut self, now: Time) {

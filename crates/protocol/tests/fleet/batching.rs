@@ -122,3 +122,28 @@ fn a_question_that_is_answered_early_lists_the_stores_that_it_did_not_hear() {
         assert_eq!(answers[0].named_relays, []);
     }
 }
+
+/// A querier that was frozen in mid-sweep takes the fleet for slow, and spaces its sweeps widely.
+/// Questions that come to it after an election have already lost some of their time.
+#[test]
+fn a_question_that_is_short_of_time_is_not_refused_while_the_fleet_is_idle() {
+    let mut world = World::new(1200, 12, 3, 91);
+    world.warm_up();
+    world.submit("n < 2").unwrap();
+    world.tick();
+    world.now = world.now + BUDGET;
+    world.pass(ms(100));
+
+    let mut tickets = Vec::new();
+    for _ in 0..20 {
+        let (now, left) = (world.now, BUDGET - ms(1300));
+        let asked =
+            world.querier.ask_with(now, now.micros / 1000, "n < 2", Default::default(), left);
+        tickets.push(asked.unwrap());
+        world.pass(ms(200));
+    }
+    world.pass(BUDGET);
+    for ticket in tickets {
+        assert_exactly(&world.replies.remove(&ticket).unwrap().expect("it was refused"), 2);
+    }
+}
