@@ -112,7 +112,7 @@ Somebody who had written none of them checked these. One had become looser, and 
 ## From `bcc8b30` to `7b1ab9e`: flows, exact counts and check-ins
 
 Somebody who had written none of them read the changes to `crates/protocol/tests`, the seeds' checks, and the lab's checkers, trials and interface tests, and ran the old limits against [the new protocol](flows.md).
-Counting tests that changed together as one, and leaving out mere renamings, there are 48 changes. 18 were as strict, and 10 lost their subject on purpose. 20 were looser: 9 are tightened, the system fails the old form of 8, and 3 are still to do.
+Counting tests that changed together as one, and leaving out mere renamings, there are 48 changes. 18 were as strict, and 10 lost their subject on purpose. 20 were looser: 9 are tightened, the system fails the old form of 8, and 3 were tightened afterwards.
 The lab's and the console's were read and not run.
 
 **As strict (18).** The stolen agent's count, whose old figure is now demanded of `estimate`. The ceiling on hosts that are off, now tested to the host. The monitors' 149 hosts, and their 21, which are over the same thresholds.
@@ -149,8 +149,8 @@ and a closed store for its away hosts. Awaiting all 512 witnesses, so that the t
 | The faster shared interface overflows at first | Over 24,000 asks dropped | 11,592, already under the bound for later sweeps. So only the slower one shows that the pace adapts |
 | Links are out for each new datagram's first 90 ms | An exact count | Not run: by the author's note no two rounds have the same bytes, so it drops them all. Links are now out when first needed |
 
-**Looser without need, and still to do (3).** The seeds bounded each verified sample's error by 35% and 3 hosts, and now bound only `count`, so no `estimate` can fail a seed. They excuse any down host that the answer calls `not_asked`, without checking that it is out of scope.
-The refusal of an unknown state must name five of the seven states, where it had to name all.
+**Looser without need, and tightened afterwards (3).** The seeds had bounded each verified sample's error by 35% and 3 hosts, and then bounded only `count`, so no `estimate` could fail a seed. They excused any down host that the answer calls `not_asked`, without checking that it is out of scope.
+The refusal of an unknown state had to name only five of the seven states, and not all.
 
 ## Their subject is gone
 

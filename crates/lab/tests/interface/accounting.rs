@@ -136,10 +136,10 @@ fn an_answer_lists_its_hosts_by_state_and_refuses_states_that_it_does_not_keep()
     }
 
     let unknown = json!({"id": "0".repeat(32)});
-    for (answer, state, code, reason) in [
-        (&answer, "asleep", 400, "`matched`, `failed`, `unheard`, `away`, `cut_off`"),
-        (&unknown, "matched", 404, "no answer"),
-    ] {
+    let states = "`matched`, `failed`, `unheard`, `away`, `cut_off`, `switched_off`, `withheld`";
+    for (answer, state, code, reason) in
+        [(&answer, "asleep", 400, states), (&unknown, "matched", 404, "no answer")]
+    {
         let reply = rig.client().get(&hosts_path(answer, state)).unwrap();
         assert_eq!(reply.status, code, "{state}");
         assert!(text(&reply.json::<Value>().unwrap()["reason"]).contains(reason), "{state}");

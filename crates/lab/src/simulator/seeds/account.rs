@@ -123,10 +123,10 @@ impl Account<'_> {
             let hosts = &self.statement.hosts;
             let off = down.iter().filter(|&&it| hosts.switched_off.contains(it)).count();
             let is_closed = off >= down.iter().filter(|it| unheard.contains(it)).count();
-            for &agent in down
-                .iter()
-                .filter(|&&it| !self.may_be_off(it) && !self.statement.hosts.not_asked.contains(it))
-            {
+            let is_spared = |it| {
+                hosts.not_asked.contains(it) && !self.asked.question.has_in_scope(self.world, it)
+            };
+            for &agent in down.iter().filter(|&&it| !self.may_be_off(it) && !is_spared(it)) {
                 ensure!(
                     unheard.contains(&agent),
                     "{agent:?} is down, and is not listed as unheard"

@@ -151,6 +151,10 @@ impl Tally {
             "the count is {count}, and the truth {truth}"
         );
         let estimate = account.answer.estimate.unwrap_or(0) as f64;
+        ensure!(
+            (estimate - truth).abs() <= 0.35 * truth + 3.0,
+            "the estimate is {estimate}, and the truth {truth}"
+        );
         self.promised_verified += 1;
         self.promised_within_15_percent += u64::from((estimate - truth).abs() <= 0.15 * truth);
         Ok(())
