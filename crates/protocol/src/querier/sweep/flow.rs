@@ -79,7 +79,7 @@ pub struct Flow {
 /// The orders of one kind that have been sent.
 #[derive(Default)]
 pub struct Rounds {
-    sent: u8,
+    pub sent: u8,
     /// Whether there is something to ask for that no order has had.
     has_new: bool,
     /// Whether the next round is due at once.

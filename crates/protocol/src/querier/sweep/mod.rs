@@ -17,7 +17,11 @@ use rand::{CryptoRng, RngExt};
 use tallyproof_registry::{AgentId, Bytes, StoreId};
 use tallyproof_sketch::Serial;
 
-use self::{flow::Flow, orders::Orders, reports::Reports};
+use self::{
+    flow::Flow,
+    orders::{Orders, ROUTES_TO_RELAY},
+    reports::Reports,
+};
 pub use self::{
     flow::next_round_trip,
     query::OpenQuery,
@@ -156,8 +160,9 @@ impl OpenSweep {
         });
         self.lacking = lacking;
         let share = self.lacking.len() as f64 / self.flows.len().max(1) as f64;
-        self.repeat_turn =
-            fleet.pace.repeat_time(topology.hosts.len(), self.queries.len()).mul_f64(share);
+        let turn = fleet.pace.repeat_time(topology.hosts.len(), self.queries.len()).mul_f64(share);
+        // However many flows repeat, each must get to try every route before it is given up.
+        self.repeat_turn = turn.min(TUNING.longest_outage / (ROUTES_TO_RELAY as u32 + 1));
         self.orders.send(&self.signed, now - self.started_at < 2 * TICK, &topology, out);
         self.tick_at = now + TICK;
     }
@@ -237,8 +242,9 @@ impl OpenSweep {
         self.flows.iter().map(|flow| flow.lateness).collect()
     }
 
-    /// Each part that has brought witnesses, with the first few of their hosts. A store's parts
-    /// share its uplink and its relays' budgets, so all of them must have kept up.
+    /// Each part that has brought witnesses and was asked for them over every route, with the first
+    /// few of their hosts. A store's parts share its uplink and its relays' budgets, so all of them
+    /// must have kept up.
     pub fn witnessed(&self) -> impl Iterator<Item = (usize, Vec<AgentId>)> {
         let topology = &self.receipts.topology;
         let hosts = move |(part, flow): (usize, &Flow)| {
@@ -249,6 +255,7 @@ impl OpenSweep {
         let behind: BTreeSet<_> =
             flows.clone().filter(|(_, it)| !it.kept_up()).map(|(part, _)| store(part)).collect();
         flows
+            .filter(|(_, it)| usize::from(it.witness_orders.sent) > ROUTES_TO_RELAY)
             .filter(move |&(part, it)| !it.testified.is_empty() && !behind.contains(&store(part)))
             .map(hosts)
     }

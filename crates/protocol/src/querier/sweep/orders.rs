@@ -23,7 +23,7 @@ use crate::{
 const WITNESS_REQUESTS_PER_ORDER: usize = 16;
 
 /// A round takes up to this many routes to each relay.
-const ROUTES_TO_RELAY: usize = 3;
+pub const ROUTES_TO_RELAY: usize = 3;
 
 /// How many times a round crosses the network, over all its routes together.
 const COPIES_PER_ROUND: usize = 9;
