@@ -103,7 +103,7 @@ fleet by a secret roll call of 400 hosts. The present one has every host return 
 | [attack-on-retries](attack-on-retries.md) | Another, on retries, pacing and handover | Eight holes, all fixed, and two limits. |
 | [attack-on-check-ins](attack-on-check-ins.md) | Another, on hosts that are away or cut off, and on naming | Seven holes, all fixed, and three limits. |
 | [attack-on-flows](attack-on-flows.md) | Another, on the flows | Ten holes, nine of them fixed, and two limits. |
-| [audit](audit.md) | An independent recorder and checker, under faults | At 400,000 agents every promise was kept. Hiding matches during a cure got wrong counts in memory, now fixed. |
+| [audit](audit.md) | An independent recorder and checker, under faults | With flows, at 20,000 agents, no answer was wrong or lost. On an uneven fleet and a busy machine, some due answers were not `verified`. |
 | [replaced-tests](replaced-tests.md) | An independent review of changed fault tests | Most were as strict. Four are looser for a reason, and the rest were tightened. |
 | [attack](attack.md) † | Two independent attacks | Ten holes, all fixed. They missed the worst. |
 | [lying-relays](lying-relays.md) † | Six hostile modes | The targets were met, by attackers that were too weak. |

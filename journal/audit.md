@@ -1,11 +1,76 @@
 # An independent audit under faults
 
 Someone who wrote none of the code records what clients send and get back while nodes fail, and holds that record against each promise, with programs of their own.
-The latest run kept [every promise](../docs/promises.md#results), but attacks in memory got wrong `verified` counts in three ways, which were fixed before it.
+[The latest audit](#after-flows-replaced-the-protocol) is internal, and found no wrong or lost answer, but on an uneven fleet and a busy machine not every due answer was `verified`.
 
 **The problem.** [The project's own check](checking.md) shares code with what it checks, and was written by those who know which faults the design expects.
 
+## After flows replaced the protocol
+
+This audit is internal: its author works in the project, but wrote none of the code. The recorder and checker are new, in Python, and outside the repository. The checker follows [protocol.md](../docs/protocol.md), which needed no correction.
+
+Each run had 20,000 agents in 105 stores, 150 relays and five queriers at 20% loss, without churn, and 44 faults in about four minutes. `uneven` had seed 11, and `uniform` seed 12 and 2% duplication.
+Analysts came at 120 a minute, and 45% raced, repeated or misused a key. Every 3 s ten hosts started to match a question and ten stopped. Each of 26 scenes planted an outbreak of 3 to 3,000 hosts, and most paired a fault of the fleet with one of the leader.
+The leader was killed, paused, isolated, cut from top relays, or restarted on an empty disk or one from before a revocation. Once all five were killed, and once three saved alone and two of those lost their disks.
+Relays were killed, paused, or hostile in all 13 modes. Stores went dark, LANs broke, and hosts were unplugged or switched off. A fifth of the fleet was hidden in four ways.
+
+The truth comes from the inventory and the recorded changes, host by host. An answer is due if its querier is under no fault, three are ready, and every store has an honest, live path.
+The checker verifies every signature of a witness or of evidence, and the ranks in a quarter of the answers. It reported each of eight ways in which we doctored the record or its truth.
+
+| Promise | | `7b1ab9e`, uniform | `7b1ab9e`, uneven | `b77eb9f`, uniform |
+|--:|---|--:|--:|--:|
+| | Questions sent | 845 | 991 | 808 |
+| | Load average on 32 cores, median | 55 | 77 | 59 |
+| | Median wait of a due answer | 0.6 s | 2.3 s | 0.5 s |
+| 1 | Replies of running queriers within 5 s | 768 of 768 | 896 of 896 | 759 of 759 |
+| 1 | Answers not stale | 522 of 522 | 556 of 556 | 514 of 514 |
+| 2 | No host counted twice | 522 of 522 | 556 of 556 | 514 of 514 |
+| 2 | `verified` counts within 15% | 448 of 448 | 445 of 445 | 437 of 437 |
+| 2 | Estimates of over 512 within 15% | 125 of 125 | 89 of 89 | 114 of 114 |
+| 3 | Evidence with only valid witnesses | 522 of 522 | 551 of 551 | 512 of 512 |
+| 3 | Convictions that were of a hostile relay | 465 of 465 | 260 of 260 | 434 of 434 |
+| 4 | `suspect` with a fifth hidden | 40 of 40 | 29 of 29 | 43 of 43 |
+| 5 | Read back the same from all five at the end | 522 of 522 | 551 of 551 | 512 of 512 |
+| 6 | Due, and saved | 486 of 487 | 493 of 516 | 499 of 499 |
+| 6 | Due, new, and `verified` | 351 of 352 | 331 of 364 | 350 of 350 |
+| 7 | Every match counted or listed, and no other host | 522 of 522 | 551 of 551 | 512 of 512 |
+| 8 | Interval holds the truth | 448 of 448 | 445 of 445 | 437 of 437 |
+| 9 | Every host that was down listed | 522 of 522 | 551 of 551 | 512 of 512 |
+| 9 | Dark stores listed | 17 of 17 | 13 of 13 | 22 of 22 |
+| 9 | Only hosts with notice off | 522 of 522 | 551 of 551 | 512 of 512 |
+| 10 | At most 600 witnesses | 522 of 522 | 551 of 551 | 512 of 512 |
+| 11 | Saved, and the same bytes, under a key | 407 of 407 | 471 of 471 | 394 of 394 |
+| 12 | Reads that were no false 404 | 11,164 of 11,164 | 11,551 of 11,551 | 11,008 of 11,008 |
+| 12 | Revoked token kept out | 4,949 of 4,949 | 4,987 of 4,987 | 4,905 of 4,905 |
+| 13 | Lists of hosts agree with the evidence | 200 of 200 | 200 of 200 | 200 of 200 |
+| 13 | Groups' intervals hold | 119 of 119 | 169 of 169 | 137 of 137 |
+|  | `verified`, with every running match, where all stores had a path | 360 of 360 | 323 of 344 | 369 of 369 |
+
+`tallyproof-lab check --faults 40 --seed 2410123844`, with 10,000 agents, kept all six of its promises at both commits, over 405 and 404 questions. That seed asked nothing with a fifth hidden, and had no spell of forging that it could judge.
+The programs of the later runs were built before a rebase, and differ from `b77eb9f` in no shipped source.
+
+### What was missed
+
+No run had a wrong verdict, a false witness, a late reply, or a saved answer that was lost or changed. **Promise 6 was broken.**
+
+- **Due questions were refused as overload,** 23 on the uneven fleet and one on the uniform, at `7b1ab9e`. Most came near a change of leader. Sweeps could be spaced for longer than a question can wait. `85a3eaf` capped the spacing at 1.6 s, but a question that has lost time to an election can wait less than that.
+  A leader that was frozen in mid-sweep spaces them widely, since it takes the fleet for slow. From `b77eb9f` a sweep starts early instead, unless two are busy: `cargo test -p tallyproof-protocol --test fleet -- short_of_time`.
+- **Four due answers were `suspect` with 5 to 9 whole stores unheard.** The stores were neighbours in the lab's numbering, most had no hostile relay, and three queriers missed them alike. That points to starved processes of agents, which the lab pins to cores. We did not measure it in that run.
+- **A leader that could send to only one top relay gave way after 3.5 s,** and two due answers were `suspect`. It took 1.8 s and 0.8 s on the uniform fleet. The likely cause is that a reply to an earlier order counts as a pong, though it shows only that the way up works. Not fixed.
+- **Three due answers were `incomplete`,** each near a change of leader, and one was `suspect` for withheld witnesses as 2,000 hosts were switched back on. We did not find their causes.
+- **On the uneven fleet a `verified` answer can lack running hosts.** In 9 of 344 a store with an honest path was listed as unheard, and a DSL store of 969 hosts lacked up to 300 after changes of leader. All were listed, and the intervals held.
+- **One uneven run at `b77eb9f` was lost, because a paused querier's process ended and logged nothing.** The other four had just restarted, and rightly waited for it. We do not know what ended it: the machine was shared, and the lab keeps no exit status. 23 repeats of that scene on a small fleet did not show it again. That run's record was not kept or checked.
+
+The checker was wrong once. It held `saved` against the first querier that was asked under a key, which was isolated, and not against the one that replied first. It now uses that one.
+
+### Not checked
+
+A fleet of 400,000, churn, hosts that become away or cut off during a run, questions that fail on hosts, and hostile agents. Nor did the checker recompute the status, estimates or interval from the evidence, or check the bytes of a proof or the registry's signature.
+The rest is [as before](#what-this-audit-did-not-check), except for bursty loss and duplication. Only `check` damaged and filled disks.
+
 ## At Larkspur
+
+From here on, the audits are of the protocol before flows.
 
 The recorder and the checker are Python, kept out of the repository, so these exact runs cannot be repeated from it. They use `tallyproof-lab up --churn 1`, `inventory` and `fault`, and the API.
 The checker follows [protocol.md](../docs/protocol.md), which needed no correction. It works out every match from the inventory, and who was away from the lab's formula for churn.
