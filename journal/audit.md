@@ -17,34 +17,34 @@ Relays were killed, paused, or hostile in all 13 modes. Stores went dark, LANs b
 The truth comes from the inventory and the recorded changes, host by host. An answer is due if its querier is under no fault, three are ready, and every store has an honest, live path.
 The checker verifies every signature of a witness or of evidence, and the ranks in a quarter of the answers. It reported each of eight ways in which we doctored the record or its truth.
 
-| Promise | | `7b1ab9e`, uniform | `7b1ab9e`, uneven | `b77eb9f`, uniform |
-|--:|---|--:|--:|--:|
-| | Questions sent | 845 | 991 | 808 |
-| | Load average on 32 cores, median | 55 | 77 | 59 |
-| | Median wait of a due answer | 0.6 s | 2.3 s | 0.5 s |
-| 1 | Replies of running queriers within 5 s | 768 of 768 | 896 of 896 | 759 of 759 |
-| 1 | Answers not stale | 522 of 522 | 556 of 556 | 514 of 514 |
-| 2 | No host counted twice | 522 of 522 | 556 of 556 | 514 of 514 |
-| 2 | `verified` counts within 15% | 448 of 448 | 445 of 445 | 437 of 437 |
-| 2 | Estimates of over 512 within 15% | 125 of 125 | 89 of 89 | 114 of 114 |
-| 3 | Evidence with only valid witnesses | 522 of 522 | 551 of 551 | 512 of 512 |
-| 3 | Convictions that were of a hostile relay | 465 of 465 | 260 of 260 | 434 of 434 |
-| 4 | `suspect` with a fifth hidden | 40 of 40 | 29 of 29 | 43 of 43 |
-| 5 | Read back the same from all five at the end | 522 of 522 | 551 of 551 | 512 of 512 |
-| 6 | Due, and saved | 486 of 487 | 493 of 516 | 499 of 499 |
-| 6 | Due, new, and `verified` | 351 of 352 | 331 of 364 | 350 of 350 |
-| 7 | Every match counted or listed, and no other host | 522 of 522 | 551 of 551 | 512 of 512 |
-| 8 | Interval holds the truth | 448 of 448 | 445 of 445 | 437 of 437 |
-| 9 | Every host that was down listed | 522 of 522 | 551 of 551 | 512 of 512 |
-| 9 | Dark stores listed | 17 of 17 | 13 of 13 | 22 of 22 |
-| 9 | Only hosts with notice off | 522 of 522 | 551 of 551 | 512 of 512 |
-| 10 | At most 600 witnesses | 522 of 522 | 551 of 551 | 512 of 512 |
-| 11 | Saved, and the same bytes, under a key | 407 of 407 | 471 of 471 | 394 of 394 |
-| 12 | Reads that were no false 404 | 11,164 of 11,164 | 11,551 of 11,551 | 11,008 of 11,008 |
-| 12 | Revoked token kept out | 4,949 of 4,949 | 4,987 of 4,987 | 4,905 of 4,905 |
-| 13 | Lists of hosts agree with the evidence | 200 of 200 | 200 of 200 | 200 of 200 |
-| 13 | Groups' intervals hold | 119 of 119 | 169 of 169 | 137 of 137 |
-|  | `verified`, with every running match, where all stores had a path | 360 of 360 | 323 of 344 | 369 of 369 |
+| Promise | | `7b1ab9e`, uniform | `7b1ab9e`, uneven | `b77eb9f`, uniform | `b77eb9f`, uneven |
+|--:|---|--:|--:|--:|--:|
+| | Questions sent | 845 | 991 | 808 | 976 |
+| | Load average on 32 cores, median | 55 | 77 | 59 | 83 |
+| | Median wait of a due answer | 0.6 s | 2.3 s | 0.5 s | 2.2 s |
+| 1 | Replies of running queriers within 5 s | 768 of 768 | 896 of 896 | 759 of 759 | 854 of 854 |
+| 1 | Answers not stale | 522 of 522 | 556 of 556 | 514 of 514 | 569 of 569 |
+| 2 | No host counted twice | 522 of 522 | 556 of 556 | 514 of 514 | 569 of 569 |
+| 2 | `verified` counts within 15% | 448 of 448 | 445 of 445 | 437 of 437 | 456 of 458 |
+| 2 | Estimates of over 512 within 15% | 125 of 125 | 89 of 89 | 114 of 114 | 85 of 85 |
+| 3 | Evidence with only valid witnesses | 522 of 522 | 551 of 551 | 512 of 512 | 564 of 564 |
+| 3 | Convictions that were of a hostile relay | 465 of 465 | 260 of 260 | 434 of 434 | 349 of 349 |
+| 4 | `suspect` with a fifth hidden | 40 of 40 | 29 of 29 | 43 of 43 | 34 of 34 |
+| 5 | Read back the same from all five at the end | 522 of 522 | 551 of 551 | 512 of 512 | 564 of 564 |
+| 6 | Due, and saved | 486 of 487 | 493 of 516 | 499 of 499 | 462 of 473 |
+| 6 | Due, new, and `verified` | 351 of 352 | 331 of 364 | 350 of 350 | 306 of 337 |
+| 7 | Every match counted or listed, and no other host | 522 of 522 | 551 of 551 | 512 of 512 | 564 of 564 |
+| 8 | Interval holds the truth | 448 of 448 | 445 of 445 | 437 of 437 | 454 of 458 |
+| 9 | Every host that was down listed | 522 of 522 | 551 of 551 | 512 of 512 | 564 of 564 |
+| 9 | Dark stores listed | 17 of 17 | 13 of 13 | 22 of 22 | 13 of 13 |
+| 9 | Only hosts with notice off | 522 of 522 | 551 of 551 | 512 of 512 | 564 of 564 |
+| 10 | At most 600 witnesses | 522 of 522 | 551 of 551 | 512 of 512 | 564 of 564 |
+| 11 | Saved, and the same bytes, under a key | 407 of 407 | 471 of 471 | 394 of 394 | 440 of 440 |
+| 12 | Reads that were no false 404 | 11,164 of 11,164 | 11,551 of 11,551 | 11,008 of 11,008 | 11,813 of 11,813 |
+| 12 | Revoked token kept out | 4,949 of 4,949 | 4,987 of 4,987 | 4,905 of 4,905 | 5,123 of 5,123 |
+| 13 | Lists of hosts agree with the evidence | 200 of 200 | 200 of 200 | 200 of 200 | 200 of 200 |
+| 13 | Groups' intervals hold | 119 of 119 | 169 of 169 | 137 of 137 | 143 of 144 |
+|  | `verified`, with every running match, where all stores had a path | 360 of 360 | 323 of 344 | 369 of 369 | 329 of 350 |
 
 `tallyproof-lab check --faults 40 --seed 2410123844`, with 10,000 agents, kept all six of its promises at both commits, over 405 and 404 questions. That seed asked nothing with a fifth hidden, and had no spell of forging that it could judge.
 The programs of the later runs were built before a rebase, and differ from `b77eb9f` in no shipped source.
@@ -59,6 +59,9 @@ No run had a wrong verdict, a false witness, a late reply, or a saved answer tha
 - **A leader that could send to only one top relay gave way after 3.5 s,** and two due answers were `suspect`. It took 1.8 s and 0.8 s on the uniform fleet. The likely cause is that a reply to an earlier order counts as a pong, though it shows only that the way up works. Not fixed.
 - **Three due answers were `incomplete`,** each near a change of leader, and one was `suspect` for withheld witnesses as 2,000 hosts were switched back on. We did not find their causes.
 - **On the uneven fleet a `verified` answer can lack running hosts.** In 9 of 344 a store with an honest path was listed as unheard, and a DSL store of 969 hosts lacked up to 300 after changes of leader. All were listed, and the intervals held.
+- **The uneven fleet still missed 31 of 337 at `b77eb9f`:** 11 refused, 16 `suspect` and 4 `incomplete`. So the fix did not end the refusals. Eight of the `suspect` ones came while the leader was cut from top relays, and one had heard nobody, while the leader was isolated.
+  The load average peaked at 142, but no relay or process of agents waited over 0.43 s for a CPU in any half-second sample, and a uniform fleet on the same machine missed none. So we do not put these down to the machine alone.
+- **Two `verified` counts were 0 and 5 of 9,** where `hide-learned` relays owned every path to the outbreak. The hosts were listed and the intervals held, as [the threat model](../docs/threat-model.md#hiding) allows. Four other intervals fell one or two short, since many matches were away.
 - **One uneven run at `b77eb9f` was lost, because a paused querier's process ended and logged nothing.** The other four had just restarted, and rightly waited for it. We do not know what ended it: the machine was shared, and the lab keeps no exit status. 23 repeats of that scene on a small fleet did not show it again. That run's record was not kept or checked.
 
 The checker was wrong once. It held `saved` against the first querier that was asked under a key, which was isolated, and not against the one that replied first. It now uses that one.
