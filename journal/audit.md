@@ -60,7 +60,7 @@ No run had a wrong verdict, a false witness, a late reply, or a saved answer tha
 - **Three due answers were `incomplete`,** each near a change of leader, and one was `suspect` for withheld witnesses as 2,000 hosts were switched back on. We did not find their causes.
 - **On the uneven fleet a `verified` answer can lack running hosts.** In 9 of 344 a store with an honest path was listed as unheard, and a DSL store of 969 hosts lacked up to 300 after changes of leader. All were listed, and the intervals held.
 - **The uneven fleet still missed 31 of 337 at `b77eb9f`:** 11 refused, 16 `suspect` and 4 `incomplete`. So the fix did not end the refusals. Eight of the `suspect` ones came while the leader was cut from top relays, and one had heard nobody, while the leader was isolated.
-  The load average peaked at 142, but no relay or process of agents waited over 0.43 s for a CPU in any half-second sample, and a uniform fleet on the same machine missed none. So we do not put these down to the machine alone.
+  The load average peaked at 142, and some node waited 0.43 s of one half-second for a CPU. A uniform fleet missed none at a median load of 59. We could not tell how much is the machine, so this needs a run on a quiet one.
 - **Two `verified` counts were 0 and 5 of 9,** where `hide-learned` relays owned every path to the outbreak. The hosts were listed and the intervals held, as [the threat model](../docs/threat-model.md#hiding) allows. Four other intervals fell one or two short, since many matches were away.
 - **One uneven run at `b77eb9f` was lost, because a paused querier's process ended and logged nothing.** The other four had just restarted, and rightly waited for it. We do not know what ended it: the machine was shared, and the lab keeps no exit status. 23 repeats of that scene on a small fleet did not show it again. That run's record was not kept or checked.
 
