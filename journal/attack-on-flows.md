@@ -64,3 +64,6 @@ In all three, every verified answer's interval held the truth, and no exact answ
 | p99 | 498 ms | 806 ms | 3,317 ms |
 | Forgers named with proof | 15 of 15 | 15 of 15 | 15 of 15 |
 | Honest relays named | 0 | 0 | 0 |
+
+The same trials at `0d333ac`, which has the shipped hedging and no cap on samples, had no miss in 1,300 answers on either profile: 921 and 927 were `suspect`. On the uneven one, one answer's lost matches were only in the full list.
+`forgers` verified 100 of 100 and proved 15 of 15 on both, with a p99 of 746 and 2,723 ms, and named no honest relay.
