@@ -8,7 +8,7 @@ import time
 import unittest
 from pathlib import Path
 
-LAB = Path(os.environ["TALLYPROOF_LAB"])
+LAB = Path(os.environ["TALLYPROOF_LAB"]).resolve()
 TALLYPROOF = LAB.with_name("tallyproof")
 
 
