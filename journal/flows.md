@@ -46,8 +46,40 @@ At 600 a minute on 200,000 simulated agents, those took the running hosts that w
 - **Loss is measured only for the operator.** Copies follow the budget, and not the loss.
 - **Witnesses that a store withholds name no relay.** A power cut between receipt and witness looks the same, and did in 5 of 3,000 seeds. The hosts are listed, and the answer is `suspect`.
 
+## Two faults that only the full fleet showed
+
+**The pace stuck at its slowest.** At 600 a minute the uneven fleet's slower stores looked like a queue, and a sweep took over two seconds to start its flows. 76.5% were verified, and ten honest relays were named.
+A sweep now starts them all within 0.9 s, and a relay is blamed only by a store whose every part kept up. Beginning with a higher least delay, or allowing a longer queue, each failed a test of a shared interface.
+
+**Repeats waited seconds for their turn.** With a tenth of 3,000 relays dead, so many flows were repeating that most got one try, perhaps over a dead parent. 184 of 310 were verified, and 45 live relays were named. At 50,000 agents all 125 were verified.
+The turn is now at most a third of a second, and a relay is blamed only after four rounds of orders for witnesses. The same seed then verified 310 of 310, and named two.
+
 ## Wrong guesses
 
 - We chose the first design by the simulator alone. It cannot show the cost of waking a process, which decided the design.
 - We took the querier's one thread for the bottleneck at 50 a minute, because queriers' CPU had trebled. A profile put that thread at about 0.17 s a question.
 - We blamed the budget's arithmetic for narrow stores twice, before a trace of one store's requests showed old sweeps crowding out new ones.
+
+## The longer runs
+
+`tallyproof-lab bench` with 400,000 agents, on one otherwise idle machine of 32 cores, for about a minute each. Every answer was checked, and none was wrong. Each row is one run of `560766a`.
+
+| Profile and rate a minute | Verified | p50 | p99 | Running hosts unheard, in 10,000 | Answers that lack a store in reach | Honest relays named | CPU-seconds a question |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Uneven, 50 | 50 of 50 | 2.54 s | 3.26 s, the slowest | 0.04 | 0 | 0 | 11.8 |
+| Uneven, 600 | 598 of 600 | 2.93 s | 3.95 s | 5.8 | 0 | 0 | 2.0 |
+| Uneven, 300, a tenth of the relays killed | 310 of 310 | 2.96 s | 3.83 s | 2.9 | **120** | **2** | 3.2 |
+| Uniform, 300 | 310 of 310 | 1.13 s | 1.83 s | 0 | 0 | 0 | 2.7 |
+
+These are of a build from just before the cap on the turn, with a looser pace that we did not ship.
+
+| Profile and rate a minute | Verified | p50 | p99 | Notes |
+|---|--:|--:|--:|---|
+| Uneven, 300, a tenth of the relays stalling | 304 of 310 | 2.69 s | a miss | 7.2 unheard in 10,000 |
+| Uneven, 100 at once every 20 s | **167 of 451** | a miss | a miss | 267 were refused |
+| Uniform, 300, three runs in turn with the next row | 930 of 930 | 1.12 to 1.17 s | 1.71 to 1.73 s | 2.8 to 2.9 CPU-seconds |
+| The same, at `bcc8b30` | 930 of 930 | 0.70 to 0.80 s | 1.01 to 1.33 s | 4.1 to 4.2 CPU-seconds |
+
+**The uniform fleet is slower than it was,** by about 0.4 s at 300 a minute. A question costs a third less there, probably because more questions share a sweep. At 50 a minute, one run of `332b73b` had a median of 0.73 s against 0.57, and cost 9.0 CPU-seconds against 7.5.
+The lab's agents and relays share that machine, so its pace is slower than a real fleet's might be. We did not separate that part.
+[flows-trials.md](flows-trials.md) has separate machines, and what each rule is worth. It suggests a fixed patience in place of the learned one.
