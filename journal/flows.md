@@ -80,6 +80,6 @@ These are of a build from just before the cap on the turn, with a looser pace th
 | Uniform, 300, three runs in turn with the next row | 930 of 930 | 1.12 to 1.17 s | 1.71 to 1.73 s | 2.8 to 2.9 CPU-seconds |
 | The same, at `bcc8b30` | 930 of 930 | 0.70 to 0.80 s | 1.01 to 1.33 s | 4.1 to 4.2 CPU-seconds |
 
-**The uniform fleet is slower than it was,** by about 0.4 s at 300 a minute. A question costs a third less there, probably because more questions share a sweep. At 50 a minute, one run of `332b73b` had a median of 0.73 s against 0.57, and cost 9.0 CPU-seconds against 7.5.
+**The uniform fleet is slower than it was,** by about 0.4 s at 300 a minute. A question costs a third less there, probably because more questions share a sweep. At 50 a minute, one run of a build close to `34a732b` had a median of 0.73 s against 0.57, and cost 9.0 CPU-seconds against 7.5.
 The lab's agents and relays share that machine, so its pace is slower than a real fleet's might be. We did not separate that part.
 [flows-trials.md](flows-trials.md) has separate machines, and what each rule is worth. It suggests a fixed patience in place of the learned one.
