@@ -77,7 +77,7 @@ impl Forger<'_> {
         }
         let link = match frame.kind {
             Kind::Poll | Kind::ToCollector => {
-                let store = REGISTRY.agents[agent_at(packet.from).index()].store;
+                let store = REGISTRY.agents[packet.from - AGENTS.start].store;
                 LinkKey::of_store(&key(0).question_secret(), store)
             }
             _ => link_key(packet.from, packet.to),
@@ -120,7 +120,7 @@ impl Forger<'_> {
                 else {
                     return None;
                 };
-                let (sweep, agent) = (find(sweep)?, agent_at(to));
+                let (sweep, agent) = (find(sweep)?, agent_at(to)?);
                 if let Request::Witness(request) = &mut request {
                     request.token = receipt_key(agent).token(&sweep.digest, agent, request.queries);
                 }
@@ -133,7 +133,7 @@ impl Forger<'_> {
             }
             Kind::ToCollector => {
                 let reply: ToCollector = decode(body)?;
-                let receipt = self.receipt(from, find(reply.sweep)?, reply.receipt.ciphertext);
+                let receipt = self.receipt(from, find(reply.sweep)?, reply.receipt.ciphertext)?;
                 encode(ToCollector { receipt, ..reply })
             }
             Kind::FromAgent => encode(match decode(body)? {
@@ -141,7 +141,7 @@ impl Forger<'_> {
                 FromAgent::Receipt { sweep, receipt: Receipt { ciphertext, .. }, echo } => {
                     FromAgent::Receipt {
                         sweep,
-                        receipt: self.receipt(from, find(sweep)?, ciphertext),
+                        receipt: self.receipt(from, find(sweep)?, ciphertext)?,
                         echo,
                     }
                 }
@@ -153,7 +153,7 @@ impl Forger<'_> {
                     self.compromised.insert(from);
                     let digest = find(sweep)?.query(query)?.digest();
                     let signature =
-                        Witness::sign(key(from), &digest, agent_at(from), seal).signature;
+                        Witness::sign(key(from), &digest, agent_at(from)?, seal).signature;
                     FromAgent::Witness { sweep, query, seal, signature, echo }
                 }
             }),
@@ -170,19 +170,19 @@ impl Forger<'_> {
         }
     }
 
-    fn receipt(&mut self, port: usize, sweep: &SignedSweep, ciphertext: u128) -> Receipt {
+    fn receipt(&mut self, port: usize, sweep: &SignedSweep, ciphertext: u128) -> Option<Receipt> {
+        let agent = agent_at(port)?;
         self.compromised.insert(port);
-        let agent = agent_at(port);
-        Receipt { ciphertext, tag: receipt_key(agent).tag(&sweep.digest, agent, ciphertext) }
+        Some(Receipt { ciphertext, tag: receipt_key(agent).tag(&sweep.digest, agent, ciphertext) })
     }
 
     /// The tag of an aggregate, if all its hosts collude with the collector.
     fn tag(&mut self, collector: usize, sweep: &SignedSweep, receipts: &Aggregate) -> Option<u64> {
-        let store = REGISTRY.agents[agent_at(collector).index()].store;
+        let store = REGISTRY.agents[agent_at(collector)?.index()].store;
         receipts.iter().try_fold(0, |tag, (seat, ciphertext)| {
             let mut agents = REGISTRY.agents.iter();
             let agent = agents.position(|it| (it.store, it.seat) == (store, seat.into()))?;
-            Some(tag ^ self.receipt(AGENTS.start + agent, sweep, ciphertext).tag)
+            Some(tag ^ self.receipt(AGENTS.start + agent, sweep, ciphertext)?.tag)
         })
     }
 
@@ -200,8 +200,8 @@ impl Forger<'_> {
     }
 }
 
-fn agent_at(port: usize) -> AgentId {
-    AgentId((port - AGENTS.start) as u32)
+fn agent_at(port: usize) -> Option<AgentId> {
+    AGENTS.contains(&port).then(|| AgentId((port - AGENTS.start) as u32))
 }
 
 fn receipt_key(agent: AgentId) -> ReceiptKey {
