@@ -98,7 +98,7 @@ impl Fleet {
             let (id, seed) = (QuerierId(port as _), [port as u8; 32]);
             Querier::new(id, TOPOLOGY.clone(), seed)
         };
-        let relay = |(n, port)| Relay::new(key(port).clone(), views.of(RelayId(n)));
+        let relay = |(n, port)| Relay::new(key(port).clone(), views.of(RelayId(n)), 0);
         let agent = |(n, port): (u32, usize)| {
             let credentials = REGISTRY.credentials(key(0), AgentId(n));
             let host = Host::new("h", "s", "west", [("n".into(), n.into())].into_iter().collect());

@@ -129,7 +129,7 @@ impl RelayViewUpdater {
             tracing::warn!("the registry was restored, so this relay is starting afresh");
             self.fetcher.caller.member = Member::Relay(view.relay);
             let contacts = relay.contacts();
-            *relay = Relay::new(self.fetcher.caller.key.clone(), view);
+            *relay = Relay::new(self.fetcher.caller.key.clone(), view, rand::random());
             relay.restore(contacts);
             self.save_after = Instant::now();
         } else {

@@ -44,7 +44,7 @@ pub fn run<L: Link, N: RelayNode>(
     let mut updater = RelayViewUpdater::new(&config, &key, &view, link.waker());
     let mut driver = Driver::new(wrap_link(link));
 
-    let mut relay = Relay::new(key.clone(), view.clone());
+    let mut relay = Relay::new(key.clone(), view.clone(), rand::random());
     let addresses = config.data_dir.join("contacts.bin");
     // Without the saved addresses, agents are unreachable until they notice the silence and send a
     // hello.

@@ -11,8 +11,8 @@ use sha2::{Digest as _, Sha512};
 use tallyproof_protocol::{
     Agent, Datagram, Node, Outbox, Time,
     wire::{
-        Aggregate, Frame, FromAgent, Kind, LinkKey, PartId, Poll, SignedSweep, Stamp, SweepId,
-        ToAgent, ToCollector,
+        Aggregate, Frame, Freshness, FromAgent, Kind, LinkKey, Mac, PartId, Poll, SignedSweep,
+        Stamp, SweepId, ToAgent, ToCollector,
     },
 };
 use tallyproof_registry::{Bytes, Credentials, SecretKey, Signature};
@@ -135,6 +135,8 @@ struct HostileAgent {
     sweeps: VecDeque<SignedSweep>,
     delayed: ResendQueue,
     flood_at: Option<Time>,
+    /// The flood's hellos that relays have challenged, each with its cookie.
+    challenges: Vec<FromAgent>,
     rng: StdRng,
 }
 
@@ -153,6 +155,7 @@ impl HostileAgent {
             credentials,
             sweeps: VecDeque::new(),
             delayed: ResendQueue::default(),
+            challenges: Vec::new(),
             flood_at: (mode == AgentMode::Flood).then(Time::default),
             rng: StdRng::seed_from_u64(seed),
         }
@@ -163,6 +166,11 @@ impl HostileAgent {
             Kind::ToAgent => match frame.peek()? {
                 ToAgent::Ask { sweep, .. } => sweep,
                 ToAgent::Welcome { .. } => return None,
+                ToAgent::Challenge { nonce, cookie, .. } => {
+                    self.flood_at?;
+                    self.challenges.push(flooding_hello(nonce.try_into().ok()?, Some(cookie)));
+                    return None;
+                }
             },
             Kind::Poll => frame.peek::<Poll>()?.sweep,
             _ => return None,
@@ -312,8 +320,8 @@ impl HostileAgent {
     /// is validly signed over a seal that cannot be opened.
     fn flood(&mut self, now: Time, out: &mut Outbox) {
         self.flood_at = Some(now + FLOOD_TICK);
-        let mut messages =
-            vec![FromAgent::Hello { keepalive_s: 0, segment: Some(self.rng.random()) }];
+        let mut messages = std::mem::take(&mut self.challenges);
+        messages.push(flooding_hello(self.rng.random(), None));
         if let Some(sweep) = self.sweeps.back().map(SignedSweep::id) {
             let (seal, tag) = (Bytes(self.rng.random()), self.rng.random());
             messages.extend(self.witness(sweep, 0, 0, seal.into()));
@@ -334,6 +342,12 @@ impl HostileAgent {
             link.write(buffer, Kind::FromAgent, self.credentials.agent.0, message, &[]);
         });
     }
+}
+
+/// The nonce is the segment, so that a challenge says which hello to repeat.
+fn flooding_hello(segment: u32, cookie: Option<Mac>) -> FromAgent {
+    let freshness = Some(Freshness { nonce: segment.into(), cookie });
+    FromAgent::Hello { keepalive_s: 0, segment: Some(segment), freshness }
 }
 
 /// Makes an RFC 8032 signature with a point of small order added to R. A cofactored verifier

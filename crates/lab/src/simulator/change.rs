@@ -138,7 +138,7 @@ impl Shard {
                 SimNode::Querier(Querier::new(id, self.topology.clone(), seed).into())
             }
             NodeId::Relay(_) => SimNode::Relay(
-                Relay::new(key, view.expect("a relay has a relay view")).into(),
+                Relay::new(key, view.expect("a relay has a relay view"), now_ms).into(),
                 None,
             ),
             NodeId::Agent(id) => {

@@ -1,6 +1,25 @@
 use std::time::Duration;
 
-use crate::{tuning::TUNING, wire::MAX_COPIES};
+use crate::{
+    Time,
+    rate_limiter::RateLimiter,
+    tuning::TUNING,
+    wire::{MAX_COPIES, Stamp},
+};
+
+/// Bounds the signatures that one relay, or one segment, can make an agent check.
+#[derive(Clone, Copy, Default)]
+pub struct SweepChecks {
+    current: RateLimiter,
+    /// A sweep under a retired key cannot be marked as seen, so anyone can replay it for ever.
+    outdated: RateLimiter,
+}
+
+impl SweepChecks {
+    pub fn allows(&mut self, now: Time, is_current: bool) -> bool {
+        if is_current { self.current.allows(now) } else { self.outdated.allows(now) }
+    }
+}
 
 /// How often an agent has answered one relay about one sweep.
 ///
@@ -9,13 +28,18 @@ use crate::{tuning::TUNING, wire::MAX_COPIES};
 #[derive(Clone, Copy, Default)]
 pub struct Allowance {
     answers: u8,
+    /// The stamp of the last request that was answered.
+    last_sent_ms: u16,
 }
 
 impl Allowance {
     /// How many of the copies that the relay asks for to send, this long after the sweep arrived.
-    pub fn take(&mut self, elapsed: Duration, copies: u8) -> Option<u8> {
+    /// A request that is no newer than the last one answered is a replay, and gets none.
+    pub fn take(&mut self, elapsed: Duration, stamp: Stamp, copies: u8) -> Option<u8> {
+        let age = Duration::from_millis(self.last_sent_ms.wrapping_sub(stamp.sent_ms).into());
+        (self.answers == 0 || age > TUNING.sweep_lifetime).then_some(())?;
         (elapsed >= TUNING.answer_spacing * u32::from(self.answers).pow(2)).then_some(())?;
-        self.answers = self.answers.saturating_add(1);
+        (self.answers, self.last_sent_ms) = (self.answers.saturating_add(1), stamp.sent_ms);
         Some(if self.answers <= TUNING.full_answers { copies.clamp(1, MAX_COPIES) } else { 1 })
     }
 }
@@ -24,10 +48,16 @@ impl Allowance {
 mod tests {
     use super::*;
 
+    fn at(sent_ms: u16) -> Stamp {
+        Stamp { sent_ms, is_counted: false }
+    }
+
     /// When a relay that asks every millisecond is answered.
     fn answered_at(until_ms: u64) -> Vec<u64> {
         let mut allowance = Allowance::default();
-        (0..until_ms).filter(|&it| allowance.take(Duration::from_millis(it), 1).is_some()).collect()
+        (0..until_ms)
+            .filter(|&it| allowance.take(Duration::from_millis(it), at(it as u16), 1).is_some())
+            .collect()
     }
 
     #[test]
@@ -40,10 +70,16 @@ mod tests {
     #[test]
     fn only_the_first_answers_come_in_several_copies_and_a_refusal_uses_none_of_them() {
         let mut allowance = Allowance::default();
-        assert_eq!(Vec::from_iter((0..100).filter_map(|_| allowance.take(Duration::ZERO, 2))), [2]);
-        for _ in 1..TUNING.full_answers {
-            assert_eq!(allowance.take(TUNING.sweep_lifetime, u8::MAX), Some(MAX_COPIES));
+        assert_eq!(
+            Vec::from_iter((0..100).filter_map(|n| allowance.take(Duration::ZERO, at(n), 2))),
+            [2]
+        );
+        for n in 1..TUNING.full_answers {
+            assert_eq!(
+                allowance.take(TUNING.sweep_lifetime, at(n.into()), u8::MAX),
+                Some(MAX_COPIES)
+            );
         }
-        assert_eq!(allowance.take(TUNING.sweep_lifetime, u8::MAX), Some(1));
+        assert_eq!(allowance.take(TUNING.sweep_lifetime, at(100), u8::MAX), Some(1));
     }
 }

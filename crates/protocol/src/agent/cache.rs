@@ -2,7 +2,7 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use tallyproof_question::{Host, Question};
 use tallyproof_registry::PublicKey;
-use tallyproof_sketch::{GroupValue, Verdict, Verdicts};
+use tallyproof_sketch::{GroupValue, Serial, Verdict, Verdicts};
 
 use super::{MAX_OPEN_SWEEPS, keyring::Keyring};
 use crate::wire::{IndicatorHint, QuestionText, SignedSweep, SweepId};
@@ -38,6 +38,16 @@ pub(super) struct OpenedSweep {
 }
 
 impl SweepCache {
+    /// The sweep's serial and version of the registry, if the bytes are those that `id` names.
+    /// Its signature is not checked.
+    pub(super) fn peek(&self, id: SweepId, bytes: &[u8]) -> Option<(Serial, u32)> {
+        let heading = |it: &SignedSweep| (it.sweep.serial, it.sweep.registry_version);
+        match self.0.borrow().iter().rfind(|known| known.signed.bytes == bytes) {
+            Some(known) => (known.signed.id() == id).then(|| heading(&known.signed)),
+            None => SignedSweep::parse(id, bytes).as_ref().map(heading),
+        }
+    }
+
     pub(super) fn open(
         &self,
         id: SweepId,

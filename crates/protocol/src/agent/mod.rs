@@ -17,7 +17,7 @@ use tallyproof_registry::{Credentials, MAX_PATHS, SecretKey};
 use tallyproof_sketch::{GroupValue, Opening, Receipt, Verdict, Verdicts, Witness};
 
 use self::{
-    allowance::Allowance,
+    allowance::{Allowance, SweepChecks},
     cache::OpenedSweep,
     keyring::{Held, Keyring},
     segment::{Collection, Segment, Step},
@@ -30,7 +30,6 @@ pub use self::{
 };
 use crate::{
     Node, Outbox, Time,
-    rate_limiter::RateLimiter,
     replay_window::{ReplayWindow, least_needed},
     tuning::TUNING,
     wire::{
@@ -52,6 +51,9 @@ const MAX_POLLS: u32 = 4 * TUNING.poll_attempts as u32;
 /// Each host of a segment loses a broadcast on its own, so one copy would leave many to poll again.
 const POLL_COPIES: u8 = 2;
 
+/// A relay can lie about a move, so it hurries the other hellos at most this often.
+const MOVE_GAP: std::time::Duration = std::time::Duration::from_secs(10);
+
 pub struct Agent {
     /// The MACs of the last datagrams that the agent acted on, so that copies are dropped cheaply.
     recent: [Mac; 4],
@@ -67,6 +69,9 @@ pub struct Agent {
     idle_at: Time,
     is_idle: bool,
     has_moved: bool,
+    may_move_at: Time,
+    /// The version of the registry in the latest sweep.
+    swept_version: u32,
     wake_at: Time,
     cache: SweepCache,
     host: Arc<Host>,
@@ -124,6 +129,8 @@ impl Agent {
             idle_at: next_idle(now),
             is_idle: false,
             has_moved: false,
+            may_move_at: now,
+            swept_version: 0,
             wake_at: now,
             cache,
             host,
@@ -162,7 +169,7 @@ impl Agent {
     /// Joins a segment, or with `None` leaves it, and tells the relays.
     pub fn set_subnet(&mut self, now: Time, subnet: Option<Subnet>) {
         if subnet != self.segment.as_ref().map(|segment| segment.subnet) {
-            self.segment = subnet.map(|subnet| Segment { subnet, limiter: RateLimiter::default() });
+            self.segment = subnet.map(|subnet| Segment { subnet, checks: SweepChecks::default() });
             self.hello_soon(now);
         }
     }
@@ -219,18 +226,32 @@ impl Agent {
 
     fn take_from_relay(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
         let (message, was_cut_off) = (frame.peek()?, !self.uplinks.iter().any(Uplink::is_up));
-        let (ToAgent::Welcome { relay, .. } | ToAgent::Ask { relay, .. }) = message;
+        let (ToAgent::Welcome { relay, .. }
+        | ToAgent::Ask { relay, .. }
+        | ToAgent::Challenge { relay, .. }) = message;
         let from = self.uplinks.iter().position(|uplink| uplink.relay.relay == relay)?;
         let uplink = &mut self.uplinks[from];
-        (uplink.key.verifies(frame) && uplink.limiter.allows(now)).then_some(())?;
+        uplink.key.verifies(frame).then_some(())?;
         let (sweep, stamp, copies, request) = match message {
             ToAgent::Ask { sweep, stamp, copies, request, .. } => (sweep, stamp, copies, request),
-            ToAgent::Welcome { next_hello_ms, keys, moved, .. } => {
+            ToAgent::Challenge { nonce, cookie, .. } => {
+                uplink.take_challenge(now, nonce, cookie);
+                self.set_timer();
+                return None;
+            }
+            ToAgent::Welcome { next_hello_ms, keys, moved, nonce, .. } => {
                 // An agent that has just started is expected to have a new address.
-                self.has_moved |= moved && uplink.was_welcomed();
+                let has_moved = moved && uplink.was_welcomed();
+                self.has_moved |= has_moved;
                 self.keyring.compare(self.credentials.store_config.version, keys, was_cut_off);
-                uplink.take_welcome(now, next_hello_ms, self.credentials.store_config.keepalive_s);
-                if was_cut_off {
+                let keepalive_s = self.credentials.store_config.keepalive_s;
+                let is_answer = uplink.take_welcome(now, (nonce, next_hello_ms), keepalive_s);
+                if is_answer && has_moved && self.may_move_at <= now {
+                    // The other relays still have the old address, and would be blamed.
+                    self.may_move_at = now + MOVE_GAP;
+                    let others = self.uplinks.iter_mut().filter(|it| it.relay.relay != relay);
+                    others.for_each(|uplink| uplink.hello_at = now);
+                } else if is_answer && was_cut_off {
                     // The network is back, so greet the other relays now. Waiting out the backoff
                     // would leave them without our address for seconds, and they would be blamed.
                     let others = self.uplinks.iter_mut().filter(|uplink| !uplink.is_up());
@@ -241,13 +262,13 @@ impl Agent {
                 return moved.then_some(());
             }
         };
-        let at = self.evaluate(now, sweep, frame.sweep)?;
+        let at = self.evaluate(now, (sweep, frame.sweep), Some(from))?;
         let open = &mut self.open[at];
         let allowance = match request {
             Request::Witness(_) => &mut open.witnesses[from],
             Request::Receipt | Request::Collect { .. } => &mut open.receipts[from],
         };
-        let copies = allowance.take(now - open.opened_at, copies)?;
+        let copies = allowance.take(now - open.opened_at, stamp, copies)?;
         let asker = Asker { uplink: from, stamp, copies };
         match request {
             // A host that has used up its polls takes it that its neighbours have too. Without
@@ -276,11 +297,10 @@ impl Agent {
         let (part, seat) = self.place();
         let poll =
             frame.peek::<Poll>().filter(|poll| poll.part == part && poll.wanted.contains(seat))?;
-        let segment = self.segment.as_mut().filter(|segment| segment.contains(from))?;
+        self.segment.as_ref().filter(|segment| segment.contains(from))?;
         let key = self.keyring.iter().find(|held| held.lan.verifies(frame))?.lan;
         let uplink = self.uplinks.iter().position(|it| it.relay.relay == poll.relay)?;
-        segment.limiter.allows(now).then_some(())?;
-        let at = self.evaluate(now, poll.sweep, frame.sweep)?;
+        let at = self.evaluate(now, (poll.sweep, frame.sweep), None)?;
         let number =
             u64::from(frame.id) * u64::from(TUNING.poll_attempts) + u64::from(poll.attempt);
         let (bit, polls) = (1 << (number % 64), &mut self.open[at].polls[uplink]);
@@ -310,16 +330,30 @@ impl Agent {
         Some(())
     }
 
-    /// The sweep's index in `open`. A new sweep is first verified and evaluated.
-    fn evaluate(&mut self, now: Time, id: SweepId, bytes: &[u8]) -> Option<usize> {
+    /// The sweep's index in `open`. A new sweep is first verified and evaluated, which counts
+    /// against the `uplink` that brought it, or else the segment. A replay counts against neither.
+    fn evaluate(
+        &mut self,
+        now: Time,
+        (id, bytes): (SweepId, &[u8]),
+        uplink: Option<usize>,
+    ) -> Option<usize> {
         if let Some(at) = self.open.iter().rposition(|open| open.id == id) {
             return Some(at);
         }
         self.keyring.retire_if_due(now);
+        let (serial, registry_version) = self.cache.peek(id, bytes)?;
+        let checks = match uplink {
+            Some(uplink) => &mut self.uplinks[uplink].checks,
+            None => &mut self.segment.as_mut()?.checks,
+        };
+        let known_version = self.swept_version.max(self.credentials.store_config.version);
+        (self.evaluated.is_new(serial) && checks.allows(now, registry_version >= known_version))
+            .then_some(())?;
         let opened = self.cache.open(id, bytes, &self.keyring)?;
         self.keyring.note_use(now, &opened.signed_by);
-        self.evaluated.is_new(opened.signed.sweep.serial).then_some(())?;
-        self.evaluated.mark(opened.signed.sweep.serial);
+        self.evaluated.mark(serial);
+        self.swept_version = registry_version;
         (self.idle_at, self.is_idle) = (next_idle(now), false);
         self.hint = std::cmp::max_by_key(self.hint, opened.hint, |hint| hint.version);
 
@@ -498,9 +532,8 @@ impl Node for Agent {
         }
         let Credentials { agent, store_config, .. } = &self.credentials;
         let segment = self.segment.as_ref().map(|segment| segment.subnet.id);
-        let hello = FromAgent::Hello { keepalive_s: store_config.keepalive_s, segment };
         for uplink in self.uplinks.iter_mut().filter(|uplink| uplink.hello_at <= now) {
-            uplink.say_hello(now, *agent, &hello, &mut self.rng, out);
+            uplink.say_hello(now, *agent, (store_config.keepalive_s, segment), &mut self.rng, out);
         }
         self.set_timer();
     }

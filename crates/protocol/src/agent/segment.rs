@@ -8,10 +8,9 @@ use std::net::{IpAddr, SocketAddr};
 use ipnet::Ipv4Net;
 use tallyproof_sketch::Receipt;
 
-use super::Asker;
+use super::{Asker, allowance::SweepChecks};
 use crate::{
     Time,
-    rate_limiter::RateLimiter,
     tuning::TUNING,
     wire::{Aggregate, Seats, SweepId},
 };
@@ -28,7 +27,7 @@ pub struct Subnet {
 
 pub struct Segment {
     pub subnet: Subnet,
-    pub limiter: RateLimiter,
+    pub checks: SweepChecks,
 }
 
 impl Segment {

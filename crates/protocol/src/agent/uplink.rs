@@ -3,11 +3,11 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use tallyproof_registry::{AgentId, Neighbour, SecretKey};
 
+use super::allowance::SweepChecks;
 use crate::{
     Outbox, Time,
-    rate_limiter::RateLimiter,
     tuning::TUNING,
-    wire::{FromAgent, Kind, LinkKey},
+    wire::{Freshness, FromAgent, Kind, LinkKey, Mac},
 };
 
 /// Spreads out the hellos of hosts that start, or lose touch, all at once.
@@ -22,21 +22,28 @@ const UNANSWERED_WHEN_DOWN: u8 = 5;
 pub struct Uplink {
     pub relay: Neighbour,
     pub key: LinkKey,
-    pub limiter: RateLimiter,
+    pub checks: SweepChecks,
     pub hello_at: Time,
     welcomed: bool,
     unanswered: u8,
+    freshness: Freshness,
+    /// Whether the relay is of a release whose welcomes say which hello they answer.
+    echoes_nonces: bool,
 }
 
 impl Uplink {
     pub fn new(own: &SecretKey, relay: Neighbour, now: Time, rng: &mut impl Rng) -> Option<Self> {
+        let (key, draw) = (LinkKey::between(own, &relay.key)?, rng.random());
+        let nonce = u64::from_be_bytes(key.cookie(&(draw, now.micros)));
         Some(Self {
-            key: LinkKey::between(own, &relay.key)?,
+            key,
             relay,
-            limiter: RateLimiter::default(),
-            hello_at: now + HELLO_SPREAD.mul_f64(rng.random()),
+            checks: SweepChecks::default(),
+            hello_at: now + HELLO_SPREAD.mul_f64(draw),
             welcomed: false,
             unanswered: 0,
+            freshness: Freshness { nonce, cookie: None },
+            echoes_nonces: false,
         })
     }
 
@@ -58,29 +65,56 @@ impl Uplink {
         self.hello_at = self.hello_at.min(now + HELLO_SPREAD.mul_f64(rng.random()));
     }
 
-    /// Sends `hello`, and sets the time to send it again if no welcome comes.
+    /// Sends a hello, and sets the time to send it again if no welcome comes.
     pub fn say_hello(
         &mut self,
         now: Time,
         agent: AgentId,
-        hello: &FromAgent,
+        (keepalive_s, segment): (u16, Option<u32>),
         rng: &mut impl Rng,
         out: &mut Outbox,
     ) {
-        self.send(agent, hello, TUNING.copies, out);
+        let hello = FromAgent::Hello { keepalive_s, segment, freshness: Some(self.freshness) };
+        self.send(agent, &hello, TUNING.copies, out);
         let pause = FIRST_RETRY.mul_f64(1.5_f64.powi(self.unanswered.min(16).into()));
         self.hello_at = now + pause.min(SLOWEST_RETRY).mul_f64(rng.random_range(0.75..1.25));
         self.unanswered = self.unanswered.saturating_add(1);
     }
 
-    /// Schedules the next hello when the relay asks, but within 10% to 110% of the keepalive
-    /// interval, so that a hostile relay can neither flood itself with hellos nor stop them.
-    pub fn take_welcome(&mut self, now: Time, next_hello_ms: u32, keepalive_s: u16) {
-        if self.unanswered > 0 {
+    /// Repeats the open hello with the relay's cookie. A relay that goes on challenging gets only
+    /// the usual retries.
+    pub fn take_challenge(&mut self, now: Time, nonce: u64, cookie: Mac) {
+        if self.unanswered > 0
+            && nonce == self.freshness.nonce
+            && self.freshness.cookie.replace(cookie).is_none()
+        {
+            self.hello_at = now;
+        }
+    }
+
+    /// Returns whether the welcome answers the open hello. If so, the next hello is due when the
+    /// relay asks, but within 10% to 110% of the keepalive interval, so that a hostile relay can
+    /// neither flood itself with hellos nor stop them.
+    pub fn take_welcome(
+        &mut self,
+        now: Time,
+        (nonce, next_hello_ms): (Option<u64>, u32),
+        keepalive_s: u16,
+    ) -> bool {
+        let is_answer = self.unanswered > 0
+            && match nonce {
+                Some(nonce) => nonce == self.freshness.nonce,
+                // The relay may have gone back to an earlier release.
+                None => !self.echoes_nonces || !self.is_up(),
+            };
+        if is_answer {
             let keepalive = Duration::from_secs(keepalive_s.max(1).into());
             let asked = Duration::from_millis(next_hello_ms.into());
             self.hello_at = now + asked.clamp(keepalive / 10, keepalive + keepalive / 10);
-            (self.welcomed, self.unanswered) = (true, 0);
+            (self.welcomed, self.unanswered, self.echoes_nonces) = (true, 0, nonce.is_some());
+            self.freshness =
+                Freshness { nonce: self.freshness.nonce.wrapping_add(1), cookie: None };
         }
+        is_answer
     }
 }

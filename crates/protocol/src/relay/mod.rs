@@ -17,7 +17,7 @@ pub use self::stores::Contact;
 use self::{
     job::{Context, Job},
     neighbours::Neighbours,
-    stores::Stores,
+    stores::{Hello, Stores},
     sweep::RelayedSweep,
 };
 use crate::{
@@ -47,10 +47,12 @@ pub struct Relay {
     /// Whether the agents still have to be told that the fleet's keys have changed.
     has_new_keys: bool,
     saw_unknown_key: bool,
+    seed: u64,
 }
 
 impl Relay {
-    pub fn new(key: SecretKey, view: RelayView) -> Self {
+    /// `seed` must differ from that of the relay's earlier runs.
+    pub fn new(key: SecretKey, view: RelayView, seed: u64) -> Self {
         let mut stores = Stores::default();
         stores.update(&view);
         Self {
@@ -64,6 +66,7 @@ impl Relay {
             used_version: 0,
             has_new_keys: false,
             saw_unknown_key: false,
+            seed,
         }
     }
 
@@ -250,9 +253,10 @@ impl Relay {
         let key = link.derive_key(&self.key, &self.view)?;
         let message = key.open(frame)?;
         let id = match message {
-            FromAgent::Hello { keepalive_s, segment } => {
-                link.take_hello(now, Contact { address: from, segment }, keepalive_s);
-                return link.welcome(now, &self.view, keepalive_s, out);
+            FromAgent::Hello { keepalive_s, segment, freshness } => {
+                let contact = Contact { address: from, segment };
+                let hello = Hello { contact, keepalive_s, freshness };
+                return link.take_hello(now, hello, (&self.view, self.seed), out);
             }
             FromAgent::Receipt { sweep, .. }
             | FromAgent::Collected { sweep, .. }

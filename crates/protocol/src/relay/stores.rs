@@ -9,11 +9,14 @@ use super::budget::Budget;
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{KeyVersions, Kind, LinkKey, PartId, Seats, ToAgent},
+    wire::{Freshness, KeyVersions, Kind, LinkKey, PartId, Seats, ToAgent},
 };
 
-/// An agent gets at most one welcome in this time, however many hellos arrive.
+/// The copies of a hello that come within this time share one welcome.
 const WELCOME_GAP: Duration = Duration::from_millis(100);
+
+/// A cookie is good for between one and two of these.
+const COOKIE_PERIOD: Duration = Duration::from_secs(10);
 
 /// A host is asked directly once its segment's collectors have missed it this many times in a row.
 const MISSES_WHEN_ISOLATED: u8 = 2;
@@ -57,6 +60,18 @@ pub struct AgentLink {
     next_welcome_at: Time,
     /// The keepalive interval from the agent's last hello.
     keepalive_s: u16,
+    /// The nonce that the last welcome answered.
+    nonce: Option<u64>,
+    /// Until then a hello with no nonce is taken for a recording of an earlier release's.
+    needs_nonce_until: Time,
+    /// How often the link has changed. Each change spoils all earlier cookies.
+    changes: u32,
+}
+
+pub struct Hello {
+    pub contact: Contact,
+    pub keepalive_s: u16,
+    pub freshness: Option<Freshness>,
 }
 
 impl Stores {
@@ -94,8 +109,7 @@ impl Stores {
     /// hello.
     pub fn welcome_all(&mut self, now: Time, view: &RelayView, out: &mut Outbox) {
         for link in self.parts.values_mut().flat_map(|part| &mut part.links) {
-            link.next_welcome_at = now;
-            link.welcome(now, view, link.keepalive_s, out);
+            link.welcome(now, view, (link.nonce, TUNING.copies), out);
         }
     }
 
@@ -149,13 +163,56 @@ impl AgentLink {
             hello_due_at,
             next_welcome_at,
             keepalive_s,
+            nonce: None,
+            needs_nonce_until: Time::default(),
+            changes: 0,
         }
     }
 
-    pub fn take_hello(&mut self, now: Time, contact: Contact, keepalive_s: u16) {
+    /// Anyone can replay a hello, so one that would change a known link must first come again with
+    /// a cookie that was sent to its address. `seed` is new for each run of the relay.
+    pub fn take_hello(
+        &mut self,
+        now: Time,
+        Hello { contact, keepalive_s, freshness }: Hello,
+        (view, seed): (&RelayView, u64),
+        out: &mut Outbox,
+    ) -> Option<()> {
+        let is_change =
+            self.contact.is_some_and(|known| (known, self.keepalive_s) != (contact, keepalive_s));
+        match freshness {
+            _ if !is_change => {}
+            None => (self.needs_nonce_until <= now).then_some(())?,
+            Some(Freshness { nonce, cookie: echoed }) => {
+                let (key, period) = (self.key?, now.micros / COOKIE_PERIOD.as_micros() as u64);
+                let [cookie, earlier] = [period, period.wrapping_sub(1)]
+                    .map(|it| key.cookie(&(seed, self.changes, it, contact, keepalive_s, nonce)));
+                if echoed != Some(cookie) && echoed != Some(earlier) {
+                    let challenge = ToAgent::Challenge { relay: view.relay, nonce, cookie };
+                    out.write(contact.address, 1, |buffer| {
+                        key.write(buffer, Kind::ToAgent, self.agent.0, &challenge, &[]);
+                    });
+                    return None;
+                }
+                self.next_welcome_at = now;
+            }
+        }
         let before = self.contact.replace(contact).map(|it| it.address);
         self.moved_from = before.filter(|&it| it != contact.address).or(self.moved_from);
+        self.changes = self.changes.wrapping_add(is_change.into());
+        self.keepalive_s = keepalive_s;
         self.hello_due_at = now + 2 * Duration::from_secs(keepalive_s.max(1).into());
+        if freshness.is_some() {
+            self.needs_nonce_until = self.hello_due_at;
+        }
+
+        let nonce = freshness.map(|it| it.nonce);
+        if self.next_welcome_at <= now {
+            (self.next_welcome_at, self.nonce) = (now + WELCOME_GAP, nonce);
+            return self.welcome(now, view, (nonce, TUNING.copies), out);
+        }
+        // The last welcome may have been for a replay. A single copy amplifies no flood.
+        (nonce != self.nonce).then(|| self.welcome(now, view, (nonce, 1), out))?
     }
 
     pub fn derive_key(&mut self, own: &SecretKey, view: &RelayView) -> Option<LinkKey> {
@@ -168,24 +225,23 @@ impl AgentLink {
     /// Replies to a hello. All of a relay's agents are asked to send their next hello at the same
     /// instant, so that the relay wakes once. That instant is offset by the relay's ID, so that
     /// relays do not all wake together.
-    pub fn welcome(
+    fn welcome(
         &mut self,
         now: Time,
         view: &RelayView,
-        keepalive_s: u16,
+        (nonce, copies): (Option<u64>, u8),
         out: &mut Outbox,
     ) -> Option<()> {
         let (relay, key, address) = (view.relay, self.key?, self.contact?.address);
-        (self.next_welcome_at <= now).then_some(())?;
-        (self.next_welcome_at, self.keepalive_s) = (now + WELCOME_GAP, keepalive_s);
-        let period_ms = u64::from(keepalive_s.max(1)) * 1000;
+        let period_ms = u64::from(self.keepalive_s.max(1)) * 1000;
         let now_ms = (now + Duration::from_millis(u64::from(relay.0) * 7919)).micros / 1000;
         let soonest_ms = period_ms / 10;
         let next_hello_ms = (soonest_ms + period_ms - (now_ms + soonest_ms) % period_ms) as u32;
         let (keys, before) = (KeyVersions::of(view.keys()), self.moved_from.take());
-        let welcome = ToAgent::Welcome { relay, next_hello_ms, keys, moved: before.is_some() };
+        let moved = before.is_some();
+        let welcome = ToAgent::Welcome { relay, next_hello_ms, keys, moved, nonce };
         for address in before.into_iter().chain([address]) {
-            out.write(address, TUNING.copies, |buffer| {
+            out.write(address, copies, |buffer| {
                 key.write(buffer, Kind::ToAgent, self.agent.0, &welcome, &[]);
             });
         }

@@ -151,6 +151,11 @@ impl LinkKey {
         self.verifies(frame).then(|| frame.peek())?
     }
 
+    /// A value that only the holders of this key can work out from `input`.
+    pub(crate) fn cookie(&self, input: &impl Serialize) -> Mac {
+        self.mac(&postcard::to_stdvec(&(b'c', input)).expect("messages always encode"))
+    }
+
     /// For domain separation, any `text` other than a datagram must not begin with [`VERSION`].
     pub(super) fn mac(&self, text: &[u8]) -> Mac {
         Bytes::truncated(blake3::keyed_hash(&self.0.0, text).as_bytes()).0

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use arrayvec::ArrayVec;
 use constant_time_eq::constant_time_eq;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tallyproof_registry::{FleetKeys, PublicKey, RelayId, SecretKey, Signature};
 use tallyproof_sketch::{Digest, QueryMask, Receipt, Report, Seal, Token, Witness};
 
@@ -126,7 +126,15 @@ pub enum ToAgent {
     /// The reply to a hello. A relay has all its agents send their next hello at the same moment,
     /// so that it wakes once for them all. `moved` says that the key's last two hellos came from
     /// different addresses, and goes to both.
-    Welcome { relay: RelayId, next_hello_ms: u32, keys: KeyVersions, moved: bool },
+    Welcome {
+        relay: RelayId,
+        next_hello_ms: u32,
+        keys: KeyVersions,
+        moved: bool,
+        /// The nonce of the hello that this answers.
+        #[serde(deserialize_with = "appended")]
+        nonce: Option<u64>,
+    },
     Ask {
         relay: RelayId,
         sweep: SweepId,
@@ -135,6 +143,23 @@ pub enum ToAgent {
         copies: u8,
         request: Request,
     },
+    /// The reply to a hello that would change the link. The agent repeats it with this cookie,
+    /// which a recording cannot do.
+    Challenge { relay: RelayId, nonce: u64, cookie: Mac },
+}
+
+/// What tells a hello from a recording of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Freshness {
+    /// The agent takes a new one after each welcome.
+    pub nonce: u64,
+    /// From the relay's challenge to this nonce.
+    pub cookie: Option<Mac>,
+}
+
+/// Reads a last field, which earlier releases do not send.
+fn appended<'a, D: Deserializer<'a>, T: Deserialize<'a>>(from: D) -> Result<Option<T>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or_default())
 }
 
 /// An agent echoes this to the relay that asked, which so measures the store's uplink.
@@ -190,6 +215,8 @@ pub enum FromAgent {
     Hello {
         keepalive_s: u16,
         segment: Option<u32>,
+        #[serde(deserialize_with = "appended")]
+        freshness: Option<Freshness>,
     },
     Receipt {
         sweep: SweepId,

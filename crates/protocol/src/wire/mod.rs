@@ -10,9 +10,9 @@ mod sweep;
 pub use aggregate::{Aggregate, Packed};
 pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, split_to_fit};
 pub use messages::{
-    Announcement, Content, Down, FromAgent, KeyVersions, MAX_COPIES, Method, Order, Poll, Readings,
-    Reply, Request, Route, Stamp, Task, ToAgent, ToCollector, Turn, Up, WITNESSES_PER_REPORT,
-    WitnessRequest, Work, split_requests, witnesses_per_report,
+    Announcement, Content, Down, Freshness, FromAgent, KeyVersions, MAX_COPIES, Method, Order,
+    Poll, Readings, Reply, Request, Route, Stamp, Task, ToAgent, ToCollector, Turn, Up,
+    WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
 };
 pub use questions::{IndicatorHint, QuestionText};
 pub use seats::{PartId, Seats};

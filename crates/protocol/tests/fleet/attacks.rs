@@ -14,7 +14,7 @@ use tallyproof_sketch::Status;
 
 use crate::{
     interception::{datagram, matching_receipt, matching_witness, receipts_of, reply, report},
-    world::{World, address, assert_exactly, port},
+    world::{World, address, assert_exactly, ms, port},
 };
 
 /// A hostile top relay hands a sweep straight to a hostile leaf, which then gets to an agent before
@@ -175,11 +175,17 @@ fn limit_two_hosts_that_match_and_go_silent_make_that_question_suspect_but_are_n
 }
 
 #[test]
-fn limit_a_hello_replayed_from_elsewhere_diverts_that_path_until_the_next_hello() {
+fn a_hello_replayed_from_elsewhere_diverts_no_path_even_if_it_is_of_an_earlier_release() {
     let mut world = World::new(12, 3, 3, 28);
-    let hello = FromAgent::Hello { keepalive_s: 100, segment: None };
-    let hello = datagram((world.agent_port(0), 1), (Kind::FromAgent, 0), &hello, &[]);
+    let own = world.agent_port(0);
+    let (keepalive_s, segment) = (100_u16, None::<u32>);
+    let hello = datagram((own, 1), (Kind::FromAgent, 0), &(0_u8, keepalive_s, segment), &[]);
     world.relays[0].receive(world.now, address(9999), &hello, &mut Outbox::default());
-    assert_eq!(world.relays[0].contacts()[0].1.address, address(9999));
+    assert_eq!(world.relays[0].contacts()[0].1.address, address(own));
     assert_exactly(&world.ask("n == 0"), 1);
+
+    // The agent may really have gone back to that release, if its usual hellos have stopped.
+    let later = world.now + ms(201_000);
+    world.relays[0].receive(later, address(9999), &hello, &mut Outbox::default());
+    assert_eq!(world.relays[0].contacts()[0].1.address, address(9999));
 }

@@ -174,7 +174,7 @@ fn restarted_relays_answer_at_once_with_their_disks_and_within_half_a_minute_wit
         let views = RelayViews::new(&world.registry);
         for (id, relay) in (0..).map(RelayId).zip(&mut world.relays) {
             let contacts = if has_disk { relay.contacts() } else { Vec::new() };
-            *relay = Relay::new(key(port(id)), views.of(id));
+            *relay = Relay::new(key(port(id)), views.of(id), world.now.micros);
             relay.restore(contacts);
         }
         world.wait(if has_disk { 0 } else { 30 });

@@ -98,7 +98,7 @@ impl World {
 
         let (registry, now) = (Arc::new(registry), Time::default());
         let views = RelayViews::new(&registry);
-        let relay = |(id, _)| Relay::new(key(port(id)), views.of(id));
+        let relay = |(id, _)| Relay::new(key(port(id)), views.of(id), 0);
         let topology = Topology::new(&key(0), registry.clone(), None);
         let mut world = Self {
             querier: Querier::new(QuerierId(0), topology.into(), [1; 32]),
