@@ -24,6 +24,7 @@ mod one_host;
 mod outbound;
 mod overlay;
 mod refusal;
+mod scopes;
 mod service;
 pub mod setup;
 mod streams;

@@ -4,25 +4,46 @@ use std::collections::HashMap;
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rayon::ThreadPoolBuilder;
 use tallyproof_net::{Driver, Link, UdpLink, Waker};
-use tallyproof_protocol::{Collected, Cores, Event, Outbox, Querier, Ticket, Time, Topology};
+use tallyproof_protocol::{
+    Collected, Cores, Event, Health, LastHeard, Outbox, Querier, Scope, Ticket, Time, Topology,
+};
 use tallyproof_registry::{AgentId, QuerierId};
 use tallyproof_sketch::{AskOptions, Proof};
 use tokio::sync::mpsc::error::TryRecvError;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::{sleep_until, timeout_at};
 
 use crate::refusal::Refusal;
+use crate::scopes::Scopes;
 
 const MAX_WAITING_COMMANDS: usize = 1024;
 /// A finding that does not fit is dropped. The next sweep finds it again.
 const MAX_WAITING_FINDINGS: usize = 4096;
+/// After this long at commands, the thread reads its socket and runs its timers.
+const COMMANDS_TURN: Duration = Duration::from_millis(1);
+/// The least time between two reads of one kind that go through the whole fleet.
+const SHARED_READS_APART: Duration = Duration::from_millis(25);
 
 pub struct Overlay {
     commands: mpsc::Sender<Command>,
     waker: Waker,
+    scopes: Scopes,
+    health: SharedRead<Health>,
+    last_heard: SharedRead<LastHeard>,
+}
+
+/// The latest value that was read, and when that read began.
+type SharedRead<T> = Mutex<Option<(Instant, T)>>;
+
+/// Who puts a question.
+pub struct Asker {
+    /// How many other questions it has in flight.
+    pub held: usize,
+    pub name: String,
 }
 
 /// What sweeps find out that belongs in the ledger.
@@ -37,7 +58,13 @@ type Reply = oneshot::Sender<Result<Box<Collected>, Refusal>>;
 type Action = Box<dyn FnOnce(&mut Querier, Time, &mut Outbox) + Send>;
 
 enum Command {
-    Ask { expression: String, options: AskOptions, held: usize, until: Instant, reply: Reply },
+    Ask {
+        question: (String, Scope),
+        options: AskOptions,
+        held: usize,
+        until: Instant,
+        reply: Reply,
+    },
     Run(Action),
 }
 
@@ -64,20 +91,26 @@ impl Overlay {
             let thread = Thread { driver, querier, waiting: HashMap::new(), proven, heard };
             thread.run(inbox).unwrap_or_else(|error| tracing::error!(%error, "cannot receive"));
         })?;
-        Ok((Self { commands, waker }, Findings { proofs, back_on }))
+        let (scopes, (health, last_heard)) = (Scopes::new(threads.get()), Default::default());
+        Ok((Self { commands, waker, scopes, health, last_heard }, Findings { proofs, back_on }))
     }
 
-    /// Puts a question to the fleet, and collects replies until `until` at the latest. `held` is
-    /// how many other questions the asker has in flight.
+    /// Puts a question to the fleet, and collects replies until `until` at the latest.
     pub async fn ask(
         &self,
         expression: String,
         options: AskOptions,
-        held: usize,
+        Asker { held, name }: Asker,
         until: Instant,
     ) -> Result<Box<Collected>, Refusal> {
+        let halfway = Instant::now() + until.saturating_duration_since(Instant::now()) / 2;
+        let scope =
+            self.scopes.work_out(self.read(Querier::topology).await?, expression.clone(), &name);
+        let scope =
+            timeout_at(halfway.into(), scope).await.map_err(|_| Refusal::overloaded())??;
         let (reply, collected) = oneshot::channel();
-        self.send(Command::Ask { expression, options, held, until, reply }).await;
+        self.send(Command::Ask { question: (expression, scope), options, held, until, reply })
+            .await;
         collected.await.map_err(|_| stopped())?
     }
 
@@ -96,6 +129,31 @@ impl Overlay {
         let (reply, value) = oneshot::channel();
         self.tell(move |querier, _, _| drop(reply.send(read(querier)))).await;
         value.await.map_err(|_| stopped())
+    }
+
+    pub async fn health(&self) -> Result<Health, Refusal> {
+        self.read_shared(&self.health, Querier::health).await
+    }
+
+    pub async fn last_heard(&self) -> Result<LastHeard, Refusal> {
+        self.read_shared(&self.last_heard, |querier| querier.last_heard().clone()).await
+    }
+
+    /// All who are waiting share the next read. So any number of callers cost the thread little, and
+    /// none gets a value from before it asked.
+    async fn read_shared<T: Clone + Send + 'static>(
+        &self,
+        shared: &SharedRead<T>,
+        read: impl FnOnce(&Querier) -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let asked = Instant::now();
+        let mut latest = shared.lock().await;
+        match &*latest {
+            Some((began, value)) if *began > asked => return Ok(value.clone()),
+            Some((began, _)) => sleep_until((*began + SHARED_READS_APART).into()).await,
+            None => {}
+        }
+        Ok(latest.insert((Instant::now(), self.read(read).await?)).1.clone())
     }
 
     /// Resolves if the thread ends.
@@ -128,10 +186,20 @@ struct Thread<L> {
 
 impl<L: Link> Thread<L> {
     fn run(mut self, mut inbox: mpsc::Receiver<Command>) -> io::Result<()> {
+        let mut turn_ends = Instant::now();
         loop {
             match inbox.try_recv() {
-                Ok(command) => self.handle(command),
-                Err(TryRecvError::Empty) => self.driver.run_once(&mut self.querier)?,
+                Ok(command) => {
+                    self.handle(command);
+                    if turn_ends <= Instant::now() {
+                        self.driver.run_once_until(&mut self.querier, Some(turn_ends))?;
+                        turn_ends = Instant::now() + COMMANDS_TURN;
+                    }
+                }
+                Err(TryRecvError::Empty) => {
+                    self.driver.run_once(&mut self.querier)?;
+                    turn_ends = Instant::now() + COMMANDS_TURN;
+                }
                 Err(TryRecvError::Disconnected) => return Ok(()),
             }
             while let Some(event) = self.querier.poll() {
@@ -148,9 +216,9 @@ impl<L: Link> Thread<L> {
             Command::Ask { held, reply, .. } if !is_fair_share(held, self.querier.room(now)) => {
                 drop(reply.send(Err(Refusal::overloaded())));
             }
-            Command::Ask { expression, options, until, reply, .. } => {
+            Command::Ask { question: (expression, scope), options, until, reply, .. } => {
                 let budget = until.saturating_duration_since(Instant::now());
-                match self.querier.ask_with(now, unix_ms(), &expression, options, budget) {
+                match self.querier.ask_in(now, unix_ms(), (&expression, scope), options, budget) {
                     Ok(ticket) => drop(self.waiting.insert(ticket, reply)),
                     Err(_) => drop(reply.send(Err(Refusal::overloaded()))),
                 }
@@ -184,7 +252,103 @@ fn is_fair_share(held: usize, room: usize) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    use futures_util::future::join_all;
+    use tallyproof_registry::{Registry, SecretKey, Settings};
+
     use super::*;
+
+    /// Counts the times that the socket is read.
+    struct Counting(UdpLink, Arc<AtomicUsize>);
+
+    impl Link for Counting {
+        fn send(&mut self, _: &Outbox) {}
+
+        fn receive(
+            &mut self,
+            until: Option<Instant>,
+            each: &mut dyn FnMut(SocketAddr, &[u8]),
+        ) -> io::Result<()> {
+            self.1.fetch_add(1, SeqCst);
+            self.0.receive(until, each)
+        }
+    }
+
+    fn start(hosts: usize) -> (Overlay, Arc<AtomicUsize>) {
+        let key = SecretKey::from_seed([1; 32]);
+        let mut registry = Registry::new(key.public(), Settings::default());
+        let store = registry.add_store("s0".into());
+        for n in 0..hosts {
+            registry.add_agent(format!("h{n}"), "west".into(), store, key.public());
+        }
+        let topology = Topology::new(&key, registry.into(), None).into();
+        let link = UdpLink::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let reads = Arc::new(AtomicUsize::new(0));
+        let counted = reads.clone();
+        let own = (QuerierId(0), NonZeroUsize::MIN);
+        (Overlay::start(own, topology, link, |it| Counting(it, counted)).unwrap().0, reads)
+    }
+
+    #[tokio::test]
+    async fn the_socket_is_read_while_commands_are_waiting() {
+        let (overlay, reads) = start(0);
+        let (open, gate) = std::sync::mpsc::channel();
+        let (note, noted) = std::sync::mpsc::channel();
+        overlay.tell(move |_, _, _| gate.recv().unwrap()).await;
+        for _ in 0..5 {
+            let (reads, note) = (reads.clone(), note.clone());
+            let slow = move |_: &mut _, _, _: &mut _| {
+                std::thread::sleep(2 * COMMANDS_TURN);
+                note.send(reads.load(SeqCst)).unwrap();
+            };
+            overlay.tell(slow).await;
+        }
+        open.send(()).unwrap();
+        let counts = Vec::from_iter(noted.iter().take(5));
+        assert!(counts.is_sorted_by(|a, b| a < b), "{counts:?}");
+    }
+
+    #[tokio::test]
+    async fn callers_who_wait_together_share_a_read_and_none_gets_an_old_one() {
+        let ((overlay, _), shared) = (start(0), SharedRead::default());
+        let reads = Arc::new(AtomicUsize::new(0));
+        let read = || {
+            let reads = reads.clone();
+            overlay.read_shared(&shared, move |_| reads.fetch_add(1, SeqCst))
+        };
+        let (open, gate) = std::sync::mpsc::channel();
+        overlay.tell(move |_, _, _| gate.recv().unwrap()).await;
+        // `join_all` may not start many futures at once, but it does so few.
+        tokio::join!(biased; join_all((0..30).map(|_| read())), async { open.send(()).unwrap() });
+        assert_eq!(reads.load(SeqCst), 2);
+        assert_eq!(read().await.unwrap(), 2);
+    }
+
+    /// Each of the costly questions takes seconds, and there is a minute of them.
+    #[tokio::test]
+    async fn costly_scopes_hold_up_neither_the_protocols_thread_nor_another_asker() {
+        let (overlay, _) = start(2000);
+        let costly = format!("host != '' && [1]{}.all(x, x == x)", ".map(x, [x,x,x,x])".repeat(10));
+        let ask = |_| {
+            let asker = Asker { held: 0, name: "ann".into() };
+            let until = Instant::now() + Duration::from_secs(600);
+            overlay.ask(costly.clone(), AskOptions::default(), asker, until)
+        };
+        let others = async {
+            let topology = overlay.read(Querier::topology).await.unwrap();
+            let prefixes = Vec::from_iter((0..45).map(|n| format!("p{n}-")));
+            let list = format!("{prefixes:?}.exists(p, host.lowerAscii().startsWith(p))");
+            overlay.scopes.work_out(topology, list, "bob").await.unwrap();
+            assert_eq!(overlay.read(Querier::load).await.unwrap().sweeps_started, 0);
+        };
+        tokio::select! {
+            biased;
+            _ = join_all((0..30).map(ask)) => panic!("the costly questions came first"),
+            () = others => {}
+        }
+    }
 
     #[test]
     fn one_token_can_use_most_of_the_fleets_time_but_never_all() {

@@ -44,6 +44,7 @@ pub use error::{EvalError, QuestionError};
 pub use fact::Fact;
 pub use host::Host;
 pub use lint::{Lint, lint};
+pub use partial::Prospect;
 pub use suggest::nearest;
 pub use version::compare_versions;
 
@@ -115,6 +116,16 @@ impl Question {
     /// False only if no facts could make a host with these labels match. True does not promise
     /// that some would: `patch == "1" && patch == "2"` could match, as far as this can tell.
     pub fn could_match(&self, host: &str, store: &str, region: &str) -> bool {
-        partial::could_match(&self.plan, [host, store, region])
+        partial::prospect(&self.plan, [host, store, region], &meter::Meter::new()) == Prospect::Open
+    }
+
+    /// What these [`Host::LABELS`] say about a host. The work is taken from `steps`, and whatever
+    /// they do not pay for is left open.
+    pub fn prospect(&self, labels: [&str; 3], steps: &mut usize) -> Prospect {
+        let meter = meter::Meter::with_at_most(*steps);
+        let allowed = meter.steps_left();
+        let prospect = partial::prospect(&self.plan, labels, &meter);
+        *steps -= allowed - meter.steps_left();
+        prospect
     }
 }

@@ -23,11 +23,19 @@ pub struct Meter {
 
 impl Meter {
     pub fn new() -> Self {
+        Self::with_at_most(MAX_STEPS)
+    }
+
+    pub fn with_at_most(steps: usize) -> Self {
         Self {
-            steps_left: Cell::new(MAX_STEPS),
+            steps_left: Cell::new(steps.min(MAX_STEPS)),
             bytes_left: Cell::new(MAX_SCRATCH_BYTES),
             scratch: Bump::new(),
         }
+    }
+
+    pub fn steps_left(&self) -> usize {
+        self.steps_left.get()
     }
 
     /// Charges for work. Call it before doing the work.

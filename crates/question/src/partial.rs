@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 
+use self::Prospect::{Open, RuledOut, Spoiled};
 use crate::error::{Failure, Outcome};
 use crate::evaluate::{self, Scope};
 use crate::host::Host;
@@ -13,28 +14,46 @@ use crate::plan::{Goal, Loop, Node};
 use crate::value::Value;
 
 /// The labels are in the order of [`Host::LABELS`].
-pub fn could_match(plan: &Node, labels: [&str; 3]) -> bool {
+pub fn prospect(plan: &Node, labels: [&str; 3], meter: &Meter) -> Prospect {
     let met_unknown = &Cell::new(false);
-    Labels { labels: &labels, unknown_variables: 0, met_unknown }.possible(plan, &Meter::new()).yes
+    Labels { labels: &labels, unknown_variables: 0, met_unknown }.possible(plan, meter).yes
 }
 
-/// Which boolean values a node may have. If neither, the node fails or is not a boolean.
+/// Whether a host can match, going by its labels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Prospect {
+    RuledOut,
+    /// It cannot, but only because a part of the question fails on it whatever its facts. So its
+    /// failure says nothing of whether it is what the analyst is looking for.
+    Spoiled,
+    /// This does not promise that some facts would match: `patch == "1" && patch == "2"` is open.
+    Open,
+}
+
+/// The prospects of a node being true, and of its being false.
 #[derive(Clone, Copy)]
 struct Possible {
-    yes: bool,
-    no: bool,
+    yes: Prospect,
+    no: Prospect,
 }
 
 impl Possible {
-    const EITHER: Self = Self { yes: true, no: true };
-    const NEITHER: Self = Self { yes: false, no: false };
+    const EITHER: Self = Self { yes: Open, no: Open };
+    const TRUE: Self = Self { yes: Open, no: RuledOut };
+    /// The node fails, or is not a boolean.
+    const NEITHER: Self = Self { yes: Spoiled, no: Spoiled };
 
     fn negated(self) -> Self {
         Self { yes: self.no, no: self.yes }
     }
 
-    fn and(self, other: Self) -> Self {
-        Self { yes: self.yes && other.yes, no: self.no || other.no }
+    /// Like CEL, it does not look at `other` once the result is settled.
+    fn and(self, other: impl FnOnce() -> Self) -> Self {
+        if (self.yes, self.no) == (RuledOut, Open) {
+            return self;
+        }
+        let other = other();
+        Self { yes: self.yes.min(other.yes), no: self.no.max(other.no) }
     }
 }
 
@@ -51,13 +70,13 @@ impl<'a> Labels<'a> {
         let of = |node| self.possible(node, meter);
         match node {
             Node::Not(operand) => of(operand).negated(),
-            Node::And(both) => of(&both[0]).and(of(&both[1])),
-            Node::Or(both) => of(&both[0]).negated().and(of(&both[1]).negated()).negated(),
+            Node::And(both) => of(&both[0]).and(|| of(&both[1])),
+            Node::Or(both) => of(&both[0]).negated().and(|| of(&both[1]).negated()).negated(),
             Node::Conditional(operands) => {
                 let [test, then, otherwise] = operands.each_ref().map(of);
                 Possible {
-                    yes: test.yes && then.yes || test.no && otherwise.yes,
-                    no: test.yes && then.no || test.no && otherwise.no,
+                    yes: test.yes.min(then.yes).max(test.no.min(otherwise.yes)),
+                    no: test.yes.min(then.no).max(test.no.min(otherwise.no)),
                 }
             }
             Node::Loop(body) => {
@@ -71,7 +90,8 @@ impl<'a> Labels<'a> {
     fn known(self, node: &'a Node, meter: &'a Meter) -> Option<Possible> {
         self.met_unknown.set(false);
         match evaluate::value(node, self, meter) {
-            Ok(Value::Bool(truth)) => Some(Possible { yes: truth, no: !truth }),
+            Ok(Value::Bool(true)) => Some(Possible::TRUE),
+            Ok(Value::Bool(false)) => Some(Possible::TRUE.negated()),
             // The budget may have been spent on branches that the real facts would have skipped.
             Err(Failure::OverBudget) => None,
             Err(_) if self.met_unknown.get() => None,
@@ -84,8 +104,8 @@ impl<'a> Labels<'a> {
         let inside = Self { unknown_variables: body.variable + 1, ..self };
         let condition = inside.possible(&body.condition, meter);
         match body.goal {
-            Goal::All => Possible { yes: true, no: condition.no },
-            Goal::Exists | Goal::ExistsOne => Possible { yes: condition.yes, no: true },
+            Goal::All => Possible { yes: Open, no: condition.no },
+            Goal::Exists | Goal::ExistsOne => Possible { yes: condition.yes, no: Open },
             Goal::Collect(_) => Possible::NEITHER,
         }
     }

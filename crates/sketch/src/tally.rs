@@ -18,6 +18,9 @@ const UNSCANNED: f64 = 0.2;
 /// A question that fails on more than this share has a warning.
 const OFTEN_FAILED: f64 = 0.1;
 
+/// The warning of a question whose labels rule out every host.
+pub const NO_HOST_IN_SCOPE: &str = "No enrolled host could match, whatever its facts. Check the spelling of any host, store or region.";
+
 /// All that the count and its status depend on.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
@@ -122,7 +125,7 @@ impl Sample {
                  does not mean that they are clean."
             ))
         } else if self.has_empty_scope() {
-            Some("No enrolled host could match, whatever its facts. Check the spelling of any host, store or region.".into())
+            Some(NO_HOST_IN_SCOPE.into())
         } else if scope.heard == 0 && fleet.heard > 0 {
             Some(
                 "None of the hosts that could match was heard, so nothing is known of them.".into(),

@@ -2,7 +2,7 @@
 
 use tallyproof_indicators::Finding;
 use tallyproof_indicators::scanner::MAX_MATCHES;
-use tallyproof_sketch::{Answer, Status};
+use tallyproof_sketch::{Answer, NO_HOST_IN_SCOPE, Status};
 
 use crate::findings::Progress;
 use crate::hosts::HostState;
@@ -28,9 +28,14 @@ pub fn host_state(state: HostState) -> &'static str {
 
 /// What one host said to a question that names it first, as in `host == "NAME" && (...)`.
 pub fn verdict(answer: &Answer) -> Option<&'static str> {
-    let (_, rest) = answer.expression.strip_prefix("host == \"")?.split_once('"')?;
+    let (host, rest) = answer.expression.strip_prefix("host == \"")?.split_once('"')?;
     rest.starts_with(" && (").then_some(match (answer.count, answer.interval) {
-        (Some(1..), _) => "Yes, it matches",
+        _ if answer.hosts.iter().chain(&answer.withheld_hosts).any(|it| it == host) => {
+            "Yes, it matches"
+        }
+        _ if answer.warnings.iter().any(|it| it == NO_HOST_IN_SCOPE) => {
+            "No enrolled host of this name could match"
+        }
         _ if answer.failed_count > 0 => "The question failed on it, so it may match",
         (Some(0), Some([0, 0])) if answer.status == Status::Verified => "No, it does not match",
         _ => "Its answer is not known, so it may match",

@@ -112,6 +112,24 @@ mod tests {
         }
     }
 
+    #[test]
+    fn one_host_is_said_to_match_or_not_only_on_its_own_word() {
+        let cases: Value = serde_json::from_str(include_str!("cases.json")).unwrap();
+        let said = |count: u64, hosts: &[&str], warnings: &[&str]| {
+            let mut fields = cases["usual"].as_object().unwrap().clone();
+            let own = json!({
+                "where": r#"host == "a" && (x) || host == "b" && (y)"#, "status": "verified",
+                "count": count, "interval": [count, count], "hosts": hosts, "warnings": warnings,
+            });
+            fields.extend(own.as_object().unwrap().clone());
+            verdict(&serde_json::from_value(fields.into()).unwrap()).unwrap()
+        };
+        assert!(said(1, &["a"], &[]).starts_with("Yes"));
+        assert!(!said(1, &["b"], &[]).starts_with("Yes"));
+        assert!(said(0, &[], &[]).starts_with("No, "));
+        assert!(!said(0, &[], &[tallyproof_sketch::NO_HOST_IN_SCOPE]).starts_with("No, "));
+    }
+
     /// The console's tests show this explanation, since no querier now makes such an answer.
     #[test]
     fn an_answer_of_the_first_release_is_explained_as_an_estimate() {

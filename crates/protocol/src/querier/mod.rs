@@ -38,6 +38,7 @@ pub use self::{
     fleet_state::LastHeard,
     health::{FlowHealth, Health, Load},
     queue::Ticket,
+    scope::{Scope, Scoping, TooCostly},
     topology::Topology,
 };
 use crate::{
@@ -104,13 +105,32 @@ impl Querier {
         self.cores = cores;
     }
 
-    /// Queues a question. [`Self::poll`] returns an event with the same ticket within `budget`. The
-    /// caller must have checked that `expression` compiles.
+    /// The version of the registry for which to work out a [`Scope`].
+    pub fn topology(&self) -> Arc<Topology> {
+        Arc::clone(&self.topology)
+    }
+
+    /// Like [`Self::ask_in`], but first works out the scope, which can take seconds. So it suits
+    /// only virtual time.
     pub fn ask_with(
         &mut self,
         now: Time,
         unix_ms: u64,
         expression: &str,
+        options: AskOptions,
+        budget: Duration,
+    ) -> Result<Ticket, Overloaded> {
+        let scope = Scope::new(self.topology(), expression).map_err(|_| Overloaded)?;
+        self.ask_in(now, unix_ms, (expression, scope), options, budget)
+    }
+
+    /// Queues a question. [`Self::poll`] returns an event with the same ticket within `budget`. The
+    /// caller must have checked that `expression` compiles.
+    pub fn ask_in(
+        &mut self,
+        now: Time,
+        unix_ms: u64,
+        (expression, scope): (&str, Scope),
         options: AskOptions,
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
@@ -123,6 +143,7 @@ impl Querier {
         self.queue.push(Request {
             callers: vec![(ticket, unix_ms)],
             expression,
+            scope: scope.into(),
             options,
             asked_at: now,
             unix_ms,

@@ -2,11 +2,13 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use tallyproof_sketch::{AskOptions, Verdicts, Wording};
 
+use super::scope::Scope;
 use crate::{Time, tuning::TUNING, wire::Sweep};
 
 /// Identifies a question until it is answered.
@@ -17,6 +19,7 @@ pub struct Request {
     /// Each caller, and when it asked in Unix milliseconds. The sweep of an idle fleet has none.
     pub callers: Vec<(Ticket, u64)>,
     pub expression: String,
+    pub scope: Arc<Scope>,
     pub options: AskOptions,
     pub asked_at: Time,
     pub unix_ms: u64,

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use rand::RngExt;
 use tallyproof_sketch::AskOptions;
 
-use super::{Querier, pace, queue::Request, sweep::OpenSweep};
+use super::{Querier, pace, queue::Request, scope::Scope, sweep::OpenSweep};
 use crate::{Time, tuning::TUNING};
 
 /// The question that is asked when the fleet is idle. Relays cannot tell it from a real question
@@ -101,6 +101,9 @@ impl Querier {
             let idle = Request {
                 callers: Vec::new(),
                 expression: IDLE_QUESTION.into(),
+                scope: Scope::new(self.topology(), IDLE_QUESTION)
+                    .expect("it reads no label")
+                    .into(),
                 options: AskOptions::default(),
                 asked_at: now,
                 unix_ms: unix_ms + (now - asked_at).as_millis() as u64,

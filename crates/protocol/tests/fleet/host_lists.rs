@@ -97,7 +97,7 @@ fn a_question_that_fails_on_too_much_of_its_scope_is_incomplete() {
     for (question, status, most, warnings) in [
         ("store == 's1' && missing == 1", Status::Incomplete, 100, 1),
         ("n >= 144 && missing", Status::Incomplete, 1056, 1),
-        ("store > 5", Status::Incomplete, 0, 1),
+        ("store > 5", Status::Incomplete, 1200, 1),
         ("n < 300 && indicators['x']", Status::Incomplete, 300, 1),
         ("n < 300 && missing", Status::Verified, 300, 1),
         ("n < 120 && indicators['x']", Status::Verified, 120, 0),

@@ -275,8 +275,10 @@ impl World {
                 Event::BackOn(_, agents) => self.back_on.extend(agents),
                 Event::Refused(ticket) => assert!(self.replies.insert(ticket, None).is_none()),
                 Event::Collected(ticket, collected) => {
-                    let (answer, evidence) = collected.conclude();
+                    let impostors = collected.warn_of_impostors();
+                    let (mut answer, evidence) = collected.conclude();
                     assert_eq!(evidence.verify(&self.registry).as_ref(), Ok(&answer));
+                    answer.warnings.extend(impostors);
                     assert!(self.replies.insert(ticket, Some(answer)).is_none());
                     self.evidence = Some(evidence);
                 }

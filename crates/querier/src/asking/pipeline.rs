@@ -18,6 +18,7 @@ use super::admission::Admission;
 use super::sweeper::{Counted, Sweeper};
 use crate::indicators;
 use crate::metrics::Metrics;
+use crate::overlay::Asker;
 use crate::refusal::Refusal;
 
 /// The time kept at the end of a request for saving: this much, or a fifth of the request's time if
@@ -117,8 +118,8 @@ impl Pipeline {
         let kept = KEPT_FOR_SAVING.min(allowed / 5);
         // A busy leader's reply may take most of the time for saving, since none is left to ask again.
         let times = (request.deadline - kept, request.deadline - kept / 4);
-        let asked =
-            self.sweeper.count(&request.expression, &request.options, place.others_held, times);
+        let asker = Asker { held: place.others_held, name: request.asker.clone() };
+        let asked = self.sweeper.count(&request.expression, &request.options, asker, times);
         let mut counted = timeout_at(request.deadline.into(), asked).await.map_err(|_| {
             Refusal::unavailable("this querier is too busy to answer: ask another")
         })??;

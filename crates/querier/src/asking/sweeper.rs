@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Ledger, NodeId};
-use tallyproof_protocol::{Health, LastHeard, Querier};
+use tallyproof_protocol::{Health, LastHeard};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, AskOptions, Evidence};
 
@@ -21,7 +21,7 @@ use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::{Clones, Finding, Newcomer};
 use crate::fleet::registry::Fleet;
-use crate::overlay::{Overlay, unix_ms};
+use crate::overlay::{Asker, Overlay, unix_ms};
 use crate::refusal::Refusal;
 
 /// Kept back from a forwarded question's time, for the reply to travel.
@@ -78,6 +78,8 @@ struct CountRequest {
     /// testified in it, and it will not be saved. So it is passed on, to tell the next leader which
     /// hosts the relays might hide.
     cut_short: Option<Bytes>,
+    /// It comes last, where a leader of an earlier release ignores it.
+    asker: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +88,8 @@ enum Outcome {
     Overloaded,
     /// The leader handed over to another querier. This holds any partial answer that it had.
     CutShort(Option<Counted>),
+    /// No leader would take this question, for this reason.
+    Invalid(String),
 }
 
 impl Sweeper {
@@ -100,12 +104,12 @@ impl Sweeper {
     }
 
     /// Gets an answer, from the leader if there is one. The fleet has until `until`, and the leader's
-    /// reply is awaited until `reply_by`. `held` is how many other questions the asker has in flight.
+    /// reply is awaited until `reply_by`.
     pub async fn count(
         &self,
         expression: &str,
         options: &AskOptions,
-        held: usize,
+        Asker { held, name }: Asker,
         (until, reply_by): (Instant, Instant),
     ) -> Result<Counted, Refusal> {
         let count_request = |until: Instant, partial: &Option<Counted>| CountRequest {
@@ -114,6 +118,7 @@ impl Sweeper {
             held,
             within: until.saturating_duration_since(Instant::now()),
             cut_short: partial.as_ref().map(|it| it.evidence.clone()),
+            asker: name.clone(),
         };
         let (mut partial, mut failed) = (None, None);
         for _ in 0..MAX_LEADERS_TRIED {
@@ -128,6 +133,7 @@ impl Sweeper {
                 Some(Outcome::Counted(counted)) => return Ok(counted),
                 Some(Outcome::Overloaded) => return partial.ok_or_else(Refusal::overloaded),
                 Some(Outcome::CutShort(counted)) => partial = counted.or(partial),
+                Some(Outcome::Invalid(reason)) => return Err(Refusal::bad_request(reason)),
                 None => {}
             }
             if let Some(counted) = partial.take_if(|_| until < Instant::now() + TIME_TO_ASK_AGAIN) {
@@ -158,14 +164,14 @@ impl Sweeper {
     pub async fn health(&self) -> Result<Health, Refusal> {
         match self.forward(&Call::Health, ledger_deadline()).await {
             Some(health) => Ok(health),
-            None => self.overlay.read(Querier::health).await,
+            None => self.overlay.health().await,
         }
     }
 
     pub async fn last_heard(&self) -> Result<LastHeard, Refusal> {
         match self.forward(&Call::LastHeard, ledger_deadline()).await {
             Some(last_heard) => Ok(last_heard),
-            None => self.overlay.read(|querier| querier.last_heard().clone()).await,
+            None => self.overlay.last_heard().await,
         }
     }
 
@@ -235,13 +241,14 @@ impl Sweeper {
                 Some(Outcome::CutShort(counted.ok()))
             }
             Ok(counted) => Some(Outcome::Counted(counted)),
+            Err(refusal) if !refusal.is_temporary() => Some(Outcome::Invalid(refusal.reason)),
             Err(refusal) => refusal.is_overload().then_some(Outcome::Overloaded),
         }
     }
 
     async fn count_here(
         &self,
-        CountRequest { expression, options, held, within, cut_short }: CountRequest,
+        CountRequest { expression, options, held, within, cut_short, asker }: CountRequest,
     ) -> Result<Counted, Refusal> {
         let until = Instant::now() + within;
         if let Some(json) = cut_short
@@ -252,10 +259,15 @@ impl Sweeper {
                 .tell(move |querier, _, _| querier.learn_matches(unix_ms(), &statement))
                 .await;
         }
-        let mut collected = self.overlay.ask(expression, options, held, until).await?;
+        let asker = Asker { held, name: asker };
+        let mut collected = self.overlay.ask(expression, options, asker, until).await?;
         let doubts = self.clones.doubts();
         let conclude = || {
-            let warnings = [doubts.apply(&mut collected), collected.warn_of_returns()];
+            let warnings = [
+                doubts.apply(&mut collected),
+                collected.warn_of_returns(),
+                collected.warn_of_impostors(),
+            ];
             let (mut answer, evidence) = collected.conclude();
             answer.warnings.extend(warnings.into_iter().flatten());
             let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
@@ -276,8 +288,8 @@ impl Sweeper {
             Call::Reach { from, stores } => {
                 encode(Some(self.handover.take_report(from, stores).await))
             }
-            Call::Health => encode(self.overlay.read(Querier::health).await.ok()),
-            Call::LastHeard => encode(self.overlay.read(|it| it.last_heard().clone()).await.ok()),
+            Call::Health => encode(self.overlay.health().await.ok()),
+            Call::LastHeard => encode(self.overlay.last_heard().await.ok()),
             Call::Listen(newcomer) => encode(self.clones.listen(newcomer).await.ok()),
             Call::Expect(running) => {
                 self.expect_here(running).await;

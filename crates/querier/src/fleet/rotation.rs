@@ -18,7 +18,7 @@ use super::keys::{Salted, row_key, salted};
 use super::registry::Fleet;
 use crate::blocking::run_blocking;
 use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
-use crate::overlay::Overlay;
+use crate::overlay::{Asker, Overlay};
 use crate::refusal::Refusal;
 use crate::tables::{self, KEYS};
 
@@ -121,8 +121,9 @@ impl Rotator {
 
     async fn switch_if_ready(&self, fleet_key: PublicKey, overdue: bool) -> Result<(), Refusal> {
         let until = Instant::now() + REPLY_WITHIN;
+        let asker = Asker { held: 0, name: "rotation:".into() };
         let collected =
-            self.overlay.ask(key_check(&fleet_key), AskOptions::default(), 0, until).await?;
+            self.overlay.ask(key_check(&fleet_key), AskOptions::default(), asker, until).await?;
         let (counts, lacking) = run_blocking(move || collected.failures()).await;
         let registry = self.fleet.registry();
         let names =

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Sketch, Verdict};
 
-use super::{Collected, Presence, Receipts, scope};
+use super::{Collected, Presence, Receipts};
 
 impl Collected {
     /// Whether the query was asked after this time, and heard the host.
@@ -19,11 +19,8 @@ impl Collected {
         if cloned.is_empty() {
             return Vec::new();
         }
-        let (topology, index) = (Arc::clone(&self.receipts.topology), self.asked.index);
-        let scope = scope(&topology, &self.asked.expression);
-        let is_in_scope = |&agent: &AgentId| {
-            topology.place(agent).is_some_and(|it| scope[it.part as usize].contains(it.seat))
-        };
+        let index = self.asked.index;
+        let is_in_scope = |&agent: &AgentId| self.asked.scope.contains(agent);
         let matches =
             |receipts: &Receipts, agent| receipts.verdict(agent, index) == Some(Verdict::Match);
         let in_scope: Vec<_> = cloned.iter().copied().filter(is_in_scope).collect();

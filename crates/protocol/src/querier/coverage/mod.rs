@@ -1,6 +1,7 @@
 //! Turns what a sweep collected for one query into its answer and evidence.
 
 mod clones;
+mod impostors;
 mod returns;
 
 use std::{
@@ -18,7 +19,7 @@ use tallyproof_sketch::{
 
 use super::{
     blame::{EarlierMatches, Missing, Present},
-    scope::scope,
+    scope::Scope,
     sweep::{Presence, Receipts},
 };
 use crate::wire::Seats;
@@ -55,6 +56,9 @@ pub struct Asked {
     pub query: Query,
     /// The query's position in its sweep.
     pub index: usize,
+    pub scope: Arc<Scope>,
+    /// The hosts that claimed a match which their labels rule out. They count as failed.
+    pub impostors: Vec<AgentId>,
 }
 
 /// A query's two sketches, which share one rank key, and the witnesses that came for them.
@@ -122,16 +126,14 @@ impl Collected {
 
     pub fn conclude(mut self) -> (Answer, Evidence) {
         let topology = Arc::clone(&self.receipts.topology);
-        let (registry, scope) = (&*topology.registry, scope(&topology, &self.asked.expression));
+        let (registry, scope) = (&*topology.registry, self.asked.scope.seats.clone());
         for &part in &self.parts_not_awaited {
             Arc::make_mut(&mut self.receipts)
                 .excuse(part, topology.parts[part].seats - scope[part]);
         }
         let (Asked { expression, index, query, .. }, receipts) = (&self.asked, &*self.receipts);
         let hosts = receipts.host_sets(*index);
-        let is_in_scope = |agent| {
-            topology.place(agent).is_some_and(|it| scope[it.part as usize].contains(it.seat))
-        };
+        let is_in_scope = |agent| self.asked.scope.contains(agent);
         let present = Present { expression, index: *index, matched: hosts.matched.len() as u32 };
         let [silent, off] = self.earlier.missing(present, receipts, is_in_scope);
         let name = |&(store, _): &(StoreId, u32)| registry.stores[store.index()].name.clone();
@@ -210,7 +212,6 @@ impl Collected {
             if whole.is_dark_for(baseline) || whole.is_short_for(baseline) {
                 coverage.in_unheard_stores += hosts.silent() as u32;
             }
-            // A compromised agent can claim a match that its labels rule out, so count only the scope.
             let [matched, failed] = [Verdict::Match, Verdict::Error].map(|verdict| {
                 let said = |part| receipts.said(part, self.asked.index, verdict) & scope[part];
                 parts.clone().map(|part| said(part).len() as u32).sum()

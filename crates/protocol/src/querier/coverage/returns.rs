@@ -1,7 +1,7 @@
 //! Matches that have just come back from being away. Others may be on their way, and a sweep does
 //! not wait for a host until it has been heard or has checked in.
 
-use super::{Collected, Presence, Verdict, scope};
+use super::{Collected, Presence, Verdict};
 
 /// In a large fleet, a few matches of any common question have always just come back.
 const USUAL_SHARE: f64 = 0.1;
@@ -10,7 +10,7 @@ impl Collected {
     /// A warning, if more of the away hosts are likely to be running and to match.
     pub fn warn_of_returns(&self) -> Option<String> {
         let returned = self.many_returned()?;
-        let scope = scope(&self.receipts.topology, &self.asked.expression).into_iter().enumerate();
+        let scope = self.asked.scope.seats.iter().copied().enumerate();
         let away: usize =
             scope.map(|(part, it)| (self.receipts.seats(part, Presence::Away) & it).len()).sum();
         (away > 0).then(|| {

@@ -25,6 +25,7 @@ fn collected(expression: &str) -> Collected {
     };
     let witnesses = (0..10).map(AgentId).map(testify).collect();
     let topology = Arc::new(Topology::new(&key, registry.into(), None));
+    let scope = Scope::new(Arc::clone(&topology), expression).unwrap().into();
     let mut receipts = Receipts::new(topology, &Absences::default());
     for n in 0..100 {
         receipts.hear(AgentId(n), if n < 10 { Verdict::Match } else { Verdict::NoMatch });
@@ -32,7 +33,8 @@ fn collected(expression: &str) -> Collected {
     let [matches, complement] =
         [Sketch::MATCHES, Sketch::NON_MATCHES].map(|it| Sketch::new(Bytes([3; 16]), it));
     let (expression, options) = (expression.into(), AskOptions::default());
-    let asked = Asked { expression, options, times: [0; 2], query, index: 0 };
+    let asked =
+        Asked { expression, options, times: [0; 2], query, index: 0, scope, impostors: Vec::new() };
     let sampled = Sampled { matches, complement, witnesses, not_awaited: BTreeSet::new() };
     let collected = Collected::new(asked, sampled, receipts.into(), EarlierMatches::default());
     Collected { complete: true, parts_not_awaited: vec![1, 2, 3], ..collected }

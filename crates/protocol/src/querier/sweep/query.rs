@@ -1,6 +1,6 @@
 //! One query of a sweep: its sample, and the witnesses that have come for it.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use rand::{CryptoRng, RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_registry::{AgentId, Bytes};
@@ -13,7 +13,6 @@ use crate::{
         Topology,
         coverage::{Asked, Sampled},
         queue::Request,
-        scope::scope,
     },
     wire::SignedSweep,
 };
@@ -29,8 +28,10 @@ pub struct OpenQuery {
     pub index: usize,
     pub query: Query,
     pub digest: Digest,
-    /// By part, whether any of its hosts could match.
-    scope: Vec<bool>,
+    /// A question that no host could match is a mistake or a probe, and asks about the fleet.
+    has_empty_scope: bool,
+    /// The hosts that claimed a match which their labels rule out.
+    impostors: Vec<AgentId>,
     pub sketch: Sketch,
     /// Hosts that do not match testify too, so relays cannot tell which hosts do.
     pub complement: Sketch,
@@ -61,19 +62,18 @@ enum Slot {
 
 impl OpenQuery {
     pub fn new(
-        request: Request,
+        mut request: Request,
         index: usize,
         sweep: &SignedSweep,
-        topology: &Topology,
+        topology: &Arc<Topology>,
         rng: &mut impl CryptoRng,
     ) -> Self {
         let (query, key) =
             (sweep.query(index as u8).expect("the sweep carries it"), Bytes(rng.random()));
-        // A question that no host could match is a mistake or a probe, and asks about the fleet.
-        let scope = scope(topology, &request.expression);
-        let is_empty = scope.iter().all(|it| it.is_empty());
+        request.scope = request.scope.under(topology);
         Self {
-            scope: scope.iter().map(|it| is_empty || !it.is_empty()).collect(),
+            has_empty_scope: request.scope.seats.iter().all(|it| it.is_empty()),
+            impostors: Vec::new(),
             last_moment: request.last_moment(),
             request,
             index,
@@ -93,7 +93,14 @@ impl OpenQuery {
 
     /// A query waits only for the parts that could match.
     pub fn waits_for(&self, part: usize) -> bool {
-        self.scope[part]
+        self.has_empty_scope || !self.request.scope.seats[part].is_empty()
+    }
+
+    /// An agent speaks only for its own host, so a match that its labels rule out is a failure.
+    pub fn vet(&mut self, new: &mut Opened) {
+        let impostors =
+            new.fail_matches_outside(self.index, self.request.scope.could_match[new.part]);
+        self.impostors.extend(impostors);
     }
 
     pub fn take_receipts(&mut self, new: &Opened) {
@@ -192,6 +199,8 @@ impl OpenQuery {
             times: [self.request.unix_ms, self.request.unix_ms_at(now)],
             query: self.query.clone(),
             index: self.index,
+            scope: Arc::clone(&self.request.scope),
+            impostors: self.impostors.clone(),
         };
         let sampled = self.sketch.iter().chain(self.complement.iter());
         let witnesses = sampled.filter_map(|agent| self.witness(agent, receipts)).collect();

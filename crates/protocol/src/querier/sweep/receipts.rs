@@ -72,6 +72,20 @@ impl Opened {
         Some(Self { part, seats: aggregate.seats() - heard, hosts, findings })
     }
 
+    /// Turns the matches of hosts that have none of these seats into failures, and returns them.
+    pub fn fail_matches_outside(&mut self, query: usize, allowed: Seats) -> Vec<AgentId> {
+        let Some(Findings { matched, failed }) = self.findings.get_mut(query) else {
+            return Vec::new();
+        };
+        let outside = *matched - allowed;
+        if outside.is_empty() {
+            return Vec::new();
+        }
+        *matched -= outside;
+        *failed |= outside;
+        self.hosts.iter().filter(|it| outside.contains(it.0)).map(|it| it.1).collect()
+    }
+
     /// Each host, and whether it matches the query at this position in the sweep.
     pub fn hosts(&self, query: usize) -> impl Iterator<Item = (AgentId, bool)> {
         let matched = self.findings.get(query).map_or(Seats::default(), |it| it.matched);

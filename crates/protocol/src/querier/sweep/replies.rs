@@ -56,7 +56,10 @@ impl OpenSweep {
         let opened = cores.map(parts, |(flow, (part, arrivals))| {
             open(arrivals, (part, flow), &self.receipts, &self.signed)
         });
-        let opened = Vec::from_iter(opened.into_iter().flatten());
+        let mut opened = Vec::from_iter(opened.into_iter().flatten());
+        for (_, new) in &mut opened {
+            self.queries.iter_mut().for_each(|query| query.vet(new));
+        }
         opened.iter().for_each(|(arrival, new)| self.hear(arrival, new, fleet));
 
         let open = self.queries.iter_mut().filter(|it| !it.is_answered && !opened.is_empty());

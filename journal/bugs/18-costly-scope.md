@@ -1,0 +1,14 @@
+# 18. One question that reads `host` freezes the leader
+
+**State:** fixed
+
+**How it showed.** After one accepted question of 230 bytes, nobody was answered for 82 s at 20,000 hosts. An everyday list of 45 prefixes got a 503 at 400,000.
+
+**Cause.** The scope was worked out on the protocol's thread, with a fresh budget for each host, and again up to three times for each caller.
+
+**Fix.** The scope is worked out once, before the question is queued, and travels with it. The whole fleet shares one budget of steps, and a question that needs more is refused with a 400. Taking the other hosts into the scope would have diluted its test of silence.
+The work is done in slices on two to six other threads, at which askers take turns. If the registry changes while the question is queued, only the new hosts are looked at, for up to 50,000 steps. Any beyond that stay in scope.
+
+**Test.** `the_whole_fleet_shares_one_budget_for_a_scope` in `crates/protocol/tests/fleet/scopes.rs`, and `costly_scopes_hold_up_neither_the_protocols_thread_nor_another_asker` in `crates/querier/src/overlay.rs`.
+
+**Cost.** A question of over 500 steps a host is refused at 400,000 hosts. One whose scope is not ready in half of its time gets a 429. A question that is forwarded to the leader now names its asker, so a querier of 0.2.0 under a newer leader sweeps for itself.
