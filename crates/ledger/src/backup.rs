@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use crate::config::STORE;
 use crate::consensus::{self, Membership, Vote};
 use crate::peers::{ADDRESSES, AddressBook};
-use crate::store::{CopyReceiver, Fault, Head, Piece, Store};
+use crate::store::{CopyReceiver, Fault, Head, Lineage, Piece, Store};
 use crate::{NodeId, Scan, Unavailable};
 
 const MAGIC: &[u8] = b"tallyproof backup 1\n";
@@ -32,9 +32,9 @@ pub enum BackupError {
 
 /// Fills a stopped querier's empty `data_dir` from a backup, and says how many answers it holds.
 ///
-/// The restored store is treated like any old disk. If the other queriers hold more, it catches up
-/// from them. If their disks are empty, they copy from it, and only then may `peers` differ from
-/// the peers in the backup.
+/// If the other queriers hold more, it catches up from them like any old disk. If their disks are
+/// empty, it begins a new history, which they copy. Only then may `peers` differ from the peers in
+/// the backup.
 pub fn restore(
     backup: &Path,
     data_dir: &Path,
@@ -77,6 +77,7 @@ fn fill(
     }
     copy_receiver.finish(&store).map_err(failed)?;
     forget_old_machines(&store, peers).map_err(failed)?;
+    store.set_lineage(Lineage::Restored, None).map_err(failed)?;
     Ok(answers)
 }
 

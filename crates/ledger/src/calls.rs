@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::consensus::LEASE;
 use crate::node::{Handler, Node};
@@ -27,6 +27,9 @@ const SILENCE: Duration = LEASE.saturating_mul(2);
 /// Extra time for each other open call. Calls queue at a busy leader, and abandoning them would
 /// only add load.
 const SILENCE_PER_OTHER_CALL: Duration = Duration::from_millis(100);
+/// The most extra time for a leader whose heartbeats have stopped too, so that a querier that is cut
+/// off still has time to do the work itself.
+const LONGEST_ALLOWANCE: Duration = Duration::from_millis(1500);
 
 /// After `Lost` or `TimedOut`, the leader may have done all of the work, some of it, or none.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -120,8 +123,13 @@ impl<'a> OpenCall<'a> {
     /// leader.
     async fn leader_falls_silent(&self) -> io::Error {
         sleep(LOST_LEADER_TIMEOUT).await;
-        self.allow_for_others().await;
-        _ = self.node.leader.subscribe().wait_for(|now| *now != Some(self.leader)).await;
+        let mut leaders = self.node.leader.subscribe();
+        // A leader that has a successor is not merely busy.
+        tokio::select! {
+            _ = timeout(LONGEST_ALLOWANCE, self.allow_for_others()) => {}
+            _ = leaders.wait_for(|now| now.is_some_and(|id| id != self.leader)) => {}
+        }
+        _ = leaders.wait_for(|now| *now != Some(self.leader)).await;
         io::Error::other("it is no longer heard")
     }
 

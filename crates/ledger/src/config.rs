@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use crate::PeerTls;
 
@@ -25,6 +26,8 @@ pub struct Config {
     pub tls: PeerTls,
     #[cfg(feature = "test-hooks")]
     pub link_filter: Option<std::sync::Arc<dyn crate::link_filter::LinkFilter>>,
+    #[cfg(feature = "test-hooks")]
+    pub clock_error_ms: i64,
     /// How much of the Raft log is kept. A querier that is further behind is sent a copy instead.
     pub kept_log_entries: u64,
 }
@@ -45,8 +48,18 @@ impl Config {
             tls,
             #[cfg(feature = "test-hooks")]
             link_filter: None,
+            #[cfg(feature = "test-hooks")]
+            clock_error_ms: 0,
             kept_log_entries: 512,
         }
+    }
+
+    /// This machine's wall clock.
+    pub(crate) fn unix_ms(&self) -> u64 {
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+        #[cfg(feature = "test-hooks")]
+        let now = now.saturating_add_signed(self.clock_error_ms);
+        now
     }
 
     pub(crate) fn majority(&self) -> usize {

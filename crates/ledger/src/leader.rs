@@ -10,12 +10,15 @@ use tokio::time::{timeout, timeout_at};
 
 use crate::consensus::{Command, LEASE, Outcome};
 use crate::node::{Node, Raft};
-use crate::peers::{Reply, Request, timeout_for};
-use crate::store::{Found, Lookup};
+use crate::peers::{ADDRESSES, Replacement, Reply, Request, timeout_for};
+use crate::store::{Found, Lookup, Serial};
 use crate::{NodeId, Unavailable};
 
 /// An answer counts as saved once it is on this many disks.
 pub const COPIES: usize = 3;
+
+/// A row for each replacement whose record has been committed.
+const REPLACEMENTS: &str = "ledger.replacements";
 
 /// The first attempt's timeout. It doubles after each timeout, so that a slow disk can finish.
 const FIRST_ATTEMPT: Duration = Duration::from_secs(1);
@@ -177,30 +180,37 @@ impl Node {
         match task {
             Task::Write(command) => {
                 let is_save = matches!(command, Command::Save(_));
-                if is_save {
+                if is_save && !self.commit_is_saved() {
                     self.check_copies_are_possible(&raft)?;
+                    // The first mark must come before the first answer that it is to hide.
+                    self.mark_saved(&raft, 0).await?;
                 }
                 let written = raft.client_write(command).await.map_err(|_| self.no_leader())?;
-                if is_save {
-                    self.await_copies(&raft, written.log_id.index).await?;
+                if is_save && !self.commit_is_saved() {
+                    self.mark_saved(&raft, self.peek(|view| Ok(view.head.serials.end))?).await?;
                 }
                 Ok(Done::Written(written.data))
             }
             Task::Read(lookup) => {
                 self.barrier(&raft).await?;
                 let by_key = matches!(lookup, Lookup::AnswerByKey { .. });
+                let marks = !self.commit_is_saved();
                 let read = self.read(move |store| {
                     let view = store.view()?;
-                    Ok((view.look_up(&lookup)?, view.head.applied))
+                    let (found, end) = (view.look_up(&lookup)?, view.head.serials.end);
+                    let is_unproven = (marks && found.is_some())
+                        && match view.saved_mark()? {
+                            Some(_) => view.up_to_mark()?.look_up(&lookup)?.is_none(),
+                            None => by_key,
+                        };
+                    Ok((found, is_unproven.then_some(end)))
                 });
-                let (found, applied) = read.await?;
-                match (by_key, &found, applied) {
-                    (true, Some(_), Some(applied)) => {
-                        self.await_copies(&raft, applied.index).await?;
-                    }
+                let (found, unproven) = read.await?;
+                if let Some(end) = unproven {
+                    self.mark_saved(&raft, end).await?;
+                } else if by_key && found.is_none() {
                     // Do not report the key as unused while no answer could be saved under it.
-                    (true, None, _) => self.check_copies_are_possible(&raft)?,
-                    _ => {}
+                    self.check_copies_are_possible(&raft)?;
                 }
                 Ok(Done::Read(found))
             }
@@ -239,10 +249,53 @@ impl Node {
             .ok_or_else(too_few_disks)
     }
 
-    async fn await_copies(&self, raft: &Raft, index: u64) -> Result<(), Unavailable> {
-        if self.commit_is_saved() {
-            return Ok(());
+    pub fn leads(&self) -> bool {
+        *self.leader.borrow() == Some(self.config.id)
+    }
+
+    pub fn leads_without_copies(&self) -> bool {
+        self.leads() && self.raft().is_ok_and(|raft| self.check_copies_are_possible(&raft).is_err())
+    }
+
+    /// Marks the answers that reached their third disk after their askers had given up.
+    pub async fn mark_stragglers(&self) -> Result<(), Unavailable> {
+        match self.peek(|view| Ok((view.saved_mark()?, view.head.serials.end)))? {
+            (Some(_), end) if !self.commit_is_saved() => self.mark_saved(&self.raft()?, end).await,
+            _ => Ok(()),
         }
+    }
+
+    /// Returns once the ledger says that the answers before `end` are on three disks.
+    async fn mark_saved(&self, raft: &Raft, end: Serial) -> Result<(), Unavailable> {
+        let is_marked = || self.peek(|view| Ok(view.saved_mark()?.is_some_and(|it| it.end >= end)));
+        while !is_marked()? {
+            let _turn = self.marking.lock().await;
+            if is_marked()? {
+                break;
+            }
+            self.check_copies_are_possible(raft)?;
+            let (change, applied) =
+                self.peek(|view| Ok((view.mark_all_saved()?, view.head.applied)))?;
+            self.await_copies(raft, applied.map_or(0, |it| it.index)).await?;
+            raft.client_write(Command::change(change)?).await.map_err(|_| self.no_leader())?;
+        }
+        Ok(())
+    }
+
+    /// Commits each replacement's record, unless that has been done.
+    pub async fn record_replacements(&self) -> Result<(), Unavailable> {
+        for (id, Replacement { generation, address, record }) in self.peers.replacements() {
+            let (id, key) = (id.to_string(), format!("{id}/{}", generation.key()));
+            if self.peek(|view| view.row(REPLACEMENTS, &key))?.is_none() {
+                let change = record.expect(REPLACEMENTS, &key, None).put(REPLACEMENTS, &key, "");
+                let command = Command::change(change.put(ADDRESSES, &id, address))?;
+                self.write(command, Instant::now() + 3 * FIRST_ATTEMPT).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn await_copies(&self, raft: &Raft, index: u64) -> Result<(), Unavailable> {
         let wait = raft.wait(Some(2 * LEASE));
         let copied = wait.metrics(
             |metrics| {

@@ -1,28 +1,31 @@
 //! The handle that a querier uses.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::StreamExt;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinHandle;
 use tokio::time::timeout_at;
 
-use crate::calls;
 use crate::consensus::{Command, Outcome};
 use crate::leader::{COPIES, too_few_disks};
 use crate::node::{Handler, Node};
 use crate::record::Packed;
-use crate::store::{Fault, Lookup, Store, View};
+use crate::store::{Fault, Lineage, Lookup, Store, View};
 use crate::tables::check_key;
 use crate::{
     AnswerPage, CallError, Change, Changed, Config, HistoryFilter, HistoryPage, Keyed, NodeId,
-    OpenError, Record, Revision, Row, Saved, Scan, Status, Unavailable, peers, supervisor,
+    OpenError, Record, Revision, Row, Saved, Scan, Status, Unavailable, calls, conditions, peers,
+    recovery, supervisor,
 };
 
 const HISTORY_SYNC: Duration = Duration::from_millis(300);
 /// The time allowed for a local read, even if the deadline has passed.
 const LOCAL_READ: Duration = Duration::from_millis(100);
+const READ_CLOCKS: Duration = Duration::from_millis(200);
 const MAX_RECORD_BYTES: usize = 32 << 20;
 
 /// Reads are linearizable unless they say "local": `Ok(None)` means certainly absent.
@@ -73,6 +76,54 @@ impl Ledger {
         self.node.status()
     }
 
+    /// Local. Like [`Ledger::status`], but `ready` only if an answer could be saved. Two queriers
+    /// of three can change the tables, and cannot save.
+    pub fn saving_status(&self) -> Status {
+        let (node, status) = (&self.node, self.status());
+        let lacks_copies = !node.commit_is_saved()
+            && match node.leads() {
+                true => node.leads_without_copies(),
+                false => node.leader_lacks_copies.load(Ordering::Relaxed),
+            };
+        if status.ready && lacks_copies {
+            return Status { ready: false, reason: Some(too_few_disks().reason), ..status };
+        }
+        status
+    }
+
+    /// Local. [`Status::caught_up`], without reading the disk.
+    pub fn is_caught_up(&self) -> bool {
+        self.node.lifecycle.borrow().caught_up
+    }
+
+    /// Local. A name for this history, if it began with a backup that was restored here.
+    pub fn restored(&self) -> Option<u128> {
+        let store = self.node.store().ok()?;
+        let is_fork = matches!(store.lineage().ok()?, Lineage::Forked { .. });
+        store.view().ok()?.head.origin.filter(|_| is_fork)
+    }
+
+    /// Local. The Unix time by the middle one of the queriers' clocks, which no single wrong clock
+    /// can move.
+    pub fn agreed_time_ms(&self) -> u64 {
+        self.node.clocks.median_ms(self.node.config.unix_ms())
+    }
+
+    /// One querier's word for a moment that is at most `age` ago, corrected if the clocks together
+    /// rule it out.
+    pub async fn check_time_ms(&self, claimed_ms: u64, age: Duration) -> u64 {
+        let Node { clocks, config, .. } = &*self.node;
+        let refresh = async {
+            let mut replies = recovery::ask_everyone(&self.node);
+            while clocks.fresh(config.unix_ms()) < config.majority()
+                && replies.next().await.is_some()
+            {}
+        };
+        _ = tokio::time::timeout(READ_CLOCKS, refresh).await;
+        let now_ms = self.agreed_time_ms();
+        claimed_ms.clamp(now_ms.saturating_sub(age.as_millis() as u64), now_ms)
+    }
+
     /// Resolves once the status is `ready`.
     pub async fn ready(&self) {
         let (mut lifecycle, mut leader) =
@@ -120,8 +171,8 @@ impl Ledger {
 
     /// Runs the leader's handler at most once. The call waits for no election, and fails as soon as
     /// the connection breaks or the leader falls silent. A deposed leader may still finish the
-    /// call. A silent leader may only be busy, so each other open call extends the timeout by 100
-    /// ms.
+    /// call. A silent leader may only be busy, so until it has a successor, each other open call
+    /// extends the timeout by 100 ms.
     pub async fn call_leader(&self, request: Bytes, deadline: Instant) -> Result<Bytes, CallError> {
         calls::call(&self.node, request, deadline).await
     }
@@ -181,22 +232,42 @@ impl Ledger {
         {
             return Err(reason);
         }
-        self.node.read(move |store| store.view()?.history(&filter)).await
+        let saved = self.saved_only();
+        self.node.read(move |store| saved(store.view()?)?.history(&filter)).await
     }
 
     /// Local. Up to `limit` answers in the order of saving, from the serial `first`, or from the
     /// oldest that is kept if that is later.
     pub async fn answers_from(&self, first: u64, limit: usize) -> Result<AnswerPage, Unavailable> {
-        self.node.read(move |store| store.view()?.answers_from(first, limit)).await
+        let saved = self.saved_only();
+        let read = self.node.read(move |store| {
+            let view = store.view()?;
+            let kept = view.head.serials.clone();
+            Ok(AnswerPage { kept, ..saved(view)?.answers_from(first, limit)? })
+        });
+        read.await
     }
 
-    /// It takes effect at most once, however often it has to be sent.
-    pub async fn change(&self, change: Change, deadline: Instant) -> Result<Changed, Unavailable> {
+    /// It takes effect at most once, however often it has to be sent. It fails if a condition that
+    /// was set with [`crate::require`] no longer holds.
+    pub async fn change(
+        &self,
+        mut change: Change,
+        deadline: Instant,
+    ) -> Result<Changed, Unavailable> {
         self.node.store()?;
+        let conditions = conditions::current();
+        change.expected.extend_from_slice(&conditions.expected);
         let changed = match self.node.write(Command::change(change)?, deadline).await? {
             Outcome::Changed(changed) => changed,
             other => return Err(Unavailable::new(format!("a change cannot end in {other:?}"))),
         };
+        if changed == Changed::Conflict && !conditions.expected.is_empty() {
+            self.sync(deadline).await?;
+            if !self.peek_tables(|view| view.meets(&conditions))? {
+                return Err(Unavailable::new("the caller's rights have just changed: try again"));
+            }
+        }
         // Wait until the change is applied locally, so that the caller's next local read shows it.
         // The change is committed even if this wait times out.
         if let Ok(raft) = self.node.raft()
@@ -234,18 +305,29 @@ impl Ledger {
         self.node.watches.subscribe(table)
     }
 
-    /// A local read that is refused while a damaged store is being rebuilt, because the tables
-    /// would seem to go back in time.
+    /// A local read that is refused while a store that was reopened or rebuilt catches up, because
+    /// the tables would seem to go back in time.
     fn peek_tables<T>(
         &self,
         read: impl FnOnce(&View) -> Result<T, Fault>,
     ) -> Result<T, Unavailable> {
-        if self.node.lifecycle.borrow().rebuilding {
+        let store = self.node.store()?;
+        let lifecycle = self.node.lifecycle.borrow();
+        if lifecycle.rebuilding {
             return Err(Unavailable::new(
                 "this querier is rebuilding its damaged store from the others",
             ));
         }
-        self.node.peek(read)
+        if !lifecycle.caught_up && self.node.has_served.load(Ordering::SeqCst) {
+            return Err(Unavailable::new("this querier is catching up after a disk fault"));
+        }
+        drop(lifecycle);
+        Ok(store.view().and_then(|view| read(&view)).inspect_err(|fault| store.report(fault))?)
+    }
+
+    /// Makes a view show only the answers that are on three disks.
+    fn saved_only(&self) -> fn(View) -> Result<View, Fault> {
+        if self.node.commit_is_saved() { Ok } else { View::up_to_mark }
     }
 
     /// An answer never changes, so a local hit is correct even on an old disk. Only the leader can
@@ -253,11 +335,11 @@ impl Ledger {
     async fn find(&self, lookup: Lookup, deadline: Instant) -> Result<Option<Keyed>, Unavailable> {
         self.node.store()?;
         let mut found = None;
-        // A hit by key is reported as `saved`. With three queriers a commit does not imply three
-        // disks, so the leader must confirm the copies.
+        // With three queriers, an answer from an earlier release may be on only two disks. So the
+        // leader confirms a hit by key, which tells its asker that it is saved.
         if self.node.commit_is_saved() || !matches!(lookup, Lookup::AnswerByKey { .. }) {
-            let lookup = lookup.clone();
-            let local = self.node.read(move |store| store.view()?.look_up(&lookup));
+            let (lookup, saved) = (lookup.clone(), self.saved_only());
+            let local = self.node.read(move |store| saved(store.view()?)?.look_up(&lookup));
             let limit = deadline.max(Instant::now() + LOCAL_READ);
             found = timeout_at(limit.into(), local).await.ok().and_then(Result::ok).flatten();
         }

@@ -4,11 +4,15 @@
 //! Consensus is `openraft` and the disk is `fjall`. What this crate adds is the assumption that a disk
 //! may come back empty, old or damaged: `recovery.rs` has the rule, and `supervisor.rs` applies it.
 
+mod appended;
 mod backup;
 mod calls;
+mod clocks;
+mod conditions;
 mod config;
 mod consensus;
 mod fast_election;
+mod history;
 mod leader;
 mod ledger;
 #[cfg(feature = "test-hooks")]
@@ -30,6 +34,7 @@ pub mod test_hooks;
 
 pub use backup::{BackupError, restore};
 pub use calls::CallError;
+pub use conditions::{require, with_conditions};
 pub use config::{Config, NodeId};
 pub use ledger::Ledger;
 pub use operator::Operator;

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -16,8 +17,6 @@ use crate::store::{Fault, Store, Sweeper, View};
 use crate::{Scan, Unavailable, recovery};
 
 const ROUND: Duration = Duration::from_secs(1);
-/// A querier that has a leader and no answers to expire surveys its peers once in this many rounds.
-const ROUNDS_PER_SURVEY: u64 = 10;
 /// A pause after each answer keeps the scrub to about 1 MB/s: a year's answers in two weeks.
 const SCRUB_PAUSE: Duration = Duration::from_millis(50);
 const SCRUB_REST: Duration = Duration::from_secs(3600);
@@ -26,6 +25,7 @@ pub async fn run(node: &Node, store: &Arc<Store>) -> Fault {
     tokio::select! {
         Err(fault) = tidy(node, store) => fault,
         never = keep_in_touch(node) => match never {},
+        never = finish_as_leader(node) => match never {},
         never = scrub_answers(node) => match never {},
         Err(fault) = scrub_indexes(store) => fault,
     }
@@ -33,7 +33,8 @@ pub async fn run(node: &Node, store: &Arc<Store>) -> Fault {
 
 pub fn learn_addresses(node: &Node, view: &View) -> Result<(), Fault> {
     let recorded = AddressBook::from_rows(view.scan(ADDRESSES, &Scan::default())?);
-    node.peers.address_book().merge(recorded);
+    node.peers.known().address_book.merge(recorded);
+    view.head.origin.into_iter().for_each(|origin| node.peers.set_history(origin));
     Ok(())
 }
 
@@ -45,6 +46,7 @@ async fn tidy(node: &Node, store: &Arc<Store>) -> Result<Infallible, Fault> {
         if !node.config.data_dir.join(STORE).exists() {
             return Err(Fault::Disk("the store has been deleted".into()));
         }
+        node.peers.remember().await.map_err(|error| Fault::Disk(error.to_string()))?;
         sweeper = store
             .run(move |store| store.retire_journals().and_then(|()| sweeper.step(store)))
             .await?;
@@ -52,27 +54,37 @@ async fn tidy(node: &Node, store: &Arc<Store>) -> Result<Infallible, Fault> {
     }
 }
 
-/// Surveys the peers, which spreads the address book among followers, who otherwise never talk. The
-/// leader also uses the peers' clocks to expire answers.
+/// Surveys the peers, which reads their clocks, and spreads replacements among followers, who
+/// otherwise never talk. The leader then expires answers.
 async fn keep_in_touch(node: &Node) -> Infallible {
-    let mut round = 0u64;
     loop {
-        sleep(ROUND).await;
-        round += 1;
-        let leads = *node.leader.borrow() == Some(node.config.id);
-        let may_expire = leads && matches!(node.peek(retention_ms), Ok(Some(_)));
-        if !may_expire && node.leader.borrow().is_some() && !round.is_multiple_of(ROUNDS_PER_SURVEY)
-        {
-            continue;
+        sleep(if node.leader_lacks_copies.load(Relaxed) { ROUND / 5 } else { ROUND }).await;
+        let (mut replies, mut clocks_ms) = (recovery::ask_everyone(node), Vec::new());
+        let mut lacks_copies = false;
+        while let Some(reply) = replies.next().await {
+            let Some(peer) = reply else { continue };
+            clocks_ms.push(peer.unix_ms);
+            lacks_copies |= peer.lacks_copies.0 == Some(true);
+            node.leader_lacks_copies.fetch_or(lacks_copies, Relaxed);
         }
-        let others: Vec<_> = recovery::ask_everyone(node).collect().await;
-        let clocks_ms =
-            others.into_iter().chain([node.peer_status().ok()]).flatten().map(|peer| peer.unix_ms);
-        if may_expire
-            && let Some(now_ms) = agreed_time_ms(clocks_ms.collect(), node.config.majority())
+        node.leader_lacks_copies.store(lacks_copies, Relaxed);
+        clocks_ms.push(node.config.unix_ms());
+        if node.leads()
+            && let Some(now_ms) = agreed_time_ms(clocks_ms, node.config.majority())
             && let Err(reason) = expire(node, now_ms).await
         {
             tracing::warn!(%reason, "cannot delete expired answers");
+        }
+    }
+}
+
+/// Commits what had to wait for a leader, or for a third disk.
+async fn finish_as_leader(node: &Node) -> Infallible {
+    loop {
+        sleep(ROUND).await;
+        if node.leads() {
+            _ = node.record_replacements().await;
+            _ = tokio::time::timeout(3 * ROUND, node.mark_stragglers()).await;
         }
     }
 }
@@ -88,7 +100,7 @@ async fn expire(node: &Node, now_ms: u64) -> Result<(), Unavailable> {
     let expired = node.read(move |store| {
         let view = store.view()?;
         let Some(retention_ms) = retention_ms(&view)? else { return Ok(None) };
-        let before = view.end_of_older(now_ms.saturating_sub(retention_ms))?;
+        let before = view.end_of_older(now_ms.saturating_sub(retention_ms), now_ms)?;
         Ok((before > view.head.serials.start).then_some(before))
     });
     if let Some(before) = expired.await? {

@@ -1,8 +1,8 @@
 //! What the parts of one querier's ledger share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::time::{Duration, SystemTime};
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -12,6 +12,8 @@ use openraft::LogIdOptionExt;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use crate::appended::Appended;
+use crate::clocks::Clocks;
 use crate::consensus::{LogId, Types, Vote};
 use crate::peer_status::PeerStatus;
 use crate::peers::{Peers, Reply, Request};
@@ -43,6 +45,13 @@ pub struct Node {
     pub handler: watch::Sender<Option<Handler>>,
     /// How many calls to the leader are open.
     pub open_calls: AtomicU32,
+    pub clocks: Clocks,
+    /// Whether this process has ever caught up. Unlike [`Lifecycle::caught_up`], it stays true.
+    pub has_served: AtomicBool,
+    /// Whether the leader, when last asked, was in touch with too few to save an answer.
+    pub leader_lacks_copies: AtomicBool,
+    /// Held while the leader marks answers as saved.
+    pub marking: tokio::sync::Mutex<()>,
 }
 
 /// This querier's progress since it opened its store. A disk fault resets it.
@@ -81,6 +90,10 @@ impl Node {
             dead_leader: watch::Sender::new(None),
             handler: watch::Sender::new(None),
             open_calls: AtomicU32::new(0),
+            clocks: Clocks::default(),
+            has_served: AtomicBool::new(false),
+            leader_lacks_copies: AtomicBool::new(false),
+            marking: Default::default(),
         }
     }
 
@@ -153,9 +166,12 @@ impl Node {
 
     pub fn peer_status(&self) -> Result<PeerStatus, Unavailable> {
         if let Some(peer_status) = &self.lifecycle.borrow().last_peer_status {
-            return Ok(PeerStatus { unix_ms: unix_ms(), ..peer_status.clone() });
+            return Ok(PeerStatus { unix_ms: self.config.unix_ms(), ..peer_status.clone() });
         }
+        // In this order, a store that is forking is never seen with its old origin and new lineage.
+        let lineage = Appended(Some(self.store()?.lineage()?));
         let origin = self.peek(|view| Ok(view.head.origin))?;
+        let lacks_copies = Appended(Some(self.leads_without_copies()));
         let lifecycle = self.lifecycle.borrow();
         let (vote, last_log_id) =
             lifecycle.store.as_ref().ok_or_else(|| lifecycle.obstacle())?.position();
@@ -170,19 +186,25 @@ impl Node {
             leading: leadership
                 .is_some_and(|led| Some(*led.leader_id()) == vote.map(|vote| vote.leader_id)),
             damaged: lifecycle.rebuilding,
-            unix_ms: unix_ms(),
+            unix_ms: self.config.unix_ms(),
+            lineage,
+            lacks_copies,
         })
     }
 
     pub fn status(&self) -> Status {
         let head = self.peek(|view| Ok(view.head.clone())).unwrap_or_default();
+        let mark = self.peek(View::saved_mark).unwrap_or_default();
+        let saved_end = mark.filter(|_| !self.commit_is_saved()).map_or(Serial::MAX, |it| it.end);
         let retention_ms = self.peek(retention_ms).unwrap_or_default();
-        let leader = *self.leader.borrow();
+        let (leader, is_replaced) = (*self.leader.borrow(), self.peers.replaced_by().is_some());
         let lifecycle = self.lifecycle.borrow();
         let reason = if lifecycle.raft.is_none() {
             Some(lifecycle.obstacle().reason)
         } else if lifecycle.store.as_ref().is_some_and(|store| store.is_stalled()) {
             Some("this querier's disk is not finishing its writes".to_string())
+        } else if is_replaced {
+            Some("this querier was replaced".to_string())
         } else if leader.is_none() {
             Some(format!(
                 "no leader is in reach; {} queriers must be up and in touch",
@@ -204,13 +226,9 @@ impl Node {
             leader,
             term: store.and_then(|store| store.position().0).map_or(0, |vote| vote.leader_id.term),
             applied: head.applied.index().unwrap_or(0),
-            answers: head.serials.end - head.serials.start,
+            answers: head.serials.end.min(saved_end).saturating_sub(head.serials.start),
             disk_bytes: store.map_or(0, |store| store.disk_bytes()),
             retention_ms,
         }
     }
-}
-
-fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use crate::backup::BackupWriter;
 use crate::consensus::Command;
 use crate::leader::Task;
-use crate::peers::{ADDRESSES, Connection, Hello, PIECE_TIMEOUT, Reply, Request, within};
+use crate::peers::{Connection, PIECE_TIMEOUT, Replacement, Reply, Request, Roster, within};
 use crate::retention::{RETENTION_MS, SETTINGS};
 use crate::store::Piece;
 use crate::{BackupError, Change, NodeId, PeerTls, Status, Unavailable};
@@ -20,11 +20,17 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Operator {
     peers: BTreeMap<NodeId, String>,
     tls: PeerTls,
+    record: Change,
 }
 
 impl Operator {
     pub fn new(peers: BTreeMap<NodeId, String>, tls: PeerTls) -> Operator {
-        Operator { peers, tls }
+        Operator { peers, tls, record: Change::new() }
+    }
+
+    /// `record` is committed together with a new retention period or a replacement.
+    pub fn recording(self, record: Change) -> Operator {
+        Operator { record, ..self }
     }
 
     /// What each querier says about itself.
@@ -70,22 +76,65 @@ impl Operator {
 
     /// Answers older than this are deleted from then on. `None` keeps them all, which is the default.
     pub async fn set_retention(&self, period: Option<Duration>) -> Result<(), Unavailable> {
+        let record = self.record.clone();
         self.change(match period {
-            Some(period) => {
-                Change::new().put(SETTINGS, RETENTION_MS, period.as_millis().to_string())
-            }
-            None => Change::new().delete(SETTINGS, RETENTION_MS),
+            Some(period) => record.put(SETTINGS, RETENTION_MS, period.as_millis().to_string()),
+            None => record.delete(SETTINGS, RETENTION_MS),
         })
         .await
     }
 
     /// Gives a querier's number to the machine at `address`, and shuts the old machine out.
-    /// The new one starts on an empty disk and fills itself.
+    /// The new one starts on an empty disk and fills itself. No querier needs to be ready.
     pub async fn replace(&self, id: NodeId, address: &str) -> Result<(), Unavailable> {
         if !self.peers.contains_key(&id) {
             return Err(Unavailable::new(format!("there is no querier {id}")));
         }
-        self.change(Change::new().put(ADDRESSES, &id.to_string(), address.to_string())).await
+        let visit = async |(id, at): (&NodeId, &String)| {
+            let (connection, hello) =
+                within(STATUS_TIMEOUT, Connection::visit(at, &self.tls)).await.ok()?;
+            (hello.id == *id).then_some((connection, hello))
+        };
+        let (mut roster, mut reached) = (Roster::default(), Vec::new());
+        for (connection, hello) in
+            join_all(self.peers.iter().map(visit)).await.into_iter().flatten()
+        {
+            match hello.identity.0 {
+                Some(identity) => roster.merge(identity.replacements),
+                None if hello.id == id => continue,
+                None => {
+                    return Err(Unavailable::new(format!("upgrade querier {} first", hello.id)));
+                }
+            }
+            reached.push((hello.id, connection));
+        }
+        // So many that the old machine has no majority without one of them.
+        let needed = self.peers.len().div_ceil(2);
+        let others = reached.iter().filter(|(at, _)| *at != id).count();
+        if others < needed {
+            return Err(Unavailable::new(format!(
+                "{needed} of the other queriers must be running, ready or not, and {others} replied"
+            )));
+        }
+
+        let (generation, record) = (roster.newest(id).next(), self.record.clone());
+        let request =
+            Request::Replace(id, Replacement { generation, address: address.into(), record });
+        let tell = async |(at, mut connection): (NodeId, Connection)| {
+            let exchange = async {
+                connection.send(&request).await?;
+                connection.receive().await
+            };
+            matches!(within(PIECE_TIMEOUT, exchange).await, Ok(Reply::Noted)) && at != id
+        };
+        let noted =
+            join_all(reached.into_iter().map(tell)).await.into_iter().filter(|it| *it).count();
+        if noted < needed {
+            return Err(Unavailable::new(format!(
+                "only {noted} queriers could write this down, and {needed} must: try again"
+            )));
+        }
+        Ok(())
     }
 
     /// Applies a change. `Ok` does not mean that the change's expectations held.
@@ -129,9 +178,7 @@ impl Operator {
     }
 
     async fn call(&self, address: &str, request: &Request) -> io::Result<(Reply, Connection)> {
-        let mut connection = Connection::dial(address, &self.tls).await?;
-        connection.send(&None::<Hello>).await?;
-        connection.receive::<Hello>().await?;
+        let (mut connection, _) = Connection::visit(address, &self.tls).await?;
         connection.send(request).await?;
         Ok((connection.receive().await?, connection))
     }

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
+use crate::appended::Appended;
 use crate::consensus::{LogId, Vote};
+use crate::store::Lineage;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PeerStatus {
@@ -22,4 +24,13 @@ pub struct PeerStatus {
     /// Its wall clock. Expiry uses a majority of the clocks, so that one wrong clock deletes
     /// nothing.
     pub unix_ms: u64,
+    pub lineage: Appended<Lineage>,
+    /// Whether it leads, and is in touch with too few to save an answer.
+    pub lacks_copies: Appended<bool>,
+}
+
+impl PeerStatus {
+    pub fn lineage(&self) -> Lineage {
+        self.lineage.0.unwrap_or_default()
+    }
 }

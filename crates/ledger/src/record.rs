@@ -27,6 +27,7 @@ pub struct Summary {
     pub asker: String,
     pub status: String,
     pub count: Option<u64>,
+    /// Retention goes by this, so check it against [`crate::Ledger::check_time_ms`].
     pub asked_at_ms: u64,
 }
 
@@ -70,6 +71,8 @@ pub struct HistoryPage {
 pub struct AnswerPage {
     /// The serials of all the answers that have not expired.
     pub kept: Range<Serial>,
+    /// Those from this serial on are not on three disks yet, and are left out.
+    pub saved_end: Serial,
     /// Oldest first.
     pub answers: Vec<(Serial, Bytes)>,
 }

@@ -11,11 +11,11 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
-use crate::Unavailable;
 use crate::consensus::{LogId, Vote};
 use crate::node::Node;
 use crate::peer_status::PeerStatus;
 use crate::peers::{Reply, Request, VOTE_WINDOW};
+use crate::{Unavailable, history};
 
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -33,22 +33,34 @@ pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavail
     let own = node.peer_status()?;
     let mut replies = ask_everyone(node);
     let mut others = Vec::new();
-    loop {
+    let verdict = loop {
         let verdict = judge(&own, &others, old_votes_expired);
         if verdict.is_ok() {
-            return verdict;
+            break verdict;
         }
         match replies.next().await {
             Some(reply) => others.extend(reply),
-            None => return verdict,
+            None => break verdict,
         }
+    };
+    match (node.raft(), &verdict) {
+        (Ok(_), _) => {}
+        (Err(_), Ok(_)) => {
+            node.peers.join().await?;
+            history::enter(node, &own, &others).await?;
+        }
+        (Err(_), Err(_)) => history::follow(node, &own, &others).await?,
     }
+    verdict
 }
 
 pub fn ask_everyone(node: &Node) -> FuturesUnordered<impl Future<Output = Option<PeerStatus>>> {
     let ask = move |id| async move {
         match node.peers.call(id, &Request::PeerStatus, SURVEY_TIMEOUT).await {
-            Ok(Reply::PeerStatus(peer_status)) => Some(peer_status),
+            Ok(Reply::PeerStatus(peer_status)) => {
+                node.clocks.note(id, peer_status.unix_ms, node.config.unix_ms());
+                Some(peer_status)
+            }
             _ => None,
         }
     };
@@ -61,6 +73,9 @@ fn judge(
     old_votes_expired: bool,
 ) -> Result<Watermarks, Unavailable> {
     others.iter().try_for_each(|other| check_same_cluster(own, other))?;
+    let origin = history::origin(own, others);
+    let (others, strangers): (Vec<_>, Vec<_>) =
+        others.iter().cloned().partition(|other| other.origin.is_none() || other.origin == origin);
     let heard = || others.iter().chain([own]);
     let highest =
         heard().filter_map(|peer_status| peer_status.vote).map(|vote| vote.leader_id).max();
@@ -82,6 +97,15 @@ fn judge(
         && recovered.clone().any(is_leader)
     {
         return Ok(watermarks);
+    }
+
+    if let Some(stranger) = strangers.first() {
+        let other = heard().rfind(|it| it.origin.is_some()).unwrap_or(own);
+        return Err(Unavailable::new(format!(
+            "the disks of queriers {} and {} hold different histories: one is from before a restore, \
+             or from another fleet; empty the data_dir of those whose history is not wanted",
+            other.id, stranger.id
+        )));
     }
 
     // Without such a majority, any one disk may hold the last copy of an entry, so every querier
@@ -112,13 +136,6 @@ fn check_same_cluster(own: &PeerStatus, other: &PeerStatus) -> Result<(), Unavai
         return Err(Unavailable::new(format!(
             "querier {} lists the peers {:?} and this one {:?}; make their configs agree",
             other.id, other.members, own.members
-        )));
-    }
-    if own.origin.zip(other.origin).is_some_and(|(ours, theirs)| ours != theirs) {
-        return Err(Unavailable::new(format!(
-            "this disk and querier {}'s hold the histories of different clusters; empty the data_dir \
-             of those whose history is not wanted",
-            other.id
         )));
     }
     Ok(())

@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -23,7 +24,7 @@ use crate::node::{Lifecycle, Node, Raft};
 use crate::peer_status::PeerStatus;
 use crate::peers::{self, Network, Reply, Request};
 use crate::recovery::{Watermarks, survey};
-use crate::store::{Fault, Log, Machine, Store};
+use crate::store::{Fault, Lineage, Log, Machine, Store};
 use crate::{NodeId, Unavailable, fast_election, maintenance};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -38,6 +39,9 @@ pub async fn open_store(node: &Node) -> Result<Arc<Store>, Fault> {
     let (path, watches) = (node.config.data_dir.join(STORE), node.watches.clone());
     let opened = tokio::task::spawn_blocking(move || Store::open(&path, watches)).await;
     let store = opened.unwrap_or_else(|panic| Err(Fault::Damaged(panic.to_string())))?;
+    let has_joined = store.position().1.is_some() && store.lineage()? != Lineage::Restored;
+    let origin = store.view()?.head.origin;
+    node.peers.recall(has_joined, origin).await.map_err(|error| Fault::Disk(error.to_string()))?;
     maintenance::learn_addresses(node, &store.view()?)?;
     Ok(store)
 }
@@ -74,7 +78,10 @@ async fn run_with_reopening(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fau
             Ok(store) => tokio::select! {
                 fault = run_until_fault(node, store) => fault,
                 address = replaced(node) => {
-                    let reason = format!("this querier was replaced by the one at {address}; turn it off");
+                    let reason = format!(
+                        "this querier was replaced by the one at {address}; turn it off, or if this \
+                         is the new machine, start it again on an empty data_dir"
+                    );
                     tracing::error!("{reason}");
                     withdraw(node, reason).await;
                     return std::future::pending().await;
@@ -167,7 +174,13 @@ async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
     loop {
         match survey(node, started).await {
             Ok(watermarks) => return watermarks,
-            Err(reason) => {
+            Err(mut reason) => {
+                if let Some(address) = node.peers.replaced_by() {
+                    reason = Unavailable::new(format!(
+                        "this querier was replaced by the one at {address}; turn it off, or if this \
+                         is to take its place, run `tallyproof ledger replace`"
+                    ));
+                }
                 if warned.elapsed() > Duration::from_secs(5) {
                     warned = Instant::now();
                     tracing::warn!("{reason}");
@@ -220,6 +233,9 @@ async fn catch_up(node: &Node) {
     }
     node.lifecycle
         .send_modify(|lifecycle| (lifecycle.caught_up, lifecycle.rebuilding) = (true, false));
+    node.has_served.store(true, Ordering::SeqCst);
+    // Readers that were refused meanwhile must look again.
+    node.watches.wake_all();
     tracing::info!("the ledger has caught up");
 }
 
@@ -286,7 +302,8 @@ async fn denies_leading(node: &Node, raft: &Raft, peer: NodeId, vote: Vote) -> b
 
 async fn replaced(node: &Node) -> String {
     loop {
-        match node.peers.replaced_by() {
+        // A new disk only waits, since the operator may be about to name its machine.
+        match node.peers.replaced_by().filter(|_| node.peers.has_joined()) {
             Some(address) => return address,
             None => sleep(LEASE).await,
         }

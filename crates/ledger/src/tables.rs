@@ -128,6 +128,11 @@ impl Watches {
         });
     }
 
+    pub fn wake_all(&self) {
+        let senders = self.0.lock().expect("no panic under this lock");
+        senders.values().for_each(|sender| sender.send_modify(|_| {}));
+    }
+
     fn with<T>(&self, table: &str, action: impl FnOnce(&watch::Sender<Revision>) -> T) -> T {
         let mut senders = self.0.lock().expect("no panic under this lock");
         action(senders.entry(table.into()).or_insert_with(|| watch::Sender::new(0)))

@@ -8,8 +8,8 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use super::message::{Hello, Machine};
 use super::{PeerTls, tls};
-use crate::NodeId;
 #[cfg(feature = "test-hooks")]
 use crate::link_filter::FilteredConnection;
 
@@ -18,7 +18,7 @@ const MAX_MESSAGE_BYTES: usize = 64 << 20;
 pub struct Connection {
     stream: TlsStream<TcpStream>,
     /// `None` before the hellos, and for an operator.
-    peer: Option<(NodeId, String)>,
+    peer: Option<Machine>,
     #[cfg(feature = "test-hooks")]
     filtered: Option<FilteredConnection>,
 }
@@ -36,21 +36,28 @@ impl Connection {
         Ok(Connection::over(tls.acceptor.accept(socket).await?.into()))
     }
 
-    pub fn identify(&mut self, peer: NodeId, address: String) {
-        self.peer = Some((peer, address));
+    /// Connects as an operator does, and not as a querier.
+    pub async fn visit(address: &str, tls: &PeerTls) -> io::Result<(Connection, Hello)> {
+        let mut connection = Connection::dial(address, tls).await?;
+        connection.send(&None::<Hello>).await?;
+        let hello = connection.receive().await?;
+        Ok((connection, hello))
+    }
+
+    pub fn identify(&mut self, peer: Machine) {
+        self.peer = Some(peer);
     }
 
     #[cfg(feature = "test-hooks")]
-    pub fn apply_link_filter(&mut self, config: &crate::Config, peer: NodeId) {
+    pub fn apply_link_filter(&mut self, config: &crate::Config, peer: crate::NodeId) {
         self.filtered = config
             .link_filter
             .clone()
             .map(|link_filter| FilteredConnection::new(link_filter, config.id, peer));
     }
 
-    /// The other end's number, and the address that it believes it has.
-    pub fn peer(&self) -> Option<(NodeId, &str)> {
-        self.peer.as_ref().map(|(id, address)| (*id, address.as_str()))
+    pub fn peer(&self) -> Option<&Machine> {
+        self.peer.as_ref()
     }
 
     pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {

@@ -10,6 +10,8 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use super::AddressBook;
+use super::roster::{Generation, Replacement, Replacements};
+use crate::appended::Appended;
 use crate::consensus::{Types, Vote};
 use crate::leader::{Done, Task};
 use crate::peer_status::PeerStatus;
@@ -23,6 +25,36 @@ pub struct Hello {
     pub id: NodeId,
     pub address: String,
     pub address_book: AddressBook,
+    pub identity: Appended<Identity>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Identity {
+    pub run: u128,
+    pub generation: Generation,
+    pub history: Option<u128>,
+    pub replacements: Replacements,
+}
+
+/// What the other end of a connection has said that it is.
+pub struct Machine {
+    pub id: NodeId,
+    pub address: String,
+    pub generation: Generation,
+    pub history: Option<u128>,
+}
+
+impl Hello {
+    pub fn run(&self) -> Option<u128> {
+        self.identity.0.as_ref().map(|it| it.run)
+    }
+
+    pub fn machine(&self) -> Machine {
+        let identity = self.identity.0.as_ref();
+        let (generation, history) =
+            identity.map(|it| (it.generation, it.history)).unwrap_or_default();
+        Machine { id: self.id, address: self.address.clone(), generation, history }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +84,8 @@ pub enum Request {
     Call(Bytes),
     /// The leader steps down, and names the querier that is to stand.
     Transfer(TransferLeaderRequest<Types>),
+    /// From an operator. The reply is `Noted`, once the replacement is on the disk.
+    Replace(NodeId, Replacement),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +103,7 @@ pub enum Reply {
     Running,
     Called(Bytes),
     Transfer(TransferLeaderResponse<Types>),
+    Noted,
 }
 
 impl Reply {

@@ -2,15 +2,17 @@
 
 mod address_book;
 mod connection;
+mod identity;
 mod message;
 mod raft;
+mod roster;
 mod server;
 mod tls;
 mod transfer;
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -19,6 +21,7 @@ pub use address_book::{ADDRESSES, AddressBook};
 pub use connection::Connection;
 pub use message::{Hello, Reply, Request};
 pub use raft::{Network, VOTE_WINDOW};
+pub use roster::{Replacement, Roster};
 pub use server::{listen, serve};
 pub use tls::PeerTls;
 pub use transfer::PIECE_TIMEOUT;
@@ -46,13 +49,17 @@ type Idle = HashMap<(NodeId, Lane), Vec<Connection>>;
 /// The client side. Each request has a connection to itself, so a large one delays no other.
 pub struct Peers {
     config: Config,
-    address_book: Mutex<AddressBook>,
+    /// Random, and new in each process.
+    run: u128,
+    known: Mutex<identity::Known>,
+    roster_on_disk: Arc<tokio::sync::Mutex<Vec<u8>>>,
     idle: Mutex<Idle>,
 }
 
 impl Peers {
     pub fn new(config: Config) -> Peers {
-        Peers { config, address_book: Mutex::default(), idle: Mutex::default() }
+        let (known, roster_on_disk, idle) = Default::default();
+        Peers { config, run: rand::random(), known, roster_on_disk, idle }
     }
 
     /// Sends a request. If a pooled connection fails, the request is sent again on a new one, so
@@ -102,15 +109,6 @@ impl Peers {
         self.idle().remove(&(to, lane));
     }
 
-    pub fn address_book(&self) -> MutexGuard<'_, AddressBook> {
-        self.address_book.lock().expect("no panic under this lock")
-    }
-
-    /// The address of the machine that an operator has replaced this querier with, if any.
-    pub fn replaced_by(&self) -> Option<String> {
-        self.address_book().moved(self.config.id, &self.config.peers[&self.config.id])
-    }
-
     async fn exchange(
         &self,
         to: NodeId,
@@ -126,8 +124,7 @@ impl Peers {
     pub async fn connect(&self, to: NodeId) -> io::Result<Connection> {
         let configured =
             self.config.peers.get(&to).ok_or_else(|| io::Error::other("no such querier"))?;
-        let address =
-            self.address_book().moved(to, configured).unwrap_or_else(|| configured.clone());
+        let address = self.known().moved(to, configured).unwrap_or_else(|| configured.clone());
         // TCP's handshake is one round trip. TLS and the hellos are two more.
         #[cfg(feature = "test-hooks")]
         crate::link_filter::travel(self.config.link_filter.as_ref(), 2).await;
@@ -144,37 +141,6 @@ impl Peers {
         }
         self.meet(&mut connection, hello)?;
         Ok(connection)
-    }
-
-    fn hello(&self) -> Hello {
-        let id = self.config.id;
-        Hello {
-            id,
-            address: self.config.peers[&id].clone(),
-            address_book: self.address_book().clone(),
-        }
-    }
-
-    fn meet(&self, connection: &mut Connection, hello: Hello) -> io::Result<()> {
-        self.address_book().merge(hello.address_book);
-        connection.identify(hello.id, hello.address);
-        #[cfg(feature = "test-hooks")]
-        connection.apply_link_filter(&self.config, hello.id);
-        self.check(connection)
-    }
-
-    /// Refuses a querier that was replaced, because two machines with one number could vote twice.
-    fn check(&self, connection: &Connection) -> io::Result<()> {
-        let Some((id, address)) = connection.peer() else { return Ok(()) };
-        if !self.config.peers.contains_key(&id) {
-            return Err(io::Error::other(format!("querier {id} is not in the list of peers")));
-        }
-        match self.address_book().moved(id, address) {
-            Some(new) => {
-                Err(io::Error::other(format!("querier {id} at {address} was replaced by {new}")))
-            }
-            None => Ok(()),
-        }
     }
 
     fn idle(&self) -> MutexGuard<'_, Idle> {

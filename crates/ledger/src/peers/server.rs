@@ -49,6 +49,9 @@ async fn serve_connection(node: Arc<Node>, socket: TcpStream) -> io::Result<()> 
     loop {
         let request = within(IDLE_TIMEOUT, connection.receive()).await?;
         node.peers.check(&connection)?;
+        if !matches!(request, Request::PeerStatus) {
+            node.peers.check_history(&connection)?;
+        }
         if let Request::Call(request) = request {
             connection = within(IDLE_TIMEOUT, calls::serve(&node, connection, request)).await?;
             continue;
@@ -101,6 +104,15 @@ async fn respond(
                 tracing::warn!(%reason, "a backup failed");
             }
             return Ok(None);
+        }
+        Request::Replace(id, replacement) => {
+            node.peers.known().roster.merge([(id, replacement)].into());
+            node.peers.remember().await.map_err(Unavailable::new)?;
+            if id != node.config.id && node.status().ready {
+                // If this fails, the next leader does it.
+                _ = node.record_replacements().await;
+            }
+            Reply::Noted
         }
         Request::Call(_) => unreachable!("a call takes the connection with it"),
         Request::PeerStatus => Reply::PeerStatus(node.peer_status()?),

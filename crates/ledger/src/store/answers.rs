@@ -69,18 +69,23 @@ impl View {
         let kept = self.head.serials.clone();
         let serials = (first.max(kept.start)..kept.end).take(limit);
         let answers = serials.map(|serial| Ok((serial, self.answer(serial)?)));
-        Ok(AnswerPage { answers: answers.collect::<Result<_, Fault>>()?, kept })
+        Ok(AnswerPage {
+            answers: answers.collect::<Result<_, Fault>>()?,
+            saved_end: kept.end,
+            kept,
+        })
     }
 
-    /// The serial of the first answer that was asked at or after `than_ms`, looking at no more than
-    /// `MAX_SCANNED` answers.
-    pub fn end_of_older(&self, than_ms: u64) -> Result<Serial, Fault> {
+    /// The serial after the oldest answers that were asked before `than_ms`, looking at no more
+    /// than `MAX_SCANNED`. One that is dated after `now_ms` has a wrong date, and goes with the next.
+    pub fn end_of_older(&self, than_ms: u64, now_ms: u64) -> Result<Serial, Fault> {
         let mut end = self.head.serials.start;
         for serial in self.head.serials.clone().take(MAX_SCANNED) {
-            if self.label(serial)?.summary.asked_at_ms >= than_ms {
-                break;
+            match self.label(serial)?.summary.asked_at_ms {
+                asked if asked < than_ms => end = serial + 1,
+                asked if asked <= now_ms => break,
+                _ => {}
             }
-            end = serial + 1;
         }
         Ok(end)
     }

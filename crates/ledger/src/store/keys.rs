@@ -5,6 +5,7 @@ use super::{Fault, Serial};
 // In the log keyspace.
 pub const VOTE: &[u8] = b"v";
 pub const PURGED: &[u8] = b"p";
+pub const LINEAGE: &[u8] = b"o";
 /// Written only to advance `fjall`'s sequence number. See `sweeper.rs`.
 pub const DUMMY_WRITE: &[u8] = b"n";
 /// Followed by the log index.

@@ -51,7 +51,7 @@ impl View {
             .collect()
     }
 
-    fn meets(&self, change: &Change) -> Result<bool, Fault> {
+    pub fn meets(&self, change: &Change) -> Result<bool, Fault> {
         for (table, key, revision) in &change.expected {
             if self.row(table, key)?.map(|row| row.revision) != *revision {
                 return Ok(false);

@@ -157,6 +157,33 @@ async fn a_call_fails_when_the_leader_falls_silent_with_its_connections_open() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn many_open_calls_end_once_a_silent_leader_has_a_successor() {
+    const CALLS: usize = 300;
+    let cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    let started = Arc::new(AtomicUsize::new(0));
+    cluster.at(leader).serve_calls({
+        let started = started.clone();
+        move |_| {
+            started.fetch_add(1, SeqCst);
+            std::future::pending()
+        }
+    });
+    let call = |_| cluster.at(follower).call_leader(Bytes::new(), long_deadline());
+    let freeze = async {
+        eventually("all calls run", || (started.load(SeqCst) == CALLS).then_some(())).await;
+        cluster.cuts.separate(&[leader], &cluster.all_but(&[leader]));
+        let mut seen = cluster.at(follower).watch_leader();
+        seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
+        Instant::now()
+    };
+    let (results, elected) = tokio::join!(join_all((0..CALLS).map(call)), freeze);
+    assert!(results.iter().all(|result| matches!(result, Err(CallError::Lost(_)))));
+    // The allowance for a busy leader would be half a minute.
+    assert!(elected.elapsed() < Duration::from_secs(10));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_call_fails_when_its_caller_cannot_be_heard() {
     let cluster = Cluster::new(5).await;
     let (leader, follower) = roles(&cluster).await;

@@ -124,3 +124,135 @@ async fn a_disk_is_refused_if_it_is_in_use_or_belongs_to_other_peers() {
     config.peers.insert(3, free_address());
     assert!(matches!(Ledger::open(config).await, Err(OpenError::OtherPeers { .. })));
 }
+
+async fn await_reason(ledger: &Ledger, words: &str) {
+    eventually(&format!("it says {words:?}"), || {
+        ledger.status().reason.filter(|why| why.contains(words))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_machine_is_shut_out_although_its_address_stays() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..3).await;
+    cluster.operator().replace(5, &cluster.addresses[&5]).await.unwrap();
+    await_reason(cluster.at(5), "was replaced").await;
+
+    // The name now leads to the new machine, and the old one restarts beside it.
+    cluster.stop(&[5]).await;
+    cluster.keep_disk(5);
+    cluster.wipe(&[5]);
+    cluster.start(&[5]).await;
+    cluster.assert_all_hold(0..3).await;
+    let data_dir = cluster.data_dir(5).with_extension("old");
+    let old = Config { data_dir, listen: free_address().parse().unwrap(), ..cluster.config(5) };
+    let restarted = Ledger::open(old.clone()).await.unwrap();
+    await_reason(&restarted, "was replaced").await;
+    restarted.shutdown().await;
+    fs::remove_dir_all(&old.data_dir).unwrap();
+    await_reason(&Ledger::open(old).await.unwrap(), "another machine").await;
+
+    // The new machine may still lose its disk.
+    cluster.stop(&[5]).await;
+    cluster.wipe(&[5]);
+    cluster.start(&[5]).await;
+    cluster.assert_all_hold(0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_querier_can_be_replaced_again_while_none_is_ready() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..3).await;
+    let others = cluster.all_but(&[2]);
+    for is_outage in [false, true] {
+        cluster.stop(&[2]).await;
+        cluster.wipe(&[2]);
+        if is_outage {
+            cluster.stop(&others).await;
+            cluster.start(&others).await;
+        }
+        let address = free_address();
+        cluster.operator().replace(2, &address).await.unwrap();
+        if is_outage {
+            cluster.stop(&others).await;
+            cluster.start(&others).await;
+        }
+        cluster.addresses.insert(2, address);
+        cluster.start(&[2]).await;
+        cluster.assert_all_hold(0..3).await;
+    }
+}
+
+/// Only answer 0 is in the backup. The kept disk of querier 5 has ten more.
+async fn emptied_cluster_and_backup() -> (Cluster, std::path::PathBuf) {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    let backup = cluster.dir.path().join("backup");
+    cluster.operator().backup(&backup).await.unwrap();
+    cluster.save(1, 100..110).await;
+    cluster.at(5).sync(long_deadline()).await.unwrap();
+    cluster.stop(&cluster.ids()).await;
+    cluster.keep_disk(5);
+    cluster.wipe(&cluster.ids());
+    (cluster, backup)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_before_a_restore_stays_out_and_hinders_nobody() {
+    let (mut cluster, backup) = emptied_cluster_and_backup().await;
+    restore(&backup, &cluster.data_dir(1), &cluster.addresses).unwrap();
+    cluster.start(&cluster.ids()).await;
+    cluster.save(1, 1..3).await;
+    cluster.assert_all_hold(0..3).await;
+
+    cluster.stop(&[4, 5]).await;
+    cluster.put_back_kept_disk(5);
+    cluster.wipe(&[4]);
+    cluster.start(&[5, 4]).await;
+    await_reason(cluster.at(5), "different histories").await;
+    eventually("the empty disk refills", || cluster.at(4).status().ready.then_some(())).await;
+    cluster.stop(&[5]).await;
+    cluster.assert_all_hold(0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_may_be_restored_on_several_queriers() {
+    let (mut cluster, backup) = emptied_cluster_and_backup().await;
+    for id in [1, 3, 5] {
+        restore(&backup, &cluster.data_dir(id), &cluster.addresses).unwrap();
+    }
+    cluster.start(&cluster.ids()).await;
+    cluster.save(1, 1..3).await;
+    cluster.assert_all_hold(0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_that_is_dated_in_the_future_does_not_stop_retention() {
+    let cluster = Cluster::new(3).await;
+    let mut misdated = record(0);
+    misdated.summary.asked_at_ms = u64::MAX / 2;
+    cluster.at(1).save(misdated, long_deadline()).await.unwrap();
+    cluster.save(1, 1..3).await;
+    cluster.operator().set_retention(Some(Duration::from_secs(3600))).await.unwrap();
+    cluster.at(1).sync(long_deadline()).await.unwrap();
+    eventually("all expire", || (cluster.at(1).status().answers == 0).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_querier_whose_clock_is_wrong_dates_answers_by_the_others() {
+    const DAY_MS: u64 = 24 * 3_600_000;
+    let now_ms = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let mut cluster = Cluster::stopped(3);
+    cluster.start(&[1, 2]).await;
+    for clock_error_ms in [-2 * DAY_MS as i64, 365 * DAY_MS as i64] {
+        let wrong = Ledger::open(Config { clock_error_ms, ..cluster.config(3) }).await.unwrap();
+        wrong.ready().await;
+        let claimed_ms = now_ms().saturating_add_signed(clock_error_ms);
+        for ledger in [&wrong, cluster.at(1)] {
+            let checked_ms = ledger.check_time_ms(claimed_ms, Duration::from_secs(10)).await;
+            assert!(checked_ms.abs_diff(now_ms()) < DAY_MS / 24);
+        }
+        wrong.shutdown().await;
+    }
+}

@@ -150,3 +150,36 @@ async fn a_client_without_the_secret_is_refused() {
     let stranger = Operator::new(cluster.addresses.clone(), PeerTls::from_secrets(&[8; 32], &[]));
     assert!(stranger.statuses().await[&1].is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_on_two_disks_is_not_shown_until_it_reaches_the_third() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.save(1, 0..1).await;
+    let leader = cluster.leader().await;
+    let third = leader % 3 + 1;
+    let two = cluster.all_but(&[third]);
+    cluster.cuts.separate(&[third], &two);
+    assert!(cluster.at(leader).save(record(1), briefly()).await.is_err());
+    for id in two {
+        let ledger = cluster.at(id);
+        ledger.sync(long_deadline()).await.unwrap();
+        assert_eq!(ledger.history(HistoryFilter::default()).await.unwrap().items.len(), 1);
+        assert_eq!(ledger.answers_from(0, 10).await.unwrap().answers.len(), 1);
+        assert!(ledger.answer("id-0", long_deadline()).await.unwrap().is_some());
+        assert!(!matches!(ledger.answer("id-1", briefly()).await, Ok(Some(_))));
+        eventually("it says that it cannot save", || {
+            ledger.saving_status().reason.filter(|why| why.contains("needs 3"))
+        })
+        .await;
+    }
+    cluster.cuts.heal();
+    cluster.save(1, 1..2).await;
+    cluster.assert_all_hold(0..2).await;
+    let can_save = || cluster.running().values().all(|it| it.saving_status().ready).then_some(());
+    eventually("all can save again", can_save).await;
+
+    // What was saved can still be read with one down, and after a restart.
+    cluster.stop(&[1, 2, 3]).await;
+    cluster.start(&[1]).await;
+    assert!(cluster.at(1).answer("id-1", long_deadline()).await.unwrap().is_some());
+}

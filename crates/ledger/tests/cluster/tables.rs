@@ -62,3 +62,19 @@ async fn a_large_value_is_replicated_and_an_overlong_key_is_refused() {
             .is_err()
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tables_are_not_read_from_a_reopened_disk_until_it_has_caught_up() {
+    let cluster = Cluster::new(3).await;
+    cluster.at(3).change(Change::new().put("revoked", "ann", ""), long_deadline()).await.unwrap();
+    cluster.cuts.separate(&[3], &[1, 2]);
+    std::fs::rename(cluster.data_dir(3), cluster.dir.path().join("lost")).unwrap();
+    eventually("it opens an empty store", || {
+        cluster.at(3).status().reason.filter(|why| why.contains("has restarted"))
+    })
+    .await;
+    assert!(cluster.at(3).get("revoked", "ann").is_err());
+    cluster.cuts.heal();
+    cluster.ready().await;
+    assert!(cluster.at(3).get("revoked", "ann").unwrap().is_some());
+}

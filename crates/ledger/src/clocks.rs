@@ -1,0 +1,46 @@
+//! The time by all the queriers' clocks, so that no single one decides what is deleted.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use crate::NodeId;
+
+/// Surveys come more often than this.
+const FRESH: Duration = Duration::from_secs(3);
+
+/// What each other querier's clock last said.
+#[derive(Default)]
+pub struct Clocks(Mutex<BTreeMap<NodeId, Reading>>);
+
+struct Reading {
+    unix_ms: u64,
+    at: Instant,
+    own_ms: u64,
+}
+
+impl Clocks {
+    pub fn note(&self, id: NodeId, unix_ms: u64, own_ms: u64) {
+        self.readings().insert(id, Reading { unix_ms, at: Instant::now(), own_ms });
+    }
+
+    /// The middle one of the clocks, or the later of the middle two.
+    pub fn median_ms(&self, own_ms: u64) -> u64 {
+        let now = |it: &Reading| it.unix_ms.saturating_add(it.at.elapsed().as_millis() as u64);
+        let mut all: Vec<_> = self.readings().values().map(now).chain([own_ms]).collect();
+        all.sort_unstable();
+        all[all.len() / 2]
+    }
+
+    /// How many were read lately, counting our own. The wall clock must say so too, since only that
+    /// shows that the machine was suspended.
+    pub fn fresh(&self, own_ms: u64) -> usize {
+        let age =
+            |it: &Reading| it.at.elapsed().max(Duration::from_millis(own_ms.abs_diff(it.own_ms)));
+        1 + self.readings().values().filter(|it| age(it) < FRESH).count()
+    }
+
+    fn readings(&self) -> MutexGuard<'_, BTreeMap<NodeId, Reading>> {
+        self.0.lock().expect("no panic under this lock")
+    }
+}

@@ -1,0 +1,70 @@
+//! A restored ledger is a new history.
+//!
+//! After a restore, terms, log positions and serials are used again for other things. So the
+//! restored store draws a new *origin*, and disks from before the restore no longer pass for old
+//! copies of it. If another querier holds as much as the backup, nothing is used again, and the
+//! restored store is only an old disk.
+
+use crate::Unavailable;
+use crate::node::Node;
+use crate::peer_status::PeerStatus;
+use crate::store::Lineage;
+
+/// The history that this querier belongs to. An empty disk goes with the leader's.
+pub fn origin(own: &PeerStatus, others: &[PeerStatus]) -> Option<u128> {
+    let known = others.iter().filter(|other| other.origin.is_some());
+    own.origin.or_else(|| known.max_by_key(|other| (other.leading, other.recovered))?.origin)
+}
+
+/// After a survey that succeeded, and before Raft starts: fixes the history that it will run.
+pub async fn enter(
+    node: &Node,
+    own: &PeerStatus,
+    others: &[PeerStatus],
+) -> Result<(), Unavailable> {
+    let mut origin = origin(own, others);
+    let kin = others.iter().filter(|other| other.origin.is_none() || other.origin == origin);
+    let is_restored = |it: &PeerStatus| it.lineage() == Lineage::Restored;
+    let best = kin.clone().chain([own]).max_by_key(|it| (it.last_log_id, !is_restored(it), it.id));
+    let is_live = kin.clone().any(|other| other.recovered);
+    match best.filter(|best| !is_live && is_restored(best)) {
+        Some(best) if best.id == own.id => {
+            origin = Some(rand::random());
+            set(node, Lineage::Forked { parent: own.origin, at: own.last_log_id }, origin).await?;
+            tracing::info!("the restored ledger begins a new history");
+        }
+        Some(best) => {
+            let reason = format!("querier {} was restored, and has yet to hear from all", best.id);
+            return Err(Unavailable::new(reason));
+        }
+        None if is_restored(own) => set(node, Lineage::Plain, None).await?,
+        None => {}
+    }
+    origin.into_iter().for_each(|origin| node.peers.set_history(origin));
+    Ok(())
+}
+
+/// After a survey that failed: goes over to a new history if this disk holds nothing that it lacks,
+/// as when one backup was restored on several queriers.
+pub async fn follow(
+    node: &Node,
+    own: &PeerStatus,
+    others: &[PeerStatus],
+) -> Result<(), Unavailable> {
+    for other in others {
+        if let lineage @ Lineage::Forked { parent, at } = other.lineage()
+            && let Some(origin) = other.origin
+            && (own.origin.is_some() && own.origin == parent && own.last_log_id <= at)
+            && !node.peek(|view| Ok(view.has_answers_ahead()))?
+        {
+            set(node, lineage, Some(origin)).await?;
+            node.peers.set_history(origin);
+            break;
+        }
+    }
+    Ok(())
+}
+
+async fn set(node: &Node, lineage: Lineage, origin: Option<u128>) -> Result<(), Unavailable> {
+    Ok(node.store()?.run(move |store| store.set_lineage(lineage, origin)).await?)
+}
