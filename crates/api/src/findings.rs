@@ -87,6 +87,14 @@ impl FindingsRequest {
         format!("{}{verb} {}", Self::prefix(host), self.number)
     }
 
+    /// Whether any host would find a request in this question.
+    pub fn is_worded_like_one(question: &str) -> bool {
+        let parts = question.trim().rsplit_once(" // ");
+        parts.is_some_and(|(test, comment)| {
+            test.starts_with("host == \"") && Self::in_question(comment, "").is_some()
+        })
+    }
+
     pub fn in_question(question: &str, prefix: &str) -> Option<Self> {
         let (verb, number) = question.strip_prefix(prefix)?.split_once(' ')?;
         let (number, scan_again) = (number.parse().ok()?, verb == "scan");

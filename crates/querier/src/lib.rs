@@ -34,3 +34,4 @@ pub use self::fleet::history::first_snapshot;
 pub use self::fleet::presence::review::write as write_silences;
 pub use self::http::routes::openapi;
 pub use self::service::{ledger_config, run};
+pub use self::tables::{OPERATOR, audited};

@@ -95,6 +95,7 @@ async fn serve<L: Link>(
     let fleet = Arc::new(Fleet::new(ledger.clone(), keys, registry));
     let core = Core { config, ledger, fleet, overlay, metrics: Arc::new(Metrics::new()) };
 
+    tokio::spawn(crate::tables::audit_restore(core.ledger()));
     let (edits, rotator) = core.start_registry();
     let (leases, presence) = core.start_presence(topology, findings);
     let clones = Arc::new(Clones::new(core.ledger(), core.fleet(), core.overlay(), core.name()));

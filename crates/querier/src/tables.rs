@@ -55,13 +55,18 @@ pub const INDICATOR_DEFINITIONS: &str = "indicator-definitions";
 /// One row, which every change to an indicator expects and replaces, so that such changes are
 /// serialised.
 pub const INDICATOR_VERSION: &str = "indicator-version";
+/// An empty row for each restore of the whole ledger, by the ID of the history that it began.
+pub const RESTORES: &str = "restores";
 pub const AUDIT: &str = "audit";
+
+/// Whoever uses a querier's key and no token. No token's name has a colon.
+pub const OPERATOR: &str = "operator:ledger";
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct AuditEntry {
     #[schema(value_type = String, format = DateTime)]
     pub at: Timestamp,
-    /// A token's or a person's name, or a querier's when it acted by itself.
+    /// A token's or a person's name, or a querier's when it acted by itself, or `operator:ledger`.
     pub by: String,
     #[schema(example = "token.revoke")]
     pub action: String,
@@ -77,6 +82,19 @@ pub fn audited(by: &str, action: &str, subject: &str) -> Change {
 pub fn also_audited(change: Change, by: &str, action: &str, subject: &str) -> Change {
     let (by, action, subject) = (by.into(), action.into(), subject.into());
     change.append(AUDIT, encode(&AuditEntry { at: now(), by, action, subject }))
+}
+
+/// Adds a restore to the audit log, once, if the backup was restored on this querier.
+pub async fn audit_restore(ledger: Ledger) {
+    loop {
+        ledger.ready().await;
+        let Some(key) = ledger.restored().map(|history| format!("{history:032x}")) else { return };
+        let change = audited(OPERATOR, "ledger.restore", "from a backup");
+        let change = change.expect(RESTORES, &key, None).put(RESTORES, &key, "");
+        if ledger.change(change, ledger_deadline()).await.is_ok() {
+            return;
+        }
+    }
 }
 
 /// Makes the change, or refuses with `conflict` if something that it expects does not hold.

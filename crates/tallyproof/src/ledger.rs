@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use tallyproof_ledger::{Operator, Status};
 use tallyproof_querier::config::QuerierConfig;
+use tallyproof_querier::{OPERATOR, audited};
 
 const DAY_S: u64 = 24 * 3600;
 
@@ -36,7 +37,8 @@ enum Action {
     /// Restore a backup into a stopped querier's empty data_dir. The other queriers then copy from
     /// that one
     Restore { file: PathBuf },
-    /// Replace a querier with a new machine, and lock the old machine out
+    /// Replace a querier with a new machine, and lock the old machine out. No querier needs to be
+    /// ready
     Replace {
         querier: String,
         /// HOST:PORT of the new machine's listen_ledger, exactly as its own config will list it
@@ -82,7 +84,8 @@ impl Ledger {
                     })?;
                 let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
                 ensure!(port.is_some(), "{address:?} is not HOST:PORT");
-                operator.replace(id, &address).await?;
+                let entry = audited(OPERATOR, "ledger.replace", &format!("{querier} at {address}"));
+                operator.recording(entry).replace(id, &address).await?;
                 println!(
                     "{querier} is now at {address}, and the old machine is shut out.\n\
                      Start the new one on an empty data_dir, with ledger = {address:?} in its own entry under [[peers]]."
@@ -91,20 +94,23 @@ impl Ledger {
             Action::Retention { period } => {
                 let period = match period {
                     Some(Period(period)) => {
-                        operator.set_retention(period).await.map(|()| period)?
+                        let entry = audited(OPERATOR, "ledger.retention", &kept(period));
+                        operator.recording(entry).set_retention(period).await.map(|()| period)?
                     }
                     None => operator.retention().await?,
                 };
-                match period.map(|period| period.as_secs()) {
-                    None => println!("answers are kept forever"),
-                    Some(s) if s.is_multiple_of(DAY_S) => {
-                        println!("answers are kept for {}d", s / DAY_S)
-                    }
-                    Some(s) => println!("answers are kept for {}h", s / 3600),
-                }
+                println!("{}", kept(period));
             }
         }
         Ok(())
+    }
+}
+
+fn kept(period: Option<Duration>) -> String {
+    match period.map(|period| period.as_secs()) {
+        None => "answers are kept forever".into(),
+        Some(s) if s.is_multiple_of(DAY_S) => format!("answers are kept for {}d", s / DAY_S),
+        Some(s) => format!("answers are kept for {}h", s / 3600),
     }
 }
 

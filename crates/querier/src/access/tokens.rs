@@ -46,11 +46,17 @@ impl TokenStore {
     }
 
     /// Looks up the secret of a token or a session, and checks that it is still valid.
+    ///
+    /// This querier's copy may lag. So whatever the request goes on to change commits only if the
+    /// token's row is still as it was read here.
     pub async fn authenticate(&self, secret: &str) -> Result<Token, Refusal> {
         let (hash, is_session) = (token::hash(secret), token::is_session(secret));
-        let look = || match is_session {
-            true => tables::get(&self.ledger, SESSIONS, &hash),
-            false => self.by_hash(&hash),
+        let table = if is_session { SESSIONS } else { TOKENS };
+        let look = || match self.ledger.get(table, &hash)? {
+            Some(row) => tables::decode::<Token>(&row).map(|it| Some((it, Some(row.revision)))),
+            // The first token is known from the config, and has a row only once it is revoked or
+            // rotated.
+            None => Ok((!is_session && hash == self.first_hash).then(|| (first(), None))),
         };
         let mut found = look()?;
         if found.is_none() && token::is_well_formed(secret) {
@@ -62,8 +68,12 @@ impl TokenStore {
             self.ledger.sync(Instant::now() + SECOND_LOOK).await.map_err(|_| unsure())?;
             found = look()?;
         }
+        let (found, revision) = found.unzip();
         let problem = match found {
-            Some(token) if token.revoked_at.is_none() && !token.has_expired() => return Ok(token),
+            Some(token) if token.revoked_at.is_none() && !token.has_expired() => {
+                tallyproof_ledger::require(table, &hash, revision.flatten())?;
+                return Ok(token);
+            }
             _ if is_session => {
                 return Err(Refusal::unauthorized("your session has ended: sign on again"));
             }
@@ -195,12 +205,6 @@ impl TokenStore {
             all.push(Stored { hash, revision: None, token: first() });
         }
         Ok(all)
-    }
-
-    /// The first token is known from the config, and has a row only once it is revoked or rotated.
-    fn by_hash(&self, hash: &str) -> Result<Option<Token>, Refusal> {
-        let stored = tables::get(&self.ledger, TOKENS, hash)?;
-        Ok(stored.or_else(|| (hash == self.first_hash).then(first)))
     }
 }
 

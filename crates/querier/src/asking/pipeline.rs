@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
+use tallyproof_api::findings::FindingsRequest;
 use tallyproof_ledger::{Keyed, Ledger, Record, Saved, Summary};
 use tallyproof_question::{MAX_EXPRESSION_BYTES, Question, lint};
 use tallyproof_sketch::{Answer, AskOptions, Status};
@@ -27,6 +28,9 @@ const KEPT_FOR_SAVING: Duration = Duration::from_millis(600);
 
 /// The least time that the other queriers get to show that they are in touch.
 const SYNC_WAIT: Duration = Duration::from_millis(300);
+
+/// No question was asked longer than this before it is saved, whatever the sweeper's clock said.
+const LONGEST_AGE: Duration = Duration::from_secs(10);
 
 const KEY_UNCHECKED: &str = "this querier is in touch with too few others to check the \
     Idempotency-Key: ask another querier with the same key, or ask without one for a count that is \
@@ -141,6 +145,8 @@ impl Pipeline {
         answer.saved = true;
         let status = status_name(answer.status);
         let asked_at = answer.asked_at.parse::<jiff::Timestamp>().unwrap_or_default();
+        let asked_at_ms =
+            self.ledger.check_time_ms(asked_at.as_millisecond() as u64, LONGEST_AGE).await;
         let record = Record {
             key: request.scoped_key(),
             summary: Summary {
@@ -149,7 +155,7 @@ impl Pipeline {
                 asker: request.asker.clone(),
                 status: status.into(),
                 count: answer.count,
-                asked_at_ms: asked_at.as_millisecond() as u64,
+                asked_at_ms,
             },
             answer: json(&answer),
             evidence,
@@ -215,6 +221,17 @@ enum Key {
     /// The key is not on our disk, and too few queriers were reachable to be sure that it is
     /// unused.
     Unchecked,
+}
+
+/// Refuses a question that its host would take for a request, since requests must be audited.
+pub fn check_is_no_request(expression: &str) -> Result<(), Refusal> {
+    if FindingsRequest::is_worded_like_one(expression) {
+        return Err(Refusal::bad_request(
+            "a host would take this comment for a request: reword it, or use `tallyproof host scan` \
+             or `tallyproof host files`",
+        ));
+    }
+    Ok(())
 }
 
 fn replay(request: &Request, earlier: Keyed) -> Result<Bytes, Refusal> {

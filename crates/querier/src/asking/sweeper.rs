@@ -121,6 +121,7 @@ impl Sweeper {
             asker: name.clone(),
         };
         let (mut partial, mut failed) = (None, None);
+        let least_time = TIME_TO_ASK_AGAIN.min(until.saturating_duration_since(Instant::now()) / 2);
         for _ in 0..MAX_LEADERS_TRIED {
             let Some(leader) = self.leader_other_than(failed, until).await else { break };
             let outcome = if leader == self.ledger.id() {
@@ -138,6 +139,12 @@ impl Sweeper {
             }
             if let Some(counted) = partial.take_if(|_| until < Instant::now() + TIME_TO_ASK_AGAIN) {
                 return Ok(counted);
+            }
+            // A sweep with so little time would blame the hosts for what the leader wasted.
+            if until < Instant::now() + least_time {
+                return Err(Refusal::unavailable(
+                    "the leader was lost during this question: ask again",
+                ));
             }
             failed = Some(leader);
         }

@@ -94,12 +94,13 @@ impl Fleet {
         self.in_force.subscribe().wait_for(Option::is_some).await.ok();
     }
 
-    /// Waits up to 500 ms for this querier to catch up after starting. Until then its disk may be
-    /// stale, and may still accept a revoked token or host.
+    /// Waits up to 500 ms for this querier to catch up after starting, and refuses while it
+    /// catches up after a disk fault. Until then it may still accept a revoked token or host.
     pub async fn caught_up(&self) -> Result<(), Refusal> {
-        tokio::time::timeout(Duration::from_millis(500), self.settled())
-            .await
-            .map_err(|_| Refusal::not_ready(self.ledger.status().reason))
+        match tokio::time::timeout(Duration::from_millis(500), self.settled()).await {
+            Ok(()) if self.ledger.is_caught_up() => Ok(()),
+            _ => Err(Refusal::not_ready(self.ledger.status().reason)),
+        }
     }
 
     /// Every agent that has enrolled as `host`, oldest first. Only the last can still be enrolled.

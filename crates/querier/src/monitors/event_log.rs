@@ -1,6 +1,6 @@
 //! All monitors' events in one order, for those who follow them. It outlives a deleted monitor.
 
-use jiff::SignedDuration;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::monitor::Payload;
 use tallyproof_ledger::{Change, Ledger, Row, Scan};
@@ -22,19 +22,27 @@ pub struct LoggedEvent {
     pub payload: Payload,
 }
 
+/// An event, and when it was logged by all the queriers' clocks. Rows of earlier releases lack that.
+#[derive(Serialize, Deserialize)]
+struct Dated<E> {
+    #[serde(flatten)]
+    event: E,
+    logged_at: Option<Timestamp>,
+}
+
 /// Makes `change` add an event, and delete a few that have expired.
 pub fn append(ledger: &Ledger, change: Change, event: &LoggedEvent) -> Result<Change, Refusal> {
     let oldest = ledger.scan(EVENT_LOG, Scan { limit: PRUNED_TOGETHER, ..Scan::default() })?;
-    let expired = expired(&oldest, event).iter();
+    let now = Timestamp::from_millisecond(ledger.agreed_time_ms() as i64).unwrap_or_default();
+    let expired = expired(&oldest, now).iter();
     let change = expired.fold(change, |change, row| change.delete(EVENT_LOG, &row.key));
-    Ok(change.append(EVENT_LOG, tables::encode(event)))
+    Ok(change.append(EVENT_LOG, tables::encode(&Dated { event, logged_at: Some(now) })))
 }
 
 /// The newest of the old rows stays: after a quiet month, it is the cursor of every follower.
-fn expired<'a>(oldest: &'a [Row], new: &LoggedEvent) -> &'a [Row] {
-    let limit = new.payload.timestamp - KEPT_FOR;
-    let is_old =
-        |row: &&Row| tables::decode(row).is_ok_and(|it: LoggedEvent| it.payload.timestamp < limit);
+fn expired(oldest: &[Row], now: Timestamp) -> &[Row] {
+    let date = |it: Dated<LoggedEvent>| it.logged_at.unwrap_or(it.event.payload.timestamp);
+    let is_old = |row: &&Row| tables::decode(row).is_ok_and(|it| date(it) < now - KEPT_FOR);
     &oldest[..oldest.iter().take_while(is_old).count().saturating_sub(1)]
 }
 
@@ -60,7 +68,17 @@ mod tests {
             value: tables::encode(&event(day)).into(),
             revision: 1,
         });
-        let deleted = ["01-31", "03-02", "12-31"].map(|day| expired(&rows, &event(day)).len());
+        let deleted = ["01-31", "03-02", "12-31"]
+            .map(|day| expired(&rows, event(day).payload.timestamp).len());
         assert_eq!(deleted, [0, 1, 2]);
+    }
+
+    #[test]
+    fn an_event_does_not_expire_by_its_own_clock() {
+        let now = event("06-01").payload.timestamp;
+        let value = tables::encode(&Dated { event: event("01-01"), logged_at: Some(now) }).into();
+        let row = Row { key: String::new(), value, revision: 1 };
+        assert!(tables::decode::<LoggedEvent>(&row).is_ok());
+        assert!(expired(&[row.clone(), row], now).is_empty());
     }
 }

@@ -30,6 +30,7 @@ use self::stored::{
     read_all, rows_of,
 };
 use crate::access::tokens::TokenStore;
+use crate::asking::pipeline::check_is_no_request;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
 use crate::{indicators, tables};
@@ -45,6 +46,7 @@ pub async fn set(
     name: &str,
     new: NewMonitor,
 ) -> Result<Monitor, Refusal> {
+    check_is_no_request(&new.expression)?;
     indicators::check(ledger, &Question::compile(&new.expression)?).await?;
     if !(1..=MAX_EVERY_S).contains(&new.every_s) {
         return Err(Refusal::bad_request(format!("`every_s` must be from 1 to {MAX_EVERY_S}")));

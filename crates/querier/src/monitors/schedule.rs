@@ -143,6 +143,7 @@ impl Schedule {
     }
 
     async fn ask(&self, expression: &str, before: AgentSet) -> Result<(Counted, Matches), Refusal> {
+        crate::asking::pipeline::check_is_no_request(expression)?;
         let counted = self.pipeline.collect(&request(ASKER.into(), expression)).await?;
         let fleet = self.fleet.clone();
         run_blocking(move || {

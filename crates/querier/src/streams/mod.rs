@@ -83,7 +83,7 @@ async fn answers(
     };
     let first = match &start {
         Start::Oldest => 0,
-        Start::Newest => ledger.answers_from(0, 0).await?.kept.end.saturating_sub(1),
+        Start::Newest => ledger.answers_from(0, 0).await?.saved_end.saturating_sub(1),
         Start::After(after) => {
             let serial = u64::from_str_radix(&after.position, 16).map_err(|_| gone())?;
             // If this answer has expired, it is enough that the next one has not.

@@ -1,6 +1,12 @@
-use serde_json::{Value, json};
+use std::fs;
+use std::net::SocketAddr;
 
-use crate::rig::{Rig, eventually};
+use serde_json::{Value, json};
+use tallyproof_api::client::{Client, ClientConfig};
+use tallyproof_querier::config::QuerierConfig;
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::rig::{Rig, eventually, free_port};
 
 #[test]
 fn every_route_but_the_health_checks_challenges_and_sign_on_needs_a_token() {
@@ -128,4 +134,69 @@ fn only_whoever_named_a_question_or_an_admin_changes_it() {
     let named = [&ann, &ann, &bob, &rig.client, &ann].map(|it| it.put(path, &body).unwrap().status);
     assert_eq!(named, [200, 200, 403, 200, 403]);
     assert_eq!([&ann, &rig.client].map(|it| it.delete(path).unwrap().status), [403, 204]);
+}
+
+/// Restarts `q3` behind a proxy. Once that is dropped, it can call the others, but hears of no change.
+fn proxy_to_q3(rig: &mut Rig) -> tokio::runtime::Runtime {
+    rig.stop("q3", rustix::process::Signal::KILL);
+    let path = rig.path("fleet/q3/querier.toml");
+    let front = QuerierConfig::load(&path).unwrap().listen_ledger;
+    let back = SocketAddr::new(front.ip(), free_port());
+    let config = fs::read_to_string(&path).unwrap();
+    let line = |address| format!("listen_ledger = \"{address}\"");
+    fs::write(&path, config.replace(&line(front), &line(back))).unwrap();
+
+    let proxy = tokio::runtime::Runtime::new().unwrap();
+    let listener = proxy.block_on(TcpListener::bind(front)).unwrap();
+    proxy.spawn(async move {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let mut q3 = TcpStream::connect(back).await?;
+                tokio::io::copy_bidirectional(&mut caller, &mut q3).await
+            });
+        }
+    });
+    rig.launch("q3");
+    rig.await_ready(2);
+    proxy
+}
+
+#[test]
+fn a_revoked_token_changes_nothing_through_a_querier_that_lags() {
+    let mut rig = Rig::start(3, 0, 0);
+    let proxy = proxy_to_q3(&mut rig);
+    let token = rig.run(&["token", "create", "leaver", "--role", "admin"]);
+    let mut config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
+    config.url.drain(..2);
+    let leaver = Client::new(&ClientConfig { token, ..config }).unwrap();
+    eventually("q3 knows the token", || leaver.get("/v1/whoami").unwrap().status == 200);
+    drop(proxy);
+    eventually("it is revoked", || rig.client.delete("/v1/tokens/leaver").unwrap().status == 204);
+
+    let replies = [
+        leaver.post("/v1/tokens", &json!({ "name": "back", "role": "admin" })),
+        leaver.put("/v1/sensitive-facts/patch", &json!({})),
+    ];
+    assert!(replies.into_iter().all(|reply| matches!(reply.unwrap().status, 401 | 503)));
+    assert!(!rig.run(&["token", "list"]).contains("back"));
+}
+
+#[test]
+fn what_an_operator_does_to_the_ledger_is_audited_and_no_question_passes_for_a_scan() {
+    let mut rig = Rig::start(3, 0, 0);
+    let disguised = r#"host == "h0" // scan 100"#;
+    assert_eq!(rig.client.ask(disguised).unwrap().status, 400);
+    let monitor = json!({ "where": disguised, "every_s": 60 });
+    assert_eq!(rig.client.put("/v1/monitors/m", &monitor).unwrap().status, 400);
+
+    crate::restore::ledger(&rig, "backup");
+    crate::restore::restore(&mut rig);
+    for words in [&["retention", "90d"][..], &["replace", "q3", "127.0.0.1:1"]] {
+        rig.run(&[&["ledger", "--config", "fleet/q1/querier.toml"], words].concat());
+    }
+    eventually("each has one entry", || {
+        let audit = rig.client.get_at(0, "/v1/streams/audit").unwrap().body;
+        let entries = |action| String::from_utf8_lossy(&audit).matches(action).count();
+        ["ledger.restore", "ledger.retention", "ledger.replace"].map(entries) == [1; 3]
+    });
 }

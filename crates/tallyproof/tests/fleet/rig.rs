@@ -240,7 +240,7 @@ fn succeeded(output: Output) -> String {
 }
 
 /// A port below the kernel's ephemeral range, with the ledger's port above it free too.
-fn free_port() -> u16 {
+pub fn free_port() -> u16 {
     static GIVEN: std::sync::Mutex<Vec<u16>> = std::sync::Mutex::new(Vec::new());
     let mut given = GIVEN.lock().unwrap();
     loop {

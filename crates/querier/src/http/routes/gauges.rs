@@ -20,7 +20,7 @@ pub async fn render(app: &AppState) -> String {
     let gauge = |name: &str, help: &str, value: u64| {
         register(&gauges, Gauge::new(name, help)).set(value as f64);
     };
-    let ledger = app.ledger.status();
+    let ledger = app.ledger.saving_status();
     gauge("ready", "1 if this querier can save answers.", ledger.ready.into());
     gauge("ledger_term", "The Raft term, which rises at each election.", ledger.term);
     gauge("ledger_applied_index", "The last Raft entry applied here.", ledger.applied);

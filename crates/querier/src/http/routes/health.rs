@@ -45,7 +45,7 @@ pub async fn status(
     State(fleet): State<Arc<Fleet>>,
     _: Reader,
 ) -> Json<QuerierStatus> {
-    let (status, registry) = (ledger.status(), fleet.registry());
+    let (status, registry) = (ledger.saving_status(), fleet.registry());
     let peers = &config.peers;
     let leader = (1..).zip(peers).find(|(id, _)| Some(*id) == status.leader);
     Json(QuerierStatus {
@@ -76,7 +76,7 @@ pub async fn readyz(
     State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
 ) -> Result<&'static str, Refusal> {
-    match ledger.status() {
+    match ledger.saving_status() {
         status if status.ready && fleet.in_force().is_some() => Ok("ready\n"),
         status => Err(Refusal::not_ready(status.reason)),
     }

@@ -36,11 +36,12 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use tallyproof_api::findings::MAX_REPORT_BYTES;
+use tallyproof_ledger::with_conditions;
 use utoipa::openapi::OpenApi;
 use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouterExt};
 use utoipa_axum::routes;
@@ -64,6 +65,10 @@ pub fn openapi() -> OpenApi {
 pub fn router(state: AppState) -> Router {
     let document = Bytes::from(openapi().to_json().expect("the document always encodes"));
     Router::from(documented())
+        // Innermost, since it must be on the handler's own task. See `TokenStore::authenticate`.
+        .layer(from_fn(async |request: Request, next: Next| {
+            with_conditions(next.run(request)).await
+        }))
         .route("/openapi.json", get(async || json_bytes(document)))
         .merge(console::routes(&state.config.peers))
         .fallback(async || Refusal::not_found("there is no such route: see /openapi.json"))

@@ -106,6 +106,7 @@ pub async fn ask(
     Query(explain): Query<Explain>,
     Body(ask): Body<Ask>,
 ) -> Result<Response, Refusal> {
+    pipeline::check_is_no_request(&ask.expression)?;
     let group_by = ask.group_by.map(|it| it.trim().to_owned());
     // The pipeline refuses an expression that does not compile, and says what is wrong with it.
     let valid = group_by.as_deref().filter(|it| Question::compile(it).is_ok());
