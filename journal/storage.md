@@ -140,5 +140,4 @@ file system, that querier went out of service and said why, and all 120 were sav
 
 ## Not done
 
-Backups are always whole, never incremental. The patrol does not read the journal. With three queriers, an answer
-that was in flight when one of them failed can be read back, saying `saved`, while it is on only two disks.
+Backups are always whole, never incremental. The patrol does not read the journal.

@@ -1,0 +1,13 @@
+# 2. Replacing a querier under its old DNS name splits the ledger
+
+**State:** fixed
+
+**How it showed.** After `ledger replace` with the name that the querier already had, the old machine went on serving. In a partition both sides had three of five, and one side's saved answers became 404.
+
+**Cause.** A machine was known by the address in its own config, which the two shared.
+
+**Fix.** Each replacement begins a generation. An empty disk joins the newest one after its survey, writes that to `data_dir/machine`, and sends it in every hello. Peers refuse an earlier generation. An old machine whose disk was emptied would look like the new one, so an empty disk first calls its own address, and waits if another process answers.
+
+**Test.** `a_replaced_machine_is_shut_out_although_its_address_stays` in `crates/ledger/tests/cluster/operating.rs`.
+
+**Cost.** A new file, and fields at the end of the hello, which the earlier release ignores. `ledger replace` is refused while another querier runs that release. A new machine that joined before the command was run is shut out by it too, and must start again on an empty disk. An empty disk that cannot call its own address starts up to 1 s later.

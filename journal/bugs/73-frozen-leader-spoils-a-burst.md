@@ -1,0 +1,13 @@
+# 73. A frozen leader spoils a whole burst
+
+**State:** fixed
+
+**How it showed.** With 40 questions open at a leader that froze, 9 were refused and 31 were saved as `suspect`, although a successor was elected within a second.
+
+**Cause.** Each call waited 100 ms for every other open call before it looked at who leads. The question was then swept with no time left.
+
+**Fix.** The wait ends as soon as another leader is known, and after 1.5 s at most. A question that a lost leader has left with under a second, and under half of its time, is refused with 503.
+
+**Test.** `many_open_calls_end_once_a_silent_leader_has_a_successor` in `crates/ledger/tests/cluster/calls.rs`.
+
+**Cost.** None. The two refusals with 429 that were once seen just after a freeze, with 3 s left, were not reproduced or explained.
