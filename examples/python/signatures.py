@@ -3,13 +3,16 @@
 import json
 from hashlib import sha256, sha512
 
+from nacl.bindings import crypto_core_ed25519_add as add
 from nacl.encoding import RawEncoder
-from nacl.exceptions import BadSignatureError
+from nacl.exceptions import BadSignatureError, CryptoError
 from nacl.hash import siphash24
 from nacl.signing import VerifyKey
 
 VERDICTS = {"no_match": b"\0", "match": b"\1", "error": b"\2"}
 VALUE_BYTES, MARK = 64, b"\xff" * 8
+ZERO, BASE = b"\1" + bytes(31), b"\x58" + b"\x66" * 31
+ORDER = 2**252 + 27742317777372353535851937790883648493
 
 
 class Rejected(Exception):
@@ -87,7 +90,7 @@ def convicts(registry, proof):
         text += be32(witness["agent"]) + seal + unhex(witness["signature"])
         if witness["agent"] < len(registry["agents"]):
             keys += unhex(registry["agents"][witness["agent"]]["key"])
-            forged |= not testified(registry, digest, witness, seal)
+            forged = forged or not testified(registry, digest, witness, seal)
     texts = [b"tallyproof report v2" + text + keys, b"tallyproof report v1" + text]
     relay_key = registry["relays"][report["relay"]]["key"]
     return forged and any(signed(relay_key, text, report["signature"]) for text in texts)
@@ -102,8 +105,28 @@ def signed(key, text, signature):
     try:
         VerifyKey(unhex(key)).verify(text, unhex(signature))
     except BadSignatureError:
-        return False
+        return signed_with_cofactor(unhex(key), text, unhex(signature))
     return True
+
+
+def signed_with_cofactor(key, text, signature):
+    """ZIP-215's equation, 8sB = 8(R + kA). libsodium refuses some signatures that satisfy it."""
+    point, scalar = signature[:32], int.from_bytes(signature[32:], "little")
+    challenge = int.from_bytes(sha512(point + key + text).digest(), "little") % ORDER
+    try:
+        return scalar < ORDER and times(8 * scalar, BASE) == times(8, add(point, times(challenge, add(key, ZERO))))
+    except CryptoError:  # The key or R is not on the curve.
+        return False
+
+
+def times(number, point):
+    """By adding, since libsodium multiplies only points of prime order."""
+    total = ZERO
+    for bit in f"{number:b}":
+        total = add(total, total)
+        if bit == "1":
+            total = add(total, point)
+    return total
 
 
 def cutoff_of(evidence, name="cutoff"):

@@ -1,5 +1,6 @@
 """The tests for `suspect` that versions 2 and 3 share."""
 
+from itertools import takewhile
 from math import exp, lgamma, log, log1p
 
 
@@ -17,10 +18,11 @@ def too_silent(group, ppm):
 
 
 def chance_of_at_least(some, hosts, rate):
-    """The upper tail of the binomial distribution, for `some` of 1 or more."""
+    """The upper tail of the binomial distribution, for `some` above the mean."""
 
     def exactly(n):
         ways = lgamma(hosts + 1) - lgamma(n + 1) - lgamma(hosts - n + 1)
         return exp(ways + n * log(rate) + (hosts - n) * log1p(-rate))
 
-    return sum(exactly(n) for n in range(some, hosts + 1)) if rate else 0
+    # Each term is smaller than the last, and they soon reach zero.
+    return sum(takewhile(bool, map(exactly, range(some, hosts + 1)))) if rate else 0

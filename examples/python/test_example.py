@@ -8,7 +8,7 @@ from pathlib import Path
 from ask import ask, call
 from live_fleet import LAB, TALLYPROOF, LabTest
 from signatures import Rejected
-from verify import verify
+from verify import check_claims, verify
 
 
 class ExampleTest(LabTest):
@@ -42,7 +42,8 @@ class ExampleTest(LabTest):
         ]:
             altered = copy.deepcopy(evidence)
             alter(altered)
-            self.assertRaisesRegex(Rejected, reason, verify, altered, registry)
+            self.assertRaisesRegex(Rejected, reason, check_claims, altered, registry)
+            self.assertRaisesRegex(Rejected, "no querier signed", verify, altered, registry)
 
     def test_dark_stores_make_both_verifiers_say_suspect(self):
         self.fault("offline", *(store["name"] for store in self.lab["stores"][::2]))
@@ -53,7 +54,8 @@ class ExampleTest(LabTest):
         asked = (ask("role == 'scale'") for _ in range(10))
         _, evidence, registry = next(found for found in asked if found[1]["proofs"])
         evidence["proofs"][0]["report"]["relay"] = 0
-        self.assertRaisesRegex(Rejected, "no offence", verify, evidence, registry)
+        self.assertRaisesRegex(Rejected, "no offence", check_claims, evidence, registry)
+        self.assertRaisesRegex(Rejected, "no querier signed", verify, evidence, registry)
 
     def test_evidence_from_either_side_of_a_rotation_checks_out_under_its_own_key(self):
         _, before, _ = ask("role == 'server'")

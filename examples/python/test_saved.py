@@ -5,12 +5,15 @@ import json
 import subprocess
 import sys
 import unittest
+from hashlib import sha512
 from pathlib import Path
+
+from nacl.bindings import crypto_core_ed25519_add, crypto_scalarmult_ed25519_base_noclamp
 
 from ask import check_groups
 from groups import group_counts
-from signatures import Rejected
-from verify import verify
+from signatures import Rejected, signed
+from verify import check_claims, verify
 
 SAVED = Path(__file__).parents[2] / "crates/sketch/tests"
 
@@ -29,7 +32,8 @@ class SavedEvidenceTest(unittest.TestCase):
                 if "group_by" in evidence:
                     check_groups(answer["groups"], group_counts(evidence, registry))
                 evidence["count"] += 1
-                self.assertRaisesRegex(Rejected, "result is wrong", verify, evidence, registry)
+                self.assertRaisesRegex(Rejected, "result is wrong", check_claims, evidence, registry)
+                self.assertRaisesRegex(Rejected, "no querier signed", verify, evidence, registry)
 
     def test_each_alteration_of_version_2_is_rejected_for_its_own_reason(self):
         evidence, registry = load("round-2/census"), load("round-2/fleet")["registry"]
@@ -48,11 +52,12 @@ class SavedEvidenceTest(unittest.TestCase):
             ("result is wrong", lambda it: it["coverage"]["scope"].update(unheard=100)),
             ("do not add up", lambda it: it["coverage"]["fleet"].update(switched_off=1)),
             ("not a member", lambda it: it.update(unheard=[0, 2**32 - 1])),
-            ("no querier signed", lambda it: it.update(asked_at="yesterday")),
         ]:
             altered = copy.deepcopy(evidence)
             alter(altered)
-            self.assertRaisesRegex(Rejected, reason, verify, altered, registry)
+            self.assertRaisesRegex(Rejected, reason, check_claims, altered, registry)
+            self.assertRaisesRegex(Rejected, "no querier signed", verify, altered, registry)
+        self.assertRaisesRegex(Rejected, "no querier signed", verify, {**evidence, "asked_at": "yesterday"}, registry)
 
     def test_the_command_accepts_only_the_fleet_key_that_it_is_given(self):
         def run(fleet):
@@ -64,3 +69,30 @@ class SavedEvidenceTest(unittest.TestCase):
 
         self.assertEqual(run("round-2"), (0, "verified: 25 hosts match"))
         self.assertEqual(run("round-1"), (1, "rejected: the registry is of another fleet"))
+
+    def test_a_file_that_nobody_signed_is_rejected_before_it_can_cost_anything(self):
+        evidence, registry = load("round-2/census"), load("round-2/fleet")["registry"]
+        evidence["coverage"]["scope"].update(heard=3_600_000, unheard=400_000)
+        self.assertRaisesRegex(Rejected, "no querier signed", verify, evidence, registry)
+        for _ in range(5000):
+            evidence["proofs"] = [evidence["proofs"]]
+        self.assertRaisesRegex(Rejected, "malformed", verify, evidence, registry)
+
+
+class SignatureTest(unittest.TestCase):
+    def test_a_point_of_small_order_in_a_signature_is_allowed_as_in_zip_215(self):
+        secret, nonce, order_two = 7, 11, bytes.fromhex("ec" + "ff" * 30 + "7f")
+        key, point = (crypto_scalarmult_ed25519_base_noclamp(n.to_bytes(32, "little")) for n in (secret, nonce))
+        point, order = crypto_core_ed25519_add(point, order_two), 2**252 + 27742317777372353535851937790883648493
+        scalar = (nonce + secret * int.from_bytes(sha512(point + key + b"text").digest(), "little")) % order
+
+        def holds(text, point, scalar):
+            return signed(key.hex(), text, (point + scalar.to_bytes(32, "little")).hex())
+
+        self.assertTrue(holds(b"text", point, scalar))
+        self.assertFalse(holds(b"other", point, scalar))
+        self.assertFalse(holds(b"text", point, scalar + order))
+        self.assertFalse(holds(b"text", (2).to_bytes(32, "little"), scalar), "it is not on the curve")
+        # ZIP-215 also allows a coordinate that is not reduced, and a zero with a sign.
+        for small in ("ee" + "ff" * 30 + "7f", "01" + "00" * 30 + "80"):
+            self.assertTrue(signed(small, b"text", small + "00" * 32))

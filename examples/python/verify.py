@@ -12,6 +12,7 @@ import version_3
 from signatures import Rejected, check_querier, check_witnesses, convicts, members_of, require
 
 VERSIONS = {None: version_1, 2: version_2, 3: version_3}
+MALFORMED = (ArithmeticError, AttributeError, LookupError, RecursionError, TypeError, ValueError, zlib.error)
 
 
 def verify(evidence, registry, fleet_key=None):
@@ -23,14 +24,20 @@ def verify(evidence, registry, fleet_key=None):
         require(fleet_key is None or fleet_key.lower() == registry["fleet_key"], "the registry is of another fleet")
         require(evidence.get("version") in VERSIONS, "the evidence is of an unknown version")
         check_numbers(evidence)
-        answer = VERSIONS[evidence.get("version")].result(evidence, members_of(evidence, registry))
-        check_witnesses(evidence, registry)
-        for proof in evidence["proofs"]:
-            require(convicts(registry, proof), "a proof shows no offence")
-        require(all(answer[name] == evidence[name] for name in ("count", "status")), "the result is wrong")
+        # This comes before the rest, on which a stranger's file could waste any amount of time.
         check_querier(evidence, registry)
-    except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError, zlib.error) as error:
+        return check_claims(evidence, registry)
+    except MALFORMED as error:
         raise Rejected(f"the evidence or the registry is malformed: {error!r}") from error
+
+
+def check_claims(evidence, registry):
+    """Everything that a querier could lie about, and sign."""
+    answer = VERSIONS[evidence.get("version")].result(evidence, members_of(evidence, registry))
+    check_witnesses(evidence, registry)
+    for proof in evidence["proofs"]:
+        require(convicts(registry, proof), "a proof shows no offence")
+    require(all(answer[name] == evidence[name] for name in ("count", "status")), "the result is wrong")
     return answer
 
 
@@ -65,7 +72,7 @@ if __name__ == "__main__":
         evidence = json.loads(arguments.evidence.read_bytes())
         registry = json.loads(arguments.fleet.read_bytes())["registry"]
         print(describe(verify(evidence, registry, arguments.fleet_key), registry))
-    except (OSError, KeyError, TypeError, ValueError) as error:
+    except (OSError, KeyError, RecursionError, TypeError, ValueError) as error:
         sys.exit(f"cannot read the files: {error}")
     except Rejected as reason:
         sys.exit(f"rejected: {reason}")
