@@ -2,8 +2,9 @@
 //! with its length and hash.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -26,6 +27,8 @@ pub enum BackupError {
     Damaged { path: PathBuf, detail: &'static str },
     #[error("{0} exists already, and will not be overwritten; move it away first")]
     Exists(PathBuf),
+    #[error("another command is writing {0}; wait for it to finish")]
+    InUse(PathBuf),
     #[error(transparent)]
     Unavailable(#[from] Unavailable),
 }
@@ -41,6 +44,8 @@ pub fn restore(
     peers: &BTreeMap<NodeId, String>,
 ) -> Result<u64, BackupError> {
     let (target, partial) = (data_dir.join(STORE), data_dir.join("restoring"));
+    let dir = fs::create_dir_all(data_dir).and_then(|()| File::open(data_dir));
+    let _only_one = lock(dir, data_dir)?;
     if target.exists() {
         return Err(BackupError::Exists(target));
     }
@@ -90,7 +95,7 @@ fn forget_old_machines(store: &Store, peers: &BTreeMap<NodeId, String>) -> Resul
     moved.try_for_each(|(id, _)| store.forget_row(ADDRESSES, &id.to_string()))
 }
 
-/// Writes to a temporary file, which is renamed only once the backup is complete.
+/// Writes to a temporary file, which is locked, and is renamed only once the backup is complete.
 pub(crate) struct BackupWriter {
     path: PathBuf,
     partial: PathBuf,
@@ -99,14 +104,14 @@ pub(crate) struct BackupWriter {
 
 impl BackupWriter {
     pub fn create(path: &Path) -> Result<BackupWriter, BackupError> {
-        use std::os::unix::fs::OpenOptionsExt;
         if path.exists() {
             return Err(BackupError::Exists(path.into()));
         }
         let partial = path.with_added_extension("partial");
         let file =
-            File::options().write(true).create(true).truncate(true).mode(0o600).open(&partial);
-        let mut file = BufWriter::new(file.map_err(at(&partial))?);
+            File::options().write(true).create(true).truncate(false).mode(0o600).open(&partial);
+        let mut file = BufWriter::new(lock(file, &partial)?);
+        file.get_ref().set_len(0).map_err(at(&partial))?;
         file.write_all(MAGIC).map_err(at(&partial))?;
         Ok(BackupWriter { path: path.into(), partial, file })
     }
@@ -124,14 +129,39 @@ impl BackupWriter {
             .flush()
             .and_then(|()| self.file.get_ref().sync_all())
             .map_err(at(&self.partial))?;
+        if self.path.exists() {
+            return Err(BackupError::Exists(self.path.clone()));
+        }
+        if !is_at(self.file.get_ref(), &self.partial) {
+            return Err(at(&self.partial)(io::ErrorKind::NotFound.into()));
+        }
         rename_durably(&self.partial, &self.path).map_err(at(&self.path))
     }
 }
 
 impl Drop for BackupWriter {
     fn drop(&mut self) {
-        _ = fs::remove_file(&self.partial);
+        if is_at(self.file.get_ref(), &self.partial) {
+            _ = fs::remove_file(&self.partial);
+        }
     }
+}
+
+/// Locks what was just opened at `path`, for as long as it stays open.
+fn lock(opened: io::Result<File>, path: &Path) -> Result<File, BackupError> {
+    let file = opened.map_err(at(path))?;
+    match file.try_lock() {
+        // Its last holder may have renamed it since it was opened.
+        Ok(()) if is_at(&file, path) => Ok(file),
+        Ok(()) | Err(TryLockError::WouldBlock) => Err(BackupError::InUse(path.into())),
+        Err(TryLockError::Error(error)) => Err(at(path)(error)),
+    }
+}
+
+fn is_at(file: &File, path: &Path) -> bool {
+    let identity = |it: fs::Metadata| (it.dev(), it.ino());
+    let (ours, theirs) = (file.metadata().map(identity), path.metadata().map(identity));
+    ours.is_ok_and(|ours| theirs.is_ok_and(|theirs| ours == theirs))
 }
 
 struct BackupReader {
@@ -180,4 +210,47 @@ fn rename_durably(from: &Path, to: &Path) -> io::Result<()> {
 
 fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
     move |source| BackupError::File { path: path.into(), source }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_backup_to_the_same_name_leaves_the_first_whole() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, part) = (dir.path().join("backup"), vec![7u8; 100_000]);
+        let mut first = BackupWriter::create(&path).unwrap();
+        first.write(&part).unwrap();
+        // Interrupted, so it does not tidy up.
+        std::mem::forget(BackupWriter::create(&path));
+        first.finish().unwrap();
+        assert!(BackupReader::open(&path).unwrap().read::<Vec<u8>>().unwrap() == part);
+    }
+
+    #[test]
+    fn a_backup_whose_file_was_deleted_does_not_pass_off_the_next_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("backup");
+        let first = BackupWriter::create(&path).unwrap();
+        fs::remove_file(path.with_added_extension("partial")).unwrap();
+        let second = BackupWriter::create(&path).unwrap();
+        assert!(first.finish().is_err());
+        second.finish().unwrap();
+    }
+
+    #[test]
+    fn a_backup_replaces_what_an_interrupted_one_left_and_nothing_else() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("backup");
+        fs::write(path.with_added_extension("partial"), [1; 1000]).unwrap();
+        BackupWriter::create(&path).unwrap().finish().unwrap();
+        assert_eq!(fs::read(&path).unwrap(), MAGIC);
+
+        fs::remove_file(&path).unwrap();
+        let slow = BackupWriter::create(&path).unwrap();
+        fs::write(&path, "another").unwrap();
+        assert!(matches!(slow.finish(), Err(BackupError::Exists(_))));
+        assert_eq!(fs::read(&path).unwrap(), b"another");
+    }
 }
