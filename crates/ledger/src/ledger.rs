@@ -71,6 +71,12 @@ impl Ledger {
         }
     }
 
+    /// Acts as if a write had just found the disk full.
+    #[cfg(feature = "test-hooks")]
+    pub fn fail_disk(&self) {
+        _ = self.node.store().map(|store| store.report(&Fault::Disk("it is full".into())));
+    }
+
     /// Local.
     pub fn status(&self) -> Status {
         self.node.status()

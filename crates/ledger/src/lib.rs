@@ -11,6 +11,7 @@ mod clocks;
 mod conditions;
 mod config;
 mod consensus;
+mod damaged;
 mod fast_election;
 mod history;
 mod leader;

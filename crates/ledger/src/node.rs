@@ -74,6 +74,10 @@ pub struct Lifecycle {
 }
 
 impl Lifecycle {
+    pub fn has_recovered(&self) -> bool {
+        self.raft.is_some() && self.log_watermark.is_none()
+    }
+
     fn obstacle(&self) -> Unavailable {
         self.obstacle.clone().unwrap_or_else(|| Unavailable::new("this querier is starting"))
     }
@@ -182,7 +186,7 @@ impl Node {
             origin,
             vote,
             last_log_id,
-            recovered: lifecycle.raft.is_some() && lifecycle.log_watermark.is_none(),
+            recovered: lifecycle.has_recovered(),
             leading: leadership
                 .is_some_and(|led| Some(*led.leader_id()) == vote.map(|vote| vote.leader_id)),
             damaged: lifecycle.rebuilding,
@@ -206,9 +210,11 @@ impl Node {
         } else if is_replaced {
             Some("this querier was replaced".to_string())
         } else if leader.is_none() {
+            let newest = lifecycle.log_watermark.map(|_| ", and one must have the newest entries");
             Some(format!(
-                "no leader is in reach; {} queriers must be up and in touch",
-                self.config.majority()
+                "no leader is in reach; {} queriers must be up and in touch{}",
+                self.config.majority(),
+                newest.unwrap_or_default()
             ))
         } else if lifecycle.answers_to_copy > 0 {
             Some(format!(

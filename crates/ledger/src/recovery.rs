@@ -118,14 +118,17 @@ fn judge(
              from {majority} others that are, or from all: no word from queriers {silent:?}"
         )));
     }
-    let damaged: Vec<_> = heard()
-        .filter(|peer_status| peer_status.damaged)
-        .map(|peer_status| peer_status.id)
-        .collect();
-    if damaged.len() >= majority || (watermarks.log.is_none() && !damaged.is_empty()) {
+    let ids = |which: fn(&PeerStatus) -> bool| -> Vec<_> {
+        heard().filter(|it| which(it)).map(|it| it.id).collect()
+    };
+    // What is committed is on a majority, so a damaged store may hold the last copy if the rest of
+    // some majority have lost theirs.
+    let (damaged, lost) = (ids(|it| it.damaged), ids(|it| it.damaged || it.last_log_id.is_none()));
+    if !damaged.is_empty() && lost.len() >= majority {
         return Err(Unavailable::new(format!(
-            "the disks of queriers {damaged:?} are damaged, so saved answers may be lost; restore a backup, \
-             or move the `damaged` directory out of each data_dir to carry on with what the others hold"
+            "the disks of queriers {lost:?} are damaged or empty, so saved answers may be lost; restore a \
+             backup, or move the `damaged` directory out of the data_dir of {damaged:?} to carry on with \
+             what the others hold"
         )));
     }
     Ok(watermarks)
@@ -225,11 +228,12 @@ mod tests {
     }
 
     #[test]
-    fn three_damaged_disks_wait_for_an_operator() {
+    fn three_damaged_or_empty_disks_wait_for_an_operator() {
         let damaged = |id| PeerStatus { damaged: true, ..empty(id) };
         let others = [damaged(2), damaged(3), recovered(4, 7, 90), recovered(5, 7, 90)];
         assert!(judge(&damaged(1), &others, true).is_err());
-        assert!(judge(&empty(1), &others, true).is_ok());
+        assert!(judge(&empty(1), &others, true).is_err());
+        assert!(judge(&peer_status(1, 7, 90), &others, true).is_ok());
     }
 
     #[test]

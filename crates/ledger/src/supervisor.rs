@@ -25,7 +25,7 @@ use crate::peer_status::PeerStatus;
 use crate::peers::{self, Network, Reply, Request};
 use crate::recovery::{Watermarks, survey};
 use crate::store::{Fault, Lineage, Log, Machine, Store};
-use crate::{NodeId, Unavailable, fast_election, maintenance};
+use crate::{NodeId, Unavailable, damaged, fast_election, maintenance};
 
 const POLL: Duration = Duration::from_millis(50);
 const DISK_RETRY: Duration = Duration::from_secs(1);
@@ -34,6 +34,15 @@ const DISK_RETRY: Duration = Duration::from_secs(1);
 const PROBE_MIB: u32 = 16;
 /// After more strikes than this, on a disk with 512 MiB free, the store is treated as damaged.
 const MAX_STRIKES: u32 = 5;
+
+/// What this process knows of its earlier stores, whatever has become of the disk.
+#[derive(Clone, Copy, Default)]
+struct Memory {
+    /// A log position at least as high as any that this querier has acknowledged.
+    acknowledged: Option<LogId>,
+    /// The vote of a leader that has all that the store which was set aside had.
+    leader_with_everything: Option<Vote>,
+}
 
 pub async fn open_store(node: &Node) -> Result<Arc<Store>, Fault> {
     let (path, watches) = (node.config.data_dir.join(STORE), node.watches.clone());
@@ -71,12 +80,12 @@ pub async fn supervise(
 /// Runs the ledger, and reopens the store after each fault. Never returns.
 async fn run_with_reopening(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fault>) {
     let dir = &node.config.data_dir;
-    let mut strikes = 0u32;
+    let (mut strikes, mut memory, mut may_have_entries) = (0u32, Memory::default(), true);
     loop {
         let began = Instant::now();
         let fault = match opened {
             Ok(store) => tokio::select! {
-                fault = run_until_fault(node, store) => fault,
+                fault = run_until_fault(node, store, memory) => fault,
                 address = replaced(node) => {
                     let reason = format!(
                         "this querier was replaced by the one at {address}; turn it off, or if this \
@@ -96,7 +105,14 @@ async fn run_with_reopening(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fau
         let reason =
             format!("this querier is out of service, because in {} {fault}; {cure}", dir.display());
         tracing::error!("{reason}");
+        let had_recovered = node.lifecycle.borrow().has_recovered();
         let last_peer_status = withdraw(node, reason).await;
+        let synced = last_peer_status.as_ref().map(|status| status.last_log_id);
+        may_have_entries |= synced.flatten().is_some();
+        memory.acknowledged = synced.and_then(|synced| match had_recovered {
+            true => synced,
+            false => synced.max(Some(memory.acknowledged?)),
+        });
         if !matches!(fault, Fault::Damaged(_)) {
             node.lifecycle.send_modify(|lifecycle| lifecycle.last_peer_status = last_peer_status);
         }
@@ -107,8 +123,13 @@ async fn run_with_reopening(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fau
         await_room(dir, PROBE_MIB << strikes.saturating_sub(1)).await;
         if matches!(fault, Fault::Damaged(_)) || strikes > MAX_STRIKES {
             strikes = 0;
-            _ = set_aside(dir)
-                .inspect_err(|error| tracing::error!(%error, "cannot set the damaged store aside"));
+            if !dir.join(DAMAGED).exists() {
+                memory.leader_with_everything = damaged::leader_with_everything(node).await;
+            }
+            match damaged::set_aside(dir, may_have_entries) {
+                Ok(()) => may_have_entries = false,
+                Err(error) => tracing::error!(%error, "cannot set the damaged store aside"),
+            }
         }
         opened = reopen(node).await;
     }
@@ -123,23 +144,29 @@ async fn reopen(node: &Node) -> Result<Arc<Store>, Fault> {
 }
 
 /// Runs the ledger on an open store until there is a fault.
-async fn run_until_fault(node: &Arc<Node>, store: Arc<Store>) -> Fault {
+async fn run_until_fault(node: &Arc<Node>, store: Arc<Store>, memory: Memory) -> Fault {
     let mut failure = store.failure();
     let reported =
         async { failure.wait_for(Option::is_some).await.ok().and_then(|fault| fault.clone()) };
     let fault = tokio::select! {
         Some(fault) = reported => fault,
-        Err(fault) = take_part(node, &store) => fault,
+        Err(fault) = take_part(node, &store, memory) => fault,
     };
     // Raft's error is often only a consequence of the store's, so prefer the store's.
     store.failure().borrow().clone().unwrap_or(fault)
 }
 
-async fn take_part(node: &Arc<Node>, store: &Arc<Store>) -> Result<Infallible, Fault> {
+async fn take_part(
+    node: &Arc<Node>,
+    store: &Arc<Store>,
+    memory: Memory,
+) -> Result<Infallible, Fault> {
     let started = Instant::now();
     let Watermarks { vote, log } = find_watermarks(node, started).await;
     let first = log.is_none().then(|| first_entry(node.config.peers.keys().copied()));
     store.run(move |store| store.prepare(vote, first)).await?;
+    // The best disk may be one that is still out of service, with entries that no other could write.
+    let log = log.min(memory.acknowledged.or(log));
 
     let (id, config) = (node.config.id, consensus::raft_config(node.config.kept_log_entries));
     let raft = Raft::new(
@@ -163,7 +190,7 @@ async fn take_part(node: &Arc<Node>, store: &Arc<Store>) -> Result<Infallible, F
             raft.runtime_config().elect(true);
             tokio::select! {
                 never = fast_election::run(node, &raft) => match never {},
-                fault = async { catch_up(node).await; maintenance::run(node, store).await } => fault,
+                fault = async { catch_up(node, store, memory).await; maintenance::run(node, store).await } => fault,
             }
         } => Err(fault),
     }
@@ -201,7 +228,7 @@ fn first_entry(members: impl Iterator<Item = NodeId>) -> Entry {
 
 async fn reach_watermark(node: &Node, store: &Store, started: Instant) {
     let reached = async {
-        while store.position().1 < node.lifecycle.borrow().log_watermark {
+        while store.last_synced() < node.lifecycle.borrow().log_watermark {
             sleep(POLL / 5).await;
         }
     };
@@ -221,15 +248,16 @@ async fn reach_watermark(node: &Node, store: &Store, started: Instant) {
     node.lifecycle.send_modify(|lifecycle| lifecycle.log_watermark = None);
 }
 
-async fn catch_up(node: &Node) {
+async fn catch_up(node: &Node, store: &Store, memory: Memory) {
     while node.sync(Instant::now() + 10 * LEASE).await.is_err() {
         sleep(POLL).await;
     }
-    // Only now is the new store known to hold everything that the damaged store held.
-    if let Err(error) = tokio::fs::remove_dir_all(node.config.data_dir.join(DAMAGED)).await
-        && error.kind() != io::ErrorKind::NotFound
-    {
-        tracing::warn!(%error, "cannot delete the damaged store");
+    let leader = store.position().0.map(|vote| vote.leader_id);
+    let is_spare = memory.leader_with_everything.is_some_and(|it| Some(it.leader_id) == leader);
+    let dir = node.config.data_dir.clone();
+    let put_away = tokio::task::spawn_blocking(move || damaged::put_away(&dir, is_spare));
+    if let Ok(Err(error)) = put_away.await {
+        tracing::warn!(%error, "cannot put the damaged store away");
     }
     node.lifecycle
         .send_modify(|lifecycle| (lifecycle.caught_up, lifecycle.rebuilding) = (true, false));
@@ -322,7 +350,8 @@ async fn withdraw(node: &Node, reason: String) -> Option<PeerStatus> {
         _ = raft.shutdown().await;
     }
     if let Some(store) = store {
-        let (vote, last_log_id) = store.position();
+        // An entry that could not be written would be a watermark that no disk reaches.
+        let (vote, last_log_id) = (store.position().0, store.last_synced());
         peer_status = peer_status.map(|was| PeerStatus {
             vote,
             last_log_id,
@@ -359,16 +388,4 @@ fn probe(dir: &Path, mib: u32) -> io::Result<()> {
     fs::remove_file(&path)?;
     io::copy(&mut io::repeat(1).take(u64::from(mib) << 20), &mut file)?;
     file.sync_all()
-}
-
-/// The damaged store is kept until its replacement is full, in case it holds the last copy of anything.
-fn set_aside(dir: &Path) -> io::Result<()> {
-    if dir.join(DAMAGED).exists() {
-        // An earlier damaged store is already set aside, so this store was only a partial copy of
-        // the peers' data.
-        fs::remove_dir_all(dir.join(STORE))?;
-    } else {
-        fs::rename(dir.join(STORE), dir.join(DAMAGED))?;
-    }
-    fs::File::open(dir)?.sync_all()
 }

@@ -1,5 +1,7 @@
 //! Saved answers on the disk, and their indexes by id and by idempotency key.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use fjall::{OwnedWriteBatch, Readable};
 use serde::de::DeserializeOwned;
@@ -90,10 +92,10 @@ impl View {
         Ok(end)
     }
 
-    /// The first serial from `start` on that is not on this disk.
-    pub(super) fn first_missing(&self, start: Serial) -> Result<Serial, Fault> {
-        let mut next = start;
-        let labels = keys::numbered(LABEL, start)..keys::numbered(LABEL, Serial::MAX);
+    /// The first of `serials` that is not on this disk, or else their end.
+    pub(super) fn first_missing(&self, serials: Range<Serial>) -> Result<Serial, Fault> {
+        let mut next = serials.start;
+        let labels = keys::numbered(LABEL, next)..keys::numbered(LABEL, serials.end);
         for label in self.snapshot.range(&self.state, labels) {
             if keys::number(&label.key()?)? != next {
                 break;
@@ -107,7 +109,8 @@ impl View {
     /// journal, which leaves a hole if a newer journal follows.
     pub(super) fn check_newest_answers(&self) -> Result<(), Fault> {
         let serials = &self.head.serials;
-        match self.first_missing(serials.end.saturating_sub(10_000).max(serials.start))? {
+        let newest = serials.end.saturating_sub(10_000).max(serials.start)..serials.end;
+        match self.first_missing(newest)? {
             missing if missing < serials.end => {
                 Err(Fault::Damaged(format!("answer {missing} is missing")))
             }

@@ -38,7 +38,8 @@ pub struct Pieces {
 /// The receiving side of a copy. A store has at most one at a time.
 pub struct CopyReceiver {
     head: Head,
-    next: Serial,
+    /// The answers that are here, of those that the old head lacks.
+    copied: Range<Serial>,
     pieces: u64,
     _only_one: OwnedMutexGuard<()>,
 }
@@ -99,17 +100,21 @@ impl CopyReceiver {
         let view = store.view()?;
         head.generation = view.head.generation + 1;
         store.delete_rows(head.generation..u64::MAX)?;
-        let next = view.first_missing(view.head.serials.end.max(head.serials.start))?;
-        Ok(Some(CopyReceiver { head, next, pieces: 0, _only_one: only_one }))
+        let start = view.head.serials.end.max(head.serials.start);
+        // Looking for each answer that was copied before could take longer than the sender waits.
+        let before = view.get::<Range<Serial>>(keys::COPIED)?.filter(|it| it.contains(&start));
+        let copied = start..view.first_missing(before.map_or(start, |it| it.end)..Serial::MAX)?;
+        store.state.insert(keys::COPIED, encode(&copied))?;
+        Ok(Some(CopyReceiver { head, copied, pieces: 0, _only_one: only_one }))
     }
 
     /// The first answer that this store lacks.
     pub fn next_serial(&self) -> Serial {
-        self.next
+        self.copied.end
     }
 
     pub fn has_every_answer(&self) -> bool {
-        self.next >= self.head.serials.end
+        self.copied.end >= self.head.serials.end
     }
 
     pub fn accept(&mut self, store: &Store, piece: Piece) -> Result<(), Fault> {
@@ -118,8 +123,9 @@ impl CopyReceiver {
             Piece::Answers { first, answers } => {
                 for (serial, packed) in (first..).zip(&answers) {
                     store.put_answer(&mut batch, serial, packed);
-                    self.next += u64::from(serial == self.next);
+                    self.copied.end += u64::from(serial == self.copied.end);
                 }
+                batch.insert(&store.state, keys::COPIED, encode(&self.copied));
             }
             Piece::Rows(rows) => {
                 let prefix = keys::numbered(ROW, self.head.generation);
@@ -137,7 +143,8 @@ impl CopyReceiver {
     pub fn finish(self, store: &Store) -> Result<(), Fault> {
         assert!(self.has_every_answer(), "a head must not name answers that are not there");
         store.state.insert(keys::HEAD, encode(&self.head))?;
-        store.sync()?;
+        store.state.remove(keys::COPIED)?;
+        store.sync_and_mark()?;
         store.wake_watches()?;
         store.delete_rows(0..self.head.generation)
     }

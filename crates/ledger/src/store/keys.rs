@@ -8,11 +8,15 @@ pub const PURGED: &[u8] = b"p";
 pub const LINEAGE: &[u8] = b"o";
 /// Written only to advance `fjall`'s sequence number. See `sweeper.rs`.
 pub const DUMMY_WRITE: &[u8] = b"n";
+/// Written after a sync. See `journal.rs`.
+pub const SYNCED: &[u8] = b"y";
 /// Followed by the log index.
 pub const ENTRY: u8 = b'l';
 
 // In the state keyspace.
 pub const HEAD: &[u8] = b"h";
+/// The answers that an unfinished copy has brought.
+pub const COPIED: &[u8] = b"c";
 /// These three are followed by the serial.
 pub const LABEL: u8 = b's';
 pub const ANSWER: u8 = b'a';

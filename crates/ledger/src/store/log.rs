@@ -32,6 +32,9 @@ pub(super) struct Tail {
     vote: Option<Vote>,
     purged: Option<LogId>,
     last: Option<LogId>,
+    /// Where the log ends in the journal, and on the disk.
+    written: Option<LogId>,
+    synced: Option<LogId>,
     /// Entries that are on their way to the disk.
     queued: BTreeMap<u64, Entry>,
     writing_since: Option<Instant>,
@@ -81,8 +84,8 @@ fn write_jobs(store: &Store, mut queue: mpsc::Receiver<Job>) {
         let (writes, waiting): (Vec<_>, Vec<_>) =
             jobs.drain(..).map(|job| (job.write, job.synced)).unzip();
         store.tail().writing_since = Some(Instant::now());
-        let result =
-            writes.into_iter().try_for_each(|write| write(store)).and_then(|()| store.sync());
+        let written = writes.into_iter().try_for_each(|write| write(store));
+        let result = written.and_then(|()| store.sync_log());
         store.tail().writing_since = None;
         if let Err(fault) = &result {
             store.report(fault);
@@ -167,6 +170,11 @@ impl Store {
         (tail.vote, tail.last)
     }
 
+    /// The end of the log on the disk. This querier has acknowledged nothing beyond it.
+    pub fn last_synced(&self) -> Option<LogId> {
+        self.tail().synced
+    }
+
     /// Whether a write has been under way for longer than any working disk takes.
     pub fn is_stalled(&self) -> bool {
         self.tail().writing_since.is_some_and(|since| since.elapsed() > STALL)
@@ -179,7 +187,14 @@ impl Store {
         }
         self.enqueue(first.as_slice());
         self.put_entries(first.as_slice())?;
-        self.sync()
+        self.sync_log()
+    }
+
+    fn sync_log(&self) -> Result<(), Fault> {
+        self.sync_and_mark()?;
+        let mut tail = self.tail();
+        tail.synced = tail.written;
+        Ok(())
     }
 
     pub(super) fn load_tail(&self) -> Result<(), Fault> {
@@ -198,7 +213,7 @@ impl Store {
             }
             last = Some(log_id);
         }
-        *self.tail() = Tail { vote, purged, last, ..Tail::default() };
+        *self.tail() = Tail { vote, purged, last, written: last, synced: last, ..Tail::default() };
         // A copy or a restore leaves the state ahead of the log.
         match self.view()?.head.applied {
             Some(applied) if Some(applied.index) > last.index() => self.purge(applied),
@@ -238,7 +253,7 @@ impl Store {
         Ok(self.log.insert(keys::VOTE, encode(&vote))?)
     }
 
-    fn enqueue(&self, entries: &[Entry]) {
+    pub(super) fn enqueue(&self, entries: &[Entry]) {
         let mut tail = self.tail();
         for entry in entries {
             tail.last = Some(entry.log_id);
@@ -253,7 +268,10 @@ impl Store {
         }
         batch.commit()?;
         let mut tail = self.tail();
-        entries.iter().for_each(|entry| _ = tail.queued.remove(&entry.log_id.index));
+        for entry in entries {
+            tail.queued.remove(&entry.log_id.index);
+            tail.written = Some(entry.log_id);
+        }
         Ok(())
     }
 
@@ -263,6 +281,7 @@ impl Store {
             self.delete_entries(last.next_index()..end).commit()?;
             let mut tail = self.tail();
             tail.last = last.max(tail.purged);
+            (tail.written, tail.synced) = (tail.last, tail.synced.min(tail.last));
         }
         Ok(())
     }
@@ -272,7 +291,8 @@ impl Store {
         let doomed = tail.purged.next_index()..tail.last.next_index().min(through.index + 1);
         tail.purged = Some(through);
         if tail.last.index() <= Some(through.index) {
-            tail.last = Some(through);
+            // The state that replaces these entries has been synced.
+            (tail.last, tail.written, tail.synced) = (Some(through), Some(through), Some(through));
         }
         drop(tail);
         let mut batch = self.delete_entries(doomed);

@@ -1,16 +1,22 @@
-//! A check that `fjall` 3.1 leaves out.
+//! Checks of its files that `fjall` 3.1 leaves out.
 //!
-//! It writes a checksum for each keyspace's list of files, but does not verify it. Given a damaged
-//! list it may abort the process, or drop a file and with it saved answers.
+//! It writes a checksum for each keyspace's list of files, and for each file, but verifies only
+//! those of single blocks. Given damage anywhere else it may abort the process, or drop a file and
+//! with it saved answers.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
-use super::Fault;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
+
+use super::{Fault, journal};
+
+/// How a file ends: six bytes, then the checksum, position and length of its table of contents.
+const TRAILER_BYTES: usize = 38;
 
 pub fn check(store: &Path) -> Result<(), Fault> {
-    // Another process that has the store open may change the lists while they are being read.
+    // Another process that has the store open may change the files while they are being read.
     let lock = File::open(store.join("lock"));
     if let Ok(Err(TryLockError::WouldBlock)) = lock.as_ref().map(File::try_lock) {
         return Err(Fault::Locked);
@@ -18,10 +24,10 @@ pub fn check(store: &Path) -> Result<(), Fault> {
     for keyspace in fs::read_dir(store.join("keyspaces")).into_iter().flatten().flatten() {
         let path = keyspace.path();
         if !is_whole(&path).map_err(fjall::Error::Io)? {
-            return Err(Fault::Damaged(format!("the list of files in {}", path.display())));
+            return Err(Fault::Damaged(format!("in {}", path.display())));
         }
     }
-    Ok(())
+    journal::check(store)
 }
 
 /// `current` holds the list's number and its checksum, both little-endian.
@@ -38,6 +44,66 @@ fn is_whole(keyspace: &Path) -> io::Result<bool> {
         read => read?,
     };
     let Some((number, checksum)) = current.split_first_chunk() else { return Ok(false) };
-    let list = fs::read(keyspace.join(format!("v{}", u64::from_le_bytes(*number))))?;
-    Ok(checksum.starts_with(&xxhash_rust::xxh3::xxh3_128(&list).to_le_bytes()))
+    let list = keyspace.join(format!("v{}", u64::from_le_bytes(*number)));
+    if !checksum.starts_with(&xxh3_128(&fs::read(&list)?).to_le_bytes()) {
+        return Ok(false);
+    }
+    let sections = sfa::Reader::new(&list).map_err(io::Error::other)?;
+    let section =
+        |name| sections.toc().section(name).ok_or(io::ErrorKind::InvalidData)?.buf_reader(&list);
+    Ok(tables_are_whole(section(b"tables")?, &keyspace.join("tables"))?
+        && blobs_can_open(section(b"blob_files")?, &keyspace.join("blobs"))?)
+}
+
+/// The list has levels, of runs, of tables.
+fn tables_are_whole(mut list: impl Read, dir: &Path) -> io::Result<bool> {
+    for _level in 0..number::<1>(&mut list)? {
+        for _run in 0..number::<1>(&mut list)? {
+            for _table in 0..number::<4>(&mut list)? {
+                let (file, checksum) = listed_file(&mut list, dir)?;
+                let _sequence_number = number::<8>(&mut list)?;
+                if hash(file)? != checksum {
+                    return Ok(false);
+                }
+            }
+        }
+    }
+    Ok(true)
+}
+
+/// Checks only each file's table of contents. The rest is large, and is repaired answer by answer.
+fn blobs_can_open(mut list: impl Read, dir: &Path) -> io::Result<bool> {
+    for _ in 0..number::<4>(&mut list)? {
+        let (mut file, _) = listed_file(&mut list, dir)?;
+        let end = file.seek(SeekFrom::End(-(TRAILER_BYTES as i64)))?;
+        number::<6>(&mut file)?;
+        let (checksum, start) = (number::<16>(&mut file)?, number::<8>(&mut file)? as u64);
+        file.seek(SeekFrom::Start(start))?;
+        if hash(file.take(end.saturating_sub(start)))? != checksum {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// The next file in a list, and its checksum.
+fn listed_file(list: &mut impl Read, dir: &Path) -> io::Result<(File, u128)> {
+    let (name, _kind, checksum) = (number::<8>(list)?, number::<1>(list)?, number::<16>(list)?);
+    Ok((File::open(dir.join(name.to_string()))?, checksum))
+}
+
+fn number<const BYTES: usize>(from: &mut impl Read) -> io::Result<u128> {
+    let mut bytes = [0; 16];
+    from.read_exact(&mut bytes[..BYTES])?;
+    Ok(u128::from_le_bytes(bytes))
+}
+
+fn hash(file: impl Read) -> io::Result<u128> {
+    let (mut file, mut hasher) = (BufReader::with_capacity(1 << 20, file), Xxh3::new());
+    while let chunk @ [_, ..] = file.fill_buf()? {
+        hasher.update(chunk);
+        let length = chunk.len();
+        file.consume(length);
+    }
+    Ok(hasher.digest128())
 }

@@ -5,6 +5,7 @@
 mod answers;
 mod copy;
 mod fault;
+mod journal;
 mod keys;
 mod lineage;
 mod log;

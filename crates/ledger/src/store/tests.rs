@@ -197,3 +197,127 @@ fn files_in(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }
+
+/// A closed store with some answers in its files, and some only in its journal.
+fn closed_store() -> TempDir {
+    let (dir, store) = fresh();
+    for number in 0..10 {
+        apply(&store, &save(number, &number.to_string()));
+        if number == 4 {
+            store.rewrite_journal().unwrap();
+        }
+    }
+    drop(store);
+    dir
+}
+
+fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+/// Where `part` is, each time that it occurs.
+fn places(bytes: &[u8], part: &[u8]) -> Vec<usize> {
+    let windows = bytes[..bytes.len().min(1 << 20)].windows(part.len()).enumerate();
+    windows.filter(|(_, window)| *window == part).map(|(at, _)| at).collect()
+}
+
+/// Where the batch that applied this answer starts, and where its evidence is.
+fn batch_of(journal: &[u8], number: u64) -> (usize, usize) {
+    let inside = *places(journal, &evidence(number)[..32]).last().unwrap();
+    (places(&journal[..inside], b"FJL\x03").last().unwrap() + 4, inside)
+}
+
+fn is_damaged(dir: &TempDir) -> bool {
+    matches!(Store::open(dir.path(), Arc::default()), Err(Fault::Damaged(_)))
+}
+
+#[test]
+fn damage_that_would_abort_a_compaction_is_found_on_opening() {
+    let dir = closed_store();
+    edit(&files_in(&dir.path().join("keyspaces/2/tables"))[0], |table| {
+        let entry = places(table, b"linked_blob_files")[0] - 18;
+        let section = u64::from_le_bytes(*table[entry..].first_chunk().unwrap());
+        table[section as usize + 6] ^= 1;
+    });
+    assert!(is_damaged(&dir));
+}
+
+#[test]
+fn a_damaged_count_of_sections_is_found_before_it_is_allocated() {
+    for kind in ["tables", "blobs"] {
+        let dir = closed_store();
+        edit(&files_in(&dir.path().join("keyspaces/2").join(kind))[0], |file| {
+            let contents = u64::from_le_bytes(*file[file.len() - 16..].first_chunk().unwrap());
+            file[contents as usize + 7] ^= 0xff;
+        });
+        assert!(is_damaged(&dir), "{kind}");
+    }
+}
+
+#[test]
+fn a_wrong_sequence_number_in_the_journal_is_damage() {
+    for (number, byte) in [(7, 2), (9, 7)] {
+        let dir = closed_store();
+        edit(&dir.path().join("0.jnl"), |journal| {
+            let (start, _) = batch_of(journal, number);
+            journal[start + 5 + byte] ^= 0x40;
+        });
+        assert!(is_damaged(&dir), "byte {byte} of answer {number}");
+    }
+}
+
+#[test]
+fn torn_writes_that_were_never_synced_are_dropped() {
+    for later_writes in [0, 3] {
+        let dir = closed_store();
+        let store = Store::open(dir.path(), Arc::default()).unwrap();
+        apply(&store, &save(10, "10"));
+        (0..later_writes).for_each(|_| store.log.insert(keys::DUMMY_WRITE, []).unwrap());
+        drop(store);
+        edit(&dir.path().join("0.jnl"), |journal| {
+            let (_, inside) = batch_of(journal, 10);
+            journal[inside..][..512].fill(0);
+        });
+        let store = Store::open(dir.path(), Arc::default()).unwrap();
+        assert_eq!(store.view().unwrap().head.serials, 0..10);
+        assert_eq!(store.position().1.unwrap().index, 11);
+    }
+}
+
+#[test]
+fn damage_to_what_was_synced_does_not_pass_for_a_torn_write() {
+    for at_its_start in [false, true] {
+        let (dir, path) = (closed_store(), Path::new("0.jnl"));
+        edit(&dir.path().join(path), |journal| {
+            let (start, inside) = batch_of(journal, 7);
+            journal[if at_its_start { start } else { inside }..][..512].fill(0);
+        });
+        assert!(is_damaged(&dir));
+        let kept = fs::read(dir.path().join(path)).unwrap();
+        assert!(!places(&kept, &evidence(9)[..32]).is_empty(), "later answers were cut off");
+    }
+}
+
+/// Reading them all would outlast the sender's patience, once there are millions.
+#[test]
+fn a_copy_resumes_without_reading_the_answers_that_it_has() {
+    let ((_a, source), (_b, target)) = (fresh(), fresh());
+    (0..5).for_each(|number| _ = apply(&source, &save(number, &number.to_string())));
+    let view = Arc::new(source.view().unwrap());
+    let begin = || CopyReceiver::begin(&target, view.head.clone()).unwrap().unwrap();
+    begin().accept(&target, Pieces::new(view.clone(), 0).next(&source).unwrap()).unwrap();
+    // Only a reader of every label would notice this.
+    target.state.remove(keys::numbered(keys::LABEL, 2)).unwrap();
+    assert_eq!(begin().next_serial(), 5);
+}
+
+#[test]
+fn an_entry_that_was_never_written_is_not_said_to_be_on_the_disk() {
+    let (_dir, store) = fresh();
+    apply(&store, &save(0, "0"));
+    let log_id = LogId::new(Vote::new(1, 1).leader_id, 2);
+    store.enqueue(&[Entry { log_id, payload: openraft::EntryPayload::Blank }]);
+    assert_eq!([store.position().1, store.last_synced()].map(|it| it.unwrap().index), [2, 1]);
+}

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tallyproof_ledger::*;
@@ -90,12 +91,50 @@ async fn queriers_that_have_seen_a_better_disk_elect_nobody_without_it() {
     cluster.cuts.heal();
     // Querier 3 answers surveys, but is stopped before an election can make it the leader.
     cluster.start(&[1, 2, 4, 5, 3]).await;
-    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
     cluster.stop(&[3]).await;
     let reads = join_all([1, 2, 4, 5].map(|id| cluster.at(id).answer("id-1", briefly()))).await;
     assert!(!reads.iter().any(|read| matches!(read, Ok(None))), "{reads:?}");
     cluster.start(&[3]).await;
     cluster.assert_all_hold(0..2).await;
+}
+
+/// Stops the rest, and damages a file of querier 3 that is not the one with the last copy.
+async fn damage_the_last_holder(cluster: &mut Cluster) {
+    cluster.stop(&[3, 4, 5]).await;
+    cluster.cuts.heal();
+    scribble(&cluster.data_dir(3).join("ledger/keyspaces/1/current"), 12);
+}
+
+fn some_file_holds(dir: &Path, text: &str) -> bool {
+    let holds = |bytes: Vec<u8>| bytes.windows(text.len()).any(|it| it == text.as_bytes());
+    files_in(dir).into_iter().flat_map(fs::read).any(holds)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_disk_and_two_empty_ones_wait_for_an_operator() {
+    let mut cluster = cluster_with_last_copy_on_3().await;
+    damage_the_last_holder(&mut cluster).await;
+    cluster.wipe(&[2]);
+    cluster.start(&cluster.ids()).await;
+    assert_nothing_is_claimed(&cluster, &cluster.ids()).await;
+    eventually("it says why", || cluster.at(4).status().reason.filter(|it| it.contains("damaged")))
+        .await;
+    fs::rename(cluster.data_dir(3).join("damaged"), cluster.dir.path().join("moved")).unwrap();
+    cluster.assert_all_hold(0..1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_store_is_kept_if_the_others_may_all_have_forgotten_something() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.save(1, 0..2).await;
+    cluster.stop(&cluster.ids()).await;
+    scribble(&cluster.data_dir(3).join("ledger/keyspaces/1/current"), 12);
+    fs::write(cluster.data_dir(3).join("ledger/mark"), "the old store").unwrap();
+    cluster.start(&cluster.ids()).await;
+    cluster.assert_all_hold(0..2).await;
+    cluster.stop(&[3]).await;
+    assert!(some_file_holds(&cluster.data_dir(3), "the old store"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -216,4 +255,46 @@ async fn the_others_can_all_restart_while_one_disk_is_out_of_service() {
     cluster.stop(&[1, 2, 3, 4]).await;
     cluster.start(&[1, 2, 3, 4]).await;
     cluster.save(1, 3..4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn four_freed_disks_do_not_wait_for_an_entry_that_only_the_full_one_had_room_for() {
+    let cluster = Cluster::new(5).await;
+    cluster.save(1, 0..3).await;
+    cluster.assert_all_hold(0..3).await;
+    let leader = cluster.leader().await;
+    let others = cluster.all_but(&[leader]);
+    // A querier waits until it can write this file.
+    let probe = |id| cluster.data_dir(id).join("probe");
+    cluster.ids().into_iter().for_each(|id| fs::create_dir(probe(id)).unwrap());
+    others.iter().for_each(|&id| cluster.cuts.separate(&[id], &cluster.ids()));
+    assert!(
+        cluster.at(leader).save(record(9), Instant::now() + Duration::from_secs(1)).await.is_err()
+    );
+    for ledger in cluster.running().values() {
+        ledger.fail_disk();
+        eventually("it withdraws", || ledger.status().reason.filter(|it| it.contains("full")))
+            .await;
+    }
+    cluster.cuts.heal();
+    others.iter().for_each(|&id| fs::remove_dir(probe(id)).unwrap());
+    eventually("the four are ready", || cluster.at(others[0]).status().ready.then_some(())).await;
+    cluster.save(others[0], 3..4).await;
+    fs::remove_dir(probe(leader)).unwrap();
+    cluster.assert_all_hold(0..4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_store_is_deleted_once_a_leader_from_before_has_refilled_it() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.save(1, 0..2).await;
+    cluster.stop(&[3]).await;
+    scribble(&cluster.data_dir(3).join("ledger/keyspaces/1/current"), 12);
+    cluster.at(1).sync(long_deadline()).await.unwrap();
+    let term = cluster.at(1).status().term;
+    cluster.start(&[3]).await;
+    cluster.assert_all_hold(0..2).await;
+    let is_kept = ["damaged", "damaged-1"].iter().any(|it| cluster.data_dir(3).join(it).exists());
+    // A busy machine may have cost the leader its place.
+    assert!(!is_kept || cluster.at(3).status().term > term);
 }

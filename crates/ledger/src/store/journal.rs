@@ -1,0 +1,114 @@
+//! Checks of the journal that `fjall` 3.1 leaves out.
+//!
+//! It cannot tell a write that a power cut tore from damage to one that was synced: either may fail
+//! the whole database, or silently drop everything after it. So our syncs leave a mark in the
+//! journal. Nor do its checksums cover a batch's sequence number, which decides what is newest.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Fault, Store, keys};
+
+const START_BYTES: usize = 13;
+const ITEM_BYTES: usize = 21;
+const END_BYTES: usize = 13;
+const MARK_BYTES: usize = START_BYTES + ITEM_BYTES + keys::SYNCED.len() + 8 + END_BYTES;
+/// No database writes this many batches.
+const MAX_NUMBER: u64 = 1 << 48;
+
+/// Writes that take effect together.
+struct Batch<'a> {
+    number: u64,
+    /// Keys and values.
+    items: Vec<(&'a [u8], &'a [u8])>,
+    length: usize,
+}
+
+impl Store {
+    /// Syncs, and notes the number of the first batch that this may not have covered.
+    pub(super) fn sync_and_mark(&self) -> Result<(), Fault> {
+        let first_unsynced = self.database.seqno();
+        self.sync()?;
+        Ok(self.log.insert(keys::SYNCED, first_unsynced.to_le_bytes())?)
+    }
+}
+
+/// Drops a torn end. That only rolls the disk back, which recovery allows for.
+pub fn check(store: &Path) -> Result<(), Fault> {
+    let (journals, mut next) = (oldest_first(store), 0);
+    for path in &journals {
+        let damaged = |what| Fault::Damaged(format!("{what} in {}", path.display()));
+        let journal = fs::read(path).map_err(fjall::Error::Io)?;
+        let mut rest = &journal[..];
+        while let Some(batch) = Batch::read(rest) {
+            if !(next..MAX_NUMBER).contains(&batch.number) {
+                return Err(damaged("the order of writes"));
+            }
+            (next, rest) = (batch.number + 1, &rest[batch.length..]);
+        }
+        let (whole, rest) = (journal.len() - rest.len(), &rest[..written_bytes(rest)]);
+        if rest.is_empty() {
+            continue;
+        }
+        let marks = rest.windows(MARK_BYTES).filter_map(Batch::read).filter_map(Batch::as_mark);
+        if Some(path) != journals.last() || marks.max() > Some(next) {
+            return Err(damaged("a write that was synced"));
+        }
+        tracing::warn!("dropping a write that never reached {} whole", path.display());
+        let cut = |file: File| file.set_len(whole as u64).and_then(|()| file.sync_all());
+        File::options().write(true).open(path).and_then(cut).map_err(fjall::Error::Io)?;
+    }
+    Ok(())
+}
+
+/// Leaves out the zeros that fill a new journal.
+fn written_bytes(journal: &[u8]) -> usize {
+    const EMPTY: [u8; 4096] = [0; 4096];
+    let empty = journal.rchunks_exact(EMPTY.len()).take_while(|page| *page == EMPTY).count();
+    let rest = &journal[..journal.len() - empty * EMPTY.len()];
+    rest.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)
+}
+
+fn oldest_first(store: &Path) -> Vec<PathBuf> {
+    let number =
+        |path: &Path| path.file_name()?.to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok();
+    let files = fs::read_dir(store).into_iter().flatten().flatten().map(|file| file.path());
+    let mut journals: Vec<_> = files.filter(|path| number(path).is_some()).collect();
+    journals.sort_by_key(|path| number(path));
+    journals
+}
+
+impl<'a> Batch<'a> {
+    /// `None` unless `bytes` start with a whole batch. Numbers are little-endian.
+    fn read(bytes: &'a [u8]) -> Option<Self> {
+        // A tag, the count of items, and the batch's number.
+        let (start, body) = bytes.split_first_chunk::<START_BYTES>().filter(|it| it.0[0] == 1)?;
+        let (mut rest, mut items) = (body, Vec::new());
+        for _ in 0..number(&start[1..5]) {
+            // A tag, ten bytes that do not matter here, and the lengths. Nothing is compressed.
+            let (item, data) = rest.split_first_chunk::<ITEM_BYTES>().filter(|it| it.0[0] == 2)?;
+            let (key, data) = data.split_at_checked(number(&item[11..13]) as usize)?;
+            let (value, data) = data.split_at_checked(number(&item[17..]) as usize)?;
+            items.push((key, value));
+            rest = data;
+        }
+        let body = &body[..body.len() - rest.len()];
+        let end = rest.first_chunk::<END_BYTES>().filter(|it| it[0] == 3)?;
+        let length = START_BYTES + body.len() + END_BYTES;
+        (end.ends_with(b"FJL\x03") && number(&end[1..9]) == xxh3_64(body)).then(|| Self {
+            number: number(&start[5..]),
+            items,
+            length,
+        })
+    }
+
+    fn as_mark(self) -> Option<u64> {
+        self.items.first().filter(|(key, _)| *key == keys::SYNCED).map(|(_, value)| number(value))
+    }
+}
+
+fn number(bytes: &[u8]) -> u64 {
+    bytes.iter().rev().fold(0, |number, byte| number << 8 | u64::from(*byte))
+}
