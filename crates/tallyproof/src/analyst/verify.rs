@@ -3,13 +3,15 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tallyproof_api::explain;
 use tallyproof_files as files;
 use tallyproof_registry::{Bytes, PublicKey, Registry};
 use tallyproof_sketch::Answer;
 
-use super::terminal::{DIM, GREEN, RED, harmless, paint, print, print_json, with_progress, wrap};
+use super::terminal::{
+    DIM, GREEN, RED, YELLOW, harmless, paint, print, print_json, with_progress, wrap,
+};
 use super::{display, saved};
 
 /// Check an answer's evidence, offline
@@ -31,13 +33,13 @@ pub struct Verify {
     #[arg(long, value_name = "FILE")]
     fleet: PathBuf,
     /// Reject the evidence unless the fleet has used this key, which endorses any later one. If a key
-    /// was stolen, give one from after the theft
+    /// was stolen, give one from after the theft. Evidence that an earlier key signed is rejected
     #[arg(long, value_name = "HEX")]
     fleet_key: Option<Bytes<32>>,
     /// List every host, store and relay that the answer names
     #[arg(long)]
     all: bool,
-    /// Print the answer that the evidence supports, and the `fleet_key`, as JSON
+    /// Print the answer that the evidence supports, the `fleet_key` and the key that signed, as JSON
     #[arg(long)]
     json: bool,
 }
@@ -47,16 +49,27 @@ struct Verified {
     #[serde(flatten)]
     answer: Answer,
     fleet_key: Bytes<32>,
+    signed_by: Bytes<32>,
+    signer_retired: bool,
+}
+
+/// Evidence of every version has this.
+#[derive(Deserialize)]
+struct Dated {
+    registry_version: u32,
 }
 
 impl Verify {
     pub fn run(self) -> Result<ExitCode> {
         match with_progress("Checking", || self.check()) {
             Ok(verified) if self.json => print_json(&serde_json::to_vec(&verified)?)?,
-            Ok(Verified { answer, fleet_key }) => {
+            Ok(Verified { answer, fleet_key, signed_by, signer_retired }) => {
                 let (id, witnesses) = (answer.id, answer.witnesses);
                 print([paint(GREEN, format!("Valid evidence for {id}: {witnesses} witnesses"))])?;
                 print([format!("Fleet key: {fleet_key}")])?;
+                print((signed_by != fleet_key).then(|| format!("Signed by: {signed_by}")))?;
+                let retired = "The key that signed is now retired. If it was stolen, the thief could have made this.";
+                print(signer_retired.then(|| paint(YELLOW, retired)))?;
                 let advice = "Any registry is trusted unless you give --fleet-key: check that this is yours.";
                 print(self.fleet_key.is_none().then(|| paint(DIM, advice)))?;
                 print(explain::basis(&answer).iter().flat_map(|text| wrap("", text.split(' '))))?;
@@ -86,6 +99,19 @@ impl Verify {
         );
         let answer = tallyproof_sketch::verify(&evidence, &registry)
             .with_context(|| self.evidence.display().to_string())?;
-        Ok(Verified { answer, fleet_key })
+        let Dated { registry_version } = serde_json::from_slice(&evidence)?;
+        let (keys, signer) = (registry.keys(), registry.keys().in_version(registry_version).key);
+        // Dates prove nothing here, since whoever has a key can sign any.
+        let number =
+            |key| keys.rotations.iter().rposition(|it| it.key == key && it.since.is_some());
+        ensure!(
+            number(signer) >= number(PublicKey(fleet_key)),
+            "{} was signed by the retired key {}, which is older than --fleet-key. Give that key \
+             if you are sure that it was never stolen",
+            self.evidence.display(),
+            signer.0
+        );
+        let signer_retired = signer != keys.in_force().key;
+        Ok(Verified { answer, fleet_key, signed_by: signer.0, signer_retired })
     }
 }

@@ -268,6 +268,18 @@ fn verify_can_insist_on_a_key_from_after_a_theft() {
     let verify = |fleet| {
         ["verify", "evidence.json", "--fleet", fleet, "--fleet-key", newest.as_str().unwrap()]
     };
-    assert!(rig.run(&verify("fleet.json")).contains(newest.as_str().unwrap()));
+    // The thief can sign any evidence for the first key's versions of the registry, with any date.
+    assert!(rig.refusal(&verify("fleet.json")).contains("retired"));
+    let first = rig.get("/v1/fleet")["registry"]["fleet_key"].take();
+    let with_first = [&verify("fleet.json")[..5], &[first.as_str().unwrap()]].concat();
+    assert!(rig.run(&with_first).contains("retired"));
+    let shown = rig.run(&[&with_first[..], &["--json"]].concat());
+    let shown: Value = serde_json::from_str(&shown).unwrap();
+    assert_eq!([&shown["signed_by"], &shown["signer_retired"]], [&first, &json!(true)]);
+
+    verifies(&rig, &rig.ask("true").1);
+    let shown = rig.run(&verify("fleet.json"));
+    assert!(shown.contains(newest.as_str().unwrap()) && !shown.contains("retired"), "{shown}");
+    assert!(rig.run(&with_first).contains(newest.as_str().unwrap()));
     assert!(rig.refusal(&verify("stolen.json")).contains("older than that key"));
 }
