@@ -46,7 +46,7 @@ impl AgentConfig {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        files::write(path, toml::to_string(self)?.as_bytes())
+        files::write_synced(path, toml::to_string(self)?.as_bytes())
     }
 }
 

@@ -79,7 +79,7 @@ pub fn enrol(
     }
     old_config.iter().filter(|_| moves).for_each(Machine::forget);
     files::write_secret(&dir.join("credentials.json"), &reply.body)?;
-    if !path.exists() {
+    if files::is_absent(&path) {
         first_config(data_dir, fleet, Some(&identity))?.save(&path)?;
     }
     let token_file = dir.join(FIRST_BOOT_FILE);

@@ -51,7 +51,7 @@ pub fn prepare(
     }
     copy_ca_cert(dir, fleet)?;
     let path = dir.join("agent.toml");
-    if !path.exists() {
+    if files::is_absent(&path) {
         first_config(data_dir, fleet, None)?.save(&path)?;
     }
     let prepared_on = Machine::read(&AgentConfig::load(&path)?.facts.root);

@@ -45,7 +45,8 @@ impl Machine {
         self.cards.extend(known.iter().flat_map(|known| known.cards.clone()));
         if known.as_ref() != Some(&self) {
             let json = serde_json::to_vec(&Home { key, machine: self }).expect("it always encodes");
-            files::write(&path(config), &json).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            files::write_synced(&path(config), &json)
+                .unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
     }
 

@@ -96,10 +96,9 @@ pub fn default_config(role: &str) -> PathBuf {
     config_root().join(role).join(format!("{role}.toml"))
 }
 
-/// Prints the error, if there is one.
+/// Prints the error, if there is one, and lets the log finish.
 pub fn exit_code(outcome: Result<ExitCode>) -> ExitCode {
-    outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    let error = outcome.as_ref().err().map(|error| format!("error: {error:#}\n"));
+    logging::finish(&error.unwrap_or_default());
+    outcome.unwrap_or(ExitCode::FAILURE)
 }

@@ -31,5 +31,5 @@ pub fn join(dir: &Path, fleet: &ClientConfig, key: &SecretKey) -> Result<Client>
 
 pub fn copy_ca_cert(dir: &Path, fleet: &ClientConfig) -> Result<()> {
     let ca_cert = fleet.ca_cert.as_ref().context("set TALLYPROOF_CA_CERT to the fleet's ca.pem")?;
-    files::write(&dir.join("ca.pem"), &files::read(ca_cert)?)
+    files::write_synced(&dir.join("ca.pem"), &files::read(ca_cert)?)
 }

@@ -4,6 +4,7 @@
 pub mod background_fetch;
 pub mod cli;
 pub mod enrol;
+mod log_queue;
 pub mod logging;
 mod platform;
 pub mod stop;

@@ -1,13 +1,24 @@
 //! Logs, on standard error unless a service has none.
 
-use std::io::{IsTerminal, stderr};
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::io::{IsTerminal, Write, stderr};
+use std::panic::PanicHookInfo;
+use std::sync::OnceLock;
+use std::time::Duration;
 
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::prelude::*;
 
+use crate::log_queue::LogQueue;
+
 /// `openraft` logs every election at length, and `/readyz` already reports the outcome.
 const DEFAULT_FILTER: &str = "warn,tallyproof=info,openraft=off";
+
+/// How long a process that is ending waits for its log.
+const LAST_WAIT: Duration = Duration::from_secs(2);
+
+static QUEUE: OnceLock<LogQueue> = OnceLock::new();
 
 /// Starts logging. `TALLYPROOF_LOG` chooses what, as in `debug` or `warn,tallyproof=debug`.
 pub fn init(json: bool) {
@@ -24,7 +35,9 @@ pub fn init_to(
         eprintln!("ignoring TALLYPROOF_LOG ({error}); try `debug` or `{DEFAULT_FILTER}`");
         DEFAULT_FILTER.parse().expect("the default filter is valid")
     });
-    let format = tracing_subscriber::fmt::layer().with_writer(writer);
+    let queue = QUEUE.get_or_init(|| LogQueue::start(writer));
+    std::panic::set_hook(Box::new(log_panic));
+    let format = tracing_subscriber::fmt::layer().with_writer(|| queue.clone());
     let format = if json {
         format.json().flatten_event(true).boxed()
     } else {
@@ -34,4 +47,20 @@ pub fn init_to(
         tracing_subscriber::registry().with(format).with(filter),
     )
     .unwrap_or_else(|_| tracing::debug!("logging was already started"));
+}
+
+/// For a process that is about to end. Adds `last_words` to its log, or to standard error if it has
+/// none, and waits a little for the log to be written.
+pub fn finish(last_words: &str) {
+    let Some(queue) = QUEUE.get() else { return eprint!("{last_words}") };
+    _ = queue.clone().write_all(last_words.as_bytes());
+    queue.flush_within(LAST_WAIT);
+}
+
+/// The usual message would wait for a blocked log for ever, and the process would never end.
+fn log_panic(panic: &PanicHookInfo) {
+    let (thread, trace) = (std::thread::current(), Backtrace::capture());
+    let trace = (trace.status() == BacktraceStatus::Captured).then(|| trace.to_string());
+    let name = thread.name().unwrap_or("unnamed");
+    finish(&format!("thread '{name}' {panic}\n{}", trace.unwrap_or_default()));
 }

@@ -14,18 +14,35 @@ use tallyproof_registry::{Bytes, SecretKey};
 pub use self::platform::private_directory;
 pub use self::platform::{config_root, data_root};
 
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Losable,
+    Synced,
+    Secret,
+}
+
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Replaces a file that anyone may read and that can be made again if a power cut loses it.
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
-    replace(path, bytes, false).with_context(|| format!("cannot write {}", path.display()))
+    replace(path, bytes, Kind::Losable).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Replaces a file that anyone may read, and returns once it is on the disk.
+pub fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {
+    replace(path, bytes, Kind::Synced).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Whether there is no such file, or only the empty one that a power cut leaves of an unsynced write.
+pub fn is_absent(path: &Path) -> bool {
+    path.metadata().map_or(true, |file| file.len() == 0)
 }
 
 /// Replaces a file that only its owner may read, and returns once it is on the disk.
 pub fn write_secret(path: &Path, bytes: &[u8]) -> Result<()> {
-    replace(path, bytes, true).with_context(|| format!("cannot write {}", path.display()))
+    replace(path, bytes, Kind::Secret).with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn read_key(path: &Path) -> Result<SecretKey> {
@@ -41,19 +58,30 @@ pub fn write_key(path: &Path, key: &SecretKey) -> Result<()> {
 }
 
 /// Writes beside the file and renames, so that a reader never sees half of it.
-fn replace(path: &Path, bytes: &[u8], is_secret: bool) -> io::Result<()> {
-    let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    fs::create_dir_all(dir)?;
+fn replace(path: &Path, bytes: &[u8], kind: Kind) -> io::Result<()> {
+    let new_dirs: Vec<_> =
+        path.ancestors().skip(1).take_while(|dir| !or_here(dir).exists()).collect();
+    fs::create_dir_all(parent(path))?;
     let partial = path.with_added_extension("partial");
-    let mut file = platform::create(&partial, is_secret)?;
+    let mut file = platform::create(&partial, kind == Kind::Secret)?;
     file.write_all(bytes)?;
-    if is_secret {
+    if kind != Kind::Losable {
         file.sync_all()?;
     }
     drop(file);
     fs::rename(&partial, path)?;
-    if is_secret {
-        platform::sync_rename(dir, path)?;
+    if kind != Kind::Losable {
+        for new in new_dirs.into_iter().chain([path]) {
+            platform::sync_rename(parent(new), path)?;
+        }
     }
     Ok(())
+}
+
+fn parent(path: &Path) -> &Path {
+    or_here(path.parent().unwrap_or(path))
+}
+
+fn or_here(dir: &Path) -> &Path {
+    if dir.as_os_str().is_empty() { Path::new(".") } else { dir }
 }

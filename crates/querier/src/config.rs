@@ -136,7 +136,7 @@ impl QuerierConfig {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        files::write(path, toml::to_string(self)?.as_bytes())
+        files::write_synced(path, toml::to_string(self)?.as_bytes())
     }
 }
 

@@ -34,7 +34,7 @@ impl RelayConfig {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        files::write(path, toml::to_string(self)?.as_bytes())
+        files::write_synced(path, toml::to_string(self)?.as_bytes())
     }
 }
 

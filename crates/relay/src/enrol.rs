@@ -40,7 +40,7 @@ pub fn enrol(
         ca_cert: "ca.pem".into(),
     };
     let path = dir.join("relay.toml");
-    if !path.exists() {
+    if files::is_absent(&path) {
         config.save(&path)?;
     }
     Ok(path)

@@ -50,7 +50,7 @@ pub fn create_fleet(
         dir.display()
     );
     let authority = Authority::generate()?;
-    files::write(&dir.join("ca.pem"), authority.pem.cert.as_bytes())?;
+    files::write_synced(&dir.join("ca.pem"), authority.pem.cert.as_bytes())?;
     files::write_secret(&dir.join("ca.key"), authority.pem.key.as_bytes())?;
 
     let token = token::generate();

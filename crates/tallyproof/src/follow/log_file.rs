@@ -7,10 +7,11 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use serde_json::Value;
+use serde::Deserialize;
 
 /// Many times the longest line.
 const TAIL_BYTES: u64 = 16 << 20;
+const NO_CURSOR: &str = "-";
 
 pub struct LogFile {
     path: PathBuf,
@@ -37,18 +38,19 @@ impl LogFile {
     /// The cursor of the last line that was written, if any was. It is empty after [`Self::begin`].
     pub fn resume(&self) -> Result<Option<String>> {
         let resume = || {
-            let (mut file, mut tail) = (open(&self.path)?, Vec::new());
-            file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES)))?;
-            file.read_to_end(&mut tail)?;
+            // This takes room for a cursor before any line can fill the disk.
+            if self.cursor.metadata()?.len() == 0 {
+                self.remember(NO_CURSOR)?;
+            }
+            let mut file = open(&self.path)?;
             // A torn line is ended, and not cut off: a shipper rereads a file that shrinks.
-            if tail.last().is_some_and(|&byte| byte != b'\n') {
+            if self.remember_end_of(&file)?.last().is_some_and(|&byte| byte != b'\n') {
                 file.write_all(b"\n")?;
             }
-            let Some(last) = last_cursor(&tail) else { return io::read_to_string(&self.cursor) };
-            self.remember(&last).map(|()| last)
+            io::read_to_string(&self.cursor)
         };
         let last = resume().with_context(|| format!("cannot resume {}", self.path.display()))?;
-        Ok((!last.is_empty()).then(|| last.trim().into()))
+        Ok((last != NO_CURSOR).then(|| last.trim().into()))
     }
 
     /// Records that the stream was empty, so that all of its lines are new to this file.
@@ -60,11 +62,24 @@ impl LogFile {
     pub fn append(&self, lines: &[u8], last: &str) -> Result<()> {
         let append = || {
             let mut file = open(&self.path)?;
-            file.write_all(lines)?;
+            // The lines that did fit may be rotated away to make room.
+            file.write_all(lines).inspect_err(|_| _ = self.remember_end_of(&file))?;
             file.sync_all()?;
             self.remember(last)
         };
         append().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// Copies the file's last cursor, if it has one, and returns the bytes that it ends with.
+    fn remember_end_of(&self, mut file: &File) -> io::Result<Vec<u8>> {
+        let mut tail = Vec::new();
+        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES)))?;
+        file.read_to_end(&mut tail)?;
+        if let Some(last) = last_cursor(&tail) {
+            file.sync_all()?;
+            self.remember(&last)?;
+        }
+        Ok(tail)
     }
 
     /// A stream's cursors are all of one length, so each covers the one before.
@@ -76,8 +91,11 @@ impl LogFile {
 
 /// The cursor of the last line that is whole.
 pub fn last_cursor(lines: &[u8]) -> Option<String> {
-    let cursor =
-        |line| Some(serde_json::from_slice::<Value>(line).ok()?["cursor"].as_str()?.into());
+    #[derive(Deserialize)]
+    struct Line {
+        cursor: String,
+    }
+    let cursor = |line| Some(serde_json::from_slice::<Line>(line).ok()?.cursor);
     lines.rsplit(|&byte| byte == b'\n').find_map(cursor)
 }
 

@@ -48,6 +48,7 @@ pub fn run() -> Result<()> {
 fn main(_arguments: Vec<OsString>) {
     if let Err(error) = serve() {
         tracing::error!("{error:#}");
+        tallyproof_daemon::logging::finish("");
         // The service manager restarts a service only if it ends without saying that it has stopped.
         process::exit(1);
     }

@@ -1,0 +1,63 @@
+//! Logs that block, disks that fill, and files that a power cut has emptied.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::rig::Rig;
+
+fn shell(rig: &Rig, script: &str) -> bool {
+    let mut shell = Command::new("sh");
+    shell.env_clear().env("TALLYPROOF_CONFIG", "fleet/client.toml").current_dir(rig.path(""));
+    shell.env("PATH", std::env::var_os("PATH").unwrap());
+    shell.args(["-c", script, env!("CARGO_BIN_EXE_tallyproof")]).output().unwrap().status.success()
+}
+
+#[test]
+fn a_querier_whose_log_is_blocked_still_answers_and_stops() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.stop("q1", Signal::TERM);
+    assert!(shell(&rig, "mkfifo pipe"));
+    rig.launch_under("q1", &["sh", "-c", r#"exec "$@" 2<>pipe"#, "sh"]);
+    rig.await_ready(0);
+    assert!(!shell(&rig, "dd if=/dev/zero of=pipe bs=1 oflag=nonblock"), "the pipe has filled");
+    // More answers than the querier has threads.
+    (0..8).for_each(|_| rig.await_hosts(0, 1));
+    assert!(rig.stop("q1", Signal::TERM));
+}
+
+#[test]
+fn a_follower_repeats_no_line_when_its_full_file_is_rotated_away() {
+    let rig = Rig::start(3, 1, 1);
+    (0..12).for_each(|_| rig.await_hosts(0, 1));
+    let follow = r#"exec "$0" follow answers --once --output answers"#;
+    assert!(!shell(&rig, &format!("trap '' XFSZ; ulimit -f 6; {follow}")), "the file has filled");
+    fs::rename(rig.path("answers"), rig.path("answers.1")).unwrap();
+    assert!(shell(&rig, follow));
+
+    let whole =
+        |lines: String| lines.lines().flat_map(serde_json::from_str).collect::<Vec<Value>>();
+    let written =
+        ["answers.1", "answers"].map(|it| whole(fs::read_to_string(rig.path(it)).unwrap()));
+    assert!(!written[0].is_empty());
+    assert!(written.concat() == whole(rig.run(&["follow", "answers", "--once"])));
+}
+
+#[test]
+fn enrolling_again_mends_the_files_that_a_power_cut_emptied() {
+    let mut rig = Rig::start(3, 1, 1);
+    for file in ["h0/agent.toml", "h0/ca.pem", "r0/relay.toml", "r0/ca.pem"] {
+        fs::write(rig.path(file), "").unwrap();
+    }
+    let address = rig.relay("r0")["address"].take();
+    rig.run(&["enrol", "relay", "r0", address.as_str().unwrap(), "--dir", "r0"]);
+    rig.run(&["enrol", "agent", "--host", "h0", "--store", "s0", "--dir", "h0"]);
+    for (node, config) in [("r0", "r0/relay.toml"), ("h0", "h0/agent.toml")] {
+        assert!(!fs::read(rig.path(config)).unwrap().is_empty(), "{config} is still empty");
+        rig.stop(node, Signal::KILL);
+        rig.launch(node);
+    }
+    rig.await_hosts(0, 1);
+}

@@ -1,0 +1,13 @@
+# 61. A power cut after enrolment leaves an agent that never starts
+
+**State:** fixed
+
+**How it showed.** After a power cut, `agent.toml` and `ca.pem` were empty. Enrolling again kept the empty config.
+
+**Cause.** Only secrets were synced, and any config that existed was kept.
+
+**Fix.** Configs and certificates of all three roles are synced, with any directories made for them. Enrolment replaces an empty config.
+
+**Test.** `enrolling_again_mends_the_files_that_a_power_cut_emptied` in `crates/tallyproof/tests/fleet/bad_disks.rs`. Only a real power cut shows the syncing, so the suite does not.
+
+**Cost.** A few more syncs at enrolment.
