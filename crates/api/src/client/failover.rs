@@ -249,9 +249,15 @@ enum Preference {
 
 fn preference(outcome: &Result<Reply>) -> Preference {
     let Ok(reply) = outcome else { return Preference::NoReply };
-    match (reply.status, reply.json::<Value>()) {
-        (200, Ok(answer)) if answer["saved"] == true => Preference::Final,
-        (200, Ok(answer)) if answer["status"] == "verified" => Preference::UnsavedButVerified,
+    #[derive(Default, serde::Deserialize)]
+    #[serde(default)]
+    struct Answer {
+        saved: bool,
+        status: String,
+    }
+    match (reply.status, reply.json::<Answer>()) {
+        (200, Ok(answer)) if answer.saved => Preference::Final,
+        (200, Ok(answer)) if answer.status == "verified" => Preference::UnsavedButVerified,
         (200, Ok(_)) => Preference::Unsaved,
         (429, _) => Preference::Overloaded,
         (400..500, _) => Preference::Final,

@@ -14,6 +14,7 @@ use serde_json::{Map, Value};
 use tallyproof_api::token::Token;
 use tallyproof_ledger::{Ledger, Scan};
 use tallyproof_question::{Host, Question};
+use tallyproof_sketch::Answer;
 
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
@@ -126,6 +127,12 @@ impl Hidden {
 
     /// A saved answer for a listing. One that is hidden has a warning in place of its groups.
     pub fn redact(&self, answer: &[u8]) -> Result<Vec<u8>, Refusal> {
+        // Release 0.2.0 saved groups with this key, which only an `Answer` can read.
+        let reserved = r#"{"$serde_json::private::"#;
+        let answer = match str::from_utf8(answer).is_ok_and(|it| it.contains(reserved)) {
+            true => &tables::encode(&parse::<Answer>(answer)?),
+            false => answer,
+        };
         let Some(Err(refusal)) = group_by_of(answer)?.map(|it| self.check(&it)) else {
             return Ok(answer.into());
         };

@@ -20,13 +20,15 @@ pub const MAX_GROUPS: usize = 100;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Group {
     /// Any JSON value.
+    #[serde(deserialize_with = "value::read")]
     pub value: serde_json::Value,
     /// An estimate, unless the answer has `groups_exact`.
     pub count: u64,
     /// Holds the true count at least 95% of the time.
     pub interval: [u64; 2],
     /// The value's JSON is longer than 64 bytes. `value` is how it starts, as a string, and the
-    /// group has every value that starts so.
+    /// group has every value that starts so. A value with a key that starts with
+    /// `$serde_json::private::` is given in the same way, whole.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cut: bool,
     /// `group_by` failed on these hosts, so `value` is null.

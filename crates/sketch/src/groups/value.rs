@@ -1,4 +1,6 @@
-use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
 /// The value of `group_by` on one host: up to 64 bytes of its JSON, or empty if evaluation failed.
@@ -12,6 +14,18 @@ pub(super) struct Shown {
     pub cut: bool,
     pub failed: bool,
 }
+
+/// JSON as it is written. `Value` gives some keys a meaning of its own, and fails on others' use of
+/// them, which would make the whole answer unreadable.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Literal {
+    List(Vec<Literal>),
+    Map(BTreeMap<String, Literal>),
+    Single(Value),
+}
+
+const RESERVED_KEYS: &str = "$serde_json::private::";
 
 /// The longest escape in JSON, `\u0000`, which a cut may have split.
 const ESCAPE_BYTES: usize = 6;
@@ -45,8 +59,8 @@ impl GroupValue {
     /// Decodes the value. Text that is not valid JSON is a string, list or map that was truncated.
     pub(super) fn shown(&self) -> Shown {
         let text = self.text();
-        if let Ok(value) = serde_json::from_str(text) {
-            return Shown { value, cut: false, failed: false };
+        if let Ok(literal) = serde_json::from_str::<Literal>(text) {
+            return Shown { value: literal.to_value(), cut: literal.is_reserved(), failed: false };
         }
         if text.is_empty() {
             return Shown { value: Value::Null, cut: false, failed: true };
@@ -58,6 +72,32 @@ impl GroupValue {
         let start = (0..ESCAPE_BYTES).find_map(close).unwrap_or_else(|| text.into());
         Shown { value: start.into(), cut: true, failed: false }
     }
+}
+
+impl Literal {
+    fn is_reserved(&self) -> bool {
+        match self {
+            Self::List(items) => items.iter().any(Self::is_reserved),
+            Self::Map(members) => {
+                members.iter().any(|(key, it)| key.starts_with(RESERVED_KEYS) || it.is_reserved())
+            }
+            Self::Single(_) => false,
+        }
+    }
+
+    /// Its JSON as a string, if a `Value` cannot hold it.
+    fn to_value(&self) -> Value {
+        let value = match self.is_reserved() {
+            true => serde_json::to_string(self).map(Value::String),
+            false => serde_json::to_value(self),
+        };
+        value.expect("it was read from JSON")
+    }
+}
+
+/// Reads the value of a group. Release 0.2.0 saved reserved keys as they were.
+pub(super) fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Value, D::Error> {
+    Ok(Literal::deserialize(from)?.to_value())
 }
 
 impl TryFrom<String> for GroupValue {
@@ -90,6 +130,20 @@ mod tests {
     fn a_value_that_fits_keeps_its_type() {
         for value in [json!("x".repeat(62)), json!(7), json!(true), json!(null), json!([1, "a"])] {
             assert_eq!(shown(&value), (value, false));
+        }
+    }
+
+    #[test]
+    fn a_value_with_a_key_that_the_json_library_reserves_is_shown_as_text() {
+        for (signed, text) in [
+            (r#"{"a":1,"$serde_json::private::RawValue":1}"#, r#"{"KEY":1,"a":1}"#),
+            (r#"{"$serde_json::private::RawValue":"7"}"#, r#"{"KEY":"7"}"#),
+            (r#"[{"b":{"\u0024serde_json::private::RawValue":[]}}]"#, r#"[{"b":{"KEY":[]}}]"#),
+        ] {
+            let text = json!(text.replace("KEY", "$serde_json::private::RawValue"));
+            let Shown { value, cut, .. } = GroupValue::new(signed).shown();
+            assert_eq!((&value, cut), (&text, true));
+            assert_eq!(read(&mut serde_json::Deserializer::from_str(signed)).unwrap(), text);
         }
     }
 

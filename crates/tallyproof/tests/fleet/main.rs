@@ -2,10 +2,12 @@
 
 mod access;
 mod asking;
+mod bad_disks;
 mod clones;
 mod enrolment;
 mod failover;
 mod fresh_facts;
+mod group_values;
 mod history;
 mod indicators;
 mod keys;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyproof_api::explain::Explanation;
 use tallyproof_api::token::Token;
-use tallyproof_ledger::{HistoryFilter, Ledger};
+use tallyproof_ledger::{HistoryFilter, Keyed, Ledger};
 use tallyproof_question::Question;
 use tallyproof_sketch::{Answer, AskOptions};
 use utoipa::{IntoParams, ToSchema};
@@ -177,12 +177,13 @@ pub async fn history(
     };
     let page = ledger.history(filter).await?;
     let hidden = Hidden::from(&ledger, &token)?;
-    let redact = move || {
-        let answers = page.items.iter().flat_map(|item| hidden.redact(&item.answer));
-        let answers = answers.flat_map(|answer| explain.add_to(answer.into()));
-        answers.flat_map(|answer| serde_json::from_slice(&answer)).collect()
+    // An answer that only a newer release can explain is still listed.
+    let listed = move |item: &Keyed| {
+        let answer = Bytes::from(hidden.redact(&item.answer)?);
+        sensitive::parse(&explain.add_to(answer.clone()).unwrap_or(answer))
     };
-    Ok(Json(History { answers: run_blocking(redact).await, next: page.next }))
+    let answers = run_blocking(move || page.items.iter().map(listed).collect::<Result<_, _>>());
+    Ok(Json(History { answers: answers.await?, next: page.next }))
 }
 
 impl Explain {
