@@ -52,7 +52,7 @@ pub fn check(store: &Path) -> Result<(), Fault> {
         if rest.is_empty() {
             continue;
         }
-        let marks = rest.windows(MARK_BYTES).filter_map(Batch::read).filter_map(Batch::as_mark);
+        let marks = rest.windows(MARK_BYTES).filter_map(Batch::read).filter_map(Batch::mark);
         if Some(path) != journals.last() || marks.max() > Some(next) {
             return Err(damaged("a write that was synced"));
         }
@@ -104,7 +104,7 @@ impl<'a> Batch<'a> {
         })
     }
 
-    fn as_mark(self) -> Option<u64> {
+    fn mark(self) -> Option<u64> {
         self.items.first().filter(|(key, _)| *key == keys::SYNCED).map(|(_, value)| number(value))
     }
 }
