@@ -71,6 +71,13 @@ impl Ledger {
         }
     }
 
+    /// Acts as if reads of this querier's rows did not return until `meanwhile` has.
+    #[cfg(feature = "test-hooks")]
+    pub fn while_rows_hang(&self, meanwhile: impl FnOnce()) {
+        let _hung = self.node.hung.write();
+        meanwhile();
+    }
+
     /// Acts as if a write had just found the disk full.
     #[cfg(feature = "test-hooks")]
     pub fn fail_disk(&self) {
@@ -297,7 +304,11 @@ impl Ledger {
         if check_key(key).is_err() {
             return Ok(None);
         }
-        self.peek_tables(|view| view.row(table, key))
+        self.peek_tables(|view| {
+            #[cfg(feature = "test-hooks")]
+            drop(self.node.hung.read());
+            view.row(table, key)
+        })
     }
 
     /// Local, like [`Ledger::get`].

@@ -18,7 +18,7 @@ use crate::consensus::{LogId, Types, Vote};
 use crate::peer_status::PeerStatus;
 use crate::peers::{Peers, Reply, Request};
 use crate::retention::retention_ms;
-use crate::store::{Fault, Machine, Serial, Store, View};
+use crate::store::{Fault, Machine, Remains, Serial, Store, View};
 use crate::tables::Watches;
 use crate::{Config, NodeId, Status, Unavailable};
 
@@ -46,6 +46,10 @@ pub struct Node {
     /// How many calls to the leader are open.
     pub open_calls: AtomicU32,
     pub clocks: Clocks,
+    #[cfg(feature = "test-hooks")]
+    pub hung: std::sync::RwLock<()>,
+    /// Of the damaged store that was there when the present one was opened.
+    pub remains: watch::Sender<Option<Remains>>,
     /// Whether this process has ever caught up. Unlike [`Lifecycle::caught_up`], it stays true.
     pub has_served: AtomicBool,
     /// Whether the leader, when last asked, was in touch with too few to save an answer.
@@ -95,6 +99,9 @@ impl Node {
             handler: watch::Sender::new(None),
             open_calls: AtomicU32::new(0),
             clocks: Clocks::default(),
+            #[cfg(feature = "test-hooks")]
+            hung: Default::default(),
+            remains: watch::Sender::new(None),
             has_served: AtomicBool::new(false),
             leader_lacks_copies: AtomicBool::new(false),
             marking: Default::default(),
@@ -193,6 +200,7 @@ impl Node {
             unix_ms: self.config.unix_ms(),
             lineage,
             lacks_copies,
+            remains: Appended(*self.remains.borrow()),
         })
     }
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::NodeId;
 use crate::appended::Appended;
 use crate::consensus::{LogId, Vote};
-use crate::store::Lineage;
+use crate::store::{Lineage, Remains};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PeerStatus {
@@ -27,6 +27,8 @@ pub struct PeerStatus {
     pub lineage: Appended<Lineage>,
     /// Whether it leads, and is in touch with too few to save an answer.
     pub lacks_copies: Appended<bool>,
+    /// If it is `damaged`, what the store that it set aside still shows.
+    pub remains: Appended<Remains>,
 }
 
 impl PeerStatus {

@@ -118,17 +118,20 @@ fn judge(
              from {majority} others that are, or from all: no word from queriers {silent:?}"
         )));
     }
-    let ids = |which: fn(&PeerStatus) -> bool| -> Vec<_> {
-        heard().filter(|it| which(it)).map(|it| it.id).collect()
+    // What is committed is on a majority. So if that many disks are known to be lost, any entry in a
+    // damaged store may be a last copy. A disk that is old does not show, but what was applied does.
+    let lost = heard().filter(|it| it.damaged || it.last_log_id.is_none()).count() >= majority;
+    let may_hold_more = |it: &PeerStatus| match it.remains.0 {
+        Some(remains) if lost => Some(remains.last) > watermarks.log,
+        Some(remains) => remains.applied > watermarks.log,
+        None => lost,
     };
-    // What is committed is on a majority, so a damaged store may hold the last copy if the rest of
-    // some majority have lost theirs.
-    let (damaged, lost) = (ids(|it| it.damaged), ids(|it| it.damaged || it.last_log_id.is_none()));
-    if !damaged.is_empty() && lost.len() >= majority {
+    let damaged: Vec<_> = heard().filter(|it| it.damaged).collect();
+    if damaged.len() >= majority || damaged.iter().any(|it| may_hold_more(it)) {
+        let damaged: Vec<_> = damaged.iter().map(|it| it.id).collect();
         return Err(Unavailable::new(format!(
-            "the disks of queriers {lost:?} are damaged or empty, so saved answers may be lost; restore a \
-             backup, or move the `damaged` directory out of the data_dir of {damaged:?} to carry on with \
-             what the others hold"
+            "the disks of queriers {damaged:?} are damaged, so saved answers may be lost; restore a backup, \
+             or move the `damaged` directory out of each data_dir to carry on with what the others hold"
         )));
     }
     Ok(watermarks)
@@ -148,6 +151,8 @@ fn check_same_cluster(own: &PeerStatus, other: &PeerStatus) -> Result<(), Unavai
 mod tests {
     use super::*;
     use crate::NodeId;
+    use crate::appended::Appended;
+    use crate::store::Remains;
 
     fn peer_status(id: NodeId, term: u64, index: u64) -> PeerStatus {
         let vote = Vote::new_committed(term, 2);
@@ -234,6 +239,21 @@ mod tests {
         assert!(judge(&damaged(1), &others, true).is_err());
         assert!(judge(&empty(1), &others, true).is_err());
         assert!(judge(&peer_status(1, 7, 90), &others, true).is_ok());
+    }
+
+    #[test]
+    fn a_damaged_disk_holds_the_others_up_only_if_it_may_have_a_last_copy() {
+        let carries_on = |own: PeerStatus, last, applied| {
+            let at = |index| peer_status(0, 7, index).last_log_id;
+            let remains = Appended(Some(Remains { last: at(last).unwrap(), applied: at(applied) }));
+            let damaged = |id| PeerStatus { damaged: true, remains: remains.clone(), ..empty(id) };
+            let others = [damaged(2), damaged(3), recovered(4, 7, 90), recovered(5, 7, 90)];
+            judge(&own, &others, true).is_ok()
+        };
+        assert!(carries_on(empty(1), 90, 90));
+        assert!(!carries_on(empty(1), 91, 90));
+        assert!(carries_on(peer_status(1, 7, 80), 91, 90));
+        assert!(!carries_on(peer_status(1, 7, 80), 91, 91));
     }
 
     #[test]

@@ -24,7 +24,7 @@ use crate::node::{Lifecycle, Node, Raft};
 use crate::peer_status::PeerStatus;
 use crate::peers::{self, Network, Reply, Request};
 use crate::recovery::{Watermarks, survey};
-use crate::store::{Fault, Lineage, Log, Machine, Store};
+use crate::store::{Fault, Lineage, Log, Machine, Remains, Store};
 use crate::{NodeId, Unavailable, damaged, fast_election, maintenance};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -48,6 +48,9 @@ pub async fn open_store(node: &Node) -> Result<Arc<Store>, Fault> {
     let (path, watches) = (node.config.data_dir.join(STORE), node.watches.clone());
     let opened = tokio::task::spawn_blocking(move || Store::open(&path, watches)).await;
     let store = opened.unwrap_or_else(|panic| Err(Fault::Damaged(panic.to_string())))?;
+    let set_aside = node.config.data_dir.join(DAMAGED);
+    let remains = tokio::task::spawn_blocking(move || Remains::of(&set_aside));
+    node.remains.send_replace(remains.await.ok().flatten());
     let has_joined = store.position().1.is_some() && store.lineage()? != Lineage::Restored;
     let origin = store.view()?.head.origin;
     node.peers.recall(has_joined, origin).await.map_err(|error| Fault::Disk(error.to_string()))?;

@@ -7,9 +7,11 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Fault, Store, keys};
+use crate::consensus::LogId;
 
 const START_BYTES: usize = 13;
 const ITEM_BYTES: usize = 21;
@@ -24,6 +26,14 @@ struct Batch<'a> {
     /// Keys and values.
     items: Vec<(&'a [u8], &'a [u8])>,
     length: usize,
+}
+
+/// How far a damaged store had got.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Remains {
+    pub last: LogId,
+    /// This entry was certainly committed.
+    pub applied: Option<LogId>,
 }
 
 impl Store {
@@ -61,6 +71,30 @@ pub fn check(store: &Path) -> Result<(), Fault> {
         File::options().write(true).open(path).and_then(cut).map_err(fjall::Error::Io)?;
     }
     Ok(())
+}
+
+impl Remains {
+    /// Reads every batch that is still whole in a damaged store's journals.
+    pub fn of(store: &Path) -> Option<Remains> {
+        let (mut last, mut applied) = (None, None);
+        for path in oldest_first(store) {
+            let journal = fs::read(path).ok()?;
+            let mut rest = &journal[..written_bytes(&journal)];
+            while !rest.is_empty() {
+                let batch = Batch::read(rest);
+                // An entry and a head each start with their position.
+                for (key, value) in batch.iter().flat_map(|batch| &batch.items) {
+                    match *key {
+                        [keys::ENTRY, ..] => last = last.max(postcard::from_bytes(value).ok()),
+                        keys::HEAD => applied = applied.max(postcard::from_bytes(value).ok()?),
+                        _ => {}
+                    }
+                }
+                rest = &rest[batch.map_or(1, |batch| batch.length)..];
+            }
+        }
+        Some(Remains { last: last.max(applied)?, applied })
+    }
 }
 
 /// Leaves out the zeros that fill a new journal.

@@ -34,6 +34,7 @@ use tokio::sync::watch;
 pub use answers::{Found, Lookup};
 pub use copy::{CopyReceiver, Piece, Pieces};
 pub use fault::Fault;
+pub use journal::Remains;
 pub use lineage::Lineage;
 pub use log::Log;
 pub use machine::{Machine, SnapshotData};

@@ -125,6 +125,35 @@ async fn a_damaged_disk_and_two_empty_ones_wait_for_an_operator() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn old_disks_do_not_carry_on_without_an_answer_that_a_damaged_one_had_applied() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.save(1, 0..1).await;
+    cluster.stop(&[1, 2]).await;
+    [1, 2].into_iter().for_each(|id| cluster.keep_disk(id));
+    cluster.start(&[1, 2]).await;
+    cluster.save(1, 1..2).await;
+    cluster.assert_all_hold(0..2).await;
+    cluster.stop(&cluster.ids()).await;
+    [1, 2].into_iter().for_each(|id| cluster.put_back_kept_disk(id));
+    scribble(&cluster.data_dir(3).join("ledger/keyspaces/1/current"), 12);
+    cluster.start(&cluster.ids()).await;
+    assert_nothing_is_claimed(&cluster, &cluster.ids()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_disk_and_an_empty_one_need_no_operator_if_the_third_has_more() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.save(1, 0..2).await;
+    cluster.stop(&[3]).await;
+    cluster.at(1).change(Change::new().put("t", "k", "v"), long_deadline()).await.unwrap();
+    cluster.stop(&[1, 2]).await;
+    cluster.wipe(&[2]);
+    scribble(&cluster.data_dir(3).join("ledger/keyspaces/1/current"), 12);
+    cluster.start(&cluster.ids()).await;
+    cluster.assert_all_hold(0..2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_store_is_kept_if_the_others_may_all_have_forgotten_something() {
     let mut cluster = Cluster::new(3).await;
     cluster.save(1, 0..2).await;
@@ -297,4 +326,19 @@ async fn a_damaged_store_is_deleted_once_a_leader_from_before_has_refilled_it() 
     let is_kept = ["damaged", "damaged-1"].iter().any(|it| cluster.data_dir(3).join(it).exists());
     // A busy machine may have cost the leader its place.
     assert!(!is_kept || cluster.at(3).status().term > term);
+}
+
+/// The tables are read on the caller's thread, which for a querier is one of the few that serve the API.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a hung read holds its thread")]
+async fn a_read_of_a_table_gives_up_on_a_disk_that_hangs() {
+    let cluster = Cluster::new(1).await;
+    let (ledger, (done, outcome)) = (cluster.at(1).clone(), std::sync::mpsc::channel());
+    cluster.at(1).while_rows_hang(|| {
+        std::thread::spawn(move || done.send(ledger.get("t", "k")));
+        assert!(
+            outcome.recv_timeout(Duration::from_secs(4)).is_ok(),
+            "a hung read holds its thread"
+        );
+    });
 }
