@@ -161,7 +161,9 @@ impl Forger<'_> {
                 let mut up: Up<'_> = decode(body)?;
                 let sweep = find(up.sweep)?;
                 for reply in up.replies.to_mut() {
-                    if let Content::Witnesses { query, report } = &mut reply.content {
+                    if let Content::Witnesses { query, report }
+                    | Content::Rejected { query, report } = &mut reply.content
+                    {
                         self.sign(report, sweep, *query);
                     }
                 }

@@ -2,6 +2,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tallyproof_sketch::Serial;
 
+/// Exceeds the number of sweeps that one querier can have open at once.
+const MAX_OPEN_IN_RUN: usize = 16;
+
 /// Records which sweeps have been seen, without trusting any clock. There is one sliding window, as
 /// in IPsec (RFC 4303, section 3.4.3), for each of the last `BOOTS` querier runs. A run lasts from
 /// a querier's start to its exit.
@@ -51,7 +54,7 @@ impl Window {
 }
 
 /// Which open sweep to evict to make room: the lowest-numbered sweep of the querier run that has
-/// the most open.
+/// the most open, if so many have followed it that it must be over.
 ///
 /// An evicted sweep is never answered again. With eviction in order of arrival, a neighbour could
 /// push out the current sweep by replaying old sweeps that the node had missed.
@@ -59,7 +62,7 @@ pub fn least_needed(open: impl Iterator<Item = Serial>) -> Option<usize> {
     let mut open: Vec<_> = open.zip(0..).collect();
     open.sort_unstable_by_key(|(it, _)| (it.querier.0, it.boot, it.number));
     let runs = open.chunk_by(|a, b| is_same_run(a.0, b.0));
-    runs.max_by_key(|run| run.len()).map(|run| run[0].1)
+    runs.max_by_key(|run| run.len()).filter(|run| run.len() > MAX_OPEN_IN_RUN).map(|run| run[0].1)
 }
 
 fn is_same_run(a: Serial, b: Serial) -> bool {

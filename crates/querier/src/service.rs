@@ -77,6 +77,12 @@ async fn serve<L: Link>(
 ) -> Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut hangup = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangup.recv().await.is_some() {
+            tracing::warn!("ignoring SIGHUP: a querier reads its config only when it starts");
+        }
+    });
     let keys = KeyFiles::read(&config)?;
     let (id, registry) = first_registry(&config, &keys.first_fleet_key)?;
     let mut link = UdpLink::bind(config.listen_udp)

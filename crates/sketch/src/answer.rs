@@ -152,7 +152,7 @@ pub struct NamedRelay {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Offence {
-    /// It signed a report with a witness that is not valid for the query: invented, or replayed.
+    /// It sent a report with a witness that is not valid for the query: invented, or replayed.
     ForgedWitness,
     /// Witnesses from below it do not come through it. A dead relay looks the same.
     DroppedWitnesses,

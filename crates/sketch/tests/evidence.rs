@@ -102,6 +102,7 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
         unheard_stores: vec!["s9".into()],
         proofs: vec![Proof { query_digest: digest, report }],
         suspected_relays: vec!["r0".into()],
+        suspected_forgers: Vec::new(),
     };
     json!(statement.conclude(&REGISTRY, &REGISTRY.members_in(REGISTRY.version), &fleet_key()).1)
 });

@@ -210,5 +210,9 @@ pub fn offence(offence: Offence) -> &'static str {
 }
 
 pub fn charge(named: &NamedRelay) -> String {
-    format!("{} ({})", offence(named.offence), if named.proven { "proven" } else { "unproven" })
+    match (named.offence, named.proven) {
+        (it, true) => format!("{} (proven)", offence(it)),
+        (Offence::ForgedWitness, false) => "sent a forged witness (unproven)".into(),
+        (it, false) => format!("{} (unproven)", offence(it)),
+    }
 }

@@ -109,7 +109,7 @@ impl Behaviour for Replayer {
                     self.witnesses.insert(0, (id, report.witnesses));
                     self.witnesses.truncate(2);
                 }
-                Content::Witnesses { .. } => {}
+                Content::Witnesses { .. } | Content::Rejected { .. } => {}
             }
         }
     }

@@ -71,7 +71,7 @@ impl Behaviour for Framer {
             Content::Witnesses { report, .. } => {
                 Some(report.relay).filter(|&it| it != me.view.relay)
             }
-            Content::Receipts { .. } => None,
+            Content::Receipts { .. } | Content::Rejected { .. } => None,
         };
         let (id, real) = (at.sweep.id(), replies.iter().find(|it| signer(it).is_some()).cloned());
         replies.retain(|reply| signer(reply).is_none_or(|relay| !relay.0.is_multiple_of(STARVED)));

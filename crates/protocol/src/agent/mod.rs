@@ -358,11 +358,13 @@ impl Agent {
         self.hint = std::cmp::max_by_key(self.hint, opened.hint, |hint| hint.version);
 
         let is_old = |open: &OpenSweep| now - open.opened_at > TUNING.sweep_lifetime;
-        while self.open.len() == MAX_OPEN_SWEEPS || self.open.first().is_some_and(is_old) {
+        while self.open.len() >= MAX_OPEN_SWEEPS || self.open.first().is_some_and(is_old) {
             let at = match self.open.first().is_some_and(is_old) {
-                true => 0,
-                false => least_needed(self.open.iter().map(|it| it.opened.signed.sweep.serial))?,
+                true => Some(0),
+                false => least_needed(self.open.iter().map(|it| it.opened.signed.sweep.serial)),
             };
+            // The limits on signature checks then bound how many stay open.
+            let Some(at) = at else { break };
             let expired = self.open.remove(at).id;
             self.collections.retain(|collection| collection.sweep != expired);
         }

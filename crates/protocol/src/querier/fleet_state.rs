@@ -12,7 +12,7 @@ use tallyproof_sketch::Proof;
 
 use super::{
     Topology,
-    blame::{CutOffStores, Droppers},
+    blame::{CutOffStores, Droppers, Forgers},
     pace::Pace,
     pings::Pings,
     sweep::{Absences, OpenSweep, Presence, next_round_trip},
@@ -45,6 +45,7 @@ pub struct FleetState {
     parts: HashMap<PartId, Learned>,
     pub pace: Pace,
     pub droppers: Droppers,
+    pub forgers: Forgers,
     pub cut_off_stores: CutOffStores,
     pub pings: Pings,
 }

@@ -57,7 +57,8 @@ impl Querier {
 
     pub fn health(&self) -> Health {
         let registry = &self.topology.registry;
-        let Accusations { proofs, suspected } = Accusations::new(&self.topology, &self.fleet, &[]);
+        let Accusations { proofs, forgers, suspected } =
+            Accusations::new(&self.topology, &self.fleet, &[]);
         let stores =
             self.fleet.unheard_stores.iter().filter_map(|(it, _)| registry.stores.get(it.index()));
         let flow = |(store, parts): (_, std::ops::Range<usize>)| {
@@ -81,7 +82,7 @@ impl Querier {
             unheard_hosts: self.fleet.unheard_hosts,
             flows: self.topology.stores().filter_map(flow).collect(),
             unheard_stores: stores.map(|store| store.name.clone()).collect(),
-            named_relays: NamedRelay::list(registry, proofs, &suspected),
+            named_relays: NamedRelay::list(registry, proofs, &forgers, &suspected),
         }
     }
 

@@ -167,6 +167,10 @@ impl Querier {
     /// Turns idle sweeps on or off. One querier should run them, so that unheard stores are noticed
     /// while nobody is asking, and so that agents know that their links work.
     pub fn set_watching(&mut self, now: Time, unix_ms: u64, is_watching: bool) {
+        if is_watching != self.idle_sweep.is_some() {
+            // A querier often loses the lead for a fault of its own link, which looks like theirs.
+            self.fleet.droppers = Default::default();
+        }
         let due = self.idle_sweep.map_or(now + TUNING.longest_outage, |(due, _)| due);
         self.idle_sweep = is_watching.then_some((due, (now, unix_ms)));
     }
@@ -253,6 +257,7 @@ impl Querier {
     fn advance(&mut self, now: Time, sweep: &mut OpenSweep, out: &mut Outbox) -> bool {
         let known = sweep.reports.proofs.len();
         sweep.check_replies(now, &mut self.fleet, &self.cores);
+        self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
         sweep.tick(now, &self.fleet, (&mut self.rng, &self.cores), out);
         self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
         if sweep.awaited().is_empty() && !std::mem::replace(&mut sweep.is_accounted, true) {
@@ -297,7 +302,8 @@ impl Querier {
         collected.complete = complete;
         collected.parts_not_awaited =
             sweep.awaited().iter().copied().filter(|&it| !query.waits_for(it)).collect();
-        (collected.proofs, collected.suspected_relays) =
+        self.fleet.droppers.clear(now, sweep);
+        (collected.proofs, collected.suspected_forgers, collected.suspected_relays) =
             Accusations::new(topology, &self.fleet, &sweep.reports.proofs)
                 .for_evidence(&topology.registry);
         if let Some(store) = sweep.slowest_store(query) {

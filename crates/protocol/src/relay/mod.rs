@@ -167,8 +167,10 @@ impl Relay {
         self.seen.mark(signed.sweep.serial);
         self.used_version = self.used_version.max(signed.sweep.registry_version);
         self.sweeps.retain(|sweep| now - sweep.arrived_at < TUNING.sweep_lifetime);
-        if self.sweeps.len() == MAX_SWEEPS {
-            self.sweeps.remove(least_needed(self.sweeps.iter().map(|it| it.signed.sweep.serial))?);
+        if self.sweeps.len() >= MAX_SWEEPS
+            && let Some(at) = least_needed(self.sweeps.iter().map(|it| it.signed.sweep.serial))
+        {
+            self.sweeps.remove(at);
         }
         self.sweeps.push_back(RelayedSweep::new(now, signed, order_key));
         Some(self.sweeps.len() - 1)

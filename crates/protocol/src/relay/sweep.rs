@@ -29,6 +29,8 @@ pub struct RelayedSweep {
     pub seen: HashSet<Mac>,
     /// The reports whose signatures were valid. A child sends one again for each order that lacks it.
     verified: HashSet<blake3::Hash>,
+    /// For each rejected report that has gone up: the parent, the child and the route's last relay.
+    rejected: HashSet<(Option<u32>, RelayId, RelayId)>,
     /// By child, and by the parent or querier whose orders they were.
     quotas: BTreeMap<(RelayId, u32), Quota>,
     /// Replies that are waiting to go up, by the parent or querier that they are for.
@@ -49,7 +51,7 @@ struct Quota {
 
 impl RelayedSweep {
     pub fn new(now: Time, signed: SignedSweep, order_key: LinkKey) -> Self {
-        let (jobs, orders, seen, verified, quotas, replies) = Default::default();
+        let (jobs, orders, seen, verified, rejected, quotas, replies) = Default::default();
         Self {
             signed,
             order_key,
@@ -58,6 +60,7 @@ impl RelayedSweep {
             orders,
             seen,
             verified,
+            rejected,
             quotas,
             replies,
             send_at: None,
@@ -109,11 +112,12 @@ impl RelayedSweep {
         self.quotas.range((child, 0)..=(child, u32::MAX)).any(|(_, quota)| quota.replies > 0)
     }
 
-    /// Queues a child's replies, except those that are over its quota or have a wrong route or
-    /// signature. Returns whether there were any.
+    /// Queues a child's replies, except those that are over its quota or have a wrong route.
+    /// Returns whether there were any.
     ///
     /// A report must carry the signature of the relay that made it. An invalid witness in the
-    /// report then convicts that relay, and not the relays that forwarded it.
+    /// report then convicts that relay, and not the relays that forwarded it. Any other report goes
+    /// up as rejected.
     pub fn pass_up(
         &mut self,
         now: Time,
@@ -123,7 +127,7 @@ impl RelayedSweep {
     ) -> bool {
         replies.retain(|reply| self.admit(child, reply, view.relay).is_some());
         let is_verified = |verified: &HashSet<_>, reply: &Reply| match &reply.content {
-            Content::Receipts { .. } => true,
+            Content::Receipts { .. } | Content::Rejected { .. } => true,
             Content::Witnesses { query, report } => verified.contains(&fingerprint(*query, report)),
         };
         let claim = |reply: &Reply| {
@@ -137,7 +141,20 @@ impl RelayedSweep {
         let (new, claims): (Vec<_>, Vec<_>) = new.filter_map(claim).unzip();
         let valid = new.into_iter().zip(verify_each(&claims)).filter(|it| it.1);
         self.verified.extend(valid.map(|it| it.0));
-        replies.retain(|it| is_verified(&self.verified, it));
+        replies.retain_mut(|reply| {
+            if let Content::Witnesses { query, report } = &reply.content
+                && !is_verified(&self.verified, reply)
+            {
+                reply.content = Content::Rejected { query: *query, report: report.clone() };
+                while reply.route.pop().is_some_and(|last| last != child) {}
+                reply.route.push(child);
+            }
+            // One rejected report is enough to name its sender.
+            let (above, last) =
+                (self.above(view.relay, &reply.route), reply.route[reply.route.len() - 1]);
+            !matches!(reply.content, Content::Rejected { .. })
+                || (view.relay_key(last).is_some() && self.rejected.insert((above, child, last)))
+        });
 
         let has_any = !replies.is_empty();
         for reply in replies {
@@ -152,8 +169,10 @@ impl RelayedSweep {
         let quota = self.quotas.get_mut(&(child, self.above(own, &reply.route)?))?;
         quota.replies = quota.replies.checked_sub(1)?;
         reply.route.windows(2).any(|hop| hop == [own, child]).then_some(())?;
-        if let Content::Witnesses { report, .. } = &reply.content {
+        if !matches!(reply.content, Content::Receipts { .. }) {
             quota.reports = quota.reports.checked_sub(1)?;
+        }
+        if let Content::Witnesses { report, .. } = &reply.content {
             (reply.route.last() == Some(&report.relay)).then_some(())?;
         }
         Some(())
@@ -173,8 +192,10 @@ impl RelayedSweep {
         for (above, mut replies) in std::mem::take(&mut self.replies) {
             let Some(link) = links.above(above) else { continue };
             let key = links.reply_key(link, self.order_key);
-            replies.sort_by_key(asked);
-            let alike = replies.chunk_by(|a, b| asked(a) == asked(b));
+            // A relay of 0.2.0 drops the whole of a datagram that has a rejected report.
+            let kind = |it: &Reply| (asked(it), matches!(it.content, Content::Rejected { .. }));
+            replies.sort_by_key(kind);
+            let alike = replies.chunk_by(|a, b| kind(a) == kind(b));
             for replies in alike.flat_map(|it| split_to_fit(it, 0)) {
                 let message = Up { sweep: self.signed.id(), replies: replies.into() };
                 out.write(link.address, copies(replies.iter().map(asked)), |buffer| {

@@ -268,6 +268,12 @@ pub enum Content<A = Aggregate> {
         query: u8,
         report: Report,
     },
+    /// A report that the route's last relay sent, and whose signature its parent found false or had
+    /// not the keys to check. It serves only to blame.
+    Rejected {
+        query: u8,
+        report: Report,
+    },
 }
 
 /// What a relay says of a store. Nobody can check it, so only operators see it.

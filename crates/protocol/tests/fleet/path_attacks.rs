@@ -22,8 +22,12 @@ const PART: PartId = PartId { store: StoreId(0), number: 0 };
 
 /// Sweeps of an earlier leader. A node that was off or new at the time has never seen them.
 fn old_sweeps(count: u32) -> Vec<SignedSweep> {
+    sweeps_of_run(7, count)
+}
+
+fn sweeps_of_run(run: u8, count: u32) -> Vec<SignedSweep> {
     let sweep = |number| {
-        let serial = Serial { querier: QuerierId(1), boot: Bytes([7; 4]), number };
+        let serial = Serial { querier: QuerierId(1), boot: Bytes([run; 4]), number };
         Sweep::new(
             serial,
             1,
@@ -108,6 +112,54 @@ fn old_sweeps_do_not_make_agents_forget_the_present_one() {
         }
     });
     assert_exactly(&answer, 100);
+}
+
+/// Whether an agent replies when a relay asks it about this sweep.
+fn replies(world: &mut World, sweep: &SignedSweep) -> bool {
+    let (own, id) = (world.agent_port(0), sweep.id());
+    let receipts = world.tap(move |sent| match sent.message(Kind::FromAgent) {
+        Some(FromAgent::Receipt { sweep, .. }) if sent.from == own && sweep == id => Some(()),
+        _ => None,
+    });
+    world.ask_agent(world.store_relays(0)[0], 0, sweep, Request::Receipt);
+    world.pass(ms(30));
+    world.heal();
+    receipts.try_recv().is_ok()
+}
+
+#[test]
+fn old_sweeps_of_many_runs_do_not_make_an_agent_forget_one_that_is_open() {
+    let (mut world, open) = (World::new(12, 3, 3, 69), sweeps_of_run(200, 4));
+    assert!(open.iter().all(|it| replies(&mut world, it)));
+    for old in (0..30).flat_map(|run| sweeps_of_run(run, 3)) {
+        assert!(replies(&mut world, &old));
+    }
+    assert!(open.iter().all(|it| replies(&mut world, it)));
+}
+
+#[test]
+#[should_panic(expected = "it answered the old sweep again")]
+fn an_agent_never_answers_an_old_sweep_again_however_many_runs_have_followed() {
+    let (mut world, first) = (World::new(12, 3, 3, 69), sweeps_of_run(200, 1));
+    assert!(replies(&mut world, &first[0]));
+    world.wait(7);
+    assert!((0..32).all(|run| replies(&mut world, &sweeps_of_run(run, 1)[0])));
+    assert!(!replies(&mut world, &first[0]), "it answered the old sweep again");
+}
+
+#[test]
+#[should_panic(expected = "invented orders were passed on")]
+fn a_relay_passes_on_no_order_that_its_parent_invented() {
+    let (mut world, [_, middle, last], hostile) = one_route_left(69);
+    let passed = world.tap(move |sent| match sent.message(Kind::FromParent) {
+        Some(Down::Orders { orders, .. }) if sent.from == port(middle) => orders.into_owned(),
+        _ => Vec::new(),
+    });
+    ask_with(&mut world, |world, sweep| {
+        invent(world, &[hostile, middle, last], sweep, &whole_part(), 100);
+    });
+    let invented = passed.try_iter().filter(|it| u64::from_be_bytes(it.mac) < 100).count();
+    assert_eq!(invented, 0, "invented orders were passed on");
 }
 
 /// An agent that went back to the older hint would cancel its fetch of the list.

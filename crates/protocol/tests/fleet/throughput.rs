@@ -44,6 +44,7 @@ fn a_querier_sends_and_answers_exactly_the_same_on_any_number_of_threads() {
                     let report = report(&registry, (sweep, query), forger, &[forged]);
                     Content::Witnesses { query, report }
                 }
+                unchecked @ Content::Rejected { .. } => unchecked,
             };
             Some(Reply { content, ..reply })
         });

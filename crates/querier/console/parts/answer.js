@@ -243,7 +243,9 @@ function trouble(answer) {
     ({ offence, proven }) =>
       proven
         ? `Proven: ${explain.OFFENCES[offence] ?? offence}. Choose one to see the proof.`
-        : `Unproven: ${explain.OFFENCES[offence] ?? offence}. A firewall can look the same.`,
+        : offence === "forged_witness"
+          ? "Unproven: sent a forged witness. This answer holds no proof of that."
+          : `Unproven: ${explain.OFFENCES[offence] ?? offence}. A firewall can look the same.`,
   );
   const sections = [
     names("Withheld hosts", sentences.withheld_hosts, withheld_hosts.map(hostLink), {

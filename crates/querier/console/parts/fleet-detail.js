@@ -83,7 +83,7 @@ export function detailView(node, choose, changed) {
       button(".plain.end", "Close", () => choose()),
     ),
     node.state !== "ok" &&
-      h("p", forged ? `It ${OFFENCES.forged_witness}.` : withCode(MEANINGS[node.state])),
+      h("p", forged ? "It sent a forged witness." : withCode(MEANINGS[node.state])),
     pairs(Object.entries(facts)),
     node.state === "quarantined" && proofView(node, changed),
   );

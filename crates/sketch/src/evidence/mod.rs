@@ -84,6 +84,9 @@ pub struct Statement {
     pub proofs: Vec<Proof>,
     /// Relays that seem to drop what they should pass on. Nothing can prove that.
     pub suspected_relays: Vec<String>,
+    /// Relays that sent false witnesses, and have no entry in `proofs`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspected_forgers: Vec<String>,
 }
 
 /// A witness with its seal opened.
@@ -202,10 +205,11 @@ impl Evidence {
 }
 
 impl NamedRelay {
-    /// The relays that `proofs` convict, then the `suspected` ones.
+    /// The relays that `proofs` convict, then the other `forgers`, then the `suspected` droppers.
     pub fn list<'a>(
         registry: &Registry,
         proofs: impl IntoIterator<Item = &'a Proof>,
+        forgers: &[String],
         suspected: &[String],
     ) -> Vec<Self> {
         let convicted =
@@ -213,6 +217,7 @@ impl NamedRelay {
         let named =
             |relay: &String, offence, proven| Self { relay: relay.clone(), offence, proven };
         (convicted.map(|relay| named(&relay.name, Offence::ForgedWitness, true)))
+            .chain(forgers.iter().map(|relay| named(relay, Offence::ForgedWitness, false)))
             .chain(suspected.iter().map(|relay| named(relay, Offence::DroppedWitnesses, false)))
             .collect()
     }

@@ -22,6 +22,16 @@ fn ask_gets_a_saved_answer_past_a_frozen_querier_and_a_dead_one() {
 }
 
 #[test]
+fn a_querier_says_that_it_ignores_sighup_and_goes_on() {
+    let mut rig = Rig::start(3, 0, 0);
+    rig.signal("q1", Signal::HUP);
+    crate::rig::eventually("it has logged the signal", || {
+        fs::read_to_string(rig.path("q1.log")).unwrap().contains("SIGHUP")
+    });
+    assert!(rig.stop("q1", Signal::TERM));
+}
+
+#[test]
 fn without_three_queriers_there_is_a_count_but_no_save_and_no_404() {
     let mut rig = Rig::start(3, 3, 2);
     let saved = rig.client.ask_at(0, QUESTION, None).unwrap();

@@ -31,6 +31,26 @@ const MAX_PROOFS: usize = 512;
 #[derive(Default)]
 pub struct Droppers(BTreeMap<RelayId, Suspicion>);
 
+/// The relays that have lately sent reports with false signatures. A link's MAC shows who sent one,
+/// but only to the node above, so a relay is named once no single relay can have made that up.
+#[derive(Default)]
+pub struct Forgers(BTreeMap<Route, Time>);
+
+impl Forgers {
+    pub fn update(&mut self, now: Time, fresh: Vec<Route>) {
+        self.0.extend(fresh.into_iter().map(|route| (route, now)));
+        self.0.retain(|_, at| now - *at < FORGOTTEN_AFTER);
+    }
+
+    fn named(&self) -> impl Iterator<Item = RelayId> {
+        let mut always_above = BTreeMap::<_, Vec<_>>::new();
+        for (&relay, above) in self.0.keys().filter_map(|route| route.split_last()) {
+            always_above.entry(relay).or_insert(above.to_vec()).retain(|it| above.contains(it));
+        }
+        always_above.into_iter().filter(|(_, above)| above.is_empty()).map(|(relay, _)| relay)
+    }
+}
+
 /// A relay's failures since it last delivered a witness.
 struct Suspicion {
     sweeps: usize,
@@ -43,12 +63,18 @@ struct Suspicion {
 }
 
 impl Droppers {
+    /// Drops the suspicions that are old, or that witnesses in this sweep have disproved.
+    pub fn clear(&mut self, now: Time, sweep: &OpenSweep) {
+        let works = |relay: RelayId| sweep.reports.has_crossed(relay);
+        self.0.retain(|&relay, it| !works(relay) && now - it.updated_at < FORGOTTEN_AFTER);
+    }
+
     /// Learns from a sweep that is over. A route that brought nothing counts against its highest
     /// relay that brought nothing over any route.
     pub fn update(&mut self, now: Time, sweep: &OpenSweep, quarantined: &BTreeMap<RelayId, Proof>) {
         let topology = &sweep.receipts.topology;
         let works = |relay: RelayId| sweep.reports.has_crossed(relay);
-        self.0.retain(|&relay, it| !works(relay) && now - it.updated_at < FORGOTTEN_AFTER);
+        self.clear(now, sweep);
         let mut failed = BTreeSet::new();
         for (part, hosts) in sweep.witnessed() {
             let is_open = |route: &&Route| !route.iter().any(|it| quarantined.contains_key(it));
@@ -92,6 +118,7 @@ impl Droppers {
 pub struct Accusations<'a> {
     /// One for each relay. Those of the latest sweep come first.
     pub proofs: Vec<&'a Proof>,
+    pub forgers: Vec<String>,
     pub suspected: Vec<String>,
 }
 
@@ -108,15 +135,19 @@ impl<'a> Accusations<'a> {
 
         let cutting_off = fleet.cut_off_stores.named(&fleet.unheard_stores);
         let suspected: BTreeSet<_> = fleet.droppers.named(registry).chain(cutting_off).collect();
-        let unproven = suspected.difference(&proven).filter_map(|&relay| serving(relay));
-        Self { proofs, suspected: unproven.map(|relay| relay.name.clone()).collect() }
+        let mut named = proven;
+        let mut name =
+            |relay| serving(relay).filter(|_| named.insert(relay)).map(|it| it.name.clone());
+        let forgers = fleet.forgers.named().filter_map(&mut name).collect();
+        Self { proofs, forgers, suspected: suspected.into_iter().filter_map(name).collect() }
     }
 
-    /// The proofs that fit into evidence, in order of relay, and the names of all the other relays.
-    pub fn for_evidence(mut self, registry: &Registry) -> (Vec<Proof>, Vec<String>) {
+    /// The proofs that fit into evidence, in order of relay, and the names of the other forgers
+    /// and of the droppers.
+    pub fn for_evidence(mut self, registry: &Registry) -> (Vec<Proof>, Vec<String>, Vec<String>) {
         let left_out = self.proofs.drain(self.proofs.len().min(MAX_PROOFS)..);
-        self.suspected.extend(left_out.map(|it| registry.relays[it.relay().index()].name.clone()));
+        self.forgers.extend(left_out.map(|it| registry.relays[it.relay().index()].name.clone()));
         self.proofs.sort_unstable_by_key(|proof| proof.relay());
-        (self.proofs.into_iter().cloned().collect(), self.suspected)
+        (self.proofs.into_iter().cloned().collect(), self.forgers, self.suspected)
     }
 }

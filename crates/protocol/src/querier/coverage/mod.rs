@@ -45,6 +45,7 @@ pub struct Collected {
     pub(super) complete: bool,
     pub(super) proofs: Vec<Proof>,
     pub(super) suspected_relays: Vec<String>,
+    pub(super) suspected_forgers: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -108,6 +109,7 @@ impl Collected {
             complete: false,
             proofs: Vec::new(),
             suspected_relays: Vec::new(),
+            suspected_forgers: Vec::new(),
         }
     }
 
@@ -166,6 +168,7 @@ impl Collected {
             unheard_stores: receipts.unheard_stores().iter().map(name).collect(),
             proofs: std::mem::take(&mut self.proofs),
             suspected_relays: std::mem::take(&mut self.suspected_relays),
+            suspected_forgers: std::mem::take(&mut self.suspected_forgers),
         };
         (statement.witnesses, statement.not_awaited) = self.testimony(&statement);
         statement.conclude(registry, &topology.members, &topology.key)

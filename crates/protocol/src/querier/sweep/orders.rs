@@ -113,9 +113,8 @@ impl OpenSweep {
     ) -> bool {
         let (topology, flow) = (&*self.receipts.topology, &mut self.flows[part]);
         let is_unproven = |route: &Route| fleet.is_open(route) && !self.reports.have_crossed(route);
-        let is_check = flow.witnesses.is_empty()
-            && !flow.testified.is_empty()
-            && topology.routes(part).iter().any(is_unproven);
+        let can_check = !flow.testified.is_empty() && topology.routes(part).iter().any(is_unproven);
+        let is_check = can_check && flow.witnesses.is_empty();
         if (flow.witnesses.is_empty() && !is_check)
             || flow.witnesses_due_at(topology.routes(part).len(), self.last_moment) <= now
         {
@@ -140,10 +139,13 @@ impl OpenSweep {
             (seat, WitnessRequest { queries, token })
         };
         let lacking = flow.witnesses.iter().map(|(&seat, &queries)| (seat, queries));
-        let checked =
-            flow.testified.iter().filter(|_| is_check).map(|(&seat, &query)| (seat, 1 << query));
-        let requests = Vec::from_iter(lacking.chain(checked).map(request));
         let is_repeat = flow.witness_orders.is_repeat();
+        // Checks go along with repeats, or a host that never signs would keep them from being sent.
+        let has_checks = is_check || (can_check && is_repeat);
+        let checked =
+            flow.testified.iter().filter(|it| has_checks && !flow.witnesses.contains_key(it.0));
+        let checked = checked.map(|(&seat, &query)| (seat, 1 << query));
+        let requests = Vec::from_iter(lacking.chain(checked).map(request));
         let relays = routes(
             fleet,
             topology,
@@ -152,7 +154,8 @@ impl OpenSweep {
             is_repeat,
         );
         for (at, routes) in relays.iter().enumerate() {
-            let turn = Turn::among(at, relays.len(), requests.len());
+            let lacking = if is_check { &requests[..] } else { &requests[..flow.witnesses.len()] };
+            let turn = Turn::among(at, relays.len(), lacking.len());
             // One route to each relay is nearly always enough, and each costs a signature check.
             let (routes, copies) = match is_repeat {
                 true => (repeat_over(routes, self.repeat_turn), copies(&relays)),
@@ -160,7 +163,8 @@ impl OpenSweep {
             };
             let last_copies = if is_repeat { copies } else { fewer(copies, &self.signed) };
             for route in routes.iter().filter(|route| !is_check || is_unproven(route)) {
-                for some in split_requests(&requests, &self.signed) {
+                let requests = if is_unproven(route) { &requests } else { lacking };
+                for some in split_requests(requests, &self.signed) {
                     let work = Work::Witnesses(some.to_vec());
                     let part = topology.parts[part].id;
                     let task = Task { round, part, turn, copies, last_copies, work };

@@ -41,6 +41,11 @@ impl OpenSweep {
                 Content::Witnesses { query, report } => {
                     self.reports.push(query.into(), route, report, topology);
                 }
+                Content::Rejected { query, report } => {
+                    if let Some(query) = self.queries.get(usize::from(query)) {
+                        self.reports.examine(route, query, report, &topology.registry);
+                    }
+                }
             }
         }
     }

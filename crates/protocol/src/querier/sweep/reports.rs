@@ -16,20 +16,34 @@ use crate::{
 /// larger ones would be hardly cheaper.
 const BATCH: usize = 4 * WITNESSES_PER_REPORT;
 
+/// The most rejected reports from one top relay that are examined in a sweep.
+const MAX_EXAMINED: usize = 8;
+
 pub struct Reports {
     /// Reports that wait so that their signatures can be verified together, keyed by query.
     unchecked: BTreeMap<usize, Vec<(Route, Report)>>,
     /// Relays whose reports are not looked at again in this sweep.
     ignored: BTreeSet<RelayId>,
     pub proofs: Vec<Proof>,
+    /// The routes down to relays that have sent a report with a false signature.
+    pub forgeries: Vec<Route>,
+    /// By top relay, the routes of the rejected reports that have been examined.
+    examined: BTreeMap<RelayId, BTreeSet<Route>>,
     /// By relay, whether it has brought a valid witness.
     crossed: Vec<bool>,
 }
 
 impl Reports {
     pub fn new(registry: &Registry) -> Self {
-        let (unchecked, ignored, proofs) = Default::default();
-        Self { unchecked, ignored, proofs, crossed: vec![false; registry.relays.len()] }
+        let (unchecked, ignored, proofs, forgeries, examined) = Default::default();
+        Self {
+            unchecked,
+            ignored,
+            proofs,
+            forgeries,
+            examined,
+            crossed: vec![false; registry.relays.len()],
+        }
     }
 
     /// Queues a report for `check`, unless it is malformed. Relays may have a newer registry, so a
@@ -43,6 +57,35 @@ impl Reports {
         if is_sound && !self.is_ignored(&route) {
             self.unchecked.entry(query).or_default().push((route, report));
         }
+    }
+
+    /// Looks at a report that a relay has rejected. It convicts its signer, or if it is not signed
+    /// it counts against the route's last relay, on the word of those above.
+    pub fn examine(
+        &mut self,
+        route: Route,
+        query: &OpenQuery,
+        report: Report,
+        registry: &Registry,
+    ) -> Option<()> {
+        let is_link = |hop: &[RelayId]| {
+            registry.relays.get(hop[1].index()).is_some_and(|it| it.parents.contains(&hop[0]))
+        };
+        let signer = registry.relays.get(report.relay.index())?;
+        let is_known = report.witnesses.iter().all(|it| it.agent.index() < registry.agents.len());
+        let is_sound = is_known
+            && report.witnesses.len() <= WITNESSES_PER_REPORT
+            && route.windows(2).all(is_link);
+        let examined = self.examined.entry(route[0]).or_default();
+        (is_sound && examined.len() < MAX_EXAMINED && examined.insert(route.clone()))
+            .then_some(())?;
+        if !report.is_signed_by(&signer.key, &query.digest, |it| registry.agent_key(it)) {
+            self.forgeries.push(route);
+            return None;
+        }
+        let proof = Proof { query_digest: query.digest, report };
+        (proof.holds(registry) && self.ignored.insert(proof.relay()))
+            .then(|| self.proofs.push(proof))
     }
 
     pub fn has_crossed(&self, relay: RelayId) -> bool {
@@ -113,6 +156,7 @@ impl Reports {
             agent_key,
         );
         self.ignored.insert(if is_signed { report.relay } else { route[0] });
+        self.forgeries.extend((!is_signed).then(|| Route::from_iter([route[0]])));
         let proof = Proof { query_digest: query.digest, report: report.clone() };
         self.proofs.extend((is_signed && proof.holds(registry)).then_some(proof));
     }

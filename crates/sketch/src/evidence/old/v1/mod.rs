@@ -134,7 +134,7 @@ impl Evidence {
             hosts: sorted(self.matches().map(|witness| witness.host.clone())),
             silent_hosts: sorted(recalled.map(|entry| entry.of.host.clone())),
             unheard_stores: self.unheard_stores.clone(),
-            named_relays: NamedRelay::list(registry, &self.proofs, &self.suspected_relays),
+            named_relays: NamedRelay::list(registry, &self.proofs, &[], &self.suspected_relays),
             ..Answer::default()
         }
     }

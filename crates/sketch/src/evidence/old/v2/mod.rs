@@ -122,7 +122,7 @@ impl Statement {
             silent_hosts: some(&self.silent_matches),
             switched_off_hosts: some(&self.switched_off_matches),
             unheard_stores: self.unheard_stores.clone(),
-            named_relays: NamedRelay::list(registry, &self.proofs, &self.suspected_relays),
+            named_relays: NamedRelay::list(registry, &self.proofs, &[], &self.suspected_relays),
             ..Answer::default()
         }
     }

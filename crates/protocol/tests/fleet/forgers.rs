@@ -1,0 +1,91 @@
+//! A relay that invents witnesses is named, and no other is.
+
+use tallyproof_protocol::wire::{Content, Reply};
+use tallyproof_registry::{AgentId, Bytes, RelayId};
+use tallyproof_sketch::{NamedRelay, Offence, Report, Witness};
+
+use crate::{interception::report, world::World};
+
+/// The relay passes on all that it should. Beside each report it sends one that `forge` has made.
+fn answers_that_name(
+    pick: fn(&World) -> RelayId,
+    forge: fn(&World, RelayId) -> (Vec<AgentId>, bool),
+) -> usize {
+    let mut world = World::new(1200, 150, 3, 72);
+    let (forger, registry) = (pick(&world), world.registry.clone());
+    let (agents, is_signed) = forge(&world, forger);
+    let invent = |agent| Witness { agent, seal: Bytes([0; 16]).into(), signature: Bytes([1; 64]) };
+    world.corrupt(&[forger], move |sweep, reply| {
+        let mut forged = report(&registry, (sweep, 0), forger, &[invent(agents[0])]);
+        if !is_signed {
+            forged.signature = Bytes([1; 64]);
+        }
+        let route = reply.route.iter().position(|&it| it == forger).unwrap();
+        let route = reply.route[..=route].try_into().unwrap();
+        let content = Content::Witnesses { query: 0, report: forged };
+        let is_report = matches!(reply.content, Content::Witnesses { .. });
+        let forged = is_report.then(|| Reply { route, content, ..reply.clone() });
+        [reply].into_iter().chain(forged)
+    });
+    let name = format!("r{}", forger.0);
+    let is_named = |_: &_| {
+        world.wait(2);
+        let named = world.ask("n < 300").named_relays;
+        let is_right = |it: &NamedRelay| {
+            (&it.relay, it.offence, it.proven) == (&name, Offence::ForgedWitness, is_signed)
+        };
+        assert!(named.iter().all(is_right), "{named:?}");
+        !named.is_empty()
+    };
+    (0..10).filter(is_named).count()
+}
+
+#[test]
+fn a_relay_of_any_layer_that_invents_witnesses_is_named_even_if_it_does_not_sign_for_them() {
+    fn above(world: &World, layers: usize) -> RelayId {
+        let parent = |relay: RelayId, _| world.registry.relays[relay.index()].parents[0];
+        (0..layers).fold(world.store_relays(0)[0], parent)
+    }
+    for pick in [|it: &_| above(it, 0), |it: &_| above(it, 1), |it: &_| above(it, 2)] {
+        assert!(answers_that_name(pick, |_, _| (vec![AgentId(0)], true)) > 0);
+        assert!(
+            answers_that_name(pick, |_, _| (vec![AgentId(0)], false)) > 0,
+            "it was never named"
+        );
+    }
+}
+
+/// A host for which none of the relay's parents has a key.
+fn distant(world: &World, relay: RelayId) -> (Vec<AgentId>, bool) {
+    let parents = &world.registry.relays[relay.index()].parents;
+    let is_known = |&agent: &AgentId| {
+        parents.iter().any(|it| world.relays[it.index()].view().agent_key(agent).is_some())
+    };
+    (Vec::from_iter((0..1200).map(AgentId).find(|it| !is_known(it))), true)
+}
+
+/// It signs its reports, and all its parents are honest.
+#[test]
+fn a_relay_that_signs_for_an_invented_witness_of_a_distant_host_is_named() {
+    let leaf = |world: &World| world.store_relays(0)[0];
+    assert!(answers_that_name(leaf, |_, _| (vec![AgentId(0)], true)) > 0);
+    assert!(answers_that_name(leaf, distant) > 0, "it was never named");
+}
+
+#[test]
+fn one_relay_cannot_get_its_children_named_as_forgers() {
+    let mut world = World::new(1200, 150, 3, 72);
+    let middle = world.registry.relays[world.store_relays(0)[0].index()].parents[0];
+    for liar in [middle, world.registry.relays[middle.index()].parents[0]] {
+        world.heal();
+        world.corrupt(&[liar], |_, reply| {
+            let Content::Witnesses { query, report } = reply.content.clone() else {
+                return vec![reply];
+            };
+            let report = Report { signature: Bytes([1; 64]), ..report };
+            vec![Reply { content: Content::Rejected { query, report }, ..reply.clone() }, reply]
+        });
+        (0..5).for_each(|_| assert_eq!(world.ask("n < 300").named_relays, []));
+        world.wait(130);
+    }
+}
