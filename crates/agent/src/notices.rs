@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use tallyproof_api::client::{Client, ClientConfig, Reply};
-use tallyproof_api::notice::{LISTENING_LAPSES, Notice, Notifier, Power};
+use tallyproof_api::notice::{Notice, Notifier, Power, START_ANYWAY_AFTER, longest_retry};
 use tallyproof_daemon::stop::Stop;
 use tallyproof_registry::{Credentials, SecretKey};
 
@@ -20,17 +20,16 @@ const STOP_WITHIN: Duration = Duration::from_secs(3);
 const NEXT_QUERIER_AFTER: Duration = Duration::from_millis(600);
 /// How often an agent that is starting asks whether it may answer.
 const ASK_EVERY: Duration = Duration::from_secs(2);
-/// An agent that gets no word from the queriers for this long answers without it. By then they no
-/// longer take it to be silent.
-const START_ANYWAY_AFTER: Duration = LISTENING_LAPSES.saturating_add(Duration::from_secs(3));
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
+/// For an agent that the queriers turn away.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub struct Notices {
     notifier: Arc<Notifier>,
     queriers: ClientConfig,
+    longest_retry: Duration,
 }
 
 impl Notices {
@@ -40,6 +39,7 @@ impl Notices {
         Self {
             notifier: notifier.into(),
             queriers: ClientConfig { url, ca_cert, ..<_>::default() },
+            longest_retry: longest_retry(credentials.agent.0),
         }
     }
 
@@ -81,7 +81,7 @@ impl Notices {
     /// Also ends if this thread holds the last reference, which means that the agent has since taken
     /// another identity.
     fn keep_sending(&self, statuses: &mpsc::Sender<u16>) {
-        let mut pause = FIRST_PAUSE;
+        let (mut pause, mut warned) = (FIRST_PAUSE, None);
         while Arc::strong_count(&self.notifier) > 1 {
             let reply = self.send(rand::random::<u8>().into());
             let status = reply.as_ref().map_or(0, |reply| reply.status);
@@ -91,9 +91,14 @@ impl Notices {
                 Ok(_) => thread::sleep(ASK_EVERY),
                 Err(_) if status == 423 && is_awaited => return,
                 Err(error) => {
-                    tracing::warn!("cannot give notice of being on: {error:#}");
+                    if warned.replace(status) != Some(status) {
+                        tracing::warn!("cannot give notice of being on: {error:#}");
+                    }
+                    let is_refused = (400..500).contains(&status) && status != 429;
+                    let longest = if is_refused { LONGEST_PAUSE } else { self.longest_retry };
+                    pause = pause.min(longest);
                     thread::sleep(pause.mul_f64(rand::random_range(0.75..1.25)));
-                    pause = if is_awaited { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
+                    pause = if is_awaited { FIRST_PAUSE } else { pause * 2 };
                 }
             }
         }

@@ -55,7 +55,7 @@ pub struct ListedClone {
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct CloneList {
-    /// At most 20 for each host. The next are listed as those are dealt with.
+    /// At most 21 for each host. The next are listed as those are dealt with.
     pub clones: Vec<ListedClone>,
     /// What to do about them.
     pub advice: String,

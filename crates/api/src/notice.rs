@@ -24,6 +24,16 @@ const MAX_TRIES: usize = 4;
 /// Queriers take an agent that is [`Power::Starting`] to be silent for this long after it last said so.
 pub const LISTENING_LAPSES: Duration = Duration::from_secs(7);
 
+/// An agent that gets no word from the queriers for this long answers without it. By then they no
+/// longer take it to be silent.
+pub const START_ANYWAY_AFTER: Duration = LISTENING_LAPSES.saturating_add(Duration::from_secs(3));
+
+/// The longest pause before one of the first `agents` to enrol repeats a notice that got no reply.
+/// Until then it may pass for switched off, so it is as short as a fleet of that size can afford.
+pub fn longest_retry(agents: u32) -> Duration {
+    Duration::from_millis(agents.clamp(1000, 60_000).into())
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Power {

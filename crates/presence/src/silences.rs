@@ -86,6 +86,8 @@ impl Silences {
         let since_s = now_s.saturating_sub(period.away_after_s());
         let mut stores = vec![Store::default(); registry.stores.len()];
         let (earlier, mut silent) = (std::mem::take(&mut self.hosts), Vec::new());
+        // A leader whose clock was ahead has left dates that nothing would get past.
+        let earlier = |agent| earlier.get(&agent).map(|it: &Silence| it.no_later_than(now_s));
         let mut last_heard = sweep.silent.iter().peekable();
         for (agent, entry) in registry.members() {
             let (store, latest) = (&mut stores[entry.store.index()], check_ins.latest(agent));
@@ -95,8 +97,8 @@ impl Silences {
             while last_heard.next_if(|&(&it, _)| it < agent).is_some() {}
             if let Some((_, heard_at)) = last_heard.next_if(|&(&it, _)| it == agent) {
                 if switched_off.binary_search(&agent).is_err() {
-                    let unbroken = |it: &&Silence| heard_at.map(seconds) <= Some(it.missed_s);
-                    let silence = earlier.get(&agent).filter(unbroken).copied();
+                    let unbroken = |it: &Silence| heard_at.map(seconds) <= Some(it.missed_s);
+                    let silence = earlier(agent).filter(unbroken);
                     let silence = silence.unwrap_or(Silence::new(swept_s));
                     store.unheard += u32::from(silence.state != State::Away);
                     store.away += u32::from(silence.state == State::Away);
@@ -104,7 +106,7 @@ impl Silences {
                 }
             } else if !entry.counts_in(sweep.registry_version) {
                 // The sweep is from before the host enrolled, and says nothing of it.
-                silent.extend(earlier.get(&agent).map(|&silence| (agent, entry.store, silence)));
+                silent.extend(earlier(agent).map(|silence| (agent, entry.store, silence)));
             } else {
                 store.heard += 1;
                 store.neighbours += u32::from(!latest.is_outside);
@@ -195,6 +197,12 @@ impl Silences {
 impl Silence {
     fn new(missed_s: u32) -> Self {
         Self { state: State::Unheard, missed_s, checked_in_s: None, cut_off_s: None }
+    }
+
+    fn no_later_than(self, now_s: u32) -> Self {
+        let (missed_s, checked_in_s) =
+            (self.missed_s.min(now_s), self.checked_in_s.min(Some(now_s)));
+        Self { missed_s, checked_in_s, ..self }
     }
 
     /// The host has been neither heard nor checked in since this time.

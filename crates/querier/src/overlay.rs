@@ -131,6 +131,21 @@ impl Overlay {
         value.await.map_err(|_| stopped())
     }
 
+    /// Reads what this querier's latest sweep heard, with when that began. `None` if it has only
+    /// another's word for that.
+    pub async fn own_sweep<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&LastHeard) -> T + Send + 'static,
+    ) -> Result<Option<(Instant, T)>, Refusal> {
+        let (reply, value) = oneshot::channel();
+        self.tell(move |querier, now, _| {
+            let began = querier.own_sweep().map(|began| Instant::now() - (now - began));
+            reply.send(began.map(|began| (began, read(querier.last_heard())))).ok();
+        })
+        .await;
+        value.await.map_err(|_| stopped())
+    }
+
     pub async fn health(&self) -> Result<Health, Refusal> {
         self.read_shared(&self.health, Querier::health).await
     }

@@ -19,6 +19,7 @@ use crate::access::tokens::TokenStore;
 use crate::asking::admission::Admission;
 use crate::asking::handover::Handover;
 use crate::asking::pipeline::Pipeline;
+use crate::asking::standing::Standing;
 use crate::asking::sweeper::Sweeper;
 use crate::asking::{earlier_matches, learning};
 use crate::config::QuerierConfig;
@@ -103,8 +104,21 @@ async fn serve<L: Link>(
 
     tokio::spawn(crate::tables::audit_restore(core.ledger()));
     let (edits, rotator) = core.start_registry();
-    let (leases, presence) = core.start_presence(topology, findings);
-    let clones = Arc::new(Clones::new(core.ledger(), core.fleet(), core.overlay(), core.name()));
+    let rollout = Arc::new(Rollout::new(core.ledger(), core.fleet(), core.overlay()));
+    let (leases, presence) = core.start_presence(rollout.clone(), topology, findings);
+    let clones =
+        Clones::new(core.ledger(), core.fleet(), core.overlay(), leases.clone(), core.name());
+    let clones = Arc::new(clones);
+    let standing = Arc::new(Standing {
+        ledger: core.ledger(),
+        fleet: core.fleet(),
+        overlay: core.overlay(),
+        rollout,
+        leases: leases.clone(),
+        presence: presence.clone(),
+        clones: clones.clone(),
+        reign: Default::default(),
+    });
     let store_lists = Arc::new(StoreLists::new(core.ledger(), core.fleet()));
     let enroller = Arc::new(Enroller {
         ledger: core.ledger(),
@@ -118,7 +132,7 @@ async fn serve<L: Link>(
     let builds = Arc::new(Builds::new(core.ledger()));
     tokio::spawn(builds.clone().save());
     let admission = Admission::new(core.config.max_in_flight);
-    let (sweeper, pipeline) = core.start_asking(clones.clone(), admission.clone());
+    let (sweeper, pipeline) = core.start_asking(standing, admission.clone());
     let webhooks = core.start_monitors(pipeline.clone(), outbound);
     let indicators = Indicators::default();
     tokio::spawn(indicators::follow(
@@ -193,6 +207,7 @@ impl Core {
     /// Starts all that tells the protocol whom to ask and whom to expect.
     fn start_presence(
         &self,
+        rollout: Arc<Rollout>,
         first: Arc<Topology>,
         findings: Findings,
     ) -> (Arc<Leases>, Arc<Presence>) {
@@ -217,7 +232,6 @@ impl Core {
                 }
             }
         };
-        let rollout = Arc::new(Rollout::new(self.ledger(), self.fleet(), self.overlay()));
         tokio::spawn(rollout.follow(first, catch_up));
         tokio::spawn(presence.clone().save());
         tokio::spawn(presence.clone().lead());
@@ -233,7 +247,7 @@ impl Core {
 
     fn start_asking(
         &self,
-        clones: Arc<Clones>,
+        standing: Arc<Standing>,
         admission: Admission,
     ) -> (Arc<Sweeper>, Arc<Pipeline>) {
         let handover = Arc::new(Handover::new(self.ledger(), self.overlay()));
@@ -242,8 +256,9 @@ impl Core {
             self.fleet(),
             self.overlay(),
             handover.clone(),
-            clones,
+            standing.clone(),
         ));
+        tokio::spawn(standing.follow());
         tokio::spawn(learning::follow(self.ledger(), self.fleet(), self.overlay()));
         tokio::spawn(earlier_matches::save(self.ledger(), self.fleet(), self.overlay()));
         tokio::spawn(handover.ping());

@@ -47,8 +47,12 @@ pub const SILENCES: &str = "silences";
 pub const EARLIER_MATCHES: &str = "earlier-matches";
 /// Batches of notices of switching off and on, in the order of writing. These rows are postcard.
 pub const NOTICES: &str = "notices";
+/// One row, with the time until which notices from before the last outage are set aside.
+pub const SETTLING: &str = "settling";
 /// Clones' reports of themselves, by their key and run. See [`crate::fleet::clones`].
 pub const CLONES: &str = "clones";
+/// One packed row, with the agents that are silent until it is known whether they are clones.
+pub const NEWCOMERS: &str = "newcomers";
 /// Indicators and their definitions, both by the indicator's name.
 pub const INDICATORS: &str = "indicators";
 pub const INDICATOR_DEFINITIONS: &str = "indicator-definitions";

@@ -29,6 +29,8 @@ const RETURN_SAVED_WITHIN: Duration = Duration::from_secs(45);
 pub struct FleetState {
     pub indicators: IndicatorHint,
     pub last_heard: LastHeard,
+    /// When the sweep behind `last_heard` began, if it was this querier's own. Its date may be wrong.
+    pub own_sweep: Option<Time>,
     /// When a receipt last came.
     pub heard_at: Time,
     pub absences: Absences,
@@ -87,7 +89,9 @@ impl LastHeard {
         registry_version: u32,
         silent: impl Iterator<Item = AgentId>,
     ) {
-        let since = |agent| (agent, self.silent.get(&agent).copied().unwrap_or(self.swept_at));
+        // An earlier sweep may be dated in the future.
+        let heard_at = |agent| self.silent.get(&agent).copied().unwrap_or(self.swept_at);
+        let since = |agent| (agent, heard_at(agent).min(Some(swept_at)));
         *self = Self {
             silent: silent.map(since).collect(),
             swept_at: Some(swept_at),
@@ -172,7 +176,8 @@ impl FleetState {
             topology,
             (0..topology.parts.len()).map(|it| receipts.seats(it, Presence::Unheard)),
         );
-        if self.last_heard.swept_at <= Some(sweep.unix_ms) {
+        if self.own_sweep <= Some(sweep.started_at) {
+            self.own_sweep = Some(sweep.started_at);
             let silent = [Presence::Unheard, Presence::Away, Presence::SwitchedOff];
             let silent = silent.into_iter().flat_map(|it| receipts.agents(it));
             self.last_heard.update(sweep.unix_ms, topology.registry.version, silent);
@@ -182,7 +187,7 @@ impl FleetState {
     /// Takes hosts whose receipts came late off the silent list, unless a later sweep has replaced
     /// the list.
     pub fn note_late_receipts(&mut self, sweep: &OpenSweep) {
-        if self.last_heard.swept_at == Some(sweep.unix_ms) {
+        if self.own_sweep == Some(sweep.started_at) {
             self.last_heard
                 .silent
                 .retain(|&agent, _| sweep.receipts.presence(agent) != Some(Presence::Heard));

@@ -240,10 +240,16 @@ impl Querier {
         self.learn_matches(unix_ms, saved);
         // An answer that left some hosts unasked does not show that they were heard.
         if self.fleet.last_heard.swept_at < Some(unix_ms) && saved.hosts.not_asked.is_empty() {
+            self.fleet.own_sweep = None;
             self.fleet.last_heard.update(unix_ms, saved.registry_version, saved.hosts.silent());
             let unheard = self.topology.seats_of(saved.hosts.unheard.iter());
             self.fleet.miss(&self.topology, unheard.into_iter());
         }
+    }
+
+    /// When the sweep behind [`Self::last_heard`] began, unless that is from a saved answer.
+    pub fn own_sweep(&self) -> Option<Time> {
+        self.fleet.own_sweep
     }
 
     /// Learns only which hosts testified or were judged hidden, and not which hosts were heard.

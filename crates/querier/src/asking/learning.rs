@@ -55,9 +55,9 @@ async fn learn(
             && let Ok(Evidence { statement, .. }) =
                 run_queued(move || serde_json::from_slice(&json)).await
         {
-            overlay
-                .tell(move |querier, _, _| querier.learn_from(summary.asked_at_ms, &statement))
-                .await;
+            // The clock that dated it may have been ahead.
+            let asked_ms = summary.asked_at_ms.min(unix_ms());
+            overlay.tell(move |querier, _, _| querier.learn_from(asked_ms, &statement)).await;
         }
         *newest = Some(summary.id);
     }

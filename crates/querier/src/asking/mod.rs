@@ -5,4 +5,5 @@ pub mod earlier_matches;
 pub mod handover;
 pub mod learning;
 pub mod pipeline;
+pub mod standing;
 pub mod sweeper;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use tallyproof_api::findings::FindingsRequest;
-use tallyproof_ledger::{Keyed, Ledger, Record, Saved, Summary};
+use tallyproof_ledger::{Keyed, Ledger, Record, Saved, Summary, Unavailable};
 use tallyproof_question::{MAX_EXPRESSION_BYTES, Question, lint};
 use tallyproof_sketch::{Answer, AskOptions, Status};
 use tokio::time::timeout_at;
@@ -135,11 +135,8 @@ impl Pipeline {
         Ok(counted)
     }
 
-    pub async fn save(
-        &self,
-        request: &Request,
-        Counted { mut answer, evidence }: Counted,
-    ) -> Result<Bytes, Refusal> {
+    pub async fn save(&self, request: &Request, counted: Counted) -> Result<Bytes, Refusal> {
+        let (is_current, Counted { mut answer, evidence }) = (counted.is_current(), counted);
         let collected = Instant::now();
         answer.asked_by = Some(request.asker.clone());
         answer.saved = true;
@@ -161,7 +158,11 @@ impl Pipeline {
             evidence,
         };
         let as_saved = record.answer.clone();
-        let reply = match self.ledger.save(record, request.deadline).await {
+        let saved = match is_current {
+            true => self.ledger.save(record, request.deadline).await,
+            false => Err(Unavailable { reason: "the querier that swept was out of touch".into() }),
+        };
+        let reply = match saved {
             Ok(Saved::New) => as_saved,
             Ok(Saved::Earlier { answer, .. }) => return if_same_options(request, answer),
             Ok(Saved::Conflict) => return Err(key_taken()),

@@ -2,8 +2,8 @@
 //!
 //! A sweep costs little more for a dozen questions than for one. So the ledger's leader sweeps for
 //! all the queriers, and the others forward their questions to it. When the leader is lost or gives
-//! way, its questions go to the next. Only if there is none does a querier sweep for itself, which is
-//! always correct and only costs more.
+//! way, its questions go to the next. Only if there is none does a querier sweep for itself, which
+//! costs more, and is saved only if that querier is in touch: see [`super::standing`].
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,6 +17,7 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, AskOptions, Evidence};
 
 use super::handover::{Handover, PING_EVERY};
+use super::standing::{OUT_OF_TOUCH, Standing};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::{Clones, Finding, Newcomer};
@@ -37,6 +38,7 @@ pub struct Sweeper {
     overlay: Arc<Overlay>,
     handover: Arc<Handover>,
     clones: Arc<Clones>,
+    standing: Arc<Standing>,
 }
 
 /// An answer that has yet to be saved.
@@ -46,6 +48,13 @@ pub struct Counted {
     pub answer: Answer,
     /// The evidence, encoded as JSON.
     pub evidence: Bytes,
+}
+
+impl Counted {
+    /// Whether it went by what the ledger knew of the fleet. No other answer is saved.
+    pub fn is_current(&self) -> bool {
+        self.answer.warnings.iter().all(|it| it != OUT_OF_TOUCH)
+    }
 }
 
 /// A call to the leader. Each reply is an `Option`, which is `None` if the leader cannot serve it.
@@ -98,9 +107,9 @@ impl Sweeper {
         fleet: Arc<Fleet>,
         overlay: Arc<Overlay>,
         handover: Arc<Handover>,
-        clones: Arc<Clones>,
+        standing: Arc<Standing>,
     ) -> Self {
-        Self { ledger, fleet, overlay, handover, clones }
+        Self { ledger, fleet, overlay, handover, clones: standing.clones.clone(), standing }
     }
 
     /// Gets an answer, from the leader if there is one. The fleet has until `until`, and the leader's
@@ -185,10 +194,16 @@ impl Sweeper {
     /// Asks the leader, whose sweeps would show it, whether another agent has a newcomer's key.
     pub async fn listen(&self, newcomer: Newcomer) -> Result<Finding, Refusal> {
         if self.ledger.is_leader() {
-            return self.clones.listen(newcomer).await;
+            return self.listen_here(newcomer).await;
         }
         let finding = self.forward(&Call::Listen(newcomer), ledger_deadline()).await;
         finding.ok_or_else(|| Refusal::unavailable("the leader is out of reach: try again"))
+    }
+
+    async fn listen_here(&self, newcomer: Newcomer) -> Result<Finding, Refusal> {
+        let led = self.standing.prepare(ledger_deadline()).await;
+        led.ok_or_else(|| Refusal::unavailable("the leader is changing: try again"))?;
+        self.clones.listen(newcomer).await
     }
 
     /// Has the next question wait for a host. The saved states would take many seconds to say so.
@@ -201,10 +216,10 @@ impl Sweeper {
     }
 
     async fn expect_here(&self, Running { agent, displaced_run }: Running) {
-        if let Some(run) = displaced_run {
-            self.clones.displaced(agent, run);
-        }
         self.overlay.tell(move |querier, now, _| querier.expect(now, agent)).await;
+        if let Some(run) = displaced_run {
+            self.clones.displaced(agent, run).await;
+        }
     }
 
     /// Whether new questions use this registry version, or a later one. Each querier puts a version in
@@ -247,6 +262,7 @@ impl Sweeper {
             counted if self.handover.has_given_way_since(began) => {
                 Some(Outcome::CutShort(counted.ok()))
             }
+            Ok(counted) if !counted.is_current() => Some(Outcome::CutShort(Some(counted))),
             Ok(counted) => Some(Outcome::Counted(counted)),
             Err(refusal) if !refusal.is_temporary() => Some(Outcome::Invalid(refusal.reason)),
             Err(refusal) => refusal.is_overload().then_some(Outcome::Overloaded),
@@ -266,11 +282,21 @@ impl Sweeper {
                 .tell(move |querier, _, _| querier.learn_matches(unix_ms(), &statement))
                 .await;
         }
-        let asker = Asker { held, name: asker };
-        let mut collected = self.overlay.ask(expression, options, asker, until).await?;
-        let doubts = self.clones.doubts();
+        let (mut collected, known, asked) = loop {
+            let led = self.standing.prepare(Instant::now() + within / 4).await;
+            let (asker, asked) = (Asker { held, name: asker.clone() }, Instant::now());
+            let (collected, known) = tokio::try_join!(
+                self.overlay.ask(expression.clone(), options.clone(), asker, until),
+                async { Ok(self.standing.confirm(led, until).await) },
+            )?;
+            if !known.outdates(&collected) || until < Instant::now() + TIME_TO_ASK_AGAIN {
+                break (collected, known, asked);
+            }
+        };
+        let doubts = self.clones.doubts(asked);
         let conclude = || {
             let warnings = [
+                known.apply(&mut collected),
                 doubts.apply(&mut collected),
                 collected.warn_of_returns(),
                 collected.warn_of_impostors(),
@@ -297,7 +323,7 @@ impl Sweeper {
             }
             Call::Health => encode(self.overlay.health().await.ok()),
             Call::LastHeard => encode(self.overlay.last_heard().await.ok()),
-            Call::Listen(newcomer) => encode(self.clones.listen(newcomer).await.ok()),
+            Call::Listen(newcomer) => encode(self.listen_here(newcomer).await.ok()),
             Call::Expect(running) => {
                 self.expect_here(running).await;
                 encode(Some(()))

@@ -89,6 +89,10 @@ impl Fleet {
         self.in_force.send_replace(Some(version));
     }
 
+    pub async fn await_in_force(&self, version: u32) {
+        self.in_force.subscribe().wait_for(|it| *it >= Some(version)).await.ok();
+    }
+
     /// Resolves once this querier has caught up since it started.
     pub async fn settled(&self) {
         self.in_force.subscribe().wait_for(Option::is_some).await.ok();

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use tallyproof_ledger::Ledger;
 use tallyproof_protocol::Topology;
+use tokio::sync::Notify;
 use tokio::time::{sleep, sleep_until};
 
 use super::history;
@@ -26,11 +27,22 @@ pub struct Rollout {
     ledger: Ledger,
     fleet: Arc<Fleet>,
     overlay: Arc<Overlay>,
+    hurried: Notify,
 }
 
 impl Rollout {
     pub fn new(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) -> Self {
-        Self { ledger, fleet, overlay }
+        Self { ledger, fleet, overlay, hurried: Notify::new() }
+    }
+
+    /// Puts the newest version in force without its grace, and returns its number.
+    pub async fn hurry(&self) -> u32 {
+        let version = self.fleet.current().await.version;
+        if self.fleet.in_force() < Some(version) {
+            self.hurried.notify_one();
+            self.fleet.await_in_force(version).await;
+        }
+        version
     }
 
     /// Keeps the protocol on the newest registry. `first` is the topology that it started with.
@@ -59,6 +71,10 @@ impl Rollout {
                     let next = self.put_in_force(loaded, &in_force).await;
                     tokio::spawn(retire(std::mem::replace(&mut in_force, next)));
                 }
+                () = self.hurried.notified() => {
+                    announced.drain(..announced.len().saturating_sub(1));
+                    announced.iter_mut().for_each(|(due, _)| *due = Instant::now());
+                }
                 Ok(()) = revisions.changed() => {
                     let before = self.fleet.registry().version;
                     self.advance().await;
@@ -69,7 +85,6 @@ impl Rollout {
                         announced.push_back((Instant::now() + GRACE, newest));
                     }
                 }
-                else => return,
             }
         }
     }

@@ -145,6 +145,9 @@ impl Schedule {
     async fn ask(&self, expression: &str, before: AgentSet) -> Result<(Counted, Matches), Refusal> {
         crate::asking::pipeline::check_is_no_request(expression)?;
         let counted = self.pipeline.collect(&request(ASKER.into(), expression)).await?;
+        if !counted.is_current() {
+            return Err(Refusal::unavailable("the querier that asked was out of touch"));
+        }
         let fleet = self.fleet.clone();
         run_blocking(move || {
             let matches = Matches::after(&before, &counted.evidence, &fleet)?;

@@ -7,6 +7,7 @@ use std::{fs, thread};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_agent::AgentConfig;
+use tallyproof_api::clones::{CloneReport, Sign};
 use tallyproof_api::notice::{Notifier, Power};
 use tallyproof_registry::AgentId;
 
@@ -254,4 +255,35 @@ fn a_host_that_restarts_at_once_is_not_listened_for_at_any_querier() {
         notifier.set(Power::Off);
         assert_eq!(notifier.send(&client, run).unwrap().status, 200);
     }
+}
+
+#[test]
+fn a_new_leader_doubts_a_host_whose_copy_was_waiting_to_start() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    let agent = rig.identity("h0/credentials.json").credentials.agent;
+    let copy = Notifier::new(agent, rig.key("h0/agent.key"));
+    copy.set(Power::Starting);
+    let leader = rig.get("/v1/status")["leader"].as_str().unwrap().to_owned();
+    // It asks once, and the next leader never hears from it.
+    eventually("it is told to wait", || {
+        copy.send(&rig.client, 0).is_ok_and(|reply| matches!(reply.status, 202 | 423))
+    });
+    rig.stop(&leader, Signal::KILL);
+    let reply = rig.client.ask_at(usize::from(leader == "q1"), QUESTION, None).unwrap();
+    let answer: Value = reply.json().unwrap();
+    assert!(answer["status"] != "verified", "{answer}");
+}
+
+#[test]
+fn a_clone_that_found_no_room_in_the_list_outlasts_those_that_did() {
+    let rig = Rig::start(3, 1, 1);
+    let client = rig.client_as("h0");
+    for (runs, running) in [(0..21, true), (0..20, false)] {
+        for run in runs {
+            let report =
+                CloneReport { run, sign: Sign::OtherHardware, machine: "m".into(), running };
+            client.post("/v1/clones", &report).unwrap().success().unwrap();
+        }
+    }
+    assert_eq!(clones(&rig).len(), 1);
 }

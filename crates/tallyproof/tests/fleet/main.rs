@@ -16,6 +16,7 @@ mod monitors;
 mod new_relays;
 mod notices;
 mod one_host;
+mod out_of_touch;
 mod presence;
 mod relay_addresses;
 mod replay;

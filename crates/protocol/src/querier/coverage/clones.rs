@@ -8,9 +8,8 @@ use tallyproof_sketch::{Sketch, Verdict};
 use super::{Collected, Presence, Receipts};
 
 impl Collected {
-    /// Whether the query was asked after this time, and heard the host.
-    pub fn heard_after(&self, agent: AgentId, unix_ms: u64) -> bool {
-        self.asked.times[0] > unix_ms && self.receipts.presence(agent) == Some(Presence::Heard)
+    pub fn has_heard(&self, agent: AgentId) -> bool {
+        self.receipts.presence(agent) == Some(Presence::Heard)
     }
 
     /// Takes only a match from these hosts. Any other that is in scope counts as unheard, and as

@@ -3,6 +3,7 @@
 mod clones;
 mod impostors;
 mod returns;
+mod stale;
 
 use std::{
     collections::{BTreeSet, HashMap},

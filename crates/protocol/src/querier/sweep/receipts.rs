@@ -179,6 +179,14 @@ impl Receipts {
         }
     }
 
+    /// Forgets the absences of all other hosts. Only for one query's own copy of the receipts.
+    pub fn keep_absent(&mut self, switched_off: &[AgentId], away: &[AgentId]) {
+        for (held, kept) in [(&mut self.noticed, switched_off), (&mut self.away, away)] {
+            let kept = self.topology.seats_of(kept.iter().copied());
+            held.iter_mut().zip(kept).for_each(|(held, kept)| *held = *held & kept);
+        }
+    }
+
     pub fn seats(&self, part: usize, presence: Presence) -> Seats {
         let silent = || self.topology.parts[part].seats - self.heard[part] - self.noticed[part];
         match presence {

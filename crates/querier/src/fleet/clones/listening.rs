@@ -5,25 +5,22 @@
 //! other's. Relays cannot forge one, so they cannot make a host pass for a clone.
 
 use std::collections::HashMap;
-use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tallyproof_api::notice::LISTENING_LAPSES;
 use tallyproof_registry::AgentId;
 
-/// The time that an agent needs to reach its relays once it has given notice, and a second for the
-/// rounding of that notice's time.
-const LINKS_WITHIN_MS: u64 = 3000;
+/// The time that an agent needs to reach its relays once it has given notice.
+const LINKS_WITHIN: Duration = Duration::from_secs(2);
 /// Sweeps are far more frequent than this, unless no host can be asked at all.
-const LONGEST_WAIT_MS: u64 = 60_000;
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
 /// An agent that has started, and is silent.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Newcomer {
     pub agent: AgentId,
     pub run: u32,
-    /// When the other agent gave notice of being on, in Unix seconds.
-    pub other_started_s: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,91 +30,148 @@ pub enum Finding {
     NotYetKnown,
 }
 
-/// When each newcomer first and last asked, in Unix milliseconds. Only the leader has any, and a new
-/// leader begins again.
 #[derive(Default)]
-pub struct Listening(Mutex<Newcomers>);
-
-#[derive(Default)]
-struct Newcomers {
-    asked: HashMap<(AgentId, u32), [u64; 2]>,
-    pruned_ms: u64,
+pub struct Listening {
+    newcomers: HashMap<Newcomer, Asked>,
+    /// Grows whenever a newcomer comes or goes.
+    pub changes: u64,
+    /// When this querier last took another's newcomers. Its sweeps from before then are too old.
+    took_over: Option<Instant>,
 }
 
-/// When the latest sweep that asked a host began, and whether it heard the host.
-type Swept = Option<(u64, bool)>;
+struct Asked {
+    first: Instant,
+    last: Instant,
+    /// Whether it may have been beside the other agent for longer than this querier knows.
+    is_older: bool,
+}
+
+/// When this querier's own latest sweep began, and whether it heard the host.
+type Swept = Option<(Instant, bool)>;
 
 impl Listening {
-    /// The hosts with a newcomer, and since when it has been silent.
-    pub fn silent_since(&self, now_ms: u64) -> Vec<(AgentId, u64)> {
-        let newcomers = self.newcomers(now_ms);
-        newcomers.asked.iter().map(|(&(agent, _), &[first, _])| (agent, first)).collect()
+    pub fn all(&self) -> Vec<Newcomer> {
+        self.newcomers.keys().copied().collect()
+    }
+
+    /// The newcomers that have been silent since `then`.
+    pub fn silent_since(&self, then: Instant, now: Instant) -> impl Iterator<Item = Newcomer> {
+        let is_silent = move |it: &Asked| !it.has_lapsed(now) && (it.is_older || it.first < then);
+        self.newcomers.iter().filter(move |(_, asked)| is_silent(asked)).map(|(it, _)| *it)
     }
 
     /// Takes in a run that has found another in its place, and is about to start again as a
     /// newcomer. The two have shared the key, so even the questions in progress are in doubt.
-    pub fn displaced(&self, agent: AgentId, run: u32, now_ms: u64) {
-        self.newcomers(now_ms).asked.insert((agent, run), [0, now_ms]);
+    pub fn displaced(&mut self, newcomer: Newcomer, now: Instant) {
+        self.asked(newcomer, now).is_older = true;
     }
 
-    pub fn judge(&self, newcomer: Newcomer, swept: Swept, now_ms: u64) -> Finding {
-        let (mut newcomers, key) = (self.newcomers(now_ms), (newcomer.agent, newcomer.run));
-        let [first_ms, last_ms] = newcomers.asked.entry(key).or_insert([now_ms; 2]);
-        *last_ms = now_ms;
-        let other_linked_ms = newcomer.other_started_s.max(0) as u64 * 1000 + LINKS_WITHIN_MS;
-        match swept {
-            Some((began_ms, true)) if began_ms > *first_ms => return Finding::HeardElsewhere,
-            Some((began_ms, false)) if began_ms > other_linked_ms => {}
-            _ if now_ms < *first_ms + LONGEST_WAIT_MS => return Finding::NotYetKnown,
+    /// Goes on from where the last leader was.
+    pub fn take_over(&mut self, newcomers: Vec<Newcomer>, now: Instant) {
+        newcomers.into_iter().for_each(|it| self.displaced(it, now));
+        self.took_over = Some(now);
+    }
+
+    /// `other_started` is when the other agent gave notice of being on, or later.
+    pub fn judge(
+        &mut self,
+        newcomer: Newcomer,
+        other_started: Instant,
+        swept: Swept,
+        now: Instant,
+    ) -> Finding {
+        let first = self.asked(newcomer, now).first;
+        match swept.filter(|&(began, _)| Some(began) >= self.took_over) {
+            Some((began, true)) if began > first => return Finding::HeardElsewhere,
+            Some((began, false)) if began > other_started + LINKS_WITHIN => {}
+            _ if now < first + LONGEST_WAIT => return Finding::NotYetKnown,
             _ => {}
         }
         // It is about to answer, and its own receipts must not count against it.
-        newcomers.asked.remove(&key);
+        self.newcomers.remove(&newcomer);
+        self.changes += 1;
         Finding::Alone
     }
 
-    fn newcomers(&self, now_ms: u64) -> MutexGuard<'_, Newcomers> {
-        let mut newcomers = self.0.lock().expect("nothing panics while holding the newcomers");
-        if newcomers.pruned_ms.abs_diff(now_ms) >= 500 {
-            let lapse_ms = LISTENING_LAPSES.as_millis() as u64;
-            newcomers.asked.retain(|_, [_, last_ms]| last_ms.abs_diff(now_ms) < lapse_ms);
-            newcomers.pruned_ms = now_ms;
+    pub fn forget_lapsed(&mut self, now: Instant) {
+        let before = self.newcomers.len();
+        self.newcomers.retain(|_, asked| !asked.has_lapsed(now));
+        self.changes += u64::from(self.newcomers.len() < before);
+    }
+
+    fn asked(&mut self, newcomer: Newcomer, now: Instant) -> &mut Asked {
+        if self.newcomers.get(&newcomer).is_none_or(|it| it.has_lapsed(now)) {
+            self.newcomers.insert(newcomer, Asked { first: now, last: now, is_older: false });
+            self.changes += 1;
         }
-        newcomers
+        let asked = self.newcomers.get_mut(&newcomer).expect("it is there by now");
+        asked.last = now;
+        asked
+    }
+}
+
+impl Asked {
+    /// Whether it has stopped asking, and so may have begun to answer.
+    fn has_lapsed(&self, now: Instant) -> bool {
+        now >= self.last + LISTENING_LAPSES
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::LazyLock;
+
     use super::Finding::*;
     use super::*;
 
-    const NEWCOMER: Newcomer = Newcomer { agent: AgentId(1), run: 7, other_started_s: 90 };
+    const NEWCOMER: Newcomer = Newcomer { agent: AgentId(1), run: 7 };
+
+    fn at(seconds: u64) -> Instant {
+        static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+        *START + Duration::from_secs(seconds)
+    }
+
+    /// The other agent started at 90 s.
+    fn judge(listening: &mut Listening, swept: Option<(u64, bool)>, now_s: u64) -> Finding {
+        listening.judge(NEWCOMER, at(90), swept.map(|(s, heard)| (at(s), heard)), at(now_s))
+    }
+
+    fn silent(listening: &Listening, since_s: u64, now_s: u64) -> Vec<Newcomer> {
+        listening.silent_since(at(since_s), at(now_s)).collect()
+    }
 
     #[test]
     fn only_a_receipt_for_a_sweep_that_began_after_the_newcomer_asked_shows_a_clone() {
-        let listening = Listening::default();
-        assert_eq!(listening.judge(NEWCOMER, Some((99_000, true)), 100_000), NotYetKnown);
-        assert_eq!(listening.judge(NEWCOMER, Some((101_000, true)), 102_000), HeardElsewhere);
-        assert_eq!(listening.silent_since(103_000), [(AgentId(1), 100_000)]);
+        let listening = &mut Listening::default();
+        assert_eq!(judge(listening, Some((99, true)), 100), NotYetKnown);
+        assert_eq!(judge(listening, Some((101, true)), 102), HeardElsewhere);
+        assert_eq!([100, 101].map(|s| silent(listening, s, 103)), [vec![], vec![NEWCOMER]]);
 
         // It stopped asking, and so may have begun to answer.
-        assert_eq!(listening.silent_since(112_000), []);
+        assert_eq!(silent(listening, 111, 112), []);
     }
 
     #[test]
     fn a_host_that_was_silent_starts_at_once_unless_the_other_agent_had_no_time_to_link() {
-        let listening = Listening::default();
-        assert_eq!(listening.judge(NEWCOMER, Some((91_000, false)), 100_000), NotYetKnown);
-        assert_eq!(listening.judge(NEWCOMER, Some((95_000, false)), 100_000), Alone);
-        assert_eq!(listening.silent_since(100_000), []);
+        let listening = &mut Listening::default();
+        assert_eq!(judge(listening, Some((91, false)), 100), NotYetKnown);
+        assert_eq!(judge(listening, Some((95, false)), 100), Alone);
+        assert_eq!(silent(listening, 101, 101), []);
     }
 
     #[test]
     fn a_newcomer_is_not_kept_waiting_for_a_sweep_that_never_comes() {
-        let listening = Listening::default();
-        let mut times_ms = (100_000..200_000).step_by(2000);
-        let alone_at = times_ms.find(|&now_ms| listening.judge(NEWCOMER, None, now_ms) == Alone);
-        assert_eq!(alone_at, Some(100_000 + LONGEST_WAIT_MS));
+        let listening = &mut Listening::default();
+        let alone_at = (100..200).step_by(2).find(|&now_s| judge(listening, None, now_s) == Alone);
+        assert_eq!(alone_at, Some(100 + LONGEST_WAIT.as_secs()));
+    }
+
+    #[test]
+    fn a_new_leader_doubts_at_once_and_lets_nobody_in_by_a_sweep_from_before() {
+        let listening = &mut Listening::default();
+        listening.take_over(vec![NEWCOMER], at(100));
+        assert_eq!(silent(listening, 99, 100), [NEWCOMER]);
+        assert_eq!(judge(listening, Some((95, false)), 101), NotYetKnown);
+        assert_eq!(judge(listening, Some((102, false)), 103), Alone);
     }
 }

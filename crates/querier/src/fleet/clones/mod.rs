@@ -5,44 +5,57 @@
 
 mod listening;
 
-use std::sync::{Arc, Mutex};
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::clones::{CloneReport, ListedClone, REPORT_EVERY_S};
-use tallyproof_ledger::{Change, Ledger, Revision, Scan};
-use tallyproof_protocol::{Collected, Querier};
+use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
+use tallyproof_protocol::{Collected, LastHeard};
 use tallyproof_registry::{AgentEntry, AgentId, PublicKey, Registry};
 
 use self::listening::Listening;
 pub use self::listening::{Finding, Newcomer};
+use super::leases::Leases;
 use super::registry::Fleet;
 use crate::deadlines::ledger_deadline;
-use crate::overlay::{Overlay, unix_ms};
+use crate::overlay::Overlay;
 use crate::refusal::Refusal;
-use crate::tables::{self, CLONES};
+use crate::tables::{self, CLONES, NEWCOMERS};
 
 const RENEW_AFTER: SignedDuration = SignedDuration::from_secs(REPORT_EVERY_S as i64);
-const LEASE: SignedDuration = SignedDuration::from_secs(5 * REPORT_EVERY_S as i64);
+/// Only time for which a leader has been there to take reports counts.
+const LEASE: Duration = Duration::from_secs(5 * REPORT_EVERY_S as u64);
 /// One image may be on thousands of machines. This bounds the rows and the writes for one key.
 const MAX_PER_HOST: usize = 20;
 const NAMED_IN_A_WARNING: usize = 5;
+const ROW: &str = "silent";
 
 pub struct Clones {
     ledger: Ledger,
     fleet: Arc<Fleet>,
     overlay: Arc<Overlay>,
     own_name: String,
-    listening: Listening,
+    notices: Arc<Leases>,
+    listening: Mutex<Listening>,
+    /// How many of the changes to `listening` the ledger has, and the revision of its row.
+    saved: tokio::sync::Mutex<(u64, Option<Revision>)>,
+    /// Since when this querier has led with each lease as it is, by its row and revision.
+    unrenewed: Mutex<HashMap<(String, Revision), Instant>>,
     /// The table, as it was at this revision.
-    leases: Mutex<(Revision, Arc<Vec<Lease>>)>,
+    leases: Mutex<(Revision, Table)>,
 }
+
+/// Each row's key and revision, and its lease.
+type Table = (Arc<Vec<(String, Revision)>>, Arc<Vec<Lease>>);
 
 /// The hosts that have clones, or may have, just now.
 pub struct Doubts {
     reported: Vec<AgentId>,
-    /// With the time since which each has been silent.
-    newcomers: Vec<(AgentId, u64)>,
+    /// Those with a newcomer that was silent all through the question.
+    newcomers: Vec<AgentId>,
     registry: Arc<Registry>,
 }
 
@@ -51,8 +64,8 @@ impl Doubts {
     /// about any. That includes a host that this very query heard while its newcomer was silent.
     pub fn apply(self, collected: &mut Collected) -> Option<String> {
         let Self { reported, mut newcomers, registry } = self;
-        newcomers.retain(|&(agent, since_ms)| collected.heard_after(agent, since_ms));
-        let cloned = collected.distrust(newcomers.iter().map(|it| it.0).chain(reported).collect());
+        newcomers.retain(|&agent| collected.has_heard(agent));
+        let cloned = collected.distrust(newcomers.into_iter().chain(reported).collect());
 
         let name = |agent: &AgentId| &*registry.agents[agent.index()].host;
         let mut names =
@@ -79,38 +92,92 @@ struct Lease {
     renewed: Timestamp,
 }
 
-impl Lease {
-    fn is_in_force(&self) -> bool {
-        Timestamp::now() < self.renewed + LEASE
-    }
-}
-
 impl Clones {
-    pub fn new(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>, own_name: String) -> Self {
-        Self {
-            ledger,
-            fleet,
-            overlay,
-            own_name,
-            listening: Default::default(),
-            leases: Default::default(),
-        }
+    pub fn new(
+        ledger: Ledger,
+        fleet: Arc<Fleet>,
+        overlay: Arc<Overlay>,
+        notices: Arc<Leases>,
+        own_name: String,
+    ) -> Self {
+        let (listening, saved, unrenewed, leases) = Default::default();
+        Self { ledger, fleet, overlay, own_name, notices, listening, saved, unrenewed, leases }
     }
 
-    /// At the leader, judges whether another agent is answering with a newcomer's key.
+    /// At the leader, judges whether another agent is answering with a newcomer's key. The next
+    /// leader knows of the newcomer before this returns.
     pub async fn listen(&self, newcomer: Newcomer) -> Result<Finding, Refusal> {
         let (agent, registry) = (newcomer.agent, self.fleet.registry());
-        let swept = move |querier: &Querier| {
-            let last = querier.last_heard();
+        let heard = move |last: &LastHeard| {
             let was_asked = registry.agents.get(agent.index())?.counts_in(last.registry_version);
-            Some((last.swept_at.filter(|_| was_asked)?, !last.silent.contains_key(&agent)))
+            was_asked.then(|| !last.silent.contains_key(&agent))
         };
-        Ok(self.listening.judge(newcomer, self.overlay.read(swept).await?, unix_ms()))
+        self.notices.read_new().await?;
+        let swept = self.overlay.own_sweep(heard).await?.and_then(|(at, it)| Some((at, it?)));
+        let (other_started, now) = (self.notices.seen(agent), Instant::now());
+        let finding = self.listening().judge(newcomer, other_started.unwrap_or(now), swept, now);
+        self.save_newcomers().await.map(|()| finding)
     }
 
     /// At the leader, doubts a host at once: a run that was taken for dead is still alive.
-    pub fn displaced(&self, agent: AgentId, run: u32) {
-        self.listening.displaced(agent, run, unix_ms());
+    pub async fn displaced(&self, agent: AgentId, run: u32) {
+        self.listening().displaced(Newcomer { agent, run }, Instant::now());
+        if self.ledger.is_leader() {
+            self.save_newcomers().await.ok();
+        }
+    }
+
+    /// Takes in the last leader's newcomers, from this querier's copy of the ledger.
+    pub async fn take_over(&self) -> Result<(), Refusal> {
+        let mut saved = self.saved.lock().await;
+        let row = self.ledger.get(NEWCOMERS, ROW)?;
+        let newcomers = row.as_ref().map(tables::unpack).transpose()?.unwrap_or_default();
+        self.listening().take_over(newcomers, Instant::now());
+        saved.1 = row.map(|row| row.revision);
+        self.unrenewed.lock().expect("nothing panics while holding this").clear();
+        Ok(())
+    }
+
+    /// At the leader, forgets the newcomers that have stopped asking and the leases that have run out.
+    pub async fn tidy(&self) -> Result<(), Refusal> {
+        self.listening().forget_lapsed(Instant::now());
+        self.save_newcomers().await?;
+        let rows = self.leases().0;
+        let expired = expire(
+            &mut self.unrenewed.lock().expect("nothing panics while holding this"),
+            rows.iter().cloned(),
+            Instant::now(),
+        );
+        if expired.is_empty() {
+            return Ok(());
+        }
+        let change = expired.iter().fold(Change::new(), |change, (key, revision)| {
+            change.expect(CLONES, key, Some(*revision)).delete(CLONES, key)
+        });
+        tables::commit(&self.ledger, change, "one has been renewed").await
+    }
+
+    /// Callers that wait for their turn here share the next write.
+    async fn save_newcomers(&self) -> Result<(), Refusal> {
+        let needed = self.listening().changes;
+        let mut saved = self.saved.lock().await;
+        if saved.0 >= needed {
+            return Ok(());
+        }
+        let (changes, newcomers) = {
+            let listening = self.listening();
+            (listening.changes, listening.all())
+        };
+        let change = Change::new().expect(NEWCOMERS, ROW, saved.1);
+        let change = change.put(NEWCOMERS, ROW, tables::pack(&newcomers));
+        if let Changed::Done(revision) = self.ledger.change(change, ledger_deadline()).await? {
+            *saved = (changes, Some(revision));
+            return Ok(());
+        }
+        // Another leader has written it, or a write that seemed to fail has.
+        drop(saved);
+        self.take_over().await?;
+        Err(Refusal::unavailable("the leader is changing: try again"))
     }
 
     /// Begins, renews or ends a clone's lease.
@@ -125,18 +192,18 @@ impl Clones {
             // A lease that another querier has just written may not be in our copy yet.
             self.ledger.sync(ledger_deadline()).await?;
         }
-        let (held, expired): (Vec<_>, Vec<_>) =
-            self.rows_of(key)?.into_iter().partition(|(_, lease)| lease.is_in_force());
-        let own = held.iter().find(|(key, _)| *key == row_key).map(|(_, lease)| lease);
-        let tidy =
-            |change| expired.iter().fold(change, |it: Change, (key, _)| it.delete(CLONES, key));
-        let (change, since) = match own {
-            None if !report.running || held.len() >= MAX_PER_HOST => return Ok(()),
+        let held = self.rows_of(key)?;
+        let find = |row_key: &str| held.iter().find(|(key, _)| key == row_key).map(|it| &it.1);
+        // All that find no room share one more lease, which none of them can end for the others.
+        let is_crowded = report.running && held.len() >= MAX_PER_HOST && find(&row_key).is_none();
+        let row_key = if is_crowded { format!("{}/more", key.0) } else { row_key };
+        let (change, since) = match find(&row_key) {
+            None if !report.running => return Ok(()),
             Some(_) if !report.running => {
-                let change = tidy(Change::new()).delete(CLONES, &row_key);
+                let change = Change::new().delete(CLONES, &row_key);
                 return tables::commit(&self.ledger, change, "try again").await;
             }
-            Some(own) if now < own.renewed + RENEW_AFTER => return Ok(()),
+            Some(own) if now.duration_since(own.renewed).abs() < RENEW_AFTER => return Ok(()),
             Some(own) => (Change::new(), own.since),
             None => {
                 let subject = format!("{host} on {}, at {address}", report.machine);
@@ -144,7 +211,7 @@ impl Clones {
             }
         };
         let lease = tables::encode(&Lease { key: *key, report, address, since, renewed: now });
-        tables::commit(&self.ledger, tidy(change).put(CLONES, &row_key, lease), "try again").await
+        tables::commit(&self.ledger, change.put(CLONES, &row_key, lease), "try again").await
     }
 
     /// Ends the leases of a host's clones. Any that is still running reports itself again.
@@ -157,7 +224,7 @@ impl Clones {
 
     /// The clones of hosts that are still enrolled, in order of host.
     pub fn list(&self) -> Vec<(AgentId, ListedClone)> {
-        let (leases, registry) = (self.leases(), self.fleet.registry());
+        let (leases, registry) = (self.leases().1, self.fleet.registry());
         let listed = |Lease { key, report, address, since, .. }: &Lease| {
             let id = self.fleet.latest_with_key(&registry, key)?;
             let entry = Some(&registry.agents[id.index()]).filter(|entry| entry.until.is_none())?;
@@ -172,34 +239,69 @@ impl Clones {
             };
             Some((id, clone))
         };
-        let mut clones: Vec<_> =
-            leases.iter().filter(|it| it.is_in_force()).filter_map(listed).collect();
+        let mut clones: Vec<_> = leases.iter().filter_map(listed).collect();
         clones.sort_by_key(|(id, clone)| (*id, clone.since));
         clones
     }
 
-    pub fn doubts(&self) -> Doubts {
+    /// For a question that was put to the fleet at `asked`.
+    pub fn doubts(&self, asked: Instant) -> Doubts {
         // The newcomers come first, since one that is found to be a clone goes on to report itself.
-        let newcomers = self.listening.silent_since(unix_ms());
+        let silent: Vec<_> = self.listening().silent_since(asked, Instant::now()).collect();
+        // The last leader's may have started since.
+        let has_started = |it: &Newcomer| {
+            self.notices.latest(it.agent).is_some_and(|notice| notice.run == it.run)
+        };
+        let newcomers = silent.iter().filter(|it| !has_started(it)).map(|it| it.agent).collect();
         let reported = self.list().into_iter().map(|(agent, _)| agent).collect();
         Doubts { reported, newcomers, registry: self.fleet.registry() }
     }
 
     /// While the disk cannot be read, these are the leases that were last read.
-    fn leases(&self) -> Arc<Vec<Lease>> {
+    fn leases(&self) -> Table {
         let mut cached = self.leases.lock().expect("nothing panics while holding the leases");
         let revision = *self.ledger.watch(CLONES).borrow();
         if cached.0 != revision
-            && let Ok(leases) = tables::all(&self.ledger, CLONES)
+            && let Ok(rows) = self.ledger.scan(CLONES, Scan::default())
+            && let Ok(leases) = rows.iter().map(tables::decode).collect::<Result<Vec<_>, _>>()
         {
-            *cached = (revision, leases.into());
+            let rows: Vec<_> = rows.into_iter().map(|row| (row.key, row.revision)).collect();
+            *cached = (revision, (rows.into(), leases.into()));
         }
         cached.1.clone()
+    }
+
+    fn listening(&self) -> MutexGuard<'_, Listening> {
+        self.listening.lock().expect("nothing panics while holding the newcomers")
     }
 
     fn rows_of(&self, key: &PublicKey) -> Result<Vec<(String, Lease)>, Refusal> {
         let rows =
             self.ledger.scan(CLONES, Scan { prefix: format!("{}/", key.0), ..<_>::default() })?;
         rows.iter().map(|row| Ok((row.key.clone(), tables::decode(row)?))).collect()
+    }
+}
+
+/// Notes since when each row has been as it is, and returns those that have been so for a whole lease.
+fn expire(
+    unrenewed: &mut HashMap<(String, Revision), Instant>,
+    rows: impl Iterator<Item = (String, Revision)>,
+    now: Instant,
+) -> Vec<(String, Revision)> {
+    *unrenewed = rows.map(|row| unrenewed.remove_entry(&row).unwrap_or((row, now))).collect();
+    unrenewed.iter().filter(|(_, since)| **since + LEASE <= now).map(|it| it.0.clone()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lease_runs_out_only_once_the_leader_has_watched_it_for_its_whole_length() {
+        let (start, mut unrenewed) = (Instant::now(), HashMap::new());
+        let mut expired = |revision, after| {
+            expire(&mut unrenewed, [("a".into(), revision)].into_iter(), start + after).len()
+        };
+        assert_eq!([expired(1, LEASE), expired(2, 2 * LEASE), expired(2, 3 * LEASE)], [0, 0, 1]);
     }
 }

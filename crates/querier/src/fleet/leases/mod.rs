@@ -80,10 +80,23 @@ impl Leases {
         self.switched_off.subscribe()
     }
 
+    /// Those of [`Self::switched_off`] whose notice reached this querier after `since`.
+    pub fn switched_off_since(&self, since: Instant) -> Vec<AgentId> {
+        let (all, table) = (self.switched_off.borrow().clone(), self.table());
+        let is_new = |&agent: &AgentId| {
+            table.seen(agent) > Some(since) && table.get(agent).is_some_and(|it| it.lease_s > 0)
+        };
+        all.iter().copied().filter(is_new).collect()
+    }
+
+    /// When this querier first saw [`Self::latest`].
+    pub fn seen(&self, agent: AgentId) -> Option<Instant> {
+        self.table().seen(agent)
+    }
+
     /// Ends the leases of `agents`, whose receipts came in a sweep that began at `sweep_began`. A
     /// notice that reached this querier after that time stays in force. This never blocks, so any
-    /// thread may call it. If the ledger is unreachable nothing happens, and a later sweep reports
-    /// the hosts again.
+    /// thread may call it. If the ledger is unreachable, the ends are saved once it is back.
     pub fn heard(&self, agents: Vec<AgentId>, sweep_began: Instant) {
         if !agents.is_empty() {
             self.requests.try_send(Request::Heard { agents, sweep_began }).ok();
@@ -185,7 +198,7 @@ impl Leases {
 
     /// Merges unread rows into the table. Compaction rewrites the entries that it keeps under a new
     /// key, so a querier that never read the deleted rows misses nothing.
-    async fn read_new(self: &Arc<Self>) -> Result<(), Refusal> {
+    pub async fn read_new(self: &Arc<Self>) -> Result<(), Refusal> {
         let mut reader = self.reader.lock().await;
         let revision = *self.ledger.watch(NOTICES).borrow();
         while reader.revision != revision {

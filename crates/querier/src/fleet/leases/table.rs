@@ -56,6 +56,11 @@ impl Table {
         Some(self.hosts.get(agent.index()).copied()??.0)
     }
 
+    /// When this querier first saw the host's entry.
+    pub fn seen(&self, agent: AgentId) -> Option<Instant> {
+        Some(self.hosts.get(agent.index()).copied()??.1)
+    }
+
     pub fn next_serial(&self, agent: AgentId) -> u32 {
         self.get(agent).map_or(1, |entry| entry.serial.saturating_add(1))
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tallyproof_api::notice::{Notice, Power};
 use tallyproof_ledger::{Change, Scan};
@@ -25,9 +25,23 @@ const ROWS_PER_COMPACTION: usize = 1000;
 
 impl Leases {
     pub async fn write(self: Arc<Self>, mut inbox: mpsc::Receiver<Request>) {
-        let mut requests = Vec::new();
-        while inbox.recv_many(&mut requests, MAX_WAITING).await > 0 {
-            let saved = self.save(&requests).await;
+        // The latest time at which each host was shown to be running, until the ledger has that.
+        let (mut requests, mut running) = (Vec::new(), BTreeMap::new());
+        loop {
+            let has_work = !running.is_empty() && inbox.is_empty();
+            if !has_work && inbox.recv_many(&mut requests, MAX_WAITING).await == 0 {
+                return;
+            }
+            for (agents, at) in requests.iter().filter_map(|it| self.shows_running(it)) {
+                for &agent in agents {
+                    let latest = running.entry(agent).or_insert(at);
+                    *latest = at.max(*latest);
+                }
+            }
+            let saved = self.save(&requests, &running).await;
+            if saved.is_ok() {
+                running.clear();
+            }
             for request in requests.drain(..) {
                 let Request::Notice { agent, notice, reply } = request else { continue };
                 let says_the_same = |entry: Option<Entry>| {
@@ -47,16 +61,28 @@ impl Leases {
         }
     }
 
+    fn shows_running<'a>(&self, request: &'a Request) -> Option<(&'a [AgentId], Instant)> {
+        match request {
+            Request::Heard { agents, sweep_began } => Some((agents, *sweep_began)),
+            Request::Notice { agent, notice, .. } => {
+                let is_next = notice.serial == self.table().next_serial(*agent);
+                (is_next && notice.power == Power::On)
+                    .then(|| (std::slice::from_ref(agent), Instant::now()))
+            }
+        }
+    }
+
     /// Returns the entries that it wrote.
     async fn save(
         self: &Arc<Self>,
         requests: &[Request],
+        running: &BTreeMap<AgentId, Instant>,
     ) -> Result<BTreeMap<AgentId, Entry>, Refusal> {
         // Sync first, so that serials are checked against the leader's log and not a stale copy.
         let deadline = ledger_deadline();
         self.ledger.sync(deadline).await?;
         self.read_new().await?;
-        let (entries, now_s) = (self.entries(requests), now_s());
+        let (entries, now_s) = (self.entries(requests, running), now_s());
         let all: Vec<_> = entries.values().copied().collect();
         for row in all.chunks(MAX_ENTRIES_PER_ROW) {
             self.ledger.change(log::append(Change::new(), row.into(), now_s), deadline).await?;
@@ -67,24 +93,20 @@ impl Leases {
 
     /// The entries to write, at most one for each host. A notice takes priority over the end of an
     /// earlier lease.
-    fn entries(&self, requests: &[Request]) -> BTreeMap<AgentId, Entry> {
+    fn entries(
+        &self,
+        requests: &[Request],
+        running: &BTreeMap<AgentId, Instant>,
+    ) -> BTreeMap<AgentId, Entry> {
         let (table, at_s) = (self.table(), now_s());
-        let mut entries = BTreeMap::new();
+        let endings = running.iter().filter_map(|(&agent, &at)| table.ending(agent, at, at_s));
+        let mut entries: BTreeMap<_, _> = endings.map(|entry| (entry.agent, entry)).collect();
         for request in requests {
-            match *request {
-                Request::Notice { agent, notice: Notice { power, serial, run }, .. } => {
-                    let lease_s = if power == Power::Off { self.off_lease_s } else { 0 };
-                    if serial == table.next_serial(agent) {
-                        entries.insert(agent, Entry { agent, serial, at_s, lease_s, run });
-                    }
-                }
-                Request::Heard { ref agents, sweep_began } => {
-                    for ending in
-                        agents.iter().filter_map(|id| table.ending(*id, sweep_began, at_s))
-                    {
-                        entries.entry(ending.agent).or_insert(ending);
-                    }
-                }
+            if let Request::Notice { agent, notice: Notice { power, serial, run }, .. } = *request
+                && serial == table.next_serial(agent)
+            {
+                let lease_s = if power == Power::Off { self.off_lease_s } else { 0 };
+                entries.insert(agent, Entry { agent, serial, at_s, lease_s, run });
             }
         }
         entries

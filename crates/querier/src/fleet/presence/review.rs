@@ -1,7 +1,7 @@
 //! The silent hosts' states: one row of the ledger, which the leader keeps up to date.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tallyproof_ledger::{Change, Changed, Revision};
 use tallyproof_presence::Silences;
@@ -12,7 +12,6 @@ use super::log::now_s;
 use super::{Presence, lock};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
-use crate::overlay::unix_ms;
 use crate::refusal::Refusal;
 use crate::tables::{self, SILENCES};
 
@@ -71,13 +70,13 @@ impl Presence {
     /// can save nothing, and so ages nobody.
     pub async fn lead(self: Arc<Self>) {
         self.fleet.settled().await;
-        let mut followed_at = unix_ms();
+        let mut followed_at = Instant::now();
         loop {
             self.pause().await;
             let outcome = if self.ledger.is_leader() {
                 self.review(followed_at).await
             } else {
-                followed_at = unix_ms();
+                followed_at = Instant::now();
                 self.refresh().await
             };
             if let Err(refusal) = outcome {
@@ -87,14 +86,14 @@ impl Presence {
     }
 
     /// Goes only by a sweep since `followed_at`, since a follower's may be hours old.
-    async fn review(self: &Arc<Self>, followed_at: u64) -> Result<(), Refusal> {
+    async fn review(self: &Arc<Self>, followed_at: Instant) -> Result<(), Refusal> {
         self.ledger.sync(ledger_deadline()).await?;
         self.refresh().await?;
         self.leases.refresh().await?;
-        let sweep: LastHeard = self.overlay.read(|it| it.last_heard().clone()).await?;
-        if sweep.swept_at < Some(followed_at) {
+        let sweep = self.overlay.own_sweep(LastHeard::clone).await?;
+        let Some((_, sweep)) = sweep.filter(|(began, _)| *began >= followed_at) else {
             return Ok(());
-        }
+        };
         let shared = self.clone();
         let plan = move || {
             let (old, revision) = shared.saved.borrow().clone();

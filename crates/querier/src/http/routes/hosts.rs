@@ -131,8 +131,8 @@ pub async fn notice(
         if notice.serial != next_serial {
             return Ok(wrong_serial(next_serial));
         }
-        if let Some(other) = latest.filter(other_run) {
-            let newcomer = Newcomer { agent, run: notice.run, other_started_s: other.at_s };
+        if latest.filter(other_run).is_some() {
+            let newcomer = Newcomer { agent, run: notice.run };
             match sweeper.listen(newcomer).await? {
                 Finding::Alone => {}
                 Finding::NotYetKnown => return Ok(pending()),

@@ -1,0 +1,25 @@
+//! Correcting for a querier that knew less than the ledger when it began a sweep.
+
+use std::sync::Arc;
+
+use tallyproof_registry::AgentId;
+
+use super::Collected;
+
+impl Collected {
+    pub fn registry_version(&self) -> u32 {
+        self.receipts.topology.registry.version
+    }
+
+    /// Keeps the answer from being `verified`.
+    pub fn cut_short(&mut self) {
+        self.complete = false;
+    }
+
+    /// Lets only these hosts pass for switched off, or for away. Returns whether any other had.
+    pub fn keep_absent(&mut self, switched_off: &[AgentId], away: &[AgentId]) -> bool {
+        let before = self.receipts.counts();
+        Arc::make_mut(&mut self.receipts).keep_absent(switched_off, away);
+        self.receipts.counts() != before
+    }
+}

@@ -1,0 +1,72 @@
+//! Queriers whose own copy of the ledger is not the truth.
+
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::rig::{Rig, eventually};
+
+fn ask_at(rig: &Rig, querier: usize, expression: &str) -> Value {
+    rig.client.ask_at(querier, expression, None).unwrap().json().unwrap()
+}
+
+#[test]
+fn a_querier_that_missed_an_enrolment_saves_no_answer_without_that_host() {
+    let mut rig = Rig::start(3, 3, 2);
+    rig.signal("q3", Signal::STOP);
+    rig.add(&["h2".into()]);
+    eventually("the others count it", || ask_at(&rig, 0, "true")["count"] == 3);
+
+    ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    rig.signal("q3", Signal::CONT);
+    // Once it has given up on the leader, it sweeps for itself.
+    let mut alone = Value::Null;
+    eventually("it counts", || {
+        alone = ask_at(&rig, 2, "true");
+        alone["count"].is_u64()
+    });
+    assert!(alone["warnings"].to_string().contains("out of touch"), "{alone}");
+
+    let answer = thread::scope(|scope| {
+        let asking = scope.spawn(|| ask_at(&rig, 2, "true"));
+        thread::sleep(Duration::from_secs(1));
+        ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::CONT));
+        asking.join().unwrap()
+    });
+    assert!(answer["saved"] != true || answer["registered"] == 3, "{answer}");
+    rig.await_hosts(2, 3);
+}
+
+#[test]
+fn hosts_that_opened_while_there_was_no_majority_do_not_pass_for_switched_off() {
+    let mut rig = Rig::start(3, 3, 4);
+    let closed = ["h2", "h3"];
+    assert!(closed.iter().all(|host| rig.stop(host, Signal::TERM)));
+    eventually("they are off", || ask_at(&rig, 2, "true")["switched_off"] == 2);
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    closed.iter().for_each(|host| rig.launch(host));
+    eventually("they are heard", || ask_at(&rig, 2, "true")["count"] == 4);
+
+    // From here on nothing shows that they are running.
+    closed.iter().for_each(|host| rig.signal(host, Signal::STOP));
+    let assert_unheard = |answer: Value| {
+        let found = [&answer["switched_off"], &answer["unheard_hosts"]];
+        assert_eq!(json!(found), json!([0, closed]), "{answer}");
+    };
+    let answer_where = |rig: &Rig, holds: fn(&Value) -> bool| {
+        let mut answer = Value::Null;
+        eventually("it answers", || {
+            answer = ask_at(rig, 2, "true");
+            holds(&answer)
+        });
+        answer
+    };
+    assert_unheard(answer_where(&rig, |it| it["count"] == 2));
+    ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
+    assert_unheard(answer_where(&rig, |it| it["count"] == 2 && it["saved"] == true));
+    eventually("the ledger has ended their leases", || {
+        rig.get("/v1/hosts?state=switched_off")["hosts"] == json!([])
+    });
+}

@@ -1,0 +1,13 @@
+# 41. A clock that was briefly ahead turns restarted hosts into clones
+
+**State:** fixed
+
+**How it showed.** After the leader's clock had been an hour ahead for one sweep, a dead host was listed as on, and every agent that restarted after a crash was told that it was a clone. Restarting the queriers did not help.
+
+**Cause.** The record of who was last heard moved only forward by the wall clock, so it stuck at the sweep that was dated in the future. Other queriers copied that date from the saved answer.
+
+**Fix.** A querier orders its own sweeps by the monotonic clock, and any of them replaces what it read in saved answers. Waiting agents and silent hosts are judged only by its own sweeps. Dates in the future, in saved answers and in the hosts' states, count as now.
+
+**Test.** Both tests in `crates/protocol/tests/fleet/clocks.rs`.
+
+**Cost.** None.
