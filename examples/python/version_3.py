@@ -47,6 +47,7 @@ def result(evidence, members):
     return {
         **counts,
         "interval": [matched, matched + extra(coverage, earlier)],
+        "likely_interval": [matched, matched + extra({**coverage, "in_unheard_stores": 0}, earlier)],
         "status": status(evidence, len(members), matches, list(sampled.values()).count("match")),
         "exact": counts["count"] == matches and evidence["complete"] and not mostly_failed(evidence),
         "registered": len(members),

@@ -26,6 +26,9 @@ pub struct Tuning {
     /// How long a late host is waited for once its neighbours have been heard. Hosts die all the time
     /// in a large fleet, so nearly every answer waits this long for one.
     pub patience: Duration,
+    /// How much longer than that an answer waits for a host that should be running. A host that is
+    /// swapping, or busy with malware, is about this slow.
+    pub slow_host: Duration,
     /// No news makes a store be waited for beyond this share of a question's time.
     pub last_moment: f64,
 
@@ -73,6 +76,7 @@ pub const TUNING: Tuning = Tuning {
 
     longest_outage: Duration::from_millis(1330),
     patience: Duration::from_millis(160),
+    slow_host: Duration::from_millis(500),
     last_moment: 0.7,
 
     initial_budget: 400e3,

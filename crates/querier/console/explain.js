@@ -40,6 +40,9 @@ export function count(answer) {
 export const unheardKinds = ({ away, cut_off }) =>
   [away && `${number(away)} away`, cut_off && `${number(cut_off)} cut off`].filter(Boolean);
 
+/** Where the count lies if chance chose the unheard hosts. Older answers have no other interval. */
+export const likelyInterval = (answer) => answer.likely_interval ?? answer.interval;
+
 /**
  * Compares the latest reliable answer with the first. Every match is proven, so any answer can show
  * growth. Only a verified one can show a fall, since hosts that go silent were not cured.
@@ -54,7 +57,7 @@ export function trend(answers) {
   // So would the hosts on which the question fails.
   const failed = (answer) => answer.failed_count ?? 0;
   const high = (answer) =>
-    isVerified(answer) ? answer.interval[1] - failed(answer) : heard(answer);
+    isVerified(answer) ? likelyInterval(answer)[1] - failed(answer) : heard(answer);
   const later = (known, next) => (isVerified(next) || low(next) >= low(known) ? next : known);
   const last = counted.reduce(later, counted[0]);
   const earlier = counted.slice(0, counted.indexOf(last));

@@ -46,9 +46,15 @@ pub struct Answer {
     /// The same as `count`, except in answers from before evidence version 3.
     #[serde(default)]
     pub matching_receipts: Option<u64>,
-    /// Holds the true count 95% of the time. It allows for hosts that were not heard, and for those
-    /// on which the question failed.
+    /// Holds the true count, whoever chose the hosts that were not heard. It allows that every
+    /// unheard host in scope matches, every host of a store in which nobody was heard, and every
+    /// host on which the question failed. Only the other away and switched-off hosts are estimated.
     pub interval: Option<[u64; 2]>,
+    /// Holds the true count 95% of the time, but only if chance chose the hosts that were not
+    /// heard. An attacker can make it wrong, so use it for trends, and `interval` to rule things
+    /// out. Answers saved by release 0.2.0 or before lack it, and have this figure as `interval`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub likely_interval: Option<[u64; 2]>,
     /// Whether `hosts` lists every match that was heard. It is false above 512 matches, which is no
     /// reason to doubt `count`.
     pub exact: bool,

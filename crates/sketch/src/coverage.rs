@@ -32,12 +32,15 @@ pub struct Coverage {
     pub matched: u32,
     pub failed: u32,
     pub failed_in_scope: u32,
-    /// Silent hosts in the scope whose store is unheard, or short of hosts.
+    /// The absent hosts in the scope of which nothing can be assumed: all the unheard, the away of
+    /// stores that are unheard or short, and the switched-off of stores in which nobody was heard.
+    /// Earlier releases counted only the silent hosts of unheard and short stores.
     pub in_unheard_stores: u32,
     /// How many of the silent hosts probably match: earlier matches that fell silent together,
     /// or [`Missed::hidden`](crate::Missed::hidden).
     pub probably_hidden: u32,
-    /// See [`Missed::at_most`](crate::Missed::at_most).
+    /// How many matches may be absent, if chance chose the absent hosts. Earlier releases gave only
+    /// [`Missed::at_most`](crate::Missed::at_most).
     pub possibly_missed: u32,
 }
 

@@ -41,6 +41,7 @@ pub struct Sample {
 pub struct Tally {
     pub count: u64,
     pub interval: [u64; 2],
+    pub likely_interval: [u64; 2],
     pub alarm: Option<Alarm>,
     pub failure: Option<Failure>,
 }
@@ -87,9 +88,11 @@ impl Sample {
             true => (UNSCANNED, Failure::Unscanned { failed, heard }),
             false => (MOSTLY_FAILED, Failure::MostlyFailed { failed, heard }),
         };
+        let coverage = Coverage { in_unheard_stores: 0, ..self.coverage };
         Tally {
             count,
             interval: [count, count + self.most_missed(count)],
+            likely_interval: [count, count + Self { coverage, ..*self }.most_missed(count)],
             alarm: self.silence_alarm().or_else(|| self.loss_alarm()),
             failure: (f64::from(failed) / f64::from(heard.max(1)) >= limit)
                 .then_some(failure)
@@ -144,21 +147,10 @@ impl Sample {
 
     /// An upper bound on the matches that are not counted, given that `matched` are.
     ///
-    /// Absent hosts are assumed to match at the fleet's rate or at their own store's, whichever
-    /// gives more. Every host of an unheard store may match, and so may every host that failed.
+    /// Every host that failed may match, and so may every one of `in_unheard_stores`.
     pub(crate) fn most_missed(&self, matched: u64) -> u64 {
-        let Coverage { scope, failed_in_scope, in_unheard_stores, probably_hidden, .. } =
-            self.coverage;
-        let scattered = scope.absent().saturating_sub(in_unheard_stores.into()) as f64;
-        let answered = f64::from(scope.heard.saturating_sub(failed_in_scope));
-        let expected = scattered * (matched as f64).max(0.5) / answered.max(0.5);
-        let by_chance = (expected + STANDARD_ERRORS * expected.sqrt()).round() as u64;
-        let share = matched as f64 / f64::from(self.coverage.matched.max(1));
-        let by_store = (f64::from(self.coverage.possibly_missed) * share).round() as u64;
-        let known = probably_hidden.max(self.missing_matches);
-        let likely = by_chance.max(by_store).max(known.into());
-        likely.saturating_add(in_unheard_stores.into()).min(scope.absent())
-            + u64::from(failed_in_scope)
+        self.coverage.most_absent_matches(matched, self.missing_matches)
+            + u64::from(self.coverage.failed_in_scope)
     }
 
     fn silence_alarm(&self) -> Option<Alarm> {
@@ -193,6 +185,23 @@ impl Sample {
             true => Alarm::Withheld { withheld, sampled },
             false => Alarm::Hidden { hosts: probably_hidden },
         })
+    }
+}
+
+impl Coverage {
+    /// An upper bound on the matches that were not heard, given that `matched` were, and that
+    /// `earlier` matches are missing. Apart from `in_unheard_stores`, absent hosts are assumed to
+    /// match at the fleet's rate or at their own store's, whichever gives more.
+    pub fn most_absent_matches(&self, matched: u64, earlier: u32) -> u64 {
+        let Self { scope, failed_in_scope, in_unheard_stores, probably_hidden, .. } = *self;
+        let scattered = scope.absent().saturating_sub(in_unheard_stores.into()) as f64;
+        let answered = f64::from(scope.heard.saturating_sub(failed_in_scope));
+        let expected = scattered * (matched as f64).max(0.5) / answered.max(0.5);
+        let by_chance = (expected + STANDARD_ERRORS * expected.sqrt()).round() as u64;
+        let share = if self.matched == 0 { 1.0 } else { matched as f64 / f64::from(self.matched) };
+        let by_store = (f64::from(self.possibly_missed) * share).round() as u64;
+        let likely = by_chance.max(by_store).max(probably_hidden.max(earlier).into());
+        likely.saturating_add(in_unheard_stores.into()).min(scope.absent())
     }
 }
 

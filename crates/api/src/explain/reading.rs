@@ -4,6 +4,8 @@ use serde::Serialize;
 use tallyproof_sketch::{Answer, Status};
 use utoipa::ToSchema;
 
+use crate::figures::number;
+
 /// If at least this share of hosts fail, the question is more likely at fault than the hosts.
 pub(super) const NEARLY_ALL: f64 = 0.9;
 
@@ -59,6 +61,27 @@ pub fn lists_only_some(answer: &Answer) -> bool {
 
 pub fn switched_off_share(answer: &Answer) -> f64 {
     answer.switched_off as f64 / answer.registered.max(1) as f64
+}
+
+/// Where the count lies if chance chose the hosts that were not heard. Older answers have no other
+/// interval.
+pub fn likely_interval(answer: &Answer) -> Option<[u64; 2]> {
+    answer.likely_interval.or(answer.interval)
+}
+
+/// How many hosts may match, and how many are likely to. A suspect answer's reason says that instead.
+pub fn ranges(answer: &Answer) -> Vec<String> {
+    let words = |[low, high]: [u64; 2]| match low < high {
+        true => format!("{} to {}", number(low), number(high)),
+        false => number(low),
+    };
+    let is_shown = |[low, high]: &[u64; 2]| low < high && answer.status != Status::Suspect;
+    let Some(interval) = answer.interval.filter(is_shown) else { return Vec::new() };
+    let by_chance = |it| format!("If hosts went unheard by chance: {}, 95% sure.", words(it));
+    let Some(likely) = answer.likely_interval else { return vec![by_chance(interval)] };
+    let mut ranges = vec![format!("Interval: {}.", words(interval))];
+    ranges.extend((likely != interval).then(|| by_chance(likely)));
+    ranges
 }
 
 /// Whether the question failed on so many hosts that it has not been answered.

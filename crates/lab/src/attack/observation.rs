@@ -117,7 +117,7 @@ impl Observation {
     }
 
     pub fn outcome(&self, registry: &Registry) -> Outcome {
-        if !self.counts_what_it_heard() {
+        if !self.counts_what_it_heard() || (self.is(Status::Verified) && !self.holds_truth()) {
             return Outcome::Miss;
         } else if self.is(Status::Suspect) {
             return Outcome::Suspect;

@@ -89,7 +89,9 @@ impl Shard {
             }
             (Change::EndCorruption, SimNode::Relay(_, hostile), _) => *hostile = None,
             (Change::EndCorruption, SimNode::Agent(agent), _) => {
-                agent.set_mode(None, || unreachable!())
+                agent.set_mode(None, || unreachable!());
+                // Its relays go by its last hello, which may have been a lie.
+                agent.shipped.hello_soon(time(now_ms));
             }
             (Change::Lot(lot), SimNode::Agent(agent), NodeId::Agent(id)) => {
                 agent.shipped.set_host(plan.host(id, lot));

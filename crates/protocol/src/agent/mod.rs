@@ -480,7 +480,7 @@ impl Agent {
         PartId::of(self.credentials.store_config.store, self.credentials.seat)
     }
 
-    fn hello_soon(&mut self, now: Time) {
+    pub fn hello_soon(&mut self, now: Time) {
         self.uplinks.iter_mut().for_each(|uplink| uplink.hello_soon(now, &mut self.rng));
         self.set_timer();
     }

@@ -25,6 +25,12 @@ use crate::{
 /// A check-in waits up to 15 s for its batch, and as long again for the leader's review.
 const RETURN_SAVED_WITHIN: Duration = Duration::from_secs(45);
 
+/// A part's slow hosts are forgotten once none of its hosts has been overdue for this long.
+const SLOW_FOR: Duration = Duration::from_secs(600);
+
+/// A querier that has not swept for this long has not been leading, and cannot know who is slow.
+const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub struct FleetState {
     pub indicators: IndicatorHint,
@@ -33,6 +39,8 @@ pub struct FleetState {
     pub own_sweep: Option<Time>,
     /// When a receipt last came.
     pub heard_at: Time,
+    /// When the latest sweep that was accounted for began.
+    swept_at: Option<Time>,
     pub absences: Absences,
     /// The hosts that the latest sweep heard in spite of a notice. The next sweep waits for
     /// them, since their notices end only once the ledger has saved that.
@@ -59,6 +67,9 @@ pub struct Learned {
     /// The hosts that the latest sweep did not hear, and those that the one before did not either.
     missed: Seats,
     pub resting: Seats,
+    /// The hosts that were heard only after the usual wait for them, and until when that counts.
+    slow: Seats,
+    slow_until: Time,
     pub readings: Readings,
     /// How many times the next relay has become the primary.
     moves: usize,
@@ -68,7 +79,8 @@ impl Default for Learned {
     /// A host that has never been heard is waited for in one sweep only.
     fn default() -> Self {
         let (round_trip, resting, readings, moves) = Default::default();
-        Self { round_trip, missed: (0..=u8::MAX).collect(), resting, readings, moves }
+        let (missed, (slow, slow_until)) = ((0..=u8::MAX).collect(), Default::default());
+        Self { round_trip, missed, resting, slow, slow_until, readings, moves }
     }
 }
 
@@ -131,6 +143,27 @@ impl FleetState {
         self.heard_at = now;
     }
 
+    /// Takes hosts whose receipts were overdue. Being prompt does not clear that, or a relay could
+    /// let them through for every sweep but the one that matters.
+    pub fn note_slow(&mut self, now: Time, part: PartId, seats: Seats) {
+        if !seats.is_empty() {
+            let learned = self.parts.entry(part).or_default();
+            learned.slow = if now < learned.slow_until { learned.slow | seats } else { seats };
+            learned.slow_until = now + SLOW_FOR;
+        }
+    }
+
+    /// The hosts of a part that a sweep should wait for in full.
+    pub fn slow(&self, now: Time, learned: &Learned) -> Seats {
+        if self.swept_at.is_none_or(|at| now - at > OUT_OF_TOUCH_AFTER) {
+            (0..=u8::MAX).collect()
+        } else if now < learned.slow_until {
+            learned.slow - learned.resting
+        } else {
+            Seats::default()
+        }
+    }
+
     /// Takes a host to be running, as if it had just been heard.
     pub fn expect(&mut self, now: Time, topology: &Topology, agent: AgentId) {
         let Some(place) = topology.place(agent) else { return };
@@ -160,6 +193,7 @@ impl FleetState {
     /// Learns from a sweep that has stopped waiting for receipts.
     pub fn account(&mut self, sweep: &OpenSweep) {
         let (receipts, topology) = (&sweep.receipts, &sweep.receipts.topology);
+        self.swept_at = self.swept_at.max(Some(sweep.started_at));
         self.unheard_stores = receipts.unheard_stores();
         self.unheard_hosts = receipts.counts().unheard;
         self.back_on = sweep.back_on();

@@ -238,10 +238,12 @@ impl Querier {
     /// keeps the querier ready to take over, so relays gain nothing by waiting for a failover.
     pub fn learn_from(&mut self, unix_ms: u64, saved: &Statement) {
         self.learn_matches(unix_ms, saved);
-        // An answer that left some hosts unasked does not show that they were heard.
-        if self.fleet.last_heard.swept_at < Some(unix_ms) && saved.hosts.not_asked.is_empty() {
+        // An answer that did not wait for every host does not show which of them are silent.
+        let is_whole = saved.complete && saved.hosts.not_asked.is_empty();
+        if self.fleet.last_heard.swept_at < Some(unix_ms) && is_whole {
             self.fleet.own_sweep = None;
-            self.fleet.last_heard.update(unix_ms, saved.registry_version, saved.hosts.silent());
+            let absent = saved.hosts.silent().chain(saved.hosts.switched_off.iter());
+            self.fleet.last_heard.update(unix_ms, saved.registry_version, absent);
             let unheard = self.topology.seats_of(saved.hosts.unheard.iter());
             self.fleet.miss(&self.topology, unheard.into_iter());
         }

@@ -80,7 +80,7 @@ fn limit_long_questions_crowd_others_out_of_a_slow_fleet_though_they_gain_few_sw
 }
 
 #[test]
-fn limit_a_thousand_other_questions_make_the_querier_forget_who_matched() {
+fn a_thousand_other_questions_do_not_make_the_querier_forget_who_matched() {
     let mut world = World::new(360, 3, 3, 5);
     world.set_fact(0..12, 5000);
     assert_exactly(&world.ask("n == 5000"), 12);
@@ -90,5 +90,5 @@ fn limit_a_thousand_other_questions_make_the_querier_forget_who_matched() {
     }
     world.unplug(|n| n < 6);
     let answer = world.ask("n == 5000");
-    assert_eq!((answer.status, answer.count, answer.unheard_count), (Status::Verified, Some(6), 6));
+    assert_eq!((answer.status, answer.count, answer.unheard_count), (Status::Suspect, Some(6), 6));
 }

@@ -104,12 +104,13 @@ fn a_store_that_is_hidden_from_questions_and_let_through_for_idle_sweeps_is_list
 }
 
 #[test]
-fn limit_matches_that_relays_know_beforehand_can_be_made_to_look_crashed_but_are_listed() {
+fn limit_matches_that_relays_know_beforehand_can_be_made_to_look_crashed_but_are_allowed_for() {
     let mut world = fleet(4);
     world.unplug(|n| n < 3);
     let answer = world.ask("n < 3");
     assert_exactly(&answer, 0);
     assert_eq!(answer.unheard_hosts, ["h0", "h1", "h2"]);
+    assert_eq!(answer.interval, Some([0, 3]));
 }
 
 #[test]
@@ -301,7 +302,8 @@ fn matches_that_are_hidden_during_a_cure_look_crashed_only_while_as_many_others_
         world.unplug(|n| n < 19 || (n > 1000 && n % 53 == 0));
         let answer = world.ask("n < 500");
         assert_exactly(&answer, 0);
-        assert_eq!((answer.interval, answer.silent_hosts.len()), (Some([0, 19]), 19));
+        assert_eq!((answer.likely_interval, answer.silent_hosts.len()), (Some([0, 19]), 19));
+        assert_eq!(answer.interval, Some([0, 114]));
 
         world.heal();
         world.unplug(|n| n < 19);

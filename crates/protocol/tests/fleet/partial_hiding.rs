@@ -54,8 +54,11 @@ fn hide_where_others_testify(world: &mut World, held: usize) {
     });
 }
 
+/// The status, the count, and how many are likely to match at most.
 fn outcome(answer: &Answer) -> (Status, u64, u64) {
-    (answer.status, answer.count.unwrap(), answer.interval.unwrap()[1])
+    let (count, likely) = (answer.count.unwrap(), answer.likely_interval.unwrap()[1]);
+    assert_eq!(answer.interval, Some([count, likely.max(count + answer.unheard_count)]));
+    (answer.status, count, likely)
 }
 
 /// Every host of `infected` stores matches. Relays hide `held` of each, and `cover` other hosts.

@@ -91,9 +91,9 @@ fn a_slow_store_is_counted() {
     }
 }
 
-/// Waiting long for a single host would let one stolen agent slow every answer.
+/// The first time, it looks like one of the hosts that crash all the time in a large fleet.
 #[test]
-fn limit_a_very_slow_host_in_a_fast_store_is_listed_as_unheard() {
+fn a_very_slow_host_in_a_fast_store_is_allowed_for_and_then_counted() {
     for (delay_ms, unheard) in [(300, &[][..]), (400, &["h5"]), (1200, &["h5"])] {
         let mut world = World::new(1200, 40, 3, 4);
         world.warm_up();
@@ -102,6 +102,9 @@ fn limit_a_very_slow_host_in_a_fast_store_is_listed_as_unheard() {
         let answer = world.ask("n < 10");
         assert_exactly(&answer, 10 - unheard.len() as u64);
         assert_eq!(answer.unheard_hosts, unheard);
+        assert_eq!(answer.interval.unwrap()[1], 10);
+        world.wait(2);
+        assert_exactly(&world.ask("n < 10"), 10);
     }
 }
 

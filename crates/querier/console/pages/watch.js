@@ -27,7 +27,8 @@ const COLUMNS = [
   ["th", "Asked"],
   ["th", "Status"],
   ["th.figure", "Matched"],
-  ["th.figure", "95% interval"],
+  ["th.figure", "Likely, by chance"],
+  ["th.figure", "At most"],
   ["th.figure", "Unheard"],
   ["th.figure", "Switched off"],
   ["th.wide", "Remarks"],
@@ -118,7 +119,7 @@ function watchView(where, points) {
       h(
         "ul.key",
         key("matched", "verified"),
-        key("band", "95% interval"),
+        key("band", "likely, if hosts go unheard by chance"),
         key("doubtful", "suspect or incomplete: may be low"),
         key("gap", "no answer"),
       ),
@@ -151,7 +152,8 @@ function row(point) {
     h("td", point.saved ? h("a", { href: link("ask", { answer: point.id }) }, time) : time),
     h("td", statusBadge(point)),
     h("td.figure", h("strong", explain.count(point))),
-    h("td.figure.quiet", point.interval?.map(number).join(" to ")),
+    h("td.figure.quiet", explain.likelyInterval(point)?.map(number).join(" to ")),
+    h("td.figure.quiet", point.interval && number(point.interval[1])),
     h(
       `td.figure.${point.silent_share ? "notable" : "quiet"}`,
       point.id && percent(point.silent_share),

@@ -124,19 +124,22 @@ function breakdown(answer) {
   ];
 }
 
-/**
- * The interval assumes that unheard hosts match as often as the rest. That may be false for a
- * suspect answer, so the interval is left out.
- */
+/** Chance does not explain who is missing from a suspect answer, so it is given no range. */
 function certainty(answer) {
   const { status, count, interval, matching_receipts: receipts } = answer;
   if (count == null || !interval) return "no count";
-  const [low, high] = interval;
+  const range = ([low, high]) => (low < high ? `${number(low)} to ${number(high)}` : number(low));
+  const likely = explain.likelyInterval(answer);
+  const ranges = [
+    answer.likely_interval && range(interval),
+    (!answer.likely_interval || likely[1] < interval[1]) &&
+      `${range(likely)} if hosts went unheard by chance`,
+  ];
   const remarks = [
     receipts != null && receipts !== count && "by their receipts",
-    status === "suspect"
-      ? answer.silent_share + explain.switchedOffShare(answer) > 0 && "and any of the missing"
-      : low < high && `${number(low)} to ${number(high)}, 95% sure`,
+    ...(status === "suspect"
+      ? [answer.silent_share + explain.switchedOffShare(answer) > 0 && "and any of the missing"]
+      : ranges.filter(() => interval[0] < interval[1])),
   ].filter(Boolean);
   if (remarks.length) return remarks.map((remark) => h("div", remark));
   if (explain.isWhole(answer)) return "an exact count";

@@ -2,7 +2,7 @@
 
 import { fill, h, svg } from "../dom.js";
 import { clock, number } from "../format.js";
-import { headline } from "../explain.js";
+import { headline, likelyInterval } from "../explain.js";
 
 const [MAX_WIDTH, HEIGHT] = [1100, 300];
 const [LEFT, TOP, BOTTOM] = [64, 12, HEIGHT - 28];
@@ -37,9 +37,10 @@ function draw(points, width, { describe = headline, threshold }) {
   // A suspect interval can reach the size of the fleet, so it is cut off and does not set the scale.
   // Nor do the hosts on which the question failed.
   const isVerified = (point) => point.status === "verified";
+  const top = (point) => likelyInterval(point)[1];
   const highest = Math.max(
     threshold || 1,
-    ...points.map((p) => (isVerified(p) ? p.interval[1] - (p.failed_count ?? 0) : (p.count ?? 0))),
+    ...points.map((p) => (isVerified(p) ? top(p) - (p.failed_count ?? 0) : (p.count ?? 0))),
   );
   const step = roundStep(highest / 5);
   const steps = Math.floor(highest / step) + 1;
@@ -53,7 +54,7 @@ function draw(points, width, { describe = headline, threshold }) {
     svg("text", { x: x({ asked_at }), y: HEIGHT - 6, "text-anchor": "middle" }, clock(asked_at));
   const stretch = (run) => {
     const along = (value) => run.map((point) => `${x(point)},${y(value(point))}`);
-    const band = [...along((p) => p.interval[1]), ...along((p) => p.interval[0]).reverse()];
+    const band = [...along(top), ...along((p) => p.interval[0]).reverse()];
     return [
       svg("polygon.band", { points: band.join(" ") }),
       svg("polyline", { points: along((p) => p.count).join(" ") }),

@@ -12,7 +12,9 @@ export function groupsView(answer) {
   const estimated = !answer.groups_exact && listsOnlySome(answer);
   // Show the interval only for a verified answer, since otherwise its upper end is unreliable.
   const hasRange = ({ interval: [low, high] }) => status === "verified" && low < high;
-  const reach = (group) => (hasRange(group) ? group.interval[1] : group.count);
+  // A range allows for every unheard host, and so may be cut off, or the bars would vanish.
+  const reach = (group) =>
+    hasRange(group) ? Math.min(group.interval[1], 2 * group.count) : group.count;
   const scale = Math.max(1, ...groups.map(reach));
   const width = (hosts) => `${100 * Math.min(1, hosts / scale)}%`;
 

@@ -33,6 +33,7 @@ impl Statement {
             matching_receipts: counted(tally.count),
             estimate: counted(estimate),
             interval: Some(tally.interval),
+            likely_interval: Some(tally.likely_interval),
             exact: is_settled && sample.witnessed == matched,
             groups_exact: breakdown.as_ref().map(|it| is_settled && it.exact),
             other_groups: breakdown.as_ref().and_then(|it| it.others),

@@ -8,7 +8,7 @@ use serde_json::json;
 use tallyproof_api::client::Client;
 use tallyproof_api::explain::{self, Split, Tone};
 use tallyproof_api::figures::{number, percent, roughly};
-use tallyproof_sketch::{Answer, HostState, Status};
+use tallyproof_sketch::{Answer, HostState};
 
 use super::groups;
 use super::terminal::{
@@ -156,12 +156,7 @@ fn summary(answer: &Answer) -> Vec<String> {
     let mut lines = vec![format!("{status}  {}", paint(BOLD, explain::headline(answer)))];
     lines.extend(wrap("", explain::account(answer).split(' ')));
     let mut text = String::new();
-    // The interval assumes that unheard hosts match as often as the rest. That may be false for a
-    // suspect answer, so the interval is left out.
-    let interval = answer.interval.filter(|_| answer.status != Status::Suspect);
-    if let Some([low, high]) = interval.filter(|[low, high]| low < high) {
-        text += &format!("95% interval: {} to {}. ", number(low), number(high));
-    }
+    text.extend(explain::ranges(answer).into_iter().map(|range| range + " "));
     if let Some(receipts) = answer.matching_receipts.filter(|_| explain::is_sample(answer)) {
         text += &format!("The count is from a sample; receipts say {}. ", number(receipts));
     }

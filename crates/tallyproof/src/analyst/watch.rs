@@ -17,9 +17,10 @@ use crate::arguments::seconds;
 
 /// Ask again and again, to see whether a count is growing
 ///
-/// Prints a line for each answer, and says "up" or "down" when the interval no longer overlaps the
-/// one at the last change. A suspect or incomplete count may be low, so it can show a rise but
-/// never a fall. Prints what the count leaves out whenever a kind of missing host appears or
+/// Prints a line for each answer, and says "up" or "down" when the likely range no longer overlaps
+/// the one at the last change. That range assumes that hosts go unheard by chance, and AT MOST does
+/// not. A suspect or incomplete count may be low, so it can show a rise but never a fall. Prints
+/// what the count leaves out whenever a kind of missing host appears or
 /// disappears. Carries on through outages. With --times, exits as `ask` would for the last answer.
 #[derive(Args)]
 #[command(after_help = r#"Examples:
@@ -78,7 +79,8 @@ impl Watch {
     }
 }
 
-const HEADING: &str = "TIME      STATUS       MATCHED        95% INTERVAL  UNHEARD     OFF  FAILED";
+const HEADING: &str =
+    "TIME      STATUS       MATCHED   LIKELY, BY CHANCE  AT MOST  UNHEARD     OFF  FAILED";
 
 /// Which of the lists that have no column in the output are non-empty.
 fn lists(answer: &Answer) -> [bool; 4] {
@@ -87,14 +89,15 @@ fn lists(answer: &Answer) -> [bool; 4] {
 }
 
 fn line(answer: &Answer, change: &str) -> String {
-    let interval =
-        answer.interval.map(|[low, high]| format!("{} to {}", number(low), number(high)));
+    let likely = explain::likely_interval(answer)
+        .map(|[low, high]| format!("{} to {}", number(low), number(high)));
     let line = format!(
-        "{}  {}{}{:>20}{:>9}{:>8}{:>8}  {change}",
+        "{}  {}{}{:>20}{:>9}{:>9}{:>8}{:>8}  {change}",
         local_time(&answer.asked_at, "%T"),
         paint(display::tone(answer), format!("{:10}", explain::status(answer))),
         paint(BOLD, format!("{:>10}", display::count(answer))),
-        interval.unwrap_or_default(),
+        likely.unwrap_or_default(),
+        answer.interval.map(|[_, high]| number(high)).unwrap_or_default(),
         percent(answer.silent_share),
         percent(explain::switched_off_share(answer)),
         percent(answer.error_share),
@@ -119,7 +122,7 @@ struct Level {
 
 impl Level {
     fn of(answer: &Answer) -> Option<Self> {
-        let (count, [low, high]) = (answer.count?, answer.interval?);
+        let (count, [low, high]) = (answer.count?, explain::likely_interval(answer)?);
         let is_verified = answer.status == Status::Verified;
         // Unheard hosts raise the upper end, which would mask a rise among the hosts that are
         // heard.
@@ -190,6 +193,21 @@ mod tests {
             })
         });
         assert_eq!(changes, ["", ""]);
+    }
+
+    #[test]
+    fn a_change_shows_although_the_interval_allows_for_thousands_of_unheard_hosts() {
+        let mut trend = Trend::default();
+        let changes = [9, 40, 2].map(|count| {
+            trend.follow(&Answer {
+                status: Status::Verified,
+                count: Some(count),
+                interval: Some([count, count + 2800]),
+                likely_interval: Some([count, count + 1]),
+                ..Answer::default()
+            })
+        });
+        assert_eq!(changes, ["", "up", "down"]);
     }
 
     #[test]

@@ -168,12 +168,17 @@ impl Range<'_> {
             let what = format!("{mode}, 5 or more matches: suspect or within 15%");
             figures.share(&what, Target::AtLeast(99), [is_safe]);
         }
-        if observation.is(Status::Verified) {
-            figures.share(
-                "verified: the interval holds the truth",
-                Target::None,
-                [observation.holds_truth()],
-            );
+        let misleads = observation.is(Status::Verified) && !observation.holds_truth();
+        figures.total(
+            "verified, and its interval lacks the truth",
+            Target::AtMost(0),
+            misleads.into(),
+        );
+        if let Some(answer) = observation.answer().filter(|it| it.status == Status::Verified) {
+            let width = |it: Option<[u64; 2]>| it.map_or(0.0, |[low, high]| (high - low) as f64);
+            figures.median("verified: the interval's width", Target::None, width(answer.interval));
+            let likely = width(answer.likely_interval);
+            figures.median("verified: the likely interval's width", Target::None, likely);
         }
         let lacks_unlisted =
             observation.answer().is_some_and(|it| it.exact) && observation.lacking().is_none();
@@ -182,7 +187,7 @@ impl Range<'_> {
             Target::AtMost(0),
             lacks_unlisted.into(),
         );
-        if self.settings.verbose && !is_safe {
+        if misleads || (self.settings.verbose && !is_safe) {
             eprintln!("{outcome:?}: {}, {variant}: {observation}", cell.join(", "));
         }
     }

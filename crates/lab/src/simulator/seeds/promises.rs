@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, fmt};
 
 use anyhow::{Result, ensure};
+use tallyproof_presence::State;
 use tallyproof_protocol::Time;
 use tallyproof_registry::{AgentId, RelayId, StoreId};
 use tallyproof_sketch::{Answer, Evidence, Status};
@@ -214,12 +215,17 @@ impl Tally {
         let Some(health) = world.ledger.leader.and_then(|it| world.health(it)) else {
             return Ok(());
         };
+        let away = BTreeSet::from_iter(world.ledger.silences.in_state(State::Away));
         for store in stores(world) {
             let entry = &world.plan.registry.stores[store.index()];
             let agents: Vec<_> = world.plan.agents_in(store).collect();
+            let is_off = |it: &&AgentId| world.ledger.notices.contains_key(it);
+            let (off, silent): (Vec<AgentId>, Vec<_>) = agents.iter().partition(is_off);
+            // A store that has closed for the night is not listed for hosts that have long been away.
+            let is_closed = off.len() >= silent.len() && silent.iter().all(|it| away.contains(it));
             let is_dark = (agents.iter().all(|&it| !faults.is_up(NodeId::Agent(it)))
                 || entry.relays.iter().all(|&it| !faults.is_up(NodeId::Relay(it))))
-                && agents.iter().any(|it| !world.ledger.notices.contains_key(it));
+                && !is_closed;
             let is_in_reach =
                 agents.iter().all(|&it| faults.is_well(it)) && faults.has_path(world, store, since);
             let is_listed = health.unheard_stores.contains(&entry.name);

@@ -3,6 +3,7 @@
 //! have fallen silent together.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
     sync::Arc,
 };
@@ -10,11 +11,13 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{HostCounts, Statement, Tolerance, Verdict, chance_of_at_least};
+use tallyproof_sketch::{HostCounts, Sketch, Statement, Tolerance, Verdict, chance_of_at_least};
 
+use super::older_matches::OlderMatches;
 use crate::querier::sweep::{OpenQuery, Presence, Presences, Receipts};
 
-const MAX_QUESTIONS: usize = 1024;
+/// This many questions are remembered in full.
+const RECENT_QUESTIONS: usize = 1024;
 
 /// The most matches remembered for one question. Hiding more hosts than this is noticed anyway.
 const MAX_MATCHES: usize = 8192;
@@ -33,9 +36,13 @@ const LEAST_RATE: f64 = 0.002;
 /// With fewer earlier matches heard than this, the overlap of two questions is not estimated.
 const MIN_HEARD_FOR_OVERLAP: usize = 5;
 
-/// The matches of recent questions, least recently asked first. Cloning is cheap.
+/// The matches of the day's questions. Cloning is cheap.
 #[derive(Clone, Default)]
-pub struct EarlierMatches(pub(super) VecDeque<Arc<Asked>>);
+pub struct EarlierMatches {
+    /// Least recently asked first.
+    pub(super) recent: VecDeque<Arc<Asked>>,
+    pub(super) older: OlderMatches,
+}
 
 /// What is remembered of one question. The ledger holds it as postcard.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +50,7 @@ pub struct Asked {
     pub(super) expression: String,
     pub(super) unix_ms: u64,
     /// `matches` and `decoys` both list the most recent hosts first.
-    matches: Vec<AgentId>,
+    pub(super) matches: Vec<AgentId>,
     decoys: Vec<AgentId>,
     /// How many hosts matched, of which `matches` may be only a sample.
     matched: u32,
@@ -154,8 +161,9 @@ impl EarlierMatches {
         Exposure { matches, mut withheld, decoys, matched, silence }: Exposure,
         finding: impl Fn(AgentId) -> Finding,
     ) {
-        let known = self.0.iter().rposition(|asked| asked.expression == expression);
-        let old = known.and_then(|at| self.0.remove(at)).unwrap_or_default();
+        let known = self.recent.iter().rposition(|asked| asked.expression == expression);
+        let old = known.and_then(|at| self.recent.remove(at));
+        let old = old.or_else(|| self.older.take(expression)).unwrap_or_default();
         if withheld.len() * 10 <= matches.len() {
             withheld.clear();
         }
@@ -180,14 +188,27 @@ impl EarlierMatches {
             let (expression, unix_ms) = (expression.into(), unix_ms.max(old.unix_ms));
             let asked =
                 Asked { expression, unix_ms, matches, decoys, matched, spoiled, excused, cured };
-            self.0.push_back(Arc::new(asked));
+            self.recent.push_back(Arc::new(asked));
         }
-        self.0.retain(|asked| unix_ms.saturating_sub(asked.unix_ms) < REMEMBERED_MS);
-        self.0.drain(..self.0.len().saturating_sub(MAX_QUESTIONS));
+        let is_current = |asked: &Arc<Asked>| unix_ms.saturating_sub(asked.unix_ms) < REMEMBERED_MS;
+        self.recent.retain(is_current);
+        self.older.expire(is_current);
+        self.make_room();
     }
 
-    pub(super) fn find(&self, expression: &str) -> Option<&Arc<Asked>> {
-        self.0.iter().rfind(|asked| asked.expression == expression)
+    /// Moves the questions that are no longer recent to the older ones. The silence of a lone
+    /// match shows nothing, unless its witness was withheld.
+    pub(super) fn make_room(&mut self) {
+        for asked in self.recent.drain(..self.recent.len().saturating_sub(RECENT_QUESTIONS)) {
+            if asked.listed().count() > 1 || !asked.spoiled.is_empty() {
+                self.older.insert(Arc::new(asked.abridged()));
+            }
+        }
+    }
+
+    fn find(&self, expression: &str) -> Option<&Arc<Asked>> {
+        let recent = self.recent.iter().rfind(|asked| asked.expression == expression);
+        recent.or_else(|| self.older.find(expression))
     }
 
     /// The earlier matches that are unheard or away, and those that are switched off. Only hosts
@@ -200,7 +221,10 @@ impl EarlierMatches {
     ) -> [Missing; 2] {
         let (fleet, presences) = (receipts.baseline(), receipts.presences());
         let [mut silent, mut off] = [Missing::default(), Missing::default()];
-        for asked in &self.0 {
+        let older = self.older.iter().map(|it| (it, false));
+        let (recent_share, older_share) =
+            (self.recent.len() as f64, 10.0 * self.older.len() as f64);
+        for (asked, is_recent) in self.recent.iter().map(|it| (it, true)).chain(older) {
             let [matches, mut excused] =
                 [&asked.matches, &asked.excused].map(|it| presences.count(it));
             let is_same = asked.expression == present.expression;
@@ -210,11 +234,25 @@ impl EarlierMatches {
             excused.heard = excused.heard.saturating_add(asked.cured);
             let mut witnesses = presences.count(&asked.decoys);
             witnesses += matches;
-            let threshold = FALSE_ALARMS / if is_same { 2.0 } else { 2.0 * self.0.len() as f64 };
+            let is_alike = LazyCell::new(|| is_same || asked.is_like(present, receipts));
+            // All the other questions share one allowance of false alarms, and the older a small one.
+            let counts_anyway = |chance: f64| match is_recent {
+                true => chance < FALSE_ALARMS / 2.0 / recent_share,
+                false => {
+                    chance < FALSE_ALARMS / 2.0 / older_share.max(recent_share)
+                        && asked.reads_no_more_than(present.expression)
+                }
+            };
             for presence in [Presence::Unheard, Presence::Away, Presence::SwitchedOff] {
-                let missing =
-                    if presence == Presence::SwitchedOff { &mut off } else { &mut silent };
-                let is_unlikely = |some| chance(some, fleet, presence) < threshold;
+                let missing = match presence {
+                    Presence::SwitchedOff if is_recent || is_same => &mut off,
+                    Presence::SwitchedOff => continue,
+                    _ => &mut silent,
+                };
+                let is_unlikely = |some| {
+                    let chance = chance(some, fleet, presence);
+                    chance < FALSE_ALARMS / 2.0 && (counts_anyway(chance) || *is_alike)
+                };
                 let is_unexplained = is_unlikely(matches) || is_unlikely(witnesses);
                 let is_missing =
                     |&it: &AgentId| receipts.presence(it) == Some(presence) && could_match(it);
@@ -223,7 +261,13 @@ impl EarlierMatches {
                 }
                 // Relays have already withheld the witnesses of the `spoiled` hosts, so their
                 // silence is suspicious however few they are.
-                let suspects = if is_unexplained { &asked.matches } else { &asked.spoiled };
+                let suspects = match is_unexplained {
+                    true => &asked.matches[..],
+                    false if is_recent || (!asked.spoiled.is_empty() && *is_alike) => {
+                        &asked.spoiled
+                    }
+                    false => &[],
+                };
                 let no_longer_excused = if is_unlikely(excused) { &asked.excused[..] } else { &[] };
                 let mut weight = None;
                 for host in suspects.iter().chain(no_longer_excused).copied().filter(is_missing) {
@@ -244,6 +288,34 @@ impl EarlierMatches {
 impl Asked {
     fn listed(&self) -> impl Iterator<Item = AgentId> {
         self.matches.iter().chain(&self.excused).copied()
+    }
+
+    /// Without the decoys, and with no more matches than one query reveals.
+    fn abridged(&self) -> Self {
+        let [mut matches, spoiled, excused] = [&self.matches, &self.spoiled, &self.excused]
+            .map(|it| it[..it.len().min(Sketch::MATCHES)].to_vec());
+        matches.sort_unstable();
+        let (expression, decoys) = (self.expression.clone(), Vec::new());
+        Self { expression, matches, decoys, spoiled, excused, ..*self }
+    }
+
+    /// About how much memory it takes.
+    pub(super) fn bytes(&self) -> usize {
+        let hosts = [&self.matches, &self.decoys, &self.spoiled, &self.excused].map(Vec::len);
+        size_of::<Self>()
+            + self.expression.len()
+            + size_of::<AgentId>() * hosts.iter().sum::<usize>()
+    }
+
+    /// Whether the present question may be this one in other words. It may if most of the matches
+    /// that were heard match it. Otherwise it must read the same facts, and have the same
+    /// constants, unless this question has itself been asked since its last match fell silent.
+    fn is_like(&self, present: Present<'_>, receipts: &Receipts) -> bool {
+        let heard = self.matches.iter().filter_map(|&it| receipts.verdict(it, present.index));
+        let (matching, others): (Vec<_>, Vec<_>) = heard.partition(|&it| it == Verdict::Match);
+        matching.len() >= others.len().max(1)
+            || ((self.matched == 0 || have_same_constants(&self.expression, present.expression))
+                && self.reads_no_more_than(present.expression))
     }
 
     /// Only hosts that are heard can show that they no longer match. If just those were forgotten,
@@ -297,7 +369,9 @@ impl Asked {
             }
             _ if heard.len() < MIN_HEARD_FOR_OVERLAP => true,
             _ => {
-                matching >= present.matched as usize && self.reads_no_more_than(present.expression)
+                (matching >= present.matched as usize
+                    || have_same_constants(&self.expression, present.expression))
+                    && self.reads_no_more_than(present.expression)
             }
         };
         let overlap =
@@ -322,8 +396,21 @@ fn constants(expression: &str) -> BTreeSet<&str> {
     numbers.chain(pieces().skip(1).step_by(2)).filter(|it| !it.is_empty()).collect()
 }
 
+/// A bound may be off by one, as in `n < 40` and `n <= 39`.
+fn have_same_constants(one: &str, other: &str) -> bool {
+    let has_bounds = [one, other].iter().any(|it| it.contains(['<', '>']));
+    let is_near = |a: &str, b: &str| match (a.parse::<u64>(), b.parse::<u64>()) {
+        (Ok(a), Ok(b)) if has_bounds => a.abs_diff(b) <= 1,
+        _ => a == b,
+    };
+    let (one, other) = (constants(one), constants(other));
+    [(&one, &other), (&other, &one)]
+        .iter()
+        .all(|(some, all)| some.iter().all(|a| all.iter().any(|b| is_near(a, b))))
+}
+
 /// The probability that at least this many of `some` hosts have this presence, if each host has it
-/// independently at the fleet-wide rate.
+/// independently at the fleet-wide rate. It is given as 1 where it is plainly not small.
 fn chance(some: HostCounts, fleet: HostCounts, presence: Presence) -> f64 {
     let share = |counts: HostCounts| match presence {
         Presence::SwitchedOff => (u64::from(counts.switched_off), counts.total()),
@@ -331,7 +418,9 @@ fn chance(some: HostCounts, fleet: HostCounts, presence: Presence) -> f64 {
         _ => (u64::from(counts.unheard), counts.running()),
     };
     let ((missing, hosts), (all_missing, all)) = (share(some), share(fleet));
-    chance_of_at_least(missing, hosts, (all_missing as f64 / all.max(1) as f64).max(LEAST_RATE))
+    let rate = (all_missing as f64 / all.max(1) as f64).max(LEAST_RATE);
+    let is_usual = missing as f64 <= (rate * hosts as f64).max(1.0);
+    if is_usual { 1.0 } else { chance_of_at_least(missing, hosts, rate) }
 }
 
 /// The shares of hosts that may be unheard, and away, by chance. They are capped at the tolerances,

@@ -2,6 +2,7 @@
 
 mod cut_off_stores;
 mod earlier_matches;
+mod older_matches;
 mod relays;
 mod saved_matches;
 

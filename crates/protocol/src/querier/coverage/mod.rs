@@ -154,7 +154,7 @@ impl Collected {
             reads_indicators: Question::compile(expression)
                 .is_ok_and(|it| it.facts().any(|fact| fact == INDICATORS)),
             complete: self.complete,
-            coverage: self.coverage(&hosts, &scope, &silent),
+            coverage: self.coverage(&hosts, &scope, [&silent, &off]),
             hosts,
             rank_key: self.sampled.matches.key,
             cutoff: self.sampled.matches.cutoff(),
@@ -201,21 +201,25 @@ impl Collected {
         (witnesses, not_awaited.into_iter().collect())
     }
 
-    fn coverage(&self, sets: &HostSets, scope: &[Seats], silent: &Missing) -> Coverage {
+    fn coverage(&self, sets: &HostSets, scope: &[Seats], [silent, off]: [&Missing; 2]) -> Coverage {
         let (receipts, topology) = (&self.receipts, &self.receipts.topology);
         let [not_asked, matched, failed] =
             [&sets.not_asked, &sets.matched, &sets.failed].map(|set| set.len() as u32);
         let (fleet, baseline) = (receipts.counts(), receipts.baseline());
         let mut coverage = Coverage { fleet, not_asked, matched, failed, ..Coverage::default() };
-        let mut stores = Vec::new();
+        let (mut stores, mut unknown) = (Vec::new(), 0);
         for (_, parts) in topology.stores() {
             let mut hosts = HostCounts::default();
             parts.clone().for_each(|part| hosts += receipts.counts_of(part, scope[part]));
             coverage.scope += hosts;
             let whole = receipts.counts_in(parts.clone());
-            if whole.is_dark_for(baseline) || whole.is_short_for(baseline) {
-                coverage.in_unheard_stores += hosts.silent() as u32;
-            }
+            let is_short = whole.is_dark_for(baseline) || whole.is_short_for(baseline);
+            coverage.in_unheard_stores += if is_short { hosts.silent() as u32 } else { 0 };
+            unknown += match whole.heard {
+                0 => hosts.absent() as u32,
+                _ if is_short => hosts.silent() as u32,
+                _ => hosts.unheard,
+            };
             let [matched, failed] = [Verdict::Match, Verdict::Error].map(|verdict| {
                 let said = |part| receipts.said(part, self.asked.index, verdict) & scope[part];
                 parts.clone().map(|part| said(part).len() as u32).sum()
@@ -226,10 +230,14 @@ impl Collected {
         let missed = Missed::estimate(&stores, baseline);
         let hidden = f64::from(missed.hidden).max(silent.unexplained.values().sum());
         let returning = self.many_returned().unwrap_or(0).min(coverage.scope.away);
-        coverage.possibly_missed = missed.at_most.max(returning);
+        let stood_for: f64 = silent.unexplained.values().chain(off.unexplained.values()).sum();
+        coverage.possibly_missed = missed.at_most.max(returning).max(stood_for.round() as u32);
         coverage.probably_hidden =
             (hidden.round() as u32 + self.distrusted).min(coverage.scope.silent() as u32);
-        coverage
+        // That is what chance would explain. But relays, or malware, can choose who is not heard.
+        let earlier = (silent.listed.len() + off.listed.len()) as u32;
+        let possibly_missed = coverage.most_absent_matches(matched.into(), earlier) as u32;
+        Coverage { possibly_missed, in_unheard_stores: unknown, ..coverage }
     }
 
     /// The unheard hosts to list in the answer. Earlier matches come first, then hosts of stores

@@ -48,6 +48,10 @@ pub struct Flow {
     heard: usize,
     /// How many of them used up over half of the time that an outage is allowed.
     pub late: usize,
+    /// The hosts that may need more than the usual patience, and get as long as an outage.
+    pub slow: Seats,
+    /// The hosts that were heard only after the usual patience had run out.
+    pub overdue: Seats,
     pub round_trip: Duration,
     /// What that was before this sweep.
     usual_trip: Duration,
@@ -162,6 +166,8 @@ impl Flow {
             weight,
             heard,
             late: 0,
+            slow: Seats::default(),
+            overdue: Seats::default(),
             round_trip,
             fleet_trip: Duration::ZERO,
             usual_trip: round_trip,
@@ -244,6 +250,9 @@ impl Flow {
     /// No few hosts, and no slow route, can lengthen it.
     pub fn hear(&mut self, now: Time, seats: Seats) -> Option<Duration> {
         let had_most = self.heard > self.expected.len();
+        if !self.overdue.is_empty() || self.allows(TUNING.patience, now) < now {
+            self.overdue |= seats;
+        }
         // If most of the probed hosts are back, their outage is over.
         self.returned += (seats & self.probes).len();
         self.probes -= seats;
@@ -280,7 +289,17 @@ impl Flow {
 
     /// How long an answer waits for this part's receipts. No news makes that go past `last_moment`.
     pub fn waits_until(&self, last_moment: Time) -> Time {
-        self.allows(TUNING.patience, last_moment)
+        self.allows(TUNING.patience, last_moment).max(self.slow_until().min(last_moment))
+    }
+
+    fn slow_until(&self) -> Time {
+        if !(self.slow & (self.expected | self.resting)).is_empty() {
+            self.due_at + TUNING.longest_outage + TUNING.patience
+        } else if !self.expected.is_empty() {
+            self.due_at + TUNING.slow_host + TUNING.patience
+        } else {
+            Time::default()
+        }
     }
 
     /// When the wait ends, with this much `patience` for each expected host.
@@ -322,8 +341,8 @@ impl Flow {
         match self.expected.is_empty() {
             false => now < self.allows(TUNING.longest_outage, last_moment),
             true => {
-                (self.heard == 0 && now < self.absent_due_at + TUNING.patience)
-                    || now < self.resting_until()
+                let until = (self.absent_due_at + TUNING.patience).max(self.slow_until());
+                (self.heard == 0 && now < until) || now < self.resting_until()
             }
         }
     }
@@ -354,11 +373,14 @@ impl Flow {
     /// When the missing witnesses are given up. Their hosts have only just been heard, so they are
     /// not dead. But few stores owe a witness, so few of their outages are of the longest, unless
     /// there are no other `routes` to go round an outage on the way. A far store needs the time for
-    /// two more tries.
+    /// three more tries, and a host whose receipt was overdue needs as long again.
     pub fn witnesses_due_at(&self, routes: usize, last_moment: Time) -> Time {
         let wait = TUNING.longest_outage * if routes > 1 { 2 } else { 3 } / 3;
         let wait = (2 * self.round_trip).clamp(wait, TUNING.longest_outage);
-        (self.witness_news_at + wait).min(last_moment).max(self.witnesses_late_at + wait)
+        let is_slow = self.witnesses.keys().any(|&seat| self.overdue.contains(seat));
+        let first_wait = if is_slow { TUNING.longest_outage + TUNING.patience } else { wait };
+        let first_wait = first_wait.max(3 * self.round_trip);
+        (self.witness_news_at + wait).min(last_moment).max(self.witnesses_late_at + first_wait)
     }
 
     pub fn spoil(&mut self, route: &Route) {

@@ -153,6 +153,11 @@ impl OpenSweep {
         self.awaited.sort_unstable();
         self.awaited.dedup();
         self.awaited.retain(is_awaited);
+        if self.queries.iter().any(|it| it.doubts_fleet) {
+            let fleet = self.receipts.counts();
+            let doubts_fleet = fleet.silent() * 5 > fleet.total();
+            self.queries.iter_mut().for_each(|it| it.doubts_fleet = doubts_fleet);
+        }
         let coming: usize = self.awaited.iter().map(|&part| self.flows[part].expected.len()).sum();
         let share = self.heard as f64 / (self.heard + coming).max(1) as f64;
         let due = cores.map(self.queries.iter_mut().filter(|it| !it.is_answered), |query| {
@@ -347,6 +352,7 @@ fn plan_flows(
             rng,
         );
         flow.fleet_trip = median;
+        flow.slow = fleet.slow(now, &learned[part]);
         flow
     };
     ((0..learned.len()).map(flow).collect(), median)

@@ -32,6 +32,8 @@ pub struct OpenQuery {
     has_empty_scope: bool,
     /// The hosts that claimed a match which their labels rule out.
     impostors: Vec<AgentId>,
+    /// Whether over a fifth of the fleet has yet to be heard. Relays may be hiding it.
+    pub doubts_fleet: bool,
     pub sketch: Sketch,
     /// Hosts that do not match testify too, so relays cannot tell which hosts do.
     pub complement: Sketch,
@@ -74,6 +76,7 @@ impl OpenQuery {
         Self {
             has_empty_scope: request.scope.seats.iter().all(|it| it.is_empty()),
             impostors: Vec::new(),
+            doubts_fleet: true,
             last_moment: request.last_moment(),
             request,
             index,
@@ -91,9 +94,9 @@ impl OpenQuery {
         }
     }
 
-    /// A query waits only for the parts that could match.
+    /// Once most of the fleet has been heard, a query waits only for the parts that could match.
     pub fn waits_for(&self, part: usize) -> bool {
-        self.has_empty_scope || !self.request.scope.seats[part].is_empty()
+        self.doubts_fleet || self.has_empty_scope || !self.request.scope.seats[part].is_empty()
     }
 
     /// An agent speaks only for its own host, so a match that its labels rule out is a failure.

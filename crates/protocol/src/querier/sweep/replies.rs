@@ -85,11 +85,13 @@ impl OpenSweep {
         Arc::make_mut(&mut self.receipts).insert(new);
         flow.credit(&arrival.route, seats);
         let median = flow.hear(arrival.at, seats);
+        let overdue = seats & flow.overdue;
         self.heard += seats.len();
         self.awaited.push(part);
         self.lacking.push(part);
         let id = self.receipts.topology.parts[part].id;
         fleet.hear(arrival.at, id, seats, median, arrival.readings);
+        fleet.note_slow(arrival.at, id, overdue);
     }
 }
 

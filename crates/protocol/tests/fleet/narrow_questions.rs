@@ -1,0 +1,32 @@
+//! A question about a few stores need not wait for the others, unless much of the fleet is missing.
+
+use tallyproof_sketch::Status;
+
+use crate::world::{World, assert_exactly};
+
+/// Relays hide this many of the 100 stores, but not `s99`.
+fn hiding(stores: usize) -> World {
+    let mut world = World::with_stores(3000, 100, 40, 3, 1);
+    world.warm_up();
+    world.unplug(move |n| n % 100 < stores);
+    world
+}
+
+#[test]
+fn a_question_about_one_store_is_suspect_from_the_first_while_over_a_fifth_is_hidden() {
+    for stores in [21, 38] {
+        let mut world = hiding(stores);
+        for question in ["store == 's99'", "host == 'h99' && n > 0"].repeat(3) {
+            let answer = world.ask(question);
+            assert_eq!((answer.status, answer.unheard_stores.len()), (Status::Suspect, stores));
+        }
+    }
+}
+
+#[test]
+fn a_question_about_one_store_is_verified_while_most_others_are_switched_off_or_slow() {
+    let mut world = hiding(60);
+    world.switch_off((0..3000).filter(|n| n % 100 < 60));
+    world.slow_down(60..90, 500);
+    (0..3).for_each(|_| assert_exactly(&world.ask("store == 's99'"), 30));
+}

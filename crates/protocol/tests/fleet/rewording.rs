@@ -1,0 +1,76 @@
+//! Known matches that are hidden keep an answer suspect, however it is worded and whatever else
+//! has been asked.
+
+use tallyproof_sketch::Status;
+
+use crate::world::{World, assert_exactly};
+
+/// Has the querier read this many other questions' answers, each of which two hosts matched.
+fn learn_of_others(world: &mut World, others: usize) {
+    for (turn, first) in (100..360).step_by(13).enumerate() {
+        assert_exactly(&world.ask(&format!("n in [{first}, {}]", first + 1)), 2);
+        let mut saved = world.evidence.take().unwrap().statement;
+        for other in (turn..others).step_by(20) {
+            saved.expression = format!("n in [{first}, {}, -{other}]", first + 1);
+            world.querier.learn_matches(world.now.micros / 1000, &saved);
+        }
+    }
+}
+
+/// The first `matches` hosts testify, others are asked about, and the first `hidden` fall silent.
+fn hiding(matches: usize, hidden: usize, others: usize) -> World {
+    let mut world = World::new(360, 3, 3, 5);
+    world.loss = 0.0;
+    world.set_fact(0..matches, 5000);
+    assert_exactly(&world.ask("n == 5000"), matches as u64);
+    learn_of_others(&mut world, others);
+    world.unplug(move |n| n < hidden);
+    world
+}
+
+#[track_caller]
+fn assert_suspect(world: &mut World, wordings: &[&str]) {
+    for wording in wordings {
+        assert_eq!(world.ask(wording).status, Status::Suspect, "{wording}");
+    }
+}
+
+#[test]
+fn a_question_that_the_other_matches_still_match_is_the_same_question() {
+    let mut world = hiding(5, 2, 32);
+    assert_suspect(&mut world, &["n / 2 == 2500", "n > 4000", "n == 5000"]);
+    assert_exactly(&world.ask("n == 77"), 1);
+}
+
+#[test]
+fn with_every_match_hidden_a_question_is_known_by_its_facts_and_constants() {
+    let mut world = hiding(2, 2, 192);
+    assert_exactly(&world.ask("n == 77"), 1);
+    assert_suspect(&mut world, &["n == 5000 ", "5000 == n", "n > 4999 && n < 5001"]);
+}
+
+#[test]
+fn matches_that_were_all_taken_for_hidden_are_so_in_any_wording() {
+    assert_suspect(&mut hiding(2, 2, 192), &["n == 5000", "n / 2 == 2500"]);
+}
+
+#[test]
+fn thousands_of_other_questions_do_not_make_a_querier_or_the_next_forget_who_matched() {
+    let mut world = hiding(12, 6, 5000);
+    let (saved, nothing) = (world.querier.earlier_matches().clone(), Default::default());
+    assert_exactly(&world.ask("n == 77"), 1);
+    assert_suspect(&mut world, &["n > 4000", "n == 5000"]);
+
+    let rows = saved.changes_since(&nothing).into_values().flatten().cloned();
+    world.restart_querier(9);
+    world.querier.restore_matches(rows.collect());
+    assert_suspect(&mut world, &["n > 4000", "n == 5000"]);
+}
+
+#[test]
+fn a_rewording_is_suspect_though_the_heard_matches_were_cured_and_a_new_host_matches() {
+    let mut world = hiding(30, 6, 0);
+    world.set_fact(6..30, 1);
+    world.set_fact(50..51, 5000);
+    assert_suspect(&mut world, &["5000 == n"]);
+}
