@@ -24,7 +24,11 @@ def load(name):
 
 class SavedEvidenceTest(unittest.TestCase):
     def test_versions_1_and_2_give_the_saved_answers_until_they_are_altered(self):
-        for folder, names in [("round-1", "verified proof suspect"), ("round-2", "census sampled suspect")]:
+        for folder, names in [
+            ("round-1", "verified proof suspect"),
+            ("round-2", "census sampled suspect"),
+            ("round-3", "none grouped"),
+        ]:
             registry = load(f"{folder}/fleet")["registry"]
             for name in names.split():
                 evidence, answer = load(f"{folder}/{name}"), load(f"{folder}/{name}.answer")

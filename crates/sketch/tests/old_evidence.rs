@@ -4,6 +4,8 @@
 //! was asked `n < 7`: as it was, with a forging relay, and with four of its ten stores offline.
 //! Those in `round-2/` are from commit bcc8b30, on 600 hosts of which two were unplugged and three
 //! switched off: a sampled count with groups, a census by region, and two stores offline.
+//! Those in `round-3/` are from commit 5bb9bfa, on 300 hosts of which three were unplugged and a
+//! store switched off. Its intervals took those for random hosts.
 //! Each `.answer.json` is what that release's `tallyproof verify --json` printed.
 
 use std::{fs, path::Path};
@@ -35,7 +37,8 @@ fn rejection(name: &str, alter: impl FnOnce(&mut Value)) -> Rejection {
 #[test]
 fn old_evidence_gives_the_answer_that_it_gave_then() {
     let first = ["round-1/verified", "round-1/suspect", "round-1/proof"];
-    for name in first.into_iter().chain(["round-2/sampled", "round-2/census", "round-2/suspect"]) {
+    let second = ["round-2/sampled", "round-2/census", "round-2/suspect"];
+    for name in first.into_iter().chain(second).chain(["round-3/none", "round-3/grouped"]) {
         let now = json!(verify(&read(name), &registry(name)).unwrap());
         for (field, then) in value(&format!("{name}.answer")).as_object().unwrap() {
             assert_eq!(&now[field], then, "{field} of {name}");

@@ -91,7 +91,7 @@ mod tests {
 
     use super::*;
 
-    /// An outbreak of 12, and then 100,000 other questions, which these hosts match.
+    /// An outbreak of 12, and then 150,000 other questions, which these hosts match.
     fn flooded(matches: fn(u32) -> Range<u32>) -> OlderMatches {
         let asked = |expression, matches: Range<u32>| {
             let mut asked = Asked::default();
@@ -100,7 +100,7 @@ mod tests {
         };
         let mut older = OlderMatches::default();
         older.insert(asked("infected".into(), 0..12));
-        (0..100_000).for_each(|n| older.insert(asked(format!("n == {n}"), matches(n))));
+        (0..150_000).for_each(|n| older.insert(asked(format!("n == {n}"), matches(n))));
         assert!(older.bytes() <= MAX_BYTES);
         older
     }
