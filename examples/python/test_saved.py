@@ -23,7 +23,7 @@ def load(name):
 
 
 class SavedEvidenceTest(unittest.TestCase):
-    def test_versions_1_and_2_give_the_saved_answers_until_they_are_altered(self):
+    def test_earlier_releases_give_the_saved_answers_until_they_are_altered(self):
         for folder, names in [
             ("round-1", "verified proof suspect"),
             ("round-2", "census sampled suspect"),
