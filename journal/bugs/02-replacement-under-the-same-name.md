@@ -6,8 +6,8 @@
 
 **Cause.** A machine was known by the address in its own config, which the two shared.
 
-**Fix.** Each replacement begins a generation. An empty disk joins the newest one after its survey, writes that to `data_dir/machine`, and sends it in every hello. Peers refuse an earlier generation. An old machine whose disk was emptied would look like the new one, so an empty disk first calls its own address, and waits if another process answers.
+**Fix.** Each replacement begins a generation. An empty disk joins the newest one after its survey, writes that to `data_dir/machine`, and sends it in every hello. Peers refuse an earlier generation. An old machine whose disk was emptied would look like the new one, so a querier first calls its own address, and waits if another process answers. Where only the configs were changed, peers take the machine that answers their own calls, and refuse one that gives another address.
 
-**Test.** `a_replaced_machine_is_shut_out_although_its_address_stays` in `crates/ledger/tests/cluster/operating.rs`.
+**Test.** `a_replaced_machine_is_shut_out_although_its_address_stays` and `a_machine_that_only_the_configs_have_replaced_is_kept_out_too` in `crates/ledger/tests/cluster/operating.rs`.
 
-**Cost.** A new file, and fields at the end of the hello, which the earlier release ignores. `ledger replace` is refused while another querier runs that release. A new machine that joined before the command was run is shut out by it too, and must start again on an empty disk. An empty disk that cannot call its own address starts up to 1 s later.
+**Cost.** A new file, and fields at the end of the hello, which the earlier release ignores. `ledger replace` is refused while another querier runs that release. A new machine that joined before the command was run is shut out by it too, and must start again on an empty disk. A querier that cannot call its own address starts up to 1 s later.

@@ -6,7 +6,7 @@
 
 **Cause.** A majority said what time it was, but an answer's date came from one clock, and expiry stopped at the first young answer. Monitors' events were dated and pruned by one clock too.
 
-**Fix.** Every querier reads the others' clocks each second. The date that retention goes by is held to within 10 s before the middle clock's time, and events are dated and pruned by that clock. An answer that is already dated in the future goes with the next old one. Marks of the form "by this time, the serials had reached N" were not used, since they would leave earlier answers without a date.
+**Fix.** Every querier reads the others' clocks each second. The date that retention goes by is held to within 10 s before the middle clock's time, and events are dated and pruned by that clock, which also says which sessions to delete. An answer that is already dated in the future goes with the next old one. Marks of the form "by this time, the serials had reached N" were not used, since they would leave earlier answers without a date.
 
 **Test.** `a_querier_whose_clock_is_wrong_dates_answers_by_the_others` and `an_answer_that_is_dated_in_the_future_does_not_stop_retention` in `crates/ledger/tests/cluster/operating.rs`. `an_event_does_not_expire_by_its_own_clock` in `crates/querier/src/monitors/event_log.rs`.
 

@@ -124,7 +124,7 @@ impl Ledger {
 
     /// One querier's word for a moment that is at most `age` ago, corrected if the clocks together
     /// rule it out.
-    pub async fn check_time_ms(&self, claimed_ms: u64, age: Duration) -> u64 {
+    pub async fn check_time_ms(&self, claimed_ms: u64, age: Duration, deadline: Instant) -> u64 {
         let Node { clocks, config, .. } = &*self.node;
         let refresh = async {
             let mut replies = recovery::ask_everyone(&self.node);
@@ -132,7 +132,8 @@ impl Ledger {
                 && replies.next().await.is_some()
             {}
         };
-        _ = tokio::time::timeout(READ_CLOCKS, refresh).await;
+        let limit = READ_CLOCKS.min(deadline.saturating_duration_since(Instant::now()) / 2);
+        _ = tokio::time::timeout(limit, refresh).await;
         let now_ms = self.agreed_time_ms();
         claimed_ms.clamp(now_ms.saturating_sub(age.as_millis() as u64), now_ms)
     }

@@ -1,11 +1,12 @@
 //! Who this querier is, and whom it takes for a peer.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::MutexGuard;
 use std::time::Duration;
 
 use super::message::{Hello, Identity, Machine};
-use super::roster::{Replacements, Roster};
+use super::roster::{Generation, Replacements, Roster};
 use super::{AddressBook, Connection, Peers, within};
 use crate::appended::Appended;
 use crate::{NodeId, Unavailable};
@@ -19,6 +20,8 @@ pub struct Known {
     pub roster: Roster,
     /// The origin of the history that this disk holds, or is about to copy.
     history: Option<u128>,
+    /// The address that each querier gave as its own when we last called it.
+    pub(super) answered_as: BTreeMap<NodeId, String>,
 }
 
 impl Known {
@@ -86,22 +89,23 @@ impl Peers {
     /// Has a new disk join the newest generation. Call it after a survey, which has brought word
     /// of every replacement.
     pub async fn join(&self) -> Result<(), Unavailable> {
-        if self.known().roster.own.is_none() {
-            self.check_own_address().await?;
-            let generation = self.machine(&self.known()).generation;
-            self.known().roster.own = Some(generation);
-        }
+        let generation = self.machine(&self.known()).generation;
+        self.check_own_address(generation).await?;
+        self.known().roster.own = Some(generation);
         self.remember().await.map_err(|error| {
             Unavailable::new(format!("cannot write to {}: {error}", self.config.data_dir.display()))
         })
     }
 
     /// A replaced machine whose disk was emptied looks like its successor, except that the address
-    /// leads to only one of them. No reply proves nothing, as a NAT may not let it call itself.
-    async fn check_own_address(&self) -> Result<(), Unavailable> {
+    /// leads to only one of them. Silence is let pass, as a NAT may not let a machine call itself.
+    async fn check_own_address(&self, generation: Generation) -> Result<(), Unavailable> {
         let (id, address) = (self.config.id, &self.config.peers[&self.config.id]);
         match within(DIAL_BACK, Connection::visit(address, &self.config.tls)).await {
-            Ok((_, hello)) if hello.id == id && hello.run() != Some(self.run) => {
+            Ok((_, hello))
+                if (hello.id == id && hello.run() != Some(self.run))
+                    && hello.machine().generation >= generation =>
+            {
                 Err(Unavailable::new(format!(
                     "another machine answers as this querier at {address}; turn one of them off"
                 )))
@@ -163,7 +167,11 @@ impl Peers {
         if !self.config.peers.contains_key(id) {
             return Err(io::Error::other(format!("querier {id} is not in the list of peers")));
         }
-        match self.known().successor(machine) {
+        let known = self.known();
+        // An operator may have changed only the configs. Then the one that we call has the number.
+        let called = known.answered_as.get(id).filter(|it| *it != address);
+        let called = called.filter(|_| !known.roster.replacements.contains_key(id));
+        match known.successor(machine).or(called.cloned()) {
             Some(new) => {
                 Err(io::Error::other(format!("querier {id} at {address} was replaced by {new}")))
             }

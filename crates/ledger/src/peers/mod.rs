@@ -139,6 +139,7 @@ impl Peers {
                 hello.id
             )));
         }
+        self.known().answered_as.insert(to, hello.address.clone());
         self.meet(&mut connection, hello)?;
         Ok(connection)
     }

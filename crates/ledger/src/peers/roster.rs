@@ -81,6 +81,7 @@ impl Roster {
 
     pub fn write(dir: &Path, encoded: &[u8]) -> io::Result<()> {
         let (path, partial) = (dir.join(FILE), dir.join(FILE).with_extension("partial"));
+        fs::create_dir_all(dir)?;
         let mut file = File::create(&partial)?;
         file.write_all(encoded)?;
         file.sync_all()?;

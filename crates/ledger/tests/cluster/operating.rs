@@ -250,9 +250,35 @@ async fn a_querier_whose_clock_is_wrong_dates_answers_by_the_others() {
         wrong.ready().await;
         let claimed_ms = now_ms().saturating_add_signed(clock_error_ms);
         for ledger in [&wrong, cluster.at(1)] {
-            let checked_ms = ledger.check_time_ms(claimed_ms, Duration::from_secs(10)).await;
+            let checked_ms =
+                ledger.check_time_ms(claimed_ms, Duration::from_secs(10), long_deadline()).await;
             assert!(checked_ms.abs_diff(now_ms()) < DAY_MS / 24);
         }
         wrong.shutdown().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_only_the_configs_have_replaced_is_kept_out_too() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..3).await;
+    cluster.stop(&cluster.ids()).await;
+    cluster.keep_disk(2);
+    cluster.wipe(&[2]);
+    let old = Config { data_dir: cluster.data_dir(2).with_extension("old"), ..cluster.config(2) };
+    cluster.addresses.insert(2, free_address());
+    cluster.start(&cluster.ids()).await;
+    cluster.assert_all_hold(0..3).await;
+
+    // The old machine comes back with its old config, and then with the new `[[peers]]`.
+    let configs =
+        [(old.peers.clone(), "no word from"), (cluster.addresses.clone(), "another machine")];
+    for (peers, reason) in configs {
+        let back = Ledger::open(Config { peers, ..old.clone() }).await.unwrap();
+        tokio::time::sleep_until(briefly().into()).await;
+        assert!(back.sync(briefly()).await.is_err(), "it has started Raft, and may vote");
+        await_reason(&back, reason).await;
+        back.shutdown().await;
+    }
+    cluster.save(2, 3..4).await;
 }

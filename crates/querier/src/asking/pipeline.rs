@@ -142,8 +142,10 @@ impl Pipeline {
         answer.saved = true;
         let status = status_name(answer.status);
         let asked_at = answer.asked_at.parse::<jiff::Timestamp>().unwrap_or_default();
-        let asked_at_ms =
-            self.ledger.check_time_ms(asked_at.as_millisecond() as u64, LONGEST_AGE).await;
+        let asked_at_ms = self
+            .ledger
+            .check_time_ms(asked_at.as_millisecond() as u64, LONGEST_AGE, request.deadline)
+            .await;
         let record = Record {
             key: request.scoped_key(),
             summary: Summary {

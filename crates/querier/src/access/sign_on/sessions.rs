@@ -30,8 +30,11 @@ pub(super) async fn begin(
         expires_at: Some(now + SignedDuration::from_secs(lifetime_s.into())),
         ..Token::new(format!("{NAME_PREFIX}{}", person.name), person.role)
     };
+    // By all the queriers' clocks, lest one that is ahead end everybody's sessions.
+    let agreed_ms = ledger.agreed_time_ms() as i64;
+    let has_expired = |it: &Token| it.expires_at.is_some_and(|at| at.as_millisecond() <= agreed_ms);
     let (expired, live): (Vec<_>, _) =
-        newest_first(ledger)?.into_iter().partition(|(_, other)| other.has_expired());
+        newest_first(ledger)?.into_iter().partition(|(_, other)| has_expired(other));
     let own = live.into_iter().filter(|(_, other)| other.name == session.name);
     let stale = expired.into_iter().chain(own.skip(MAX_PER_PERSON - 1));
 
