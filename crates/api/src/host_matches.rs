@@ -24,6 +24,9 @@ pub struct MatchedMonitor {
     pub expression: String,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub firing_since: Option<Timestamp>,
+    /// It is not being checked, so this is as of its last check.
+    #[serde(default)]
+    pub overdue: bool,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -76,10 +76,16 @@ pub struct Monitor {
     #[schema(value_type = Option<String>, format = DateTime)]
     pub firing_since: Option<Timestamp>,
     pub health: Health,
+    /// It is not being checked, so `last_check` is older than it should be. `health` is then `stopped`.
+    #[serde(default)]
+    pub overdue: bool,
     pub last_check: Option<Check>,
     /// Up to 100 hosts that matched before, and are now unheard, switched off or fail the question.
-    /// Each counts against recovery until it says no, or is revoked.
+    /// Each counts as a match until it says no, or is revoked.
     pub unconfirmed_hosts: Vec<String>,
+    /// How many such hosts there are in all.
+    #[serde(default)]
+    pub unconfirmed_count: u64,
     /// The last answer's warnings, such as that the question failed on many hosts.
     pub warnings: Vec<String>,
     /// How many events the webhook has yet to accept.
@@ -96,7 +102,7 @@ pub enum Health {
     Verified,
     /// Its answers are suspect, or no host could match, or its question fails on over a tenth of them.
     Suspect,
-    /// Its question is refused, or the answers are incomplete.
+    /// Its question is refused, or the answers are incomplete, or it is not being checked.
     Stopped,
 }
 

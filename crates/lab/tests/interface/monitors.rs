@@ -5,6 +5,7 @@ use std::{
     fs,
     io::{BufRead, BufReader, Read, Write},
     net::{TcpListener, TcpStream},
+    ops::Range,
     sync::{Arc, Mutex},
     thread,
 };
@@ -184,6 +185,101 @@ fn matches_that_fail_the_question_or_switch_off_in_numbers_are_no_recovery() {
     rig.fault(&["heal"]);
     infect(&rig, 0);
     eventually("it recovers", || events().contains(&json!("monitor.recovered")));
+}
+
+/// Applies a fault that takes an inventory to these hosts.
+fn strike(rig: &Rig, fault: &str, hosts: Range<usize>, facts: Value) {
+    let path = rig.dir.path().join("struck.jsonl");
+    fs::write(&path, hosts.map(|n| host(n, facts.clone())).collect::<String>()).unwrap();
+    rig.fault(&[fault, path.to_str().unwrap()]);
+}
+
+fn await_check(rig: &Rig, field: &str, value: u64) {
+    eventually("a check sees it", || get(rig, "/v1/monitors/m")["last_check"][field] == value);
+}
+
+fn printed(rig: &Rig, words: &[&str]) -> String {
+    String::from_utf8(rig.tallyproof(words).stdout).unwrap()
+}
+
+#[test]
+fn a_monitor_does_not_recover_while_its_question_fails_on_many_hosts() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    infect(&rig, 5);
+    put(&rig, "m", json!({ "where": "infected", "every_s": 1 }));
+    await_check(&rig, "count", 5);
+    strike(&rig, "facts", 80..200, json!({}));
+    strike(&rig, "facts", 0..5, json!({ "infected": false }));
+    await_checks(&rig, "m", 4);
+    let monitor = get(&rig, "/v1/monitors/m");
+    assert!(monitor["firing_since"].is_string(), "{monitor}");
+    await_check(&rig, "at_most", 120);
+
+    // A few hosts that always fail do not keep it firing.
+    strike(&rig, "facts", 80..195, json!({ "infected": false }));
+    eventually("it recovers", || get(&rig, "/v1/monitors/m")["firing_since"].is_null());
+}
+
+#[test]
+fn matches_that_go_silent_in_turn_fire_a_monitor_and_reach_its_next_webhook() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    let [first, second] = [Some(200); 2].map(Receiver::start);
+    let set = |to: &Receiver| {
+        let mut body = json!({ "where": "infected", "every_s": 1, "above": 100 });
+        (body["webhook"], body["secret"]) = (json!(to.url), json!(SECRET));
+        put(&rig, "m", body)
+    };
+    infect(&rig, 0);
+    set(&first);
+    for wave in [0..60, 60..120] {
+        strike(&rig, "facts", wave.clone(), json!({ "infected": true }));
+        await_check(&rig, "count", 60);
+        strike(&rig, "switch-off", wave.clone(), json!({}));
+        await_check(&rig, "unconfirmed", wave.end as u64);
+    }
+    assert!(get(&rig, "/v1/monitors/m")["firing_since"].is_string());
+    let shown = printed(&rig, &["monitor", "show", "m"]);
+    assert!(shown.contains("and 20 more"), "{shown}");
+
+    eventually("the call is accepted", || get(&rig, "/v1/monitors/m")["pending_calls"] == 0);
+    set(&second);
+    await_checks(&rig, "m", 3);
+    let alarm = |(_, call): &(String, Value)| call["type"] == "monitor.firing";
+    eventually("the new webhook is told", || second.calls(SECRET).iter().any(alarm));
+    let (_, call) = second.calls(SECRET).into_iter().find(alarm).unwrap();
+    assert!(text(&call["data"]["text"]).contains("0 hosts match and 120 more did"), "{call}");
+}
+
+#[test]
+fn a_firing_monitor_tells_its_new_webhook_once() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    for receiver in [Some(200); 2].map(Receiver::start) {
+        // The second edit leaves the webhook where it is.
+        for above in [0, 1] {
+            let mut body = json!({ "where": "n < 5", "every_s": 1, "above": above });
+            (body["webhook"], body["secret"]) = (json!(receiver.url), json!(SECRET));
+            put(&rig, "m", body);
+            await_checks(&rig, "m", 3);
+            eventually("no call waits", || get(&rig, "/v1/monitors/m")["pending_calls"] == 0);
+            assert_eq!(receiver.events(SECRET).iter().filter(|it| *it == "firing").count(), 1);
+        }
+    }
+}
+
+#[test]
+fn a_monitor_that_is_not_being_checked_says_so_wherever_it_is_shown() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    put(&rig, "m", json!({ "where": "n < 1", "every_s": 1, "above": 5 }));
+    eventually("it is ok", || printed(&rig, &["monitor", "list"]).contains(" ok "));
+    rig.fault(&["kill", "q3", "q4", "q5"]);
+    eventually("it has stopped", || get(&rig, "/v1/monitors/m")["health"] == "stopped");
+    assert!(printed(&rig, &["monitor", "list"]).contains("not being checked"));
+    assert!(printed(&rig, &["monitor", "show", "m"]).starts_with("NOT BEING CHECKED"));
+    let metrics = String::from_utf8(rig.client().get("/metrics").unwrap().body).unwrap();
+    assert!(metrics.contains("tallyproof_monitor_healthy{monitor=\"m\"} 0"), "{metrics}");
+
+    rig.fault(&["start", "q3", "q4", "q5"]);
+    eventually("it is ok again", || printed(&rig, &["monitor", "list"]).contains(" ok "));
 }
 
 #[test]

@@ -104,6 +104,10 @@ async fn attempt(ledger: &Ledger, webhooks: &Webhooks, name: &str) -> Result<Att
 
     let mut change = Change::new().expect(EVENTS, &row.key, Some(row.revision));
     change = change.put(EVENTS, &row.key, tables::encode(&event));
+    if state == DeliveryState::Delivered {
+        // If the webhook has moved during the call, the new one has yet to be told.
+        change = change.expect(DEFINITIONS, name, Some(monitor.revision));
+    }
     if state != DeliveryState::Pending {
         change = change.delete(OUTBOX, &row.key);
     }

@@ -2,6 +2,7 @@
 //!
 //! The set is saved in the same change as the check, so no restart or failover forgets a host.
 
+use tallyproof_api::monitor::Check;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{AgentSet, Evidence, Sample, Verdict};
 
@@ -10,6 +11,7 @@ use crate::refusal::Refusal;
 
 /// The most unconfirmed matches that a monitor names.
 const MAX_NAMED: usize = 100;
+const EXAMPLES: usize = 10;
 
 #[derive(Default)]
 pub struct Matches {
@@ -18,12 +20,22 @@ pub struct Matches {
     /// How many matched before, and have now said neither yes nor no.
     pub unconfirmed: u64,
     pub unconfirmed_hosts: Vec<String>,
+    /// What is left of the state's `unknown`, and a sentence about it.
+    pub unknown: Option<AgentSet>,
+    pub warning: Option<String>,
     /// Why an outbreak could pass unseen, even if the answer is verified.
-    pub blind_spot: Option<String>,
+    blind_spot: Option<String>,
+    /// On how many hosts the question failed, if those are too many to be judged by the rest.
+    often_failed: u64,
 }
 
 impl Matches {
-    pub fn after(before: &AgentSet, evidence: &[u8], fleet: &Fleet) -> Result<Self, Refusal> {
+    pub fn after(
+        before: &AgentSet,
+        unknown: Option<&AgentSet>,
+        evidence: &[u8],
+        fleet: &Fleet,
+    ) -> Result<Self, Refusal> {
         let registry = fleet.registry();
         let unreadable = |_| Refusal::unavailable("cannot read the evidence: upgrade this querier");
         let statement = Evidence::from_json(evidence).map_err(unreadable)?.statement;
@@ -39,15 +51,41 @@ impl Matches {
                 .filter(|it| it.until.is_some_and(|it| it <= statement.registry_version));
             left.and_then(|_| fleet.successor(&registry, agent)).unwrap_or(agent)
         };
-        let unconfirmed: Vec<_> =
-            before.iter().map(present).filter(|&it| has_no_verdict(it) || is_too_new(it)).collect();
-        let names = unconfirmed.iter().filter_map(|&it| Some(entry(it)?.host.clone()));
+        let not_heard = |hosts: &AgentSet| {
+            let hosts = hosts.iter().map(present);
+            Vec::from_iter(hosts.filter(|&it| has_no_verdict(it) || is_too_new(it)))
+        };
+        let names = |hosts: &[AgentId], limit| {
+            Vec::from_iter(hosts.iter().filter_map(|&it| Some(entry(it)?.host.clone())).take(limit))
+        };
+        let (unconfirmed, unknown) = (not_heard(before), unknown.map(not_heard));
+        let unknown = unknown.filter(|hosts| !hosts.is_empty());
+        let sample = statement.sample();
         Ok(Self {
-            blind_spot: blind_spot(&statement.sample()),
+            blind_spot: blind_spot(&sample),
+            often_failed: sample.often_failed().map_or(0, |(failed, _)| failed.into()),
             unconfirmed: unconfirmed.len() as u64,
-            unconfirmed_hosts: names.take(MAX_NAMED).collect(),
+            unconfirmed_hosts: names(&unconfirmed, MAX_NAMED),
             all: statement.hosts.matched.iter().chain(unconfirmed).collect(),
+            warning: unknown.as_ref().map(|hosts| {
+                format!(
+                    "Hosts that have not answered since the upgrade may have matched before it. \
+                     They count against recovery until they answer, expire or are revoked. There \
+                     are {}, such as {}.",
+                    hosts.len(),
+                    names(hosts, EXAMPLES).join(", ")
+                )
+            }),
+            unknown: unknown.map(AgentSet::from_iter),
         })
+    }
+
+    /// Adds what the answer alone does not show.
+    pub fn complete(&self, check: Check) -> Check {
+        let unknown = self.unconfirmed + self.unknown.as_ref().map_or(0, AgentSet::len);
+        let at_most = check.count.map(|count| count + unknown.max(self.often_failed));
+        let reason = check.reason.or_else(|| self.blind_spot.clone());
+        Check { reason, at_most: check.at_most.max(at_most), ..check }
     }
 }
 

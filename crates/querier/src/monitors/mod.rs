@@ -14,17 +14,17 @@ mod owners;
 pub mod schedule;
 mod state;
 pub mod stored;
+mod upgrade;
 pub mod webhook;
 
 use std::time::Instant;
 
 use serde::de::DeserializeOwned;
-use tallyproof_api::monitor::{Monitor, MonitorHistory, NewMonitor};
+use tallyproof_api::monitor::{DeliveryState, Monitor, MonitorHistory, NewMonitor};
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Scan};
 use tallyproof_question::Question;
 
-use self::state::State;
 use self::stored::{
     CHECKS, DEFINITIONS, Definition, EVENTS, MATCHES, OUTBOX, STATES, Stored, find, missing, read,
     read_all, rows_of,
@@ -69,21 +69,25 @@ pub async fn set(
         owners::check_settings(tokens, by, &new)?;
         let change = tables::audited(&by.name, "monitor.set", &subject);
         let definition = Definition::new(name, &new, by, old.map(|old| &old.definition));
-        let change = change.put(DEFINITIONS, name, tables::encode(&definition));
-        match old {
-            None => owners::take_place(ledger, by, change),
-            Some(old) if old.definition.expression == new.expression => Ok(change),
+        let mut change = change.put(DEFINITIONS, name, tables::encode(&definition));
+        let Some(old) = old else { return owners::take_place(ledger, by, change) };
+        let mut state = old.state.clone();
+        // A call that is still pending goes to the new webhook anyway.
+        let is_moved = new.webhook.is_some() && definition.url() != old.definition.url();
+        let delivery = old.alarm(ledger)?.and_then(|alarm| alarm.delivery);
+        state.has_new_webhook |=
+            is_moved && delivery.is_some_and(|it| it.state == DeliveryState::Delivered);
+        if old.definition.expression != new.expression {
             // The old question's counts would mislead. Its matches stay if they are what keeps the
             // monitor firing, or rewording the question would end the alert.
-            Some(old) => {
-                let change = match old.state.firing_since {
-                    Some(_) => change,
-                    None => change.delete(MATCHES, name),
-                };
-                let state = State { last_check: None, ..old.state.clone() };
-                clear(ledger, change.put(STATES, name, tables::encode(&state)), CHECKS, name)
+            if state.firing_since.is_none() {
+                change = change.delete(MATCHES, name);
             }
+            (state.last_check, change) = (None, clear(ledger, change, CHECKS, name)?);
+        } else if !is_moved {
+            return Ok(change);
         }
+        Ok(change.put(STATES, name, tables::encode(&state)))
     })
     .await?;
     let stored = read(ledger, name)?.ok_or_else(|| Refusal::unavailable("try again"))?;

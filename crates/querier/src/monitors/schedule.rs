@@ -5,19 +5,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
-use tallyproof_api::monitor::{Check, Delivery, Event};
+use tallyproof_api::monitor::{Delivery, Event};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision};
 use tallyproof_sketch::{AgentSet, Answer};
 use tokio::task::JoinSet;
 
 use super::event_log::{self, LoggedEvent};
 use super::matches::Matches;
-use super::state;
 use super::stored::{
     CHECKS, DEFINITIONS, EVENTS, KEPT_CHECKS, KEPT_EVENTS, MATCHES, OUTBOX, STATES, Stored,
     numbered, read_all,
 };
 use super::webhook::{self, Webhooks};
+use super::{state, upgrade};
 use crate::asking::pipeline::{self, Pipeline};
 use crate::asking::sweeper::Counted;
 use crate::blocking::run_blocking;
@@ -83,23 +83,37 @@ impl Schedule {
         }
     }
 
-    async fn check(self: Arc<Self>, monitor: Stored, at: Timestamp) -> Result<(), Refusal> {
+    async fn check(self: Arc<Self>, mut monitor: Stored, at: Timestamp) -> Result<(), Refusal> {
+        let mut change = monitor.expected_by(Change::new());
         let (definition, name) = (&monitor.definition, &monitor.definition.name);
-        let (mut change, mut state) = (monitor.expected_by(Change::new()), monitor.state.clone());
-        let before: AgentSet = tables::get(&self.ledger, MATCHES, name)?.unwrap_or_default();
-        let (mut check, counted) = match self.ask(&definition.expression, before.clone()).await {
-            Ok((counted, matches)) => {
-                if matches.all != before {
-                    change = change.put(MATCHES, name, tables::encode(&matches.all));
-                }
-                state.unconfirmed_hosts = matches.unconfirmed_hosts;
-                state.warnings = counted.answer.warnings.clone();
-                let check = state::answered(at, &counted.answer, matches.unconfirmed);
-                (Check { reason: check.reason.or(matches.blind_spot), ..check }, Some(counted))
+        let saved: Option<AgentSet> = tables::get(&self.ledger, MATCHES, name)?;
+        let before = match &saved {
+            None if monitor.state.firing_since.is_some() => {
+                let registry = self.fleet.registry();
+                upgrade::inherit(&self.ledger, registry, name, &mut monitor.state).await?
             }
-            Err(refusal) => (state::refused(at, refusal.reason), None),
+            saved => saved.clone().unwrap_or_default(),
         };
-        let events = state.update(check.clone(), definition.above, monitor.has_told(&self.ledger)?);
+        let mut state = monitor.state.clone();
+        let asked = self.ask(&definition.expression, before.clone(), state.unknown.clone());
+        let (mut check, counted, after) = match asked.await {
+            Ok((counted, matches)) => {
+                let check = state::answered(at, &counted.answer, matches.unconfirmed);
+                let check = matches.complete(check);
+                state.unconfirmed_count = matches.unconfirmed;
+                state.unconfirmed_hosts = matches.unconfirmed_hosts;
+                state.unknown = matches.unknown;
+                state.warnings = counted.answer.warnings.clone();
+                state.warnings.extend(matches.warning);
+                (check, Some(counted), matches.all)
+            }
+            Err(refusal) => (state::refused(at, refusal.reason), None, before),
+        };
+        if saved.as_ref() != Some(&after) {
+            change = change.put(MATCHES, name, tables::encode(&after));
+        }
+        let has_told = monitor.has_told(&self.ledger, &check)?;
+        let events = state.update(check.clone(), definition.above, has_told);
 
         let mut hosts = Vec::new();
         if let Some(counted) = counted.filter(|_| !events.is_empty()) {
@@ -142,7 +156,12 @@ impl Schedule {
         Ok(())
     }
 
-    async fn ask(&self, expression: &str, before: AgentSet) -> Result<(Counted, Matches), Refusal> {
+    async fn ask(
+        &self,
+        expression: &str,
+        before: AgentSet,
+        unknown: Option<AgentSet>,
+    ) -> Result<(Counted, Matches), Refusal> {
         crate::asking::pipeline::check_is_no_request(expression)?;
         let counted = self.pipeline.collect(&request(ASKER.into(), expression)).await?;
         if !counted.is_current() {
@@ -150,7 +169,7 @@ impl Schedule {
         }
         let fleet = self.fleet.clone();
         run_blocking(move || {
-            let matches = Matches::after(&before, &counted.evidence, &fleet)?;
+            let matches = Matches::after(&before, unknown.as_ref(), &counted.evidence, &fleet)?;
             Ok((counted, matches))
         })
         .await

@@ -1,15 +1,16 @@
 //! When a monitor is due, fires and recovers.
 //!
 //! The count has no sampling error, so the only noise comes from unheard hosts. A monitor
-//! fires as soon as more than `above` hosts are known to match. It recovers when at most
-//! `above` could match, allowing for the missing hosts. In between, its state does not change.
+//! fires as soon as more than `above` hosts have matched and not since said no. It recovers when
+//! at most `above` could match, allowing for the hosts that are missing or fail. In between, its
+//! state does not change.
 //! While it is firing, it calls again whenever the outbreak has doubled.
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::monitor::{Check, EventType, Health};
 use tallyproof_ledger::Revision;
-use tallyproof_sketch::{Answer, Status};
+use tallyproof_sketch::{AgentSet, Answer, Status};
 
 /// Every state change except firing needs two checks in a row. The second check comes within this
 /// long.
@@ -30,7 +31,8 @@ pub struct State {
     /// The matches at the last `firing` or `spread` event, with the unconfirmed, or less if the
     /// outbreak has surely shrunk since. Otherwise one host that is never cured would mask a new outbreak.
     pub least_size: u64,
-    /// These two are from the last check that had an answer.
+    /// These three are from the last check that had an answer.
+    pub unconfirmed_count: u64,
     pub unconfirmed_hosts: Vec<String>,
     pub warnings: Vec<String>,
     /// Whether `last_check` is the only one of this question.
@@ -44,6 +46,10 @@ pub struct State {
     pub events: u64,
     /// The number of the last `firing` or `spread` event.
     pub last_alarm: u64,
+    /// Whether the webhook has moved since it accepted that event.
+    pub has_new_webhook: bool,
+    /// Hosts that may have matched under 0.1.0, and have not answered since.
+    pub unknown: Option<AgentSet>,
 }
 
 impl State {
@@ -78,17 +84,19 @@ impl State {
         let size = count + check.unconfirmed;
         let surely_at_most = before.and_then(ceiling).zip(ceiling(&check)).map(|(a, b)| a.max(b));
         let is_firing = self.firing_since.is_some();
-        if count >= fires_at && !(is_firing && has_told) {
+        if size >= fires_at && !(is_firing && has_told) {
             self.firing_since.get_or_insert(check.at);
+            self.has_new_webhook = false;
             (self.least_size, self.last_alarm) = (size, self.events);
             events.push(EventType::Firing);
         } else if is_firing && size >= SPREAD * self.least_size.max(fires_at) {
+            self.has_new_webhook = false;
             (self.least_size, self.last_alarm) = (size, self.events);
             events.push(EventType::Spread);
         } else if is_firing && let Some(most) = surely_at_most {
             self.least_size = self.least_size.min(most);
             if most < fires_at {
-                self.firing_since = None;
+                (self.firing_since, self.unknown) = (None, None);
                 events.push(EventType::Recovered);
             }
         }
@@ -139,17 +147,17 @@ fn is_clear(check: &Check, above: u32) -> bool {
     ceiling(check).is_some_and(|most| most <= above.into())
 }
 
-/// Only a verified answer can show that there are no more matches than this.
+/// Only a healthy check can show that there are no more matches than this.
 fn ceiling(check: &Check) -> Option<u64> {
-    check.at_most.filter(|_| check.status == Status::Verified)
+    check.at_most.filter(|_| check.health() == Health::Verified)
 }
 
-/// An upper bound on the matches among missing hosts. They are assumed to match as often as the
-/// heard hosts, and earlier matches to match still. Unlike an answer's interval, it does not assume
-/// that every host of an unheard store matches. Otherwise one such store would keep every monitor
-/// firing, and the next outbreak would raise no event.
+/// An upper bound on the matches among hosts that are missing or fail. They are assumed to match as
+/// often as the rest, and earlier matches to match still. Unlike an answer's interval, it does not
+/// assume that all of them match. Otherwise one unheard store would keep every monitor firing, and
+/// the next outbreak would raise no event.
 fn most_matches_missing(count: u64, answer: &Answer) -> u64 {
-    let missing = answer.unheard_count + answer.switched_off;
+    let missing = answer.unheard_count + answer.switched_off + answer.failed_count;
     let heard = answer.registered.saturating_sub(missing).max(1);
     let expected = count as f64 * missing as f64 / heard as f64;
     let by_chance = (expected + STANDARD_ERRORS * expected.sqrt()).round() as u64;

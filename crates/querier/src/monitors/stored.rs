@@ -1,8 +1,8 @@
 //! A monitor's rows in the ledger.
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use tallyproof_api::monitor::{DeliveryState, Event, Monitor, NewMonitor};
+use tallyproof_api::monitor::{Check, DeliveryState, Event, Health, Monitor, NewMonitor};
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
 
@@ -27,6 +27,12 @@ pub const OUTBOX: &str = "monitor-outbox";
 /// The checks kept for each monitor. At one check a minute that is a day.
 pub const KEPT_CHECKS: u64 = 1440;
 pub const KEPT_EVENTS: u64 = 100;
+
+/// A check may be late by `LEAST_GRACE` and one period, of which at most `MORE_GRACE` counts.
+const LEAST_GRACE: SignedDuration = SignedDuration::from_secs(30);
+const MORE_GRACE: SignedDuration = SignedDuration::from_mins(5);
+const OVERDUE: &str = "It is not being checked, so its count is old and it could miss an \
+    outbreak. Too few queriers may be in touch, or more monitors may be due than there is time for.";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Definition {
@@ -106,6 +112,10 @@ impl Definition {
         }
     }
 
+    pub fn url(&self) -> Option<&str> {
+        self.webhook.as_ref().map(|it| &*it.url)
+    }
+
     pub fn owner(&self) -> &str {
         self.given_to.as_ref().unwrap_or(&self.set_by)
     }
@@ -131,15 +141,32 @@ impl Stored {
         )
     }
 
-    /// Whether the last alarm was about this question, and has reached any webhook or still may. One
-    /// that newer events have pushed out may never have been delivered.
-    pub fn has_told(&self, ledger: &Ledger) -> Result<bool, Refusal> {
-        let Definition { name, expression, webhook, .. } = &self.definition;
-        let alarm = tables::get(ledger, EVENTS, &numbered(name, self.state.last_alarm))?;
-        Ok(alarm.is_some_and(|Event { payload, delivery, .. }| {
-            let is_sent = delivery.is_some_and(|it| it.state != DeliveryState::Failed);
-            payload.data.expression == *expression && (is_sent || webhook.is_none())
+    /// The last `firing` or `spread` event, unless newer events have pushed it out.
+    pub fn alarm(&self, ledger: &Ledger) -> Result<Option<Event>, Refusal> {
+        tables::get(ledger, EVENTS, &numbered(&self.definition.name, self.state.last_alarm))
+    }
+
+    /// Whether the last alarm has reached the webhook or still may, and covers this check. A new
+    /// question needs an alarm of its own once its own matches are too many.
+    pub fn has_told(&self, ledger: &Ledger, check: &Check) -> Result<bool, Refusal> {
+        let Definition { expression, above, webhook, .. } = &self.definition;
+        Ok(self.alarm(ledger)?.is_some_and(|Event { payload, delivery, .. }| {
+            let is_sent = delivery.is_some_and(|it| it.state != DeliveryState::Failed)
+                && !self.state.has_new_webhook;
+            (payload.data.expression == *expression || check.count <= Some((*above).into()))
+                && (is_sent || webhook.is_none())
         }))
+    }
+
+    /// Whether a check is so late that the schedule's own queue and rests do not explain it.
+    pub fn is_overdue(&self, now: Timestamp) -> bool {
+        let Self { definition: Definition { every_s, above, set_at, .. }, state, .. } = self;
+        let grace = LEAST_GRACE + SignedDuration::from_secs((*every_s).into()).min(MORE_GRACE);
+        let is_long_ago = |at| now.duration_since(at).abs() > grace;
+        let is_missed =
+            |it: &Check| is_long_ago(it.at) && state.is_due(*every_s, *above, now - grace);
+        state.last_check.as_ref().is_some_and(is_missed)
+            || state.checked_revision != self.revision && is_long_ago(*set_at)
     }
 
     pub fn view(&self, ledger: &Ledger, role: Role) -> Result<Monitor, Refusal> {
@@ -154,6 +181,7 @@ impl Stored {
             _ => destination::check_url(&url).unwrap_or_default(),
         };
         let shown = definition.webhook.iter().filter(|_| role == Role::Admin);
+        let overdue = self.is_overdue(Timestamp::now());
         Ok(Monitor {
             header_names: shown.flat_map(|it| it.headers.keys().cloned()).collect(),
             owner: definition.owner().into(),
@@ -167,8 +195,10 @@ impl Stored {
             set_by: definition.set_by,
             set_at: definition.set_at,
             firing_since: state.firing_since,
-            health: state.shown_health(),
-            warnings: state.warnings,
+            health: if overdue { Health::Stopped } else { state.shown_health() },
+            overdue,
+            warnings: overdue.then(|| OVERDUE.into()).into_iter().chain(state.warnings).collect(),
+            unconfirmed_count: state.unconfirmed_count.max(state.unconfirmed_hosts.len() as u64),
             unconfirmed_hosts: state.unconfirmed_hosts,
             last_check: state.last_check,
             pending_calls: pending.len(),

@@ -88,13 +88,15 @@ impl Webhooks {
             count => format!("{count} hosts match"),
         };
         let reason = check.and_then(|check| check.reason.as_deref()).unwrap_or_default();
+        let more = match check.map_or(0, |check| check.unconfirmed) {
+            0 => String::new(),
+            hosts => format!(" and {hosts} more did when they last answered"),
+        };
         let text = match kind {
-            EventType::Firing => format!("{name} is firing: {matching}, which is above {above}"),
+            EventType::Firing => {
+                format!("{name} is firing: {matching}{more}, which is above {above}")
+            }
             EventType::Spread => {
-                let unconfirmed = check.map(|check| check.unconfirmed).filter(|&hosts| hosts > 0);
-                let more =
-                    unconfirmed.map(|it| format!(" and {it} more did when they last answered"));
-                let more = more.unwrap_or_default();
                 format!("{name} is spreading: {matching}{more}, at least twice as many as before")
             }
             EventType::Recovered => format!("{name} has recovered: {matching}"),

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use jiff::Timestamp;
 use tallyproof_api::host_matches::{HostMatches, MatchedAnswer, MatchedMonitor};
 use tallyproof_ledger::{HistoryFilter, Keyed, Ledger};
 use tallyproof_registry::{AgentId, Registry};
@@ -69,7 +70,9 @@ impl Named {
 
     fn monitors(&self, ledger: &Ledger) -> Result<Vec<MatchedMonitor>, Refusal> {
         let mut monitors = Vec::new();
-        for Stored { definition, state, .. } in stored::read_all(ledger)? {
+        for monitor in stored::read_all(ledger)? {
+            let overdue = monitor.is_overdue(Timestamp::now());
+            let Stored { definition, state, .. } = monitor;
             let matches: AgentSet =
                 tables::get(ledger, MATCHES, &definition.name)?.unwrap_or_default();
             if self.agents.iter().any(|&agent| matches.contains(agent)) {
@@ -77,6 +80,7 @@ impl Named {
                     name: definition.name,
                     expression: definition.expression,
                     firing_since: state.firing_since,
+                    overdue,
                 });
             }
         }

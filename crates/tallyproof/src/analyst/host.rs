@@ -183,7 +183,12 @@ fn scan(scan: HostScan) -> Vec<String> {
 
 fn matched(HostMatches { monitors, answers, searched_from, next }: HostMatches) -> Vec<String> {
     let monitors = monitors.into_iter().map(|it| {
-        let state = if it.firing_since.is_some() { (RED, "firing") } else { (DIM, "not firing") };
+        let state = match (it.firing_since.is_some(), it.overdue) {
+            (true, false) => (RED, "firing"),
+            (true, true) => (RED, "firing, not being checked"),
+            (false, false) => (DIM, "not firing"),
+            (false, true) => (YELLOW, "not being checked"),
+        };
         [(BOLD, format!("monitor {}", it.name)), (state.0, state.1.into()), (PLAIN, it.expression)]
     });
     let answers = answers.into_iter().map(|it| {

@@ -219,6 +219,8 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
         lines.push("These matched, and count until they say no or are revoked:".into());
         let hosts: Vec<_> = monitor.unconfirmed_hosts.iter().map(|host| harmless(host)).collect();
         lines.extend(wrap("  ", hosts.iter().map(String::as_str)));
+        let more = monitor.unconfirmed_count.saturating_sub(hosts.len() as u64);
+        lines.extend((more > 0).then(|| format!("  and {} more", number(more))));
     }
 
     let mut events = vec![heading(["EVENT AT", "CALL", "WHAT HAPPENED"])];
@@ -245,6 +247,8 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
 
 fn state(monitor: &monitor::Monitor) -> (Style, String) {
     let (style, words) = match (monitor.firing_since.is_some(), monitor.health) {
+        (true, _) if monitor.overdue => (RED, "firing, not being checked"),
+        (false, _) if monitor.overdue => (YELLOW, "not being checked"),
         (true, Health::Verified) => (RED, "firing"),
         (true, Health::Suspect) => (RED, "firing, suspect"),
         (true, Health::Stopped) => (RED, "firing, no answers"),

@@ -1,8 +1,11 @@
 use std::thread;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_api::client::Client;
+use tallyproof_ledger::{Change, Ledger};
+use tallyproof_querier::config::QuerierConfig;
 
 use crate::rig::{QUESTION, Rig, eventually};
 
@@ -124,6 +127,52 @@ fn an_unplugged_match_keeps_a_monitor_firing_through_failover_restart_and_reword
     assert_eq!(settled_events(&rig), ["firing"]);
     assert_eq!(rig.get("/v1/monitors/m")["unconfirmed_hosts"], json!(["h2"]));
 
+    rig.run(&["host", "revoke", "h2"]);
+    eventually("it recovers", || settled_events(&rig) == ["firing", "recovered"]);
+}
+
+/// Deletes the set of matches, which 0.1.0 did not keep, by joining the ledger in the place of q3.
+fn forget_matches(rig: &mut Rig) {
+    rig.stop("q3", Signal::TERM);
+    let config = QuerierConfig::load(&rig.path("fleet/q3/querier.toml")).unwrap();
+    let config = QuerierConfig { data_dir: rig.path("data/q3"), ..config };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let ledger = Ledger::open(tallyproof_querier::ledger_config(&config).unwrap());
+    let ledger = runtime.block_on(ledger).unwrap();
+    eventually("the matches are deleted", || {
+        let change = Change::new().delete("monitor-matches", "m");
+        runtime.block_on(ledger.change(change, Instant::now() + Duration::from_secs(2))).is_ok()
+    });
+    runtime.block_on(ledger.shutdown());
+    drop((ledger, runtime));
+    rig.launch("q3");
+}
+
+#[test]
+fn a_monitor_that_fired_before_matches_were_kept_takes_them_from_its_alarm() {
+    let mut rig = outbreak();
+    patch(&rig, &["h1"], "7.3");
+    rig.set_facts("h0", json!({}));
+    await_count(&rig, 0);
+    forget_matches(&mut rig);
+    assert_eq!(settled_events(&rig), ["firing"]);
+    assert_eq!(rig.get("/v1/monitors/m")["unconfirmed_hosts"], json!(["h0"]));
+    rig.run(&["host", "revoke", "h0"]);
+    eventually("it recovers", || settled_events(&rig) == ["firing", "recovered"]);
+}
+
+#[test]
+fn a_monitor_whose_alarm_lacks_some_of_its_matches_waits_to_hear_every_host() {
+    let mut rig = outbreak();
+    patch(&rig, &["h2"], "7.2");
+    await_count(&rig, 3);
+    patch(&rig, &["h0", "h1"], "7.3");
+    rig.set_facts("h2", json!({}));
+    await_count(&rig, 0);
+    forget_matches(&mut rig);
+    assert_eq!(settled_events(&rig), ["firing"]);
+    let monitor = rig.get("/v1/monitors/m");
+    assert!(monitor["warnings"].to_string().contains("h2"), "{monitor}");
     rig.run(&["host", "revoke", "h2"]);
     eventually("it recovers", || settled_events(&rig) == ["firing", "recovered"]);
 }
