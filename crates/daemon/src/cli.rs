@@ -2,10 +2,12 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Once;
 
 use anyhow::Result;
 use clap::Args;
 use tallyproof_api::client::{Client, ClientConfig};
+use tallyproof_api::explain::OUT_OF_DATE;
 use tallyproof_files::{config_root, data_root};
 
 use crate::logging;
@@ -31,7 +33,9 @@ pub struct Service {
 
 impl Connection {
     pub fn client(&self) -> Result<Client> {
-        Client::new(&self.fleet()?)
+        static WARNED: Once = Once::new();
+        let warn = || WARNED.call_once(|| eprintln!("warning: {OUT_OF_DATE}"));
+        Ok(Client::new(&self.fleet()?)?.warning_with(warn))
     }
 
     pub fn fleet(&self) -> Result<ClientConfig> {

@@ -15,6 +15,7 @@ mod blocking;
 pub mod config;
 mod deadlines;
 mod fleet;
+mod freshness;
 mod http;
 mod indicators;
 mod metrics;

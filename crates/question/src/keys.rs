@@ -1,7 +1,7 @@
 //! Which members of a map a question reads.
 
 use crate::operators::Operator;
-use crate::plan::{Goal, Node};
+use crate::plan::Node;
 use crate::value::Literal;
 
 /// Collects the keys in `fact.KEY` and `fact["KEY"]`. Returns `None` at any other use of the fact.
@@ -18,17 +18,7 @@ pub fn read_from<'a>(node: &'a Node, fact: &str, keys: &mut Vec<&'a str>) -> Opt
             return add(key);
         }
         Node::Fact(_) if is_fact(node) => return None,
-        Node::Fact(_) | Node::Literal(_) | Node::Literals(_) | Node::Variable(_) => Vec::new(),
-        Node::Field(one, _) | Node::Has(one, _) | Node::Not(one) | Node::Matches(one, _) => {
-            vec![one]
-        }
-        Node::And(both) | Node::Or(both) | Node::Operator(_, both) => both.iter().collect(),
-        Node::Conditional(three) => three.iter().collect(),
-        Node::List(all) | Node::Map(all) | Node::Call(_, all) => all.iter().collect(),
-        Node::Loop(body) => match &body.goal {
-            Goal::Collect(item) => vec![&body.range, &body.condition, item],
-            Goal::All | Goal::Exists | Goal::ExistsOne => vec![&body.range, &body.condition],
-        },
+        _ => node.children(),
     };
     children.into_iter().try_for_each(|child| read_from(child, fact, keys))
 }

@@ -25,6 +25,7 @@ mod host;
 mod json;
 mod keys;
 mod kind;
+mod labels;
 mod library;
 mod lint;
 mod lower;
@@ -95,6 +96,13 @@ impl Question {
     pub fn keys_of(&self, fact: &str) -> Option<Vec<&str>> {
         let mut keys = Vec::new();
         keys::read_from(&self.plan, fact, &mut keys).map(|()| keys)
+    }
+
+    /// The texts that it compares with a label, once each, as in `("store", "s1")`.
+    pub fn label_values(&self) -> Vec<(&'static str, &str)> {
+        let mut found = Vec::new();
+        labels::compared(&self.plan, &mut found);
+        found
     }
 
     /// Whether its value can depend on this part of a fact, such as `processes.command`. In `path`,

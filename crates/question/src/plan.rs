@@ -50,6 +50,24 @@ pub enum Goal {
     Collect(Node),
 }
 
+impl Node {
+    pub fn children(&self) -> Vec<&Self> {
+        match self {
+            Self::Fact(_) | Self::Literal(_) | Self::Literals(_) | Self::Variable(_) => Vec::new(),
+            Self::Field(one, _) | Self::Has(one, _) | Self::Not(one) | Self::Matches(one, _) => {
+                vec![one]
+            }
+            Self::And(both) | Self::Or(both) | Self::Operator(_, both) => both.iter().collect(),
+            Self::Conditional(three) => three.iter().collect(),
+            Self::List(all) | Self::Map(all) | Self::Call(_, all) => all.iter().collect(),
+            Self::Loop(body) => match &body.goal {
+                Goal::Collect(item) => vec![&body.range, &body.condition, item],
+                Goal::All | Goal::Exists | Goal::ExistsOne => vec![&body.range, &body.condition],
+            },
+        }
+    }
+}
+
 impl Goal {
     pub fn name(&self) -> &'static str {
         match self {

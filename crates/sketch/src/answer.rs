@@ -128,6 +128,11 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// Whether the question's labels ruled out every host, so that none was asked.
+    pub fn has_empty_scope(&self) -> bool {
+        self.registered == 0 || self.warnings.iter().any(|it| it == crate::NO_HOST_IN_SCOPE)
+    }
+
     pub fn options(&self) -> AskOptions {
         AskOptions { group_by: self.group_by.clone() }
     }

@@ -39,7 +39,7 @@ impl HostList {
         let store = self.store.as_ref().map(|store| format!("&store={}", escaped(store)));
         let filter: String = state.into_iter().chain(store).collect();
         let (limit, mut listed) = (self.limit.unwrap_or(usize::MAX), 0);
-        let (mut next, mut current) = (Some(0), true);
+        let mut next = Some(0);
         while let Some(from) = next.filter(|_| listed < limit) {
             let path = format!("/v1/hosts?from={from}&limit={}{filter}", limit - listed);
             let page: HostPage = client.get(&path)?.success()?.json()?;
@@ -59,12 +59,7 @@ impl HostList {
                 listed += 1;
             }
             out.flush()?;
-            (next, current) = (page.next, current && page.current);
-        }
-        if !current {
-            eprintln!(
-                "warning: the querier could not reach the others, so this may be out of date"
-            );
+            next = page.next;
         }
         if !self.json {
             eprintln!("{listed} {}", if listed == 1 { "host" } else { "hosts" });

@@ -87,8 +87,28 @@ pub struct Lift {
 
 #[derive(Deserialize)]
 struct Names {
-    #[serde(alias = "hosts", alias = "lifted")]
+    #[serde(alias = "lifted")]
     names: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct Expired {
+    hosts: Vec<String>,
+    #[serde(default)]
+    more: u64,
+}
+
+impl Expired {
+    fn summary(&self, dry_run: bool) -> String {
+        match (self.hosts.len(), self.more, dry_run) {
+            (hosts, 0, true) => format!("{hosts} would expire"),
+            (hosts, 0, false) => format!("{hosts} expired"),
+            (hosts, more, true) => format!("{hosts} would expire, and {more} more in later runs"),
+            (hosts, more, false) => {
+                format!("{hosts} expired, and {more} more are due: run this again in a minute")
+            }
+        }
+    }
 }
 
 impl Host {
@@ -114,9 +134,9 @@ impl Host {
             }
             HostAction::Expire { unseen_for, dry_run } => {
                 let expiry = json!({ "unseen_for_s": unseen_for, "dry_run": dry_run });
-                let Names { names } = client.post("/v1/expiries", &expiry)?.success()?.json()?;
-                names.iter().for_each(|host| println!("{}", host.escape_debug()));
-                eprintln!("{} {}", names.len(), if dry_run { "would expire" } else { "expired" });
+                let expired: Expired = client.post("/v1/expiries", &expiry)?.success()?.json()?;
+                expired.hosts.iter().for_each(|host| println!("{}", host.escape_debug()));
+                eprintln!("{}", expired.summary(dry_run));
             }
         }
         Ok(())
@@ -151,5 +171,16 @@ impl Lift {
             .iter()
             .for_each(|relay| println!("lifted the quarantine of {}", relay.escape_debug()));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_expiry_that_was_cut_short_says_how_many_hosts_are_left() {
+        let expired: Expired = serde_json::from_str(r#"{"hosts": ["h0"], "more": 7}"#).unwrap();
+        assert!([true, false].iter().all(|&dry_run| expired.summary(dry_run).contains("7 more")));
     }
 }

@@ -6,7 +6,8 @@ use tallyproof_api::client::Client;
 use tallyproof_api::outages::{Confirmed, Outage, OutageState, Outages};
 
 pub fn list(client: &Client, as_json: bool) -> Result<()> {
-    let outages = fetch(client)?;
+    let reply = client.get("/v1/outages")?.success()?;
+    let outages: Outages = reply.json()?;
     if as_json {
         println!("{}", serde_json::to_string(&outages)?);
         return Ok(());
@@ -29,7 +30,9 @@ pub fn list(client: &Client, as_json: bool) -> Result<()> {
             ]);
         }
     }
-    if stores.is_empty() {
+    if stores.is_empty() && reply.is_out_of_date {
+        println!("No outage is on record, but the latest sweep is not known.");
+    } else if stores.is_empty() {
         println!("Every store is heard, and no host is cut off.");
     }
     Ok(())

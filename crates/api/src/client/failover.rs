@@ -19,10 +19,8 @@ use serde_json::{Value, json};
 use tallyproof_sketch::AskOptions;
 use ureq::http::Method;
 
-use super::{Client, QUERIES, Reply, question_json};
+use super::{Client, GIVE_UP_AFTER, QUERIES, Reply, question_json};
 
-/// A reply is promised within 5 s, and 150 ms of that is left for starting up and printing.
-const GIVE_UP_AFTER: Duration = Duration::from_millis(4850);
 /// The time allowed for a reply to travel back from the querier.
 const TRAVEL: Duration = Duration::from_millis(150);
 /// No attempt starts with less time left than this, since it could only save an incomplete answer
@@ -44,10 +42,11 @@ const WORTH_QUEUEING: Duration = Duration::from_millis(2500);
 const ELECTION: Duration = Duration::from_millis(1750);
 
 pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Reply> {
-    let deadline = Instant::now() + GIVE_UP_AFTER;
+    let deadline = client.deadline.unwrap_or_else(|| Instant::now() + GIVE_UP_AFTER);
     let key = hex::encode(rand::random::<[u8; 16]>());
     let question = Question { expression, options, key: Some(&key) };
-    let mut unkeyed = Unkeyed { from: Instant::now() + ELECTION, asked: Vec::new(), open: 0 };
+    let mut unkeyed =
+        Unkeyed { from: deadline - (GIVE_UP_AFTER - ELECTION), asked: Vec::new(), open: 0 };
     // The querier of the newest attempt, for as long as it passes its probes.
     let mut able = None;
     let (sender, events) = mpsc::channel();

@@ -2,6 +2,7 @@
 
 mod config;
 mod failover;
+mod look_up;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -22,8 +23,11 @@ use ureq::http::{Method, Request, Uri};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
 
 pub use self::config::ClientConfig;
+use crate::OUT_OF_DATE_HEADER;
 use crate::signed_request::{ENCRYPTED, RequestHead, RequestSignature, SIGNATURE_HEADER};
 
+/// A reply is promised within 5 s, and 150 ms of that is left for starting up and printing.
+const GIVE_UP_AFTER: Duration = Duration::from_millis(4850);
 /// Twice what a querier promises, so that a late reply is seen as late and not as lost.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The registry of a large fleet is tens of megabytes, as is an export, and a relay view several.
@@ -46,6 +50,9 @@ pub struct Client {
     node_key: Option<SecretKey>,
     /// The querier that last gave a usable reply, which is tried first.
     preferred: Arc<AtomicUsize>,
+    /// Set by [`Client::for_one_question`].
+    deadline: Option<Instant>,
+    warn: fn(),
 }
 
 /// What a querier sent back, whatever its HTTP status.
@@ -53,6 +60,8 @@ pub struct Client {
 pub struct Reply {
     pub status: u16,
     pub body: Vec<u8>,
+    /// The querier could not be sure that this is current.
+    pub is_out_of_date: bool,
 }
 
 impl Client {
@@ -84,6 +93,8 @@ impl Client {
             token: config.token.trim().into(),
             node_key: None,
             preferred: Arc::default(),
+            deadline: None,
+            warn: || {},
         })
     }
 
@@ -95,6 +106,17 @@ impl Client {
     /// Signs every request with an agent's or relay's `key`, and decrypts the replies with it.
     pub fn signing(self, key: &SecretKey) -> Self {
         Self { node_key: Some(key.clone()), ..self }
+    }
+
+    /// Calls `warn` whenever it settles for a reply that may be out of date.
+    pub fn warning_with(self, warn: fn()) -> Self {
+        Self { warn, ..self }
+    }
+
+    /// A client whose question, and the look-ups before and after it, all end within 5 s of now.
+    /// A look-up may go to several queriers at once, so it must change nothing.
+    pub fn for_one_question(&self) -> Self {
+        Self { deadline: Some(Instant::now() + GIVE_UP_AFTER), ..self.clone() }
     }
 
     /// Asks at whichever querier can answer, under one idempotency key, and ends within 5 s.
@@ -128,7 +150,8 @@ impl Client {
         self.send(querier, Method::GET, path, &[], None, REPLY_TIMEOUT)
     }
 
-    /// Like `post` and `delete`, tries each querier in turn until one is able to serve.
+    /// Like `post` and `delete`, tries each querier in turn until one is able to serve. A reply
+    /// that may be out of date is the last resort.
     pub fn get(&self, path: &str) -> Result<Reply> {
         self.send_to_any(Method::GET, path, &[])
     }
@@ -145,11 +168,13 @@ impl Client {
         self.send_to_any(Method::DELETE, path, &[])
     }
 
-    /// All the hosts in this state that the saved answer with this ID knows of.
+    /// All the hosts in this state that the saved answer with this ID knows of. They may be very
+    /// many, so no deadline applies.
     pub fn answer_hosts(&self, id: &str, state: HostState) -> Result<HostList> {
         let id = percent_encoding::utf8_percent_encode(id, percent_encoding::NON_ALPHANUMERIC);
         let state = state.name();
-        self.get(&format!("{QUERIES}/{id}/hosts?state={state}"))?.success()?.json()
+        let patient = Self { deadline: None, ..self.clone() };
+        patient.get(&format!("{QUERIES}/{id}/hosts?state={state}"))?.success()?.json()
     }
 
     /// Repeats a request to change the registry until the change has taken effect.
@@ -208,16 +233,26 @@ impl Client {
     }
 
     fn send_to_any(&self, method: Method, path: &str, body: &[u8]) -> Result<Reply> {
+        let outcome = match self.deadline {
+            Some(deadline) => look_up::race(self, (method, path, body), deadline),
+            None => self.send_in_turn(method, path, body),
+        };
+        if outcome.as_ref().is_ok_and(|reply| reply.is_out_of_date && reply.status != 503) {
+            (self.warn)();
+        }
+        outcome
+    }
+
+    fn send_in_turn(&self, method: Method, path: &str, body: &[u8]) -> Result<Reply> {
         let mut outcome = Err(anyhow!("no querier was tried"));
         for querier in self.in_order() {
             match self.send(querier, method.clone(), path, body, None, REPLY_TIMEOUT) {
-                Ok(reply) if reply.status != 503 => {
+                Ok(reply) if reply.is_final() => {
                     self.prefer(querier);
                     return Ok(reply);
                 }
-                // A refusal explains more than a failure to connect does.
-                Err(_) if outcome.is_ok() => {}
-                latest => outcome = latest,
+                latest if worth(&latest) >= worth(&outcome) => outcome = latest,
+                _ => {}
             }
         }
         outcome
@@ -284,12 +319,13 @@ impl Client {
             let mut response = self.http.run(request)?;
             let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
             let is_encrypted = response.body().mime_type() == Some(ENCRYPTED);
-            Ok((response.status().as_u16(), body, is_encrypted))
+            let is_out_of_date = response.headers().contains_key(OUT_OF_DATE_HEADER);
+            Ok((Reply { status: response.status().as_u16(), body, is_out_of_date }, is_encrypted))
         };
         // A querier that lost power resets its old connections once it is back. Reads and questions
         // change nothing in the fleet, so they are safe to repeat on a new connection.
         let may_repeat = request.method() == Method::GET || path == QUERIES;
-        let (status, mut body, is_encrypted) = match exchange(self.http.config().max_idle_age()) {
+        let (mut reply, is_encrypted) = match exchange(self.http.config().max_idle_age()) {
             Err(ureq::Error::Io(error)) if may_repeat && was_reset(&error) => {
                 exchange(Duration::ZERO)
             }
@@ -297,13 +333,19 @@ impl Client {
         }
         .with_context(|| format!("no reply from {url}"))?;
         if let Some(key) = self.node_key.as_ref().filter(|_| is_encrypted) {
-            body = key.decrypt(&body).with_context(|| format!("cannot decrypt {url}'s reply"))?;
+            let body = key.decrypt(&reply.body);
+            reply.body = body.with_context(|| format!("cannot decrypt {url}'s reply"))?;
         }
-        Ok(Reply { status, body })
+        Ok(reply)
     }
 }
 
 impl Reply {
+    /// Whether no other querier could do better.
+    fn is_final(&self) -> bool {
+        self.status != 503 && !self.is_out_of_date
+    }
+
     pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
         serde_json::from_slice(&self.body).with_context(|| {
             format!("cannot make sense of a reply with HTTP status {}", self.status)
@@ -320,6 +362,12 @@ impl Reply {
             None => bail!("the querier replied with HTTP status {}", self.status),
         }
     }
+}
+
+/// Ranks the outcomes that are not final. Old state says more than a refusal does, and a refusal
+/// more than a failure to connect.
+fn worth(outcome: &Result<Reply>) -> Option<(bool, bool)> {
+    outcome.as_ref().ok().map(|reply| (reply.status < 300, reply.status != 503))
 }
 
 fn question_json(expression: &str, AskOptions { group_by }: &AskOptions) -> Value {

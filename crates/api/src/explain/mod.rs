@@ -80,6 +80,7 @@ pub fn fixed_sentences() -> Value {
         "own_rules": OWN_RULES,
         "no_matches": NO_MATCHES,
         "no_answer": NO_ANSWER,
+        "out_of_date": OUT_OF_DATE,
         "withheld_hosts": WITHHELD_HOSTS,
         "silent_hosts": SILENT_HOSTS,
         "switched_off_hosts": SWITCHED_OFF_HOSTS,

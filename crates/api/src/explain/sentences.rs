@@ -14,6 +14,8 @@ const NOTABLE_SHARE: f64 = 0.01;
 const USUAL_SILENCE: f64 = 0.1;
 
 pub const NO_ANSWER: &str = "No answer from the fleet";
+pub const OUT_OF_DATE: &str = "This may be out of date, since no querier could confirm it. Too \
+    few may be in touch with each other, or their leader may have just changed.";
 
 /// What to do about each of an answer's lists.
 pub const WITHHELD_HOSTS: &str = "Their receipts say that they match, and their witnesses never \

@@ -25,7 +25,7 @@ fn the_commands_tell_no_match_from_no_answer() {
     says(&["ask", "store == 's1' && evne"], 4, &["INCOMPLETE  The question failed on", "`even`?"]);
     says(&["ask", "n < 3", "--by", "evne"], 0, &["(failed)", "Did you mean `even`?"]);
     says(&["ask", "n = 1"], 5, &["refused:", "\n  n = 1\n    ^\n"]);
-    says(&["ask", "--named", "absent"], 1, &["no question is named"]);
+    says(&["ask", "--named", "absent"], 5, &["no question is named"]);
     says(&["watch", "n = 1"], 5, &["^"]);
     let watched = says(&["watch", "n < 3", "--every", "1s", "--times", "2"], 0, &["UNHEARD"]);
     assert_eq!(watched.matches("verified").count(), 2);

@@ -17,4 +17,5 @@ mod monitors;
 mod presence;
 mod real_agent;
 mod rig;
+mod staleness;
 mod switch_off;

@@ -49,6 +49,8 @@ pub struct FleetState {
     pub unheard_stores: Vec<(StoreId, u32)>,
     /// How many hosts the latest sweep did not hear.
     pub unheard_hosts: u32,
+    /// Whether that sweep ended after this querier began to watch the fleet.
+    pub is_current: bool,
     /// How many answers have waited longest for each store.
     pub waited_for: HashMap<StoreId, u64>,
     pub quarantined: BTreeMap<RelayId, Proof>,
@@ -196,6 +198,7 @@ impl FleetState {
         self.swept_at = self.swept_at.max(Some(sweep.started_at));
         self.unheard_stores = receipts.unheard_stores();
         self.unheard_hosts = receipts.counts().unheard;
+        self.is_current = true;
         self.back_on = sweep.back_on();
         if let Some(queue) = sweep.queue() {
             let size = (topology.hosts.len(), sweep.queries.len());

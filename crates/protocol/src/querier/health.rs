@@ -18,6 +18,9 @@ pub struct Health {
     pub flows: BTreeMap<String, FlowHealth>,
     /// How many hosts the latest sweep did not hear, and had no notice from.
     pub unheard_hosts: u32,
+    /// Whether a sweep has ended since this querier began to watch the fleet. If not, the unheard
+    /// stores and hosts are from long ago, or from no sweep at all.
+    pub is_current: bool,
 }
 
 /// What has been learned about one store.
@@ -80,6 +83,7 @@ impl Querier {
         Health {
             down_relays: down.map(|(_, it)| it.name.clone()).collect(),
             unheard_hosts: self.fleet.unheard_hosts,
+            is_current: self.fleet.is_current,
             flows: self.topology.stores().filter_map(flow).collect(),
             unheard_stores: stores.map(|store| store.name.clone()).collect(),
             named_relays: NamedRelay::list(registry, proofs, &forgers, &suspected),

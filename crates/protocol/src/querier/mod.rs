@@ -171,6 +171,7 @@ impl Querier {
             // A querier often loses the lead for a fault of its own link, which looks like theirs.
             self.fleet.droppers = Default::default();
         }
+        self.fleet.is_current &= is_watching && self.idle_sweep.is_some();
         let due = self.idle_sweep.map_or(now + TUNING.longest_outage, |(due, _)| due);
         self.idle_sweep = is_watching.then_some((due, (now, unix_ms)));
     }

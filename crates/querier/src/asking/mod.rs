@@ -5,5 +5,6 @@ pub mod earlier_matches;
 pub mod handover;
 pub mod learning;
 pub mod pipeline;
+mod spelling;
 pub mod standing;
 pub mod sweeper;

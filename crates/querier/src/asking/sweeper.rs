@@ -17,11 +17,13 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, AskOptions, Evidence};
 
 use super::handover::{Handover, PING_EVERY};
+use super::spelling;
 use super::standing::{OUT_OF_TOUCH, Standing};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::{Clones, Finding, Newcomer};
 use crate::fleet::registry::Fleet;
+use crate::freshness;
 use crate::overlay::{Asker, Overlay, unix_ms};
 use crate::refusal::Refusal;
 
@@ -178,16 +180,25 @@ impl Sweeper {
     }
 
     pub async fn health(&self) -> Result<Health, Refusal> {
-        match self.forward(&Call::Health, ledger_deadline()).await {
-            Some(health) => Ok(health),
-            None => self.overlay.health().await,
+        let health: Health = match self.forward(&Call::Health, ledger_deadline()).await {
+            Some(health) => health,
+            None if self.ledger.is_leader() => self.overlay.health().await?,
+            None => Health { is_current: false, ..self.overlay.health().await? },
+        };
+        if !health.is_current {
+            freshness::doubt();
         }
+        Ok(health)
     }
 
     pub async fn last_heard(&self) -> Result<LastHeard, Refusal> {
         match self.forward(&Call::LastHeard, ledger_deadline()).await {
             Some(last_heard) => Ok(last_heard),
-            None => self.overlay.last_heard().await,
+            None if self.ledger.is_leader() => self.overlay.last_heard().await,
+            None => {
+                freshness::doubt();
+                self.overlay.last_heard().await
+            }
         }
     }
 
@@ -282,6 +293,8 @@ impl Sweeper {
                 .tell(move |querier, _, _| querier.learn_matches(unix_ms(), &statement))
                 .await;
         }
+        let (registry, text) = (self.fleet.registry(), expression.clone());
+        let misspelt = tokio::task::spawn_blocking(move || spelling::warnings(&registry, &text));
         let (mut collected, known, asked) = loop {
             let led = self.standing.prepare(Instant::now() + within / 4).await;
             let (asker, asked) = (Asker { held, name: asker.clone() }, Instant::now());
@@ -294,6 +307,7 @@ impl Sweeper {
             }
         };
         let doubts = self.clones.doubts(asked);
+        let misspelt = misspelt.await.unwrap_or_default();
         let conclude = || {
             let warnings = [
                 known.apply(&mut collected),
@@ -303,6 +317,9 @@ impl Sweeper {
             ];
             let (mut answer, evidence) = collected.conclude();
             answer.warnings.extend(warnings.into_iter().flatten());
+            if !answer.has_empty_scope() {
+                answer.warnings.extend(misspelt);
+            }
             let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
             Counted { answer, evidence }
         };

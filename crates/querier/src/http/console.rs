@@ -7,7 +7,7 @@ use axum::http::{HeaderName, HeaderValue, Method, header};
 use axum::routing::get;
 use bytes::Bytes;
 use include_dir::{Dir, include_dir};
-use tallyproof_api::explain;
+use tallyproof_api::{OUT_OF_DATE_HEADER, explain};
 use tower_http::cors::CorsLayer;
 
 use crate::config::Peer;
@@ -37,6 +37,7 @@ pub fn allow_other_queriers(peers: &[Peer]) -> CorsLayer {
         .allow_origin(origins)
         .allow_methods([Method::GET, Method::POST, Method::PUT, Method::DELETE])
         .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE, key])
+        .expose_headers([HeaderName::from_static(OUT_OF_DATE_HEADER)])
         .max_age(Duration::from_secs(3600))
 }
 

@@ -1,7 +1,7 @@
 use std::process::ExitCode;
 
 use anstream::eprintln;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use clap::Args;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -21,6 +21,8 @@ pub const REFUSED: u8 = 5;
 ///
 /// Exits with 0 if the answer is verified and saved, 3 if it is suspect, 4 if it is incomplete, 5
 /// if the question was refused or no querier replied, and 6 if it is verified but not saved.
+/// A mistake in the config, or a download that fails, exits with 1. It ends within 5 s, apart from
+/// the downloads of --all and --export.
 #[derive(Args)]
 #[command(after_help = r#"Examples:
   tallyproof ask 'patch == "7.2" && "CVE-2026-31337" in signatures'
@@ -67,17 +69,23 @@ pub struct Wording {
 
 impl Ask {
     pub fn run(self) -> Result<ExitCode> {
-        let client = self.connection.client()?;
-        let mut expression = self.wording.expression(&client)?;
+        let patient = self.connection.client()?;
+        let client = patient.for_one_question();
+        let mut expression = match self.wording.expression(&client) {
+            Ok(expression) => expression,
+            Err(error) => return refuse(&error, self.json),
+        };
         if let Some(host) = &self.host {
-            // A host that is not in the fleet would otherwise seem to say no.
-            let known: Value =
-                client.get(&format!("/v1/hosts/{}", escaped(host)))?.success()?.json()?;
-            ensure!(known["until"].is_null(), "the host has left the fleet");
             expression = format!("host == {} && ({expression})", json!(host));
         }
-        let options = AskOptions { group_by: self.by };
-        let reply = ask(&client, &expression, &options);
+        let reply = ask(&client, &expression, &AskOptions { group_by: self.by });
+        // A host that is not in the fleet would otherwise seem to say no.
+        if let Some(host) = &self.host
+            && reply.json().is_ok_and(|answer: Answer| answer.has_empty_scope())
+            && let Err(error) = check_enrolled(&client, host)
+        {
+            return refuse(&error.context(format!("{host:?} was not asked")), self.json);
+        }
         if self.json {
             print_json(&reply.body)?;
         }
@@ -96,9 +104,10 @@ impl Ask {
             }
             display::saved(&answer)?;
         }
-        if let Some(export) = self.export {
-            ensure!(answer.saved, "nothing was exported, since the answer was not saved");
-            export.write(&client, &answer.id.to_string(), None)?;
+        match self.export {
+            Some(export) if answer.saved => export.write(&patient, &answer.id.to_string(), None)?,
+            Some(_) => eprintln!("error: nothing was exported, since the answer was not saved"),
+            None => {}
         }
         Ok(ExitCode::from(exit_code(&answer)))
     }
@@ -107,24 +116,47 @@ impl Ask {
 impl Wording {
     pub fn expression(self, client: &Client) -> Result<String> {
         let Some(name) = self.named else { return Ok(self.expression.unwrap_or_default()) };
-        let list: Value = client.get("/v1/questions")?.success()?.json()?;
+        let reply = client.get("/v1/questions")?.success()?;
+        let list: Value = reply.json()?;
         let questions = || list["questions"].as_array().into_iter().flatten();
         let found = questions().find(|question| question["name"] == name);
-        found.and_then(|question| Some(question["where"].as_str()?.into())).with_context(|| {
-            let names: Vec<_> = questions().filter_map(|other| other["name"].as_str()).collect();
-            format!("no question is named {name:?}. These are: {names:?}")
-        })
+        let expression =
+            found.and_then(|question| question["where"].as_str()).with_context(|| {
+                let names: Vec<_> =
+                    questions().filter_map(|other| other["name"].as_str()).collect();
+                format!("no question is named {name:?}. These are: {names:?}")
+            })?;
+        if reply.is_out_of_date {
+            eprintln!("Asking it as it was last known: {}", harmless(expression));
+        }
+        Ok(expression.into())
     }
+}
+
+fn check_enrolled(client: &Client, host: &str) -> Result<()> {
+    let known: Value = client.get(&format!("/v1/hosts/{}", escaped(host)))?.success()?.json()?;
+    ensure!(known["until"].is_null(), "the host has left the fleet");
+    Ok(())
 }
 
 /// If no querier replies, returns a 503 refusal, so that scripts always get the same JSON shape.
 pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Reply {
-    with_progress("Asking the fleet", || client.ask_with(expression, options)).unwrap_or_else(
-        |error| {
-            let refusal = json!({ "status": "refused", "reason": format!("{error:#}") });
-            Reply { status: 503, body: refusal.to_string().into() }
-        },
-    )
+    with_progress("Asking the fleet", || client.ask_with(expression, options))
+        .unwrap_or_else(|error| refusal(&error))
+}
+
+/// Ends the command as if the question had been refused.
+pub fn refuse(error: &Error, as_json: bool) -> Result<ExitCode> {
+    let reply = refusal(error);
+    if as_json {
+        print_json(&reply.body)?;
+    }
+    answer_or_complain(reply, "").map(|_| ExitCode::from(REFUSED))
+}
+
+fn refusal(error: &Error) -> Reply {
+    let refusal = json!({ "status": "refused", "reason": format!("{error:#}") });
+    Reply { status: 503, body: refusal.to_string().into(), is_out_of_date: false }
 }
 
 /// Explains a refusal on stderr, with a caret under any mistake.

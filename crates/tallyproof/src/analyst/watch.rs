@@ -20,8 +20,8 @@ use crate::arguments::seconds;
 /// Prints a line for each answer, and says "up" or "down" when the likely range no longer overlaps
 /// the one at the last change. That range assumes that hosts go unheard by chance, and AT MOST does
 /// not. A suspect or incomplete count may be low, so it can show a rise but never a fall. Prints
-/// what the count leaves out whenever a kind of missing host appears or
-/// disappears. Carries on through outages. With --times, exits as `ask` would for the last answer.
+/// what the count leaves out whenever a kind of missing host appears or disappears, and each warning
+/// that is new. Carries on through outages. With --times, exits as `ask` would for the last answer.
 #[derive(Args)]
 #[command(after_help = r#"Examples:
   tallyproof watch '"CVE-2026-31337" in signatures'
@@ -45,13 +45,18 @@ pub struct Watch {
 impl Watch {
     pub fn run(self) -> Result<ExitCode> {
         let client = self.connection.client()?;
-        let expression = self.wording.expression(&client)?;
+        let expression = match self.wording.expression(&client.for_one_question()) {
+            Ok(expression) => expression,
+            Err(error) => return ask::refuse(&error, self.json),
+        };
         let period = Duration::from_secs(self.every.max(1).into());
         let (mut due, mut trend, mut code) = (Instant::now(), Trend::default(), REFUSED);
         let (mut first, mut earlier_lists) = (true, [false; 4]);
+        let mut earlier_warnings = Vec::new();
         for _ in 0..self.times.unwrap_or(u64::MAX) {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             due = Instant::now() + period;
+            let client = client.for_one_question();
             let reply = ask::ask(&client, &expression, &AskOptions::default());
             let worth_repeating = matches!(reply.status, 429 | 500..);
             if self.json {
@@ -61,8 +66,11 @@ impl Watch {
                 code = REFUSED;
                 if worth_repeating { continue } else { break }
             };
+            let warnings = display::warnings(&answer.warnings);
+            let new = warnings.iter().filter(|line| !earlier_warnings.contains(*line));
+            new.for_each(|line| eprintln!("{line}"));
+            earlier_warnings = warnings;
             if std::mem::take(&mut first) {
-                display::warnings(&answer.warnings).iter().for_each(|line| eprintln!("{line}"));
                 display::likely_mistakes(&client, &answer)
                     .iter()
                     .for_each(|line| eprintln!("{line}"));

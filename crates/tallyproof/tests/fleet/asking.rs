@@ -102,3 +102,29 @@ fn racing_repeats_of_an_idempotency_key_save_one_answer() {
     let other = client.ask_at(1, "false", Some("k")).unwrap();
     assert_eq!((other.status, &other.json::<Value>().unwrap()["status"]), (422, &json!("refused")));
 }
+
+#[test]
+fn one_misspelt_label_among_others_has_a_warning() {
+    let rig = Rig::start(3, 1, 2);
+    let warnings = |question| rig.ask(question).1["warnings"].to_string();
+    assert!(warnings("store in ['s0', 's01']").contains(r#"store is named `\"s01\"`"#));
+    assert!(warnings("host == 'h0' || 'h11' == host").contains(r#"host is named `\"h11\"`"#));
+    assert!(warnings("region != 'wset'").contains(r#"region is named `\"wset\"`"#));
+    assert!(!warnings("store in ['s0', 's1'] && ['x'].all(host, host == 'x')").contains("named"));
+}
+
+#[test]
+fn watch_prints_a_warning_that_comes_after_its_first_answer() {
+    let rig = Rig::start(3, 1, 4);
+    eventually("the facts are read", || rig.ask("patch != ''").1["count"] == 4);
+    let mut watch = rig.command(&["watch", QUESTION, "--every", "1s", "--json"]);
+    let file = |name| fs::File::create(rig.path(name)).unwrap();
+    let mut watch = watch.stdout(file("out")).stderr(file("err")).spawn().unwrap();
+    let read = |name| fs::read_to_string(rig.path(name)).unwrap();
+    let answers = |part| read("out").matches(part).count();
+    eventually("there is an answer", || answers("answered_at") > 0);
+    rig.set_facts("h3", json!({}));
+    eventually("answers warn", || answers("The question failed on 1 of") > 1);
+    watch.kill().and_then(|()| watch.wait()).unwrap();
+    assert!(read("err").contains("The question failed on 1 of"), "{}", read("err"));
+}

@@ -2,7 +2,7 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::process::Signal;
@@ -10,7 +10,7 @@ use serde_json::json;
 use tallyproof_api::client::{Client, ClientConfig};
 use tallyproof_querier::config::QuerierConfig;
 
-use crate::rig::{QUESTION, Rig};
+use crate::rig::{QUESTION, Rig, eventually};
 
 #[test]
 fn ask_gets_a_saved_answer_past_a_frozen_querier_and_a_dead_one() {
@@ -61,6 +61,45 @@ fn two_queriers_of_three_refuse_a_key_and_ask_still_gets_a_count() {
     assert_eq!(rig.client.ask_at(0, QUESTION, Some("k")).unwrap().status, 503);
     let (code, answer) = rig.ask(QUESTION);
     assert_eq!((code, &answer["count"], &answer["saved"]), (6, &json!(2), &json!(false)));
+}
+
+#[test]
+fn look_ups_keep_to_the_deadline_and_the_exit_codes_of_ask() {
+    let mut rig = Rig::start(5, 3, 2);
+    let named = rig.client.put("/v1/questions/old", &json!({ "where": QUESTION }));
+    named.unwrap().success().unwrap();
+    eventually("q4 and q5 have the name", || {
+        let list = |querier| rig.client.get_at(querier, "/v1/questions").unwrap().body;
+        (3..5).all(|querier| String::from_utf8_lossy(&list(querier)).contains("patch"))
+    });
+    let ask = |rig: &Rig, words: &[&str]| {
+        let began = Instant::now();
+        let output = rig.command(&[&["ask"], words].concat()).output().unwrap();
+        // Trying three frozen queriers in turn takes 9 s. The rest is room for a busy machine.
+        assert!(began.elapsed() < Duration::from_secs(9), "{words:?}: {:?}", began.elapsed());
+        (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
+    };
+    let (host, named) = (["--host", "h0", QUESTION, "--json"], ["--named", "old", "--json"]);
+    for words in [&["--host", "h9", "true", "--json"][..], &["--named", "new", "--json"]] {
+        let (code, json) = ask(&rig, words);
+        assert!(code == 5 && json.contains("refused"), "{words:?}: {code} {json}");
+    }
+
+    ["q1", "q2", "q3"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    for words in [&[QUESTION][..], &["misspelt", "--json"], &host, &named] {
+        assert!((3..=6).contains(&ask(&rig, words).0), "{words:?}");
+    }
+
+    ["q1", "q2", "q3"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    for words in [&host[..], &named, &[QUESTION, "--export", "hosts.csv"]] {
+        assert_eq!(ask(&rig, words).0, 6, "{words:?}");
+    }
+
+    ["q4", "q5"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    for words in [&host[..], &named] {
+        let (code, json) = ask(&rig, words);
+        assert!(code == 5 && json.contains("refused"), "{words:?}: {code} {json}");
+    }
 }
 
 #[test]

@@ -198,6 +198,17 @@ fn a_host_that_is_asked_alone_is_said_not_to_match_only_if_it_said_so() {
 }
 
 #[test]
+fn a_host_that_was_not_asked_is_not_explained_as_saying_no() {
+    let rig = Rig::start(3, 1, 3);
+    rig.run(&["host", "revoke", "h1"]);
+    let question = json!({ "where": format!(r#"host == "h1" && ({QUESTION})"#) });
+    let reply = rig.client.post("/v1/queries?explain=true", &question);
+    let answer: Value = reply.unwrap().json().unwrap();
+    let verdict = answer["explanation"]["verdict"].as_str().unwrap();
+    assert!(verdict.starts_with("No enrolled host"), "{answer}");
+}
+
+#[test]
 fn findings_follow_the_roles_and_the_right_to_see_sensitive_facts() {
     let rig = Rig::start(3, 1, 2);
     infect(&rig);

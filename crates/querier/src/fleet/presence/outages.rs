@@ -5,11 +5,38 @@ use std::collections::{BTreeMap, HashSet};
 use jiff::Timestamp;
 use tallyproof_api::outages::{Outage, OutageState};
 use tallyproof_presence::State;
+use tallyproof_protocol::Health;
 use tallyproof_registry::StoreId;
+use tallyproof_sketch::HostCounts;
 
 use super::Presence;
 
 impl Presence {
+    /// Takes the unheard stores and hosts from the saved states, unless `health` is current.
+    pub fn fill_in(&self, health: Health) -> Health {
+        if health.is_current {
+            return health;
+        }
+        let (registry, silences) = (self.fleet.registry(), self.silences());
+        let off = self.leases.switched_off().borrow().clone();
+        let mut stores = vec![HostCounts::default(); registry.stores.len()];
+        let mut fleet = HostCounts::default();
+        for (agent, entry) in registry.members() {
+            let (is_off, silence) = (off.binary_search(&agent).is_ok(), silences.get(agent));
+            for counts in [&mut stores[entry.store.index()], &mut fleet] {
+                match silence.map(|it| it.state) {
+                    _ if is_off => counts.switched_off += 1,
+                    Some(State::Unheard | State::CutOff) => counts.unheard += 1,
+                    Some(State::Away) => counts.away += 1,
+                    None => counts.heard += 1,
+                }
+            }
+        }
+        let dark = registry.stores.iter().zip(stores).filter(|it| it.1.is_dark_for(fleet));
+        let unheard_stores = dark.map(|it| it.0.name.clone()).collect();
+        Health { unheard_stores, unheard_hosts: fleet.unheard, ..health }
+    }
+
     /// The gravest first. `unheard_stores` are those that the latest sweep did not hear.
     pub fn outages(&self, unheard_stores: &[String]) -> Vec<Outage> {
         let (fleet, silences) = (self.fleet.newest(), self.silences());

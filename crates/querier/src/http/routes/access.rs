@@ -12,7 +12,6 @@ use tallyproof_ledger::{Ledger, Scan};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Body, Path, Query, Reader, check_name};
-use super::replies::catch_up;
 use crate::access::tokens::{self, TokenStore};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::store_list::StoreLists;
@@ -102,7 +101,6 @@ pub async fn tokens(
     State(tokens): State<Arc<TokenStore>>,
     _: Admin,
 ) -> Result<Json<Tokens>, Refusal> {
-    catch_up(&ledger).await;
     let mut tokens = tokens.list()?;
     for token in tokens.iter_mut().filter(|it| it.role == Role::Agent) {
         token.uses = Some(token_uses::count(&ledger, &token.name)?);
@@ -196,7 +194,6 @@ pub async fn audit(
     if page.before.as_ref().is_some_and(|before| before.len() > 64) {
         return Err(Refusal::bad_request("`before` must be the `next` of an earlier page"));
     }
-    catch_up(&ledger).await;
     let limit = page.limit.unwrap_or(100).clamp(1, 1000);
     let scan = Scan { after: page.before, reverse: true, limit, ..Scan::default() };
     let rows = ledger.scan(AUDIT, scan)?;

@@ -8,10 +8,8 @@ use axum::{Extension, Json};
 use jiff::Timestamp;
 use tallyproof_api::clones::{ADVICE, CloneList, CloneNoted, CloneReport, Sign};
 use tallyproof_api::enrolment::Member;
-use tallyproof_ledger::Ledger;
 
 use super::extract::{Admin, Body, Path, Reader};
-use super::replies::catch_up;
 use super::signed::EnrolledOrReplaced;
 use crate::blocking::run_blocking;
 use crate::fleet::clones::Clones;
@@ -28,12 +26,7 @@ const MAX_MACHINE_CHARS: usize = 200;
 /// They answer no questions. Until each has an identity of its own, its host is never called clean.
 #[utoipa::path(get, path = "/v1/clones", tag = "fleet", operation_id = "list_clones",
     responses((status = 200, description = "The clones that are running.", body = CloneList)))]
-pub async fn list(
-    State(ledger): State<Ledger>,
-    State(clones): State<Arc<Clones>>,
-    _: Reader,
-) -> Json<CloneList> {
-    catch_up(&ledger).await;
+pub async fn list(State(clones): State<Arc<Clones>>, _: Reader) -> Json<CloneList> {
     let clones = run_blocking(move || clones.list()).await;
     let clones = clones.into_iter().map(|(_, clone)| clone).collect();
     Json(CloneList { clones, advice: ADVICE.into() })

@@ -5,17 +5,22 @@ use std::time::Instant;
 
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tallyproof_api::enrolment::Certificate;
 use tallyproof_api::signed_request::RequestSignature;
 use tallyproof_api::token::{Role, Token};
 
+use super::replies::catch_up;
 use crate::http::connections::{Connection, Owner};
 use crate::http::state::AppState;
 pub use crate::names::check_name;
 use crate::refusal::Refusal;
+
+/// Every other GET with a token first catches up with the ledger. A saved answer never changes, a
+/// stream is refused unless it is current, and the rest describe this querier itself.
+const NEVER_BEHIND: [&str; 4] = ["/v1/queries/", "/v1/streams/", "/v1/status", "/metrics"];
 
 macro_rules! role {
     ($name:ident, $role:expr) => {
@@ -80,6 +85,10 @@ async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token,
     let token = app.tokens.authenticate(secret).await?;
     vouch(parts, Owner::Token(token.name.clone()));
     if token.role.may_act_as(needed) {
+        let path = parts.uri.path();
+        if parts.method == Method::GET && !NEVER_BEHIND.iter().any(|it| path.starts_with(it)) {
+            catch_up(&app.ledger).await;
+        }
         return Ok(token);
     }
     let (role, needed) = (token.role.name(), needed.name());

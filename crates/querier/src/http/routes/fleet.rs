@@ -15,9 +15,10 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Path, Query, Reader};
 use super::members::unknown;
-use super::replies::{catch_up, json_bytes};
+use super::replies::json_bytes;
 use crate::asking::sweeper::Sweeper;
 use crate::deadlines::ledger_deadline;
+use crate::fleet::presence::Presence;
 use crate::fleet::quarantine::{self, Quarantined};
 use crate::fleet::registry::Fleet;
 use crate::fleet::relay_addresses::DnsNames;
@@ -137,7 +138,6 @@ pub async fn relays(
     _: Reader,
     Query(WhichRelays { store }): Query<WhichRelays>,
 ) -> Result<Json<Relays>, Refusal> {
-    catch_up(&ledger).await;
     let Health { named_relays: named, down_relays, .. } = sweeper.health().await?;
     let down: HashSet<_> = down_relays.into_iter().collect();
     let accused: HashMap<_, _> = named.iter().map(|named| (&named.relay, named.offence)).collect();
@@ -178,10 +178,11 @@ pub async fn relays(
     responses((status = 200, description = "The stores that have hosts.", body = Stores)))]
 pub async fn stores(
     State(fleet): State<Arc<Fleet>>,
+    State(presence): State<Arc<Presence>>,
     State(sweeper): State<Arc<Sweeper>>,
     _: Reader,
 ) -> Result<Json<Stores>, Refusal> {
-    let Health { unheard_stores, flows, .. } = sweeper.health().await?;
+    let Health { unheard_stores, flows, .. } = presence.fill_in(sweeper.health().await?);
     let unheard: HashSet<_> = unheard_stores.into_iter().collect();
     let registry = fleet.registry();
     let mut members = vec![(0, None); registry.stores.len()];
@@ -216,7 +217,6 @@ pub async fn quarantined(
     State(ledger): State<Ledger>,
     _: Reader,
 ) -> Result<Json<Quarantine>, Refusal> {
-    catch_up(&ledger).await;
     Ok(Json(Quarantine { relays: tables::all(&ledger, QUARANTINE)? }))
 }
 

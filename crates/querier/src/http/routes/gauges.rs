@@ -72,7 +72,7 @@ pub async fn render(app: &AppState) -> String {
             state.waiting_questions as u64,
         );
     }
-    if let Ok(health) = app.sweeper.health().await {
+    if let Ok(health) = app.sweeper.health().await.map(|it| app.presence.fill_in(it)) {
         let help = "Hosts that the last sweep did not hear, and that are not off or away.";
         gauge("unheard_hosts", help, health.unheard_hosts.into());
         gauge("unheard_stores", "Stores with no host heard.", health.unheard_stores.len() as u64);
@@ -106,7 +106,7 @@ fn monitor_gauges(gauges: &Registry, monitors: &[Monitor]) {
     });
     gauge("threshold", "It fires above this many matches.", |it| Some(it.above.into()));
     gauge("firing", "1 while it is firing.", |it| Some(it.firing_since.is_some().into()));
-    gauge("healthy", "0 while its answers are suspect or have stopped.", |it| {
+    gauge("healthy", "0 while its answers are suspect, or have stopped or are overdue.", |it| {
         Some((it.health == Health::Verified).into())
     });
     gauge("period_seconds", "How often it is due.", |it| Some(it.every_s.into()));

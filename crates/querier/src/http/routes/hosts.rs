@@ -1,7 +1,6 @@
 //! Which hosts are on: their own notices, and the list that an operator reads.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -12,12 +11,11 @@ use tallyproof_api::clones::Sign;
 use tallyproof_api::enrolment::Member;
 use tallyproof_api::hosts::{HostPage, HostState, ListedHost};
 use tallyproof_api::notice::{NextSerial, Notice, Power};
-use tallyproof_ledger::Ledger;
 use tallyproof_registry::AgentId;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Body, Query, Reader};
-use super::replies::{LISTING_WAIT, pending};
+use super::replies::pending;
 use super::signed::Enrolled;
 use crate::asking::sweeper::{Running, Sweeper};
 use crate::blocking::run_queued;
@@ -26,6 +24,7 @@ use crate::fleet::leases::{Entry, Leases, Outcome};
 use crate::fleet::presence::Presence;
 use crate::fleet::presence::hosts::Snapshot;
 use crate::fleet::registry::Fleet;
+use crate::freshness;
 use crate::http::connections::Connection;
 use crate::refusal::Refusal;
 
@@ -57,7 +56,6 @@ pub struct WrongSerial {
 #[utoipa::path(get, path = "/v1/hosts", tag = "fleet", operation_id = "list_hosts", params(Filter),
     responses((status = 200, description = "One page.", body = HostPage)))]
 pub async fn list(
-    State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
     State(leases): State<Arc<Leases>>,
     State(presence): State<Arc<Presence>>,
@@ -65,7 +63,6 @@ pub async fn list(
     _: Reader,
     Query(filter): Query<Filter>,
 ) -> Result<Json<HostPage>, Refusal> {
-    let current = ledger.sync(Instant::now() + LISTING_WAIT).await.is_ok();
     leases.refresh().await?;
     let (snapshot, registry) =
         (Snapshot::take(presence.clone(), sweeper.last_heard()).await?, fleet.registry());
@@ -75,6 +72,7 @@ pub async fn list(
     };
     let store = filter.store.as_ref().map(find).transpose()?;
     let limit = filter.limit.unwrap_or(1000).clamp(1, MAX_PAGE);
+    let current = freshness::is_current();
     let page = move || {
         let agents = (0..).map(AgentId).zip(&registry.agents);
         let mut agents = (agents.skip(filter.from.unwrap_or(0) as usize))

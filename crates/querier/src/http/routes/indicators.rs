@@ -78,7 +78,6 @@ pub async fn list(
     State(ledger): State<Ledger>,
     _: Reader,
 ) -> Result<Json<IndicatorListing>, Refusal> {
-    catch_up(&ledger).await;
     let mut indicators: Vec<Published> = tables::all(&ledger, INDICATORS)?;
     indicators.sort_by_key(|it| std::cmp::Reverse(it.published.version));
     Ok(Json(IndicatorListing { indicators }))

@@ -14,7 +14,6 @@ use tallyproof_registry::{Edit, Registry, RotationStep};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Reader};
-use super::replies::catch_up;
 use crate::blocking::run_queued;
 use crate::fleet::edits::{self, pending_key};
 use crate::fleet::registry::Fleet;
@@ -39,7 +38,6 @@ pub async fn show(
     State(rotator): State<Arc<Rotator>>,
     _: Reader,
 ) -> Result<Json<KeyStatus>, Refusal> {
-    catch_up(&ledger).await;
     // Read the pending edit before the registry, so that a step being applied right now appears in
     // at least one of them.
     let pending: Option<edits::Pending> =

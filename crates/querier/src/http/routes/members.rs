@@ -60,6 +60,8 @@ pub struct Expiry {
 pub struct Expired {
     /// At most 10,000 at a time.
     hosts: Vec<String>,
+    /// How many more are due. Repeat the request once these have left.
+    more: usize,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -157,8 +159,8 @@ pub async fn expire_hosts(
     let registry = fleet.current().await;
     let (mut change, mut hosts) = (Change::new(), Vec::new());
     let members = unseen.into_iter().map(|id| (id, &registry.agents[id.index()]));
-    for (id, agent) in members.filter(|(_, agent)| agent.until.is_none()).take(MAX_EXPIRED_AT_ONCE)
-    {
+    let mut members = members.filter(|(_, agent)| agent.until.is_none());
+    for (id, agent) in members.by_ref().take(MAX_EXPIRED_AT_ONCE) {
         let (by, action, subject) = (admin.name.clone(), "host.expire".into(), agent.host.clone());
         let row = tables::encode(&Pending { edit: Edit::RemoveAgent(id), by, action, subject });
         change = change.put(PENDING, &edits::pending_key("host", &agent.host), row);
@@ -167,7 +169,7 @@ pub async fn expire_hosts(
     if !expiry.dry_run && !hosts.is_empty() {
         tables::commit(&ledger, change, "try again").await?;
     }
-    Ok(Json(Expired { hosts }))
+    Ok(Json(Expired { hosts, more: members.count() }))
 }
 
 /// Remove a relay

@@ -77,6 +77,7 @@ pub fn router(state: AppState) -> Router {
             Refusal::new(StatusCode::METHOD_NOT_ALLOWED, reason)
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(from_fn(replies::mark_if_out_of_date))
         .layer(from_fn_with_state(state.metrics.clone(), around_every_request))
         .layer(console::allow_other_queriers(&state.config.peers))
         .with_state(state)

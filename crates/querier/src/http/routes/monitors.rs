@@ -1,6 +1,7 @@
 //! Questions that the queriers ask on a schedule.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
@@ -35,7 +36,6 @@ pub async fn list(
     State(ledger): State<Ledger>,
     Reader(token): Reader,
 ) -> Result<Json<Monitors>, Refusal> {
-    catch_up(&ledger).await;
     Ok(Json(Monitors { monitors: monitors::list(&ledger, token.role)? }))
 }
 
@@ -49,7 +49,6 @@ pub async fn show(
     Path(name): Path,
 ) -> Result<Json<Monitor>, Refusal> {
     check_name(NAME, &name)?;
-    catch_up(&ledger).await;
     monitors::show(&ledger, token.role, &name).await.map(Json)
 }
 
@@ -103,7 +102,6 @@ pub async fn history(
     Query(Latest { limit }): Query<Latest>,
 ) -> Result<Json<MonitorHistory>, Refusal> {
     check_name(NAME, &name)?;
-    catch_up(&ledger).await;
     let limit = limit.unwrap_or(100).clamp(1, KEPT_CHECKS as usize);
     monitors::history(&ledger, &name, limit).await.map(Json)
 }
@@ -121,7 +119,8 @@ pub async fn test(
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
     check_name(NAME, &name)?;
-    catch_up(&ledger).await;
+    // An old copy could name an earlier webhook. The call needs the rest of the time.
+    ledger.sync(Instant::now() + Duration::from_millis(600)).await?;
     webhooks.test(&ledger, &admin.name, &name).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -6,12 +6,10 @@ use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
 use tallyproof_api::outages::{Confirmed, Outages};
-use tallyproof_ledger::Ledger;
 use tallyproof_presence::State as Silent;
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Reader};
-use super::replies::catch_up;
 use super::stores;
 use crate::asking::sweeper::Sweeper;
 use crate::fleet::leases::Leases;
@@ -30,15 +28,13 @@ pub struct Confirmation {
 #[utoipa::path(get, path = "/v1/outages", tag = "fleet", operation_id = "list_outages",
     responses((status = 200, description = "The stores.", body = Outages)))]
 pub async fn list(
-    State(ledger): State<Ledger>,
     State(leases): State<Arc<Leases>>,
     State(presence): State<Arc<Presence>>,
     State(sweeper): State<Arc<Sweeper>>,
     _: Reader,
 ) -> Result<Json<Outages>, Refusal> {
-    catch_up(&ledger).await;
     presence.refresh().await?;
-    let unheard_stores = sweeper.health().await?.unheard_stores;
+    let unheard_stores = presence.fill_in(sweeper.health().await?).unheard_stores;
     let silences = presence.silences();
     let [unheard, cut_off, away] =
         [Silent::Unheard, Silent::CutOff, Silent::Away].map(|it| silences.in_state(it).count());

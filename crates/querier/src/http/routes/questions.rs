@@ -11,7 +11,6 @@ use tallyproof_question::Question;
 use utoipa::ToSchema;
 
 use super::extract::{Analyst, Body, Path, Reader, check_name};
-use super::replies::catch_up;
 use crate::deadlines::ledger_deadline;
 use crate::indicators;
 use crate::refusal::Refusal;
@@ -48,7 +47,6 @@ pub struct Questions {
 #[utoipa::path(get, path = "/v1/questions", tag = "questions", operation_id = "list_questions",
     responses((status = 200, description = "The questions, by name.", body = Questions)))]
 pub async fn list(State(ledger): State<Ledger>, _: Reader) -> Result<Json<Questions>, Refusal> {
-    catch_up(&ledger).await;
     Ok(Json(Questions { questions: tables::all(&ledger, QUESTIONS)? }))
 }
 

@@ -2,15 +2,19 @@
 
 use std::time::{Duration, Instant};
 
-use axum::http::{StatusCode, header};
+use axum::extract::Request;
+use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use tallyproof_api::OUT_OF_DATE_HEADER;
 use tallyproof_ledger::Ledger;
 
 use crate::asking::sweeper::Sweeper;
+use crate::freshness;
 
 /// How long a listing waits to hear of recent changes before it settles for this querier's copy.
-pub const LISTING_WAIT: Duration = Duration::from_millis(300);
+const LISTING_WAIT: Duration = Duration::from_millis(300);
 
 /// JSON that must reach the client exactly as it was stored.
 pub fn json_bytes(json: Bytes) -> Response {
@@ -33,6 +37,19 @@ pub async fn done_from(sweeper: &Sweeper, version: u32) -> Response {
     }
 }
 
+/// A failure is no error, so that what is saved can still be read without a majority.
 pub async fn catch_up(ledger: &Ledger) {
-    ledger.sync(Instant::now() + LISTING_WAIT).await.ok();
+    if ledger.sync(Instant::now() + LISTING_WAIT).await.is_err() {
+        freshness::doubt();
+    }
+}
+
+/// Marks the reply to a GET if it may be out of date.
+pub async fn mark_if_out_of_date(request: Request, next: Next) -> Response {
+    let is_read = request.method() == Method::GET;
+    let (mut response, is_current) = freshness::track(next.run(request)).await;
+    if is_read && !is_current {
+        response.headers_mut().insert(OUT_OF_DATE_HEADER, HeaderValue::from_static("true"));
+    }
+    response
 }

@@ -9,11 +9,9 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use tallyproof_api::figures::number;
 use tallyproof_api::rollout::{Imported, Rollout, StoreImport, StoreProgress, StoreStage};
-use tallyproof_ledger::Ledger;
 use tallyproof_registry::StoreId;
 
 use super::extract::{Admin, Body, Reader};
-use super::replies::catch_up;
 use crate::blocking::run_queued;
 use crate::fleet::builds::Builds;
 use crate::fleet::registry::{Fleet, LoadedRegistry};
@@ -43,11 +41,9 @@ pub async fn import(
     responses((status = 200, description = "The list, as it can be imported.", body = String,
         content_type = "text/csv")))]
 pub async fn export(
-    State(ledger): State<Ledger>,
     State(store_lists): State<Arc<StoreLists>>,
     _: Reader,
 ) -> Result<Response, Refusal> {
-    catch_up(&ledger).await;
     // No cell can hold a character that needs quoting.
     let mut csv = String::from("store,region,subnets,hosts\n");
     for (name, store) in &store_lists.current()?.stores {
@@ -62,13 +58,11 @@ pub async fn export(
 #[utoipa::path(get, path = "/v1/rollout", tag = "enrolment", operation_id = "rollout",
     responses((status = 200, description = "The rollout.", body = Rollout)))]
 pub async fn show(
-    State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
     State(store_lists): State<Arc<StoreLists>>,
     State(builds): State<Arc<Builds>>,
     _: Reader,
 ) -> Result<Json<Rollout>, Refusal> {
-    catch_up(&ledger).await;
     fleet.current().await;
     let (loaded, list) = (fleet.newest(), store_lists.current()?);
     let stores = progress(&loaded, &list);

@@ -1,5 +1,6 @@
 //! The parts of the OpenAPI document that are not generated from handlers.
 
+use tallyproof_api::OUT_OF_DATE_HEADER;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa::{PartialSchema, ToSchema};
@@ -9,8 +10,11 @@ use crate::refusal::Refusal;
 /// Adds the title, the bearer token, and the refusals that any route may give.
 pub fn complete(mut document: OpenApi) -> OpenApi {
     document.info = Info::new("Tallyproof", env!("CARGO_PKG_VERSION"));
-    document.info.description =
-        Some("Ask a question of a whole fleet, and get a count that no relay can fake".into());
+    document.info.description = Some(format!(
+        "Ask a question of a whole fleet, and get a count that no relay can fake.\n\n\
+         The reply to a GET has the header `{OUT_OF_DATE_HEADER}: true` if the querier cannot be \
+         sure that it is current. Try the other queriers before you rely on it."
+    ));
     let components = document.components.get_or_insert_default();
     components
         .add_security_scheme("token", SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));

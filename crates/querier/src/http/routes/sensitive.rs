@@ -10,7 +10,6 @@ use tallyproof_ledger::Ledger;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Path, Query, Reader};
-use super::replies::catch_up;
 use crate::access::sensitive;
 use crate::refusal::Refusal;
 
@@ -41,7 +40,6 @@ pub async fn list(
     State(ledger): State<Ledger>,
     _: Reader,
 ) -> Result<Json<SensitiveFacts>, Refusal> {
-    catch_up(&ledger).await;
     let (facts, searchable) = (sensitive::list(&ledger)?, sensitive::searchable(&ledger)?);
     Ok(Json(SensitiveFacts { facts, searchable }))
 }

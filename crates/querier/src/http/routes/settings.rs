@@ -6,12 +6,11 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
-use tallyproof_ledger::Ledger;
 use tallyproof_registry::{Edit, Settings};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Reader};
-use super::replies::{catch_up, done_from, pending};
+use super::replies::{done_from, pending};
 use crate::asking::sweeper::Sweeper;
 use crate::fleet::edits::{Edits, Pending};
 use crate::fleet::registry::Fleet;
@@ -38,12 +37,7 @@ pub struct SettingsChange {
 /// Read the fleet's settings
 #[utoipa::path(get, path = "/v1/settings", tag = "fleet", operation_id = "settings",
     responses((status = 200, description = "The signed registry's settings.", body = Object)))]
-pub async fn show(
-    State(ledger): State<Ledger>,
-    State(fleet): State<Arc<Fleet>>,
-    _: Reader,
-) -> Json<Settings> {
-    catch_up(&ledger).await;
+pub async fn show(State(fleet): State<Arc<Fleet>>, _: Reader) -> Json<Settings> {
     Json(fleet.current().await.settings)
 }
 

@@ -12,7 +12,6 @@ use utoipa::ToSchema;
 
 use super::access::CreatedToken;
 use super::extract::{Admin, Body, Path, Reader, bearer};
-use super::replies::catch_up;
 use crate::access::sign_on::{SignOn, sessions};
 use crate::config::QuerierConfig;
 use crate::refusal::Refusal;
@@ -110,7 +109,6 @@ pub async fn list_sessions(
     State(ledger): State<Ledger>,
     _: Admin,
 ) -> Result<Json<Sessions>, Refusal> {
-    catch_up(&ledger).await;
     Ok(Json(Sessions { sessions: sessions::list(&ledger)? }))
 }
 

@@ -1,0 +1,91 @@
+//! What is read from a querier that is cut off, or has only just begun to lead.
+
+use std::process::Output;
+
+use serde_json::{Value, json};
+
+use crate::rig::{Rig, eventually, list, text};
+
+const WARNING: &str = "may be out of date";
+
+fn printed(Output { stdout, stderr, .. }: Output) -> String {
+    String::from_utf8([stdout, stderr].concat()).unwrap()
+}
+
+#[test]
+fn old_state_is_passed_over_for_current_state_and_otherwise_has_a_warning() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    let client = rig.client();
+    let name = |question: &str| {
+        client.prefer(1);
+        let reply = client.put("/v1/questions/outbreak", &json!({ "where": question }));
+        reply.is_ok_and(|it| it.status == 200)
+    };
+    eventually("the question is named", || name("n < 0"));
+    eventually("q1 has it", || {
+        let named: Value = client.get_at(0, "/v1/questions").unwrap().json().unwrap();
+        named["questions"][0]["where"] == "n < 0"
+    });
+    eventually("every querier is current", || {
+        let is_current = |at, path| !client.get_at(at, path).unwrap().is_out_of_date;
+        (0..5).all(|at| is_current(at, "/v1/stores") && is_current(at, "/v1/hosts"))
+    });
+    rig.fault(&["isolate", "q1"]);
+    eventually("it is reworded", || name("n < 30"));
+    eventually("an answer is saved", || rig.ask("n < 17").0 == 0);
+    eventually("an indicator is published", || {
+        rig.tallyproof(&["indicator", "publish", "dropper", "--path", "/tmp/x"]).status.success()
+    });
+
+    let commands = [
+        (&["ask", "--named", "outbreak"][..], "30 hosts match"),
+        (&["answer", "list"], "n < 17"),
+        (&["indicator", "list"], "dropper"),
+        (&["audit"], "dropper"),
+    ];
+    for (words, news) in commands {
+        eventually("a current reply is found", || {
+            let text = printed(rig.tallyproof(words));
+            assert!(text.contains(news) || text.contains(WARNING), "{words:?}: {text}");
+            !text.contains(WARNING)
+        });
+    }
+
+    rig.fault(&["kill", "q2", "q3", "q4", "q5"]);
+    let lists = ["monitor", "store", "relay", "host", "token"].map(|noun| [noun, "list"]);
+    for words in commands.iter().map(|it| it.0).chain(lists.iter().map(|it| &it[..])) {
+        let text = printed(rig.tallyproof(words));
+        assert_eq!(text.matches(WARNING).count(), 1, "{words:?}: {text}");
+    }
+}
+
+#[test]
+fn a_new_leader_never_says_that_dark_stores_are_heard() {
+    let rig = Rig::with_inventory(&["--loss", "0", "--check-in-s", "60"]);
+    let client = rig.client();
+    let get = |path| client.get(path).and_then(|it| it.success()?.json::<Value>());
+    rig.fault(&["offline", "s1", "s2"]);
+    rig.ask("true");
+    eventually("every querier has saved the silence", || {
+        let outages = |querier| client.get_at(querier, "/v1/outages").unwrap().json::<Value>();
+        (0..5).all(|querier| outages(querier).unwrap()["unheard"].as_u64() >= Some(40))
+    });
+    let mut leader = Value::Null;
+    eventually("there is a leader", || {
+        leader = get("/v1/status").unwrap()["leader"].take();
+        leader.is_string()
+    });
+    rig.fault(&["kill", text(&leader)]);
+
+    eventually("the next leader has swept", || {
+        let (Ok(outages), Ok(stores)) = (get("/v1/outages"), get("/v1/stores")) else {
+            return false;
+        };
+        for dark in ["s1", "s2"] {
+            assert!(list(&outages["stores"]).iter().any(|it| it["store"] == dark), "{outages}");
+            let store = list(&stores["stores"]).iter().find(|it| it["name"] == dark).unwrap();
+            assert_eq!(store["state"], "unheard");
+        }
+        list(&stores["stores"]).iter().any(|it| it["flow"].is_object())
+    });
+}

@@ -1,0 +1,13 @@
+# 44. A new leader says that every store is heard while some are dark
+
+**State:** fixed
+
+**How it showed.** For about 3 s after the leader died, `store outages` said "Every store is heard", with two stores dark.
+
+**Cause.** The unheard stores were those of the querier's own last sweep, and a new leader had made none, or one long ago.
+
+**Fix.** Until a sweep has ended since it began to lead, and at a querier that cannot reach the leader, they are worked out from the hosts' saved states. Those can be 15 s old, so the reply is marked as out of date, and is never put as "Every store is heard".
+
+**Test.** `a_new_leader_never_says_that_dark_stores_are_heard` in `crates/lab/tests/interface/staleness.rs`.
+
+**Cost.** The leader's report to the others has one more field. While the leader runs an earlier release, upgraded queriers mark their lists of stores and relays.
