@@ -1,15 +1,13 @@
 # 39. "No, it does not match", of a host on which the question failed, or that was revoked
 
-**State:** partly fixed
+**State:** fixed
 
-**How it showed.** `ask --host` with a question that comes to a list printed "VERIFIED  No, it does not match". Behind `store == ... &&` it was a `verified` 0, with no failures counted.
+**How it showed.** `ask --host` with a question that comes to a list printed "VERIFIED  No, it does not match". Behind `store == ... &&` it was a `verified` 0, with no failures counted. The open page of a host that had just been revoked said the same.
 
-**Cause.** Hosts on which a question could only fail were left out of its scope, and failures count only in the scope.
+**Cause.** Hosts on which a question could only fail were left out of its scope, and failures count only in the scope. And a count of 0 was read as "No" even if no host had been asked.
 
 **Fix.** A part of a question that can only fail rules no host out, so those hosts are in scope, and the answer is `incomplete`. Of a name that no enrolled host could match, the sentence says just that, and not "No".
 
-**Test.** `hosts_on_which_a_question_can_only_fail_are_not_taken_to_say_no` in `crates/protocol/tests/fleet/scopes.rs`, and `one_host_is_said_to_match_or_not_only_on_its_own_word` in `crates/api/src/explain/mod.rs`.
+**Test.** `hosts_on_which_a_question_can_only_fail_are_not_taken_to_say_no` in `crates/protocol/tests/fleet/scopes.rs`, and `one_host_is_said_to_match_or_not_only_on_its_own_word` in `crates/api/src/explain/mod.rs`. For the revoked host, `a_host_that_was_not_asked_is_not_explained_as_saying_no` in `crates/tallyproof/tests/fleet/one_host.rs`, and "a host that is revoked while its page is open is not said to say no" in `crates/tallyproof/tests/console/misread.test.js`.
 
 **Cost.** None.
-
-**Still open.** The console's page of a revoked host.

@@ -21,7 +21,7 @@ export class Refusal extends Error {
   }
 }
 
-/** Emits "change" when the user, or the querier in use, is no longer the same. */
+/** Emits "change" when the user, the querier in use or `outOfDate` is no longer the same. */
 export const session = Object.assign(new EventTarget(), {
   user: null,
   /** Why the last user was signed out, if it was not simply by choice. */
@@ -31,6 +31,8 @@ export const session = Object.assign(new EventTarget(), {
   queriers: [location.origin],
   /** Origins as the fleet's config gives them, in its order. */
   configured: [],
+  /** The paths whose last reply may be out of date, and which this page may still be showing. */
+  outOfDate: new Set(),
 });
 
 let token = sessionStorage.token ?? localStorage.token;
@@ -103,7 +105,8 @@ export async function exchange(origin, method, path, { body, headers, signal }) 
       headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json", ...headers },
       signal,
     });
-    return { ok: response.ok, code: response.status, text: await response.text() };
+    const isOutOfDate = response.headers.has("tallyproof-out-of-date");
+    return { ok: response.ok, code: response.status, text: await response.text(), isOutOfDate };
   } catch {
     return null;
   }
@@ -122,23 +125,33 @@ async function json(method, path, options) {
   return text ? JSON.parse(text) : null;
 }
 
+/** A reply that may be out of date is the last resort. */
 async function send(method, path, { body } = {}) {
   const origins = session.queriers;
-  let refused;
+  let refused, old;
   for (const origin of origins) {
     const wait = new AbortController();
     if (origin !== origins.at(-1)) abortIfFrozen(origin, wait);
     setTimeout(() => wait.abort(), REPLY_WITHIN_MS);
     const reply = await exchange(origin, method, path, { body, signal: wait.signal });
     wait.abort();
-    if (reply?.ok) {
+    if (reply?.isOutOfDate && reply.code < 500) old = old?.ok ? old : reply;
+    else if (reply?.ok) {
       prefer(origin);
-      return reply.text;
-    }
-    refused = reply ?? refused;
-    if (reply?.code >= 400 && reply.code < 500) break;
+      return settle(path, reply);
+    } else if (reply?.code >= 400 && reply.code < 500) return settle(path, reply);
+    else refused = reply ?? refused;
   }
-  refuse(refused);
+  return old ? settle(path, old) : refuse(refused);
+}
+
+function settle(path, reply) {
+  const [route] = path.split("?");
+  if (reply.isOutOfDate !== session.outOfDate.has(route)) {
+    session.outOfDate[reply.isOutOfDate ? "add" : "delete"](route);
+    change({});
+  }
+  return reply.ok ? reply.text : refuse(reply);
 }
 
 async function abortIfFrozen(origin, wait) {

@@ -15,6 +15,7 @@ import { monitorsPage } from "./pages/monitors.js";
 import { outagesPage } from "./pages/outages.js";
 import { signInPage } from "./pages/sign-in.js";
 import { watchPage } from "./pages/watch.js";
+import sentences from "./sentences.js";
 import { finishSignOn } from "./sign-on.js";
 
 const PAGES = new Map([
@@ -37,6 +38,8 @@ function showPage(problem) {
   visit.abort();
   visit = new AbortController();
   shownTo = session.user;
+  session.outOfDate.clear();
+  showFreshness();
   const [, path, query] = location.hash.match(/^#\/(\w+)\??(.*)/) ?? [];
   const name = PAGES.has(path) ? path : "ask";
   const page = shownTo ? PAGES.get(name) : { title: "Sign in", render: () => signInPage(problem) };
@@ -62,6 +65,10 @@ function showSession() {
   );
 }
 
+function showFreshness() {
+  fill(document.querySelector("#freshness"), session.outOfDate.size > 0 && sentences.out_of_date);
+}
+
 function nextTheme(element) {
   const root = document.documentElement.dataset;
   root.theme = localStorage.theme = THEMES[(THEMES.indexOf(root.theme) + 1) % THEMES.length];
@@ -78,6 +85,7 @@ document.documentElement.dataset.theme = localStorage.theme ?? THEMES[0];
 const problem = await (finishSignOn() ?? resume()).catch((error) => error);
 session.addEventListener("change", () => {
   showSession();
+  showFreshness();
   if (session.user !== shownTo) showPage(session.problem);
 });
 addEventListener("hashchange", () => showPage());

@@ -19,29 +19,30 @@ export function askPage({ where, by, answer: id }, left) {
   });
   const options = h("div.row.options", h("label.inline", "Group by", byInput));
   const box = editor({ where, controls: submit, options, onSubmit: askNow });
+  /** The latest request, while its reply is awaited. The reply to any earlier one is dropped. */
+  let awaited = null;
 
-  async function show(doing, pending) {
-    submit.ariaBusy = "true";
+  async function show(doing, request, then) {
+    [awaited, submit.ariaBusy] = [request, "true"];
     // Clear the old answer, or it would be read as the answer to the new question.
     fill(result, h("p.card.waiting", doing));
-    try {
-      const answer = await pending;
-      fill(result, answerView(answer, box.set));
-      return answer;
-    } catch (refusal) {
-      if (refusal.line) box.markMistake(refusal);
-      fill(result, refusalView(refusal));
-    } finally {
-      submit.ariaBusy = "false";
-    }
+    const [{ value: answer, reason: refusal }] = await Promise.allSettled([request.reply]);
+    if (awaited !== request) return;
+    [awaited, submit.ariaBusy] = [null, "false"];
+    if (refusal?.line) box.markMistake(refusal);
+    fill(result, refusal ? refusalView(refusal) : answerView(answer, box.set));
+    then(answer);
   }
 
-  async function askNow(where) {
-    if (submit.ariaBusy === "true") return;
+  function askNow(where) {
     const by = byInput.value.trim();
-    const answer = await show("Asking the fleet…", ask(where, { group_by: by || null }));
-    const address = link("ask", answer?.saved ? { answer: answer.id } : { where, by });
-    if (!left.aborted) history.pushState(null, "", address);
+    // A held Enter key must not ask again and again.
+    if (awaited?.where === where && awaited.by === by) return;
+    const reply = ask(where, { group_by: by || null });
+    show("Asking the fleet…", { where, by, reply }, (answer) => {
+      const address = link("ask", answer?.saved ? { answer: answer.id } : { where, by });
+      if (!left.aborted) history.pushState(null, "", address);
+    });
   }
 
   function showQuestion({ where, group_by = "" }) {
@@ -50,8 +51,8 @@ export function askPage({ where, by, answer: id }, left) {
   }
 
   if (id) {
-    const saved = get(`/v1/queries/${encodeURIComponent(id)}?explain=true`);
-    show("Reading the saved answer…", saved).then((answer) => answer && showQuestion(answer));
+    const reply = get(`/v1/queries/${encodeURIComponent(id)}?explain=true`);
+    show("Reading the saved answer…", { reply }, (answer) => answer && showQuestion(answer));
   }
   return [h("h1.unseen", "Ask"), box.element, result, box.help];
 }

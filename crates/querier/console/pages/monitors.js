@@ -76,11 +76,7 @@ function listView({ monitors }) {
       h("td.figure.quiet", { "data-label": "Fires above" }, number(monitor.above)),
       h("td.wide", h("code", monitor.where)),
       h("td.quiet", { "data-label": "Every" }, period(monitor.every_s)),
-      h(
-        "td.quiet",
-        { "data-label": "Checked" },
-        monitor.last_check && clock(monitor.last_check.at),
-      ),
+      h("td.quiet", { "data-label": "Checked" }, monitor.last_check && when(monitor.last_check.at)),
       h("td.quiet", { "data-label": "Owner:" }, monitor.owner),
       h(
         "td.quiet",
@@ -130,6 +126,7 @@ function detailView(monitor, { checks, events }, actions) {
     asked_at: check.at,
     interval: check.count == null ? null : [check.count, check.at_most],
   }));
+  const unnamed = monitor.unconfirmed_count - monitor.unconfirmed_hosts.length;
   const waiting = `${plural(monitor.pending_calls, "call")} will be tried again.`;
   return [
     h(
@@ -156,6 +153,7 @@ function detailView(monitor, { checks, events }, actions) {
           "p.notable",
           "These matched, and count until they say no or are revoked: ",
           monitor.unconfirmed_hosts.map((name, n) => [n > 0 && ", ", hostLink(name)]),
+          unnamed > 0 && `, and ${number(unnamed)} more`,
         ),
       last_check?.reason && h("p.notable", sentence(last_check.reason)),
       webhook_error && h("p.problem", `${sentence(webhook_error)} ${waiting}`),
@@ -180,8 +178,9 @@ function detailView(monitor, { checks, events }, actions) {
   ];
 }
 
-function stillFiring({ status, at_most }, above) {
+function stillFiring({ status, reason, at_most }, above) {
   if (status !== "verified") return "Only verified answers can show that it has recovered.";
+  if (reason) return "It cannot recover while an outbreak could pass unseen.";
   return at_most > above
     ? `With the hosts that are missing or now fail, up to ${number(at_most)} could match.`
     : "One more check like this, and it has recovered.";
@@ -222,10 +221,10 @@ function deliveryView(delivery) {
   return delivery.error ? h("span.problem", `${plural(delivery.attempts, "failure")}`) : "Waiting";
 }
 
-function stateBadges({ firing_since, health, last_check }) {
+function stateBadges({ firing_since, health, overdue, last_check }) {
   const badges = [
     firing_since && h("span.badge.bad", "Firing"),
-    HEALTH[health] && h("span.badge.warn", HEALTH[health]),
+    HEALTH[health] && h("span.badge.warn", overdue ? "Not being checked" : HEALTH[health]),
   ].filter(Boolean);
   if (badges.length > 0) return badges;
   if (!last_check) return h("span.badge", "Not checked yet");
@@ -244,6 +243,8 @@ function headline({ count, status }) {
   return status === "verified" ? matching : `At least ${matching}`;
 }
 
+const isToday = (time) => new Date(time).toDateString() === new Date().toDateString();
+const when = (time) => (isToday(time) ? clock(time) : moment(time));
 const count = (check) => (check ? (check.count == null ? "?" : number(check.count)) : "");
 const host = (webhook) => (webhook ? new URL(webhook).host : "None");
 const pageOf = ({ name }) => link("monitors", { name });

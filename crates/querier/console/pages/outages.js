@@ -38,14 +38,17 @@ export function outagesPage(_, left) {
     fill(summary, figures(outages));
     fill(freshness, `As of ${clock(Date.now())}`);
     // Redrawing takes away the keyboard focus, so it waits for a change.
-    const latest = JSON.stringify([outages.stores, cutOff]);
+    const none = session.outOfDate.has("/v1/outages")
+      ? "No outage is on record, but the latest sweep is not known."
+      : "Every store is heard, and no host is cut off.";
+    const latest = JSON.stringify([outages.stores, cutOff, none]);
     if (latest === shown) return;
     shown = latest;
     const alike = [...Map.groupBy(outages.stores, ({ state }) => state).values()];
     fill(
       lists,
       alike.map((stores) => storesView(stores, refresh)),
-      alike.length === 0 && h("p.card.quiet", "Every store is heard, and no host is cut off."),
+      alike.length === 0 && h("p.card.quiet", none),
       cutOff.length > 0 && hostsView(cutOff, outages.cut_off),
     );
   }

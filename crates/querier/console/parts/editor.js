@@ -63,12 +63,6 @@ export function editor({ where = "", controls, options, onSubmit }) {
     set(input.value);
   }
 
-  function submitOnEnter(event) {
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-    event.preventDefault();
-    element.requestSubmit();
-  }
-
   function changed() {
     const usage = "Enter asks. Shift+Enter starts a new line.";
     mark("", mayAsk() ? usage : "Your token can read answers, but not ask.");
@@ -111,6 +105,13 @@ export function editor({ where = "", controls, options, onSubmit }) {
   changed();
   fillHelp(help, set, insert).catch((error) => fill(help, h("p.problem", sentence(error.message))));
   return { element, help, set, markMistake };
+}
+
+/** For a textarea, in which Shift+Enter still starts a new line. */
+export function submitOnEnter(event) {
+  if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+  event.preventDefault();
+  event.target.form.requestSubmit();
 }
 
 /** Says that a name is not known, and offers the nearest that is. */

@@ -3,6 +3,7 @@
 import { get, mayAsk, put, session } from "../api.js";
 import { fill, form, h, link, withCode } from "../dom.js";
 import { plural, sentence } from "../format.js";
+import { submitOnEnter } from "./editor.js";
 
 const PERIODS_S = [10, 60, 300, 900, 3600, 86_400];
 const UNITS = [
@@ -28,8 +29,18 @@ export function monitorForm(monitor) {
   const keptHeaders = (monitor.header_names ?? []).map((name) => `${name}: ••••••`).join("\n");
   const [isNew, isAdmin] = [!name, session.user.role === "admin"];
   const failure = h("p.problem", { role: "alert" });
+  const question = h("textarea", {
+    rows: where.split("\n").length,
+    required: true,
+    spellcheck: "false",
+    autocapitalize: "off",
+    onkeydown: submitOnEnter,
+  });
+  question.value = where;
+  // A textarea rewrites line endings, and a question that differs by a byte loses its counts.
+  const untouched = question.value;
 
-  async function save({ name, where, every_s, above, webhook: url, format, headers, owner }) {
+  async function save({ name, every_s, above, webhook: url, format, headers, owner }) {
     try {
       const { monitors } = await get("/v1/monitors");
       const taken = isNew && monitors.find((other) => other.name === name);
@@ -38,6 +49,7 @@ export function monitorForm(monitor) {
       const hook = url ? { webhook: url, format } : {};
       if (url && headers !== keptHeaders) hook.headers = parseHeaders(headers);
       const body = { where, every_s: Number(every_s), above: Number(above), owner, ...hook };
+      if (question.value !== untouched) body.where = question.value;
       const { secret } = await put(monitorPath(name), body);
       if (secret && !webhook) element.replaceWith(secretView(name, secret));
       else location.hash = link("monitors", { name });
@@ -64,13 +76,7 @@ export function monitorForm(monitor) {
       autofocus: true,
       placeholder: "till-skimmer",
     }),
-    input("label.code", "How many hosts match", {
-      name: "where",
-      value: where.replaceAll("\n", " "),
-      required: true,
-      spellcheck: "false",
-      autocapitalize: "off",
-    }),
+    h("label.code", "How many hosts match", question),
     h(
       "div.row",
       h(
