@@ -38,6 +38,11 @@ pub fn call<'a>(
         context.add_variable_from_value(variable, export(*argument, meter)?.ok_or(wrong_type)?);
         args.push(node(Expr::Ident(variable.into())));
     }
+    if let ("duration", [Value::Text(text)]) = (name, arguments)
+        && !is_duration(text)
+    {
+        return Err(Failure::OutOfRange(written));
+    }
     let target = is_method.then(|| Box::new(args.remove(0)));
     match context.resolve(&node(Expr::Call(CallExpr { func_name: name.into(), target, args }))) {
         Ok(result) => import(result, meter)?.ok_or(wrong_type),
@@ -46,6 +51,20 @@ pub fn call<'a>(
         }
         Err(_) => Err(Failure::OutOfRange(written)),
     }
+}
+
+/// The `cel` crate reads as much of a duration as it can, and ignores the rest.
+fn is_duration(text: &[u8]) -> bool {
+    let text = text.strip_prefix(b"-").or(text.strip_prefix(b"+")).unwrap_or(text);
+    let is_numeral = |byte: &u8| byte.is_ascii_digit() || *byte == b'.';
+    let parts = Vec::from_iter(text.chunk_by(|a, b| is_numeral(a) == is_numeral(b)));
+    let is_term = |term: &[&[u8]]| match term {
+        [number, b"h" | b"m" | b"s" | b"ms" | b"us" | b"ns"] => {
+            str::from_utf8(number).is_ok_and(|it| it.parse::<f64>().is_ok())
+        }
+        _ => false,
+    };
+    text == b"0" || parts.chunks(2).all(is_term)
 }
 
 fn export(value: Value<'_>, meter: &Meter) -> Outcome<'static, Option<cel::Value>> {
@@ -73,7 +92,10 @@ fn import(value: cel::Value, meter: &Meter) -> Outcome<'static, Option<Value<'_>
         cel::Value::Float(double) => Value::Double(double),
         cel::Value::String(text) => Value::Text(meter.join(text.as_bytes(), &[])?),
         cel::Value::Bytes(bytes) => Value::Bytes(meter.join(&bytes, &[])?),
-        cel::Value::Timestamp(timestamp) => Value::Timestamp(&meter.allocate(1, timestamp)?[0]),
+        // The crate would take a time's hour and date at the offset that it was written with.
+        cel::Value::Timestamp(time) => {
+            Value::Timestamp(&meter.allocate(1, time.to_utc().fixed_offset())?[0])
+        }
         cel::Value::Duration(duration) => Value::Duration(&meter.allocate(1, duration)?[0]),
         _ => return Ok(None),
     }))

@@ -7,7 +7,9 @@ use regex_automata::Input;
 use regex_automata::dfa::{Automaton, StartKind, dense};
 use regex_automata::nfa::thompson::pikevm::PikeVM;
 use regex_automata::nfa::thompson::{self, NFA, WhichCaptures};
-use regex_syntax::ast::{self, Ast, Flag};
+use regex_syntax::ast::{
+    self, AssertionKind, Ast, ClassPerl, ClassPerlKind, ClassSetBinaryOp, ClassSetItem, Flag, Span,
+};
 use regex_syntax::hir::{Hir, translate::TranslatorBuilder};
 
 use crate::error::{Failure, Outcome};
@@ -91,32 +93,80 @@ fn weighted_states(nfa: &NFA) -> usize {
 }
 
 fn translate(source: &str) -> Result<Hir, String> {
-    let tree = ast::parse::ParserBuilder::new().nest_limit(MAX_NESTING).build().parse(source);
-    let tree = tree.map_err(|error| format!("this is not a valid pattern: {}", error.kind()))?;
-    ast::visit(&tree, RefuseUnicode)?;
-    let hir = TranslatorBuilder::new().unicode(false).utf8(false).build().translate(source, &tree);
+    let parse = |source: &str, nesting| {
+        let tree = ast::parse::ParserBuilder::new().nest_limit(nesting).build().parse(source);
+        tree.map_err(|error| format!("this is not a valid pattern: {}", error.kind()))
+    };
+    let edits = ast::visit(&parse(source, MAX_NESTING)?, AsInRe2 { source, edits: Vec::new() })?;
+    let mut source = source.to_owned();
+    for (span, text) in edits.into_iter().rev() {
+        source.replace_range(span.start.offset..span.end.offset, text);
+    }
+    let tree = parse(&source, MAX_NESTING + 2)?;
+    let hir = TranslatorBuilder::new().unicode(false).utf8(false).build().translate(&source, &tree);
     hir.map_err(|error| format!("{}: a pattern's classes may hold only ASCII", error.kind()))
 }
 
-struct RefuseUnicode;
+/// Finds what means one thing in RE2 and another in `regex-syntax`, and replaces or refuses it.
+struct AsInRe2<'a> {
+    source: &'a str,
+    edits: Vec<(Span, &'static str)>,
+}
 
-impl ast::Visitor for RefuseUnicode {
-    type Output = ();
+impl AsInRe2<'_> {
+    /// RE2's `\s` has no vertical tab.
+    fn perl_class(&mut self, class: &ClassPerl) {
+        let spelt_out = if class.negated { r"[^\t\n\f\r ]" } else { r"[\t\n\f\r ]" };
+        self.edits.extend((class.kind == ClassPerlKind::Space).then_some((class.span, spelt_out)));
+    }
+}
+
+impl ast::Visitor for AsInRe2<'_> {
+    type Output = Vec<(Span, &'static str)>;
     type Err = &'static str;
 
     fn visit_pre(&mut self, node: &Ast) -> Result<(), Self::Err> {
-        let flags = match node {
-            Ast::Flags(set) => Some(&set.flags),
-            Ast::Group(group) => group.flags(),
-            _ => None,
-        };
+        use AssertionKind::*;
+        const BRACE: &str = r"write a count like `{1,3}`, and a plain brace as `\{`";
+        let mut flags = None;
+        match node {
+            Ast::Flags(set) => flags = Some(&set.flags),
+            Ast::Group(group) => flags = group.flags(),
+            Ast::ClassPerl(class) => self.perl_class(class),
+            Ast::Assertion(it) => match it.kind {
+                WordBoundaryStartAngle => self.edits.push((it.span, r"\x3c")),
+                WordBoundaryEndAngle => self.edits.push((it.span, r"\x3e")),
+                StartLine | EndLine | StartText | EndText | WordBoundary | NotWordBoundary => {}
+                _ => return Err(BRACE),
+            },
+            Ast::Repetition(it) => {
+                let Span { start, end } = it.op.span;
+                if self.source[start.offset..end.offset].contains(char::is_whitespace) {
+                    return Err(BRACE);
+                }
+            }
+            _ => {}
+        }
         match flags.and_then(|flags| flags.flag_state(Flag::Unicode)) {
             Some(true) => Err("patterns match bytes; remove the `u` flag"),
             _ => Ok(()),
         }
     }
 
-    fn finish(self) -> Result<(), Self::Err> {
+    fn visit_class_set_item_pre(&mut self, item: &ClassSetItem) -> Result<(), Self::Err> {
+        match item {
+            ClassSetItem::Bracketed(_) => return Err(r"within a class, write `[` as `\[`"),
+            ClassSetItem::Perl(class) => self.perl_class(class),
+            _ => {}
+        }
         Ok(())
+    }
+
+    fn visit_class_set_binary_op_pre(&mut self, _: &ClassSetBinaryOp) -> Result<(), Self::Err> {
+        Err(r"within a class, write `&` or `~` only once, and a plain `-` as `\-`")
+    }
+
+    fn finish(self) -> Result<Self::Output, Self::Err> {
+        Ok(self.edits)
     }
 }

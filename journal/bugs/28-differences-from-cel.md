@@ -1,0 +1,13 @@
+# 28. Patterns, times and durations differ from CEL's
+
+**State:** fixed
+
+**How it showed.** `\>` in a pattern did not match `>`, `getHours()` ignored UTC for a time with an offset, and `duration("1h 30m")` was an hour.
+
+**Cause.** `regex-syntax` has syntax that RE2 lacks. The `cel` crate keeps a time's offset, and ignores what follows the first valid part of a duration.
+
+**Fix.** `\<`, `\>` and `\s` mean what they do in RE2. Nested classes, set operations and counts with spaces are refused. Times are converted to UTC, and a duration's whole text is checked.
+
+**Test.** `crates/question/tests/standard_cel.rs`.
+
+**Cost.** During an upgrade, old and new agents give different verdicts on such questions.
