@@ -23,6 +23,9 @@ pub struct Config {
     pub root: PathBuf,
     /// Each `*.json` file here is an object whose members become facts.
     pub directory: PathBuf,
+    /// Where a running agent keeps what its sources must remember across a restart.
+    #[serde(skip)]
+    pub data_dir: Option<PathBuf>,
     /// Has no effect. Enrolment used to write it, and those configs must still load.
     #[serde(skip_serializing)]
     pub process_interval_s: Option<u32>,
@@ -111,6 +114,7 @@ impl Default for Config {
         Self {
             root: "/".into(),
             directory: tallyproof_files::config_root().join("facts.d"),
+            data_dir: None,
             process_interval_s: None,
             indicators: Limits::default(),
             osquery: None,

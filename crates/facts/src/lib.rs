@@ -27,13 +27,14 @@ pub use watch::{Watcher, watch};
 pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
-pub const KNOWN: [(&str, &str); 15] = [
+pub const KNOWN: [(&str, &str); 16] = [
     ("os", "the operating system: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
     ("arch", "the processor's architecture"),
     ("hostname", "what the host calls itself"),
     ("booted_at", "when it started, for timestamp(booted_at)"),
     ("packages", "installed packages, from name to version"),
+    ("newer_packages", "packages installed in several versions, from name to the newer ones"),
     ("processes", "running processes, each with pid, parent, uid, name and command"),
     ("ports", "TCP ports that are listening"),
     ("listeners", "listening sockets, each with protocol, address and port"),

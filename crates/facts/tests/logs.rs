@@ -155,7 +155,7 @@ fn a_bad_dropped_file_costs_only_its_own_facts() {
         ("20-later.json", r#"{"patch": "7.2", "expires_at": "2999-01-01T00:00:00Z"}"#),
         ("30-expired.json", r#"{"scan": "clean", "expires_at": "2020-01-01T00:00:00Z"}"#),
         ("bad-expiry.json", r#"{"lost": 1, "expires_at": "soon"}"#),
-        ("broken.json", r#"{"lost": "#),
+        ("broken.json", r#"{"lost": }"#),
         ("deep.json", &format!(r#"{{"lost": {}"#, "[".repeat(100_000))),
         ("editor.json.swp", r#"{"lost": 1}"#),
     ] {

@@ -164,3 +164,84 @@ fn the_system_agrees_with_uname_and_every_fact_is_described() {
     assert!(facts.keys().all(|name| KNOWN.iter().any(|known| known.0 == name)));
     assert!(holds("timestamp(booted_at).getFullYear() > 2000 && os.id != ''", facts));
 }
+
+#[test]
+fn a_long_name_is_whole_for_a_program_and_for_a_script() {
+    let dir = tempfile::tempdir().unwrap();
+    let (program, script) = ("tp-till-skimmer-daemon", "tp-till-skimmer-script.sh");
+    // Another process writes them, since a file that any of our threads has open cannot be run.
+    let make = format!(
+        "cp /bin/sh {program}; printf '#!/bin/sh -e\necho; read line' >{script}; chmod +x *"
+    );
+    assert!(Command::new("sh").args(["-c", &make]).current_dir(&dir).status().unwrap().success());
+    for name in [program, script] {
+        let mut command = Command::new(dir.path().join(name));
+        command.args(["-c", "echo; read line"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        std::io::Read::read_exact(child.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+        let facts = collect(&Config::default());
+        child.wait().unwrap();
+        let question =
+            format!("processes.exists(p, p.pid == {} && p.name == '{name}')", child.id());
+        assert!(holds(&question, facts), "{name}");
+    }
+}
+
+/// The facts of a host with these files in dpkg's directory, each a list of records.
+fn with_dpkg_files(files: &[(&str, &[[&str; 4]])]) -> Facts {
+    let root = tempfile::tempdir().unwrap();
+    fs::create_dir_all(root.path().join("var/lib/dpkg/updates")).unwrap();
+    for (file, records) in files {
+        let text = records.iter().map(|[name, architecture, state, version]| {
+            let kind = if name.starts_with("lib") { "same" } else { "no" };
+            format!(
+                "Package: {name}\nStatus: install ok {state}\nArchitecture: {architecture}\n\
+                 Multi-Arch: {kind}\nVersion: {version}\n\n"
+            )
+        });
+        fs::write(root.path().join("var/lib/dpkg").join(file), String::from_iter(text)).unwrap();
+    }
+    collect(&Config { root: root.path().into(), ..Config::default() })
+}
+
+#[test]
+fn the_changes_of_an_unfinished_dpkg_run_count() {
+    let before = [
+        ["upgraded", "all", "installed", "1"],
+        ["removed", "all", "installed", "1"],
+        ["libc6", "i386", "installed", "1"],
+        ["libc6", "amd64", "installed", "1"],
+    ];
+    let facts = with_dpkg_files(&[
+        ("status", &before),
+        ("updates/0000", &[["new", "all", "unpacked", "1"]]),
+        ("updates/0001", &[["upgraded", "all", "unpacked", "2"]]),
+        ("updates/0002", &[["upgraded", "amd64", "installed", "3"]]),
+        ("updates/0003", &[["removed", "all", "config-files", "1"]]),
+        ("updates/0004", &[["libc6", "i386", "installed", "2"]]),
+        ("updates/tmp.i", &[["unwritten", "all", "installed", "1"]]),
+    ]);
+    assert_eq!(facts["packages"], json!({"new": "1", "upgraded": "3", "libc6": "1"}));
+    assert_eq!(facts["newer_packages"], json!({"libc6": ["2"]}));
+}
+
+#[test]
+fn no_installed_version_of_a_package_is_denied() {
+    let records = [("i386", "5.6"), ("amd64", "5.4"), ("x32", "5.8")]
+        .map(|it| ["libxz", it.0, "installed", it.1]);
+    let host = Host::new("h", "s", "r", with_dpkg_files(&[("status", &records)]));
+    for (question, verdict) in [
+        ("packages.libxz == '5.6'", None),
+        ("version(packages['libxz']) > '5.7'", None),
+        ("packages.exists(name, packages[name] == '5.6')", None),
+        ("version(packages.libxz) < '5.5'", Some(true)),
+        ("packages.libxz == '5.5'", Some(false)),
+        ("packages.libxz == '5.6' || '5.6' in newer_packages.libxz", Some(true)),
+    ] {
+        assert_eq!(
+            Question::compile(question).unwrap().evaluate(&host).ok(),
+            verdict,
+            "{question}"
+        );
+    }
+}

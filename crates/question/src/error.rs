@@ -47,6 +47,8 @@ pub enum EvalError {
     NotBoolean(&'static str),
     #[error("the question costs too much on this host's facts; look keys up instead of looping")]
     OverBudget,
+    #[error("it is true only of a newer version that is installed too; see `newer_packages`")]
+    SeveralVersions,
 }
 
 /// An [`EvalError`] that needs no allocation, since `||`, `&&` and loops discard most errors.

@@ -1,21 +1,38 @@
 //! Walks a plan over one host's facts.
 
+use std::cell::Cell;
+
 use crate::error::{EvalError, Failure, Outcome};
 use crate::functions::Function;
 use crate::host::Host;
 use crate::kind::Kind;
 use crate::library::MAX_ARGUMENTS;
 use crate::meter::Meter;
-use crate::operators;
+use crate::operators::{self, Operator};
 use crate::packed::PackedMap;
 use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
 use crate::value::{List, Map, Value};
 
 pub fn verdict(plan: &Node, host: &Host) -> Result<bool, EvalError> {
-    match value(plan, host.facts(), &Meter::new())? {
+    let meter = &Meter::new();
+    let truth = |value| match value {
         Value::Bool(matches) => Ok(matches),
         other => Err(EvalError::NotBoolean(other.kind().name())),
+    };
+    let (facts, newer_versions) = (host.facts(), &Cell::new(0));
+    let with = |version| value(plan, Versioned { facts, version, newer_versions }, meter);
+    if truth(with(0)?)? {
+        return Ok(true);
     }
+    // A no must hold for each installed version of the packages that were read.
+    let mut version = 0;
+    while version < newer_versions.get() {
+        version += 1;
+        if truth(with(version)?)? {
+            return Err(EvalError::SeveralVersions);
+        }
+    }
+    Ok(false)
 }
 
 #[inline(always)]
@@ -34,6 +51,37 @@ pub trait Scope<'a>: Copy {
     /// Fails if the loop variable's value is unknown, which happens only in partial evaluation.
     fn check_variable(self, _variable: usize) -> Outcome<'a, ()> {
         Ok(())
+    }
+
+    /// The version to use in place of the one that `packages` has for `name`.
+    fn newer_version(self, _name: Value<'a>, _meter: &'a Meter) -> Outcome<'a, Option<Value<'a>>> {
+        Ok(None)
+    }
+}
+
+/// A host's facts, with one choice among the versions of a package that is installed several times.
+#[derive(Clone, Copy)]
+struct Versioned<'a> {
+    facts: PackedMap<'a>,
+    /// 0 is the oldest, which `packages` holds. The others are in `newer_packages`.
+    version: usize,
+    /// The most that any package that was read has.
+    newer_versions: &'a Cell<usize>,
+}
+
+impl<'a> Scope<'a> for Versioned<'a> {
+    #[inline(always)]
+    fn fact(self, name: &'a [u8], meter: &Meter) -> Outcome<'a, Value<'a>> {
+        self.facts.fact(name, meter)
+    }
+
+    fn newer_version(self, name: Value<'a>, meter: &'a Meter) -> Outcome<'a, Option<Value<'a>>> {
+        let Ok(Value::Map(all)) = self.fact(b"newer_packages", meter) else { return Ok(None) };
+        let Some(Value::List(newer)) = operators::look_up(all, name, meter)? else {
+            return Ok(None);
+        };
+        self.newer_versions.update(|most| most.max(newer.len()));
+        Ok(newer.items().take(self.version).last())
     }
 }
 
@@ -73,7 +121,10 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             Node::Variable(variable) => {
                 self.scope.check_variable(*variable).map(|()| self.variables[*variable])
             }
-            Node::Field(map, name) => self.field(map, name)?.ok_or(Failure::MissingKey(name)),
+            Node::Field(map, name) => {
+                let member = self.field(map, name)?.ok_or(Failure::MissingKey(name))?;
+                self.chosen(map, Value::Text(name), member)
+            }
             Node::Has(map, name) => Ok(Value::Bool(self.field(map, name)?.is_some())),
             Node::Not(operand) => Ok(Value::Bool(!self.truth(operand, "!")?)),
             Node::And(operands) => settle(false, operands.iter().map(|it| self.truth(it, "&&"))),
@@ -81,6 +132,10 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             Node::Conditional(operands) => {
                 let [test, yes, no] = &**operands;
                 if self.truth(test, "?")? { self.value(yes) } else { self.value(no) }
+            }
+            Node::Operator(Operator::Index, operands) => {
+                let (map, key) = (self.value(&operands[0])?, self.value(&operands[1])?);
+                self.chosen(&operands[0], key, Operator::Index.apply(map, key, meter)?)
             }
             Node::Operator(operator, operands) => {
                 operator.apply(self.value(&operands[0])?, self.value(&operands[1])?, meter)
@@ -127,6 +182,16 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
         match self.value(map)? {
             Value::Map(map) => operators::look_up(map, Value::Text(name), self.meter),
             other => Err(Failure::WrongType(".field", other.kind(), None)),
+        }
+    }
+
+    /// `member`, unless it is a package's version and the scope has chosen another.
+    fn chosen(&self, map: &Node, key: Value<'a>, member: Value<'a>) -> Outcome<'a, Value<'a>> {
+        match map {
+            Node::Fact(name) if **name == *b"packages" => {
+                Ok(self.scope.newer_version(key, self.meter)?.unwrap_or(member))
+            }
+            _ => Ok(member),
         }
     }
 

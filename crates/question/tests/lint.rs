@@ -52,6 +52,10 @@ fn a_comparison_that_says_no_where_it_was_meant_to_match_gets_a_warning() {
         ("patch == 7.2", "patch == '7.2'"),
         ("'22' in ports", "22 in ports"),
         ("processes.exists(p, '0' == p.uid)", "processes.exists(p, p.uid == 0 && p.name == '0')"),
+        (
+            "processes.exists(p, p.name in ['sh', 'systemd-journal'])",
+            "processes.exists(p, p.name.startsWith('systemd-journal'))",
+        ),
         ("osquery['u'].exists(r, r.uid == 0)", "osquery.u.exists(r, int(r.uid) == 0)"),
         ("indicator_scans['x'].state == 'found'", "indicator_scans.x.state == 'pending'"),
     ] {

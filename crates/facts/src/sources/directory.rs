@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
+use serde_json::Value;
 
 use super::{Reader, cannot_read};
 use crate::Facts;
@@ -77,6 +78,10 @@ fn load(files: &[PathBuf], stamp: Stamp, now: Timestamp) -> Loaded {
                 tracing::warn!("no facts from {}: it expired at {expiry}", path.display());
                 facts.retain(|name, _| !stale.contains_key(name));
             }
+            Err(error) if is_cut_short(&bytes) => {
+                tracing::warn!("no facts from {} or earlier files: {error:#}", path.display());
+                facts.clear();
+            }
             Err(error) => {
                 tracing::warn!("no facts from {}: {error:#}", path.display());
                 let text = String::from_utf8_lossy(&bytes);
@@ -85,6 +90,11 @@ fn load(files: &[PathBuf], stamp: Stamp, now: Timestamp) -> Loaded {
         }
     }
     Loaded { stamp, next_expiry, facts }
+}
+
+/// As on a full disk. After a power cut, zeros may stand for what was not written.
+fn is_cut_short(bytes: &[u8]) -> bool {
+    bytes.contains(&0) || serde_json::from_slice::<Value>(bytes).is_err_and(|it| it.is_eof())
 }
 
 fn read(path: &Path, bytes_left: usize) -> Result<Vec<u8>> {

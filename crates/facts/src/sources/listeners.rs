@@ -26,7 +26,9 @@ impl Reader for Listeners {
         let mut listeners = BTreeSet::new();
         for (protocol, kind) in [("tcp", Kind::TcpListener), ("udp", Kind::UdpListener)] {
             let found = self.0.list(kind)?;
-            listeners.extend(found.into_iter().map(|it| (protocol, it.local.1, it.local.0)));
+            listeners.extend(
+                found.into_iter().map(|it| (protocol, it.local.1, it.local.0.to_canonical())),
+            );
         }
         let ports = listeners.iter().filter(|it| it.0 == "tcp").map(|it| it.1);
         let described = listeners.iter().map(|(protocol, port, address)| {

@@ -20,6 +20,9 @@ use serde_json::Value;
 use crate::platform::{PACKAGES_EVERY_S, Packages, Processes};
 use crate::{Config, Facts, age};
 
+/// A time that is further ahead than this was written while the clock was wrong.
+const CLOCK_SLACK_S: i64 = 60;
+
 pub struct Source {
     /// For logs.
     pub name: &'static str,
@@ -38,10 +41,10 @@ pub trait Reader: Send {
 }
 
 pub fn configured(config: &Config) -> Vec<Source> {
-    let root = || config.root.clone();
+    let (root, data_dir) = (|| config.root.clone(), config.data_dir.as_deref());
     let mut sources = vec![
         source("the system", system::NAMES, 60, system::System(root())),
-        source("packages", &["packages"], PACKAGES_EVERY_S, Packages::new(root())),
+        source("packages", packages::NAMES, PACKAGES_EVERY_S, Packages::new(root())),
         source("processes", &["processes"], 3, Processes::new(root())),
         source("sockets", listeners::NAMES, 3, listeners::Listeners::new(root())),
         // The kernel walks its whole table of connections, which takes 2 ms on a large host.
@@ -53,7 +56,8 @@ pub fn configured(config: &Config) -> Vec<Source> {
         sources.push(osquery.lagging(config.max_age_s));
     }
     if let Some(config) = &config.suricata {
-        let suricata = source("Suricata", &["signatures"], 5, suricata::Suricata::new(config));
+        let suricata =
+            source("Suricata", &["signatures"], 5, suricata::Suricata::new(config, data_dir));
         sources.push(suricata.lagging(config.max_silence_s));
     }
     if let Some(config) = &config.yara {

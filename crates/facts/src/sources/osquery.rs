@@ -4,7 +4,9 @@
 //! and after that only what changed. Its rows are therefore known only if we have seen every run.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::io::ErrorKind;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
@@ -12,8 +14,8 @@ use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
-use super::{Reader, cannot_read, facts};
-use crate::tail::Tail;
+use super::{CLOCK_SLACK_S, Reader, cannot_read, facts};
+use crate::tail::{Entry, Tail};
 use crate::{Facts, OsqueryConfig};
 
 const MAX_QUERIES: usize = 256;
@@ -29,7 +31,7 @@ pub struct Osquery {
 
 impl Osquery {
     pub fn new(config: &OsqueryConfig) -> Self {
-        let logs = config.logs.iter().map(|log| Tail::new(log)).collect();
+        let logs = config.logs.iter().map(|log| Tail::new(log, None)).collect();
         Self { logs, max_age_s: config.max_age_s.into(), tables: Tables::default(), last: None }
     }
 }
@@ -37,11 +39,14 @@ impl Osquery {
 impl Reader for Osquery {
     fn read(&mut self) -> Result<Facts> {
         for (number, log) in self.logs.iter_mut().enumerate() {
-            let read = log.read(|line| {
-                match serde_json::from_slice(line) {
-                    Ok(line) => self.tables.apply(number, line),
-                    Err(_) if line.trim_ascii().is_empty() => return,
-                    Err(error) => self.tables.lose_line(number, &error),
+            let read = log.read(SystemTime::now(), |entry| {
+                match entry {
+                    Entry::Line(line) if line.trim_ascii().is_empty() => return,
+                    Entry::Line(line) => match serde_json::from_slice(line) {
+                        Ok(line) => self.tables.apply(number, line),
+                        Err(error) => self.tables.lose_line(number, &error),
+                    },
+                    Entry::Lost(_) => self.tables.lose_line(number, &"it was rotated away unread"),
                 }
                 self.last = None;
             });
@@ -50,9 +55,11 @@ impl Reader for Osquery {
                 read.with_context(cannot_read(log.path()))?;
             }
         }
-        let oldest_s = Timestamp::now().as_second() - self.max_age_s;
+        let now_s = Timestamp::now().as_second();
+        self.tables.forget_times_after(now_s + CLOCK_SLACK_S);
+        let oldest_s = now_s - self.max_age_s;
         ensure!(
-            self.tables.newest_s >= oldest_s,
+            self.tables.last_logged_s.values().any(|time_s| *time_s >= oldest_s),
             "it has logged no results in {} s",
             self.max_age_s
         );
@@ -111,7 +118,8 @@ struct Changes {
 #[derive(Default)]
 struct Tables {
     by_name: BTreeMap<String, Table>,
-    newest_s: i64,
+    /// The time in each log's latest line.
+    last_logged_s: BTreeMap<usize, i64>,
     /// The logs whose latest line could not be read.
     after_loss: BTreeSet<usize>,
 }
@@ -134,11 +142,18 @@ struct Run {
 }
 
 impl Tables {
+    /// What was logged while the clock was ahead is of unknown age.
+    fn forget_times_after(&mut self, latest_s: i64) {
+        self.last_logged_s.retain(|_, time_s| *time_s <= latest_s);
+        let runs = self.by_name.values_mut().map(|table| &mut table.run);
+        runs.filter(|run| run.time_s > latest_s).for_each(|run| run.time_s = 0);
+    }
+
     /// A line that is malformed or too long may have changed any query in its log.
-    fn lose_line(&mut self, log: usize, error: &serde_json::Error) {
+    fn lose_line(&mut self, log: usize, error: &dyn Display) {
         if self.after_loss.insert(log) {
             tracing::warn!(
-                "osquery's results are incomplete: a line is bad or over 1 MiB: {error}"
+                "osquery's results are incomplete: a line is lost, bad or over 1 MiB: {error}"
             );
         }
         self.by_name.values_mut().filter(|it| it.log == log).for_each(|it| it.rows = None);
@@ -148,7 +163,7 @@ impl Tables {
         let Line { name, unix_time: time_s, epoch, counter, action, columns, .. } = line;
         // With one row a line, the lost line may have been the first of this run.
         let may_lack_rows = self.after_loss.remove(&log) && columns.is_some();
-        self.newest_s = self.newest_s.max(time_s);
+        self.last_logged_s.insert(log, time_s);
         if self.by_name.len() >= MAX_QUERIES && !self.by_name.contains_key(&name) {
             return;
         }

@@ -15,6 +15,9 @@ const NUMBERS: [(&str, &[&str]); 3] = [
     ("connections", &["local_port", "remote_port"]),
 ];
 
+/// What Linux keeps of a process's name.
+const KEPT_NAME_BYTES: usize = 15;
+
 pub fn warnings(question: &IdedExpr) -> BTreeSet<String> {
     let mut warnings = BTreeSet::new();
     find(question, &[], &mut warnings);
@@ -31,6 +34,9 @@ fn find(tree: &IdedExpr, loops: &[(&str, &str)], warnings: &mut BTreeSet<String>
         Expr::Call(call) if let [left, right] = call.args.as_slice() => {
             if let Some(Equal | NotEqual | In) = Operator::named(&call.func_name) {
                 warnings.extend(judge(left, right, &loops).or_else(|| judge(right, left, &loops)));
+                if let Expr::List(list) = &right.expr {
+                    warnings.extend(list.elements.iter().find_map(|it| judge(it, left, &loops)));
+                }
             }
         }
         _ => {}
@@ -55,6 +61,15 @@ fn judge(literal: &IdedExpr, other: &IdedExpr, loops: &[(&str, &str)]) -> Option
              counts as failed."
                 .into(),
         ),
+        LiteralValue::String(text)
+            if (fact, member) == ("processes", "name") && text.inner().len() >= KEPT_NAME_BYTES =>
+        {
+            Some(format!(
+                "Linux cuts a process's name at {KEPT_NAME_BYTES} bytes, and the agent restores the \
+                 rest where the command shows it. `name.startsWith({:?})` finds it either way.",
+                &text.inner()[..text.inner().floor_char_boundary(KEPT_NAME_BYTES)]
+            ))
+        }
         LiteralValue::Int(number) if fact == "osquery" => Some(format!(
             "osquery's columns are text by default, which never equals `{}`. Put `int(...)` around \
              the column.",

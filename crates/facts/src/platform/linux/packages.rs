@@ -1,15 +1,17 @@
 //! Installed packages, from dpkg and rpm.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
+use std::mem;
 use std::path::{self, Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
 use crate::Facts;
-use crate::sources::packages::{Versions, add};
-use crate::sources::{Reader, cannot_read, facts};
+use crate::sources::packages::{Versions, add, to_facts};
+use crate::sources::{Reader, cannot_read};
 use crate::stamp::Stamp;
 
 pub const PACKAGES_EVERY_S: u32 = 10;
@@ -37,46 +39,93 @@ impl Reader for Packages {
         let rpm = rpm_directories.find(|directory| rpm_files(directory).next().is_some());
         ensure!(dpkg.is_some() || rpm.is_some(), "there is neither a dpkg nor an rpm database");
 
+        let dpkg = dpkg.map(|it| dpkg_files(&it).with_context(cannot_read(&it))).transpose()?;
+        let dpkg = dpkg.unwrap_or_default();
         let stamp = Stamp::of(rpm.iter().flat_map(|it| rpm_files(it)).chain(dpkg.clone()));
         if let Some((_, facts)) = self.last.as_ref().filter(|last| last.0 == stamp) {
             return Ok(facts.clone());
         }
         let mut packages = Versions::new();
-        if let Some(status) = dpkg {
-            read_dpkg(&status, &mut packages).with_context(cannot_read(&status))?;
-        }
+        read_dpkg(&dpkg, &mut packages)?;
         if let Some(directory) = rpm {
             read_rpm(&directory, &mut packages)?;
         }
-        let facts = facts([("packages", packages.into())]);
+        let facts = to_facts(packages);
         self.last = Some((stamp, facts.clone()));
         Ok(facts)
     }
 }
 
-/// A package counts if any of its programs may be on disk, so a half-installed one does.
-fn read_dpkg(status: &Path, packages: &mut Versions) -> io::Result<()> {
-    let (mut name, mut version, mut is_on_disk) = (None, None, false);
+/// `status`, and then the journal of the changes that dpkg has yet to write there.
+fn dpkg_files(status: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = match fs::read_dir(status.with_file_name("updates")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?,
+    };
+    let number = |path: &PathBuf| path.file_name()?.to_str()?.parse::<u32>().ok();
+    files.retain(|path| number(path).is_some() && path.is_file());
+    files.sort_by_key(number);
+    files.insert(0, status.into());
+    Ok(files)
+}
+
+/// What dpkg knows of a package for one architecture.
+#[derive(Default)]
+struct Record {
+    architecture: String,
+    version: String,
+    /// Whether any of its programs may be on disk, as those of a half-installed package are.
+    is_on_disk: bool,
+    allows_other_architectures: bool,
+}
+
+fn read_dpkg(files: &[PathBuf], packages: &mut Versions) -> Result<()> {
+    let mut all = BTreeMap::<String, Vec<Record>>::new();
+    for (number, path) in files.iter().enumerate() {
+        let records = match dpkg_records(path) {
+            // dpkg has just moved its journal into `status`, and may have begun another.
+            Err(error) if number > 0 && error.kind() == io::ErrorKind::NotFound => {
+                return read_dpkg(&dpkg_files(&files[0])?, packages);
+            }
+            records => records.with_context(cannot_read(path))?,
+        };
+        for (name, new) in records {
+            let records = all.entry(name).or_default();
+            // An upgrade may change a package's architecture.
+            let is_replaced = |old: &Record| {
+                let may_be_both = old.allows_other_architectures && new.allows_other_architectures;
+                old.architecture == new.architecture || (new.is_on_disk && !may_be_both)
+            };
+            records.retain(|old| number == 0 || !is_replaced(old));
+            records.push(new);
+        }
+    }
+    for (name, records) in all {
+        let installed = records.iter().filter(|it| it.is_on_disk);
+        installed.for_each(|it| add(packages, &name, &it.version));
+    }
+    Ok(())
+}
+
+fn dpkg_records(path: &Path) -> io::Result<Vec<(String, Record)>> {
+    let (mut records, mut name, mut record) = (Vec::new(), None, Record::default());
     let closing_blank_line = Ok(Vec::new());
-    for line in BufReader::new(File::open(status)?).split(b'\n').chain([closing_blank_line]) {
+    for line in BufReader::new(File::open(path)?).split(b'\n').chain([closing_blank_line]) {
         let line = line?;
         match String::from_utf8_lossy(&line).split_once(": ") {
             Some(("Package", value)) => name = Some(value.to_owned()),
-            Some(("Version", value)) => version = Some(value.to_owned()),
+            Some(("Architecture", value)) => record.architecture = value.into(),
+            Some(("Version", value)) => record.version = value.into(),
+            Some(("Multi-Arch", value)) => record.allows_other_architectures = value == "same",
             Some(("Status", value)) => {
-                is_on_disk =
+                record.is_on_disk =
                     !value.ends_with(" not-installed") && !value.ends_with(" config-files");
             }
-            _ if line.is_empty() => {
-                if let (Some(name), Some(version), true) = (name.take(), version.take(), is_on_disk)
-                {
-                    add(packages, &name, &version);
-                }
-            }
+            _ if line.is_empty() => records.extend(name.take().zip(Some(mem::take(&mut record)))),
             _ => {}
         }
     }
-    Ok(())
+    Ok(records)
 }
 
 /// rpm has had three database formats, so run `rpm` instead of parsing them.

@@ -23,6 +23,8 @@ use crate::sources::{Reader, cannot_read};
 
 /// Enough for the lines that we need, which come first.
 const STATUS_BYTES: usize = 512;
+/// The kernel keeps this much of a name.
+const NAME_BYTES: usize = 15;
 const ESRCH: i32 = 3;
 
 pub struct Processes {
@@ -150,8 +152,9 @@ fn describe(
     let (status, _) = read_start(&directory.join("status"), &mut [0; STATUS_BYTES])?;
     let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
     let number = |name| field(name)?.split_whitespace().next()?.parse::<u32>().ok();
-    let (command, is_whole) = read_start(&directory.join("cmdline"), &mut [0; MAX_COMMAND_BYTES])?;
-    let command = is_whole.then(|| command.trim_end_matches('\0').replace('\0', " "));
+    let is_zombie = field("State:\t").is_some_and(|state| state.starts_with(['Z', 'X']));
+    let (arguments, is_whole) = read_arguments(directory, is_zombie)?;
+    let command = is_whole.then(|| arguments.trim_end_matches('\0').replace('\0', " "));
     let parent = number("PPid:");
     // Kernel threads are `kthreadd` (pid 2) and its children, which a user process cannot fake.
     let is_kernel_thread = command.as_deref() == Some("") && (pid == 2 || parent == Some(2));
@@ -160,16 +163,46 @@ fn describe(
             "pid": pid,
             "parent": parent,
             "uid": number("Uid:"),
-            "name": field("Name:\t"),
+            "name": field("Name:\t").map(|name| whole_name(name, &arguments, directory)),
         });
         if let Some(command) = &command {
             description["command"] = command.as_str().into();
         }
         Fact::from(description)
     });
-    let is_zombie = field("State:\t").is_some_and(|state| state.starts_with(['Z', 'X']));
     let command_bytes = command.map_or(0, |command| command.len());
     Ok(Process { inode, cpu, parent, is_zombie, command_bytes, description })
+}
+
+/// A process whose first thread has ended is a zombie with no arguments, though its others run on.
+fn read_arguments(directory: &Path, is_zombie: bool) -> io::Result<(String, bool)> {
+    let read = |task: &Path| read_start(&task.join("cmdline"), &mut [0; MAX_COMMAND_BYTES]);
+    if is_zombie {
+        let mut threads = fs::read_dir(directory.join("task"))?.flatten();
+        if let Some(found) =
+            threads.find_map(|it| read(&it.path()).ok().filter(|it| !it.0.is_empty()))
+        {
+            return Ok(found);
+        }
+    }
+    read(directory)
+}
+
+/// Completes a name that the kernel may have cut, from the file name of the program or its script.
+fn whole_name(name: &str, arguments: &str, directory: &Path) -> String {
+    if name.len() < NAME_BYTES {
+        return name.into();
+    }
+    let start = name.trim_end_matches(char::REPLACEMENT_CHARACTER);
+    let complete = |path: &str| {
+        let rest = path.rsplit('/').next()?.strip_prefix(start)?;
+        // A process may put its whole command in its first argument, and commands are sensitive.
+        Some(format!("{start}{}", rest.split(' ').next()?))
+    };
+    let program = || complete(&fs::read_link(directory.join("exe")).ok()?.to_string_lossy());
+    // A script comes after its interpreter, which may have one option.
+    let named = arguments.split('\0').take(3).find_map(complete);
+    named.or_else(program).unwrap_or_else(|| name.into())
 }
 
 /// The start of a file, and whether that is all of it. Invalid UTF-8 is replaced, so that a process

@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use winreg::{HKLM, HKU, RegKey};
 
 use crate::Facts;
-use crate::sources::packages::{Versions, add};
-use crate::sources::{Reader, facts};
+use crate::sources::Reader;
+use crate::sources::packages::{Versions, add, to_facts};
 
 /// Nothing cheap tells that the lists are unchanged, and that of updates has thousands of keys.
 pub const PACKAGES_EVERY_S: u32 = 30;
@@ -44,7 +44,7 @@ impl Reader for Packages {
         for_each_entry(HKLM, UPDATES, "Package_for_", |name, it| {
             add_update(&mut packages, name, it)
         })?;
-        Ok(facts([("packages", packages.into())]))
+        Ok(to_facts(packages))
     }
 }
 

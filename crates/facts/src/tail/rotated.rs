@@ -1,0 +1,53 @@
+//! The files that a log has been rotated into.
+
+use std::cmp::Reverse;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+#[derive(PartialEq)]
+pub struct Rotated {
+    pub path: PathBuf,
+    /// What follows its number or date, such as `gz`.
+    pub suffix: String,
+    pub written: SystemTime,
+    bytes: u64,
+    /// 0 if it is named by its date.
+    number: u16,
+}
+
+/// Those beside the log, newest first: `eve.json.1`, `eve.json-20270131.gz`, `eve.2.json.xz`...
+pub fn list(log: &Path) -> io::Result<Vec<Rotated>> {
+    let directory = log.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let mut found = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let Some((number, suffix)) = parts(log, &path) else { continue };
+        match fs::metadata(&path) {
+            Ok(file) if file.is_file() => {
+                let (written, bytes) = (file.modified()?, file.len());
+                found.push(Rotated { path, suffix, written, bytes, number });
+            }
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
+    // A file that is still being compressed lies beside its original.
+    let paths = Vec::from_iter(found.iter().map(|it| it.path.clone()));
+    found.retain(|it| it.suffix.is_empty() || !paths.contains(&it.path.with_extension("")));
+    found.sort_by_key(|it| (it.number, Reverse((it.written, it.path.clone()))));
+    Ok(found)
+}
+
+fn parts(log: &Path, other: &Path) -> Option<(u16, String)> {
+    let rest = other.file_name()?.to_str()?.strip_prefix(log.file_stem()?.to_str()?)?;
+    let rest = match log.extension() {
+        Some(it) => rest.split_once(&format!(".{}", it.to_str()?)).map(|(a, b)| [a, b].concat())?,
+        None => rest.into(),
+    };
+    let is_separator = |letter| matches!(letter, '.' | '-' | '_');
+    let suffix = rest.trim_start_matches(|it: char| it.is_ascii_digit() || is_separator(it));
+    let label = rest.strip_suffix(suffix)?.strip_prefix(is_separator)?.trim_matches(is_separator);
+    (!label.is_empty()).then(|| (label.parse().unwrap_or(0), suffix.into()))
+}

@@ -1,0 +1,119 @@
+//! Suricata's alerts, when its log is rotated while the agent is not running.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::process::Command;
+use std::time::{Duration, SystemTime};
+
+use jiff::{Timestamp, ToSpan};
+use serde_json::{Value, json};
+use tallyproof_facts::{Config, SuricataConfig, collect};
+use tempfile::TempDir;
+
+fn hours_ago(hours: i64) -> SystemTime {
+    SystemTime::now() - Duration::from_hours(hours as u64)
+}
+
+struct Host(TempDir);
+
+impl Host {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn alert(&self, signature: &str, age_hours: i64) {
+        let (alert, time) = (
+            json!({"signature": signature, "signature_id": 1}),
+            Timestamp::now() - age_hours.hours(),
+        );
+        let path = self.0.path().join("eve.json");
+        let mut log = File::options().create(true).append(true).open(path).unwrap();
+        writeln!(log, "{}", json!({"timestamp": time, "event_type": "alert", "alert": alert}))
+            .unwrap();
+        if age_hours > 0 {
+            log.set_modified(hours_ago(age_hours)).unwrap();
+        }
+    }
+
+    fn run(&self, script: &str) {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(&self.0).status();
+        assert!(status.unwrap().success(), "{script}");
+    }
+
+    /// What an agent finds when it starts.
+    fn signatures(&self) -> Option<Value> {
+        let (log, data_dir) = (self.0.path().join("eve.json"), Some(self.0.path().join("data")));
+        let suricata = Some(SuricataConfig { log, ..SuricataConfig::default() });
+        let config =
+            Config { suricata, data_dir, root: "/nonexistent".into(), ..Config::default() };
+        collect(&config).remove("signatures")
+    }
+}
+
+#[test]
+fn no_alert_is_lost_however_the_log_is_rotated_between_two_runs() {
+    for rotate in [
+        "[ ! -e eve.json.1 ] || mv eve.json.1 eve.json.2; mv eve.json eve.json.1",
+        "[ ! -e eve.json.1.gz ] || mv eve.json.1.gz eve.json.2.gz; mv eve.json eve.json.1; gzip *.1",
+        "gzip <eve.json >eve.json-2027010$(ls | wc -l).gz; : >eve.json",
+        "mv eve.json eve-2027-01-0$(ls | wc -l).json",
+    ] {
+        for is_new_agent in [false, true] {
+            let host = Host::new();
+            host.alert("a", 0);
+            assert!(is_new_agent || host.signatures().is_some());
+            for name in ["b", "c"] {
+                host.alert(name, 0);
+                host.run(rotate);
+            }
+            host.alert("d", 0);
+            assert_eq!(host.signatures(), Some(json!(["a", "b", "c", "d", "sid:1"])), "{rotate}");
+        }
+    }
+}
+
+#[test]
+fn an_alert_that_was_read_outlasts_its_file() {
+    let host = Host::new();
+    host.alert("a", 1);
+    host.run("mv eve.json eve.json.1");
+    host.alert("b", 0);
+    host.signatures();
+    host.run("rm eve.json.1");
+    assert_eq!(host.signatures(), Some(json!(["a", "b", "sid:1"])));
+}
+
+#[test]
+fn signatures_are_missing_for_just_as_long_as_lines_that_were_never_read_could_count() {
+    for (gap_ended_hours_ago, expected) in [(23, None), (25, Some(json!(["c", "sid:1"])))] {
+        let host = Host::new();
+        host.alert("a", 30);
+        host.signatures();
+        host.run("rm eve.json");
+        host.alert("b", gap_ended_hours_ago);
+        host.alert("c", 0);
+        assert_eq!([host.signatures(), host.signatures()], [expected.clone(), expected]);
+    }
+}
+
+#[test]
+fn a_recent_rotated_file_that_cannot_be_read_is_not_passed_over() {
+    for name in ["eve.json.1.gz", "eve.json.1.xz", "eve.json.1.zip"] {
+        let host = Host::new();
+        host.alert("a", 0);
+        let path = host.0.path().join(name);
+        fs::write(&path, "damaged\n").unwrap();
+        assert_eq!(host.signatures(), None, "{name}");
+        File::open(path).unwrap().set_modified(hours_ago(25)).unwrap();
+        assert_eq!(host.signatures(), Some(json!(["a", "sid:1"])), "{name}");
+    }
+}
+
+#[test]
+fn an_alert_that_a_rotation_cut_in_two_is_not_passed_over() {
+    let host = Host::new();
+    host.alert("a", 0);
+    host.alert("b", 0);
+    host.run("head -c -1 eve.json | sed '2s/}$//' >eve.json.1; echo } >eve.json");
+    assert_eq!(host.signatures(), None);
+}
