@@ -10,7 +10,7 @@ use std::{fs, thread};
 
 use anyhow::Result;
 use serde_json::{Map, Value, json};
-use tallyproof_indicators::scanner::{self, Listing, Outcome, Scan};
+use tallyproof_indicators::scanner::{self, Listing, Outcome, Scan, Scanned};
 use tallyproof_indicators::{Finding, Indicator, Limits, List, Match};
 
 use crate::age::{INDICATORS_S, MARGIN};
@@ -61,6 +61,17 @@ struct Ended {
     /// `None` if the scanner failed.
     outcome: Option<Outcome>,
     began: Duration,
+}
+
+impl Ended {
+    /// `Clean` is as old as the oldest reading that it rests on.
+    fn new(Scanned { outcome, age_s }: Scanned, began: Duration) -> Self {
+        let age = Duration::from_secs(if outcome == Outcome::Clean { age_s.into() } else { 0 });
+        match began.checked_sub(age).filter(|_| age < LIFETIME) {
+            Some(began) => Self { outcome: Some(outcome), began },
+            None => Self { outcome: Some(Outcome::OutOfTime), began },
+        }
+    }
 }
 
 impl Scans {
@@ -137,14 +148,14 @@ impl Shared {
             let (limits, root) = (self.limits.clone(), self.root.clone());
             let is_wanted = || self.state().is_wanted(&indicator);
             let scan = Scan { definition, limits, root, cleared };
-            let outcome = scanner::scan(scan.clone(), &is_wanted)
+            let ended = scanner::scan(scan.clone(), &is_wanted)
                 .inspect_err(|error| tracing::warn!(name, "cannot scan: {error:#}"))
-                .ok();
+                .map_or(Ended { outcome: None, began }, |it| Ended::new(it, began));
             // A scan that was preempted gives no result, and resumes when it is next scheduled.
-            if !matches!(outcome, Some(Outcome::Found(_) | Outcome::Clean)) && !is_wanted() {
+            if !matches!(ended.outcome, Some(Outcome::Found(_) | Outcome::Clean)) && !is_wanted() {
                 continue;
             }
-            let wants_list = self.state().record(&indicator, Ended { outcome, began });
+            let wants_list = self.state().record(&indicator, ended);
             let listing = wants_list.then(|| scanner::list(scan, &is_wanted).ok()).flatten();
             let due = since_boot() + Duration::from_secs(self.limits.interval_s.into());
             self.state().finish(&indicator, began, listing, due);
@@ -346,6 +357,19 @@ mod tests {
         assert_eq!(verdicts(&state), json!({"a": false}));
         assert!(state.take_change(HOUR));
         assert_eq!(verdicts(&state), json!({}));
+    }
+
+    #[test]
+    fn clean_goes_stale_an_hour_after_the_oldest_reading_that_it_rests_on() {
+        let mut state = State::default();
+        state.set(&list(&[("a", "/a")]));
+        let indicator = state.next().unwrap().indicator.clone();
+        state
+            .record(&indicator, Ended::new(Scanned { outcome: Outcome::Clean, age_s: 1800 }, HOUR));
+        for (now, expected) in [(HOUR * 5 / 4, json!({"a": false})), (HOUR * 3 / 2, json!({}))] {
+            state.take_change(now);
+            assert_eq!(verdicts(&state), expected);
+        }
     }
 
     #[test]

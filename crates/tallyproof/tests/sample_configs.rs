@@ -30,3 +30,13 @@ fn offload_is_on_in_every_sample_and_when_a_config_does_not_say() {
     assert!(relay.iter().all(|config| config.udp_offload));
     assert!(querier.iter().all(|config| config.udp_offload));
 }
+
+#[test]
+fn the_agents_unit_hides_none_of_the_hosts_files_from_it() {
+    let unit = include_str!("../../../packaging/systemd/tallyproof-agent.service");
+    let hiding = ["PrivateDevices", "PrivateTmp", "ProtectKernelModules", "TemporaryFileSystem"];
+    let settings = Vec::from_iter(unit.lines().filter_map(|line| line.split_once('=')));
+    assert!(settings.iter().all(|(name, _)| !hiding.contains(name)));
+    assert!(settings.contains(&("ProtectHome", "read-only")));
+    assert!(settings.contains(&("DevicePolicy", "closed")));
+}

@@ -238,3 +238,90 @@ fn a_scan_takes_no_more_than_its_share_of_a_core() {
     let used = Duration::from_secs_f64(user_s.parse().unwrap());
     assert!(printed.starts_with("clean") && used * 10 < started.elapsed(), "{printed}");
 }
+
+#[test]
+fn a_range_may_start_before_the_file() {
+    let host = Host::new("");
+    host.plant("opt/shell", "<?php eval($_POST[1]);");
+    for (condition, verdict) in [
+        ("$a and $b in (filesize-1024..filesize)", "found /opt/shell"),
+        ("$b in ((@a - 50) * 2 /* near */ .. @a+100)", "found /opt/shell"),
+        ("all of them in (filesize - 1KB..100)", "found /opt/shell"),
+        ("for any i in (1..#a) : ($b in (@a[i]-9..@a[i]+9))", "found /opt/shell"),
+        ("$b and not $a in (filesize-1024..filesize)", "clean"),
+        ("$b and #a in (0..filesize-1000) == 0", "found /opt/shell"),
+        ("$b and #a in (filesize-1024..filesize-1000) > 0", "clean"),
+    ] {
+        let rule =
+            format!("rule R {{ strings: $a = \"<?php\" $b = \"eval\" condition: {condition} }}");
+        assert_eq!(host.scan_with(&rule), verdict, "{condition}");
+    }
+}
+
+#[test]
+fn a_long_jump_is_followed_as_far_as_the_rule_says() {
+    let [whole, pieces] = ["", "max_file_bytes = 1000"]
+        .map(|limit| Host::new(&format!("cpu_percent = 100\n{limit}")));
+    for host in [&whole, &pieces] {
+        host.plant("opt/dropper", format!("SKIM{}TRACK", "\n".repeat(5000)));
+    }
+    for (string, verdict, is_bounded) in [
+        ("{ 53 4B 49 4D [-] 54 52 41 43 4B }", "found /opt/dropper", false),
+        ("{ 53 ?B 4? ( 00 | 4D ) [0-6000] ~00 52 ?? 43 4B } private", "found /opt/dropper", true),
+        ("{ 53 4B 49 4D [5000] 54 52 41 43 4B }", "found /opt/dropper", true),
+        ("{ 53 4B 49 4D [0-4999] 54 52 41 43 4B }", "clean", true),
+        (r"/s(k|x)[h-j]\w.{0,6000}?TRACK/i", "found /opt/dropper", true),
+    ] {
+        let rule = format!("rule R {{ strings: $a = {string} condition: $a }}");
+        assert_eq!(whole.scan_with(&rule), verdict, "{string}");
+        let expected = if is_bounded { verdict } else { "too large" };
+        assert!(pieces.scan_with(&rule).contains(expected), "{string}");
+    }
+}
+
+#[test]
+fn a_rule_that_needs_a_programs_signature_verified_is_refused() {
+    for condition in ["not pe.is_signed", "for any it in pe.signatures : (it.verified)"] {
+        let said =
+            Host::new("").scan_with(&format!("import \"pe\" rule R {{ condition: {condition} }}"));
+        assert!(said.contains("does not verify signatures"), "{said}");
+    }
+}
+
+#[test]
+fn the_edge_of_a_piece_is_not_the_edge_of_a_word() {
+    let host = Host::new("cpu_percent = 100\nmax_file_bytes = 1000");
+    let marks = [(8 * MIB - 1, "xMARKER"), (9 * MIB - 6, "MARKERx"), (16 * MIB - 2, " WHOLE ")];
+    host.plant_sparse("opt/large", 17 * MIB, &marks);
+    for (a, b) in [("\"MARKER\" fullword", "\"WHOLE\" fullword"), (r"/\bMARKER\b/", r"/\bWHOLE\b/")]
+    {
+        let rule = format!("rule R {{ strings: $a = {a} $b = {b} condition: $b and not $a }}");
+        assert_eq!(host.scan_with(&rule), "found /opt/large", "{a}");
+    }
+}
+
+#[test]
+fn a_directory_that_the_sandbox_hides_is_not_clean_and_a_bind_mount_is_searched() {
+    let in_namespace = |host: &Host, script: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-ec", script]).current_dir(&host.dir);
+        command.arg(env!("CARGO_BIN_EXE_tallyproof")).output().ok()
+    };
+    let host = Host::new("");
+    if !in_namespace(&host, "mount --bind opt opt").is_some_and(|it| it.status.success()) {
+        return eprintln!("skipped: there are no mount namespaces here");
+    }
+    host.plant("elsewhere/skimmer", "track2=");
+    host.scan_with(RULE);
+    for (mount, wanted, verdict) in [
+        ("-t tmpfs -o mode=0 none", "--path /opt/till/receipt", "cannot read /opt/till"),
+        ("-t tmpfs -o mode=0 none", "--yara rule.yar", "cannot read /opt/till"),
+        ("--bind elsewhere", "--yara rule.yar", "found /opt/till/skimmer"),
+    ] {
+        let script = format!(
+            r#"mount {mount} opt/till; "$0" indicator try --agent-config agent.toml {wanted} 2>&1"#
+        );
+        let said = String::from_utf8(in_namespace(&host, &script).unwrap().stdout).unwrap();
+        assert!(said.contains(verdict), "{script}: {said}");
+    }
+}

@@ -65,3 +65,13 @@ fn a_scan_that_could_not_look_gives_no_list_at_all() {
         assert_eq!(signatures(host.path()), None);
     }
 }
+
+#[test]
+fn an_included_rule_is_run_as_yara_would_run_it() {
+    let host = host();
+    let rule = r#"rule Shell { strings: $a = "eval" condition: $a in (filesize-99..filesize) }"#;
+    fs::write(host.path().join("rules/shell.inc"), rule).unwrap();
+    fs::write(host.path().join("rules/all.yar"), r#"include "shell.inc""#).unwrap();
+    fs::write(host.path().join("files/a"), "eval").unwrap();
+    assert_eq!(signatures(host.path()), Some(json!(["Shell"])));
+}

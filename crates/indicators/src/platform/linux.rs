@@ -1,4 +1,6 @@
-use std::fs::{File, Metadata};
+use std::ffi::OsStr;
+use std::fs::{self, File, Metadata};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Component, Path, PathBuf};
@@ -7,19 +9,29 @@ use std::time::Duration;
 use std::{env, io};
 
 use anyhow::{Context, Result};
-use rustix::fs::{Mode, OFlags, statfs};
+use rustix::fs::{Mode, OFlags, RawDir, fstatfs, statfs};
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::scanner::walk::{FileId, Listed};
+
 pub const NAMES_HAVE_CASE: bool = true;
-/// Nobody can set a ctime back.
-pub const OWNERS_CAN_FORGE_TIMES: bool = false;
 const LOWEST_PRIORITY: i32 = 19;
 /// In one path, as in the kernel.
 const MAX_LINKS: u32 = 40;
 /// proc, sysfs and both versions of cgroup, as statfs(2) numbers them.
 const KERNEL_FILE_SYSTEMS: [u32; 4] = [0x9fa0, 0x6265_6572, 0x0027_e0eb, 0x6367_7270];
+/// ext4, XFS, Btrfs and F2FS. Once a page is on the disk, the next write to it changes the ctime,
+/// even through a memory map. Nobody can set a ctime back.
+const DISK_FILE_SYSTEMS: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010];
+/// SquashFS and EROFS.
+const READ_ONLY_FILE_SYSTEMS: [u32; 2] = [0x7371_7368, 0xe0f5_e1e2];
+const TMPFS: u32 = 0x0102_1994;
+/// By now the kernel has written a change to the disk by itself.
+const WRITTEN_BACK_S: i64 = 3600;
+/// More than one name takes in a listing.
+const LISTED_BYTES: usize = 512;
 
 pub fn default_paths() -> Vec<PathBuf> {
     ["/tmp", "/var/tmp", "/dev/shm", "/usr/local/bin", "/usr/local/sbin", "/opt"]
@@ -104,11 +116,85 @@ pub fn open_untrusted(path: &Path, follows_link: bool) -> io::Result<File> {
     Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
 }
 
+fn file_system(file: &File) -> u32 {
+    fstatfs(file).map_or(0, |it| it.f_type as u32)
+}
+
+pub fn id(file: &Metadata) -> Option<FileId> {
+    Some((file.dev(), file.ino()))
+}
+
+/// Lists the directory at one moment, so that no rename can take a file past the listing. It fails
+/// as if the directory were gone unless that is the `expected` one.
+pub fn list(path: &Path, expected: Option<FileId>) -> io::Result<Vec<Listed>> {
+    let mut buffer = Vec::with_capacity(64 * LISTED_BYTES);
+    loop {
+        let directory =
+            File::from(rustix::fs::open(path, OFlags::RDONLY | OFlags::DIRECTORY, Mode::empty())?);
+        let metadata = directory.metadata()?;
+        if expected.is_some_and(|it| Some(it) != id(&metadata)) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        if is_masked(path, &metadata) {
+            return Err(io::Error::other("the agent's sandbox hides it"));
+        }
+        let kind = file_system(&directory);
+        let has_ids = kind == TMPFS || DISK_FILE_SYSTEMS.contains(&kind);
+        let (mut listed, mut bytes, capacity) = (Vec::new(), 0, buffer.capacity());
+        let mut entries = RawDir::new(&directory, buffer.spare_capacity_mut());
+        while let Some(entry) = entries.next().transpose()? {
+            let name = entry.file_name().to_bytes();
+            // As the kernel lays them out.
+            bytes += (name.len() + 20).next_multiple_of(8);
+            if !matches!(name, b"." | b"..") {
+                let id = has_ids.then(|| (metadata.dev(), entry.ino()));
+                listed.push(Listed { name: OsStr::from_bytes(name).into(), id });
+            }
+        }
+        // The directory is locked for just one system call, so that one must have given it all.
+        if !has_ids || bytes + LISTED_BYTES < capacity {
+            return Ok(listed);
+        }
+        buffer = Vec::with_capacity(2 * bytes);
+    }
+}
+
+pub fn is_mount_point(path: &Path) -> bool {
+    let parent = path.parent().and_then(|it| it.canonicalize().ok());
+    let path = parent.zip(path.file_name()).map(|(parent, name)| parent.join(name));
+    let (Some(path), Ok(mounts)) = (path, fs::read("/proc/self/mountinfo")) else {
+        return false;
+    };
+    let escape = |&byte: &u8| match byte {
+        b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
+        _ => vec![byte],
+    };
+    let path = Vec::from_iter(path.as_os_str().as_bytes().iter().flat_map(escape));
+    let mut lines = mounts.split(|it| *it == b'\n');
+    lines.any(|line| line.split(|it| *it == b' ').nth(4) == Some(&path))
+}
+
+/// systemd hides a directory by mounting an empty one on it, with no permissions.
+pub fn is_masked(path: &Path, directory: &Metadata) -> bool {
+    directory.mode() & 0o777 == 0
+        && path
+            .parent()
+            .and_then(|it| fs::metadata(it).ok())
+            .is_some_and(|it| it.dev() != directory.dev())
+}
+
+/// Call it before reading the file. If true, every later write changes its [`version`].
+pub fn watch_for_writes(file: &File, metadata: &Metadata, now_s: i64) -> bool {
+    let kind = file_system(file);
+    let is_on_disk = || metadata.ctime() < now_s - WRITTEN_BACK_S || file.sync_data().is_ok();
+    READ_ONLY_FILE_SYSTEMS.contains(&kind) || (DISK_FILE_SYSTEMS.contains(&kind) && is_on_disk())
+}
+
 pub fn changed_at_s(file: &Metadata) -> i64 {
     file.ctime()
 }
 
-/// Differs between files, and whenever one is written.
+/// Differs between files, and after any ordinary write.
 pub fn version(_path: &Path, file: &Metadata) -> [u64; 5] {
     [file.dev(), file.ino(), file.len(), file.ctime() as u64, file.ctime_nsec() as u64]
 }

@@ -1,5 +1,5 @@
 use std::alloc::System;
-use std::fs::{File, Metadata};
+use std::fs::{self, File, Metadata};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::windows::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -11,9 +11,9 @@ use anyhow::{Result, anyhow};
 use cap::Cap;
 use winsafe::{HPROCESS, co};
 
+use crate::scanner::walk::{FileId, Listed};
+
 pub const NAMES_HAVE_CASE: bool = false;
-/// Whoever may write a file may set all of its times, and malware does.
-pub const OWNERS_CAN_FORGE_TIMES: bool = true;
 
 /// Has no limit, except in a scanner.
 #[global_allocator]
@@ -88,6 +88,27 @@ pub fn is_kernel_state(_directory: &Path) -> bool {
 pub fn open_untrusted(path: &Path, follows_link: bool) -> io::Result<File> {
     let flags = if follows_link { 0 } else { co::FILE_FLAG::OPEN_REPARSE_POINT.raw() };
     File::options().read(true).custom_flags(flags).open(path)
+}
+
+pub fn id(_file: &Metadata) -> Option<FileId> {
+    None
+}
+
+pub fn list(path: &Path, _expected: Option<FileId>) -> io::Result<Vec<Listed>> {
+    fs::read_dir(path)?.map(|entry| Ok(Listed { name: entry?.file_name(), id: None })).collect()
+}
+
+pub fn is_mount_point(_path: &Path) -> bool {
+    false
+}
+
+pub fn is_masked(_path: &Path, _directory: &Metadata) -> bool {
+    false
+}
+
+/// Whoever may write a file may set all of its times, and malware does.
+pub fn watch_for_writes(_file: &File, _metadata: &Metadata, _now_s: i64) -> bool {
+    false
 }
 
 pub fn changed_at_s(file: &Metadata) -> i64 {

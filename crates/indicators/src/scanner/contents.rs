@@ -1,20 +1,22 @@
 //! Looks for a file that matches an indicator's YARA rules or hashes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::Duration;
+use std::{io, mem};
 
 use anyhow::Result;
-use walkdir::{DirEntry, WalkDir};
 
 use super::budget::Budget;
-use super::cleared::Cleared;
+use super::cleared::{Cleared, is_settled};
 use super::collector::Collector;
 use super::files::{self, Contents, Scope};
 use super::pieces::LargeFile;
 use super::rules::Rules;
-use super::{Gap, Outcome, Scan};
+use super::walk::{Entry, Visitor, walk};
+use super::{Gap, Outcome, Scan, Scanned};
 use crate::Match;
-use crate::platform::canonical;
+use crate::platform::{canonical, watch_for_writes};
 
 /// The time limit for the rules, on a file that is read at once or for each piece of a larger one.
 const MAX_TIME_PER_PIECE: Duration = Duration::from_secs(10);
@@ -29,6 +31,10 @@ struct Search<'a> {
     /// The lengths of `hashes`, which identify the hash functions to compute.
     hash_lengths: BTreeSet<usize>,
     cleared: Cleared,
+    /// The files that were cleared, but may have changed unnoticed, and for how long.
+    aged: Vec<(u32, Entry)>,
+    outcome: Outcome,
+    has_stopped: bool,
 }
 
 pub fn search(
@@ -36,7 +42,7 @@ pub fn search(
     scope: &Scope,
     budget: &Budget,
     collector: &Collector,
-) -> Result<Outcome> {
+) -> Result<Scanned> {
     let Scan { definition, limits, .. } = scan;
     let rules = definition.has_rules().then(|| Rules::published(&definition.yara)).transpose()?;
     let hashes: BTreeSet<_> =
@@ -50,85 +56,93 @@ pub fn search(
         hash_lengths: hashes.iter().map(Vec::len).collect(),
         hashes,
         cleared: Cleared::load(&scan.cleared),
+        aged: Vec::new(),
+        outcome: Outcome::Clean,
+        has_stopped: false,
     };
     // A path that the kernel would follow out of the host's files cannot be searched. Its target is
     // not searched in its place, since `exclude` would not apply there.
     let (paths, astray): (Vec<_>, Vec<_>) =
         (limits.paths.iter().flat_map(|path| files::expand(&scope.locate(path))))
             .partition(|path| scope.resolve(path).ok() == canonical(path).ok());
-    let walk = |path| {
-        let walk = WalkDir::new(path).into_iter();
-        walk.filter_entry(|entry| !scope.excludes(entry.path()) && !files::is_kernel_state(entry))
-    };
-    let mut outcome =
-        astray.first().map_or(Outcome::Clean, |it| Outcome::OutsideLimits(scope.shown(it)));
-    let (mut has_looked, mut is_whole_walk) = (false, true);
-    let entries = paths.iter().flat_map(walk);
-    for entry in large_last(entries, limits.max_file_bytes) {
-        has_looked |= entry.is_ok();
-        outcome = outcome.then(match entry {
-            Ok(entry) => search.examine(&entry),
-            Err(error) if error.io_error().is_some_and(files::is_gone) => Outcome::Clean,
-            Err(error) => {
-                Outcome::Unreadable(error.path().map_or(String::new(), |it| scope.shown(it)))
-            }
-        });
-        if !budget.rest() || matches!(outcome, Outcome::Found(_)) {
-            (outcome, is_whole_walk) = (outcome.then(Outcome::OutOfTime), false);
-            break;
-        }
-    }
-    search.cleared.save(&scan.cleared, is_whole_walk);
+    astray.first().inspect(|it| search.note(Outcome::OutsideLimits(scope.shown(it))));
+    let absent = walk(&paths, limits.max_file_bytes, &mut search);
     // If none of the configured paths could be visited, the host must not be reported clean.
-    Ok(if has_looked { outcome } else { outcome.then(Outcome::OutsideLimits("/".into())) })
+    if paths.iter().all(|path| absent.contains(&&**path) || scope.excludes(path)) {
+        search.note(Outcome::OutsideLimits("/".into()));
+    }
+    let age_s = search.read_aged_files();
+    search.cleared.save(&scan.cleared, !search.has_stopped);
+    Ok(Scanned { outcome: search.outcome, age_s })
 }
 
-/// Puts off the large files, and then takes the smallest first, so that one that takes all the time
-/// keeps no other from being read.
-fn large_last(
-    entries: impl Iterator<Item = walkdir::Result<DirEntry>>,
-    max_bytes: u64,
-) -> impl Iterator<Item = walkdir::Result<DirEntry>> {
-    let (mut entries, mut large) = (entries.fuse().enumerate(), BTreeMap::new());
-    std::iter::from_fn(move || {
-        for (number, entry) in entries.by_ref() {
-            match entry.as_ref().ok().and_then(|it| it.metadata().ok()).map(|it| it.len()) {
-                Some(bytes) if bytes > max_bytes => _ = large.insert((bytes, number), entry),
-                _ => return Some(entry),
-            }
+impl Visitor for Search<'_> {
+    fn excludes(&self, path: &Path) -> bool {
+        self.scope.excludes(path)
+    }
+
+    fn visit(&mut self, file: &Entry) -> io::Result<()> {
+        match self.cleared.age_s(&file.path, &file.metadata) {
+            Some(0) => {}
+            Some(age_s) => self.aged.push((age_s, file.clone())),
+            None => self.examine(file).map(|outcome| self.note(outcome))?,
         }
-        large.pop_first().map(|(_, entry)| entry)
-    })
+        Ok(())
+    }
+
+    fn cannot_read(&mut self, path: &Path, _: io::Error) {
+        self.note(Outcome::Unreadable(self.scope.shown(path)));
+    }
+
+    fn may_go_on(&mut self) -> bool {
+        if !self.has_stopped && (matches!(self.outcome, Outcome::Found(_)) || !self.budget.rest()) {
+            self.note(Outcome::OutOfTime);
+            self.has_stopped = true;
+        }
+        !self.has_stopped
+    }
 }
 
 impl Search<'_> {
-    fn examine(&mut self, entry: &DirEntry) -> Outcome {
-        if !files::is_file(entry)
-            || entry.metadata().is_ok_and(|it| self.cleared.may_skip(entry.path(), &it))
-        {
-            return Outcome::Clean;
+    fn note(&mut self, next: Outcome) {
+        self.outcome = mem::replace(&mut self.outcome, Outcome::Clean).then(next);
+    }
+
+    /// Spends the time that is left on them, oldest first. Returns the age of the oldest that remains.
+    fn read_aged_files(&mut self) -> u32 {
+        self.aged.sort_by_key(|it| it.0);
+        let mut oldest_s = 0;
+        while let Some((age_s, file)) = self.aged.pop() {
+            if matches!(self.outcome, Outcome::Found(_)) || !self.budget.rest() {
+                return oldest_s.max(age_s);
+            }
+            match self.examine(&file) {
+                Ok(Outcome::OutOfTime) | Err(_) => oldest_s = oldest_s.max(age_s),
+                Ok(outcome) => self.note(outcome),
+            }
         }
-        let (metadata, contents) = match files::read(entry, self.max_file_bytes) {
-            Ok(Some(file)) => file,
-            Err(error) if !files::is_gone(&error) => {
-                return Outcome::Unreadable(self.scope.shown(entry.path()));
-            }
-            _ => return Outcome::Clean,
-        };
-        match self.matching_rules(&contents) {
-            Ok(rules) if rules.is_empty() => {
-                self.cleared.add(entry.path(), &metadata);
-                Outcome::Clean
-            }
+        oldest_s
+    }
+
+    fn examine(&mut self, entry: &Entry) -> io::Result<Outcome> {
+        let ((file, metadata), now_s) = (entry.open()?, self.cleared.started_s);
+        let shows_writes =
+            is_settled(&metadata, now_s) && watch_for_writes(&file, &metadata, now_s);
+        let contents = files::read(file, metadata.len(), self.max_file_bytes)?;
+        let (rules, shown) = (self.matching_rules(&contents), || self.scope.shown(&entry.path));
+        match &rules {
+            Ok(rules) if rules.is_empty() => self.cleared.add(&entry.path, &metadata, shows_writes),
+            Err(Gap::OutOfTime) if !self.budget.rest() => {}
+            _ => self.cleared.forget(&entry.path, &entry.metadata),
+        }
+        Ok(match rules {
             Ok(rules) => (rules.into_iter())
-                .map(|rule| {
-                    self.collector.add(Match { rule, path: self.scope.shown(entry.path()) })
-                })
+                .map(|rule| self.collector.add(Match { rule, path: shown() }))
                 .fold(Outcome::Clean, Outcome::then),
-            Err(Gap::Unreadable) => Outcome::Unreadable(self.scope.shown(entry.path())),
-            Err(Gap::TooLarge) => Outcome::TooLarge(self.scope.shown(entry.path())),
+            Err(Gap::Unreadable) => Outcome::Unreadable(shown()),
+            Err(Gap::TooLarge) => Outcome::TooLarge(shown()),
             Err(Gap::OutOfTime) => Outcome::OutOfTime,
-        }
+        })
     }
 
     fn matching_rules(&self, contents: &Contents) -> Result<Vec<String>, Gap> {

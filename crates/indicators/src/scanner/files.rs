@@ -1,12 +1,11 @@
 //! Safe access to files whose owner may be hostile.
 
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use glob::{MatchOptions, Pattern};
-use walkdir::DirEntry;
 
 use crate::{Limits, platform};
 
@@ -81,38 +80,20 @@ pub fn expand(path: &Path) -> Vec<PathBuf> {
     listed.map_or_else(|_| vec![directory.clone()], |paths| paths.iter().flat_map(again).collect())
 }
 
-/// Whether a walk should pass over this directory, because the kernel makes up its files. Every
-/// other file system is entered, since a file could be planted there.
-pub fn is_kernel_state(entry: &DirEntry) -> bool {
-    entry.depth() > 0 && entry.file_type().is_dir() && platform::is_kernel_state(entry.path())
-}
-
-/// Whether the entry is a regular file. A symbolic link is followed only if the config itself names
-/// it.
-pub fn is_file(entry: &DirEntry) -> bool {
-    entry.file_type().is_file() || (entry.depth() == 0 && entry.path().is_file())
-}
-
-/// Opens a file, and reads it if it has at most `max_bytes`. `None` if it is no longer a regular file.
+/// Reads a file of about `bytes`, if it has at most `max_bytes`.
 ///
-/// The owner may replace the file with a pipe or a link, or truncate it. So it is opened with
-/// care, and is copied instead of memory-mapped.
-pub fn read(entry: &DirEntry, max_bytes: u64) -> io::Result<Option<(Metadata, Contents)>> {
-    let file = platform::open_untrusted(entry.path(), entry.depth() == 0)?;
-    let metadata = file.metadata()?;
-    if !metadata.is_file() {
-        return Ok(None);
-    }
-    if metadata.len() <= max_bytes {
-        let mut contents = Vec::with_capacity(metadata.len() as usize);
+/// Its owner may truncate it, so it is copied instead of memory-mapped.
+pub fn read(file: File, bytes: u64, max_bytes: u64) -> io::Result<Contents> {
+    if bytes <= max_bytes {
+        let mut contents = Vec::with_capacity(bytes as usize);
         if (&file).take(max_bytes + 1).read_to_end(&mut contents)? as u64 <= max_bytes {
-            return Ok(Some((metadata, Contents::Whole(contents))));
+            return Ok(Contents::Whole(contents));
         }
     }
     // It may have grown meanwhile. Or it is like the files in `/proc`, whose length means nothing.
     let bytes = Some(file.metadata()?.len()).filter(|&bytes| bytes > max_bytes);
     let bytes = bytes.and_then(|it| it.try_into().ok()).ok_or(ErrorKind::FileTooLarge)?;
-    Ok(Some((metadata, Contents::Large(file, bytes))))
+    Ok(Contents::Large(file, bytes))
 }
 
 pub fn is_gone(error: &io::Error) -> bool {
@@ -136,8 +117,7 @@ mod tests {
 
     #[test]
     fn a_walk_passes_over_proc_and_enters_dev() {
-        let top = walkdir::WalkDir::new("/").max_depth(1).into_iter().flatten();
-        let skipped = Vec::from_iter(top.filter(is_kernel_state).map(DirEntry::into_path));
-        assert!(skipped.contains(&"/proc".into()) && !skipped.contains(&"/dev".into()));
+        assert!(platform::is_kernel_state("/proc".as_ref()));
+        assert!(!platform::is_kernel_state("/dev".as_ref()));
     }
 }

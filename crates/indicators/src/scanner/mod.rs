@@ -7,6 +7,7 @@
 //! The child reads its job as a line of JSON, and prints its result as another. It stops early when
 //! its input closes, which also happens when its parent dies.
 
+mod as_in_yara;
 mod budget;
 mod cleared;
 mod collector;
@@ -17,6 +18,7 @@ mod pieces;
 mod piecewise;
 mod rules;
 mod signatures;
+pub(crate) mod walk;
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
@@ -80,6 +82,13 @@ pub enum Outcome {
 }
 
 #[derive(Serialize, Deserialize)]
+pub struct Scanned {
+    pub outcome: Outcome,
+    /// How long before this scan began it last read a file that it had no time to read again.
+    pub age_s: u32,
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct Listing {
     pub matches: Vec<Match>,
     /// Whether the search covered everything, and so there are no others.
@@ -132,9 +141,10 @@ pub fn compile(source: &str, within: Duration) -> Result<Result<Vec<String>, Job
 }
 
 /// Stops early, as if out of time, once `is_wanted` is false.
-pub fn scan(scan: Scan, is_wanted: &dyn Fn() -> bool) -> Result<Outcome> {
+pub fn scan(scan: Scan, is_wanted: &dyn Fn() -> bool) -> Result<Scanned> {
     let within = Duration::from_secs(scan.limits.time_limit_s.into());
-    let result = run(&Job::Scan(scan), within, is_wanted)?.unwrap_or(Ok(Outcome::OutOfTime));
+    let late = Scanned { outcome: Outcome::OutOfTime, age_s: 0 };
+    let result = run(&Job::Scan(scan), within, is_wanted)?.unwrap_or(Ok(late));
     result.map_err(|JobError(complaint)| anyhow!(complaint))
 }
 
@@ -219,7 +229,8 @@ fn work() -> Result<serde_json::Value> {
         Job::Scan(scan) => serde_json::to_value(look_for(&scan, &Collector::of(1))?)?,
         Job::List(scan) => {
             let collector = Collector::of(MAX_MATCHES);
-            let is_whole = look_for(&scan, &collector)? == Outcome::Clean;
+            let Scanned { outcome, age_s } = look_for(&scan, &collector)?;
+            let is_whole = outcome == Outcome::Clean && age_s == 0;
             serde_json::to_value(Listing { matches: collector.into_matches(), is_whole })?
         }
         Job::Signatures(job) => serde_json::to_value(signatures::scan(&job, &Budget::new(100)?)?)?,
@@ -228,15 +239,16 @@ fn work() -> Result<serde_json::Value> {
 
 /// Searches by name and then by contents. The outcome is any match, or else the first gap in the
 /// search, or else `Clean`.
-fn look_for(scan: &Scan, collector: &Collector) -> Result<Outcome> {
+fn look_for(scan: &Scan, collector: &Collector) -> Result<Scanned> {
     limit_memory(scan.limits.max_memory_bytes)?;
     let budget = &Budget::new(scan.limits.cpu_percent)?;
     let scope = files::Scope::new(&scan.root, &scan.limits)?;
     let by_name = names::search(scan, &scope, budget, collector)?;
     if matches!(by_name, Outcome::Found(_)) || !scan.definition.reads_contents() {
-        return Ok(by_name);
+        return Ok(Scanned { outcome: by_name, age_s: 0 });
     }
-    Ok(by_name.then(contents::search(scan, &scope, budget, collector)?))
+    let Scanned { outcome, age_s } = contents::search(scan, &scope, budget, collector)?;
+    Ok(Scanned { outcome: by_name.then(outcome), age_s })
 }
 
 impl Outcome {

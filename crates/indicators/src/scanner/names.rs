@@ -12,9 +12,10 @@ use glob::Pattern;
 use super::budget::Budget;
 use super::collector::Collector;
 use super::files::{MATCHING, Scope, is_gone};
+use super::walk::{each_listed, is_listed};
 use super::{Outcome, Scan};
-use crate::Match;
 use crate::indicator::name_patterns;
+use crate::{Match, platform};
 
 struct Search<'a> {
     scope: &'a Scope,
@@ -54,6 +55,12 @@ impl Search<'_> {
     /// paths.
     fn under(&self, directory: &Path, patterns: &[Pattern]) -> Outcome {
         let Some((pattern, rest)) = patterns.split_first() else { return Outcome::Clean };
+        let metadata = match fs::metadata(directory) {
+            Ok(it) if platform::is_masked(directory, &it) => {
+                return Outcome::Unreadable(self.scope.shown(directory));
+            }
+            metadata => metadata.ok(),
+        };
         let name = pattern.as_str();
         if !name.contains(['*', '?', '[']) {
             return self.at(&directory.join(name), rest);
@@ -61,20 +68,28 @@ impl Search<'_> {
         if !self.allows(directory) {
             return Outcome::OutsideLimits(self.scope.shown(directory));
         }
-        let list = || {
-            let mut outcome = Outcome::Clean;
-            for entry in fs::read_dir(directory)? {
-                let entry = entry?;
-                if pattern.matches_with(&entry.file_name().to_string_lossy(), MATCHING) {
-                    outcome = outcome.then(self.at(&entry.path(), rest));
-                }
-                if matches!(outcome, Outcome::Found(_)) || !self.budget.rest() {
-                    return Ok(outcome.then(Outcome::OutOfTime));
-                }
+        let (mut outcome, mut has_stopped) = (Outcome::Clean, false);
+        let list = || platform::list(directory, metadata.as_ref().and_then(platform::id));
+        let listed = each_listed(list, |entry| {
+            if has_stopped || !pattern.matches_with(&entry.name.to_string_lossy(), MATCHING) {
+                return true;
             }
-            Ok(outcome)
-        };
-        list().unwrap_or_else(|error| self.failed(directory, &error))
+            let path = directory.join(&entry.name);
+            let before = path.symlink_metadata();
+            let next = match rest {
+                [] if self.allows(&path) => self.found(&path),
+                _ => self.at(&path, rest),
+            };
+            outcome = outcome.clone().then(next);
+            has_stopped = matches!(outcome, Outcome::Found(_)) || !self.budget.rest();
+            // Otherwise it was renamed while it was searched.
+            let is_there = |it: io::Result<_>| {
+                it.map_or_else(|it| !is_gone(&it), |it| is_listed(entry.id, &path, &it))
+            };
+            rest.is_empty() || (is_there(before) && is_there(path.symlink_metadata()))
+        });
+        let stop = if has_stopped { Outcome::OutOfTime } else { Outcome::Clean };
+        outcome.then(listed.map_or_else(|error| self.failed(directory, &error), |()| stop))
     }
 
     fn at(&self, path: &Path, rest: &[Pattern]) -> Outcome {
@@ -91,11 +106,13 @@ impl Search<'_> {
         }
         match self.allows(path).then(|| path.symlink_metadata()) {
             None => outside(),
-            Some(Ok(_)) => {
-                self.collector.add(Match { path: self.scope.shown(path), rule: self.rule.into() })
-            }
+            Some(Ok(_)) => self.found(path),
             Some(Err(error)) => self.failed(path, &error),
         }
+    }
+
+    fn found(&self, path: &Path) -> Outcome {
+        self.collector.add(Match { path: self.scope.shown(path), rule: self.rule.into() })
     }
 
     fn allows(&self, path: &Path) -> bool {

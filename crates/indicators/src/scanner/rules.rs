@@ -14,6 +14,7 @@ use boreal::{Compiler, MetadataValue, Scanner};
 use walkdir::WalkDir;
 
 use super::Gap;
+use super::as_in_yara::Source;
 use super::budget::Budget;
 use super::files::Contents;
 use super::pieces::{LargeFile, PIECE_BYTES};
@@ -26,7 +27,7 @@ pub struct Rules {
     whole: Scanner,
     time_per_piece: Option<Duration>,
     /// Each has a namespace of its own.
-    sources: Vec<String>,
+    sources: Vec<Source>,
     /// Compiled for the first large file. `None` if these rules cannot be rewritten.
     piecewise: OnceCell<Option<Scanner>>,
 }
@@ -54,7 +55,7 @@ impl Rules {
             let column = before.rsplit('\n').next().unwrap_or_default().chars().count() + 1;
             anyhow!("line {line}, column {column}: {}", diagnostic.message)
         })?;
-        let rules = Self::new(compiler, vec![source.into()]);
+        let rules = Self::new(compiler, vec![Source::new(source, None)?])?;
         ensure!(rules.names().next().is_some(), "there is no rule that is not `private`");
         Ok(rules)
     }
@@ -69,23 +70,30 @@ impl Rules {
             if path.is_file() && (is_named_as_rules || entry.depth() == 0) {
                 let added = compiler.add_rules_file_in_namespace(path, path.to_string_lossy());
                 added.map_err(|error| anyhow!("{error}"))?;
-                sources.push(
-                    fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?,
-                );
+                let text =
+                    fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+                sources
+                    .push(Source::new(&text, Some(path)).with_context(|| format!("in {path:?}"))?);
             }
         }
-        let rules = Self::new(compiler, sources);
+        let rules = Self::new(compiler, sources)?;
         ensure!(rules.names().next().is_some(), "there are no rules in {paths:?}");
         Ok(rules)
     }
 
-    fn new(compiler: Compiler, sources: Vec<String>) -> Self {
-        Self {
-            whole: compiler.finalize(),
-            time_per_piece: None,
-            sources,
-            piecewise: OnceCell::new(),
+    /// `compiler` has the rules as they were written, so that errors could name their lines.
+    fn new(mut compiler: Compiler, sources: Vec<Source>) -> Result<Self> {
+        if sources.iter().any(|it| it.differs) {
+            compiler = Compiler::new();
+            for (number, source) in sources.iter().enumerate() {
+                let added = compiler.add_rules_str_in_namespace(&source.text, number.to_string());
+                added.map_err(|error| {
+                    anyhow!("{}: try `[-]` for a long jump", error.to_diagnostic().message)
+                })?;
+            }
         }
+        let whole = compiler.finalize();
+        Ok(Self { whole, time_per_piece: None, sources, piecewise: OnceCell::new() })
     }
 
     /// A file that is read at once counts as one piece.
@@ -122,10 +130,11 @@ impl Rules {
         let mut scanner = compiled.clone().ok_or(Gap::TooLarge)?;
         scanner.set_scan_params(self.params(file.bytes.div_ceil(PIECE_BYTES)));
         scanner.define_symbol(FILESIZE, file.bytes as i64).expect("it was compiled in");
+        let minds_words = self.sources.iter().any(|it| it.minds_words);
         let mut scan = |is_hopeful: bool| {
             scanner.define_symbol(HOPEFUL, is_hopeful).expect("it was compiled in");
             let gap = OnceLock::new();
-            let names = names_in(&scanner, scanner.scan_fragmented(file.pieces(&gap)));
+            let names = names_in(&scanner, scanner.scan_fragmented(file.pieces(&gap, minds_words)));
             gap.into_inner().map_or(names, Err)
         };
         let possible = scan(true)?;
@@ -147,11 +156,16 @@ impl Rules {
                 added.map_err(|error| anyhow!("{error}"))
             };
             // `boreal` calls a pattern raw if it runs it over all the bytes, and not around a literal.
-            let added = add(&mut original, source)?;
-            let unbounded = (added.statistics())
-                .filter(|rule| rule.strings.iter().any(|it| it.matching_algo == "Raw"))
-                .map(|rule| rule.name.to_string());
-            add(&mut rewritten, &piecewise::rewrite(source, &unbounded.collect())?)?;
+            let mut unbounded = source.unbounded.clone();
+            for rule in add(&mut original, &source.text)?.statistics() {
+                let mut raw = rule.strings.iter().filter(|it| it.matching_algo == "Raw");
+                if raw.any(|it| {
+                    !source.anchored.contains(&(rule.name.to_string(), it.name.to_string()))
+                }) {
+                    unbounded.insert(rule.name.to_string());
+                }
+            }
+            add(&mut rewritten, &piecewise::rewrite(&source.text, &unbounded)?)?;
         }
         Ok(rewritten.finalize())
     }

@@ -190,7 +190,7 @@ fn try_here(wanted: Wanted, agent_config: Option<&Path>) -> Result<()> {
     facts.check()?;
     let (definition, limits, root) = (wanted.read()?, facts.indicators, facts.root);
     let scan = Scan { definition, limits, root, cleared: "/dev/null".into() };
-    let verdict = match scanner::scan(scan, &|| true)? {
+    let verdict = match scanner::scan(scan, &|| true)?.outcome {
         Outcome::Found(Match { path, rule }) => {
             eprintln!("matched {}", harmless(&rule));
             format!("found {}", harmless(&path))

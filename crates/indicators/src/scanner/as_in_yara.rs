@@ -1,0 +1,377 @@
+//! Rewrites the rules that `boreal` would run differently from YARA, or refuses them.
+//!
+//! - `boreal` finds nothing in a range that starts before the file, so the start is raised to 0.
+//! - It looks only 4 KiB to either side of a pattern's literal, where YARA follows a long jump any
+//!   distance. A pattern with an anchor is run over the whole file instead, so such a string becomes
+//!   a regular expression with an anchor in a branch that never matches.
+//! - It does not verify a program's signature.
+
+use std::collections::HashSet;
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use boreal_parser::expression::{
+    Expression, ExpressionKind, ForIterator, ForSelection, Identifier, IdentifierOperationType,
+};
+use boreal_parser::file::YaraFileComponent;
+use boreal_parser::hex_string::{Jump, Mask, Token};
+use boreal_parser::regex::{
+    AssertionKind, BracketedClassItem, ClassKind, Node, PerlClass, PerlClassKind, RepetitionKind,
+    RepetitionRange,
+};
+use boreal_parser::rule::{VariableDeclaration, VariableDeclarationValue};
+
+use super::pieces::LONGEST_MATCH_BYTES;
+
+/// How far from a literal `boreal` looks.
+const REACH_BYTES: u64 = 4096;
+/// YARA splits a string at a jump that can be longer, and finds the parts separately.
+const LONGEST_SHORT_JUMP: u32 = 200;
+const ANY_BYTE: &str = r"[\x00-\xff]";
+const NEVER: &str = r"\x00^";
+
+#[derive(Default)]
+pub struct Source {
+    /// With its includes in their places.
+    pub text: String,
+    /// Whether that is not the text that was given.
+    pub differs: bool,
+    /// The rules with a string that is anchored, or could be longer than pieces overlap.
+    pub unbounded: HashSet<String>,
+    /// The strings that were given an anchor, by rule and name.
+    pub anchored: HashSet<(String, String)>,
+    /// Whether a match can depend on the bytes next to it.
+    pub minds_words: bool,
+}
+
+type Edits = Vec<(Range<usize>, String)>;
+
+/// A regular expression, and what it could match.
+#[derive(Default)]
+struct Pattern {
+    text: String,
+    max_bytes: u64,
+    has_anchor: bool,
+    minds_words: bool,
+}
+
+impl Source {
+    /// The rules must compile. `path` is the file that they are from, if any.
+    pub fn new(text: &str, path: Option<&Path>) -> Result<Self> {
+        let mut source = Self::default();
+        source.text = source.rewrite(text, path)?;
+        source.differs = source.text != text;
+        Ok(source)
+    }
+
+    fn rewrite(&mut self, text: &str, path: Option<&Path>) -> Result<String> {
+        let file = boreal_parser::parse(text).map_err(|_| anyhow!("cannot parse the rules"))?;
+        let mut edits = Edits::new();
+        for component in file.components {
+            match component {
+                YaraFileComponent::Import(_) => {}
+                YaraFileComponent::Include(include) => {
+                    let path = path.and_then(Path::parent).context("the rules include others")?;
+                    let path = path.join(include.path);
+                    let text = fs::read_to_string(&path)
+                        .with_context(|| format!("cannot read {path:?}"))?;
+                    edits.push((include.span, self.rewrite(&text, Some(&path))? + "\n"));
+                }
+                YaraFileComponent::Rule(rule) => {
+                    let in_rule = || format!("in rule {}", rule.name);
+                    for string in &rule.variables {
+                        let rewritten = self.string(&rule.name, string).with_context(in_rule)?;
+                        edits.extend(rewritten);
+                    }
+                    condition(&rule.condition, text, &mut edits).with_context(in_rule)?;
+                }
+            }
+        }
+        Ok(apply(edits, text, 0..text.len()))
+    }
+
+    fn string(
+        &mut self,
+        rule: &str,
+        string: &VariableDeclaration,
+    ) -> Result<Option<(Range<usize>, String)>> {
+        let VariableDeclaration { name, value, modifiers, .. } = string;
+        self.minds_words |= modifiers.fullword;
+        let (pattern, span, before, after) = match value {
+            VariableDeclarationValue::Bytes(_) => return Ok(None),
+            VariableDeclarationValue::HexString(tokens) => {
+                let pattern = Pattern::all(tokens.iter().map(token));
+                if pattern.max_bytes <= REACH_BYTES {
+                    return Ok(None);
+                }
+                let after = if modifiers.private { "s private" } else { "s" };
+                (pattern, string.span.clone(), format!("${name} = "), after)
+            }
+            VariableDeclarationValue::Regex(regex) => {
+                let parts = if let Node::Concat(parts) = &regex.ast { &parts[..] } else { &[] };
+                let is_jump =
+                    |at: usize| at > 0 && at + 1 < parts.len() && is_long_jump(&parts[at]);
+                if !(0..parts.len()).any(is_jump) {
+                    self.minds_words |= node(&regex.ast, ".").minds_words;
+                    return Ok(None);
+                }
+                ensure!(
+                    !modifiers.wide && !modifiers.fullword,
+                    "${name} is `wide` or `fullword`, and has a lazy gap of over {LONGEST_SHORT_JUMP} \
+                     bytes: write it as two strings, with a condition like `$b in (@a..@a + 5000)`"
+                );
+                // YARA's jumps pass over the ends of lines, even without the flag `s`.
+                let dot = |at| if is_jump(at) { ANY_BYTE } else { "." };
+                let pattern =
+                    Pattern::all(parts.iter().enumerate().map(|(at, it)| node(it, dot(at))));
+                let flags = ["", "s", "i", "is"]
+                    [usize::from(regex.case_insensitive) * 2 + usize::from(regex.dot_all)];
+                (pattern, regex.span.clone(), String::new(), flags)
+            }
+        };
+        self.minds_words |= pattern.minds_words;
+        if pattern.has_anchor || pattern.max_bytes > LONGEST_MATCH_BYTES as u64 {
+            self.unbounded.insert(rule.into());
+        }
+        let mut text = pattern.text;
+        if pattern.max_bytes > REACH_BYTES {
+            self.anchored.insert((rule.into(), name.clone()));
+            text = format!("{text}|{NEVER}");
+        }
+        Ok(Some((span, format!("{before}/{text}/{after} "))))
+    }
+}
+
+fn apply(edits: Edits, text: &str, within: Range<usize>) -> String {
+    let (mut rewritten, mut done) = (String::new(), within.start);
+    for (span, new) in edits {
+        rewritten += &text[done..span.start];
+        rewritten += &new;
+        done = span.end;
+    }
+    rewritten + &text[done..within.end]
+}
+
+/// Visits from left to right.
+fn condition(expression: &Expression, text: &str, edits: &mut Edits) -> Result<()> {
+    use ExpressionKind::*;
+    let (mut parts, mut range): (Vec<&Expression>, _) = (Vec::new(), None);
+    if let For { selection, .. }
+    | ForIn { selection, .. }
+    | ForAt { selection, .. }
+    | ForIdentifiers { selection, .. }
+    | ForRules { selection, .. } = &expression.expr
+        && let ForSelection::Expr { expr, .. } = selection
+    {
+        parts.push(expr);
+    }
+    match &expression.expr {
+        VariableIn { from, to, .. } | ForIn { from, to, .. } | CountInRange { from, to, .. } => {
+            range = Some((from, to));
+        }
+        ReadInteger { addr: it, .. }
+        | Offset { occurence_number: it, .. }
+        | Length { occurence_number: it, .. }
+        | VariableAt { offset: it, .. }
+        | ForAt { offset: it, .. }
+        | For { body: Some(it), .. }
+        | Neg(it)
+        | BitwiseNot(it)
+        | Not(it)
+        | Defined(it)
+        | Matches(it, _) => parts.push(it),
+        Add(a, b)
+        | Sub(a, b)
+        | Mul(a, b)
+        | Div(a, b)
+        | Mod(a, b)
+        | BitwiseXor(a, b)
+        | BitwiseAnd(a, b)
+        | BitwiseOr(a, b)
+        | ShiftLeft(a, b)
+        | ShiftRight(a, b)
+        | Eq(a, b)
+        | NotEq(a, b)
+        | IEquals(a, b)
+        | Cmp { left: a, right: b, .. }
+        | Contains { haystack: a, needle: b, .. }
+        | StartsWith { expr: a, prefix: b, .. }
+        | EndsWith { expr: a, suffix: b, .. } => parts.extend([&**a, &**b]),
+        And(all) | Or(all) => parts.extend(all),
+        Identifier(it) => parts.extend(arguments(it)?),
+        ForIdentifiers { iterator, body, .. } => {
+            match iterator {
+                ForIterator::Identifier(it) => parts.extend(arguments(it)?),
+                ForIterator::Range { from, to } => parts.extend([&**from, &**to]),
+                ForIterator::List(all) => parts.extend(all),
+            }
+            parts.push(body);
+        }
+        Filesize
+        | Entrypoint
+        | Integer(_)
+        | Double(_)
+        | Count(_)
+        | Boolean(_)
+        | Variable(_)
+        | Bytes(_)
+        | Regex(_)
+        | For { body: None, .. }
+        | ForRules { .. } => {}
+    }
+    parts.into_iter().try_for_each(|part| condition(part, text, edits))?;
+    let Some((from, to)) = range else { return Ok(()) };
+    let [start, end] = [from, to].map(|bound| {
+        let mut edits = Edits::new();
+        condition(bound, text, &mut edits).map(|()| apply(edits, text, bound.span.clone()))
+    });
+    let (start, end) = (start?, end?);
+    if !matches!((&from.expr, &to.expr), (Integer(_), Integer(_))) {
+        // A range that also ends before the file must stay empty, so it starts at 1.
+        let raised = format!("((({start}) & ~(({start}) >> 63)) | ((({end}) >> 63) & 1))");
+        edits.push((from.span.clone(), raised));
+    }
+    edits.push((to.span.clone(), end));
+    Ok(())
+}
+
+fn arguments(identifier: &Identifier) -> Result<Vec<&Expression>> {
+    let mut arguments = Vec::new();
+    for operation in &identifier.operations {
+        match &operation.op {
+            IdentifierOperationType::Subscript(index) => arguments.push(&**index),
+            IdentifierOperationType::FunctionCall(all) => arguments.extend(all),
+            IdentifierOperationType::Subfield(name)
+                if name == "is_signed" || name == "verified" =>
+            {
+                bail!(
+                    "the scanner does not verify signatures, so it cannot tell `{name}`: use \
+                 `pe.number_of_signatures`, or a signature's `thumbprint`"
+                )
+            }
+            IdentifierOperationType::Subfield(_) => {}
+        }
+    }
+    Ok(arguments)
+}
+
+fn is_long_jump(part: &Node) -> bool {
+    matches!(part, Node::Repetition { node, kind: kind @ RepetitionKind::Range(_), greedy: false }
+        if **node == Node::Dot && counts(kind).1.is_none_or(|most| most > LONGEST_SHORT_JUMP))
+}
+
+fn counts(kind: &RepetitionKind) -> (u32, Option<u32>) {
+    match *kind {
+        RepetitionKind::ZeroOrOne => (0, Some(1)),
+        RepetitionKind::ZeroOrMore => (0, None),
+        RepetitionKind::OneOrMore => (1, None),
+        RepetitionKind::Range(RepetitionRange::Exactly(count)) => (count, Some(count)),
+        RepetitionKind::Range(RepetitionRange::AtLeast(least)) => (least, None),
+        RepetitionKind::Range(RepetitionRange::Bounded(least, most)) => (least, Some(most)),
+    }
+}
+
+fn token(part: &Token) -> Pattern {
+    let class = |not: &str, half: u8, mask: &Mask| {
+        let has = |it: &u8| match mask {
+            Mask::Left => it & 0xf == half,
+            Mask::Right => it >> 4 == half,
+            Mask::All => true,
+        };
+        Pattern::byte(format!(
+            "[{not}{}]",
+            String::from_iter((0..=u8::MAX).filter(has).map(escaped))
+        ))
+    };
+    match part {
+        Token::Byte(byte) => Pattern::byte(escaped(*byte)),
+        Token::NotByte(byte) => Pattern::byte(format!("[^{}]", escaped(*byte))),
+        Token::MaskedByte(_, Mask::All) => Pattern::byte(".".into()),
+        Token::MaskedByte(half, mask) => class("", *half, mask),
+        Token::NotMaskedByte(half, mask) => class("^", *half, mask),
+        Token::Jump(Jump { from, to }) => Pattern::byte(".".into()).repeated((*from, *to), false),
+        Token::Alternatives(all) => {
+            Pattern::any(all.iter().map(|it| Pattern::all(it.iter().map(token))))
+        }
+    }
+}
+
+fn node(part: &Node, dot: &str) -> Pattern {
+    let perl = |class: &PerlClass| {
+        let name = match class.kind {
+            PerlClassKind::Word => r"\w",
+            PerlClassKind::Space => r"\s",
+            PerlClassKind::Digit => r"\d",
+        };
+        if class.negated { name.to_uppercase() } else { name.into() }
+    };
+    let anchor = |text: &str| Pattern { text: text.into(), has_anchor: true, ..Pattern::default() };
+    let word = |text: &str| Pattern { text: text.into(), minds_words: true, ..Pattern::default() };
+    match part {
+        Node::Empty => Pattern::default(),
+        Node::Dot => Pattern::byte(dot.into()),
+        Node::Literal(literal) => Pattern::byte(escaped(literal.byte)),
+        Node::Char(it) => Pattern::all(it.c.to_string().bytes().map(escaped).map(Pattern::byte)),
+        Node::Class(ClassKind::Perl(class)) => Pattern::byte(perl(class)),
+        Node::Class(ClassKind::Bracketed(class)) => {
+            let items = class.items.iter().map(|item| match item {
+                BracketedClassItem::Perl(class) => perl(class),
+                BracketedClassItem::Literal(it) => escaped(it.byte),
+                BracketedClassItem::Range(a, b) => {
+                    format!("{}-{}", escaped(a.byte), escaped(b.byte))
+                }
+            });
+            let not = if class.negated { "^" } else { "" };
+            Pattern::byte(format!("[{not}{}]", String::from_iter(items)))
+        }
+        Node::Assertion(AssertionKind::StartLine) => anchor("^"),
+        Node::Assertion(AssertionKind::EndLine) => anchor("$"),
+        Node::Assertion(AssertionKind::WordBoundary) => word(r"\b"),
+        Node::Assertion(AssertionKind::NonWordBoundary) => word(r"\B"),
+        Node::Concat(all) => Pattern::all(all.iter().map(|it| node(it, dot))),
+        Node::Alternation(all) => Pattern::any(all.iter().map(|it| node(it, dot))),
+        Node::Group(inner) => Pattern::any([node(inner, dot)]),
+        Node::Repetition { node: inner, kind, greedy } => {
+            node(inner, dot).repeated(counts(kind), *greedy)
+        }
+    }
+}
+
+fn escaped(byte: u8) -> String {
+    format!(r"\x{byte:02x}")
+}
+
+impl Pattern {
+    fn byte(text: String) -> Self {
+        Self { text, max_bytes: 1, ..Self::default() }
+    }
+
+    fn all(parts: impl IntoIterator<Item = Self>) -> Self {
+        parts.into_iter().reduce(|a, b| a.join("", u64::saturating_add, b)).unwrap_or_default()
+    }
+
+    fn any(parts: impl IntoIterator<Item = Self>) -> Self {
+        let any = parts.into_iter().reduce(|a, b| a.join("|", u64::max, b)).unwrap_or_default();
+        Self { text: format!("({})", any.text), ..any }
+    }
+
+    fn join(self, between: &str, bytes: fn(u64, u64) -> u64, next: Self) -> Self {
+        Self {
+            text: self.text + between + &next.text,
+            max_bytes: bytes(self.max_bytes, next.max_bytes),
+            has_anchor: self.has_anchor || next.has_anchor,
+            minds_words: self.minds_words || next.minds_words,
+        }
+    }
+
+    fn repeated(self, (least, most): (u32, Option<u32>), is_greedy: bool) -> Self {
+        let (count, lazy) = (most.map(|it| it.to_string()), if is_greedy { "" } else { "?" });
+        Self {
+            text: format!("{}{{{least},{}}}{lazy}", self.text, count.unwrap_or_default()),
+            max_bytes: self.max_bytes.saturating_mul(most.map_or(u64::MAX, u64::from)),
+            ..self
+        }
+    }
+}

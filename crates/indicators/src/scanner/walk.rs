@@ -1,0 +1,337 @@
+//! Visits every file under some paths, even one that is renamed or moved meanwhile.
+//!
+//! A name that has gone may belong to a file that is still there. So its directory is listed again,
+//! and the file is known by its inode. After the walk, each directory that has changed is listed
+//! again too, for the files that were moved into it.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ffi::OsString;
+use std::fs::{self, File, Metadata};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use super::cleared::{is_settled, now_s};
+use super::files::is_gone;
+use crate::platform;
+
+/// A file that escapes this many listings in a row is a gap. Names that come and go are not.
+const MAX_LISTINGS: usize = 100;
+/// Some directories never stop changing.
+const MAX_ROUNDS: usize = 8;
+
+/// A device and an inode.
+pub type FileId = (u64, u64);
+
+/// A name in a directory.
+pub struct Listed {
+    pub name: OsString,
+    /// `None` where listings do not give it reliably.
+    pub id: Option<FileId>,
+}
+
+/// A regular file.
+#[derive(Clone)]
+pub struct Entry {
+    pub path: PathBuf,
+    pub metadata: Metadata,
+    /// A symbolic link is followed only if the config itself names it.
+    is_named: bool,
+}
+
+pub trait Visitor {
+    fn excludes(&self, path: &Path) -> bool;
+    fn visit(&mut self, file: &Entry) -> io::Result<()>;
+    fn cannot_read(&mut self, path: &Path, error: io::Error);
+    /// Called between files.
+    fn may_go_on(&mut self) -> bool;
+}
+
+struct Walk<'a, V> {
+    visitor: &'a mut V,
+    paths: &'a [PathBuf],
+    /// Each one's metadata from before it was listed, if any later change must show in that.
+    directories: BTreeMap<PathBuf, (Option<FileId>, Option<Metadata>)>,
+    visited: HashSet<FileId>,
+    max_bytes: u64,
+    /// Files above `max_bytes` are put off, and then taken smallest first, so that one that takes all
+    /// the time keeps no other from being read. `None` once the first pass is over.
+    large: Option<Vec<(FileId, Entry)>>,
+}
+
+/// Returns the paths that do not exist.
+pub fn walk<'a>(paths: &'a [PathBuf], max_bytes: u64, visitor: &mut impl Visitor) -> Vec<&'a Path> {
+    let (directories, visited) = Default::default();
+    let mut walk =
+        Walk { visitor, paths, directories, visited, max_bytes, large: Some(Vec::new()) };
+    let absent = paths.iter().map(|it| &**it).filter(|path| !walk.at(path, None, true)).collect();
+    let mut large = walk.large.take().unwrap_or_default();
+    large.sort_by_key(|(_, file)| file.metadata.len());
+    let mut again = BTreeSet::new();
+    for (id, file) in large {
+        if walk.visitor.may_go_on() && !walk.visit(id, &file) {
+            again.extend(file.path.parent().filter(|_| !file.is_named).map(Path::to_owned));
+        }
+    }
+    for _ in 0..MAX_ROUNDS {
+        again.extend(walk.changed());
+        if again.is_empty() {
+            break;
+        }
+        while let Some(directory) = again.pop_last() {
+            again.extend(walk.enter_again(&directory));
+        }
+    }
+    absent
+}
+
+/// Shows `look` each name in the directory. It returns false if that name no longer leads to the
+/// file that was listed, and is then shown the file under its new name.
+pub fn each_listed(
+    list: impl Fn() -> io::Result<Vec<Listed>>,
+    mut look: impl FnMut(&Listed) -> bool,
+) -> io::Result<()> {
+    let (mut seen, mut escaping) = (HashSet::new(), None::<HashSet<_>>);
+    for _ in 0..MAX_LISTINGS {
+        let mut listed = list()?;
+        let key = |it: &Listed| it.id.unwrap_or_else(|| id_by_name(it.name.as_ref()));
+        if let Some(escaping) = &escaping {
+            listed.retain(|it| !seen.contains(&key(it)));
+            listed.sort_by_key(|it| !escaping.contains(&it.id));
+        }
+        let mut escaped = HashSet::new();
+        for entry in &listed {
+            match look(entry) {
+                true => seen.insert(key(entry)),
+                false => escaped.insert(entry.id),
+            };
+        }
+        escaped.retain(|id| escaping.as_ref().is_none_or(|earlier| earlier.contains(id)));
+        if escaping.insert(escaped).is_empty() {
+            return Ok(());
+        }
+    }
+    Err(io::Error::other("something in it is renamed all the time"))
+}
+
+impl Entry {
+    /// Fails as if the file were gone if another has taken its name.
+    pub fn open(&self) -> io::Result<(File, Metadata)> {
+        let file = platform::open_untrusted(&self.path, self.is_named)?;
+        let metadata = file.metadata()?;
+        if !metadata.is_file()
+            || !(self.is_named || platform::id(&metadata) == platform::id(&self.metadata))
+        {
+            return Err(ErrorKind::NotFound.into());
+        }
+        Ok((file, metadata))
+    }
+}
+
+impl<V: Visitor> Walk<'_, V> {
+    /// This and the next two return false if what was listed at the path has gone from there.
+    fn at(&mut self, path: &Path, id: Option<FileId>, is_named: bool) -> bool {
+        let key = id.unwrap_or_else(|| id_by_name(path));
+        let is_known = || {
+            self.visited.contains(&key) || self.directories.get(path).is_some_and(|it| it.0 == id)
+        };
+        if (self.large.is_none() && is_known()) || self.visitor.excludes(path) {
+            return true;
+        }
+        if !self.visitor.may_go_on() {
+            return true;
+        }
+        let metadata = match if is_named { fs::metadata(path) } else { fs::symlink_metadata(path) }
+        {
+            Ok(metadata) if is_listed(id, path, &metadata) => metadata,
+            Ok(_) => return false,
+            Err(error) => return self.failed(path, error),
+        };
+        if metadata.is_dir() {
+            // Every file system but the kernel's own is entered, since a file could be planted there.
+            return (!is_named && platform::is_kernel_state(path))
+                || self.enter(path, id, metadata);
+        }
+        let file = Entry { path: path.into(), metadata, is_named };
+        match &mut self.large {
+            _ if !file.metadata.is_file() => {}
+            Some(large) if file.metadata.len() > self.max_bytes => large.push((key, file)),
+            _ => return self.visit(key, &file),
+        }
+        true
+    }
+
+    fn visit(&mut self, id: FileId, file: &Entry) -> bool {
+        let is_done =
+            self.visitor.visit(file).map_or_else(|it| self.failed(&file.path, it), |()| true);
+        self.visited.extend(is_done.then_some(id));
+        is_done
+    }
+
+    fn enter(&mut self, path: &Path, id: Option<FileId>, metadata: Metadata) -> bool {
+        let (opened, now_s) = (platform::id(&metadata), now_s());
+        let list = || platform::list(path, opened);
+        let walked = each_listed(list, |it| self.at(&path.join(&it.name), it.id, false));
+        let is_done = walked.map_or_else(|error| self.failed(path, error), |()| true);
+        if is_done {
+            self.directories
+                .insert(path.into(), (id, is_settled(&metadata, now_s).then_some(metadata)));
+        }
+        is_done
+    }
+
+    fn failed(&mut self, path: &Path, error: io::Error) -> bool {
+        let is_there = !is_gone(&error);
+        if is_there {
+            self.visitor.cannot_read(path, error);
+        }
+        is_there
+    }
+
+    fn changed(&mut self) -> Vec<PathBuf> {
+        let mut changed = Vec::new();
+        for (path, (_, before)) in &self.directories {
+            if !self.visitor.may_go_on() {
+                return Vec::new();
+            }
+            let version = |it: &Metadata| platform::version(path, it);
+            let is_same =
+                |before| fs::metadata(path).is_ok_and(|now| version(&now) == version(before));
+            changed.extend((!before.as_ref().is_some_and(is_same)).then(|| path.clone()));
+        }
+        changed
+    }
+
+    /// If the directory has gone, returns its parent, where it may have another name.
+    fn enter_again(&mut self, path: &Path) -> Option<PathBuf> {
+        let id = self.directories.remove(path).and_then(|it| it.0);
+        let is_named = self.paths.iter().any(|it| it == path);
+        (!self.at(path, id, is_named) && !is_named).then(|| path.parent().map(Path::to_owned))?
+    }
+}
+
+/// Whether `file` is what was listed at `path`, or is mounted there.
+pub fn is_listed(id: Option<FileId>, path: &Path, file: &Metadata) -> bool {
+    id.zip(platform::id(file)).is_none_or(|(listed, found)| {
+        listed == found || listed.0 != found.0 || platform::is_mount_point(path)
+    })
+}
+
+fn id_by_name(name: &Path) -> FileId {
+    (u64::MAX, BuildHasherDefault::<DefaultHasher>::new().hash_one(name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs `meddle` just before each file is opened, and keeps what it could read.
+    struct Reader<F> {
+        meddle: F,
+        read: BTreeSet<String>,
+        has_gap: bool,
+    }
+
+    impl<F: FnMut(&Path)> Visitor for Reader<F> {
+        fn excludes(&self, _: &Path) -> bool {
+            false
+        }
+
+        fn visit(&mut self, file: &Entry) -> io::Result<()> {
+            (self.meddle)(&file.path);
+            self.read.insert(io::read_to_string(file.open()?.0)?);
+            Ok(())
+        }
+
+        fn cannot_read(&mut self, _: &Path, _: io::Error) {
+            self.has_gap = true;
+        }
+
+        fn may_go_on(&mut self) -> bool {
+            true
+        }
+    }
+
+    /// Walks `a/file` and `b/file`. Gives how many were read, and whether there was a gap.
+    fn walk_while(max_bytes: u64, meddle: impl FnMut(&Path)) -> (usize, bool) {
+        let dir = tempfile::tempdir().unwrap();
+        for name in ["a", "b"] {
+            fs::create_dir(dir.path().join(name)).unwrap();
+            fs::write(dir.path().join(name).join("file"), name).unwrap();
+        }
+        let mut reader = Reader { meddle, read: BTreeSet::new(), has_gap: false };
+        walk(&[dir.path().into()], max_bytes, &mut reader);
+        (reader.read.len(), reader.has_gap)
+    }
+
+    #[test]
+    fn a_file_that_is_moved_just_before_it_is_opened_is_still_read() {
+        // Each is given the second file that is about to be opened, and the first.
+        let moves: [fn(&Path, &Path) -> io::Result<()>; 4] = [
+            |file, _| fs::rename(file, file.with_file_name("renamed")),
+            |file, first| fs::rename(file, first.with_file_name("moved")),
+            |file, first| fs::rename(file.with_file_name(""), first.with_file_name("moved")),
+            |file, first| {
+                fs::rename(file, file.with_file_name("renamed"))
+                    .and_then(|()| fs::rename(first, file))
+            },
+        ];
+        for (number, hide) in moves.into_iter().enumerate() {
+            for max_bytes in [0, 100] {
+                let mut opened = Vec::new();
+                let meddle = |file: &Path| {
+                    opened.push(file.to_owned());
+                    if let [first, second] = &opened[..] {
+                        hide(second, first).unwrap();
+                    }
+                };
+                assert_eq!(walk_while(max_bytes, meddle), (2, false), "move {number}, {max_bytes}");
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "passed over")]
+    fn a_file_that_is_always_moved_out_of_the_way_of_a_listing_is_not_passed_over() {
+        /// Learns that a directory is about to be listed, as a program could from inotify.
+        struct Watching(PathBuf, bool);
+
+        impl Visitor for Watching {
+            fn excludes(&self, path: &Path) -> bool {
+                let other = self.0.join(if path.ends_with("a") { "b/file" } else { "a/file" });
+                fs::rename(path.join("file"), other).ok();
+                false
+            }
+
+            fn visit(&mut self, _: &Entry) -> io::Result<()> {
+                self.1 = true;
+                Ok(())
+            }
+
+            fn cannot_read(&mut self, _: &Path, _: io::Error) {
+                self.1 = true;
+            }
+
+            fn may_go_on(&mut self) -> bool {
+                true
+            }
+        }
+
+        let dir = tempfile::tempdir().unwrap();
+        ["a", "b"].iter().for_each(|name| fs::create_dir(dir.path().join(name)).unwrap());
+        fs::write(dir.path().join("a/file"), "").unwrap();
+        let mut visitor = Watching(dir.path().into(), false);
+        walk(&[dir.path().into()], 100, &mut visitor);
+        assert!(visitor.1, "the file was passed over");
+    }
+
+    #[test]
+    fn a_file_that_always_escapes_is_a_gap_and_one_that_is_deleted_is_not() {
+        let mut names = 0..;
+        let rename = |file: &Path| {
+            fs::rename(file, file.with_file_name(names.next().unwrap().to_string())).unwrap();
+        };
+        assert_eq!(walk_while(100, rename), (0, true));
+        assert_eq!(walk_while(100, |file| fs::remove_file(file).unwrap()), (0, false));
+    }
+}
