@@ -16,7 +16,7 @@ use tallyproof_facts::Scans;
 use tallyproof_files as files;
 use tallyproof_indicators::List;
 use tallyproof_net::Waker;
-use tallyproof_protocol::wire::IndicatorHint;
+use tallyproof_protocol::wire::{Definitions, IndicatorHint};
 use tallyproof_registry::{Credentials, PublicKey, Signature};
 
 use crate::config::AgentConfig;
@@ -35,6 +35,7 @@ pub struct IndicatorUpdater {
     /// The saved list. After start-up, it is read only to apply a delta to it.
     path: PathBuf,
     version: u32,
+    definitions: Arc<Definitions>,
     hint: IndicatorHint,
     fetcher: Option<BackgroundFetch<List>>,
     is_enabled: bool,
@@ -47,6 +48,7 @@ impl IndicatorUpdater {
             scans: Scans::new(&config.facts, config.data_dir.join("cleared-files")).into(),
             path: config.data_dir.join("indicators"),
             version: 0,
+            definitions: Arc::default(),
             hint: IndicatorHint::default(),
             fetcher: None,
             is_enabled: config.facts.indicators.enabled,
@@ -61,6 +63,11 @@ impl IndicatorUpdater {
 
     pub fn scans(&self) -> Arc<Scans> {
         self.scans.clone()
+    }
+
+    /// Those that are being scanned for.
+    pub fn definitions(&self) -> Arc<Definitions> {
+        self.definitions.clone()
     }
 
     pub fn due(&self) -> Option<Instant> {
@@ -94,6 +101,8 @@ impl IndicatorUpdater {
     }
 
     fn adopt(&mut self, list: &List) -> Result<()> {
+        let digests = list.indicators.iter().map(|it| (it.name.clone(), it.definition.digest()));
+        self.definitions = Definitions(digests.collect()).into();
         self.scans.set(list).context("cannot start scanning for indicators")?;
         self.version = list.version;
         tracing::info!(version = list.version, count = list.indicators.len(), "has indicators");

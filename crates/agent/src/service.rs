@@ -91,8 +91,10 @@ fn answer_as(
 
     config.facts.check()?;
     let mut indicators = IndicatorUpdater::new(config, &credentials, waker.clone());
-    let watcher = tallyproof_facts::watch(&config.facts, Some(indicators.scans()))
-        .context("cannot gather facts")?;
+    let data_dir = Some(config.data_dir.clone());
+    let facts = tallyproof_facts::Config { data_dir, ..config.facts.clone() };
+    let watcher =
+        tallyproof_facts::watch(&facts, Some(indicators.scans())).context("cannot gather facts")?;
     let mut findings = FindingsReporter::new(&host, waker.clone());
     let new_facts =
         || watcher.changed().map(|facts| Arc::new(Host::from_facts(&host, &store, &region, facts)));
@@ -122,6 +124,7 @@ fn answer_as(
     while !stop.requested() {
         let now = driver.now();
         driver.link().update(&mut agent, updater.credentials(), now);
+        agent.set_definitions(indicators.definitions());
         let mut node = Guarded { agent: &mut agent, refresh, window: &mut window };
         let due =
             [Some(updater.due()), indicators.due(), findings.due()].into_iter().flatten().min();

@@ -5,7 +5,7 @@ use tallyproof_registry::PublicKey;
 use tallyproof_sketch::{GroupValue, Serial, Verdict, Verdicts};
 
 use super::{MAX_OPEN_SWEEPS, keyring::Keyring};
-use crate::wire::{IndicatorHint, QuestionText, SignedSweep, SweepId};
+use crate::wire::{Definitions, IndicatorHint, QuestionText, SignedSweep, SweepId};
 
 /// The prefix of a key check, which a fleet key follows. It is not valid CEL, so no analyst can ask
 /// it.
@@ -83,13 +83,19 @@ impl SweepCache {
 }
 
 impl OpenedSweep {
-    pub fn evaluate(&self, host: &Host, keyring: &Keyring) -> Verdicts {
+    pub fn evaluate(
+        &self,
+        host: &Host,
+        keyring: &Keyring,
+        definitions: Option<&Definitions>,
+    ) -> Verdicts {
         let check_key = |text: &str| {
             let fleet_key = PublicKey(text.strip_prefix(KEY_CHECK)?.parse().ok()?);
             keyring.find(&fleet_key).map(|_| false)
         };
         let verdict = |question: &Option<Question>, text: &QuestionText| {
             let holds = match question {
+                _ if !text.means(definitions)[0] => None,
                 Some(question) => question.evaluate(host).ok(),
                 None => check_key(text.wording().expression),
             };
@@ -107,7 +113,13 @@ impl OpenedSweep {
     }
 
     /// `None` if the question has no groups, or its `group_by` fails on this host.
-    pub fn group_value(&self, query: usize, host: &Host) -> Option<GroupValue> {
+    pub fn group_value(
+        &self,
+        query: usize,
+        host: &Host,
+        definitions: Option<&Definitions>,
+    ) -> Option<GroupValue> {
+        self.texts[query].means(definitions)[1].then_some(())?;
         let json = self.groupings[query].as_ref()?.value_as_json(host, GroupValue::BYTES);
         Some(GroupValue::new(&json.ok()?))
     }

@@ -33,8 +33,8 @@ use crate::{
     replay_window::{ReplayWindow, least_needed},
     tuning::TUNING,
     wire::{
-        Aggregate, Frame, FromAgent, IndicatorHint, Kind, Mac, PartId, Poll, Request, Seats, Stamp,
-        SweepId, ToAgent, ToCollector, WitnessRequest,
+        Aggregate, Definitions, Frame, FromAgent, IndicatorHint, Kind, Mac, PartId, Poll, Request,
+        Seats, Stamp, SweepId, ToAgent, ToCollector, WitnessRequest,
     },
 };
 
@@ -61,6 +61,8 @@ pub struct Agent {
     open: SmallVec<[OpenSweep; USUAL_OPEN_SWEEPS]>,
     evaluated: ReplayWindow<32>,
     hint: IndicatorHint,
+    /// Those that the facts about indicators come from. `None` on a host whose facts are made up.
+    definitions: Option<Arc<Definitions>>,
     segment: Option<Segment>,
     collections: Vec<Collection>,
     uplinks: Vec<Uplink>,
@@ -89,7 +91,7 @@ struct OpenSweep {
     verdicts: Verdicts,
     /// The facts that were evaluated, kept only if the sweep has a `group_by`. Few hosts are asked
     /// for a witness, so group values are computed on demand.
-    host: Option<Arc<Host>>,
+    host: Option<(Arc<Host>, Option<Arc<Definitions>>)>,
     /// By uplink, a bit for each poll that it has answered, chosen by the collector and the attempt.
     /// If two collectors share their bits, the relay asks the hosts itself.
     polls: [u64; MAX_PATHS],
@@ -123,6 +125,7 @@ impl Agent {
             open: SmallVec::new(),
             evaluated: ReplayWindow::default(),
             hint: IndicatorHint::default(),
+            definitions: None,
             segment: None,
             collections: Vec::new(),
             uplinks: Vec::new(),
@@ -188,6 +191,10 @@ impl Agent {
     /// The `where` of each question in the sweeps that are open.
     pub fn open_questions(&self) -> impl Iterator<Item = &str> {
         self.open.iter().flat_map(|open| &open.opened.texts).map(|it| it.wording().expression)
+    }
+
+    pub fn set_definitions(&mut self, definitions: Arc<Definitions>) {
+        self.definitions = Some(definitions);
     }
 
     /// The newest indicator list that any sweep has announced. The latest sweep may name an older
@@ -368,8 +375,8 @@ impl Agent {
             let expired = self.open.remove(at).id;
             self.collections.retain(|collection| collection.sweep != expired);
         }
-        let verdicts = opened.evaluate(&self.host, &self.keyring);
-        let host = opened.has_groups().then(|| Arc::clone(&self.host));
+        let verdicts = opened.evaluate(&self.host, &self.keyring, self.definitions.as_deref());
+        let host = opened.has_groups().then(|| (Arc::clone(&self.host), self.definitions.clone()));
         let (polls, signed, receipts, witnesses) = Default::default();
         let opened_at = now;
         self.open.push(OpenSweep {
@@ -419,7 +426,9 @@ impl Agent {
         let open @ OpenSweep { opened, verdicts, host, .. } = &self.open[at];
         let (digest, verdict) = (opened.signed.query(query)?.digest(), verdicts.get(query.into()));
         // A decoy also computes its group value, so that reply times do not reveal who matched.
-        let value = host.as_ref().and_then(|host| opened.group_value(query.into(), host));
+        let value = host.as_ref().and_then(|(host, definitions)| {
+            opened.group_value(query.into(), host, definitions.as_deref())
+        });
         let value = value.filter(|_| verdict == Verdict::Match).unwrap_or(GroupValue::EMPTY);
         let opening = Opening::new(&self.keys(open)?.keys.agent_secret, &digest, verdict);
         let seal = Opening { value, ..opening }.seal(opened.texts[usize::from(query)].wording());

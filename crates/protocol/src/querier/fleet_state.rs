@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Time,
-    wire::{IndicatorHint, PartId, Readings, Route, Seats},
+    wire::{Definitions, IndicatorHint, PartId, Readings, Route, Seats},
 };
 
 /// A check-in waits up to 15 s for its batch, and as long again for the leader's review.
@@ -34,6 +34,7 @@ const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct FleetState {
     pub indicators: IndicatorHint,
+    pub definitions: Definitions,
     pub last_heard: LastHeard,
     /// When the sweep behind `last_heard` began, if it was this querier's own. Its date may be wrong.
     pub own_sweep: Option<Time>,

@@ -44,7 +44,7 @@ pub use self::{
 use crate::{
     Node, Outbox, Time,
     tuning::TUNING,
-    wire::{Announcement, Down, Frame, IndicatorHint, Kind, Sweep, Up},
+    wire::{Announcement, Definitions, Down, Frame, IndicatorHint, Kind, Sweep, Up},
 };
 
 pub struct Querier {
@@ -211,6 +211,10 @@ impl Querier {
         if std::mem::replace(&mut self.fleet.indicators, hint).version < hint.version {
             self.idle_sweep.iter_mut().for_each(|(due, _)| *due = now);
         }
+    }
+
+    pub fn set_definitions(&mut self, definitions: Definitions) {
+        self.fleet.definitions = definitions;
     }
 
     pub fn set_switched_off(&mut self, agents: Arc<Vec<AgentId>>) {

@@ -1,6 +1,7 @@
 //! The datagrams, and the messages in them. `docs/protocol.md` describes both.
 
 mod aggregate;
+mod definitions;
 mod frame;
 mod messages;
 mod questions;
@@ -8,6 +9,7 @@ mod seats;
 mod sweep;
 
 pub use aggregate::{Aggregate, Packed};
+pub use definitions::Definitions;
 pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, split_to_fit};
 pub use messages::{
     Announcement, Content, Down, Freshness, FromAgent, KeyVersions, MAX_COPIES, Method, Order,

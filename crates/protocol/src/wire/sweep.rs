@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{Bytes, PublicKey, Secret, SecretKey};
 use tallyproof_sketch::{Digest, Query, Serial, Verdicts, Wording};
 
-use super::{IndicatorHint, QuestionText, questions};
+use super::{Definitions, IndicatorHint, QuestionText, questions};
 
 const DOMAIN: &[u8] = b"tallyproof sweep v4";
 
@@ -43,9 +43,25 @@ impl Sweep {
         (questions, hint): (&[impl Into<Wording<'a>> + Copy], IndicatorHint),
         question_secret: &Secret,
     ) -> Self {
-        let queries = questions.len() as u8;
-        let questions =
-            questions::encode(&Vec::from_iter(questions.iter().map(|&it| it.into())), hint);
+        let contents = (questions, hint, &Definitions::default());
+        Self::with_definitions(serial, registry_version, nonce, contents, question_secret)
+    }
+
+    /// Like [`Self::new`], in a fleet that has indicators.
+    pub fn with_definitions<'a>(
+        serial: Serial,
+        registry_version: u32,
+        nonce: Bytes<16>,
+        (questions, hint, definitions): (
+            &[impl Into<Wording<'a>> + Copy],
+            IndicatorHint,
+            &Definitions,
+        ),
+        question_secret: &Secret,
+    ) -> Self {
+        let wordings = Vec::from_iter(questions.iter().map(|&it| it.into()));
+        let queries = wordings.len() as u8;
+        let questions = questions::encode(&wordings, hint, &definitions.tags(&wordings));
         let mut sweep = Self { serial, registry_version, nonce, queries, questions };
         sweep.questions = sweep.apply_keystream(question_secret);
         sweep

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tallyproof_api::indicators::{Published, SignedDelta};
 use tallyproof_indicators::{Delta, Indicator, List};
 use tallyproof_ledger::Ledger;
-use tallyproof_protocol::wire::IndicatorHint;
+use tallyproof_protocol::wire::{Definitions, IndicatorHint};
 use tallyproof_registry::{PublicKey, SecretKey};
 
 use crate::refusal::Refusal;
@@ -62,6 +62,10 @@ impl Catalogue {
         let agents = u64::from(agents);
         let spread_s = (agents / FETCHES_PER_S).max(agents * bytes as u64 / BYTES_PER_S);
         IndicatorHint { version: self.version(), spread_s: spread_s.try_into().unwrap_or(u16::MAX) }
+    }
+
+    pub fn definitions(&self) -> Definitions {
+        Definitions(self.in_force().map(|it| (it.name.clone(), it.digest.clone())).collect())
     }
 
     /// The signed delta for an agent whose list is at version `have`.

@@ -1,7 +1,7 @@
 //! Published indicators: their rows in the ledger, and the list that agents fetch.
 //!
-//! A name is never used twice, and what it looks for never changes. So a host cannot answer from an
-//! older rule of the same name, and a saved answer means one thing.
+//! A name is never used twice, and what it looks for never changes, so a saved answer means one
+//! thing. Only a restore frees a name, and sweeps' tags keep hosts from answering by its older rule.
 
 mod catalogue;
 mod questions;
@@ -48,7 +48,9 @@ pub async fn follow(
         match run_blocking(move || Catalogue::read(&shared)).await {
             Ok(catalogue) => {
                 let hint = catalogue.hint(fleet.newest().registered);
+                let definitions = catalogue.definitions();
                 indicators.send_replace(catalogue.into());
+                overlay.tell(move |querier, _, _| querier.set_definitions(definitions)).await;
                 overlay.tell(move |querier, now, _| querier.set_indicators(now, hint)).await;
             }
             Err(refusal) => {

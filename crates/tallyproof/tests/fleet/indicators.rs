@@ -1,6 +1,8 @@
 //! An indicator goes from an admin to real agents, which scan real files.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -193,4 +195,65 @@ fn indicators_reach_a_host_that_was_off_or_is_new_while_a_querier_is_dead() {
     rig.add(&["h2".into()]);
     await_verdicts(&rig, "indicators.skimmer", &["h1"], 2);
     await_verdicts(&rig, "'first' in indicator_scans", &[], 3);
+}
+
+/// Maps its files, and writes each line of its input over the start of the next one.
+const MAPPER: &str = "import mmap, sys
+maps = [mmap.mmap((file := open(path, 'r+b')).fileno(), 0) for path in sys.argv[1:]]
+for it in maps: it[:8] = b'harmless'
+print(flush=True)
+for it, line in zip(maps, sys.stdin): it[:8] = line[:8].encode(); print(flush=True)";
+
+#[test]
+fn a_write_through_a_memory_map_is_found_by_the_very_next_scan() {
+    let mut rig = Rig::start(3, 1, 1);
+    // Four files in memory and four on the disk, so that a scan which read a few by chance would fail.
+    let (memory, disk) = (tempfile::tempdir_in("/dev/shm").unwrap(), rig.path("h0/files"));
+    let files = (0..8).map(|n| if n < 4 { memory.path() } else { &disk }.join(n.to_string()));
+    let files = Vec::from_iter(files.inspect(|path| fs::write(path, "harmless").unwrap()));
+    let mut mapper = Command::new("python3");
+    mapper.args(["-c", MAPPER]).args(&files).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut mapper = mapper.spawn().unwrap();
+    let (mut input, mut output) = (mapper.stdin.take().unwrap(), mapper.stdout.take().unwrap());
+    output.read_exact(&mut [0]).unwrap();
+    // A file that has only just changed is not remembered as cleared.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    reconfigure(&mut rig, "h0", |config| {
+        config.facts.indicators.paths = vec![memory.path().into(), disk];
+        config.facts.indicators.interval_s = 1800;
+    });
+    for n in 0..8 {
+        let rule = RULE.replace("track2=", &format!("malware{n}"));
+        assert_eq!(publish(&rig, &format!("m{n}"), json!({ "yara": rule })).0, 201);
+    }
+    let each = |joint| Vec::from_iter((0..8).map(|n| format!("indicators.m{n}"))).join(joint);
+    await_verdicts(&rig, &each(" || "), &[], 1);
+    for n in 0..8 {
+        writeln!(input, "malware{n}").unwrap();
+        output.read_exact(&mut [0]).unwrap();
+    }
+    drop(input);
+    rig.run(&["host", "scan", "h0"]);
+    await_verdicts(&rig, &each(" && "), &["h0"], 0);
+    mapper.wait().unwrap();
+}
+
+#[test]
+fn after_a_restore_a_host_does_not_answer_from_the_rule_that_a_name_had_before() {
+    let mut rig = Rig::start(3, 1, 1);
+    fs::write(rig.path("h0/files/update"), "track2=").unwrap();
+    assert_eq!(publish(&rig, "kept", json!({ "yara": RULE })).0, 201);
+    crate::restore::ledger(&rig, "backup");
+    assert_eq!(publish(&rig, "skimmer", json!({ "yara": RULE.replace("track2=", "no") })).0, 201);
+    await_verdicts(&rig, "indicators.skimmer", &[], 1);
+    // It goes on answering, but stays behind, as the hosts of a large fleet do for minutes.
+    let mut queriers = vec!["https://127.0.0.1:1".into()];
+    reconfigure(&mut rig, "h0", |config| std::mem::swap(&mut config.queriers, &mut queriers));
+    crate::restore::restore(&mut rig);
+    assert_eq!(publish(&rig, "skimmer", json!({ "yara": RULE })).0, 201);
+    // The newest indicator is scanned for first, so the old rule has its verdict by now.
+    await_verdicts(&rig, "indicators.kept", &["h0"], 0);
+    eventually("h0 fails the question", || rig.ask("indicators.skimmer").1["failed_count"] == 1);
+    reconfigure(&mut rig, "h0", |config| config.queriers = queriers);
+    await_verdicts(&rig, "indicators.skimmer", &["h0"], 0);
 }

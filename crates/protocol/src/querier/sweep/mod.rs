@@ -97,10 +97,15 @@ impl OpenSweep {
     ) -> Self {
         let wordings = Vec::from_iter(requests.iter().map(Request::wording));
         let (version, key) = (topology.registry.version, &topology.key);
-        let contents = (&wordings[..], fleet.indicators);
-        let signed =
-            Sweep::new(serial, version, Bytes(rng.random()), contents, &key.question_secret())
-                .sign(key);
+        let contents = (&wordings[..], fleet.indicators, &fleet.definitions);
+        let signed = Sweep::with_definitions(
+            serial,
+            version,
+            Bytes(rng.random()),
+            contents,
+            &key.question_secret(),
+        )
+        .sign(key);
         let last_moment = requests.iter().map(Request::last_moment).max().unwrap_or(now);
         let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
         let open = |(index, request)| OpenQuery::new(request, index, &signed, &topology, rng);
