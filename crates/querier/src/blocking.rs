@@ -2,8 +2,14 @@
 
 use tokio::sync::Semaphore;
 
+use crate::callers::with_thread;
+
 /// Runs work that takes milliseconds, off the threads that serve requests.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    spawn(with_thread(work).await).await
+}
+
+async fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await {
         Ok(result) => result,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -16,6 +22,8 @@ pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + '
 /// jobs run at once, so that questions always find a free thread and a free core.
 pub async fn run_queued<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     static TURNS: Semaphore = Semaphore::const_new(2);
+    // The caller's own limit comes first, so that no caller has many places in the queue.
+    let work = with_thread(work).await;
     let turn = TURNS.acquire().await;
-    run_blocking(move || (work(), turn).0).await
+    spawn(move || (work(), turn).0).await
 }

@@ -12,6 +12,7 @@
 mod access;
 mod asking;
 mod blocking;
+mod callers;
 pub mod config;
 mod deadlines;
 mod fleet;

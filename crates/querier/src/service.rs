@@ -2,10 +2,15 @@
 //!
 //! This is the only place where the parts are made, and handed each other.
 
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::Mode;
 use tallyproof_files as files;
 use tallyproof_ledger::{Ledger, PeerTls};
 use tallyproof_net::{Link, UdpLink};
@@ -58,6 +63,7 @@ pub fn run<L: Link>(
     wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
     adjust_ledger: impl FnOnce(tallyproof_ledger::Config) -> tallyproof_ledger::Config,
 ) -> Result<()> {
+    keep_private(&config.data_dir);
     let runtime = |name: &str, threads| {
         Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
     };
@@ -68,6 +74,17 @@ pub fn run<L: Link>(
     api.shutdown_timeout(Duration::from_secs(1));
     ledger.shutdown_timeout(Duration::from_secs(1));
     outcome
+}
+
+/// The ledger holds webhooks' secrets and sensitive groups. An earlier release, or a restore, may have
+/// left its files open to all.
+fn keep_private(data_dir: &Path) {
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    if let Err(error) = fs::set_permissions(data_dir, fs::Permissions::from_mode(0o700))
+        && error.kind() != ErrorKind::NotFound
+    {
+        tracing::warn!(%error, "cannot keep other users out of {}", data_dir.display());
+    }
 }
 
 async fn serve<L: Link>(

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Changed, Ledger, Row, Scan};
 use utoipa::ToSchema;
 
+use crate::callers;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
 
@@ -103,6 +104,7 @@ pub async fn audit_restore(ledger: Ledger) {
 
 /// Makes the change, or refuses with `conflict` if something that it expects does not hold.
 pub async fn commit(ledger: &Ledger, change: Change, conflict: &str) -> Result<(), Refusal> {
+    callers::count_change()?;
     match ledger.change(change, ledger_deadline()).await? {
         Changed::Done(_) => Ok(()),
         Changed::Conflict => Err(Refusal::conflict(conflict)),

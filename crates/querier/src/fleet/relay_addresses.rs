@@ -4,17 +4,21 @@
 //! is one answer for the whole fleet, and no agent or relay depends on a resolver.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use tallyproof_ledger::{Ledger, Scan};
 use tallyproof_registry::{Edit, PublicKey, RelayEntry};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::edits::{Edits, Pending};
 use super::registry::Fleet;
+use crate::blocking::run_blocking;
 use crate::refusal::Refusal;
 use crate::tables::{self, DNS_NAMES};
 
@@ -24,6 +28,10 @@ const PACE: Duration = Duration::from_millis(10);
 const LOOKUP_WITHIN: Duration = Duration::from_secs(2);
 /// Each look-up occupies a thread until the resolver replies.
 const LOOKUPS_AT_ONCE: usize = 16;
+/// These and all callers' together. A caller that has shown a token can hold only a few of them.
+static LOOKUP_THREADS: Semaphore = Semaphore::const_new(4 * LOOKUPS_AT_ONCE);
+/// The longest DNS name, and a port.
+const MAX_ADDRESS_BYTES: usize = 260;
 
 /// Resolves `HOST:PORT`. If the name has several addresses, `current` is preferred.
 pub async fn resolve(given: &str, current: Option<SocketAddr>) -> Result<SocketAddr, Refusal> {
@@ -115,10 +123,30 @@ async fn move_if_needed(
 }
 
 async fn look_up(given: &str, current: Option<SocketAddr>) -> Result<SocketAddr, Refusal> {
-    let found = tokio::net::lookup_host(given).await.map_err(|error| {
+    look_up_with(given, current, |name| name.to_socket_addrs().map(Vec::from_iter)).await
+}
+
+async fn look_up_with(
+    given: &str,
+    current: Option<SocketAddr>,
+    resolver: impl FnOnce(&str) -> io::Result<Vec<SocketAddr>> + Send + 'static,
+) -> Result<SocketAddr, Refusal> {
+    if given.len() > MAX_ADDRESS_BYTES {
+        return Err(Refusal::bad_request("the address is too long: give HOST:PORT"));
+    }
+    let name = given.to_owned();
+    let found = match given.parse() {
+        Ok(address) => Ok(Ok(vec![address])),
+        Err(_) => {
+            run_blocking(move || LOOKUP_THREADS.try_acquire().map(|_held| resolver(&name))).await
+        }
+    };
+    let busy = "many names are being looked up: try again in a few seconds";
+    let found = found.map_err(|_| Refusal::new(StatusCode::TOO_MANY_REQUESTS, busy))?;
+    let found = found.map_err(|error| {
         Refusal::bad_request(format!("cannot look up {given:?} ({error}): give HOST:PORT"))
     })?;
-    choose(found, current)
+    choose(found.into_iter(), current)
         .ok_or_else(|| Refusal::bad_request("give the address at which others can reach the relay"))
 }
 
@@ -141,7 +169,29 @@ fn row_key(relay: &str, key: &PublicKey) -> String {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
+    use crate::callers::tests::visit;
+
+    #[tokio::test]
+    async fn names_that_never_resolve_keep_no_other_token_from_a_thread() {
+        let (callers, gate) = (Arc::default(), Arc::new(tokio::sync::RwLock::new(())));
+        let closed = gate.write().await;
+        for _ in 0..600 {
+            let gate = gate.clone();
+            let mute = move |_: &str| (drop(gate.blocking_read()), Ok(Vec::new())).1;
+            tokio::task::yield_now().await;
+            // The request ends, as if it had timed out, and its look-up goes on.
+            let ended = visit(&callers, "carrier", look_up_with("r1.example:7", None, mute));
+            assert!(ended.now_or_never().is_none());
+        }
+        let address = SocketAddr::from(([192, 0, 2, 1], 7));
+        let other = look_up_with("r2.example:7", None, move |_| Ok(vec![address]));
+        let found = timeout(Duration::from_secs(20), visit(&callers, "other", other)).await;
+        assert_eq!(found.unwrap().unwrap().unwrap(), address);
+        drop(closed);
+    }
 
     #[test]
     fn a_name_with_several_addresses_keeps_the_one_in_use_whatever_their_order() {

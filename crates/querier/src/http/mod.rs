@@ -5,4 +5,5 @@ mod console;
 pub mod downloads;
 pub mod routes;
 pub mod server;
+mod shares;
 pub mod state;

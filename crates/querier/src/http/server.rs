@@ -31,6 +31,8 @@ const MAX_HEADER_BYTES: usize = 16 << 10;
 const MAX_HANDSHAKE_BYTES: u64 = 16 << 10;
 /// What the kernel may queue for a client that does not read. Its default is megabytes.
 const MAX_UNSENT_BYTES: u32 = 64 << 10;
+/// A connection that takes none of its reply for this long is closed, which frees its caller's share.
+const MAX_STALL: Duration = Duration::from_secs(60);
 /// Connections that the kernel holds until we accept them. A store's hosts may all call at once.
 const BACKLOG: u32 = 4096;
 
@@ -100,6 +102,7 @@ async fn serve_requests(
 ) -> Result<()> {
     socket.set_nodelay(true)?;
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
+    socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(MAX_STALL)).ok();
     let (reader, writer) = socket.into_split();
     let mut stream = tokio::select! {
         stream = tls.accept(tokio::io::join(reader.take(MAX_HANDSHAKE_BYTES), writer)) => stream?,

@@ -20,6 +20,7 @@ use self::listening::Listening;
 pub use self::listening::{Finding, Newcomer};
 use super::leases::Leases;
 use super::registry::Fleet;
+use crate::callers;
 use crate::deadlines::ledger_deadline;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
@@ -205,13 +206,17 @@ impl Clones {
             }
             Some(own) if now.duration_since(own.renewed).abs() < RENEW_AFTER => return Ok(()),
             Some(own) => (Change::new(), own.since),
+            // A key that has made too many changes still puts its host in doubt, with no audit entry.
+            // It cannot withdraw the report, so its rows bound its writes.
+            None if callers::count_change().is_err() => (Change::new(), now),
             None => {
                 let subject = format!("{host} on {}, at {address}", report.machine);
                 (tables::audited(&self.own_name, "host.clone", &subject), now)
             }
         };
         let lease = tables::encode(&Lease { key: *key, report, address, since, renewed: now });
-        tables::commit(&self.ledger, change.put(CLONES, &row_key, lease), "try again").await
+        self.ledger.change(change.put(CLONES, &row_key, lease), ledger_deadline()).await?;
+        Ok(())
     }
 
     /// Ends the leases of a host's clones. Any that is still running reports itself again.

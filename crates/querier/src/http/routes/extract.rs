@@ -13,6 +13,7 @@ use tallyproof_api::signed_request::RequestSignature;
 use tallyproof_api::token::{Role, Token};
 
 use super::replies::catch_up;
+use crate::callers::{self, Limits};
 use crate::http::connections::{Connection, Owner};
 use crate::http::state::AppState;
 pub use crate::names::check_name;
@@ -84,6 +85,8 @@ async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token,
     app.fleet.caught_up().await?;
     let token = app.tokens.authenticate(secret).await?;
     vouch(parts, Owner::Token(token.name.clone()));
+    let limits = if token.role == Role::Admin { Limits::ADMIN } else { Limits::TOKEN };
+    callers::enter(format!("{}/{}", token.role.name(), token.name), limits).await?;
     if token.role.may_act_as(needed) {
         let path = parts.uri.path();
         if parts.method == Method::GET && !NEVER_BEHIND.iter().any(|it| path.starts_with(it)) {

@@ -48,8 +48,8 @@ use utoipa_axum::routes;
 
 use self::extract::Received;
 use self::replies::json_bytes;
-use super::console;
 use super::state::AppState;
+use super::{console, shares};
 use crate::deadlines::REPLY_WITHIN;
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
@@ -78,6 +78,7 @@ pub fn router(state: AppState) -> Router {
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(from_fn(replies::mark_if_out_of_date))
+        .layer(from_fn_with_state(Arc::default(), shares::limit))
         .layer(from_fn_with_state(state.metrics.clone(), around_every_request))
         .layer(console::allow_other_queriers(&state.config.peers))
         .with_state(state)

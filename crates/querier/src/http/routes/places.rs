@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::extract::{Body, Reader};
+use crate::blocking::run_blocking;
 use crate::fleet::registry::Fleet;
 
 /// Enough for the longest names in the fullest answer.
@@ -57,5 +58,5 @@ pub async fn places(
         places.sort_unstable();
         Places { places }
     };
-    Json(tokio::task::spawn_blocking(search).await.expect("searching cannot panic"))
+    Json(run_blocking(search).await)
 }

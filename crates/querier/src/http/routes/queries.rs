@@ -22,6 +22,7 @@ use super::replies::{catch_up, json_bytes};
 use crate::access::sensitive::{self, Hidden};
 use crate::asking::pipeline::{self, Pipeline};
 use crate::blocking::run_blocking;
+use crate::callers;
 use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
 use crate::refusal::Refusal;
 
@@ -122,7 +123,7 @@ pub async fn ask(
         received,
         deadline: received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN),
     };
-    let answered = tokio::spawn(pipeline.answer(request)).await;
+    let answered = tokio::spawn(callers::charged(pipeline.answer(request))).await;
     let answer = answered.map_err(|_| Refusal::unavailable("this querier is stopping"))??;
     explain.add_to(answer).map(json_bytes)
 }

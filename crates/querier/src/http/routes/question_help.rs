@@ -15,6 +15,7 @@ use tallyproof_sketch::Answer;
 use utoipa::ToSchema;
 
 use super::extract::{Body, Reader};
+use crate::blocking::run_blocking;
 use crate::config::QuerierConfig;
 use crate::indicators::{self, Indicators};
 use crate::refusal::Refusal;
@@ -126,7 +127,7 @@ async fn learned(ledger: &Ledger) -> Vec<String> {
         let questions = expressions.iter().flat_map(|expression| Question::compile(expression));
         questions.flat_map(|question| question.names().to_vec()).collect()
     };
-    tokio::task::spawn_blocking(read_names).await.unwrap_or_default()
+    run_blocking(read_names).await
 }
 
 /// Whether the answer shows that every name in its expression exists. `false && typo` and `true ||

@@ -19,6 +19,7 @@ use tallyproof_registry::PublicKey;
 
 use super::extract::{bearer, vouch};
 use crate::access::challenges::Challenges;
+use crate::callers::{self, Limits};
 use crate::http::connections::Owner;
 use crate::http::state::AppState;
 use crate::refusal::Refusal;
@@ -127,6 +128,7 @@ impl FromRequestParts<AppState> for EnrolledOrReplaced {
         }
         .ok_or_else(stranger)?;
         signed.check(key)?;
+        callers::enter(member.token(), Limits::NODE).await?;
         if has_left {
             let reason = "this key has been taken out of the fleet: enrol again with a new one";
             let successor = match member {

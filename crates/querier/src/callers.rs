@@ -1,0 +1,349 @@
+//! What one token, agent or relay may make this querier do.
+//!
+//! Each caller has a share of everything that a request can use: requests in progress, processor
+//! time, threads, unread replies and changes to the ledger. Beyond it the caller waits for its own
+//! earlier requests, and then gets a 429. No other caller waits with it.
+//!
+//! The HTTP layer runs each request in a [`Visit`], so code that is far from it can charge the caller.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::refusal::Refusal;
+
+/// A caller may use one core, and run ahead of that by this much.
+const PROCESSOR_BURST: Duration = Duration::from_millis(200);
+const THREADS: usize = 8;
+/// A caller with this much unread gets no large reply. With twice as much it gets nothing done.
+const MAX_UNREAD_BYTES: usize = 128 << 20;
+
+tokio::task_local! {
+    static VISIT: Arc<Visit>;
+}
+
+#[derive(Clone, Copy)]
+pub struct Limits {
+    in_progress: usize,
+    /// How many changes may be made at once, and after that how far apart.
+    changes: (u32, Duration),
+}
+
+impl Limits {
+    /// Enough to enrol every relay by name.
+    pub const TOKEN: Self = Self { in_progress: 128, changes: (5000, Duration::from_secs(10)) };
+    /// Nothing may put off a revocation.
+    pub const ADMIN: Self = Self { changes: (1, Duration::ZERO), ..Self::TOKEN };
+    pub const NODE: Self = Self { in_progress: 8, changes: (60, Duration::from_secs(60)) };
+}
+
+/// A caller has one share for its questions and another for the rest, so neither delays the other.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// [`crate::asking::admission`] limits how many are in progress.
+    Questions,
+    Other,
+}
+
+#[derive(Default)]
+pub struct Callers(Mutex<Shares>);
+
+#[derive(Default)]
+struct Shares {
+    all: HashMap<(Lane, String), Arc<Share>>,
+    /// How many were left when the idle ones were last dropped.
+    kept: usize,
+}
+
+/// One request.
+pub struct Visit {
+    callers: Arc<Callers>,
+    lane: Lane,
+    /// Set once the caller has shown who it is.
+    share: OnceLock<(Arc<Share>, OwnedSemaphorePermit)>,
+}
+
+pub struct Share {
+    limits: Limits,
+    /// Requests pass this one at a time, in order.
+    door: tokio::sync::Mutex<()>,
+    places: Arc<Semaphore>,
+    threads: Arc<Semaphore>,
+    used: Mutex<Used>,
+}
+
+struct Used {
+    /// When one core would have finished the caller's work so far.
+    processor_until: Instant,
+    /// The same for its changes, at their steady rate.
+    changes_until: Instant,
+    /// By where each reply is in memory, since several may be the same bytes.
+    unread: HashMap<(usize, usize), usize>,
+    unread_bytes: usize,
+}
+
+/// Counts against its caller until it is dropped.
+pub struct Unread {
+    share: Arc<Share>,
+    place_and_size: (usize, usize),
+}
+
+impl Visit {
+    /// Runs a request's handler. Returns the caller's share too, if it showed who it is.
+    pub async fn run<T>(
+        callers: Arc<Callers>,
+        lane: Lane,
+        handler: impl Future<Output = T>,
+    ) -> (T, Option<Arc<Share>>) {
+        let visit = Arc::new(Self { callers, lane, share: OnceLock::new() });
+        let reply = VISIT.scope(visit.clone(), visit.clone().time(handler)).await;
+        (reply, visit.share())
+    }
+
+    fn share(&self) -> Option<Arc<Share>> {
+        self.share.get().map(|(share, _)| share.clone())
+    }
+
+    async fn time<T>(self: Arc<Self>, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        std::future::poll_fn(|context| timed(|| work.as_mut().poll(context), || self.share())).await
+    }
+}
+
+/// Waits for the caller's turn. Call it as soon as a request has shown whose it is.
+pub async fn enter(name: String, limits: Limits) -> Result<(), Refusal> {
+    let Ok(visit) = VISIT.try_with(Arc::clone) else { return Ok(()) };
+    if visit.share.get().is_some() {
+        return Ok(());
+    }
+    // A question's wait comes out of its five seconds.
+    let (limits, patience) = match visit.lane {
+        Lane::Questions => (Limits { in_progress: Semaphore::MAX_PERMITS, ..limits }, 1),
+        Lane::Other => (limits, 4),
+    };
+    let share = visit.callers.share((visit.lane, name), limits);
+    let place = timeout(Duration::from_secs(patience), share.turn()).await;
+    let place = place.map_err(|_| too_many("requests in progress: wait for their replies"))?;
+    visit.share.set((share, place)).ok();
+    Ok(())
+}
+
+/// Charges the present caller for the processor time of a future that is to run as a task of its own.
+pub fn charged<T>(work: impl Future<Output = T>) -> impl Future<Output = T> {
+    let visit = VISIT.try_with(Arc::clone);
+    async move {
+        match visit {
+            Ok(visit) => visit.time(work).await,
+            Err(_) => work.await,
+        }
+    }
+}
+
+/// Waits until the present caller may have another thread. `work` then holds that for as long as it
+/// runs, even if its request has ended.
+pub async fn with_thread<T>(work: impl FnOnce() -> T) -> impl FnOnce() -> T {
+    let share = present();
+    let thread = match &share {
+        Some(share) => share.threads.clone().acquire_owned().await.ok(),
+        None => None,
+    };
+    move || (timed(work, || share), thread).0
+}
+
+/// Counts a change to the ledger against the present caller.
+pub fn count_change() -> Result<(), Refusal> {
+    let Some(share) = present() else { return Ok(()) };
+    let ((at_once, apart), now, mut used) = (share.limits.changes, Instant::now(), share.used());
+    let until = used.changes_until.max(now) + apart;
+    if until > now + apart * at_once {
+        return Err(too_many("changes lately: try again in a minute"));
+    }
+    used.changes_until = until;
+    Ok(())
+}
+
+fn present() -> Option<Arc<Share>> {
+    VISIT.try_with(|visit| visit.share()).ok().flatten()
+}
+
+/// Goes by the thread's own clock, so that a busy machine or a slow disk is nobody's fault.
+pub fn timed<T>(work: impl FnOnce() -> T, share: impl FnOnce() -> Option<Arc<Share>>) -> T {
+    let clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let (began, before) = (Instant::now(), clock());
+    let result = work();
+    if let Some(share) = share() {
+        let mut used = share.used();
+        used.processor_until = used.processor_until.max(began) + clock().saturating_sub(before);
+    }
+    result
+}
+
+impl Callers {
+    fn share(&self, caller: (Lane, String), limits: Limits) -> Arc<Share> {
+        let (mut shares, now) = (lock(&self.0), Instant::now());
+        if shares.all.len() > 2 * shares.kept {
+            let owes = |used: &Used| used.processor_until.max(used.changes_until) > now;
+            shares.all.retain(|_, share| Arc::strong_count(share) > 1 || owes(&share.used()));
+            shares.kept = shares.all.len();
+        }
+        let share = shares.all.entry(caller).or_insert_with(|| {
+            let unread = HashMap::new();
+            let used = Used { processor_until: now, changes_until: now, unread, unread_bytes: 0 };
+            let [places, threads] = [limits.in_progress, THREADS].map(|n| Semaphore::new(n).into());
+            Arc::new(Share { limits, door: Default::default(), places, threads, used: used.into() })
+        });
+        share.clone()
+    }
+}
+
+impl Share {
+    /// Counts a reply until it is sent. One that `may_be_refused` is, if too much is unread already.
+    pub fn hold(
+        self: Arc<Self>,
+        place_and_size: (usize, usize),
+        may_be_refused: bool,
+    ) -> Result<Unread, Refusal> {
+        let mut used = self.used();
+        if !used.unread.contains_key(&place_and_size) {
+            if may_be_refused && used.unread_bytes >= MAX_UNREAD_BYTES {
+                return Err(too_many("replies unread: read or close those first"));
+            }
+            used.unread_bytes += place_and_size.1;
+        }
+        *used.unread.entry(place_and_size).or_default() += 1;
+        drop(used);
+        Ok(Unread { share: self, place_and_size })
+    }
+
+    async fn turn(&self) -> OwnedSemaphorePermit {
+        let _door = self.door.lock().await;
+        let place = self.places.clone().acquire_owned().await.expect("it is never closed");
+        loop {
+            let (now, (until, unread_bytes)) = (Instant::now(), self.owed());
+            if until > now + PROCESSOR_BURST {
+                sleep_until(until - PROCESSOR_BURST).await;
+            } else if unread_bytes >= 2 * MAX_UNREAD_BYTES {
+                sleep_until(now + PROCESSOR_BURST).await;
+            } else {
+                return place;
+            }
+        }
+    }
+
+    fn owed(&self) -> (Instant, usize) {
+        let used = self.used();
+        (used.processor_until, used.unread_bytes)
+    }
+
+    fn used(&self) -> MutexGuard<'_, Used> {
+        lock(&self.used)
+    }
+}
+
+impl Drop for Unread {
+    fn drop(&mut self) {
+        let mut used = self.share.used();
+        let holders = used.unread.get_mut(&self.place_and_size).expect("it was counted");
+        *holders -= 1;
+        if *holders == 0 {
+            used.unread.remove(&self.place_and_size);
+            used.unread_bytes -= self.place_and_size.1;
+        }
+    }
+}
+
+fn too_many(what: &str) -> Refusal {
+    Refusal::new(StatusCode::TOO_MANY_REQUESTS, format!("this caller has too many {what}"))
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while holding a caller's share")
+}
+
+#[cfg(test)]
+pub mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::blocking::run_blocking;
+
+    /// Runs `handler` as a request of this token's.
+    pub async fn visit<T>(
+        callers: &Arc<Callers>,
+        name: &str,
+        handler: impl Future<Output = T>,
+    ) -> Result<T, Refusal> {
+        let entered = async {
+            enter(name.into(), Limits::TOKEN).await?;
+            Ok(handler.await)
+        };
+        Visit::run(callers.clone(), Lane::Other, entered).await.0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_with_too_many_requests_in_progress_gets_a_429_and_others_do_not_wait() {
+        let (callers, mut stuck) = (Arc::default(), Vec::new());
+        for _ in 0..Limits::TOKEN.in_progress {
+            stuck.push(Box::pin(visit(&callers, "script", std::future::pending::<()>())));
+            assert!(timeout(Duration::from_secs(1), stuck.last_mut().unwrap()).await.is_err());
+        }
+        assert!(visit(&callers, "script", async {}).await.unwrap_err().is_overload());
+        assert!(visit(&callers, "ann", async {}).now_or_never().is_some());
+        let question = enter("script".into(), Limits::TOKEN);
+        assert!(Visit::run(callers.clone(), Lane::Questions, question).await.0.is_ok());
+        stuck.pop();
+        assert!(visit(&callers, "script", async {}).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_that_has_kept_a_core_busy_waits_and_others_do_not() {
+        let callers = Arc::default();
+        let clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let compute = async {
+            let until = clock() + PROCESSOR_BURST + Duration::from_millis(50);
+            while clock() < until {}
+        };
+        let began = Instant::now();
+        visit(&callers, "script", compute).await.unwrap();
+        visit(&callers, "ann", async {}).await.unwrap();
+        assert_eq!(began.elapsed(), Duration::ZERO);
+        visit(&callers, "script", async {}).await.unwrap();
+        assert!(began.elapsed() >= Duration::from_millis(50));
+    }
+
+    #[tokio::test]
+    async fn work_that_outlives_its_request_still_counts_against_the_callers_threads() {
+        let (callers, gate) = (Arc::default(), Arc::new(tokio::sync::RwLock::new(())));
+        let (closed, started) = (gate.write().await, Arc::new(AtomicUsize::new(0)));
+        for _ in 0..600 {
+            let (gate, started) = (gate.clone(), started.clone());
+            let hang = run_blocking(move || {
+                started.fetch_add(1, SeqCst);
+                drop(gate.blocking_read());
+            });
+            tokio::task::yield_now().await;
+            assert!(visit(&callers, "carrier", hang).now_or_never().is_none());
+        }
+        let other = timeout(Duration::from_secs(20), visit(&callers, "ann", run_blocking(|| ())));
+        assert!(other.await.is_ok() && started.load(SeqCst) <= THREADS);
+        drop(closed);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_callers_changes_are_limited_even_between_its_requests() {
+        let (callers, (at_once, apart)) = (Arc::default(), Limits::TOKEN.changes);
+        let spend = async || std::iter::from_fn(|| count_change().ok()).take(9999).count() as u32;
+        assert_eq!(visit(&callers, "carrier", spend()).await.unwrap(), at_once);
+        assert_eq!(visit(&callers, "ann", spend()).await.unwrap(), at_once);
+        tokio::time::advance(apart).await;
+        assert_eq!(visit(&callers, "carrier", spend()).await.unwrap(), 1);
+    }
+}
