@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufReader, BufWriter, Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -51,6 +51,8 @@ pub fn restore(
     }
     let mut reader = BackupReader::open(backup)?;
     _ = fs::remove_dir_all(&partial);
+    // It holds secrets.
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&partial).map_err(at(&partial))?;
     let answers =
         fill(&mut reader, &partial, peers).inspect_err(|_| _ = fs::remove_dir_all(&partial))?;
     rename_durably(&partial, &target).map_err(at(&target))?;

@@ -44,6 +44,8 @@ pub struct Asker {
     /// How many other questions it has in flight.
     pub held: usize,
     pub name: String,
+    /// Its questions go first. It must itself keep to a small share of the fleet.
+    pub goes_first: bool,
 }
 
 /// What sweeps find out that belongs in the ledger.
@@ -61,7 +63,7 @@ enum Command {
     Ask {
         question: (String, Scope),
         options: AskOptions,
-        held: usize,
+        asker: Asker,
         until: Instant,
         reply: Reply,
     },
@@ -100,16 +102,19 @@ impl Overlay {
         &self,
         expression: String,
         options: AskOptions,
-        Asker { held, name }: Asker,
+        asker: Asker,
         until: Instant,
     ) -> Result<Box<Collected>, Refusal> {
         let halfway = Instant::now() + until.saturating_duration_since(Instant::now()) / 2;
-        let scope =
-            self.scopes.work_out(self.read(Querier::topology).await?, expression.clone(), &name);
+        let scope = self.scopes.work_out(
+            self.read(Querier::topology).await?,
+            expression.clone(),
+            &asker.name,
+        );
         let scope =
             timeout_at(halfway.into(), scope).await.map_err(|_| Refusal::overloaded())??;
         let (reply, collected) = oneshot::channel();
-        self.send(Command::Ask { question: (expression, scope), options, held, until, reply })
+        self.send(Command::Ask { question: (expression, scope), options, asker, until, reply })
             .await;
         collected.await.map_err(|_| stopped())?
     }
@@ -194,7 +199,8 @@ fn stopped() -> Refusal {
 struct Thread<L> {
     driver: Driver<L>,
     querier: Querier,
-    waiting: HashMap<Ticket, Reply>,
+    /// With each asker's name.
+    waiting: HashMap<Ticket, (Reply, String)>,
     proven: mpsc::Sender<Proof>,
     heard: mpsc::Sender<(Vec<AgentId>, Instant)>,
 }
@@ -228,13 +234,22 @@ impl<L: Link> Thread<L> {
         match command {
             // Whoever asked has since found a saved answer, or has run out of time.
             Command::Ask { reply, .. } if reply.is_closed() => {}
-            Command::Ask { held, reply, .. } if !is_fair_share(held, self.querier.room(now)) => {
-                drop(reply.send(Err(Refusal::overloaded())));
-            }
-            Command::Ask { question: (expression, scope), options, until, reply, .. } => {
+            Command::Ask { question: (expression, scope), options, asker, until, reply } => {
+                // An asker's questions may have come through several queriers.
+                let is_own =
+                    |it: &Ticket| self.waiting.get(it).is_some_and(|it| it.1 == asker.name);
+                let held = asker.held.max(self.querier.queued().filter(is_own).count());
+                let ask = if asker.goes_first {
+                    Querier::ask_first
+                } else if self.querier.is_fair_share(now, held, options.wording(&expression)) {
+                    Querier::ask_in
+                } else {
+                    return drop(reply.send(Err(Refusal::overloaded())));
+                };
                 let budget = until.saturating_duration_since(Instant::now());
-                match self.querier.ask_in(now, unix_ms(), (&expression, scope), options, budget) {
-                    Ok(ticket) => drop(self.waiting.insert(ticket, reply)),
+                match ask(&mut self.querier, now, unix_ms(), (&expression, scope), options, budget)
+                {
+                    Ok(ticket) => drop(self.waiting.insert(ticket, (reply, asker.name))),
                     Err(_) => drop(reply.send(Err(Refusal::overloaded()))),
                 }
             }
@@ -252,17 +267,10 @@ impl<L: Link> Thread<L> {
                 return drop(self.heard.try_send((agents, began)));
             }
         };
-        if let Some(reply) = self.waiting.remove(&ticket) {
+        if let Some((reply, _)) = self.waiting.remove(&ticket) {
             reply.send(outcome).ok();
         }
     }
-}
-
-/// Whether a token with `held` questions in flight may start another, when the fleet has `room` for
-/// that many more. A token may hold up to four times the remaining room. The last unit of room is
-/// kept for tokens with nothing in flight.
-fn is_fair_share(held: usize, room: usize) -> bool {
-    held == 0 || held < 4 * room.saturating_sub(1)
 }
 
 #[cfg(test)]
@@ -347,7 +355,7 @@ mod tests {
         let (overlay, _) = start(2000);
         let costly = format!("host != '' && [1]{}.all(x, x == x)", ".map(x, [x,x,x,x])".repeat(10));
         let ask = |_| {
-            let asker = Asker { held: 0, name: "ann".into() };
+            let asker = Asker { held: 0, name: "ann".into(), goes_first: false };
             let until = Instant::now() + Duration::from_secs(600);
             overlay.ask(costly.clone(), AskOptions::default(), asker, until)
         };
@@ -362,14 +370,6 @@ mod tests {
             biased;
             _ = join_all((0..30).map(ask)) => panic!("the costly questions came first"),
             () = others => {}
-        }
-    }
-
-    #[test]
-    fn one_token_can_use_most_of_the_fleets_time_but_never_all() {
-        for window in 8..500 {
-            let held = (0..).find(|&held| !is_fair_share(held, window - held)).unwrap();
-            assert!(held * 10 >= window * 7 && held < window, "{held} of {window}");
         }
     }
 }

@@ -76,7 +76,7 @@ pub fn run<L: Link>(
     outcome
 }
 
-/// The ledger holds webhooks' secrets and sensitive groups. An earlier release, or a restore, may have
+/// The ledger holds webhooks' secrets and sensitive groups. An earlier release may have
 /// left its files open to all.
 fn keep_private(data_dir: &Path) {
     rustix::process::umask(Mode::RWXG | Mode::RWXO);

@@ -130,25 +130,53 @@ impl Querier {
         &mut self,
         now: Time,
         unix_ms: u64,
-        (expression, scope): (&str, Scope),
+        question: (&str, Scope),
         options: AskOptions,
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
-        if self.room(now) == 0 || !Sweep::can_carry(&[options.wording(expression)]) {
+        (self.room(now) > 0).then_some(()).ok_or(Overloaded)?;
+        self.enqueue((now, unix_ms), question, options, budget, Queue::push)
+    }
+
+    /// Like [`Self::ask_in`], but ahead of all that wait, and however many they are. The caller must
+    /// itself limit how much it asks in this way.
+    pub fn ask_first(
+        &mut self,
+        now: Time,
+        unix_ms: u64,
+        question: (&str, Scope),
+        options: AskOptions,
+        budget: Duration,
+    ) -> Result<Ticket, Overloaded> {
+        self.enqueue((now, unix_ms), question, options, budget, Queue::push_first)
+    }
+
+    fn enqueue(
+        &mut self,
+        (now, unix_ms): (Time, u64),
+        (expression, scope): (&str, Scope),
+        options: AskOptions,
+        budget: Duration,
+        push: fn(&mut Queue, Request),
+    ) -> Result<Ticket, Overloaded> {
+        if !Sweep::can_carry(&[options.wording(expression)]) {
             return Err(Overloaded);
         }
         let (ticket, deadline) = (self.next_ticket, now + budget.min(TUNING.sweep_lifetime));
         self.next_ticket.0 += 1;
         let expression = expression.into();
-        self.queue.push(Request {
-            callers: vec![(ticket, unix_ms)],
-            expression,
-            scope: scope.into(),
-            options,
-            asked_at: now,
-            unix_ms,
-            deadline,
-        });
+        push(
+            &mut self.queue,
+            Request {
+                callers: vec![(ticket, unix_ms)],
+                expression,
+                scope: scope.into(),
+                options,
+                asked_at: now,
+                unix_ms,
+                deadline,
+            },
+        );
         Ok(ticket)
     }
 

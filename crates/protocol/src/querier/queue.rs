@@ -9,7 +9,11 @@ use std::{
 use tallyproof_sketch::{AskOptions, Verdicts, Wording};
 
 use super::scope::Scope;
-use crate::{Time, tuning::TUNING, wire::Sweep};
+use crate::{
+    Time,
+    tuning::TUNING,
+    wire::{MAX_PACKED_BYTES, Sweep},
+};
 
 /// Identifies a question until it is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -77,6 +81,18 @@ impl Queue {
         }
     }
 
+    /// Puts it ahead of all that wait.
+    pub fn push_first(&mut self, request: Request) {
+        match self.0.front_mut() {
+            Some(first) if fit([&request].into_iter().chain(&*first)) => first.insert(0, request),
+            _ => self.0.push_front(vec![request]),
+        }
+    }
+
+    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.0.iter().flatten().flat_map(|it| &it.callers).map(|&(ticket, _)| ticket)
+    }
+
     pub fn len(&self) -> usize {
         self.0.iter().map(Vec::len).sum()
     }
@@ -121,6 +137,22 @@ impl Queue {
         let (full, open) = (self.0.len().saturating_sub(1), self.0.back().map_or(0, Vec::len));
         let each = (self.len() - open).checked_div(full).unwrap_or(Verdicts::MAX_QUERIES);
         let in_open = each.saturating_sub(open).max(1);
+        let by_size = sweeps.checked_sub(full + 1).map_or(0, |empty| empty * each + in_open);
+        by_size.min((sweeps * width).saturating_sub(self.queries()))
+    }
+
+    /// Like [`Self::room`], for questions like this one. A sweep has room for many short ones, however
+    /// long those that wait are, and a long one has none in a batch that it would not fit.
+    pub fn room_for(&self, wording: Wording<'_>, sweeps: usize, width: usize) -> usize {
+        let (full, open) = (self.0.len().saturating_sub(1), self.0.back().map_or(0, Vec::len));
+        let bytes = wording.expression.len() + wording.group_by.map_or(0, str::len) + 1;
+        let at_least = (MAX_PACKED_BYTES / bytes).min(Verdicts::MAX_QUERIES);
+        let each =
+            (self.len() - open).checked_div(full).unwrap_or(Verdicts::MAX_QUERIES).max(at_least);
+        let (last, mut seen) = (self.0.back().into_iter().flatten(), BTreeSet::new());
+        let last = last.map(Request::wording).chain([wording]);
+        let last = Vec::from_iter(last.filter(|it| seen.insert((it.expression, it.group_by))));
+        let in_open = if Sweep::can_carry(&last) { each.saturating_sub(open).max(1) } else { 0 };
         let by_size = sweeps.checked_sub(full + 1).map_or(0, |empty| empty * each + in_open);
         by_size.min((sweeps * width).saturating_sub(self.queries()))
     }

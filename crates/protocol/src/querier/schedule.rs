@@ -7,9 +7,14 @@
 use std::{sync::Arc, time::Duration};
 
 use rand::RngExt;
-use tallyproof_sketch::AskOptions;
+use tallyproof_sketch::{AskOptions, Wording};
 
-use super::{Querier, pace, queue::Request, scope::Scope, sweep::OpenSweep};
+use super::{
+    Querier, pace,
+    queue::{Request, Ticket},
+    scope::Scope,
+    sweep::OpenSweep,
+};
 use crate::{Time, tuning::TUNING};
 
 /// The question that is asked when the fleet is idle. Relays cannot tell it from a real question
@@ -68,11 +73,25 @@ pub fn time_needed() -> Duration {
 impl Querier {
     /// About how many more questions could be started in time.
     pub fn room(&self, now: Time) -> usize {
+        self.queue.room(self.sweeps_in_time(now), self.width())
+    }
+
+    /// Whether an asker with `held` questions in flight may add this one.
+    pub fn is_fair_share(&self, now: Time, held: usize, wording: Wording<'_>) -> bool {
+        is_fair_share(held, self.queue.room_for(wording, self.sweeps_in_time(now), self.width()))
+    }
+
+    /// The questions that have yet to start.
+    pub fn queued(&self) -> impl Iterator<Item = Ticket> {
+        self.queue.tickets()
+    }
+
+    fn sweeps_in_time(&self, now: Time) -> usize {
         let Schedule { sweep_time, started_at, free_at, .. } = self.schedule;
         let next_at = if self.schedule.is_free() { started_at } else { free_at };
         let left = MAX_QUEUE_WAIT.saturating_sub(next_at - now);
         let gap = sweep_time.max(TUNING.initial_rtt);
-        self.queue.room(1 + left.div_duration_f64(gap) as usize, self.width())
+        1 + left.div_duration_f64(gap) as usize
     }
 
     fn width(&self) -> usize {
@@ -121,5 +140,25 @@ impl Querier {
             now + self.schedule.sweep_time.max(sweep.spread + TUNING.initial_rtt);
         self.schedule.busy.push((serial.number, is_light));
         self.sweeps.push(sweep);
+    }
+}
+
+/// Whether a token with `held` questions in flight may start another, when the fleet has `room` for
+/// that many more. A token may hold up to four times the remaining room. The last unit of room is
+/// kept for tokens with nothing in flight.
+fn is_fair_share(held: usize, room: usize) -> bool {
+    held == 0 || held < 4 * room.saturating_sub(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_token_can_use_most_of_the_fleets_time_but_never_all() {
+        for window in 8..500 {
+            let held = (0..).find(|&held| !is_fair_share(held, window - held)).unwrap();
+            assert!(held * 10 >= window * 7 && held < window, "{held} of {window}");
+        }
     }
 }

@@ -16,6 +16,6 @@ pub use messages::{
     Poll, Readings, Reply, Request, Route, Stamp, Task, ToAgent, ToCollector, Turn, Up,
     WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
 };
-pub use questions::{IndicatorHint, QuestionText};
+pub use questions::{IndicatorHint, MAX_PACKED_BYTES, QuestionText};
 pub use seats::{PartId, Seats};
 pub use sweep::{SignedSweep, Sweep, SweepId};

@@ -7,7 +7,10 @@ use rand::{
     distr::{Alphanumeric, SampleString},
     rngs::SmallRng,
 };
-use tallyproof_protocol::wire::{FromAgent, Kind};
+use tallyproof_protocol::{
+    Scope, Ticket,
+    wire::{FromAgent, Kind},
+};
 use tallyproof_sketch::Status;
 
 use crate::{
@@ -77,6 +80,60 @@ fn limit_long_questions_crowd_others_out_of_a_slow_fleet_though_they_gain_few_sw
     let all @ [usual, hurried, long] = sweeps_and_admissions(ms(40));
     assert!(usual.0 < 45 && hurried.0.max(long.0) < usual.0 * 3 / 2, "{all:?}");
     assert!(usual.1 == 180 && hurried.1 == 180 && (20..90).contains(&long.1), "{all:?}");
+}
+
+/// Asks if the asker's share allows it, as the service does. `own` is all that it has asked.
+fn submit_fairly(world: &mut World, own: &mut Vec<Ticket>, question: &str) {
+    let held = own.iter().filter(|it| !world.replies.contains_key(it)).count();
+    if world.querier.is_fair_share(world.now, held, question.into()) {
+        own.extend(world.submit(question));
+    }
+}
+
+/// For 6 s one analyst asks all that it may of questions that each fill a sweep. `others` runs every
+/// 150 ms.
+fn beside_long_questions(mut others: impl FnMut(&mut World, usize)) -> World {
+    let (mut world, mut rng) = (World::new(600, 12, 3, 3), SmallRng::seed_from_u64(3));
+    world.delay = Box::new(|_| ms(40));
+    world.warm_up();
+    let mut greedy = Vec::new();
+    for n in 0..40 {
+        for _ in 0..5 {
+            let noise = Alphanumeric.sample_string(&mut rng, 740);
+            submit_fairly(&mut world, &mut greedy, &format!("host == '{noise}'"));
+            world.pass(ms(30));
+        }
+        others(&mut world, n);
+    }
+    world.pass(BUDGET);
+    world
+}
+
+#[test]
+fn one_analysts_long_questions_leave_room_for_anothers_short_ones() {
+    let mut modest = Vec::new();
+    let world = beside_long_questions(|world, n| {
+        (0..3).for_each(|it| submit_fairly(world, &mut modest, &format!("n == {}", 3 * n + it)));
+    });
+    let answered = modest.iter().filter(|it| world.replies[it].is_some()).count();
+    assert!(answered >= 108, "{answered} of 120");
+}
+
+#[test]
+fn a_group_of_monitors_is_answered_however_full_the_queue_is() {
+    let mut checks = Vec::new();
+    let world = beside_long_questions(|world, n| {
+        if n % 10 != 9 {
+            return;
+        }
+        (0..600).for_each(|it| _ = world.submit(&format!("n == -{it}")));
+        assert_eq!(world.querier.room(world.now), 0);
+        for question in (0..12).map(|it| format!("n == {it}")) {
+            let question = (&*question, Scope::new(world.querier.topology(), &question).unwrap());
+            checks.push(world.querier.ask_first(world.now, 0, question, <_>::default(), BUDGET));
+        }
+    });
+    checks.iter().for_each(|it| assert_exactly(world.replies[&it.unwrap()].as_ref().unwrap(), 1));
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //! question ends.
 //!
 //! A large or struggling fleet has time for fewer questions than there are places. The protocol
-//! measures that, and `is_fair_share` in [`crate::overlay`] divides it in the same way.
+//! measures that, and its `is_fair_share` divides it in the same way.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};

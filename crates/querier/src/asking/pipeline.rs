@@ -112,8 +112,14 @@ impl Pipeline {
         if request.only_if_saved {
             return Err(Refusal::unavailable(NOT_FOUND));
         }
-        let allowed = request.deadline - request.received;
         let place = self.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
+        let (held, name) = (place.others_held, request.asker.clone());
+        self.collect_as(Asker { held, name, goes_first: false }, request).await
+    }
+
+    /// Like [`Self::collect`], with no admission control.
+    pub async fn collect_as(&self, asker: Asker, request: &Request) -> Result<Counted, Refusal> {
+        let allowed = request.deadline - request.received;
         let questions = request.compile()?;
         for question in &questions {
             indicators::check(&self.ledger, question).await?;
@@ -122,7 +128,6 @@ impl Pipeline {
         let kept = KEPT_FOR_SAVING.min(allowed / 5);
         // A busy leader's reply may take most of the time for saving, since none is left to ask again.
         let times = (request.deadline - kept, request.deadline - kept / 4);
-        let asker = Asker { held: place.others_held, name: request.asker.clone() };
         let asked = self.sweeper.count(&request.expression, &request.options, asker, times);
         let mut counted = timeout_at(request.deadline.into(), asked).await.map_err(|_| {
             Refusal::unavailable("this querier is too busy to answer: ask another")

@@ -89,8 +89,9 @@ struct CountRequest {
     /// testified in it, and it will not be saved. So it is passed on, to tell the next leader which
     /// hosts the relays might hide.
     cut_short: Option<Bytes>,
-    /// It comes last, where a leader of an earlier release ignores it.
+    /// These come last, where a leader of an earlier release ignores them.
     asker: String,
+    goes_first: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,7 +121,7 @@ impl Sweeper {
         &self,
         expression: &str,
         options: &AskOptions,
-        Asker { held, name }: Asker,
+        Asker { held, name, goes_first }: Asker,
         (until, reply_by): (Instant, Instant),
     ) -> Result<Counted, Refusal> {
         let count_request = |until: Instant, partial: &Option<Counted>| CountRequest {
@@ -130,6 +131,7 @@ impl Sweeper {
             within: until.saturating_duration_since(Instant::now()),
             cut_short: partial.as_ref().map(|it| it.evidence.clone()),
             asker: name.clone(),
+            goes_first,
         };
         let (mut partial, mut failed) = (None, None);
         let least_time = TIME_TO_ASK_AGAIN.min(until.saturating_duration_since(Instant::now()) / 2);
@@ -282,7 +284,7 @@ impl Sweeper {
 
     async fn count_here(
         &self,
-        CountRequest { expression, options, held, within, cut_short, asker }: CountRequest,
+        CountRequest { expression, options, held, within, cut_short, asker, goes_first }: CountRequest,
     ) -> Result<Counted, Refusal> {
         let until = Instant::now() + within;
         if let Some(json) = cut_short
@@ -297,7 +299,7 @@ impl Sweeper {
         let misspelt = tokio::task::spawn_blocking(move || spelling::warnings(&registry, &text));
         let (mut collected, known, asked) = loop {
             let led = self.standing.prepare(Instant::now() + within / 4).await;
-            let (asker, asked) = (Asker { held, name: asker.clone() }, Instant::now());
+            let (asker, asked) = (Asker { held, name: asker.clone(), goes_first }, Instant::now());
             let (collected, known) = tokio::try_join!(
                 self.overlay.ask(expression.clone(), options.clone(), asker, until),
                 async { Ok(self.standing.confirm(led, until).await) },

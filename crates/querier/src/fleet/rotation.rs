@@ -121,7 +121,7 @@ impl Rotator {
 
     async fn switch_if_ready(&self, fleet_key: PublicKey, overdue: bool) -> Result<(), Refusal> {
         let until = Instant::now() + REPLY_WITHIN;
-        let asker = Asker { held: 0, name: "rotation:".into() };
+        let asker = Asker { held: 0, name: "rotation:".into(), goes_first: false };
         let collected =
             self.overlay.ask(key_check(&fleet_key), AskOptions::default(), asker, until).await?;
         let (counts, lacking) = run_blocking(move || collected.failures()).await;

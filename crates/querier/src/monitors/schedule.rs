@@ -13,8 +13,8 @@ use tokio::task::JoinSet;
 use super::event_log::{self, LoggedEvent};
 use super::matches::Matches;
 use super::stored::{
-    CHECKS, DEFINITIONS, EVENTS, KEPT_CHECKS, KEPT_EVENTS, MATCHES, OUTBOX, STATES, Stored,
-    numbered, read_all,
+    CHECKS, DEFINITIONS, Definition, EVENTS, KEPT_CHECKS, KEPT_EVENTS, MATCHES, OUTBOX, STATES,
+    Stored, numbered, read_all,
 };
 use super::webhook::{self, Webhooks};
 use super::{state, upgrade};
@@ -23,6 +23,7 @@ use crate::asking::sweeper::Counted;
 use crate::blocking::run_blocking;
 use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
 use crate::fleet::registry::Fleet;
+use crate::overlay::Asker;
 use crate::refusal::Refusal;
 use crate::tables;
 
@@ -30,8 +31,11 @@ use crate::tables;
 const MAX_TOGETHER: usize = 12;
 const MAX_BYTES_TOGETHER: usize = 600;
 
-/// Under this one name, all monitors together get one analyst's share of the fleet.
 const ASKER: &str = "monitor:";
+
+/// A question that is refused for overload is asked again this often, for this long.
+const RETRY_EVERY: Duration = Duration::from_millis(500);
+const RETRY_FOR: Duration = Duration::from_secs(2);
 
 pub struct Schedule {
     ledger: Ledger,
@@ -95,7 +99,7 @@ impl Schedule {
             saved => saved.clone().unwrap_or_default(),
         };
         let mut state = monitor.state.clone();
-        let asked = self.ask(&definition.expression, before.clone(), state.unknown.clone());
+        let asked = self.ask(definition, before.clone(), state.unknown.clone());
         let (mut check, counted, after) = match asked.await {
             Ok((counted, matches)) => {
                 let check = state::answered(at, &counted.answer, matches.unconfirmed);
@@ -158,12 +162,12 @@ impl Schedule {
 
     async fn ask(
         &self,
-        expression: &str,
+        definition: &Definition,
         before: AgentSet,
         unknown: Option<AgentSet>,
     ) -> Result<(Counted, Matches), Refusal> {
-        crate::asking::pipeline::check_is_no_request(expression)?;
-        let counted = self.pipeline.collect(&request(ASKER.into(), expression)).await?;
+        crate::asking::pipeline::check_is_no_request(&definition.expression)?;
+        let counted = self.collect(definition).await?;
         if !counted.is_current() {
             return Err(Refusal::unavailable("the querier that asked was out of touch"));
         }
@@ -173,6 +177,22 @@ impl Schedule {
             Ok((counted, matches))
         })
         .await
+    }
+
+    /// Monitors go ahead of analysts, who could otherwise crowd them out. That takes little from the
+    /// analysts, since a group fits one sweep, and [`Self::run`] rests between groups.
+    async fn collect(&self, definition: &Definition) -> Result<Counted, Refusal> {
+        let (name, began) = (format!("{ASKER}{}", definition.owner()), Instant::now());
+        loop {
+            let asker = Asker { held: 0, name: name.clone(), goes_first: true };
+            let request = request(ASKER.into(), &definition.expression);
+            match self.pipeline.collect_as(asker, &request).await {
+                Err(refusal) if refusal.is_overload() && began.elapsed() < RETRY_FOR => {
+                    tokio::time::sleep(RETRY_EVERY).await;
+                }
+                counted => return counted,
+            }
+        }
     }
 
     /// Returns the answer's ID if it was saved. An alarm goes out even if it was not.
@@ -232,7 +252,6 @@ fn request(asker: String, expression: &str) -> pipeline::Request {
 mod tests {
     use serde_json::json;
 
-    use super::super::stored::Definition;
     use super::*;
     use tallyproof_api::token::{Role, Token};
 

@@ -60,7 +60,8 @@ impl State {
         let Some(last) = &self.last_check else { return true };
         let is_unconfirmed =
             last.health() != self.health || (self.firing_since.is_some() && is_clear(last, above));
-        let period_s = if is_unconfirmed { every_s.min(CONFIRM_WITHIN_S) } else { every_s };
+        let is_owed = is_unconfirmed || last.status == Status::Refused;
+        let period_s = if is_owed { every_s.min(CONFIRM_WITHIN_S) } else { every_s };
         let period = |time: Timestamp| time.as_second() / i64::from(period_s);
         period(now) != period(last.at)
     }
@@ -300,5 +301,7 @@ mod tests {
         assert_eq!(due(&state, [10_799, 10_800, 100]), [false, true, true]);
         state.update(refused(at(10_800), "overloaded".into()), 0, true);
         assert_eq!(due(&state, [10_801, 10_829, 10_830]), [false, false, true]);
+        state.update(refused(at(10_830), "overloaded".into()), 0, true);
+        assert_eq!(due(&state, [10_831, 10_859, 10_860]), [false, false, true]);
     }
 }

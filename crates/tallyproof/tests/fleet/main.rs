@@ -3,6 +3,7 @@
 mod access;
 mod asking;
 mod bad_disks;
+mod callers;
 mod clones;
 mod enrolment;
 mod failover;

@@ -1,0 +1,13 @@
+# 52. A reader fills a querier's memory, or makes questions late
+
+**State:** fixed
+
+**How it showed.** 1,000 unread lists of hosts took a querier from 38 MB to 1,743 MB. 4,000 connections that checked a costly pattern made another token's questions take 6.5 s.
+
+**Cause.** Only questions had admission control, and only agents' and relays' downloads were bounded.
+
+**Fix.** One layer runs every request, and holds its caller to a share: requests in progress, processor time by the thread's own clock, threads, unread bytes and changes. A caller waits behind its own requests, and then gets a 429. Its questions have a share of their own. Only a large reply to a `GET` is ever dropped. A connection that takes nothing for a minute is closed.
+
+**Test.** `a_caller_that_leaves_its_replies_unread_gets_no_more_large_ones_and_others_still_do` in `crates/querier/src/http/shares.rs`, and those in `crates/querier/src/callers.rs`.
+
+**Cost.** One token's reads use at most one core of each querier.
