@@ -3,7 +3,7 @@
 
 use tallyproof_sketch::Status;
 
-use crate::world::{World, assert_exactly};
+use crate::world::{BUDGET, World, assert_exactly};
 
 /// Has the querier read this many other questions' answers, each of which two hosts matched.
 fn learn_of_others(world: &mut World, others: usize) {
@@ -73,4 +73,16 @@ fn a_rewording_is_suspect_though_the_heard_matches_were_cured_and_a_new_host_mat
     world.set_fact(6..30, 1);
     world.set_fact(50..51, 5000);
     assert_suspect(&mut world, &["5000 == n"]);
+}
+
+#[test]
+fn one_clock_that_is_days_ahead_makes_no_match_expire() {
+    const TWO_DAYS_MS: u64 = 48 * 3600 * 1000;
+    for (agreed_ms, status) in [(0, Status::Suspect), (TWO_DAYS_MS, Status::Verified)] {
+        let mut world = hiding(12, 6, 0);
+        world.querier.set_agreed_time(agreed_ms);
+        world.querier.ask_with(world.now, TWO_DAYS_MS, "n == 77", <_>::default(), BUDGET).unwrap();
+        world.wait(3);
+        assert_eq!(world.ask("n == 5000").status, status);
+    }
 }

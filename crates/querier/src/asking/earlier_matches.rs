@@ -38,6 +38,8 @@ pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
     // What the ledger holds, for as long as nobody else can have written to it.
     let mut saved = None;
     loop {
+        let agreed_ms = ledger.agreed_time_ms();
+        overlay.tell(move |querier, _, _| querier.set_agreed_time(agreed_ms)).await;
         tokio::time::sleep(SAVE_EVERY).await;
         let term = ledger.status().term;
         let known = saved.take().filter(|(of, _)| *of == term).map(|(_, it)| it);

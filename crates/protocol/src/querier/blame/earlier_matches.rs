@@ -27,6 +27,9 @@ const MAX_DECOYS: usize = 256;
 
 const REMEMBERED_MS: u64 = 24 * 3600 * 1000;
 
+/// How far a question's date may be from the agreed time, which is told every few seconds.
+const CLOCK_SLACK_MS: u64 = 60_000;
+
 /// The accepted probability, per query, that ordinary failures are mistaken for hiding.
 const FALSE_ALARMS: f64 = 0.001;
 
@@ -42,6 +45,8 @@ pub struct EarlierMatches {
     /// Least recently asked first.
     pub(super) recent: VecDeque<Arc<Asked>>,
     pub(super) older: OlderMatches,
+    /// A recent time by most queriers' clocks, so that one wrong clock makes nothing expire.
+    pub(super) agreed_ms: Option<u64>,
 }
 
 /// What is remembered of one question. The ledger holds it as postcard.
@@ -126,7 +131,9 @@ impl EarlierMatches {
             None if receipts.presence(agent) == Some(Presence::Away) => Finding::Away,
             None => Finding::Unknown,
         };
-        self.remember(&query.request.expression, query.request.unix_ms, exposure, finding);
+        let earliest = self.agreed_ms.unwrap_or(0).saturating_sub(CLOCK_SLACK_MS);
+        let unix_ms = query.request.unix_ms.max(earliest);
+        self.remember(&query.request.expression, unix_ms, exposure, finding);
     }
 
     /// Adds what another querier's answer revealed.
@@ -161,6 +168,7 @@ impl EarlierMatches {
         Exposure { matches, mut withheld, decoys, matched, silence }: Exposure,
         finding: impl Fn(AgentId) -> Finding,
     ) {
+        let unix_ms = self.agreed_ms.map_or(unix_ms, |it| unix_ms.min(it + CLOCK_SLACK_MS));
         let known = self.recent.iter().rposition(|asked| asked.expression == expression);
         let old = known.and_then(|at| self.recent.remove(at));
         let old = old.or_else(|| self.older.take(expression)).unwrap_or_default();

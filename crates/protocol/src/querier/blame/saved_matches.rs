@@ -13,13 +13,18 @@ impl Querier {
         &self.earlier
     }
 
+    /// Takes the Unix time by most queriers' clocks. Call it every few seconds.
+    pub fn set_agreed_time(&mut self, unix_ms: u64) {
+        self.earlier.agreed_ms = Some(unix_ms);
+    }
+
     /// Takes each saved question that this querier has not seen asked since.
     pub fn restore_matches(&mut self, saved: EarlierMatches) {
         let mut all = Vec::from_iter(self.earlier.iter().chain(saved.iter()).cloned());
         all.sort_by(|a, b| (&a.expression, b.unix_ms).cmp(&(&b.expression, a.unix_ms)));
         all.dedup_by(|a, b| a.expression == b.expression);
         all.sort_by_key(|asked| asked.unix_ms);
-        self.earlier = EarlierMatches { recent: all.into(), ..EarlierMatches::default() };
+        (self.earlier.recent, self.earlier.older) = (all.into(), Default::default());
         self.earlier.make_room();
     }
 }
