@@ -12,7 +12,7 @@ its pause up to ten minutes, which it had reached by the time that an operator a
 - *Give each caller the next free slot.* One hostile agent could call in a loop, and push everyone's slot hours away.
 - *Count the distinct agents that are unlinked*, and allow a second for each hundred. A hostile agent counts once. We chose this.
 - *Name moved stores in the signed question.* It is the only one that helps against relays that keep asking and drop the replies, since they cannot
-  pass the question without the news. It needs a change to the protocol. Until then such a store comes back host by host, and is unheard meanwhile.
+  pass the question without the news. It needed a change to the protocol, and [came later](bugs/63-relays-that-move-or-leave.md).
 
 **The new relays are drawn at random** from the lighter half, and not the lightest first. The lightest are those that stores have just been moved away from.
 

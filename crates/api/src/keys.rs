@@ -50,7 +50,7 @@ pub struct Progress {
     pub at: Timestamp,
     /// Hosts that were heard, and hold the keys.
     pub ready: u32,
-    /// Hosts that were heard, and lack the keys.
+    /// Hosts that should be running, and lacked the keys when they were last heard.
     pub lacking: u32,
     /// The names of up to 20 hosts that lack the keys.
     pub lacking_hosts: Vec<String>,

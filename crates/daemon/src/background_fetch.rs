@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use tallyproof_api::client::{Client, ClientConfig, Reply};
 use tallyproof_api::clones::Sign;
@@ -146,8 +146,11 @@ pub fn get_or_ask_back_in(
 ) -> Result<Fetched> {
     match (client.get(path)?, readmission) {
         (Reply { status: 401, .. }, Some((route, Readmission { application, certificate }))) => {
-            let reply =
-                client.with_token(&certificate.token()).post(route, &application)?.success()?;
+            let reply = client.with_token(&certificate.token()).post(route, &application)?;
+            let reply = match reply.status {
+                401 | 409 => reply.success().context(ShutOut)?,
+                _ => reply.success()?,
+            };
             ensure!(reply.status != 202, "the queriers had forgotten us, and are taking us back");
             Ok(Fetched::Readmitted(reply))
         }
@@ -163,6 +166,16 @@ pub struct Replaced;
 impl fmt::Display for Replaced {
     fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
         to.write_str(Sign::Replaced.reason())
+    }
+}
+
+/// The error that a node gets once it is no member of the fleet, and cannot become one by itself.
+#[derive(Debug)]
+pub struct ShutOut;
+
+impl fmt::Display for ShutOut {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        to.write_str("the queriers will not take this node back")
     }
 }
 

@@ -211,7 +211,7 @@ struct Core {
 
 impl Core {
     fn start_registry(&self) -> (Arc<Edits>, Arc<Rotator>) {
-        let edits = Arc::new(Edits::new(self.ledger(), self.fleet(), self.name()));
+        let edits = Arc::new(Edits::new(self.ledger(), self.fleet(), self.overlay(), self.name()));
         let rotator =
             Arc::new(Rotator::new(self.ledger(), self.fleet(), self.overlay(), edits.clone()));
         tokio::spawn(edits.clone().publish());

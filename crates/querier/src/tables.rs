@@ -40,6 +40,10 @@ pub const PENDING: &str = "pending-edits";
 pub const KEYS: &str = "keys";
 /// The `HOST:PORT` of each relay that is given by name. See [`crate::fleet::relay_addresses`].
 pub const DNS_NAMES: &str = "relay-dns-names";
+/// By the relay's name, the registry version above which a certificate is newer than its address.
+pub const RELAY_MOVES: &str = "relay-moves";
+/// Names and keys that were revoked while the registry lacked them. See [`crate::fleet::bars`].
+pub const BARS: &str = "bars";
 /// The last two periods' batches of check-ins, in the order of writing. These rows are packed.
 pub const CHECK_INS: &str = "check-in-batches";
 /// One packed row, with the state of every host that is silent without notice.

@@ -75,13 +75,15 @@ impl Amendment {
 impl Registry {
     /// What `edits` would change, all in one new version.
     pub fn amendment<'a>(&self, edits: impl IntoIterator<Item = &'a Edit>) -> Amendment {
-        self.amendment_from(0, edits)
+        self.amendment_from(0, &BTreeSet::new(), edits)
     }
 
-    /// Like [`Self::amendment`], but the new version is at least `least`.
+    /// Like [`Self::amendment`], but the new version is at least `least`, and the `unfit` relays get no
+    /// new path and no higher place while there are others.
     pub fn amendment_from<'a>(
         &self,
         least: u32,
+        unfit: &BTreeSet<RelayId>,
         edits: impl IntoIterator<Item = &'a Edit>,
     ) -> Amendment {
         let mut next = self.clone();
@@ -89,7 +91,7 @@ impl Registry {
         edits.into_iter().for_each(|edit| next.edit(edit));
         // Hosts enrol and leave all day, so paths are laid again only when relays or stores change.
         if next.relays != self.relays || next.stores.len() != self.stores.len() {
-            next.lay_paths();
+            next.lay_paths_without(unfit);
         }
         Amendment {
             version: next.version,

@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, HashMap},
+    collections::{BTreeSet, BinaryHeap, HashMap},
     hash::Hasher,
 };
 
@@ -19,15 +19,21 @@ impl Registry {
     /// Gives every store and relay its paths, and keeps those that exist where it can. The same
     /// registry always gets the same paths, so queriers need not send them to each other.
     pub fn lay_paths(&mut self) {
+        self.lay_paths_without(&BTreeSet::new());
+    }
+
+    /// `unfit` relays keep the paths that they have, since a querier that is cut off finds all unfit.
+    pub(crate) fn lay_paths_without(&mut self, unfit: &BTreeSet<RelayId>) {
         let paths = usize::from(self.settings.paths).clamp(1, MAX_PATHS);
-        let layers = self.place_relays(paths);
+        let layers = self.place_relays(paths, unfit);
 
         for relay in self.relays.iter_mut().filter(|relay| relay.removed || relay.layer == 0) {
             relay.parents.clear();
         }
         for (above, below) in layers.iter().zip(layers.iter().skip(1)) {
             let parents = |id: &RelayId| (1, self.relays[id.index()].parents.clone());
-            let laid = spread(below.iter().map(parents).collect(), above, paths, |_, _| false);
+            let laid =
+                spread(below.iter().map(parents).collect(), above, paths, unfit, |_, _| false);
             for (id, parents) in below.iter().zip(laid) {
                 self.relays[id.index()].parents = parents;
             }
@@ -36,7 +42,7 @@ impl Registry {
         let stores = self.stores.iter().map(|s| (u64::from(s.seats.max(1)), s.relays.clone()));
         let lowest = layers.last().map_or(&[][..], Vec::as_slice);
         let shuns = |store, relay| self.shunned.contains(&(StoreId(store as u32), relay));
-        let laid = spread(stores.collect(), lowest, paths, shuns);
+        let laid = spread(stores.collect(), lowest, paths, unfit, shuns);
         for (store, relays) in self.stores.iter_mut().zip(laid) {
             store.relays = relays;
         }
@@ -44,19 +50,23 @@ impl Registry {
 
     /// Assigns relays to layers, from the top. Where possible, those that serve stores end up in
     /// the lowest, since agents are slow to follow a move, and the others stay where they are.
-    fn place_relays(&mut self, paths: usize) -> Vec<Vec<RelayId>> {
+    fn place_relays(&mut self, paths: usize, unfit: &BTreeSet<RelayId>) -> Vec<Vec<RelayId>> {
         let paths_at = |at: usize| {
             self.stores.iter().filter_map(move |it| Some((*it.relays.get(at)?, MAX_PATHS - at)))
         };
         // Highest for a relay that is some store's first, and absent for one that serves none.
         let needs: HashMap<_, _> = (0..MAX_PATHS).rev().flat_map(paths_at).collect();
         let mut left: Vec<_> = self.placed().map(|(id, relay)| (id, relay.layer)).collect();
+        let parents: BTreeSet<_> = self.placed().flat_map(|it| &it.1.parents).copied().collect();
         let mut layers = Vec::new();
         let widths = widths(left.len(), paths, self.settings.max_children.into());
         for (layer, width) in (0..).zip(widths) {
             // Fill a gap with a new relay if there is one: that changes no path, while promoting a
             // relay from below changes several.
-            left.sort_by_key(|&(id, was)| (needs.get(&id), was != layer, Reverse(was), id));
+            left.sort_by_key(|&(id, was)| {
+                let is_kept_out = unfit.contains(&id) && !(was == layer && parents.contains(&id));
+                (is_kept_out, needs.get(&id), was != layer, Reverse(was), id)
+            });
             let mut chosen: Vec<_> = left.drain(..width).map(|(id, _)| id).collect();
             chosen.sort_unstable();
             chosen.iter().for_each(|id| self.relays[id.index()].layer = layer);
@@ -82,11 +92,12 @@ fn widths(relays: usize, paths: usize, max_children: usize) -> Vec<usize> {
 }
 
 /// Gives each `(weight, current parents)` child `paths` parents from `above`, least loaded first.
-/// A child gets a parent that it `shuns` only when there are too few others.
+/// A child gets a parent that it `shuns` only when there are too few others, and an `unfit` one last.
 fn spread(
     children: Vec<(u64, Vec<RelayId>)>,
     above: &[RelayId],
     paths: usize,
+    unfit: &BTreeSet<RelayId>,
     shuns: impl Fn(usize, RelayId) -> bool,
 ) -> Vec<Vec<RelayId>> {
     let paths = paths.min(above.len());
@@ -103,7 +114,9 @@ fn spread(
     // relay for each idle one. A child keeps its first parent, however many relays join, so that
     // agents are heard while they have yet to learn of the others.
     let kept = usize::from(paths > 1);
-    for _ in 0..loads.iter().filter(|&&load| load == 0).count() {
+    for _ in
+        0..loads.iter().zip(above).filter(|&(&load, it)| load == 0 && !unfit.contains(it)).count()
+    {
         let movable = (0..parents.len()).flat_map(|child| {
             parents[child].iter().skip(kept).filter_map(slot).map(move |slot| (slot, child))
         });
@@ -128,20 +141,25 @@ fn spread(
     let mut heaviest_first: Vec<_> = (0..parents.len()).collect();
     heaviest_first.sort_by_key(|&child| Reverse(weights[child]));
     for child in heaviest_first {
-        let mut taken = Vec::new();
-        let mut spare = above.len() - paths;
-        while parents[child].len() < paths {
-            let Reverse((mut load, _, relay)) = lightest.pop().expect("paths <= above.len()");
-            let is_new = !parents[child].contains(&relay);
-            if is_new && spare > 0 && shuns(child, relay) {
-                spare -= 1;
-            } else if is_new {
-                parents[child].push(relay);
-                load += weights[child];
+        let objection = |relay| (unfit.contains(&relay), shuns(child, relay));
+        let (chosen, mut taken) = (&mut parents[child], Vec::new());
+        let mut is_full = chosen.len() == paths;
+        let mut take = |(load, relay): &mut (u64, RelayId)| {
+            if chosen.len() < paths && !chosen.contains(relay) {
+                chosen.push(*relay);
+                *load += weights[child];
             }
-            taken.push(entry(load, relay));
+            chosen.len() == paths
+        };
+        while !is_full && let Some(Reverse((load, _, relay))) = lightest.pop() {
+            let candidate = taken.push_mut((load, relay));
+            is_full = objection(relay) == (false, false) && take(candidate);
         }
-        lightest.extend(taken);
+        if !is_full {
+            taken.sort_by_key(|&(_, relay)| objection(relay));
+            taken.iter_mut().any(take);
+        }
+        lightest.extend(taken.into_iter().map(|(load, relay)| entry(load, relay)));
     }
     parents
 }
@@ -210,6 +228,29 @@ mod tests {
             assert_eq!(relays.len(), 3);
             assert_eq!(relays.iter().filter(|id| !old.contains(id)).count(), usable.min(3));
         }
+    }
+
+    #[test]
+    fn unfit_relays_get_no_new_path_and_no_higher_place_and_lose_no_path() {
+        let mut registry = laid(12, 1);
+        let unfit = BTreeSet::from_iter(registry.stores[0].relays.clone());
+        let amend = |registry: &mut Registry, edits: &[Edit]| {
+            registry.amend(registry.amendment_from(0, &unfit, edits));
+        };
+        let add_store = |name: &str| {
+            let (host, store, region) = (name.into(), name.into(), String::new());
+            Edit::AddAgent { host, store, region, key: SecretKey::from_seed([2; 32]).public() }
+        };
+        amend(&mut registry, &[add_store("a")]);
+        assert!(registry.stores[0].relays.iter().all(|it| unfit.contains(it)));
+
+        let mut fit = registry.lowest_relays();
+        fit.retain(|it| !unfit.contains(it) && !registry.stores[1].relays.contains(it));
+        amend(&mut registry, &[Edit::MoveStore(StoreId(0), fit)]);
+        amend(&mut registry, &[add_store("b"), Edit::RemoveRelay(RelayId(0))]);
+        let paths = registry.stores.iter().flat_map(|store| &store.relays);
+        let mut paths = paths.chain(registry.relays.iter().flat_map(|relay| &relay.parents));
+        assert!(paths.all(|relay| !unfit.contains(relay)));
     }
 
     fn enrol(registry: &mut Registry, relays: u32) -> Vec<RelayId> {

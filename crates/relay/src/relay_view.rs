@@ -8,7 +8,9 @@ use tallyproof_api::client::Client;
 use tallyproof_api::enrolment::{
     Member, Readmission, RelayApplication, RelayIdentity, RelayViewUpdate,
 };
-use tallyproof_daemon::background_fetch::{BackgroundFetch, Caller, Fetched, get_or_ask_back_in};
+use tallyproof_daemon::background_fetch::{
+    BackgroundFetch, Caller, Fetched, ShutOut, get_or_ask_back_in,
+};
 use tallyproof_files as files;
 use tallyproof_net::Waker;
 use tallyproof_protocol::Relay;
@@ -82,11 +84,19 @@ impl RelayViewUpdater {
             self.fetcher.expedite(SPREAD, RETRY_AT_MOST);
         }
         let request = |_: &Caller| {
-            let path = format!("/v1/chart?have={}", relay.view().version);
+            let mut path = format!("/v1/chart?have={}", relay.view().version);
+            if let Some(Readmission { application, certificate }) = &self.readmission {
+                let address: String =
+                    application.address.bytes().map(|it| format!("%{it:02x}")).collect();
+                path += &format!("&address={address}&certificate={}", certificate.token());
+            }
             let readmission = self.readmission.clone().map(|it| ("/v1/readmissions/relays", it));
             move |client: &Client| get_or_ask_back_in(client, &path, readmission)
         };
         let Some(fetched) = self.fetcher.poll(request) else { return };
+        if fetched.as_ref().err().is_none_or(|error| error.is::<ShutOut>()) {
+            relay.set_removed(fetched.is_err());
+        }
         match fetched.and_then(|fetched| self.apply(relay, fetched)) {
             Ok((_, again)) if relay.wanted_version().is_none() => self.fetcher.rest(again),
             Ok((true, _)) => self.fetcher.rest(SPREAD),

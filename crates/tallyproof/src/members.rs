@@ -1,11 +1,13 @@
 //! An admin's commands for who is in the fleet.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde::Deserialize;
 use serde_json::json;
+use tallyproof_api::client::Reply;
 use tallyproof_daemon::cli::Connection;
 
 use crate::analyst::{Files, ShowHost};
@@ -42,6 +44,7 @@ enum HostAction {
     Rollout(ShowRollout),
     /// Remove hosts from the fleet. Returns once their keys are refused
     Revoke {
+        /// Each host's name, or its key
         #[arg(required = true)]
         hosts: Vec<String>,
     },
@@ -124,12 +127,16 @@ impl Host {
             HostAction::Scan(scan) => scan.run(&client, "/scans")?,
             HostAction::Revoke { hosts } => {
                 // Submit all before waiting for any, so that they share one registry version.
-                for host in &hosts {
-                    client.delete(&path(host))?;
-                }
-                for host in &hosts {
-                    client.until_done(|client| client.delete(&path(host)))?;
-                    println!("revoked {host}");
+                let is_repeat: Vec<_> = hosts.iter().map(|_| Cell::new(false)).collect();
+                let revoke = |at: usize| {
+                    let repeat = is_repeat[at].get();
+                    let reply = client.delete(&format!("{}?repeat={repeat}", path(&hosts[at])))?;
+                    is_repeat[at].set(repeat || reply.status == 202);
+                    Ok(reply)
+                };
+                (0..hosts.len()).try_for_each(|at| revoke(at).map(drop))?;
+                for (at, host) in hosts.iter().enumerate() {
+                    report(client.until_done(|_| revoke(at))?, &format!("revoked {host}"))?;
                 }
             }
             HostAction::Expire { unseen_for, dry_run } => {
@@ -146,10 +153,22 @@ impl Host {
 impl RemoveRelay {
     pub fn run(self) -> Result<()> {
         let path = format!("/v1/relays/{}", escaped(&self.relay));
-        self.connection.client()?.until_done(|client| client.delete(&path))?;
-        println!("removed {}", self.relay);
-        Ok(())
+        let reply = self.connection.client()?.until_done(|client| client.delete(&path))?;
+        report(reply, &format!("removed {}", self.relay))
     }
+}
+
+/// Prints `done`, or the querier's note if it had no such node.
+fn report(reply: Reply, done: &str) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Forgotten {
+        note: String,
+    }
+    match reply.status {
+        200 => println!("{}", reply.json::<Forgotten>()?.note.escape_debug()),
+        _ => println!("{done}"),
+    }
+    Ok(())
 }
 
 impl MoveQuerier {

@@ -5,7 +5,7 @@ use tallyproof_registry::PublicKey;
 use tallyproof_sketch::{GroupValue, Serial, Verdict, Verdicts};
 
 use super::{MAX_OPEN_SWEEPS, keyring::Keyring};
-use crate::wire::{Definitions, IndicatorHint, QuestionText, SignedSweep, SweepId};
+use crate::wire::{Definitions, IndicatorHint, MovedStore, QuestionText, SignedSweep, SweepId};
 
 /// The prefix of a key check, which a fleet key follows. It is not valid CEL, so no analyst can ask
 /// it.
@@ -30,6 +30,7 @@ pub(super) struct OpenedSweep {
     pub signed_by: PublicKey,
     pub texts: Vec<QuestionText>,
     pub hint: IndicatorHint,
+    pub moved: Vec<MovedStore>,
     /// `None` for a question that this release cannot compile. Empty unless agents share the cache:
     /// one that is alone uses each question once, and drops it at once.
     questions: Vec<Option<Question>>,
@@ -72,6 +73,7 @@ impl SweepCache {
             cache.pop_front();
         }
         Some(Rc::clone(cache.push_back_mut(Rc::new(OpenedSweep {
+            moved: signed.moved(),
             signed,
             signed_by: keys.fleet_key,
             texts,

@@ -33,8 +33,8 @@ use crate::{
     replay_window::{ReplayWindow, least_needed},
     tuning::TUNING,
     wire::{
-        Aggregate, Definitions, Frame, FromAgent, IndicatorHint, Kind, Mac, PartId, Poll, Request,
-        Seats, Stamp, SweepId, ToAgent, ToCollector, WitnessRequest,
+        Aggregate, Definitions, Frame, FromAgent, IndicatorHint, Kind, Mac, MovedStore, PartId,
+        Poll, Request, Seats, Stamp, SweepId, ToAgent, ToCollector, WitnessRequest,
     },
 };
 
@@ -70,6 +70,8 @@ pub struct Agent {
     /// address.
     idle_at: Time,
     is_idle: bool,
+    /// Whether a sweep has said that the store has other relays than the agent knows.
+    has_old_relays: bool,
     has_moved: bool,
     may_move_at: Time,
     /// The version of the registry in the latest sweep.
@@ -131,6 +133,7 @@ impl Agent {
             uplinks: Vec::new(),
             idle_at: next_idle(now),
             is_idle: false,
+            has_old_relays: false,
             has_moved: false,
             may_move_at: now,
             swept_version: 0,
@@ -157,6 +160,7 @@ impl Agent {
             self.keyring = Keyring::new(&credentials);
         }
         (self.keyring.missing_keys, self.credentials) = (None, credentials);
+        self.has_old_relays = false;
         self.link(Time::default());
     }
 
@@ -177,9 +181,10 @@ impl Agent {
         }
     }
 
-    /// Whether the time since the last sweep is longer than the queriers ever leave between sweeps.
+    /// Whether the time since the last sweep is longer than the queriers ever leave between sweeps,
+    /// or sweeps come only through relays that the store has left.
     pub fn is_idle(&self) -> bool {
-        self.is_idle
+        self.is_idle || self.has_old_relays
     }
 
     /// Whether a relay has said, since the last call, that this key's hellos come from more than
@@ -363,6 +368,11 @@ impl Agent {
         self.swept_version = registry_version;
         (self.idle_at, self.is_idle) = (next_idle(now), false);
         self.hint = std::cmp::max_by_key(self.hint, opened.hint, |hint| hint.version);
+        let config = &self.credentials.store_config;
+        if let Some(&news) = opened.moved.iter().find(|it| it.store == config.store) {
+            let known = MovedStore::new(config.store, config.relays.iter().map(|it| it.relay));
+            self.has_old_relays |= registry_version > config.version && news != known;
+        }
 
         let is_old = |open: &OpenSweep| now - open.opened_at > TUNING.sweep_lifetime;
         while self.open.len() >= MAX_OPEN_SWEEPS || self.open.first().is_some_and(is_old) {

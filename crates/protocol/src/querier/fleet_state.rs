@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, RelayId, StoreId};
+use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::Proof;
 
 use super::{
@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Time,
-    wire::{Definitions, IndicatorHint, PartId, Readings, Route, Seats},
+    wire::{Definitions, IndicatorHint, MovedStore, PartId, Readings, Route, Seats},
 };
 
 /// A check-in waits up to 15 s for its batch, and as long again for the leader's review.
@@ -183,6 +183,18 @@ impl FleetState {
     pub fn forget_returns(&mut self, now: Time, topology: &Topology) {
         let period = Duration::from_secs(topology.registry.settings.check_in_s.into());
         self.absences.returned.retain(|_, at| now - *at < RETURN_SAVED_WITHIN.min(period));
+    }
+
+    /// The stores that have been moved, and are unheard. If there are too many, they take turns.
+    pub fn moved_stores(&self, registry: &Registry, turn: u32) -> Vec<MovedStore> {
+        let has_moved = |&store: &StoreId| {
+            registry.shunned.range((store, RelayId(0))..).next().is_some_and(|it| it.0 == store)
+        };
+        let all = Vec::from_iter(self.unheard_stores.iter().map(|it| it.0).filter(has_moved));
+        let turn = turn as usize % all.len().div_ceil(MovedStore::AT_ONCE).max(1);
+        let stores = all.into_iter().skip(turn * MovedStore::AT_ONCE).take(MovedStore::AT_ONCE);
+        let relays = |store: StoreId| registry.stores[store.index()].relays.iter().copied();
+        stores.map(|store| MovedStore::new(store, relays(store))).collect()
     }
 
     /// Takes the hosts that a sweep did not hear, by part.

@@ -362,9 +362,9 @@ impl Querier {
         let (top, id) = (RelayId(frame.id), frame.peek()?);
         let sweep = self.sweeps.iter_mut().find(|it| it.signed.id() == id)?;
         (!sweep.seen.contains(&frame.mac)).then_some(())?;
-        let is_top = self.topology.registry.relays.get(top.index())?.parents.is_empty();
+        // A sweep keeps the layers and the keys that it began with.
+        let is_top = sweep.receipts.topology.registry.relays.get(top.index())?.parents.is_empty();
         (is_top && !self.fleet.quarantined.contains_key(&top)).then_some(())?;
-        // A sweep keeps the keys that it began with.
         let Up { replies, .. } = sweep.receipts.topology.relay_key(top)?.open(frame)?;
         sweep.take(now, top, replies.into_owned());
         sweep.seen.insert(frame.mac);

@@ -16,7 +16,7 @@ use tallyproof_registry::{AgentId, RelayId, RelayView, SecretKey};
 pub use self::stores::Contact;
 use self::{
     job::{Context, Job},
-    neighbours::Neighbours,
+    neighbours::{Above, Neighbours},
     stores::{Hello, Stores},
     sweep::RelayedSweep,
 };
@@ -30,12 +30,19 @@ use crate::{
 /// Exceeds the number of sweeps that five queriers can have open at once.
 const MAX_SWEEPS: usize = 256;
 
+/// Versions come at most once a second, and each is in use within a few.
+const MAX_EARLIER_VIEWS: usize = 8;
+
 /// Bounds what each parent can make a relay keep for one sweep.
 const MAX_ORDERS: usize = 1 << 17;
 
 pub struct Relay {
     key: SecretKey,
     view: RelayView,
+    /// Views with other neighbours, oldest first, each with the version that replaced it. Queriers go
+    /// on using a version for some seconds after the relays have the next.
+    earlier: Vec<(RelayView, u32)>,
+    is_removed: bool,
     neighbours: Neighbours,
     stores: Stores,
     /// Oldest first.
@@ -56,7 +63,9 @@ impl Relay {
         let mut stores = Stores::default();
         stores.update(&view);
         Self {
-            neighbours: Neighbours::new(&key, &view),
+            neighbours: Neighbours::new(&key, &view, &[]),
+            earlier: Vec::new(),
+            is_removed: false,
             key,
             view,
             stores,
@@ -75,10 +84,29 @@ impl Relay {
     }
 
     pub fn update(&mut self, view: RelayView) {
-        self.neighbours = Neighbours::new(&self.key, &view);
         self.stores.update(&view);
         self.has_new_keys |= view.keys().newest() != self.view.keys().newest();
-        self.view = view;
+        let old = std::mem::replace(&mut self.view, view);
+        if (&old.parents, &old.children) != (&self.view.parents, &self.view.children) {
+            self.earlier.drain(..self.earlier.len().saturating_sub(MAX_EARLIER_VIEWS - 1));
+            self.earlier.push((old, self.view.version));
+        }
+        self.neighbours = Neighbours::new(&self.key, &self.view, &self.earlier);
+    }
+
+    /// A relay that has been removed answers no hellos, so that its agents ask for its successor.
+    pub fn set_removed(&mut self, is_removed: bool) {
+        self.is_removed = is_removed;
+    }
+
+    /// Forgets the views that the queriers have stopped using.
+    fn forget_earlier(&mut self) {
+        let oldest = self.sweeps.iter().map(|it| it.signed.sweep.registry_version).min();
+        let before = self.earlier.len();
+        self.earlier.retain(|&(_, replaced_by)| oldest < Some(replaced_by));
+        if self.earlier.len() < before {
+            self.neighbours = Neighbours::new(&self.key, &self.view, &self.earlier);
+        }
     }
 
     /// Whether a datagram or sweep from above used an unknown key since the last call. Either it
@@ -125,7 +153,7 @@ impl Relay {
                         self.open(now, signed, orders.first()?)?
                     }
                 };
-                self.take_orders(now, at, frame.id, orders.into_owned(), out);
+                self.take_orders(now, at, Above::of(frame), orders.into_owned(), out);
             }
             Down::Announcement(announcement) => {
                 let is_news = announcement.registry_version > self.announced_version;
@@ -173,6 +201,7 @@ impl Relay {
             self.sweeps.remove(at);
         }
         self.sweeps.push_back(RelayedSweep::new(now, signed, order_key));
+        self.forget_earlier();
         Some(self.sweeps.len() - 1)
     }
 
@@ -180,7 +209,7 @@ impl Relay {
         &mut self,
         now: Time,
         at: usize,
-        sender: u32,
+        sender: Above,
         mut orders: Vec<Order>,
         out: &mut Outbox,
     ) {
@@ -237,7 +266,9 @@ impl Relay {
         (sweep.has_quota(child) && !sweep.seen.contains(&frame.mac)).then_some(())?;
         let Up { replies, .. } = link.key.open(frame)?;
         link.last_mac = frame.mac;
-        if sweep.pass_up(now, child, replies.into_owned(), &self.view) {
+        let version = sweep.signed.sweep.registry_version;
+        let view = self.earlier.iter().find(|it| version < it.1).map_or(&self.view, |it| &it.0);
+        if sweep.pass_up(now, child, replies.into_owned(), view) {
             sweep.seen.insert(frame.mac);
         }
         Some(())
@@ -255,6 +286,7 @@ impl Relay {
         let key = link.derive_key(&self.key, &self.view)?;
         let message = key.open(frame)?;
         let id = match message {
+            FromAgent::Hello { .. } if self.is_removed => return None,
             FromAgent::Hello { keepalive_s, segment, freshness } => {
                 let contact = Contact { address: from, segment };
                 let hello = Hello { contact, keepalive_s, freshness };
@@ -282,11 +314,10 @@ fn find(sweeps: &VecDeque<RelayedSweep>, id: SweepId) -> Option<usize> {
 
 impl Node for Relay {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
-        let is_top = self.view.parents.is_empty();
         Frame::parse(datagram).and_then(|frame| match frame.kind {
-            Kind::FromQuerier if is_top => self.take_down(now, frame, out),
+            Kind::FromQuerier if self.neighbours.is_top() => self.take_down(now, frame, out),
             Kind::FromQuerier => self.take_probe(frame, out),
-            Kind::FromParent if !is_top => self.take_down(now, frame, out),
+            Kind::FromParent => self.take_down(now, frame, out),
             Kind::FromChild => self.take_up(now, frame),
             Kind::FromAgent => self.take_from_agent(now, from, frame, out),
             _ => None,

@@ -9,14 +9,31 @@ use crate::{
 
 /// A relay's links to the nodes above and below it.
 pub struct Neighbours {
-    /// Its parents or, at the top, the queriers.
-    above: Vec<Link>,
+    /// Only at the top. While its layer changes, a relay has both these and parents.
+    queriers: Vec<Link>,
+    parents: Vec<Link>,
     /// In order of ID.
     children: Vec<Link>,
     /// Each accepted fleet key, with the key that this relay shares with the queriers under it.
     /// Relays in every layer have these. The key in force comes first.
     pub order_keys: Vec<(PublicKey, LinkKey)>,
-    is_top: bool,
+}
+
+/// Where orders come from, and their replies go.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Above {
+    Querier(u32),
+    Parent(u32),
+}
+
+impl Above {
+    pub fn of(frame: Frame<'_>) -> Self {
+        if frame.kind == Kind::FromQuerier {
+            Self::Querier(frame.id)
+        } else {
+            Self::Parent(frame.id)
+        }
+    }
 }
 
 pub struct Link {
@@ -29,7 +46,8 @@ pub struct Link {
 }
 
 impl Neighbours {
-    pub fn new(key: &SecretKey, view: &RelayView) -> Self {
+    /// Has the links of the `earlier` views too.
+    pub fn new(key: &SecretKey, view: &RelayView, earlier: &[(RelayView, u32)]) -> Self {
         let link = |id, address, theirs: &PublicKey| {
             let (key, limiter) = (LinkKey::between(key, theirs)?, RateLimiter::default());
             Some(Link { id, address, key, limiter, last_mac: Mac::default() })
@@ -37,30 +55,34 @@ impl Neighbours {
         let relay = |relay: &Neighbour| link(relay.relay.0, relay.address, &relay.key);
         let in_force = view.keys().in_force().key;
         let querier = |(id, &address)| link(id, address, &in_force);
-        let above = match view.parents.is_empty() {
-            true => (0..).zip(&view.queriers).filter_map(querier).collect(),
-            false => view.parents.iter().filter_map(relay).collect(),
+        let views = || [view].into_iter().chain(earlier.iter().rev().map(|it| &it.0));
+        let links = |of: fn(&RelayView) -> &[Neighbour]| {
+            let mut all: Vec<_> = views().flat_map(of).collect();
+            // The sort is stable, so the newest address stays.
+            all.sort_by_key(|it| it.relay);
+            all.dedup_by_key(|it| it.relay);
+            all.into_iter().filter_map(relay).collect()
         };
-        let mut children: Vec<_> = view.children.iter().filter_map(relay).collect();
-        children.sort_unstable_by_key(|link| link.id);
+        let (parents, children) = (links(|it| &it.parents), links(|it| &it.children));
+        let is_top = views().any(|it| it.parents.is_empty());
+        let queriers = (0..).zip(&view.queriers).filter(|_| is_top).filter_map(querier).collect();
         let accepted = view.keys().accepted();
         let mut order_keys: Vec<_> =
             accepted.filter_map(|it| Some((it.key, LinkKey::between(key, &it.key)?))).collect();
         order_keys.sort_by_key(|&(fleet_key, _)| fleet_key != in_force);
-        Self { above, children, order_keys, is_top: view.parents.is_empty() }
+        Self { queriers, parents, children, order_keys }
+    }
+
+    pub fn is_top(&self) -> bool {
+        !self.queriers.is_empty()
     }
 
     /// A message from above. During a rotation, a querier may use either key.
     pub fn open_down(&self, frame: Frame<'_>) -> Option<Down<'static>> {
-        match self.is_top {
-            true => self.order_keys.iter().find_map(|(_, key)| key.open(frame)),
-            false => self.above(frame.id)?.key.open(frame),
+        match Above::of(frame) {
+            Above::Querier(_) => self.order_keys.iter().find_map(|(_, key)| key.open(frame)),
+            parent => self.above(parent)?.key.open(frame),
         }
-    }
-
-    /// The key for replies to a sweep that has this `order_key`.
-    pub fn reply_key(&self, above: &Link, order_key: LinkKey) -> LinkKey {
-        if self.is_top { order_key } else { above.key }
     }
 
     /// The link that `frame` claims to have come over, or `None` if the frame repeats that link's
@@ -71,13 +93,17 @@ impl Neighbours {
                 let at = self.children.binary_search_by_key(&frame.id, |link| link.id).ok()?;
                 &mut self.children[at]
             }
-            _ => self.above.iter_mut().find(|link| link.id == frame.id)?,
+            Kind::FromQuerier => self.queriers.iter_mut().find(|link| link.id == frame.id)?,
+            _ => self.parents.iter_mut().find(|link| link.id == frame.id)?,
         };
         (link.last_mac != frame.mac).then_some(link)
     }
 
-    pub fn above(&self, id: u32) -> Option<&Link> {
-        self.above.iter().find(|link| link.id == id)
+    pub fn above(&self, above: Above) -> Option<&Link> {
+        match above {
+            Above::Querier(id) => self.queriers.iter().find(|link| link.id == id),
+            Above::Parent(id) => self.parents.iter().find(|link| link.id == id),
+        }
     }
 
     pub fn child(&self, id: RelayId) -> Option<&Link> {

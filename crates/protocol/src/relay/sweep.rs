@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, HashSet};
 use tallyproof_registry::{RelayId, RelayView, verify_each};
 use tallyproof_sketch::Report;
 
-use super::{job::Job, neighbours::Neighbours};
+use super::{
+    job::Job,
+    neighbours::{Above, Neighbours},
+};
 use crate::{
     Outbox, Time,
     wire::{
@@ -25,16 +28,16 @@ pub struct RelayedSweep {
     pub jobs: Vec<Job>,
     /// The MACs of the orders accepted from each parent. `seen` has the MACs of the children's
     /// datagrams. Both serve to drop duplicates.
-    pub orders: BTreeMap<u32, HashSet<Mac>>,
+    pub orders: BTreeMap<Above, HashSet<Mac>>,
     pub seen: HashSet<Mac>,
     /// The reports whose signatures were valid. A child sends one again for each order that lacks it.
     verified: HashSet<blake3::Hash>,
     /// For each rejected report that has gone up: the parent, the child and the route's last relay.
-    rejected: HashSet<(Option<u32>, RelayId, RelayId)>,
+    rejected: HashSet<(Option<Above>, RelayId, RelayId)>,
     /// By child, and by the parent or querier whose orders they were.
-    quotas: BTreeMap<(RelayId, u32), Quota>,
+    quotas: BTreeMap<(RelayId, Above), Quota>,
     /// Replies that are waiting to go up, by the parent or querier that they are for.
-    replies: BTreeMap<u32, Vec<Reply>>,
+    replies: BTreeMap<Above, Vec<Reply>>,
     pub send_at: Option<Time>,
     /// No job is due before this.
     pub jobs_at: Option<Time>,
@@ -76,7 +79,7 @@ impl RelayedSweep {
     /// Passes each order to the next relay on its route.
     pub fn pass_down(
         &mut self,
-        (above, own): (u32, RelayId),
+        (above, own): (Above, RelayId),
         mut orders: Vec<Order>,
         links: &Neighbours,
         out: &mut Outbox,
@@ -109,7 +112,8 @@ impl RelayedSweep {
     }
 
     pub fn has_quota(&self, child: RelayId) -> bool {
-        self.quotas.range((child, 0)..=(child, u32::MAX)).any(|(_, quota)| quota.replies > 0)
+        let all = (child, Above::Querier(0))..=(child, Above::Parent(u32::MAX));
+        self.quotas.range(all).any(|(_, quota)| quota.replies > 0)
     }
 
     /// Queues a child's replies, except those that are over its quota or have a wrong route.
@@ -191,7 +195,7 @@ impl RelayedSweep {
         let asked = |it: &Reply| if it.route[0] == own { it.last_copies } else { it.copies };
         for (above, mut replies) in std::mem::take(&mut self.replies) {
             let Some(link) = links.above(above) else { continue };
-            let key = links.reply_key(link, self.order_key);
+            let key = if let Above::Querier(_) = above { self.order_key } else { link.key };
             // A relay of 0.2.0 drops the whole of a datagram that has a rejected report.
             let kind = |it: &Reply| (asked(it), matches!(it.content, Content::Rejected { .. }));
             replies.sort_by_key(kind);
@@ -205,11 +209,11 @@ impl RelayedSweep {
         }
     }
 
-    /// The ID of the parent before `own` on a route, or of the querier if it is the first.
-    pub fn above(&self, own: RelayId, route: &Route) -> Option<u32> {
+    /// The parent before `own` on a route, or the querier if it is the first.
+    pub fn above(&self, own: RelayId, route: &Route) -> Option<Above> {
         Some(match route.iter().position(|&relay| relay == own)?.checked_sub(1) {
-            Some(before) => route[before].0,
-            None => self.signed.sweep.serial.querier.0.into(),
+            Some(before) => Above::Parent(route[before].0),
+            None => Above::Querier(self.signed.sweep.serial.querier.0.into()),
         })
     }
 

@@ -4,6 +4,7 @@ mod aggregate;
 mod definitions;
 mod frame;
 mod messages;
+mod moved;
 mod questions;
 mod seats;
 mod sweep;
@@ -16,6 +17,7 @@ pub use messages::{
     Poll, Readings, Reply, Request, Route, Stamp, Task, ToAgent, ToCollector, Turn, Up,
     WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
 };
+pub use moved::MovedStore;
 pub use questions::{IndicatorHint, MAX_PACKED_BYTES, QuestionText};
 pub use seats::{PartId, Seats};
 pub use sweep::{SignedSweep, Sweep, SweepId};

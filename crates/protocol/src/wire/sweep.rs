@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{Bytes, PublicKey, Secret, SecretKey};
 use tallyproof_sketch::{Digest, Query, Serial, Verdicts, Wording};
 
-use super::{Definitions, IndicatorHint, QuestionText, questions};
+use super::{Definitions, IndicatorHint, MovedStore, QuestionText, questions};
 
 const DOMAIN: &[u8] = b"tallyproof sweep v4";
 
@@ -87,7 +87,16 @@ impl Sweep {
     }
 
     pub fn sign(self, fleet: &SecretKey) -> SignedSweep {
+        self.sign_with(fleet, &[])
+    }
+
+    /// `moved` follows the sweep, unless the questions leave no room for it.
+    pub fn sign_with(self, fleet: &SecretKey, moved: &[MovedStore]) -> SignedSweep {
         let mut bytes = postcard::to_stdvec(&self).expect("a sweep always encodes");
+        let has_room = self.questions.len() + MovedStore::MAX_BYTES <= questions::MAX_PACKED_BYTES;
+        if has_room && !moved.is_empty() {
+            bytes = postcard::to_extend(moved, bytes).expect("numbers always encode");
+        }
         bytes.extend(fleet.sign(&[DOMAIN, &bytes].concat()).0);
         SignedSweep { sweep: self, digest: Bytes(blake3::hash(&bytes).into()), bytes }
     }
@@ -100,6 +109,12 @@ impl SignedSweep {
         let signed =
             Self { sweep, digest: Bytes(blake3::hash(bytes).into()), bytes: bytes.to_vec() };
         (signed.id() == id && signed.sweep.queries() <= Verdicts::MAX_QUERIES).then_some(signed)
+    }
+
+    pub fn moved(&self) -> Vec<MovedStore> {
+        let unsigned = self.bytes.split_last_chunk::<64>().map_or(&[][..], |it| it.0);
+        let rest = postcard::take_from_bytes::<Sweep>(unsigned).map_or(&[][..], |it| it.1);
+        postcard::from_bytes(rest).unwrap_or_default()
     }
 
     pub fn is_by(&self, fleet: &PublicKey) -> bool {

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Ledger, NodeId};
 use tallyproof_protocol::{Health, LastHeard};
-use tallyproof_registry::AgentId;
+use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{Answer, AskOptions, Evidence};
 
 use super::handover::{Handover, PING_EVERY};
@@ -235,11 +235,12 @@ impl Sweeper {
         }
     }
 
-    /// Whether new questions use this registry version, or a later one. Each querier puts a version in
-    /// force by its own timer, so the leader, which sweeps for this one, may be the later of the two.
-    pub async fn is_in_force(&self, version: u32) -> bool {
+    /// Whether new questions use a registry of which this holds. Each querier puts a version in force
+    /// by its own timer, so the leader, which sweeps for this one, may be the later of the two.
+    pub async fn is_in_force(&self, holds: impl FnOnce(&Registry) -> bool) -> bool {
+        let Some(own) = self.fleet.registry_in_force().filter(|it| holds(it)) else { return false };
         let at_leader = self.forward::<u32>(&Call::VersionInForce, ledger_deadline());
-        self.fleet.in_force() >= Some(version) && at_leader.await.is_none_or(|it| it >= version)
+        at_leader.await.is_none_or(|it| it >= own.version)
     }
 
     /// Serves the calls that other queriers forward to this one while it is the leader.

@@ -3,7 +3,7 @@
 //! Every relay has to fetch every version, so a large fleet gets at most one in ten seconds,
 //! however many hosts come and go.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -11,14 +11,16 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Ledger, Row, Scan};
-use tallyproof_registry::{AgentId, Edit, PublicKey, Registry};
+use tallyproof_registry::{AgentEntry, AgentId, Edit, PublicKey, Registry, RelayId};
 
-use super::enrolment_request::{EnrolmentRequest, EnrolmentState};
+use super::bars::Barred;
+use super::enrolment_request::{EnrolmentRequest, EnrolmentState, REVOKED};
 use super::registry::{Fleet, LoadedRegistry};
 use super::token_uses::Spending;
-use super::{hardware, history, keys};
+use super::{hardware, history, keys, quarantine};
 use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
+use crate::overlay::Overlay;
 use crate::refusal::Refusal;
 use crate::tables::{self, PENDING};
 
@@ -32,6 +34,11 @@ const PACE_PER_AGENT: Duration = Duration::from_micros(20);
 /// clock.
 const LEAST_PACE: Duration = Duration::from_secs(1);
 const MAX_EDITS_PER_VERSION: usize = 10_000;
+
+/// Removals are subjects of their own, which sort first. So no edit that a node asks for can keep one
+/// from being saved, or out of the next version.
+pub const HOST_REMOVAL: &str = "!host";
+pub const RELAY_REMOVAL: &str = "!relay";
 
 #[derive(Serialize, Deserialize)]
 pub struct Pending {
@@ -63,6 +70,7 @@ struct Queued {
 pub struct Edits {
     ledger: Ledger,
     fleet: Arc<Fleet>,
+    overlay: Arc<Overlay>,
     /// This querier's name, under which it makes edits of its own.
     pub own_name: String,
     /// Whether a whole version's worth of edits is already waiting.
@@ -98,8 +106,20 @@ pub fn pending_key(kind: &str, name: &str) -> String {
 }
 
 impl Edits {
-    pub fn new(ledger: Ledger, fleet: Arc<Fleet>, own_name: String) -> Self {
-        Self { ledger, fleet, own_name, is_backlogged: Default::default() }
+    pub fn new(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>, own_name: String) -> Self {
+        Self { ledger, fleet, overlay, own_name, is_backlogged: Default::default() }
+    }
+
+    /// A number that no version so far is above, even one that a restore has forgotten.
+    pub fn present_version(&self) -> u32 {
+        least_version(&self.ledger).max(self.fleet.registry().version)
+    }
+
+    /// Has the next version end this agent's key, whatever its host has become by then.
+    pub async fn revoke(&self, id: AgentId, agent: &AgentEntry, by: String) -> Result<(), Refusal> {
+        let known = self.look_up(HOST_REMOVAL, &agent.host).await?;
+        let (edit, action) = (Edit::RemoveAgent(id), "host.revoke".into());
+        self.submit(&known, Pending { edit, by, action, subject: agent.host.clone() }).await
     }
 
     pub async fn look_up(&self, kind: &str, name: &str) -> Result<Subject, Refusal> {
@@ -145,6 +165,9 @@ impl Edits {
             EnrolmentState::New { region, replaces } => (region, replaces),
         };
         let EnrolmentRequest { host, store, key, .. } = request;
+        if Barred::Key(key).refuses(&self.ledger, 0)? {
+            return Err(Refusal::conflict(REVOKED));
+        }
         let place = format!("{host} in {store}");
         let (action, subject) = match replaces.map(|id| &newest.registry.agents[id.index()]) {
             None => (if grant.is_some() { "host.enrol" } else { "host.readmit" }, place),
@@ -212,13 +235,20 @@ impl Edits {
     async fn make_version(self: &Arc<Self>, rows: Vec<Row>) -> Result<(), Refusal> {
         self.fleet.current().await;
         let (loaded, shared) = (self.fleet.newest(), self.clone());
-        let change = run_blocking(move || shared.plan(&loaded, &rows)).await?;
+        let down = self.overlay.health().await?.down_relays;
+        let change = run_blocking(move || shared.plan(&loaded, &rows, down)).await?;
         // After a conflict the rows are still there, or another querier has dealt with them.
         self.ledger.change(change, ledger_deadline()).await?;
         Ok(())
     }
 
-    fn plan(&self, loaded: &LoadedRegistry, rows: &[Row]) -> Result<Change, Refusal> {
+    /// `down` names the relays that answer no pings.
+    fn plan(
+        &self,
+        loaded: &LoadedRegistry,
+        rows: &[Row],
+        down: Vec<String>,
+    ) -> Result<Change, Refusal> {
         let registry = &*loaded.registry;
         let mut change = history::expect_newest(&self.ledger, registry)?;
         let mut waiting = Vec::new();
@@ -231,6 +261,14 @@ impl Edits {
 
         let (mut batch, mut spending) = (Batch::default(), Spending::default());
         for Queued { pending: Pending { edit, by, action, subject }, grant } in waiting {
+            let mut is_barred = false;
+            for barred in bars_against(&edit, grant.is_some()).into_iter().flatten() {
+                change = barred.expect_unchanged(&self.ledger, change)?;
+                is_barred |= barred.refuses(&self.ledger, u32::MAX)?;
+            }
+            if is_barred {
+                continue;
+            }
             if let (Some(grant), &Edit::AddAgent { key, .. }) = (grant, &edit) {
                 let uses = spending.of(&self.ledger, &by)?;
                 let is_spent = grant.max_uses.is_some_and(|most| *uses >= most);
@@ -254,8 +292,21 @@ impl Edits {
                 change = keys::discard_unused(change, registry, *step);
             }
         }
-        let amendment = registry.amendment_from(least_version(), &batch.edits);
+        let unfit: HashSet<_> = quarantine::names(&self.ledger)?.into_iter().chain(down).collect();
+        let unfit = registry.serving().filter(|(_, relay)| unfit.contains(&relay.name));
+        let unfit: BTreeSet<RelayId> = unfit.map(|(id, _)| id).collect();
+        let amendment = registry.amendment_from(least_version(&self.ledger), &unfit, &batch.edits);
         Ok(history::append(spending.add_to(change), registry, &amendment))
+    }
+}
+
+fn bars_against(edit: &Edit, has_token: bool) -> [Option<Barred<'_>>; 2] {
+    match edit {
+        Edit::AddAgent { host, key, .. } => {
+            [Some(Barred::Key(*key)), (!has_token).then_some(Barred::Host(host))]
+        }
+        Edit::AddRelay { name, key, .. } => [Some(Barred::Key(*key)), Some(Barred::Relay(name))],
+        _ => [None, None],
     }
 }
 
@@ -263,7 +314,7 @@ impl Edits {
 #[derive(Default)]
 struct Batch {
     edits: Vec<Edit>,
-    /// The keys of the agents that these edits add or remove.
+    /// The keys of the agents and relays that these edits add or remove.
     keys: HashSet<PublicKey>,
     /// The region of each store to which these edits add a host.
     regions: HashMap<String, String>,
@@ -275,15 +326,23 @@ impl Batch {
         &mut self,
         fleet: &Fleet,
         loaded: &LoadedRegistry,
-        edit: Edit,
+        mut edit: Edit,
         takes_over: Option<AgentId>,
     ) -> bool {
         let registry = &*loaded.registry;
+        if let Edit::RemoveAgent(id) = &mut edit {
+            // The host may have moved since, and so have a new ID.
+            let key = registry.agent_key(*id);
+            *id = key.and_then(|key| fleet.latest_with_key(registry, &key)).unwrap_or(*id);
+        }
         let Edit::AddAgent { host, store, region, key } = edit else {
-            let applies = still_applies(registry, &edit);
-            if applies && let Edit::RemoveAgent(id) = edit {
-                self.keys.insert(registry.agents[id.index()].key);
-            }
+            let key = match edit {
+                Edit::RemoveAgent(id) => registry.agent_key(id),
+                Edit::AddRelay { key, .. } => Some(key),
+                _ => None,
+            };
+            let applies =
+                still_applies(registry, &edit) && key.is_none_or(|it| self.keys.insert(it));
             self.edits.extend(applies.then_some(edit));
             return applies;
         };
@@ -320,7 +379,9 @@ fn still_applies(registry: &Registry, edit: &Edit) -> bool {
         Edit::UseLan(store, lan) => registry.without_lan.contains(store) == *lan,
         Edit::Configure(settings) => registry.settings != *settings,
         Edit::RemoveAgent(id) => registry.agents.get(id.index()).is_some_and(|a| a.until.is_none()),
-        Edit::AddRelay { name, .. } => registry.relays.iter().all(|relay| relay.name != *name),
+        Edit::AddRelay { name, key, .. } => {
+            registry.relays.iter().all(|relay| relay.name != *name && relay.key != *key)
+        }
         Edit::RemoveRelay(id) => {
             registry.relays.get(id.index()).is_some_and(|relay| !relay.removed)
         }
@@ -332,7 +393,8 @@ fn still_applies(registry: &Registry, edit: &Edit) -> bool {
     }
 }
 
-/// The lowest number for a new version: the Unix time in seconds, which fits until 2106.
-fn least_version() -> u32 {
-    u32::try_from(jiff::Timestamp::now().as_second()).unwrap_or(0)
+/// The lowest number for a new version: the Unix time in seconds, which fits until 2106. One clock
+/// that was ahead would leave nodes with a version above all that follow a restore.
+fn least_version(ledger: &Ledger) -> u32 {
+    u32::try_from(ledger.agreed_time_ms() / 1000).unwrap_or(0)
 }

@@ -8,6 +8,7 @@ use tallyproof_registry::{AgentId, PublicKey};
 use super::registry::{Fleet, LoadedRegistry};
 use crate::refusal::Refusal;
 
+pub const REVOKED: &str = "this key was revoked: delete it, and enrol with a new one";
 const DEFAULT_REGION: &str = "default";
 
 #[derive(Clone)]
@@ -49,8 +50,7 @@ impl EnrolmentRequest {
 
         let own = fleet.latest_with_key(registry, key);
         if own.is_some_and(|id| entry(id).until.is_some()) {
-            let reason = "this key was revoked: delete it, and enrol with a new one";
-            return Err(Refusal::conflict(reason));
+            return Err(Refusal::conflict(REVOKED));
         }
         let holder =
             fleet.agents_named(registry, host).pop().filter(|&id| entry(id).until.is_none());

@@ -1,5 +1,6 @@
 //! Who is in the fleet and who is on: enrolment, check-ins, notices, keys and quarantine.
 
+pub mod bars;
 pub mod builds;
 pub mod clones;
 pub mod edits;

@@ -25,7 +25,7 @@ pub struct Fleet {
     newest: watch::Sender<LoadedRegistry>,
     /// The version that queries name, which lags while relays fetch the newest. It is `None`
     /// until this querier has caught up.
-    in_force: watch::Sender<Option<u32>>,
+    in_force: watch::Sender<Option<Arc<Registry>>>,
     hosts: Mutex<HostIndex>,
     /// The signed document and its version. It is large and rarely wanted, so it is made on demand.
     document: tokio::sync::Mutex<Option<(u32, Bytes)>>,
@@ -82,15 +82,21 @@ impl Fleet {
     }
 
     pub fn in_force(&self) -> Option<u32> {
-        *self.in_force.borrow()
+        self.in_force.borrow().as_ref().map(|registry| registry.version)
     }
 
-    pub fn set_in_force(&self, version: u32) {
-        self.in_force.send_replace(Some(version));
+    pub fn registry_in_force(&self) -> Option<Arc<Registry>> {
+        self.in_force.borrow().clone()
+    }
+
+    pub fn set_in_force(&self, registry: Arc<Registry>) {
+        self.in_force.send_replace(Some(registry));
     }
 
     pub async fn await_in_force(&self, version: u32) {
-        self.in_force.subscribe().wait_for(|it| *it >= Some(version)).await.ok();
+        let has_it =
+            |it: &Option<Arc<Registry>>| it.as_ref().is_some_and(|it| it.version >= version);
+        self.in_force.subscribe().wait_for(has_it).await.ok();
     }
 
     /// Resolves once this querier has caught up since it started.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use tallyproof_ledger::{Ledger, Scan};
+use tallyproof_ledger::{Change, Ledger, Scan};
 use tallyproof_registry::{Edit, PublicKey, RelayEntry};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -20,7 +20,7 @@ use super::edits::{Edits, Pending};
 use super::registry::Fleet;
 use crate::blocking::run_blocking;
 use crate::refusal::Refusal;
-use crate::tables::{self, DNS_NAMES};
+use crate::tables::{self, DNS_NAMES, RELAY_MOVES};
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// The pause between two look-ups, so a pass over 3,000 relays takes 30 s.
@@ -57,6 +57,24 @@ pub async fn record(
         None => change.delete(DNS_NAMES, &row),
     };
     tables::commit(ledger, change, "try again").await
+}
+
+/// Keeps certificates up to `version` from moving the relay back.
+pub async fn note_move(ledger: &Ledger, relay: &str, version: u32) -> Result<(), Refusal> {
+    let change = Change::new().put(RELAY_MOVES, relay, tables::encode(&version));
+    tables::commit(ledger, change, "try again").await
+}
+
+/// Whether a certificate of this version, for the address `given`, is of a move that the ledger lacks.
+pub fn is_newer(
+    ledger: &Ledger,
+    relay: &RelayEntry,
+    given: &str,
+    version: u32,
+) -> Result<bool, Refusal> {
+    let name: Option<String> = tables::get(ledger, DNS_NAMES, &row_key(&relay.name, &relay.key))?;
+    let is_same = name.map_or(given.parse() == Ok(relay.address), |name| name == given);
+    Ok(!is_same && version > tables::get(ledger, RELAY_MOVES, &relay.name)?.unwrap_or(0))
 }
 
 /// Each relay's `HOST:PORT`, if it was given by name.

@@ -95,11 +95,12 @@ impl Rollout {
         earlier: &Arc<Topology>,
     ) -> Arc<Topology> {
         let (version, key, earlier) = (registry.version, secrets.in_force, earlier.clone());
+        let in_force = registry.clone();
         let topology =
             Arc::new(run_blocking(move || Topology::new(&key, registry, Some(&earlier))).await);
         let shared = topology.clone();
         self.overlay.tell(|querier, _, _| querier.set_topology(shared)).await;
-        self.fleet.set_in_force(version);
+        self.fleet.set_in_force(in_force);
         tracing::info!(version, "queries now use this registry");
         topology
     }

@@ -1,7 +1,8 @@
 //! Taking a rotation through its steps. All of its state is in the ledger, so any leader carries on.
 //!
 //! The leader learns who has fetched the staged keys by asking the fleet. The receipts count
-//! exactly the hosts that a switch would silence, and nothing has to be stored for each host.
+//! exactly the hosts that a switch would silence. One that lacked the keys goes on lacking them while
+//! it is unheard, or relays could force a switch by dropping one sweep.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,7 +11,7 @@ use tallyproof_api::enrolment::key_spread;
 use tallyproof_api::keys::Progress;
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_protocol::key_check;
-use tallyproof_registry::{Bytes, Edit, PublicKey, Registry, Rotation, RotationStep};
+use tallyproof_registry::{AgentId, Bytes, Edit, PublicKey, Registry, Rotation, RotationStep};
 use tallyproof_sketch::AskOptions;
 
 use super::edits::{Edits, Pending};
@@ -22,9 +23,12 @@ use crate::overlay::{Asker, Overlay};
 use crate::refusal::Refusal;
 use crate::tables::{self, KEYS};
 
-/// All rotation steps share this edit subject, so only one can be pending at a time.
-pub const SUBJECT: (&str, &str) = ("registry", "keys");
+/// All rotation steps share this edit subject, so only one can be pending at a time. It sorts first,
+/// so that no backlog holds a step up.
+pub const SUBJECT: (&str, &str) = ("!!registry", "keys");
 const PROGRESS: &str = "progress";
+/// A staged key, and the hosts that were last seen to lack it. This row is packed.
+const LACKING: &str = "lacking";
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// The time from the switch until the old key is retired. It outlasts every sweep that began before
@@ -124,22 +128,35 @@ impl Rotator {
         let asker = Asker { held: 0, name: "rotation:".into(), goes_first: false };
         let collected =
             self.overlay.ask(key_check(&fleet_key), AskOptions::default(), asker, until).await?;
-        let (counts, lacking) = run_blocking(move || collected.failures()).await;
+        self.ledger.sync(ledger_deadline()).await?;
+        let row = self.ledger.get(KEYS, LACKING)?;
+        let earlier: Option<(PublicKey, Vec<AgentId>)> =
+            row.as_ref().map(tables::unpack).transpose()?;
+        let mut silent = earlier.filter(|it| it.0 == fleet_key).map_or(Vec::new(), |it| it.1);
+        let (counts, lacking, silent) = run_blocking(move || {
+            silent.retain(|&agent| collected.is_unheard(agent));
+            let (counts, failed) = collected.failures();
+            let silent_count = silent.len() as u32;
+            (counts, [failed, silent].concat(), silent_count)
+        })
+        .await;
         let registry = self.fleet.registry();
         let names =
             lacking.iter().take(EXAMPLES).map(|id| registry.agents[id.index()].host.clone());
         let progress = Progress {
             fleet_key,
             at: tables::now(),
-            ready: counts.heard - lacking.len() as u32,
+            ready: counts.heard + silent - lacking.len() as u32,
             lacking: lacking.len() as u32,
             lacking_hosts: names.collect(),
-            unheard: counts.unheard,
+            unheard: counts.unheard - silent,
             switched_off: counts.switched_off,
             overdue,
         };
         let change = Change::new().put(KEYS, PROGRESS, tables::encode(&progress));
-        self.ledger.change(change, ledger_deadline()).await?;
+        let change = change.expect(KEYS, LACKING, row.map(|row| row.revision));
+        let change = change.put(KEYS, LACKING, tables::pack(&(fleet_key, lacking)));
+        tables::commit(&self.ledger, change, "another querier has just asked the fleet").await?;
 
         let row: Option<Salted> = tables::get(&self.ledger, KEYS, &row_key(&fleet_key))?;
         if !allows_switch(
@@ -167,11 +184,12 @@ impl Rotator {
 
 /// Hosts that lack the keys are unheard after a switch, so the switch first waits for every
 /// heard host to have them. Once overdue, it goes ahead if those lacking are at most half of
-/// the fleet's tolerance for silent hosts.
+/// the fleet's tolerance for silent hosts. A check that heard nobody shows nothing.
 fn allows_switch(progress: &Progress, tolerance: f64, force: bool) -> bool {
     let tolerated = f64::from(progress.ready + progress.lacking + progress.unheard) * tolerance;
     match progress.overdue {
         false => progress.lacking == 0 && f64::from(progress.unheard) <= tolerated,
+        true if progress.ready == 0 && progress.unheard > 0 => force,
         true => force || f64::from(progress.lacking) <= tolerated / 2.0,
     }
 }
@@ -205,5 +223,6 @@ mod tests {
     fn an_overdue_switch_goes_ahead_if_few_hosts_lack_the_keys_or_it_is_forced() {
         assert!(allows(10, 500, true, false));
         assert!(!allows(11, 0, true, false) && allows(1000, 0, true, true));
+        assert!(!allows(0, 1000, true, false) && allows(0, 1000, true, true));
     }
 }

@@ -141,7 +141,7 @@ async fn next_version(ledger: &Ledger, by: &str) -> Result<(Change, Act), Refusa
     ledger.sync(ledger_deadline()).await?;
     let (row, at) = (ledger.get(INDICATOR_VERSION, VERSION_KEY)?, tables::now());
     let last: u32 = row.as_ref().map(tables::decode).transpose()?.unwrap_or(0);
-    let version = (last + 1).max(at.as_second().try_into().unwrap_or(0));
+    let version = (last + 1).max((ledger.agreed_time_ms() / 1000).try_into().unwrap_or(0));
     let change = Change::new()
         .expect(INDICATOR_VERSION, VERSION_KEY, row.map(|row| row.revision))
         .put(INDICATOR_VERSION, VERSION_KEY, tables::encode(&version));

@@ -283,3 +283,25 @@ fn verify_can_insist_on_a_key_from_after_a_theft() {
     assert!(rig.run(&with_first).contains(newest.as_str().unwrap()));
     assert!(rig.refusal(&verify("stolen.json")).contains("older than that key"));
 }
+
+#[test]
+fn a_rotation_goes_on_waiting_for_hosts_that_lack_the_keys_while_they_are_unheard() {
+    let mut rig = Rig::start(3, 1, 2);
+    // It answers sweeps, and cannot fetch keys.
+    rig.stop("h1", Signal::TERM);
+    crate::clones::configure(&rig, "h1", |it| it.queriers = vec!["https://127.0.0.1:9".into()]);
+    rig.launch("h1");
+    rig.await_hosts(0, 2);
+    rig.run(&["keys", "rotate", "--no-wait"]);
+    let progress = || rig.get("/v1/keys")["progress"].take();
+    eventually("it is overdue", || progress()["overdue"] == true && progress()["lacking"] == 1);
+
+    rig.signal("h1", Signal::STOP);
+    let mut checks = std::collections::BTreeSet::new();
+    eventually("the fleet has been asked three more times", || {
+        let keys = rig.get("/v1/keys");
+        assert_eq!(keys["state"], "distributing");
+        checks.insert(keys["progress"]["at"].to_string());
+        checks.len() > 4
+    });
+}

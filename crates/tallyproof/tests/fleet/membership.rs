@@ -2,7 +2,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tallyproof_api::enrolment::AgentApplication;
+use tallyproof_api::enrolment::{AgentApplication, RelayApplication};
 use tallyproof_registry::SecretKey;
 
 use crate::rig::{QUESTION, Rig, eventually};
@@ -101,4 +101,71 @@ fn a_renamed_host_is_registered_once_and_cannot_escape_revocation() {
     assert!(rig.refusal(&["host", "revoke", "h0"]).contains("revoke till instead"));
     rig.run(&["host", "revoke", "till"]);
     assert!(rig.refusal(&again("third", &["--store", "s0"])).contains("revoked"));
+}
+
+#[test]
+fn a_node_whose_move_is_waiting_is_taken_out_at_the_first_request() {
+    let rig = Rig::start(3, 2, 1);
+    let (host, relay) = (rig.key("h0/agent.key"), rig.key("r0/relay.key"));
+    let is_out = || {
+        let registry = rig.get("/v1/fleet")["registry"].take();
+        let has_left = |agent: &Value| agent["until"].is_u64();
+        registry["agents"].as_array().unwrap().iter().all(has_left) && rig.relay("r0").is_null()
+    };
+    // Versions are a second apart, so those of the first moves hold the next ones up.
+    let keep_moving = |n: u16| {
+        let application = AgentApplication::new(&host, "h0".into(), format!("s{n}"), "".into());
+        let application = AgentApplication { moves: true, ..application };
+        rig.client.clone().signing(&host).post("/v1/hosts", &application).unwrap();
+        let address = format!("127.0.0.1:{n}");
+        let application = RelayApplication { name: "r0".into(), address, key: relay.public() };
+        rig.client.clone().signing(&relay).post("/v1/relays", &application).unwrap();
+    };
+    let version = || rig.get("/v1/status")["registry_version"].take();
+    let (before, mut moves) = (version(), 10..);
+    eventually("they have moved", || {
+        keep_moving(moves.next().unwrap());
+        version() != before
+    });
+    keep_moving(moves.next().unwrap());
+    for path in ["/v1/hosts/h0", "/v1/relays/r0"] {
+        assert_eq!(rig.client.delete(path).unwrap().status, 202, "{path}");
+    }
+    eventually("they are out", is_out);
+}
+
+#[test]
+fn a_host_that_keeps_changing_its_name_is_revoked_by_its_key() {
+    let rig = Rig::start(3, 1, 1);
+    rig.run(&again("till", &["--store", "s0"]));
+    let key = rig.key("h0/agent.key").public().0.to_string();
+    assert!(rig.refusal(&["host", "revoke", "h0"]).contains(&key));
+    rig.run(&["host", "revoke", &key]);
+    assert_eq!(rig.get("/v1/status")["registered"], 0);
+}
+
+#[test]
+fn removing_a_relay_returns_while_hosts_keep_enrolling() {
+    let rig = Rig::start(3, 2, 0);
+    std::thread::scope(|scope| {
+        let removal = scope.spawn(|| rig.run(&["relay", "remove", "r1"]));
+        eventually("the removal returns", || {
+            let key = SecretKey::generate();
+            let name = key.public().0.to_string()[..12].into();
+            let application = AgentApplication::new(&key, name, "s0".into(), "".into());
+            rig.client.clone().signing(&key).post("/v1/hosts", &application).unwrap();
+            removal.is_finished()
+        });
+    });
+}
+
+#[test]
+fn a_relays_key_is_never_enrolled_under_another_name() {
+    let rig = Rig::start(3, 2, 0);
+    let again = ["enrol", "relay", "r0-b", "127.0.0.1:9", "--dir", "r0"];
+    assert!(rig.refusal(&again).contains("delete relay.key"));
+    rig.run(&["relay", "remove", "r0"]);
+    assert!(rig.refusal(&again).contains("delete relay.key"));
+    fs::remove_file(rig.path("r0/relay.key")).unwrap();
+    rig.run(&again);
 }

@@ -2,6 +2,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::json;
+use tallyproof_relay::RelayConfig;
 
 use crate::rig::{Rig, eventually};
 
@@ -69,4 +70,49 @@ fn a_store_is_not_moved_to_relays_that_have_died_since_they_were_placed() {
 
     own.as_array().unwrap().iter().for_each(|it| _ = rig.stop(it.as_str().unwrap(), Signal::KILL));
     assert!(rig.refusal(&["store", "move", "s0"]).contains("0 can take it"));
+}
+
+#[test]
+fn a_new_store_is_not_given_the_dead_relays_that_another_was_moved_from() {
+    let mut rig = Rig::start(3, 9, 1);
+    let relays_of = |rig: &Rig, at: usize| -> Vec<String> {
+        serde_json::from_value(rig.get("/v1/stores")["stores"][at]["relays"].take()).unwrap()
+    };
+    let dead = relays_of(&rig, 0);
+    dead.iter().for_each(|relay| _ = rig.stop(relay, Signal::KILL));
+    rig.run(&["store", "move", "s0"]);
+    eventually("they are down", || dead.iter().all(|it| rig.relay(it)["state"] == "down"));
+    rig.enrol_all(&["h1".into()]);
+    eventually("it is listed", || rig.get("/v1/stores")["stores"][1].is_object());
+    let given = relays_of(&rig, 1);
+    assert!(given.iter().all(|relay| !dead.contains(relay)), "{given:?}");
+}
+
+#[test]
+fn agents_replace_a_removed_relay_that_is_left_running() {
+    let mut rig = Rig::start(3, 4, 0);
+    rig.run(&["settings", "--check-in-s", "3600"]);
+    rig.add(&["h0".into()]);
+    eventually("it has checked in", || rig.get("/v1/hosts/h0")["checked_in_at"].is_string());
+    let log = || fs::read_to_string(rig.path("h0.log")).unwrap();
+    let changes = || log().matches("this store has new relays").count();
+    let (before, relay) = (changes(), rig.get("/v1/stores")["stores"][0]["relays"][0].take());
+    rig.run(&["relay", "remove", relay.as_str().unwrap()]);
+    eventually("the agent has its new relay", || {
+        rig.ask("true");
+        changes() > before
+    });
+}
+
+#[test]
+fn a_relay_that_is_moved_to_another_port_listens_there_unless_its_port_is_forwarded() {
+    let rig = Rig::start(3, 0, 0);
+    let path = rig.path("r0/relay.toml");
+    let port_after = |address| {
+        rig.run(&["enrol", "relay", "r0", address, "--dir", "r0"]);
+        RelayConfig::load(&path).unwrap().listen_udp.port()
+    };
+    assert_eq!(["127.0.0.1:7001", "127.0.0.1:7002"].map(port_after), [7001, 7002]);
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(":7002", ":8000")).unwrap();
+    assert_eq!(port_after("127.0.0.1:7003"), 8000);
 }

@@ -2,7 +2,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tallyproof_api::enrolment::AgentApplication;
+use tallyproof_api::enrolment::{AgentApplication, Readmission, RelayApplication};
 use tallyproof_registry::SecretKey;
 
 use crate::rig::{Rig, eventually};
@@ -139,4 +139,95 @@ fn a_certificate_lets_in_neither_another_key_nor_other_labels_nor_a_revoked_host
     assert_eq!([status(&own, "h0"), status(&other, "h0"), status(&own, "h9")], [200, 401, 401]);
     rig.run(&["host", "revoke", "h0"]);
     assert_eq!(status(&own, "h0"), 409);
+}
+
+#[test]
+fn nodes_that_a_restore_forgot_can_be_revoked_again_and_stay_out() {
+    let mut rig = Rig::start(3, 1, 0);
+    let enrol = |host, dir| ["enrol", "agent", "--host", host, "--store", "s0", "--dir", dir];
+    rig.enrol_all(&["h0".into(), "h3".into()]);
+    ledger(&rig, "backup");
+    rig.enrol_all(&["h1".into(), "h2".into(), "r1".into()]);
+    // The backup knows these names by other keys. The second `h0` was revoked too.
+    rig.run(&["host", "revoke", "h0", "h3"]);
+    rig.run(&enrol("h0", "second"));
+    rig.run(&enrol("h3", "rebuilt"));
+    assert!(rig.refusal(&["host", "revoke", "h9"]).contains("no host"));
+    restore(&mut rig);
+    rig.run(&["host", "revoke", "h0", "h1", "h3"]);
+    rig.run(&["host", "revoke", "h0"]);
+    rig.run(&["relay", "remove", "r1"]);
+
+    let status = |dir: &str| {
+        let key = rig.key(&format!("{dir}/agent.key"));
+        let back = rig.identity(&format!("{dir}/credentials.json")).readmission(&key).unwrap();
+        let client = rig.client_with(&back.certificate.token()).signing(&key);
+        client.post("/v1/readmissions/hosts", &back.application).unwrap().status
+    };
+    assert_eq!(["second", "h1", "h2", "rebuilt"].map(status), [409, 409, 202, 202]);
+    let back: Readmission<RelayApplication> =
+        serde_json::from_slice(&fs::read(rig.path("r1/certificate.json")).unwrap()).unwrap();
+    let relay = rig.client_with(&back.certificate.token()).signing(&rig.key("r1/relay.key"));
+    assert_eq!(relay.post("/v1/readmissions/relays", &back.application).unwrap().status, 409);
+
+    // The key stays out under any name, and the name is free for a new key.
+    assert!(rig.refusal(&enrol("other", "h1")).contains("revoked"));
+    rig.run(&enrol("h1", "new"));
+}
+
+#[test]
+fn a_relay_that_moved_since_the_backup_is_found_at_its_new_address() {
+    let mut rig = Rig::start(3, 1, 0);
+    ledger(&rig, "backup");
+    let address = rig.relay("r0")["address"].as_str().unwrap().replace("127.0.0.1", "127.0.0.2");
+    rig.stop("r0", Signal::TERM);
+    rig.run(&["enrol", "relay", "r0", &address, "--dir", "r0"]);
+    restore(&mut rig);
+    rig.launch("r0");
+    eventually("it has its new address", || rig.relay("r0")["address"] == address);
+}
+
+#[test]
+fn a_host_that_moved_since_the_backup_outlasts_a_rotation_that_it_sleeps_through() {
+    let mut rig = Rig::start(3, 1, 2);
+    ledger(&rig, "backup");
+    rig.stop("h0", Signal::TERM);
+    rig.run(&["enrol", "agent", "--move", "--dir", "h0", "--host", "h0", "--store", "s1"]);
+    restore(&mut rig);
+    rig.run(&["keys", "rotate"]);
+    rig.launch("h0");
+    rig.await_hosts(0, 2);
+}
+
+/// Nodes would hold that version, and take none of those that follow a restore.
+#[test]
+fn one_clock_that_is_ahead_gives_the_registry_no_version_from_the_future() {
+    let library = [&format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH), "/usr/lib64"]
+        .map(|place| format!("{place}/faketime/libfaketimeMT.so.1"))
+        .into_iter()
+        .find(|path| fs::exists(path).unwrap())
+        .expect("this test needs libfaketime");
+    let mut rig = Rig::start(3, 0, 0);
+    for (at, querier) in QUERIERS.into_iter().enumerate() {
+        fs::write(rig.path(&format!("{querier}.clock")), "+0").unwrap();
+        let (preload, file) =
+            (format!("LD_PRELOAD={library}"), format!("FAKETIME_TIMESTAMP_FILE={querier}.clock"));
+        let only_the_date = "FAKETIME_DONT_FAKE_MONOTONIC=1";
+        rig.stop(querier, Signal::TERM);
+        rig.launch_under(querier, &["env", &preload, &file, only_the_date, "FAKETIME_NO_CACHE=1"]);
+        rig.await_ready(at);
+    }
+    let mut leader = Value::Null;
+    eventually("there is a leader", || {
+        leader = rig.get("/v1/status")["leader"].take();
+        leader.is_string()
+    });
+    fs::write(rig.path("ahead"), "+30d").unwrap();
+    fs::rename(rig.path("ahead"), rig.path(&format!("{}.clock", leader.as_str().unwrap())))
+        .unwrap();
+    rig.enrol_all(&["h0".into()]);
+    let version = rig.identity("h0/credentials.json").version();
+    // Only a clean exit frees the library's shared memory.
+    QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
+    assert!(u64::from(version) < std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600);
 }

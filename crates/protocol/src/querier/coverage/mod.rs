@@ -127,6 +127,11 @@ impl Collected {
         (self.receipts.counts(), heard.filter(|&it| verdict(it) == Some(Verdict::Error)).collect())
     }
 
+    /// Whether the host should be running, and was not heard.
+    pub fn is_unheard(&self, agent: AgentId) -> bool {
+        self.receipts.presence(agent) == Some(Presence::Unheard)
+    }
+
     pub fn conclude(mut self) -> (Answer, Evidence) {
         let topology = Arc::clone(&self.receipts.topology);
         let (registry, scope) = (&*topology.registry, self.asked.scope.seats.clone());

@@ -105,7 +105,7 @@ impl OpenSweep {
             contents,
             &key.question_secret(),
         )
-        .sign(key);
+        .sign_with(key, &fleet.moved_stores(&topology.registry, serial.number));
         let last_moment = requests.iter().map(Request::last_moment).max().unwrap_or(now);
         let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
         let open = |(index, request)| OpenQuery::new(request, index, &signed, &topology, rng);

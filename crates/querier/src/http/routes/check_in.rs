@@ -9,9 +9,11 @@ use serde::Deserialize;
 use tallyproof_api::enrolment::{Member, RelayViewUpdate};
 use tallyproof_api::identity::CheckIn;
 use tallyproof_api::signed_request::ENCRYPTED;
+use tallyproof_ledger::Ledger;
 use tallyproof_registry::RelayViewDelta;
 use utoipa::IntoParams;
 
+use super::enrol::repeat_move;
 use super::extract::Query;
 use super::signed::{Enrolled, encrypted_json};
 use crate::asking::sweeper::{Running, Sweeper};
@@ -40,6 +42,9 @@ const WHEN_AHEAD_S: u32 = 5;
 pub struct Have {
     /// The version of the relay's view.
     have: u32,
+    /// The address and the certificate of its latest enrolment, in case a restore has forgotten that.
+    address: Option<String>,
+    certificate: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -70,18 +75,25 @@ pub struct AgentState {
 #[utoipa::path(get, path = "/v1/chart", operation_id = "chart", tag = "enrolment", params(Have),
     responses((status = 200, description = "A signed delta, if there is anything newer.",
         content_type = "application/octet-stream")))]
+#[expect(clippy::too_many_arguments, reason = "a handler names each part that it calls")]
 pub async fn relay_view(
+    State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
     State(overlay): State<Arc<Overlay>>,
     State(edits): State<Arc<Edits>>,
     State(renewal): State<Arc<Renewal>>,
     State(downloads): State<Arc<Downloads>>,
     Enrolled(member, _): Enrolled,
-    Query(Have { have }): Query<Have>,
+    Query(Have { have, address, certificate }): Query<Have>,
 ) -> Result<Response, Refusal> {
     let Member::Relay(relay) = member else { return Err(not_yours()) };
     let download = downloads.begin(member)?;
     renewal.renew_if_lost(have).await?;
+    if let Some(enrolled) = address.zip(certificate.and_then(|it| it.parse().ok()))
+        && let Err(refusal) = repeat_move((&ledger, &fleet, &edits), relay, enrolled).await
+    {
+        tracing::debug!(relay = relay.0, refusal.reason, "it keeps the address that it had");
+    }
     let version = fleet.current().await.version;
     let newest = fleet.newest();
     let usual_s =

@@ -9,16 +9,17 @@ use tallyproof_api::enrolment::{
 };
 use tallyproof_api::signed_request::ENCRYPTED;
 use tallyproof_ledger::Ledger;
-use tallyproof_registry::{Edit, PublicKey, RelayId};
+use tallyproof_registry::{AgentId, Edit, PublicKey, RelayId};
 
 use super::extract::{Body, Claimed, NewAgent, NewRelay, check_name};
 use super::replies::{json_bytes, pending};
 use super::signed::{Signed, encrypted_json};
 use crate::asking::sweeper::Sweeper;
 use crate::blocking::run_queued;
+use crate::fleet::bars::{self, Barred};
 use crate::fleet::edits::{Edits, Pending};
 use crate::fleet::enroller::Enroller;
-use crate::fleet::enrolment_request::EnrolmentRequest;
+use crate::fleet::enrolment_request::{EnrolmentRequest, REVOKED};
 use crate::fleet::registry::Fleet;
 use crate::fleet::relay_addresses;
 use crate::http::connections::Connection;
@@ -61,6 +62,7 @@ pub async fn agent(
     responses((status = 200, description = "The same reply as a check-in gives.", content_type = ENCRYPTED),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
 pub async fn readmit_agent(
+    State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
     State(edits): State<Arc<Edits>>,
     Claimed(certificate): Claimed,
@@ -68,22 +70,38 @@ pub async fn readmit_agent(
     Body(application): Body<AgentApplication>,
 ) -> Result<Response, Refusal> {
     let key = applicant(&signed, application.key)?;
-    let signer = signer(&fleet, &certificate, &application.terms()).await?;
+    let signer = match signer(&fleet, &certificate, &application.terms()).await {
+        // A restore may have forgotten the key that signed it.
+        Err(refusal) if refusal.is_temporary() || bars::last_restore(&ledger)?.is_none() => {
+            return Err(refusal);
+        }
+        signer => signer,
+    };
     check_names(&application)?;
     let mut enrolment_request = EnrolmentRequest::new(&application);
     let known = edits.look_up("host", &enrolment_request.host).await?;
     let newest = fleet.newest();
+    let entry = |id: AgentId| &newest.registry.agents[id.index()];
+    let own = fleet.latest_with_key(&newest.registry, &key).filter(|&id| entry(id).until.is_none());
 
     // If the key's current entry is at least as new as the certificate, keep the entry, so that a
     // stale certificate cannot undo a move.
-    let id = fleet.latest_with_key(&newest.registry, &enrolment_request.key).filter(|id| {
-        let entry = &newest.registry.agents[id.index()];
-        entry.until.is_none() && entry.since >= certificate.version
-    });
-    let id = match id {
-        Some(id) => Some(id),
-        None => {
-            check_accepted(&fleet, signer)?;
+    let id = match (own, signer.and_then(|signer| check_accepted(&fleet, signer))) {
+        (Some(id), _) if entry(id).since >= certificate.version => Some(id),
+        // The certificate proves nothing, but the registry knows the key.
+        (Some(id), Err(_)) => Some(id),
+        (None, Err(refusal)) => {
+            tracing::warn!(application.host, refusal.reason, "a host asked in vain to come back");
+            return Err(refusal);
+        }
+        (_, Ok(())) if Barred::Host(&application.host).refuses(&ledger, certificate.version)? => {
+            Barred::Key(key).impose(&ledger, &edits.own_name, 0).await?;
+            if let Some(id) = own {
+                edits.revoke(id, entry(id), edits.own_name.clone()).await?;
+            }
+            return Err(Refusal::conflict(REVOKED));
+        }
+        (_, Ok(())) => {
             let store = newest.registry.store_named(&enrolment_request.store);
             enrolment_request
                 .region
@@ -174,8 +192,18 @@ async fn admit_relay(
     let own = known.registry.relay_named(&name).filter(|&id| entry(id).key == key);
     // A relay's name cannot be reused, because saved answers and the quarantine blame relays by
     // name.
-    if own.is_none() && known.registry.relays.iter().any(|relay| relay.name == name) {
+    let is_barred = Barred::Relay(&name).refuses(ledger, 0)?;
+    if is_barred && own.is_none() && action == READMIT_RELAY {
+        Barred::Key(key).impose(ledger, &by, 0).await?;
+    }
+    let mut others = known.registry.relays.iter().filter(|_| own.is_none());
+    if (is_barred && own.is_none()) || others.clone().any(|relay| relay.name == name) {
         let reason = format!("there has already been a relay named {name}: choose another name");
+        return Err(Refusal::conflict(reason));
+    }
+    // A new name is how a stolen key is replaced.
+    if others.any(|relay| relay.key == key) || Barred::Key(key).refuses(ledger, 0)? {
+        let reason = "another relay has had this key: delete relay.key, and enrol again";
         return Err(Refusal::conflict(reason));
     }
     let address = match own.map(|id| entry(id).address) {
@@ -201,6 +229,7 @@ async fn admit_relay(
     }
     let (edit, action, subject) = match own {
         Some(id) => {
+            relay_addresses::note_move(ledger, &name, edits.present_version()).await?;
             let subject = format!("{name} from {} to {address}", entry(id).address);
             (Edit::MoveRelay(id, address), "relay.move", subject)
         }
@@ -211,6 +240,35 @@ async fn admit_relay(
     };
     edits.submit(&known, Pending { edit, by, action: action.into(), subject }).await?;
     Ok(pending())
+}
+
+/// Moves a relay to the address in its certificate, if a restore has forgotten that it moved there.
+/// The relay's own key has signed the request, so a retired fleet key will do for the certificate.
+pub async fn repeat_move(
+    (ledger, fleet, edits): (&Ledger, &Fleet, &Edits),
+    relay: RelayId,
+    (address, certificate): (String, Certificate),
+) -> Result<(), Refusal> {
+    let entry = fleet.registry().relays[relay.index()].clone();
+    let is_newer = || relay_addresses::is_newer(ledger, &entry, &address, certificate.version);
+    if bars::last_restore(ledger)?.is_none() || !is_newer()? {
+        return Ok(());
+    }
+    let application =
+        RelayApplication { name: entry.name.clone(), address: address.clone(), key: entry.key };
+    signer(fleet, &certificate, &application.terms()).await?;
+    let known = edits.look_up("relay", &entry.name).await?;
+    if !is_newer()? {
+        return Ok(());
+    }
+    let (by, old) = (edits.own_name.clone(), entry.address);
+    let new = relay_addresses::resolve(&address, Some(old)).await?;
+    relay_addresses::record(ledger, (&entry.name, &entry.key), &address, &by).await?;
+    // This certificate is tried again until the move is made, and no older one is.
+    relay_addresses::note_move(ledger, &entry.name, certificate.version - 1).await?;
+    let (edit, subject) =
+        (Edit::MoveRelay(relay, new), format!("{} from {old} to {new}", entry.name));
+    edits.submit(&known, Pending { edit, by, action: "relay.move".into(), subject }).await
 }
 
 /// Finds which fleet key, current or past, signed the certificate.

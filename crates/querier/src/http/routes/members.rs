@@ -5,21 +5,22 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::hosts::HostPresence;
 use tallyproof_ledger::{Change, Ledger};
-use tallyproof_registry::{AgentEntry, Edit, QuerierId};
-use utoipa::ToSchema;
+use tallyproof_registry::{Edit, PublicKey, QuerierId, Registry};
+use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{Admin, Body, Path, Reader};
-use super::replies::{done_from, pending};
+use super::extract::{Admin, Body, Path, Query, Reader, check_name};
+use super::replies::{done_once, pending};
 use crate::asking::sweeper::Sweeper;
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
+use crate::fleet::bars::{self, Barred};
 use crate::fleet::builds::Builds;
-use crate::fleet::edits::{self, Edits, Pending};
+use crate::fleet::edits::{self, Edits, HOST_REMOVAL, Pending, RELAY_REMOVAL};
 use crate::fleet::leases::Leases;
 use crate::fleet::presence::Presence;
 use crate::fleet::presence::hosts::Snapshot;
@@ -70,6 +71,20 @@ pub struct Move {
     address: SocketAddr,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Revocation {
+    /// Set it when you repeat a request that got a 202. After a restore, revoking a host that is
+    /// already revoked otherwise bars its name to every key that the restore has forgotten.
+    #[serde(default)]
+    repeat: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Forgotten {
+    note: String,
+}
+
 /// Describe a host
 #[utoipa::path(get, path = "/v1/hosts/{host}", tag = "enrolment", params(("host" = String, Path)),
     responses((status = 200, description = "The host's latest enrolment.", body = Host)))]
@@ -102,33 +117,76 @@ pub async fn host(
 
 /// Revoke a host
 ///
-/// Needs the admin role. Repeat the request until the reply is 204.
-#[utoipa::path(delete, path = "/v1/hosts/{host}", tag = "enrolment", params(("host" = String, Path)),
+/// Needs the admin role. Give its name or its key. Repeat the request until the reply is not 202.
+#[utoipa::path(delete, path = "/v1/hosts/{host}", tag = "enrolment",
+    params(("host" = String, Path), Revocation),
     responses((status = 204, description = "New questions leave the host out."),
+        (status = 200, description = "There is no such host. If a restore forgot it, it cannot come back.", body = Forgotten),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn revoke_host(
+    State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
     State(edits): State<Arc<Edits>>,
     State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
     Path(host): Path,
+    Query(Revocation { repeat }): Query<Revocation>,
 ) -> Result<Response, Refusal> {
+    if edits.look_up(HOST_REMOVAL, &host).await?.pending.is_some() {
+        return Ok(pending());
+    }
     let known = edits.look_up("host", &host).await?;
-    if let Some(Edit::AddAgent { .. }) = known.pending {
+    let (registry, named) = (&known.registry, known.agents.last().copied());
+    let key = named.map(|id| registry.agents[id.index()].key).or(host.parse().ok().map(PublicKey));
+    let latest = key.and_then(|key| fleet.latest_with_key(registry, &key));
+    let latest = latest.map(|id| (id, &registry.agents[id.index()]));
+    if let Some((id, agent)) = latest.filter(|(_, agent)| agent.until.is_none()) {
+        if named.is_some_and(|named| named != id) {
+            return Err(Refusal::conflict(format!(
+                "{host} was renamed: revoke {} instead, or its key, {}",
+                agent.host, agent.key.0
+            )));
+        }
+        edits.revoke(id, agent, admin.name).await?;
+        return Ok(pending());
+    }
+    if known.pending.is_some() && !(repeat && latest.is_some()) {
         return Err(still_enrolling(&host));
     }
-    let id = *known.agents.last().ok_or_else(|| unknown("host", &host))?;
-    let agent = &known.registry.agents[id.index()];
-    if let Some(until) = agent.until {
-        let latest = fleet.latest_with_key(&known.registry, &agent.key).unwrap_or(id);
-        if let AgentEntry { host: name, until: None, .. } = &known.registry.agents[latest.index()] {
-            return Err(Refusal::conflict(format!("{host} was renamed: revoke {name} instead")));
+    let barred = key.filter(|_| named.is_none()).map_or(Barred::Host(&host), Barred::Key);
+    let Some((_, agent)) = latest else {
+        return bar(&ledger, &edits, barred, &admin.name, ("host", &host)).await;
+    };
+    if !repeat && bars::last_restore(&ledger)?.is_some() {
+        let is_new = barred.impose(&ledger, &admin.name, edits.present_version()).await?;
+        if is_new {
+            return Ok(pending());
         }
-        return Ok(done_from(&sweeper, until).await);
     }
-    let (edit, action) = (Edit::RemoveAgent(id), "host.revoke".into());
-    edits.submit(&known, Pending { edit, by: admin.name, action, subject: host }).await?;
-    Ok(pending())
+    Ok(done_once(&sweeper, |it| Some(it.version) >= agent.until).await)
+}
+
+/// The reply about a node that the registry lacks. The repeated request finds any that got back in
+/// just before the bar.
+async fn bar(
+    ledger: &Ledger,
+    edits: &Edits,
+    barred: Barred<'_>,
+    by: &str,
+    (kind, name): (&str, &str),
+) -> Result<Response, Refusal> {
+    bars::last_restore(ledger)?.ok_or_else(|| unknown(kind, name))?;
+    check_name("a name", name).or_else(|refusal| match barred {
+        Barred::Key(_) => Ok(()),
+        _ => Err(refusal),
+    })?;
+    if barred.impose(ledger, by, edits.present_version()).await? {
+        return Ok(pending());
+    }
+    let note = format!(
+        "there is no {kind} {name}, so check the spelling. If a restore forgot it, it cannot come back now"
+    );
+    Ok(Json(Forgotten { note }).into_response())
 }
 
 /// Expire the hosts that have stopped checking in
@@ -163,7 +221,7 @@ pub async fn expire_hosts(
     for (id, agent) in members.by_ref().take(MAX_EXPIRED_AT_ONCE) {
         let (by, action, subject) = (admin.name.clone(), "host.expire".into(), agent.host.clone());
         let row = tables::encode(&Pending { edit: Edit::RemoveAgent(id), by, action, subject });
-        change = change.put(PENDING, &edits::pending_key("host", &agent.host), row);
+        change = change.put(PENDING, &edits::pending_key(HOST_REMOVAL, &agent.host), row);
         hosts.push(agent.host.clone());
     }
     if !expiry.dry_run && !hosts.is_empty() {
@@ -174,24 +232,29 @@ pub async fn expire_hosts(
 
 /// Remove a relay
 ///
-/// Needs the admin role. Its paths move to other relays. Repeat the request until the reply is 204.
+/// Needs the admin role. Its paths move to other relays. Repeat the request until the reply is not 202.
 #[utoipa::path(delete, path = "/v1/relays/{relay}", tag = "enrolment", params(("relay" = String, Path)),
     responses((status = 204, description = "Removed."),
+        (status = 200, description = "There is no such relay. If a restore forgot it, it cannot come back.", body = Forgotten),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn remove_relay(
+    State(ledger): State<Ledger>,
     State(edits): State<Arc<Edits>>,
     State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
     Path(name): Path,
 ) -> Result<Response, Refusal> {
-    let known = edits.look_up("relay", &name).await?;
-    if let Some(Edit::AddRelay { .. }) = known.pending {
-        return Err(still_enrolling(&name));
-    }
+    let known = edits.look_up(RELAY_REMOVAL, &name).await?;
     let Some(id) = known.registry.relay_named(&name) else {
-        let removed = known.registry.relays.iter().any(|relay| relay.name == name);
-        removed.then_some(()).ok_or_else(|| unknown("relay", &name))?;
-        return Ok(done_from(&sweeper, known.registry.version).await);
+        let is_removed = |it: &Registry| it.relays.iter().any(|it| it.name == name && it.removed);
+        if is_removed(&known.registry) {
+            return Ok(done_once(&sweeper, is_removed).await);
+        }
+        let joining = edits.look_up("relay", &name).await?;
+        if joining.pending.is_some() || joining.registry.relay_named(&name).is_some() {
+            return Err(still_enrolling(&name));
+        }
+        return bar(&ledger, &edits, Barred::Relay(&name), &admin.name, ("relay", &name)).await;
     };
     let (edit, action) = (Edit::RemoveRelay(id), "relay.remove".into());
     edits.submit(&known, Pending { edit, by: admin.name, action, subject: name }).await?;
@@ -217,7 +280,7 @@ pub async fn move_querier(
     let (id, entry) =
         queriers.find(|(_, entry)| entry.name == name).ok_or_else(|| unknown("querier", &name))?;
     if entry.address == address && known.pending.is_none() {
-        return Ok(done_from(&sweeper, known.registry.version).await);
+        return Ok(done_once(&sweeper, |it| it.queriers[id.index()].address == address).await);
     }
     let (edit, subject) = (Edit::MoveQuerier(id, address), format!("{name} to {address}"));
     let action = "querier.move".into();

@@ -9,6 +9,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tallyproof_api::OUT_OF_DATE_HEADER;
 use tallyproof_ledger::Ledger;
+use tallyproof_registry::Registry;
 
 use crate::asking::sweeper::Sweeper;
 use crate::freshness;
@@ -28,9 +29,10 @@ pub fn pending() -> Response {
         .into_response()
 }
 
-/// The reply to a change that is in the registry from `version` on.
-pub async fn done_from(sweeper: &Sweeper, version: u32) -> Response {
-    if sweeper.is_in_force(version).await {
+/// The reply to a change that the newest registry has. During a rollout the newest is never the one
+/// in force, so `shows_it` looks for the change itself.
+pub async fn done_once(sweeper: &Sweeper, shows_it: impl FnOnce(&Registry) -> bool) -> Response {
+    if sweeper.is_in_force(shows_it).await {
         StatusCode::NO_CONTENT.into_response()
     } else {
         pending()

@@ -10,7 +10,7 @@ use tallyproof_registry::{Edit, Settings};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Reader};
-use super::replies::{done_from, pending};
+use super::replies::{done_once, pending};
 use crate::asking::sweeper::Sweeper;
 use crate::fleet::edits::{Edits, Pending};
 use crate::fleet::registry::Fleet;
@@ -65,7 +65,7 @@ pub async fn change(
     };
     new.check().map_err(|error| Refusal::bad_request(error.to_string()))?;
     if new == old && known.pending.is_none() {
-        return Ok(done_from(&sweeper, known.registry.version).await);
+        return Ok(done_once(&sweeper, |it| it.settings == new).await);
     }
     let (edit, subject) = (Edit::Configure(new), differences(&old, &new));
     let action = "settings.change".into();

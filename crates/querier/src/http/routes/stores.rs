@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Path};
 use super::fleet::names;
-use super::replies::{done_from, pending};
+use super::replies::{done_once, pending};
 use crate::asking::sweeper::Sweeper;
 use crate::fleet::edits::{Edits, Pending};
 use crate::fleet::quarantine;
@@ -115,7 +115,10 @@ pub async fn move_store(
         return Err(Refusal::conflict(format!("{relay:?} {problem}: choose another")));
     }
     if relays.iter().all(|relay| present.contains(relay)) && known.pending.is_none() {
-        return Ok(done_from(&sweeper, registry.version).await);
+        let has_moved = |it: &Registry| {
+            it.stores.get(store.index()).is_some_and(|entry| entry.relays == *present)
+        };
+        return Ok(done_once(&sweeper, has_moved).await);
     }
     let subject =
         format!("{name} from {} to {}", names(registry, present).join(" "), wanted.join(" "));
@@ -141,7 +144,7 @@ pub async fn use_lan(
     let known = edits.look_up("store", &name).await?;
     let store = find(&known.registry, &name)?;
     if known.registry.without_lan.contains(&store) != lan && known.pending.is_none() {
-        return Ok(done_from(&sweeper, known.registry.version).await);
+        return Ok(done_once(&sweeper, |it| it.without_lan.contains(&store) != lan).await);
     }
     let (edit, action) = (Edit::UseLan(store, lan), "store.lan".into());
     let subject = format!("{name} {}", if lan { "on" } else { "off" });

@@ -1,0 +1,64 @@
+//! Revoking what a restore has forgotten.
+//!
+//! The registry has no entry to end, and the node's certificate would let it back in. So its name or
+//! its key is barred, and the key is barred too as soon as it is shown with a barred name.
+
+use tallyproof_ledger::{Change, Ledger, Revision, Scan};
+use tallyproof_registry::PublicKey;
+
+use crate::refusal::Refusal;
+use crate::tables::{self, BARS, RESTORES};
+
+#[derive(Clone, Copy)]
+pub enum Barred<'a> {
+    /// Only to certificates. A token can still enrol the name with another key.
+    Host(&'a str),
+    Relay(&'a str),
+    Key(PublicKey),
+}
+
+/// When the ledger was last restored, if it ever was.
+pub fn last_restore(ledger: &Ledger) -> Result<Option<Revision>, Refusal> {
+    let restores = ledger.scan(RESTORES, Scan::default())?;
+    Ok(restores.iter().map(|row| row.revision).max().or(ledger.restored().map(|_| 0)))
+}
+
+impl Barred<'_> {
+    /// Returns whether that is news. `version` is at least that of every certificate so far.
+    pub async fn impose(self, ledger: &Ledger, by: &str, version: u32) -> Result<bool, Refusal> {
+        if self.refuses(ledger, u32::MAX)? {
+            return Ok(false);
+        }
+        let (action, subject) = match self {
+            Self::Host(name) => ("host.bar", name.into()),
+            Self::Relay(name) => ("relay.bar", name.into()),
+            Self::Key(key) => ("key.bar", key.0.to_string()),
+        };
+        let change = tables::audited(by, action, &subject);
+        let change = change.put(BARS, &self.row_key(), tables::encode(&version));
+        tables::commit(ledger, change, "try again").await.map(|()| true)
+    }
+
+    /// Whether it keeps out a certificate of this version. A host's name that was barred before the
+    /// last restore may have been enrolled again since.
+    pub fn refuses(self, ledger: &Ledger, certified: u32) -> Result<bool, Refusal> {
+        let Some(row) = ledger.get(BARS, &self.row_key())? else { return Ok(false) };
+        Ok(!matches!(self, Self::Host(_))
+            || Some(row.revision) > last_restore(ledger)?
+            || certified <= tables::decode(&row)?)
+    }
+
+    /// Makes `change` conflict with a bar that this querier does not have yet.
+    pub fn expect_unchanged(self, ledger: &Ledger, change: Change) -> Result<Change, Refusal> {
+        let key = self.row_key();
+        Ok(change.expect(BARS, &key, ledger.get(BARS, &key)?.map(|row| row.revision)))
+    }
+
+    fn row_key(self) -> String {
+        match self {
+            Self::Host(name) => format!("host/{name}"),
+            Self::Relay(name) => format!("relay/{name}"),
+            Self::Key(key) => format!("key/{}", key.0),
+        }
+    }
+}
