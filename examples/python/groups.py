@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter
+from contextlib import suppress
 
 import version_2
 import version_3
@@ -18,9 +19,25 @@ def group_counts(evidence, registry):
         else:
             labels = (match["region"] for match in matches)
         return Counter(json.dumps(label, ensure_ascii=False) for label in labels)
-    seen = Counter(it["value"] for it in evidence["witnesses"] if it["verdict"] == "match")
+    seen = Counter(spelling(it["value"]) for it in evidence["witnesses"] if it["verdict"] == "match")
     count, matches = evidence["count"], seen.total()
     return Counter({value: (some * count + matches // 2) // matches for value, some in seen.items()})
+
+
+def spelling(text):
+    """One spelling for each value, since an agent may sign any. That of a cut value is not JSON."""
+    with suppress(ValueError):
+        return read(text)
+    for less in range(6):  # The cut may have split an escape.
+        with suppress(ValueError):
+            return "cut " + read(text.encode()[: -less or None].decode() + '"')
+    return text and "cut " + json.dumps(text, ensure_ascii=False)
+
+
+def read(text):
+    """Numbers have 64 bits, and strings are valid Unicode."""
+    value = json.loads(text, parse_int=lambda it: int(it) if it != "-0" and -(2**63) <= int(it) < 2**64 else float(it))
+    return json.dumps(value, sort_keys=True, ensure_ascii=False, allow_nan=False).encode().decode()
 
 
 def listed_matches(evidence, registry):

@@ -83,6 +83,18 @@ class SavedEvidenceTest(unittest.TestCase):
         self.assertRaisesRegex(Rejected, "malformed", verify, evidence, registry)
 
 
+class GroupsTest(unittest.TestCase):
+    def test_no_spelling_of_a_value_makes_the_groups_look_wrong(self):
+        for values, group in [
+            (['{"a":1,"b":2}', ' {"b":2, "a":1}'], {"value": {"a": 1, "b": 2}}),
+            (["123456789012345678901", "1.2345678901234568e20"], {"value": 1.2345678901234568e20}),
+            (['"abc', '"abc\\u00'], {"value": "abc", "cut": True}),
+        ]:
+            witnesses = [{"verdict": "match", "value": value} for value in values]
+            evidence = {"version": 2, "count": 2, "witnesses": witnesses}
+            check_groups([{**group, "count": 2}], group_counts(evidence, None))
+
+
 class SignatureTest(unittest.TestCase):
     def test_a_point_of_small_order_in_a_signature_is_allowed_as_in_zip_215(self):
         secret, nonce, order_two = 7, 11, bytes.fromhex("ec" + "ff" * 30 + "7f")

@@ -31,9 +31,9 @@ fn a_querier_whose_log_is_blocked_still_answers_and_stops() {
 #[test]
 fn a_follower_repeats_no_line_when_its_full_file_is_rotated_away() {
     let rig = Rig::start(3, 1, 1);
-    (0..12).for_each(|_| rig.await_hosts(0, 1));
+    (0..16).for_each(|_| rig.await_hosts(0, 1));
     let follow = r#"exec "$0" follow answers --once --output answers"#;
-    assert!(!shell(&rig, &format!("trap '' XFSZ; ulimit -f 6; {follow}")), "the file has filled");
+    assert!(!shell(&rig, &format!("trap '' XFSZ; ulimit -f 8; {follow}")), "the file has filled");
     fs::rename(rig.path("answers"), rig.path("answers.1")).unwrap();
     assert!(shell(&rig, follow));
 

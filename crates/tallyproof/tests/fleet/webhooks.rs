@@ -74,7 +74,10 @@ fn no_level_of_logging_shows_a_header() {
     let (url, _heads) = receiver();
     set(&rig, &url, &["-H", &format!("Authorization: {SECRET}")]);
     rig.run(&["monitor", "test", "m"]);
-    let logs = ["q1.log", "q2.log", "q3.log"].map(|it| fs::read_to_string(rig.path(it)).unwrap());
+    // A querier that stops has written all of its log.
+    let queriers = ["q1", "q2", "q3"];
+    queriers.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
+    let logs = queriers.map(|it| fs::read_to_string(rig.path(&format!("{it}.log"))).unwrap());
     let logs = logs.concat();
     assert!(logs.contains("DEBUG") && logs.contains("testing a webhook"));
     assert_eq!(logs.lines().find(|line| line.contains(SECRET)), None);
