@@ -32,7 +32,9 @@ class SavedEvidenceTest(unittest.TestCase):
             registry = load(f"{folder}/fleet")["registry"]
             for name in names.split():
                 evidence, answer = load(f"{folder}/{name}"), load(f"{folder}/{name}.answer")
-                self.assertEqual(verify(evidence, registry), {"count": answer["count"], "status": answer["status"]})
+                result = verify(evidence, registry)
+                result.pop("likely_interval", None)
+                self.assertEqual(result, {name: answer[name] for name in {"count", "status", *result}})
                 if "group_by" in evidence:
                     check_groups(answer["groups"], group_counts(evidence, registry))
                 evidence["count"] += 1

@@ -22,6 +22,9 @@ use super::resend_queue::ResendQueue;
 
 const MAX_SWEEPS: usize = 16;
 
+/// A flood repeats at most this many challenged hellos in each tick.
+const MAX_CHALLENGES: usize = 4;
+
 /// With `FLOOD_COPIES`, this comes to about 0.7 Mbit/s over three paths.
 const FLOOD_TICK: Duration = Duration::from_millis(50);
 const FLOOD_COPIES: u8 = 6;
@@ -168,6 +171,8 @@ impl HostileAgent {
                 ToAgent::Welcome { .. } => return None,
                 ToAgent::Challenge { nonce, cookie, .. } => {
                     self.flood_at?;
+                    // Each of these may be challenged again by every relay, and so multiply.
+                    self.challenges.truncate(MAX_CHALLENGES - 1);
                     self.challenges.push(flooding_hello(nonce.try_into().ok()?, Some(cookie)));
                     return None;
                 }
