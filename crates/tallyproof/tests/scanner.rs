@@ -325,3 +325,22 @@ fn a_directory_that_the_sandbox_hides_is_not_clean_and_a_bind_mount_is_searched(
         assert!(said.contains(verdict), "{script}: {said}");
     }
 }
+
+#[test]
+fn a_file_that_is_renamed_all_the_time_is_never_clean() {
+    let host = Host::new("cpu_percent = 100");
+    (0..100).for_each(|n| host.plant(&format!("opt/ordinary-{n}"), "milk"));
+    host.plant("opt/0", "track2=");
+    let name = |n: u64| host.path(&format!("opt/{n}"));
+    let verdicts = std::thread::scope(|scope| {
+        let scans = scope.spawn(|| [(); 5].map(|()| host.scan_with(RULE)));
+        for n in (0..).take_while(|_| !scans.is_finished()) {
+            fs::rename(name(n), name(n + 1)).unwrap();
+        }
+        scans.join().unwrap()
+    });
+    assert!(
+        verdicts.iter().all(|it| it.starts_with("found") || it.contains("cannot read /opt")),
+        "{verdicts:?}"
+    );
+}
