@@ -12,4 +12,4 @@ Against YARA 4.5.4, on random rules and files, the only files that YARA matched 
 
 **Test.** `a_range_may_start_before_the_file`, `a_long_jump_is_followed_as_far_as_the_rule_says`, `a_rule_that_needs_a_programs_signature_verified_is_refused` and `the_edge_of_a_piece_is_not_the_edge_of_a_word` in `crates/tallyproof/tests/scanner.rs`.
 
-**Cost.** One full scan after the upgrade. A rule with `[-]` may leave a file above `max_file_bytes` as `too_large`. One refused rule in a host's own files makes its `signatures` missing, and the agent's log names it.
+**Cost.** One full scan after the upgrade. A string with a long jump is 6 to 70 times slower (0.7 to 6.6 s for 161 MB of programs), and one with thousands of distant matches in a file can leave a host `out_of_time`. A rule with `[-]` may leave a file above `max_file_bytes` as `too_large`. One refused rule in a host's own files makes its `signatures` missing, and the agent's log names it.

@@ -42,8 +42,12 @@ impl Host {
 
     /// What an agent finds when it starts.
     fn signatures(&self) -> Option<Value> {
+        self.signatures_within(24 * 3600)
+    }
+
+    fn signatures_within(&self, window_s: u32) -> Option<Value> {
         let (log, data_dir) = (self.0.path().join("eve.json"), Some(self.0.path().join("data")));
-        let suricata = Some(SuricataConfig { log, ..SuricataConfig::default() });
+        let suricata = Some(SuricataConfig { log, window_s, ..SuricataConfig::default() });
         let config =
             Config { suricata, data_dir, root: "/nonexistent".into(), ..Config::default() };
         collect(&config).remove("signatures")
@@ -116,4 +120,13 @@ fn an_alert_that_a_rotation_cut_in_two_is_not_passed_over() {
     host.alert("b", 0);
     host.run("head -c -1 eve.json | sed '2s/}$//' >eve.json.1; echo } >eve.json");
     assert_eq!(host.signatures(), None);
+}
+
+#[test]
+fn alerts_that_were_dropped_as_too_old_count_again_once_the_window_holds_them() {
+    let host = Host::new();
+    host.alert("a", 2);
+    host.alert("b", 0);
+    assert_eq!(host.signatures_within(3600), Some(json!(["b", "sid:1"])));
+    assert_eq!(host.signatures(), Some(json!(["a", "b", "sid:1"])));
 }

@@ -64,10 +64,6 @@ impl Suricata {
     fn catch_up(&mut self, now: Timestamp) -> Result<()> {
         let (alerts, path) = (&mut self.alerts, &self.log.path().to_owned());
         let oldest = now.checked_sub(self.window)?;
-        // The clock has gone back or the window has grown, so dropped alerts may count again.
-        if alerts.oldest.duration_since(oldest).as_secs() > CLOCK_SLACK_S {
-            self.log = Tail::new(path, None);
-        }
         alerts.oldest = oldest;
         alerts.last_seen.retain(|_, seen| *seen >= oldest);
         let since = UNIX_EPOCH + Duration::from_secs(oldest.as_second().try_into().unwrap_or(0));
@@ -86,17 +82,24 @@ impl Suricata {
         if let Some(log) = fs::metadata(path).ok().filter(|it| has_grown && it.len() > 0) {
             alerts.last_logged = log.modified()?.try_into()?;
         }
-        // What was found lacking while the clock was ahead must not count until that date.
-        for time in [&mut alerts.last_lost, &mut alerts.last_unreadable, &mut alerts.last_unread] {
-            *time = now.min(*time);
-        }
         read.with_context(cannot_read(path))
     }
 
     fn save(&mut self) {
-        let Some((path, position)) = self.saved.as_ref().zip(self.log.position()) else { return };
+        let Some(position) = self.log.position() else { return };
         let before = self.alerts.position.replace(position);
-        if !self.is_saved || before.is_none_or(|it| !it.is_in_same_file(&position)) {
+        let was_rotated = before.is_some_and(|it| !it.is_in_same_file(&position));
+        if was_rotated {
+            // What went missing while the clock was ahead must not count until that date. Doing this
+            // at every reading would forget it whenever a host starts with its clock behind.
+            let Alerts { last_lost, last_unreadable, last_unread, .. } = &mut self.alerts;
+            for time in [last_lost, last_unreadable, last_unread] {
+                *time = Timestamp::now().min(*time);
+            }
+        }
+        if let Some(path) = &self.saved
+            && (was_rotated || before.is_none() || !self.is_saved)
+        {
             let json = serde_json::to_vec(&self.alerts).map_err(Into::into);
             let saved = json.and_then(|json| files::write_secret(path, &json));
             if let (Err(error), true) = (&saved, self.is_saved) {
@@ -109,7 +112,18 @@ impl Suricata {
 
 impl Reader for Suricata {
     fn read(&mut self) -> Result<Facts> {
-        let read = self.catch_up(Timestamp::now());
+        let dropped_before = self.alerts.oldest;
+        let mut read = self.catch_up(Timestamp::now());
+        // The clock has gone back or the window has grown, so dropped alerts may count again.
+        if dropped_before.duration_since(self.alerts.oldest).as_secs() > CLOCK_SLACK_S {
+            read = read.and_then(|()| {
+                self.log = Tail::new(&self.alerts.log, None);
+                self.catch_up(Timestamp::now())
+            });
+            if read.is_err() {
+                self.alerts.oldest = dropped_before;
+            }
+        }
         self.save();
         read?;
         let Alerts { log, oldest, last_lost, last_unreadable, last_unread, .. } = &self.alerts;

@@ -60,9 +60,13 @@ impl LogFile {
         Position { file: self.first_line, offset: 0, written: SystemTime::UNIX_EPOCH, previous }
     }
 
+    /// Whether this is the position's file, and a line still ends there.
     pub fn holds(&self, position: &Position) -> bool {
+        let (mut file, mut last) = (&self.file, *b"\n");
+        let read = |at| file.seek(SeekFrom::Start(at)).and_then(|_| file.read_exact(&mut last));
         position.file == self.first_line
-            && self.file.metadata().is_ok_and(|it| it.len() >= position.offset)
+            && position.offset.checked_sub(1).map_or(Ok(()), read).is_ok()
+            && last == *b"\n"
     }
 
     /// Passes on the whole lines after `position`, and moves it. If the file `is_closed`, an unfinished
@@ -74,6 +78,9 @@ impl LogFile {
         each: &mut dyn FnMut(Entry<'_>),
     ) -> io::Result<bool> {
         if self.is_plain() {
+            if !self.holds(position) {
+                return Ok(false);
+            }
             let mut bytes = Untruncated { log: self, offset: position.offset, is_intact: true };
             let rest = read_lines(&mut bytes, position, each)?;
             let written = self.file.metadata()?.modified()?;

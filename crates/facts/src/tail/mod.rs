@@ -263,6 +263,22 @@ mod tests {
     }
 
     #[test]
+    fn no_line_is_lost_if_the_writer_keeps_its_place_after_a_truncation() {
+        let dir = tempfile::tempdir().unwrap();
+        let (log, copy) = (dir.path().join("eve.json"), dir.path().join("eve.json.1"));
+        let (mut writer, mut tail) = (File::create(&log).unwrap(), Tail::new(&log, None));
+        writeln!(writer, "{}", "x".repeat(MAX_LINE_BYTES as usize)).unwrap();
+        lines(&mut tail);
+        for _ in 0..2 {
+            writeln!(writer, "before").unwrap();
+            fs::copy(&log, &copy).unwrap();
+            writer.set_len(0).unwrap();
+            writeln!(writer, "after").unwrap();
+            assert_eq!(lines(&mut tail), "before\nafter\n");
+        }
+    }
+
+    #[test]
     fn lines_that_are_added_to_a_log_after_it_was_renamed_are_read() {
         let dir = tempfile::tempdir().unwrap();
         let (log, rotated) = (dir.path().join("eve.json"), dir.path().join("eve.json.1"));

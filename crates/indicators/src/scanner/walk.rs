@@ -9,6 +9,8 @@ use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind};
+use std::iter::repeat_n;
+use std::mem;
 use std::path::{Path, PathBuf};
 
 use super::cleared::{is_settled, now_s};
@@ -19,6 +21,8 @@ use crate::platform;
 const MAX_LISTINGS: usize = 100;
 /// Some directories never stop changing.
 const MAX_ROUNDS: usize = 8;
+/// In each round. A file that moves among many directories escapes one pass about half of the time.
+const PASSES: usize = 4;
 
 /// A device and an inode.
 pub type FileId = (u64, u64);
@@ -78,8 +82,10 @@ pub fn walk<'a>(paths: &'a [PathBuf], max_bytes: u64, visitor: &mut impl Visitor
         if again.is_empty() {
             break;
         }
-        while let Some(directory) = again.pop_last() {
-            again.extend(walk.enter_again(&directory));
+        for mut pass in repeat_n(mem::take(&mut again), PASSES) {
+            while let Some(directory) = pass.pop_last() {
+                pass.extend(walk.enter_again(&directory));
+            }
         }
     }
     absent
