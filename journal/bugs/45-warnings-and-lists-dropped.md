@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**How it showed.** It was found by reading. `watch` printed only its first answer's warnings. `host expire` stopped at 10,000 hosts and `monitor show` at 100, with no word of more. `store in ["s0", "s01"]` left a store out, with no warning.
+**How it showed.** It was found by reading, and then reproduced, but for the list of 100. `watch` printed only its first answer's warnings. `host expire` stopped at 10,000 hosts and `monitor show` at 100, with no word of more. `store in ["s0", "s01"]` left a store out, with no warning.
 
 **Cause.** Each simply lacked the code. Names were doubted only if no host at all was in scope.
 

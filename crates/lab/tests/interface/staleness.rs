@@ -45,9 +45,11 @@ fn old_state_is_passed_over_for_current_state_and_otherwise_has_a_warning() {
     ];
     for (words, news) in commands {
         eventually("a current reply is found", || {
-            let text = printed(rig.tallyproof(words));
-            assert!(text.contains(news) || text.contains(WARNING), "{words:?}: {text}");
-            !text.contains(WARNING)
+            let output = rig.tallyproof(words);
+            let (has_succeeded, text) = (output.status.success(), printed(output));
+            let is_current = has_succeeded && !text.contains(WARNING);
+            assert!(!is_current || text.contains(news), "{words:?}: {text}");
+            is_current
         });
     }
 
