@@ -8,6 +8,7 @@
 
 **Fix.** The scope is worked out once, before the question is queued, and travels with it. The whole fleet shares one budget of steps, and a question that needs more is refused with a 400. Taking the other hosts into the scope would have diluted its test of silence.
 The work is done in slices on two to six other threads, at which askers take turns. If the registry changes while the question is queued, only the new hosts are looked at, for up to 50,000 steps. Any beyond that stay in scope.
+The check for misspelt names also goes through every host, so it runs only for a question that was admitted, and takes one look-up a host.
 
 **Test.** `the_whole_fleet_shares_one_budget_for_a_scope` in `crates/protocol/tests/fleet/scopes.rs`, and `costly_scopes_hold_up_neither_the_protocols_thread_nor_another_asker` in `crates/querier/src/overlay.rs`.
 

@@ -296,8 +296,6 @@ impl Sweeper {
                 .tell(move |querier, _, _| querier.learn_matches(unix_ms(), &statement))
                 .await;
         }
-        let (registry, text) = (self.fleet.registry(), expression.clone());
-        let misspelt = tokio::task::spawn_blocking(move || spelling::warnings(&registry, &text));
         let (mut collected, known, asked) = loop {
             let led = self.standing.prepare(Instant::now() + within / 4).await;
             let (asker, asked) = (Asker { held, name: asker.clone(), goes_first }, Instant::now());
@@ -310,8 +308,8 @@ impl Sweeper {
             }
         };
         let doubts = self.clones.doubts(asked);
-        let misspelt = misspelt.await.unwrap_or_default();
-        let conclude = || {
+        let registry = self.fleet.registry();
+        let conclude = move || {
             let warnings = [
                 known.apply(&mut collected),
                 doubts.apply(&mut collected),
@@ -321,7 +319,7 @@ impl Sweeper {
             let (mut answer, evidence) = collected.conclude();
             answer.warnings.extend(warnings.into_iter().flatten());
             if !answer.has_empty_scope() {
-                answer.warnings.extend(misspelt);
+                answer.warnings.extend(spelling::warnings(&registry, &expression));
             }
             let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
             Counted { answer, evidence }
