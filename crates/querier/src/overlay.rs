@@ -369,7 +369,7 @@ mod tests {
         tokio::select! {
             biased;
             _ = join_all((0..30).map(ask)) => panic!("the costly questions came first"),
-            () = others => {}
+            done = tokio::time::timeout(Duration::from_secs(20), others) => done.expect("bob waited"),
         }
     }
 }
