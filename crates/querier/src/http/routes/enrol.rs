@@ -16,6 +16,7 @@ use super::replies::{json_bytes, pending};
 use super::signed::{Signed, encrypted_json};
 use crate::asking::sweeper::Sweeper;
 use crate::blocking::run_queued;
+use crate::callers::{self, Limits};
 use crate::fleet::bars::{self, Barred};
 use crate::fleet::edits::{Edits, Pending};
 use crate::fleet::enroller::Enroller;
@@ -46,7 +47,7 @@ pub async fn agent(
     signed: Signed,
     Body(application): Body<AgentApplication>,
 ) -> Result<Response, Refusal> {
-    let key = applicant(&signed, application.key)?;
+    let key = applicant(&signed, application.key).await?;
     check_names(&application)?;
     let id = enroller.apply(token, application, connection.source, sweeper.last_heard()).await?;
     let Some(id) = id else { return Ok(pending()) };
@@ -69,7 +70,7 @@ pub async fn readmit_agent(
     signed: Signed,
     Body(application): Body<AgentApplication>,
 ) -> Result<Response, Refusal> {
-    let key = applicant(&signed, application.key)?;
+    let key = applicant(&signed, application.key).await?;
     let signer = match signer(&fleet, &certificate, &application.terms()).await {
         // A restore may have forgotten the key that signed it.
         Err(refusal) if refusal.is_temporary() || bars::last_restore(&ledger)?.is_none() => {
@@ -130,7 +131,7 @@ pub async fn relay(
     signed: Signed,
     Body(application): Body<RelayApplication>,
 ) -> Result<Response, Refusal> {
-    applicant(&signed, application.key)?;
+    applicant(&signed, application.key).await?;
     admit_relay(&ledger, &fleet, &edits, &downloads, application, token.name, "relay.enrol").await
 }
 
@@ -150,7 +151,7 @@ pub async fn readmit_relay(
     signed: Signed,
     Body(application): Body<RelayApplication>,
 ) -> Result<Response, Refusal> {
-    applicant(&signed, application.key)?;
+    applicant(&signed, application.key).await?;
     check_accepted(&fleet, signer(&fleet, &certificate, &application.terms()).await?)?;
     admit_relay(
         &ledger,
@@ -297,9 +298,11 @@ fn check_accepted(fleet: &Fleet, signer: PublicKey) -> Result<(), Refusal> {
 
 /// Checks that the request is fresh, and from the holder of the key that it names. Otherwise an old
 /// application could be sent again, to undo a move.
-fn applicant(signed: &Signed, key: PublicKey) -> Result<PublicKey, Refusal> {
+async fn applicant(signed: &Signed, key: PublicKey) -> Result<PublicKey, Refusal> {
     if !key.is_sound() {
         return Err(Refusal::bad_request("the key is weak: use `tallyproof enrol`"));
     }
-    signed.check(key).map(|()| key)
+    signed.check(key)?;
+    // A readmission has no token, so it counts against its key.
+    callers::enter(key.0.to_string(), Limits::NODE).await.map(|()| key)
 }
