@@ -6,7 +6,7 @@
 
 **Cause.** A name that had gone between the listing and the opening was taken for a deleted file.
 
-**Fix.** The scanner lists a directory in one system call, and knows each file by its inode. If a name has gone, or leads to another file, it lists the directory again. An inode that escapes 100 listings in a row makes the host `unreadable`, and one that is simply deleted does not. After the walk, directories that changed are listed again, up to 32 times, for files that were moved into them. Path patterns and the host's own rules use the same code. Waiting until nothing changes would close the rest, but a busy `/tmp` would then never be clean.
+**Fix.** The scanner lists a directory in one system call, and knows each file by its inode. If a name has gone, or leads to another file, it lists the directory again. An inode that escapes 100 listings in a row, or from six directories in turn, makes the host `unreadable`, and one that is simply deleted does not. After the walk, directories that changed are listed again, up to 32 times, for files that were moved into them. Path patterns and the host's own rules use the same code. Waiting until nothing changes would close the rest, but a busy `/tmp` would then never be clean.
 
 **Test.** `a_file_that_is_renamed_all_the_time_is_never_clean` in `crates/tallyproof/tests/scanner.rs`, and `a_file_that_is_moved_just_before_it_is_opened_is_still_read` and `a_file_that_always_escapes_is_a_gap_and_one_that_is_deleted_is_not` in `crates/indicators/src/scanner/walk.rs`. What is left: `a_file_that_is_always_moved_out_of_the_way_of_a_listing_is_not_passed_over`, which is expected to fail.
 

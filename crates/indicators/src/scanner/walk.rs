@@ -19,6 +19,8 @@ use crate::platform;
 
 /// A file that escapes this many listings in a row is a gap. Names that come and go are not.
 const MAX_LISTINGS: usize = 100;
+/// So is one that is never read, and escapes from one directory after another this many times.
+const MAX_MOVES: usize = 6;
 /// Some directories never stop changing.
 const MAX_ROUNDS: usize = 8;
 /// In each round. A file that moves among many directories escapes one pass about half of the time.
@@ -57,6 +59,8 @@ struct Walk<'a, V> {
     /// Each one's metadata from before it was listed, if any later change must show in that.
     directories: BTreeMap<PathBuf, (Option<FileId>, Option<Metadata>)>,
     visited: HashSet<FileId>,
+    /// The directories that each unread file has escaped from, in turn.
+    escaped: BTreeMap<FileId, Vec<PathBuf>>,
     max_bytes: u64,
     /// Files above `max_bytes` are put off, and then taken smallest first, so that one that takes all
     /// the time keeps no other from being read. `None` once the first pass is over.
@@ -65,9 +69,9 @@ struct Walk<'a, V> {
 
 /// Returns the paths that do not exist.
 pub fn walk<'a>(paths: &'a [PathBuf], max_bytes: u64, visitor: &mut impl Visitor) -> Vec<&'a Path> {
-    let (directories, visited) = Default::default();
+    let (directories, visited, escaped) = Default::default();
     let mut walk =
-        Walk { visitor, paths, directories, visited, max_bytes, large: Some(Vec::new()) };
+        Walk { visitor, paths, directories, visited, escaped, max_bytes, large: Some(Vec::new()) };
     let absent = paths.iter().map(|it| &**it).filter(|path| !walk.at(path, None, true)).collect();
     let mut large = walk.large.take().unwrap_or_default();
     large.sort_by_key(|(_, file)| file.metadata.len());
@@ -87,6 +91,9 @@ pub fn walk<'a>(paths: &'a [PathBuf], max_bytes: u64, visitor: &mut impl Visitor
                 pass.extend(walk.enter_again(&directory));
             }
         }
+    }
+    for directory in walk.escaped.values().filter_map(|it| it.get(MAX_MOVES - 1)) {
+        walk.visitor.cannot_read(directory, io::Error::other("something is moved all the time"));
     }
     absent
 }
@@ -177,7 +184,18 @@ impl<V: Visitor> Walk<'_, V> {
     fn enter(&mut self, path: &Path, id: Option<FileId>, metadata: Metadata) -> bool {
         let (opened, now_s) = (platform::id(&metadata), now_s());
         let list = || platform::list(path, opened);
-        let walked = each_listed(list, |it| self.at(&path.join(&it.name), it.id, false));
+        let walked = each_listed(list, |Listed { name, id }| {
+            let is_done = self.at(&path.join(name), *id, false);
+            match id {
+                Some(id) if is_done => _ = self.escaped.remove(id),
+                Some(id) => {
+                    let trail = self.escaped.entry(*id).or_default();
+                    trail.extend(trail.last().is_none_or(|it| it != path).then(|| path.into()));
+                }
+                None => {}
+            }
+            is_done
+        });
         let is_done = walked.map_or_else(|error| self.failed(path, error), |()| true);
         if is_done {
             self.directories
