@@ -19,7 +19,7 @@ pub use agent::{Agent, MissingKeys, Subnet, SweepCache, key_check};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
     Collected, Cores, EarlierMatches, Event, FlowHealth, Health, LastHeard, Load, Overloaded,
-    Querier, Scope, Scoping, Ticket, TooCostly, Topology,
+    Querier, ReachDoubt, Scope, Scoping, TRIAL_QUESTION, Ticket, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};
 pub use wire::addressee;

@@ -280,6 +280,7 @@ impl Core {
         tokio::spawn(earlier_matches::save(self.ledger(), self.fleet(), self.overlay()));
         tokio::spawn(handover.ping());
         tokio::spawn(sweeper.clone().report_reach());
+        tokio::spawn(sweeper.clone().offer_trials());
         sweeper.serve();
         let pipeline =
             Pipeline::new(self.ledger(), admission, sweeper.clone(), self.metrics.clone());

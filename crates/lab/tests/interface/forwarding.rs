@@ -115,6 +115,21 @@ fn every_querier_answers_when_the_leader_reaches_only_one_top_relay() {
     }
 }
 
+/// Pings show a route to every store, so only another querier's sweep can show that it hears more.
+#[test]
+fn a_leader_gives_way_when_the_only_top_relay_that_it_reaches_is_cut_from_a_store() {
+    let rig = Rig::with_inventory(&["--relays", "12", "--loss", "0"]);
+    // The lead often moves once as the fleet starts.
+    (0..4).for_each(|_| _ = rig.verified("true"));
+    let (manifest, (leader, _)) = (rig.manifest(), leader(&rig));
+    let tops = list(&manifest["relays"]).iter().filter(|it| list(&it["parents"]).is_empty());
+    let tops = Vec::from_iter(tops.map(|it| text(&it["name"]).to_owned()));
+    let below = list(&manifest["stores"][0]["relays"]).iter().map(|it| text(it).to_owned());
+    cut(&rig, &tops[0], &Vec::from_iter(below));
+    cut(&rig, &leader, &tops[1..]);
+    eventually("every host is counted", || rig.ask("true").1["count"] == 200);
+}
+
 #[test]
 fn every_querier_answers_when_the_leader_loses_the_relays_while_it_collects() {
     let rig = Rig::with_inventory(&[]);

@@ -14,7 +14,7 @@ use super::{
     Topology,
     blame::{CutOffStores, Droppers, Forgers},
     pace::Pace,
-    pings::Pings,
+    pings::{Pings, Shortfalls},
     sweep::{Absences, OpenSweep, Presence, next_round_trip},
 };
 use crate::{
@@ -61,6 +61,7 @@ pub struct FleetState {
     pub forgers: Forgers,
     pub cut_off_stores: CutOffStores,
     pub pings: Pings,
+    pub shortfalls: Shortfalls,
 }
 
 /// What one part's flows pass on to the next.

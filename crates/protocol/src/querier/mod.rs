@@ -37,6 +37,7 @@ pub use self::{
     coverage::Collected,
     fleet_state::LastHeard,
     health::{FlowHealth, Health, Load},
+    pings::{ReachDoubt, TRIAL_QUESTION},
     queue::Ticket,
     scope::{Scope, Scoping, TooCostly},
     topology::Topology,
@@ -341,6 +342,9 @@ impl Querier {
         let mut collected =
             Collected::new(asked, sampled, Arc::clone(&sweep.receipts), self.earlier.clone());
         collected.complete = complete;
+        let unheard = sweep.receipts.counts().unheard;
+        collected.lacking = unheard + withheld.len() as u32;
+        collected.is_poor = self.fleet.shortfalls.note(topology, unheard, withheld.len());
         collected.parts_not_awaited =
             sweep.awaited().iter().copied().filter(|&it| !query.waits_for(it)).collect();
         self.fleet.droppers.clear(now, sweep);
@@ -368,7 +372,7 @@ impl Querier {
         let Up { replies, .. } = sweep.receipts.topology.relay_key(top)?.open(frame)?;
         sweep.take(now, top, replies.into_owned());
         sweep.seen.insert(frame.mac);
-        self.fleet.pings.heard(top);
+        self.fleet.pings.heard(top, now - sweep.started_at);
         Some(())
     }
 }

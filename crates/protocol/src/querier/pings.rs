@@ -3,14 +3,14 @@
 //! Only an authentic, fresh pong counts. So a relay can misrepresent its own link, but not the link
 //! of any other relay.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
-use tallyproof_registry::{Bytes, RelayId};
+use tallyproof_registry::{Bytes, RelayId, StoreId};
 
 use super::{Querier, Topology};
 use crate::{
     Outbox,
-    wire::{Down, Frame, Kind},
+    wire::{Down, Frame, Kind, PartId},
 };
 
 /// A relay is out of reach once it has been silent through this many pings. Counting pings, and not
@@ -26,6 +26,44 @@ const TO_LOWER_RELAYS: u64 = 100;
 const WHILE_IN_DOUBT: u64 = 5;
 const MISSES_WHEN_DOWN: u64 = 12;
 const COPIES: u8 = 2;
+const YOUNG_SWEEP: Duration = Duration::from_millis(400);
+
+/// Why a querier's own links may be what keeps hosts from being heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReachDoubt {
+    /// A store was not heard, and some of its routes start at relays that answer no pings.
+    Routes,
+    /// Answers keep lacking many receipts or witnesses.
+    Shortfall,
+}
+
+/// What a querier asks to compare its links with another's. It brings as many witnesses as any
+/// question does, and its matches are not remembered.
+pub const TRIAL_QUESTION: &str = "true // on trial";
+
+/// Fewer withheld witnesses than this say nothing of the querier's link.
+const MANY_WITHHELD: usize = 5;
+
+/// How the latest answers have fared.
+#[derive(Default)]
+pub struct Shortfalls {
+    /// Rises by two with a poor answer, and falls by one with any other.
+    score: u32,
+    latest: u32,
+}
+
+impl Shortfalls {
+    /// Returns whether the answer lacks more than is usual.
+    pub fn note(&mut self, topology: &Topology, unheard: u32, withheld: usize) -> bool {
+        let tolerated = topology.registry.settings.tolerance() * topology.hosts.len() as f64;
+        if f64::from(unheard) <= tolerated && withheld < MANY_WITHHELD {
+            self.score = self.score.saturating_sub(1);
+            return false;
+        }
+        (self.score, self.latest) = ((self.score + 2).min(6), unheard + withheld as u32);
+        true
+    }
+}
 
 #[derive(Default)]
 pub struct Pings {
@@ -69,9 +107,15 @@ impl Pings {
         (self.sent + u64::from(relay.0)).is_multiple_of(every)
     }
 
-    /// A reply to a sweep is as good as a pong, which a busy link may drop.
-    pub fn heard(&mut self, top: RelayId) {
-        self.links.entry(top).and_modify(|link| (link.heard_after, link.missed) = (self.sent, 0));
+    /// A reply to a young sweep is as good as a pong, which a busy link may drop. A later one may
+    /// be for an order that was sent before the link to the relay failed.
+    pub fn heard(&mut self, top: RelayId, sweep_age: Duration) {
+        if let Some(link) = self.links.get_mut(&top) {
+            link.missed = 0;
+            if sweep_age < YOUNG_SWEEP {
+                link.heard_after = self.sent;
+            }
+        }
     }
 
     pub fn take_pong(&mut self, topology: &Topology, frame: Frame<'_>) -> Option<()> {
@@ -129,6 +173,24 @@ impl Querier {
             out.write(relay.address, COPIES, |buffer| {
                 key.write(buffer, Kind::FromQuerier, own.0.into(), &Down::Ping(pings.sent), &[]);
             });
+        }
+    }
+
+    /// How many receipts and witnesses this querier has been missing, if another querier might get them.
+    pub fn doubt_about_reach(&self) -> Option<(ReachDoubt, u32)> {
+        let (topology, fleet) = (&self.topology, &self.fleet);
+        let lacks_a_route = |&(store, _): &(StoreId, u32)| {
+            let routes =
+                topology.part_index(PartId { store, number: 0 }).map(|it| topology.routes(it));
+            routes
+                .into_iter()
+                .flatten()
+                .any(|it| fleet.is_open(it) && !fleet.pings.is_in_reach(it[0]))
+        };
+        match fleet.unheard_stores.iter().any(lacks_a_route) {
+            true => Some((ReachDoubt::Routes, fleet.unheard_hosts)),
+            false => (fleet.shortfalls.score >= 4)
+                .then_some((ReachDoubt::Shortfall, fleet.shortfalls.latest)),
         }
     }
 

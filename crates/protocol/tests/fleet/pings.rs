@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyproof_protocol::{
-    Outbox,
+    Outbox, ReachDoubt,
     wire::{Kind, Work},
 };
 use tallyproof_registry::RelayId;
@@ -51,6 +51,40 @@ fn a_querier_whose_pings_pass_and_whose_sweeps_do_not_reaches_nothing_but_a_slow
     world.drop_if(|sent| !sent.orders().is_empty());
     world.submit("true");
     ping(&mut world);
+    assert_eq!(ping(&mut world), 0);
+}
+
+#[test]
+fn a_querier_doubts_its_reach_while_its_link_passes_pongs_and_few_replies() {
+    let mut world = World::new(1200, 12, 3, 6);
+    world.warm_up();
+    assert_eq!(world.querier.doubt_about_reach(), None);
+    let mut replies = 0;
+    world.drop_if(move |sent| {
+        let is_reply = sent.to() == 0 && sent.frame().kind == Kind::FromChild;
+        replies += usize::from(is_reply);
+        is_reply && replies % 100 != 1
+    });
+    for _ in 0..3 {
+        world.submit("true");
+        (0..4).for_each(|_| _ = ping(&mut world));
+    }
+    assert!(matches!(world.querier.doubt_about_reach(), Some((ReachDoubt::Shortfall, _))));
+    world.heal();
+    (0..4).for_each(|_| _ = world.ask("true"));
+    assert_eq!(world.querier.doubt_about_reach(), None);
+}
+
+#[test]
+fn replies_to_old_orders_do_not_hide_that_a_querier_can_no_longer_send() {
+    let mut world = World::new(1200, 12, 3, 6);
+    ping(&mut world);
+    // These hosts keep the relays reporting for a second.
+    let first = world.agent_port(0);
+    world.delay = Box::new(move |port| ms(port.saturating_sub(first) as u64));
+    world.submit("true");
+    world.pass(ms(50));
+    world.drop_if(|sent| sent.from == 0);
     assert_eq!(ping(&mut world), 0);
 }
 

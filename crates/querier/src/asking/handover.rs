@@ -3,13 +3,17 @@
 //! Every querier pings the top relays, and tells the leader how many stores it has a route to.
 //! Lying relays can at worst make the leadership move every few seconds. They cannot make several
 //! queriers sweep at once.
+//!
+//! Pings miss a link that is too narrow, or a fault further down. So a leader that misses hosts
+//! now and then lets another querier sweep once, on *trial*, and gives way if that hears far more.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use tallyproof_ledger::{Ledger, NodeId};
-use tallyproof_protocol::Querier;
+use tallyproof_protocol::{Querier, ReachDoubt};
 
 use crate::overlay::Overlay;
 
@@ -23,6 +27,10 @@ const REPORT_LASTS: Duration = Duration::from_millis(500);
 const REST: Duration = Duration::from_secs(3);
 /// The longest that questions wait for the next leader. Electing one takes about ten trips between queriers.
 pub const ELECTION_WAIT: Duration = Duration::from_millis(600);
+/// The pause between trials doubles while the leader goes on missing hosts.
+const TRIAL_PAUSES: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(120);
+/// The longest that a poor answer is held back for a handover that is about to happen.
+const HOLD: Duration = Duration::from_millis(800);
 
 pub struct Handover {
     ledger: Ledger,
@@ -39,6 +47,13 @@ struct State {
     took_at: Option<Instant>,
     /// When this querier last knew of a leader.
     led_at: Option<Instant>,
+    last_trial: Option<Trial>,
+}
+
+struct Trial {
+    querier: NodeId,
+    at: Instant,
+    pause: Duration,
 }
 
 struct Report {
@@ -96,10 +111,49 @@ impl Handover {
                 own_stores,
                 "another querier reaches more, and will lead"
             );
-            self.ledger.hand_over(from).await;
-            self.overlay.tell(|querier, now, _| querier.cut_short(now)).await;
+            self.give_way(from).await;
         }
         gives_way
+    }
+
+    /// Waits while another querier reaches more, and this one has yet to give way to it.
+    pub async fn settle(&self, began: Instant, until: Instant) {
+        let until = until.min(Instant::now() + HOLD);
+        let is_behind = || self.state().ahead.values().any(|it| it.at.elapsed() < REPORT_LASTS);
+        while Instant::now() < until && is_behind() && !self.has_given_way_since(began) {
+            tokio::time::sleep(PING_EVERY / 4).await;
+        }
+    }
+
+    pub async fn doubt(&self) -> Option<(ReachDoubt, u32)> {
+        self.overlay.read(Querier::doubt_about_reach).await.ok().flatten()
+    }
+
+    /// At the leader: whether the querier `from` is to sweep on trial now.
+    pub async fn wants_trial(&self, from: NodeId) -> bool {
+        let is_in_doubt = self.ledger.is_leader() && self.doubt().await.is_some();
+        self.state().wants_trial(Instant::now(), from, is_in_doubt)
+    }
+
+    /// Gives way if the trial at `from` lacked under half as much as this querier's sweep.
+    pub async fn take_trial(&self, from: NodeId, lacking: u32, own_lacking: u32) -> bool {
+        let gives_way = self.ledger.is_leader() && lacking < own_lacking.div_ceil(2);
+        if gives_way {
+            tracing::warn!(
+                to = from,
+                lacking,
+                own_lacking,
+                "another querier hears more, and will lead"
+            );
+            self.state().gave_at = Some(Instant::now());
+            self.give_way(from).await;
+        }
+        gives_way
+    }
+
+    async fn give_way(&self, to: NodeId) {
+        self.ledger.hand_over(to).await;
+        self.overlay.tell(|querier, now, _| querier.cut_short(now)).await;
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -108,6 +162,19 @@ impl Handover {
 }
 
 impl State {
+    /// The querier that had the last trial gets the next only if no other takes it.
+    fn wants_trial(&mut self, now: Instant, from: NodeId, is_in_doubt: bool) -> bool {
+        let is_due = self.last_trial.as_ref().is_none_or(|last| {
+            last.at + last.pause + REPORT_LASTS * u32::from(last.querier == from) <= now
+        });
+        if is_due {
+            let pause = self.last_trial.take().map_or(*TRIAL_PAUSES.start(), |last| 2 * last.pause);
+            let trial = Trial { querier: from, at: now, pause: pause.min(*TRIAL_PAUSES.end()) };
+            self.last_trial = is_in_doubt.then_some(trial);
+        }
+        is_due && is_in_doubt
+    }
+
     /// Whether to give way to the querier that sent this report.
     fn take_report(&mut self, now: Instant, from: NodeId, stores: usize) -> bool {
         self.ahead.retain(|_, it| it.stores > self.own_stores && now < it.at + REPORT_LASTS);
@@ -148,6 +215,18 @@ mod tests {
     #[test]
     fn a_querier_that_is_ahead_only_briefly_is_not_given_the_lead() {
         assert_eq!(handovers(100, |tick, _| if tick % 4 == 0 { 5 } else { 9 }), []);
+    }
+
+    #[test]
+    fn trials_grow_rarer_while_the_doubt_lasts_and_start_afresh_after_it() {
+        let (mut state, start) = (State::default(), Instant::now());
+        let is_granted = |&second: &u64| {
+            let is_in_doubt = !(100..200).contains(&second);
+            (2..=3).any(|from| {
+                state.wants_trial(start + Duration::from_secs(second), from, is_in_doubt)
+            })
+        };
+        assert_eq!(Vec::from_iter((0..210).filter(is_granted)), [0, 5, 15, 35, 75, 200, 205]);
     }
 
     #[test]

@@ -12,9 +12,9 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Ledger, NodeId};
-use tallyproof_protocol::{Health, LastHeard};
+use tallyproof_protocol::{Collected, Health, LastHeard, ReachDoubt, TRIAL_QUESTION};
 use tallyproof_registry::{AgentId, Registry};
-use tallyproof_sketch::{Answer, AskOptions, Evidence};
+use tallyproof_sketch::{Answer, AskOptions, Evidence, Status};
 
 use super::handover::{Handover, PING_EVERY};
 use super::spelling;
@@ -33,6 +33,9 @@ const REPLY_TRAVEL: Duration = Duration::from_millis(100);
 /// A question that was cut short is asked again only if it has this long left.
 const TIME_TO_ASK_AGAIN: Duration = Duration::from_millis(1000);
 const MAX_LEADERS_TRIED: usize = 3;
+
+/// The time that a sweep on trial gets, which is about that of a question.
+const TRIAL_TIME: Duration = Duration::from_millis(3900);
 
 pub struct Sweeper {
     ledger: Ledger,
@@ -69,6 +72,8 @@ enum Call {
     VersionInForce,
     Listen(Newcomer),
     Expect(Running),
+    WantsTrial { from: NodeId },
+    Trial { from: NodeId, lacking: u32 },
 }
 
 /// A host that sweeps may have missed, and that has just called a querier.
@@ -181,6 +186,46 @@ impl Sweeper {
         }
     }
 
+    /// Sweeps once whenever the leader wants to know whether this querier would hear more.
+    pub async fn offer_trials(self: Arc<Self>) {
+        self.fleet.settled().await;
+        let from = self.ledger.id();
+        loop {
+            tokio::time::sleep(2 * PING_EVERY).await;
+            if self.ledger.status().ready
+                && self.handover.own_stores() > 0
+                && self.forward(&Call::WantsTrial { from }, ledger_deadline()).await == Some(true)
+                && let Some(lacking) = self.sweep_on_trial().await.map(|it| it.lacking)
+                && self
+                    .forward(&Call::Trial { from, lacking }, ledger_deadline() + TRIAL_TIME)
+                    .await
+                    == Some(true)
+            {
+                self.handover.took_over();
+            }
+        }
+    }
+
+    async fn sweep_on_trial(&self) -> Option<Box<Collected>> {
+        let (asker, until) = (
+            Asker { held: 0, name: "trial:".into(), goes_first: true },
+            Instant::now() + TRIAL_TIME,
+        );
+        self.overlay.ask(TRIAL_QUESTION.into(), AskOptions::default(), asker, until).await.ok()
+    }
+
+    /// The hosts may simply have come back since the leader's last answer, so unless its pings show
+    /// a fault it asks the same question before it gives way.
+    async fn take_trial(&self, from: NodeId, lacking: u32) -> Option<bool> {
+        let own_lacking = match self.handover.doubt().await? {
+            (ReachDoubt::Shortfall, own) if lacking < own.div_ceil(2) => {
+                self.sweep_on_trial().await.filter(|it| it.is_poor)?.lacking
+            }
+            (_, own) => own,
+        };
+        Some(self.handover.take_trial(from, lacking, own_lacking).await)
+    }
+
     pub async fn health(&self) -> Result<Health, Refusal> {
         let health: Health = match self.forward(&Call::Health, ledger_deadline()).await {
             Some(health) => health,
@@ -272,7 +317,13 @@ impl Sweeper {
         if self.handover.has_given_way_since(began) {
             return Some(Outcome::CutShort(None));
         }
-        match self.count_here(count_request).await {
+        let until = began + count_request.within.saturating_sub(TIME_TO_ASK_AGAIN);
+        let counted = self.count_here(count_request).await;
+        let is_poor = |it: &Answer| it.status != Status::Verified || !it.unheard_stores.is_empty();
+        if counted.as_ref().is_ok_and(|it| is_poor(&it.answer)) {
+            self.handover.settle(began, until).await;
+        }
+        match counted {
             counted if self.handover.has_given_way_since(began) => {
                 Some(Outcome::CutShort(counted.ok()))
             }
@@ -346,6 +397,8 @@ impl Sweeper {
                 self.expect_here(running).await;
                 encode(Some(()))
             }
+            Call::WantsTrial { from } => encode(Some(self.handover.wants_trial(from).await)),
+            Call::Trial { from, lacking } => encode(self.take_trial(from, lacking).await),
             Call::VersionInForce => encode(self.fleet.in_force()),
         }
     }

@@ -47,6 +47,9 @@ pub struct Collected {
     pub(super) proofs: Vec<Proof>,
     pub(super) suspected_relays: Vec<String>,
     pub(super) suspected_forgers: Vec<String>,
+    /// How many receipts and witnesses never came, and whether that is more than usual.
+    pub lacking: u32,
+    pub is_poor: bool,
 }
 
 #[derive(Clone)]
@@ -111,6 +114,8 @@ impl Collected {
             proofs: Vec::new(),
             suspected_relays: Vec::new(),
             suspected_forgers: Vec::new(),
+            lacking: 0,
+            is_poor: false,
         }
     }
 
