@@ -94,11 +94,15 @@ impl Standing {
         loop {
             let leader = *leaders.borrow_and_update();
             self.prepare(ledger_deadline()).await;
-            let leads = self.term_led().is_some();
-            if leads || leader.is_some_and(|it| it != self.ledger.id()) {
-                self.note_working(leads);
-            }
-            if leads {
+            // After a pause, the leader that this querier knows of may be long gone.
+            let is_recent =
+                self.reign().worked_at.is_some_and(|at| at.elapsed() < START_ANYWAY_AFTER);
+            let works = leader.is_some()
+                && (is_recent || self.ledger.sync(ledger_deadline()).await.is_ok());
+            if works && !self.ledger.is_leader() {
+                self.reign().worked_at = Some(Instant::now());
+            } else if works && self.term_led().is_some() {
+                self.note_leading();
                 let settling = self.reign().settling;
                 if settling != saved && self.save_settling(settling).await.is_ok() {
                     saved = settling;
@@ -161,7 +165,7 @@ impl Standing {
         let absent = Some([off.clone(), self.away()]);
         self.overlay.tell(|querier, _, _| querier.set_switched_off(off)).await;
         if self.ledger.is_leader() && self.ledger.status().term == term {
-            self.note_working(true);
+            self.note_leading();
             let until_ms: Option<u64> = tables::get(&self.ledger, SETTLING, ROW)?;
             let left = Duration::from_millis(until_ms.unwrap_or(0).saturating_sub(unix_ms()));
             self.reign().settle(Instant::now(), left.min(retried_within(self.longest_retry())));
@@ -178,8 +182,10 @@ impl Standing {
         tables::commit(&self.ledger, Change::new().put(SETTLING, ROW, until_ms), "try again").await
     }
 
-    fn note_working(&self, leads: bool) {
-        self.reign().note_working(leads, Instant::now(), self.longest_retry());
+    fn note_leading(&self) {
+        // With no lease in force, there is none to doubt.
+        let has_leases = !self.leases.switched_off().borrow().is_empty();
+        self.reign().note_leading(Instant::now(), has_leases.then(|| self.longest_retry()));
     }
 
     fn longest_retry(&self) -> Duration {
@@ -203,10 +209,9 @@ impl Standing {
 impl Reign {
     /// An agent that started during an outage runs with its lease in force, until it tries again.
     /// A querier that starts and has to lead cannot tell how long there was no leader.
-    fn note_working(&mut self, leads: bool, now: Instant, longest_retry: Duration) {
-        let unknown = if leads { Duration::MAX } else { Duration::ZERO };
-        let outage = self.worked_at.replace(now).map_or(unknown, |at| now - at);
-        if outage >= START_ANYWAY_AFTER {
+    fn note_leading(&mut self, now: Instant, longest_retry: Option<Duration>) {
+        let outage = self.worked_at.replace(now).map_or(Duration::MAX, |at| now - at);
+        if let Some(longest_retry) = longest_retry.filter(|_| outage >= START_ANYWAY_AFTER) {
             self.settle(now, retried_within(outage.min(longest_retry)));
         }
     }
@@ -232,7 +237,7 @@ mod tests {
         let (start, second) = (Instant::now(), Duration::from_secs(1));
         let in_doubt_for = |worked_at, outage_s| {
             let mut reign = Reign { worked_at, ..Reign::default() };
-            reign.note_working(true, start + second * outage_s, second * 60);
+            reign.note_leading(start + second * outage_s, Some(second * 60));
             reign.settling.map(|(since, until)| (until - since).as_secs())
         };
         assert_eq!(
