@@ -66,3 +66,27 @@ fn a_host_that_is_two_seconds_late_is_counted_in_the_end() {
     assert!(answers.iter().all(|it| it.interval.unwrap()[1] == 1), "ruled out");
     assert!(answers.iter().any(|it| it.count == Some(1)), "never counted");
 }
+
+/// The count in a store behind a satellite link, whose hosts hear nothing for this long.
+fn count_after_an_outage(outage_ms: u64) -> Option<u64> {
+    let mut world = World::with_stores(600, 60, 12, 3, 3);
+    world.loss = 0.0;
+    world.slow_down(5..6, 650);
+    world.warm_up();
+    let (first, ends_at) = (world.agent_port(0), world.now + ms(outage_ms));
+    world.drop_if(move |sent| {
+        sent.now < ends_at && sent.to().checked_sub(first).is_some_and(|n| n % 60 == 5)
+    });
+    world.ask("n % 60 == 5").count
+}
+
+#[test]
+fn a_far_store_that_is_silent_gets_three_more_round_trips() {
+    assert_eq!(count_after_an_outage(1800), Some(10));
+}
+
+#[test]
+#[should_panic(expected = "the store was given up")]
+fn a_far_store_is_counted_however_long_its_losses_last() {
+    assert_eq!(count_after_an_outage(3200), Some(10), "the store was given up");
+}

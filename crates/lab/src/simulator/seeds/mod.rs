@@ -61,6 +61,16 @@ mod tests {
         assert!(tally.promised_verified > 0 && tally.suspect > 0 && tally.forgers_proven > 0);
     }
 
+    /// A store closes but for its away hosts, an agent stops flooding, and a host is slow.
+    #[test]
+    fn seeds_that_once_failed_keep_every_promise() {
+        let profile = Some(FleetProfile::Uneven);
+        let profile = ProfileOptions { profile, ..ProfileOptions::default() };
+        for seed in [3_000_491, 3_000_306, 3_001_843] {
+            assert_eq!(play_all(seed..seed + 1, &profile, 1).1, []);
+        }
+    }
+
     #[test]
     fn a_seed_replays_exactly() {
         for profile in [FleetProfile::Uniform, FleetProfile::Uneven] {

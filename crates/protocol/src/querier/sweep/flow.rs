@@ -293,13 +293,16 @@ impl Flow {
     }
 
     fn slow_until(&self) -> Time {
-        if !(self.slow & (self.expected | self.resting)).is_empty() {
-            self.due_at + TUNING.longest_outage + TUNING.patience
+        let allowance = if !(self.slow & (self.expected | self.resting)).is_empty() {
+            TUNING.longest_outage
         } else if !self.expected.is_empty() {
-            self.due_at + TUNING.slow_host + TUNING.patience
+            TUNING.slow_host
         } else {
-            Time::default()
-        }
+            return Time::default();
+        };
+        // A far store that is wholly silent needs the time for three more tries.
+        let tries = if self.heard == 0 { 3 * self.round_trip } else { Duration::ZERO };
+        self.due_at + tries.max(allowance + TUNING.patience)
     }
 
     /// When the wait ends, with this much `patience` for each expected host.
@@ -339,7 +342,10 @@ impl Flow {
     /// ones.
     pub fn lacks_receipts(&self, now: Time, last_moment: Time) -> bool {
         match self.expected.is_empty() {
-            false => now < self.allows(TUNING.longest_outage, last_moment),
+            false => {
+                now < self.allows(TUNING.longest_outage, last_moment)
+                    || (self.heard == 0 && now < self.slow_until().min(last_moment))
+            }
             true => {
                 let until = (self.absent_due_at + TUNING.patience).max(self.slow_until());
                 (self.heard == 0 && now < until) || now < self.resting_until()
