@@ -231,3 +231,21 @@ fn one_clock_that_is_ahead_gives_the_registry_no_version_from_the_future() {
     QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
     assert!(u64::from(version) < std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600);
 }
+
+/// It has only a signature by the retired key, which a thief of that key can make too.
+#[test]
+#[should_panic(expected = "has been retired")]
+fn a_host_that_enrolled_since_the_backup_outlasts_a_rotation_that_it_sleeps_through() {
+    let mut rig = Rig::start(3, 1, 0);
+    ledger(&rig, "backup");
+    rig.enrol_all(&["h0".into()]);
+    restore(&mut rig);
+    rig.run(&["keys", "rotate"]);
+    let key = rig.key("h0/agent.key");
+    let back = rig.identity("h0/credentials.json").readmission(&key).unwrap();
+    let client = rig.client_with(&back.certificate.token()).signing(&key);
+    let reply = client.post("/v1/readmissions/hosts", &back.application).unwrap();
+    // A rig that is dropped by a panic keeps its logs.
+    drop(rig);
+    reply.success().unwrap();
+}
