@@ -71,7 +71,7 @@ pub struct Visit {
 
 pub struct Share {
     limits: Limits,
-    /// Requests pass this one at a time, in order.
+    /// Requests that were held back pass this one at a time, in order.
     door: tokio::sync::Mutex<()>,
     places: Arc<Semaphore>,
     threads: Arc<Semaphore>,
@@ -222,23 +222,24 @@ impl Share {
     }
 
     async fn turn(&self) -> OwnedSemaphorePermit {
-        let _door = self.door.lock().await;
         let place = self.places.clone().acquire_owned().await.expect("it is never closed");
-        loop {
-            let (now, (until, unread_bytes)) = (Instant::now(), self.owed());
-            if until > now + PROCESSOR_BURST {
-                sleep_until(until - PROCESSOR_BURST).await;
-            } else if unread_bytes >= 2 * MAX_UNREAD_BYTES {
-                sleep_until(now + PROCESSOR_BURST).await;
-            } else {
-                return place;
+        // On a busy machine the door is slow to pass, so only those that must wait queue there.
+        if self.held_until().is_some() {
+            let _door = self.door.lock().await;
+            while let Some(until) = self.held_until() {
+                sleep_until(until).await;
             }
         }
+        place
     }
 
-    fn owed(&self) -> (Instant, usize) {
-        let used = self.used();
-        (used.processor_until, used.unread_bytes)
+    /// When to look again, if the caller has used too much processor time or has too much unread.
+    fn held_until(&self) -> Option<Instant> {
+        let (now, used) = (Instant::now(), self.used());
+        if used.processor_until > now + PROCESSOR_BURST {
+            return Some(used.processor_until - PROCESSOR_BURST);
+        }
+        (used.unread_bytes >= 2 * MAX_UNREAD_BYTES).then_some(now + PROCESSOR_BURST)
     }
 
     fn used(&self) -> MutexGuard<'_, Used> {
@@ -317,6 +318,14 @@ pub mod tests {
         assert_eq!(began.elapsed(), Duration::ZERO);
         visit(&callers, "script", async {}).await.unwrap();
         assert!(began.elapsed() >= Duration::from_millis(50));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_within_its_share_does_not_queue_behind_one_that_has_yet_to_run() {
+        let callers = Arc::<Callers>::default();
+        let share = callers.share((Lane::Other, "ann".into()), Limits::TOKEN);
+        let _not_yet_run = share.door.lock().await;
+        assert!(visit(&callers, "ann", async {}).await.is_ok());
     }
 
     #[tokio::test]

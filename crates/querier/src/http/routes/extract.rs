@@ -14,6 +14,7 @@ use tallyproof_api::token::{Role, Token};
 
 use super::replies::catch_up;
 use crate::callers::{self, Limits};
+use crate::freshness;
 use crate::http::connections::{Connection, Owner};
 use crate::http::state::AppState;
 pub use crate::names::check_name;
@@ -86,7 +87,14 @@ async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token,
     let token = app.tokens.authenticate(secret).await?;
     vouch(parts, Owner::Token(token.name.clone()));
     let limits = if token.role == Role::Admin { Limits::ADMIN } else { Limits::TOKEN };
-    callers::enter(format!("{}/{}", token.role.name(), token.name), limits).await?;
+    if let Err(refusal) =
+        callers::enter(format!("{}/{}", token.role.name(), token.name), limits).await
+    {
+        // A 429 would tell the client to wait, when another querier could serve it now.
+        catch_up(&app.ledger).await;
+        let cut_off = || Refusal::not_ready(Some("it is out of touch with the others".into()));
+        return Err(if freshness::is_current() { refusal } else { cut_off() });
+    }
     if token.role.may_act_as(needed) {
         let path = parts.uri.path();
         if parts.method == Method::GET && !NEVER_BEHIND.iter().any(|it| path.starts_with(it)) {
