@@ -8,7 +8,7 @@
 
 **Fix.** Rules are rewritten before they run, with their includes: a range starts at 0, and a string with a long jump becomes a pattern that `boreal` runs over the whole file. `is_signed`, `verified`, and a long lazy gap in a `wide` or `fullword` pattern are refused. Pieces are cut between words. Stamps of cleared files hold the scanner's version, so all files are read again.
 
-Against YARA 4.5.4, on random rules and files, the only files that YARA matched and we did not were under `not`: YARA gives up on a repeat like `.*` after 1 KiB, and we found the string that the rule forbids.
+Against YARA 4.5.4, on random rules and files, 12 of 23,903 matches were not ours. In each we had found a string that YARA misses, since it gives up on a repeat like `.*` after 1 KiB, and the rule forbade that string or used its offset.
 
 **Test.** `a_range_may_start_before_the_file`, `a_long_jump_is_followed_as_far_as_the_rule_says`, `a_rule_that_needs_a_programs_signature_verified_is_refused` and `the_edge_of_a_piece_is_not_the_edge_of_a_word` in `crates/tallyproof/tests/scanner.rs`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `after_a_restore_a_host_does_not_answer_from_the_rule_that_a_name_had_before` in `crates/tallyproof/tests/fleet/indicators.rs`.
 
-**Cost.** Four bytes for each such question, after the fields that older agents know. They ignore the tags, so they keep the bug until they are upgraded.
+**Cost.** Four bytes for each such question, after the fields that older agents know. They ignore the tags, so they keep the bug until they are upgraded. Lists are still numbered by the clock. If the new list's number is no higher than the lost one's, as when the clock was ahead, a host does not fetch it. It then fails that question until a later list passes the lost number, where it used to answer from the old rule.

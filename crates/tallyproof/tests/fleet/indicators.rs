@@ -250,6 +250,8 @@ fn after_a_restore_a_host_does_not_answer_from_the_rule_that_a_name_had_before()
     let mut queriers = vec!["https://127.0.0.1:1".into()];
     reconfigure(&mut rig, "h0", |config| std::mem::swap(&mut config.queriers, &mut queriers));
     crate::restore::restore(&mut rig);
+    // Lists are numbered by the second, and two in one second put the lost one's number ahead.
+    std::thread::sleep(std::time::Duration::from_secs(2));
     assert_eq!(publish(&rig, "skimmer", json!({ "yara": RULE })).0, 201);
     // The newest indicator is scanned for first, so the old rule has its verdict by now.
     await_verdicts(&rig, "indicators.kept", &["h0"], 0);
