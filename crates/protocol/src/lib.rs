@@ -18,7 +18,7 @@ pub mod wire;
 pub use agent::{Agent, MissingKeys, Subnet, SweepCache, key_check};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
-    Collected, Cores, EarlierMatches, Event, FlowHealth, Health, LastHeard, Load, Overloaded,
+    Collected, Cores, EarlierMatches, Event, FlowHealth, Health, LastHeard, Load, Overloaded, Pace,
     Querier, ReachDoubt, Scope, Scoping, TRIAL_QUESTION, Ticket, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};

@@ -281,6 +281,7 @@ impl Core {
         tokio::spawn(handover.ping());
         tokio::spawn(sweeper.clone().report_reach());
         tokio::spawn(sweeper.clone().offer_trials());
+        tokio::spawn(sweeper.clone().follow_pace());
         sweeper.serve();
         let pipeline =
             Pipeline::new(self.ledger(), admission, sweeper.clone(), self.metrics.clone());

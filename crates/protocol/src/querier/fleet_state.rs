@@ -145,6 +145,7 @@ impl FleetState {
             learned.readings = readings;
         }
         self.heard_at = now;
+        self.pings.end_silence();
     }
 
     /// Takes hosts whose receipts were overdue. Being prompt does not clear that, or a relay could

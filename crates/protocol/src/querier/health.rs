@@ -49,7 +49,7 @@ pub struct Load {
 impl Querier {
     /// Whether some sweep has long gone without a receipt, and no other sweep has had one since.
     pub fn hears_nobody(&self) -> bool {
-        self.sweeps.iter().filter(|it| !it.has_heard_anybody()).any(|sweep| {
+        self.sweeps.iter().filter(|it| it.is_silent()).any(|sweep| {
             sweep.wake_at() - self.fleet.heard_at.max(sweep.started_at) > 2 * TUNING.initial_rtt
         })
     }

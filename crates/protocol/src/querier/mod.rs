@@ -37,6 +37,7 @@ pub use self::{
     coverage::Collected,
     fleet_state::LastHeard,
     health::{FlowHealth, Health, Load},
+    pace::Pace,
     pings::{ReachDoubt, TRIAL_QUESTION},
     queue::Ticket,
     scope::{Scope, Scoping, TooCostly},
@@ -61,6 +62,8 @@ pub struct Querier {
     /// When the next idle sweep is due, and then one instant on both the monotonic and the Unix
     /// clock, for dating that sweep. `None` if idle sweeps are off.
     idle_sweep: Option<(Time, (Time, u64))>,
+    /// The same for a querier that is not watching, but whose last sweeps heard nobody.
+    recheck: Option<(Time, (Time, u64))>,
     events: VecDeque<Event>,
     cores: Cores,
     rng: StdRng,
@@ -96,6 +99,7 @@ impl Querier {
             fleet,
             earlier: EarlierMatches::default(),
             idle_sweep: None,
+            recheck: None,
             events: VecDeque::new(),
             cores: Cores::default(),
             rng,
@@ -203,6 +207,9 @@ impl Querier {
         self.fleet.is_current &= is_watching && self.idle_sweep.is_some();
         let due = self.idle_sweep.map_or(now + TUNING.longest_outage, |(due, _)| due);
         self.idle_sweep = is_watching.then_some((due, (now, unix_ms)));
+        let due = self.recheck.map_or(now + schedule::RECHECK_EVERY, |(due, _)| due);
+        self.recheck =
+            (!is_watching && self.fleet.pings.is_deaf()).then_some((due, (now, unix_ms)));
     }
 
     /// Tells relays to fetch this version of the registry, ahead of [`Self::set_topology`].
@@ -272,6 +279,9 @@ impl Querier {
     /// keeps the querier ready to take over, so relays gain nothing by waiting for a failover.
     pub fn learn_from(&mut self, unix_ms: u64, saved: &Statement) {
         self.learn_matches(unix_ms, saved);
+        if saved.coverage.fleet.heard > 0 && self.fleet.last_heard.swept_at < Some(unix_ms) {
+            self.fleet.pings.end_silence();
+        }
         // An answer that did not wait for every host does not show which of them are silent.
         let is_whole = saved.complete && saved.hosts.not_asked.is_empty();
         if self.fleet.last_heard.swept_at < Some(unix_ms) && is_whole {
@@ -311,7 +321,7 @@ impl Querier {
                 self.answer(now, sweep, index);
             }
         }
-        self.schedule.follow(now, sweep);
+        self.schedule.follow(now, sweep, &mut self.fleet.pace);
         if !sweep.is_over(now) {
             return true;
         }
@@ -391,8 +401,8 @@ impl Node for Querier {
             if self.next_start().is_some_and(|start| start <= now) {
                 self.start_sweep(now);
             }
-            self.events
-                .extend(self.queue.take_late(now, schedule::time_needed()).map(Event::Refused));
+            let needed = self.time_needed();
+            self.events.extend(self.queue.take_late(now, needed).map(Event::Refused));
             for _ in 0..self.sweeps.len() {
                 let mut sweep = self.sweeps.remove(0);
                 let is_kept = sweep.wake_at() > now || self.advance(now, &mut sweep, out);
@@ -403,7 +413,7 @@ impl Node for Querier {
 
     fn wake_at(&self) -> Option<Time> {
         (self.sweeps.iter().map(OpenSweep::wake_at))
-            .chain(self.queue.next_late(schedule::time_needed()))
+            .chain(self.queue.next_late(self.time_needed()))
             .chain(self.next_start())
             .min()
     }

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tallyproof_sketch::Verdicts;
 
 use crate::tuning::TUNING;
@@ -25,13 +26,21 @@ const QUERY_COST: usize = 33_000;
 /// However slow the pace, a sweep may carry this many queries.
 const LEAST_WIDTH: usize = 16;
 
+/// A fleet that has fallen behind still gets this many.
+const WIDTH_WHILE_BEHIND: usize = 8;
+
+/// The other queriers copy the leader's, so that the next leader is as careful as the last.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pace {
     hosts_per_s: f64,
+    /// The most queries in a sweep, whatever the pace.
+    widest: usize,
+    is_behind: bool,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { hosts_per_s: TUNING.hosts_per_s }
+        Self { hosts_per_s: TUNING.hosts_per_s, widest: Verdicts::MAX_QUERIES, is_behind: false }
     }
 }
 
@@ -44,7 +53,28 @@ impl Pace {
     /// The most queries whose work fits the longest spread. More would overload the fleet.
     pub fn width(&self, hosts: usize) -> usize {
         let fits = |it: &usize| work(hosts, *it) <= self.hosts_per_s * LONGEST_SPREAD.as_secs_f64();
-        (LEAST_WIDTH..=Verdicts::MAX_QUERIES).rfind(fits).unwrap_or(LEAST_WIDTH)
+        (LEAST_WIDTH..=Verdicts::MAX_QUERIES).rfind(fits).unwrap_or(LEAST_WIDTH).min(self.widest)
+    }
+
+    /// Whether the fleet has room for a second sweep beside one of this size.
+    pub fn is_light(&self, hosts: usize, queries: usize) -> bool {
+        // It has a lone question, or its others add less work than one would in a large fleet.
+        work(hosts, queries) < (hosts + QUERY_COST) as f64
+            && self.spread(hosts, queries) < LONGEST_SPREAD
+            && !self.is_behind
+    }
+
+    /// Whether nearly the whole fleet was late for the latest sweep.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    /// Learns whether the fleet fell behind in a sweep of this many queries. A longer spread cannot
+    /// help a fleet that has too much to do, so it is given fewer queries, and the rest are refused.
+    pub fn follow(&mut self, queries: usize, is_behind: bool) {
+        let widest = if is_behind { self.widest.min(queries) * 2 / 3 } else { self.widest * 5 / 4 };
+        self.widest = widest.clamp(WIDTH_WHILE_BEHIND, Verdicts::MAX_QUERIES);
+        self.is_behind = is_behind;
     }
 
     /// How long it takes to repeat this share of a sweep's flows. Lossy links slow the pace as a queue
@@ -73,15 +103,12 @@ impl Pace {
         let enough = (spread + 2 * queue).saturating_sub(2 * allowed);
         let least =
             spread.mul_f64(15.0 / 16.0 + late * 3.0 * queries.saturating_sub(1).min(8) as f64);
-        let enough = enough.max(least).min(2 * spread);
+        // Loss can pass for a queue, and so at most halves the pace. A fleet that is behind cannot wait.
+        let most = if self.is_behind { LONGEST_SPREAD } else { Duration::ZERO };
+        let enough = enough.max(least).min(most.max(2 * spread));
         self.hosts_per_s = (work(hosts, queries).max(1.0) / enough.as_secs_f64())
             .clamp(TUNING.hosts_per_s * RANGE.0, TUNING.hosts_per_s * RANGE.1);
     }
-}
-
-/// Whether a sweep has a lone question, or its others add less work than one would in a large fleet.
-pub fn is_light(hosts: usize, queries: usize) -> bool {
-    work(hosts, queries) < (hosts + QUERY_COST) as f64
 }
 
 /// In hosts that are asked one question.

@@ -18,7 +18,7 @@ use crate::{
 const MISSES: u64 = 4;
 /// Pings are small, and may get through where sweeps do not. So once sweeps have heard nobody for
 /// this many pings, every store counts as out of reach. That is longer than a slow link or a full
-/// queue explains.
+/// queue explains. It lasts until somebody is heard, or a dark fleet would keep the lead moving.
 const PINGS_WHILE_SILENT: u32 = 10;
 /// The querier that watches the fleet sends one ping in this many to each lower relay, or one in
 /// `WHILE_IN_DOUBT` after a miss, until it has missed `MISSES_WHEN_DOWN` in a row.
@@ -95,6 +95,15 @@ impl Pings {
         self.links.get(&top).is_none_or(|link| self.sent - link.heard_after <= MISSES)
     }
 
+    /// Whether sweeps have for long heard nobody, and nobody has been heard since.
+    pub fn is_deaf(&self) -> bool {
+        self.while_silent > PINGS_WHILE_SILENT
+    }
+
+    pub fn end_silence(&mut self) {
+        self.while_silent = 0;
+    }
+
     pub fn is_down(&self, relay: RelayId) -> bool {
         self.links.get(&relay).is_some_and(|link| link.missed > MISSES_WHEN_DOWN)
     }
@@ -148,7 +157,9 @@ impl Querier {
         let hears_nobody = self.hears_nobody();
         let pings = &mut self.fleet.pings;
         pings.sent += 1;
-        pings.while_silent = if hears_nobody { pings.while_silent + 1 } else { 0 };
+        if !pings.is_deaf() {
+            pings.while_silent = if hears_nobody { pings.while_silent + 1 } else { 0 };
+        }
         let is_due = |relay| self.idle_sweep.is_some() && pings.is_due(relay);
         let relays = self.topology.registry.serving();
         let due = relays.filter(|&(id, it)| it.parents.is_empty() || is_due(id));
@@ -197,7 +208,7 @@ impl Querier {
     /// How many stores have a working route from this querier. Each store has several routes, so a
     /// relay that withholds pongs changes the count only if it could have cut a store off anyway.
     pub fn stores_in_reach(&self) -> usize {
-        if self.fleet.pings.while_silent > PINGS_WHILE_SILENT {
+        if self.fleet.pings.is_deaf() {
             return 0;
         }
         let (topology, fleet) = (&self.topology, &self.fleet);

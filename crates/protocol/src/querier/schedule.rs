@@ -10,7 +10,8 @@ use rand::RngExt;
 use tallyproof_sketch::{AskOptions, Wording};
 
 use super::{
-    Querier, pace,
+    Querier,
+    pace::Pace,
     queue::{Request, Ticket},
     scope::Scope,
     sweep::OpenSweep,
@@ -21,13 +22,22 @@ use crate::{Time, tuning::TUNING};
 /// that no host matches.
 const IDLE_QUESTION: &str = "false";
 
-/// A question is accepted only if its sweep is expected to start within this time. No sweep is busy
-/// for longer, so relays that keep their stores late can only space sweeps this far apart.
+/// A question is accepted only if its sweep is expected to start within this time. Unless the whole
+/// fleet is behind, no sweep is busy for longer, so relays that keep their stores late can only space
+/// sweeps this far apart.
 const MAX_QUEUE_WAIT: Duration = Duration::from_millis(1600);
+
+/// A querier that lost the lead for hearing nobody sweeps this often, until it hears somebody.
+pub const RECHECK_EVERY: Duration = Duration::from_secs(45);
+
+/// A fleet that has fallen behind is given up to this long to get through each sweep.
+const LONGEST_WHILE_BEHIND: Duration = Duration::from_secs(4);
 
 pub struct Schedule {
     /// How long sweeps have lately been busy.
     sweep_time: Duration,
+    /// The median part's round trip, as the latest sweep has found it.
+    median_trip: Duration,
     /// When the latest sweep will have started all its flows.
     started_at: Time,
     /// When it is expected to be no longer busy.
@@ -39,7 +49,8 @@ pub struct Schedule {
 impl Default for Schedule {
     fn default() -> Self {
         let (started_at, free_at, busy) = Default::default();
-        Self { sweep_time: TUNING.initial_rtt, started_at, free_at, busy }
+        let (sweep_time, median_trip) = (TUNING.initial_rtt, TUNING.initial_rtt);
+        Self { sweep_time, median_trip, started_at, free_at, busy }
     }
 }
 
@@ -54,23 +65,46 @@ impl Schedule {
     }
 
     /// Call it after each tick of a sweep, and after its answers, which may end it.
-    pub fn follow(&mut self, now: Time, sweep: &OpenSweep) {
-        let elapsed = (now - sweep.started_at).min(MAX_QUEUE_WAIT);
-        let is_done = || elapsed == MAX_QUEUE_WAIT || !sweep.is_busy() || sweep.is_over(now);
+    pub fn follow(&mut self, now: Time, sweep: &mut OpenSweep, pace: &mut Pace) {
+        let elapsed = now - sweep.started_at;
+        if !sweep.has_shown_queue && elapsed >= sweep.spread + sweep.median_trip + TUNING.queueing {
+            // A fleet that never replies is not behind, but dark.
+            let verdict = sweep.is_behind().or(sweep.is_over(now).then_some(false));
+            if let Some(is_behind) = verdict {
+                (sweep.has_shown_queue, self.median_trip) = (true, sweep.measured_trip());
+                pace.follow(sweep.queries.len(), is_behind);
+            }
+        }
+        let longest = if pace.is_behind() { LONGEST_WHILE_BEHIND } else { MAX_QUEUE_WAIT };
+        let is_done = || elapsed >= longest || !sweep.is_busy() || sweep.is_over(now);
         let at = self.busy.iter().position(|it| it.0 == sweep.signed.sweep.serial.number);
         if let Some(at) = at.filter(|_| is_done()) {
             self.busy.remove(at);
-            self.sweep_time = (self.sweep_time * 3 + elapsed.max(sweep.spread)) / 4;
+            self.sweep_time =
+                (self.sweep_time * 3 + elapsed.clamp(sweep.spread, MAX_QUEUE_WAIT)) / 4;
         }
     }
 }
 
-/// How long a sweep needs, with some slack. One that ran out of time would look like an attack.
-pub fn time_needed() -> Duration {
-    TUNING.longest_outage + 5 * TUNING.initial_rtt
-}
-
 impl Querier {
+    /// How long the next sweep needs, with some slack. One that ran out of time would look like an
+    /// attack. Even the last flow to start must have the time to wait out an outage.
+    pub(super) fn time_needed(&self) -> Duration {
+        let queries = self.queue.len().min(self.width());
+        let spread = self.fleet.pace.spread(self.topology.hosts.len(), queries);
+        let last_flow = spread + self.schedule.median_trip + TUNING.queueing;
+        last_flow.max(5 * TUNING.initial_rtt) + TUNING.longest_outage
+    }
+
+    pub fn pace(&self) -> Pace {
+        self.fleet.pace
+    }
+
+    /// Takes the leader's pace, to start from if this querier has to sweep.
+    pub fn set_pace(&mut self, pace: Pace) {
+        self.fleet.pace = pace;
+    }
+
     /// About how many more questions could be started in time.
     pub fn room(&self, now: Time) -> usize {
         self.queue.room(self.sweeps_in_time(now), self.width())
@@ -100,12 +134,14 @@ impl Querier {
 
     /// When the next sweep should start. `None` if there is nothing to ask, or the fleet is busy.
     pub(super) fn next_start(&self) -> Option<Time> {
-        let idle_at = self.idle_sweep.map(|(due, _)| due);
+        let idle_at = self.idle_sweep.or(self.recheck).map(|(due, _)| due);
         let wanted = if self.queue.len() > 0 { Some(Time::default()) } else { idle_at };
+        // A fleet that is behind gets one sweep at a time, unless that is all that is being asked of it.
+        let can_overlap = !self.fleet.pace.is_behind() || self.queue.len() == 1;
         let start = match self.schedule.busy.len() {
             _ if self.schedule.is_free() => wanted?,
             // One busy sweep holds no question for so long that it would be refused.
-            1 => self.queue.next_late(time_needed())?,
+            1 if can_overlap => self.queue.next_late(self.time_needed())?,
             _ => return None,
         };
         Some(start.max(self.schedule.started_at))
@@ -113,10 +149,11 @@ impl Querier {
 
     pub(super) fn start_sweep(&mut self, now: Time) {
         let mut requests = self.queue.take(self.width());
-        if let Some((due, (asked_at, unix_ms))) = self.idle_sweep {
+        let every = if self.idle_sweep.is_some() { TUNING.idle_sweep_every } else { RECHECK_EVERY };
+        if let Some(timer) = self.idle_sweep.as_mut().or(self.recheck.as_mut()) {
+            let (due, (asked_at, unix_ms)) = *timer;
             // The interval is random, so that relays cannot recognise an idle sweep by its timing.
-            let next = now + TUNING.idle_sweep_every.mul_f64(self.rng.random_range(0.7..1.3));
-            self.idle_sweep = Some((next, (asked_at, unix_ms)));
+            timer.0 = now + every.mul_f64(self.rng.random_range(0.7..1.3));
             let idle = Request {
                 callers: Vec::new(),
                 expression: IDLE_QUESTION.into(),
@@ -133,7 +170,7 @@ impl Querier {
         let (serial, topology) = (self.next_serial, Arc::clone(&self.topology));
         self.fleet.forget_returns(now, &topology);
         self.next_serial.number += 1;
-        let is_light = pace::is_light(topology.hosts.len(), requests.len());
+        let is_light = self.fleet.pace.is_light(topology.hosts.len(), requests.len());
         let sweep = OpenSweep::new(now, (serial, requests), topology, &self.fleet, &mut self.rng);
         self.schedule.started_at = now + sweep.spread;
         self.schedule.free_at =

@@ -33,6 +33,8 @@ pub struct Budget {
     samples: ArrayVec<(Duration, (PartId, u8)), SAMPLES>,
     /// The latest median, and the least, which is the round trip with empty queues.
     round_trips: Option<(Duration, Duration)>,
+    /// The latest sample, and when it came. One quick reply shows that a queue has gone.
+    latest: (Duration, Time),
     asked: f32,
     answered: f32,
     /// When a counted request last left, and the loss when none was last in flight.
@@ -52,6 +54,7 @@ impl Default for Budget {
             cut_at,
             samples,
             round_trips,
+            latest: Default::default(),
             asked,
             answered,
             counted_at: Time::default(),
@@ -68,13 +71,31 @@ impl Budget {
         Time { micros: self.repaid_at.micros.saturating_sub(credit.as_micros() as u64) }
     }
 
-    /// How many copies of a request, and of its reply, there is room for.
-    pub fn copies(&self, now: Time) -> u8 {
+    /// How many copies of a request, and of its reply, there is room for. A queue that the relay
+    /// did not cause thins only a full pass for receipts, since the rest are few and must get through.
+    pub fn copies(&self, now: Time, is_bulk: bool) -> u8 {
         let is_queued = self.round_trips.is_some_and(|(it, least)| it > least + TUNING.queueing);
-        if self.is_short(now) || is_queued { 1 } else { TUNING.copies }
+        if self.is_short(now) || (is_queued && (is_bulk || self.was_cut())) {
+            1
+        } else {
+            TUNING.copies
+        }
     }
 
-    fn is_short(&self, now: Time) -> bool {
+    /// The round trip through the store's queue, while that is long. Late replies keep coming from
+    /// a store that is behind, and none from one that is dead.
+    pub fn queued_trip(&self, now: Time) -> Option<Duration> {
+        let ((median, least), (latest, at)) = (self.round_trips?, self.latest);
+        let is_recent = now - at < TUNING.sweep_lifetime / 2;
+        Some(median.min(latest)).filter(|&it| is_recent && it > least + TUNING.queueing)
+    }
+
+    /// Whether this relay has had to slow down for a queue that it helped to fill.
+    pub fn was_cut(&self) -> bool {
+        self.bytes_per_s < TUNING.initial_budget
+    }
+
+    pub fn is_short(&self, now: Time) -> bool {
         self.repaid_at - now > TUNING.queueing / 2
     }
 
@@ -107,7 +128,8 @@ impl Budget {
     }
 
     pub fn take_echo(&mut self, now: Time, host: (PartId, u8), stamp: Stamp) {
-        let sample = Duration::from_millis(clock_ms(now).wrapping_sub(stamp.sent_ms).into());
+        let sample = age(now, stamp);
+        self.latest = (sample, now);
         let own = self.samples.iter().filter(|it| it.1 == host).count();
         if sample <= now - self.cut_at && own < SAMPLES / 2 {
             self.samples.push((sample, host));
@@ -121,6 +143,11 @@ impl Budget {
 
     pub fn round_trip(&self) -> Duration {
         self.round_trips.map_or(TUNING.initial_rtt, |(latest, _)| latest)
+    }
+
+    /// The round trip with empty queues, if it is known.
+    pub fn least_trip(&self) -> Duration {
+        self.round_trips.map_or(Duration::ZERO, |(_, least)| least)
     }
 
     pub fn readings(&self, over_lan: usize) -> Readings {
@@ -153,6 +180,16 @@ impl Budget {
         let fastest = TUNING.initial_budget * 16.0;
         self.bytes_per_s = (self.bytes_per_s * factor).clamp(slowest, fastest);
     }
+}
+
+/// How long ago the request left that an agent has echoed, to the millisecond.
+pub fn age(now: Time, stamp: Stamp) -> Duration {
+    Duration::from_millis(clock_ms(now).wrapping_sub(stamp.sent_ms).into())
+}
+
+/// Whether a request of this `age` left at `time` or later.
+pub fn has_left_since(time: Time, now: Time, age: Duration) -> bool {
+    age <= now - time + Duration::from_millis(1)
 }
 
 fn clock_ms(now: Time) -> u16 {

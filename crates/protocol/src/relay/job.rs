@@ -1,9 +1,20 @@
 //! What a relay does for one part in one sweep: it asks for the missing receipts or witnesses, pass
 //! after pass, and reports what comes. It stops soon after the querier's orders do.
+//!
+//! A request that is only waiting in a queue must not be sent again, or a slow store is made slower
+//! still. So a pass is repeated in full only once some reply shows that it has been through the
+//! store. Until then the passes are probes, of a few hosts each.
+
+use std::time::Duration;
 
 use tallyproof_registry::{RelayView, SecretKey};
 
-use super::{budget::Budget, receipts::Receipts, stores::Part, witnesses::Witnesses};
+use super::{
+    budget::{Budget, age, has_left_since},
+    receipts::Receipts,
+    stores::Part,
+    witnesses::Witnesses,
+};
 use crate::{
     Outbox, Time,
     tuning::TUNING,
@@ -20,6 +31,9 @@ const WITNESS_BYTES: usize = 84;
 /// About as many hosts as a first pass asks.
 const MANY_HOSTS: f64 = 16.0;
 
+/// More hosts than this are seldom missing by chance.
+const LOST_BY_CHANCE: usize = 8;
+
 pub struct Job {
     pub part: PartId,
     goods: Goods,
@@ -33,10 +47,24 @@ pub struct Job {
     expires_at: Time,
     started_at: Time,
     passes: u8,
+    /// The passes since the relays began to take turns, which they must all count alike.
+    turns: u8,
     /// When the latest pass ended. `None` if the next should start at once.
     passed_at: Option<Time>,
+    /// When the latest full pass began, and how many passes there have been since with no reply.
+    full_pass_at: Time,
+    unanswered: u8,
+    /// When such a reply last came.
+    answered_at: Time,
+    /// When each pass of the last moments began, and whom it asked.
+    recent: Vec<(Time, Seats)>,
+    /// The hosts that probes have had, so that the next take others.
+    probed: Seats,
+    has_probed_all: bool,
     /// The seats of the present pass that the budget has yet to allow.
     queue: Seats,
+    /// Those that the latest round has yet to list, since a long list comes in several orders.
+    unlisted: Seats,
     ask_at: Option<Time>,
     report_at: Option<Time>,
 }
@@ -83,8 +111,16 @@ impl Job {
             expires_at,
             started_at: cx.now,
             passes,
+            turns: 0,
             passed_at,
+            full_pass_at: cx.now,
+            unanswered: 0,
+            answered_at: Time::default(),
+            recent: Vec::new(),
+            probed: Seats::default(),
+            has_probed_all: false,
             queue,
+            unlisted: Seats::default(),
             ask_at,
             report_at,
         }
@@ -103,9 +139,11 @@ impl Job {
         }
         let (is_latest, is_new_round) = (task.round >= self.round, task.round > self.round);
         if is_latest {
+            self.turns = if self.turn == task.turn { self.turns } else { 0 };
             (self.round, self.turn) = (task.round, task.turn);
             (self.copies, self.last_copies) = (task.copies, task.last_copies);
-            self.expires_at = cx.now + TUNING.longest_outage / 2 + cx.budget.round_trip();
+            let half = TUNING.longest_outage / 2;
+            self.expires_at = cx.now + half + cx.budget.round_trip().min(half);
         }
         let contents = match (&mut self.goods, task.work) {
             (Goods::Receipts(goods), Work::Receipts { expected, absent, method }) => {
@@ -115,9 +153,15 @@ impl Job {
                 goods.lacking(self.part, cx)
             }
             (Goods::Witnesses(goods), Work::Witnesses(requests)) => {
-                if is_latest && goods.take_order(&requests, is_new_round) {
-                    (self.passed_at, self.started_at) = (None, cx.now);
+                let new = is_latest.then(|| goods.take_order(&requests, is_new_round));
+                if let Some(new) = new.filter(|it| !it.is_empty()) {
+                    self.queue |= new.iter().filter(|&seat| self.turn.has(seat, 0)).collect();
+                    (self.started_at, self.full_pass_at) = (cx.now, cx.now);
+                    (self.passes, self.unanswered) = (1, u8::from(!self.queue.is_empty()));
+                    (self.passed_at, self.turns) = (Some(cx.now), 1);
                 }
+                let (queue, listed) = (self.queue | self.unlisted, goods.wanted().in_turn);
+                (self.queue, self.unlisted) = (queue & listed, queue - listed);
                 goods.reported(&requests)
             }
             _ => Vec::new(),
@@ -140,7 +184,10 @@ impl Job {
             }
             _ => return,
         };
-        echo.into_iter().for_each(|stamp| cx.budget.count(stamp));
+        if let Some(stamp) = echo {
+            cx.budget.count(stamp);
+            self.take_echo(cx.now, age(cx.now, stamp));
+        }
         if is_news {
             echo.into_iter()
                 .for_each(|stamp| cx.budget.take_echo(cx.now, (self.part, seat), stamp));
@@ -150,6 +197,15 @@ impl Job {
                 && (wanted.in_turn.is_empty() || matches!(reply, FromAgent::Collected { .. }));
             let due = if is_last { cx.now } else { cx.now + TUNING.hold_news };
             self.report_at = Some(self.report_at.map_or(due, |it| it.min(due)));
+        }
+    }
+
+    fn take_echo(&mut self, now: Time, age: Duration) {
+        if let Goods::Receipts(goods) = &mut self.goods {
+            goods.take_echo(now, age);
+        }
+        if self.unanswered > 0 && has_left_since(self.full_pass_at, now, age) {
+            (self.unanswered, self.answered_at) = (0, now);
         }
     }
 
@@ -209,8 +265,19 @@ impl Job {
         // The first replies get time to arrive, and so do later ones if a repeat would be costly.
         let cost = if self.passes == 1 { 1.0 } else { (wanted.len() as f64 / MANY_HOSTS).min(1.0) };
         let in_flight = (cx.budget.round_trip() * 3 / 2).min(TUNING.longest_pause).mul_f64(cost);
-        let due =
-            next_pass.map_or(cx.now, |at| at + TUNING.pause(at - self.started_at).max(in_flight));
+        // Witnesses are large, and on a narrow link they are most of the queue.
+        let is_own = matches!(self.goods, Goods::Witnesses(_)) && cx.budget.was_cut();
+        let queued = cx.budget.queued_trip(cx.now).filter(|_| is_own);
+        let in_flight = queued.unwrap_or(in_flight);
+        let backoff = TUNING.shortest_pause * (1 << self.unanswered.clamp(1, 3)) / 2;
+        // The next pass would take another relay's share, which that relay is still asking.
+        let is_shared = self.turn.of > 1 && self.turns > 0 && in_turn.len() > LOST_BY_CHANCE;
+        let backoff = if is_shared { TUNING.longest_pause } else { backoff };
+        let due = next_pass.map_or(cx.now, |at| {
+            let pause = TUNING.pause(at - self.started_at).max(in_flight).max(backoff);
+            // The other replies to a pass follow its first.
+            (at + pause).max(self.answered_at + TUNING.shortest_pause / 2)
+        });
         self.ask_at =
             (!wanted.is_empty()).then_some(due.max(cx.budget.ready_at(self.is_repeating())));
         Wanted { collectors, in_turn }
@@ -225,9 +292,26 @@ impl Job {
         }
         let Wanted { collectors, in_turn } = self.wanted(cx);
         if self.queue.is_empty() {
-            let own = in_turn.iter().filter(|&seat| self.turn.has(seat, self.passes));
-            self.queue = collectors | own.collect();
+            let own = in_turn.iter().filter(|&seat| self.turn.has(seat, self.turns));
+            let mut own: Seats = own.collect();
+            // An outage or a queue outlasts a quick repeat.
+            self.recent.retain(|&(at, _)| cx.now - at < TUNING.longest_pause);
+            if in_turn.len() > LOST_BY_CHANCE && !cx.budget.is_short(cx.now) {
+                self.recent.iter().for_each(|&(_, asked)| own -= asked);
+            }
+            if self.unanswered == 0 {
+                self.full_pass_at = cx.now;
+            } else if cx.now - self.full_pass_at < cx.budget.least_trip() {
+                // No reply is due yet, and a far store has no time to wait for each.
+                self.unanswered = 0;
+            } else if own.len() > TUNING.few_hosts {
+                own = self.probe(own, in_turn, cx);
+            }
+            (self.queue, self.unlisted) = (collectors | own, Seats::default());
+            self.turns = self.turns.wrapping_add(u8::from(!in_turn.is_empty()));
+            self.recent.push((cx.now, own));
             self.passes = self.passes.wrapping_add(1);
+            self.unanswered = self.unanswered.saturating_add(u8::from(!self.queue.is_empty()));
         }
         for seat in (self.queue & collectors).iter().chain((self.queue & in_turn).iter()) {
             if cx.budget.ready_at(self.is_repeating()) > cx.now + TUNING.queueing / 10 {
@@ -237,6 +321,24 @@ impl Job {
             self.ask(seat, collectors.contains(seat), cx, out);
         }
         self.passed_at = Some(cx.now);
+    }
+
+    /// The next few of the relay's `own` share of these hosts. Each sweep and relay starts at another.
+    ///
+    /// One host may be running among many dead ones. So if the querier has asked again, and the store
+    /// is not known to be behind, probes double until every host has had one.
+    fn probe(&mut self, own: Seats, all: Seats, cx: &Context<'_>) -> Seats {
+        if (all - self.probed).is_empty() {
+            (self.probed, self.has_probed_all) = (Seats::default(), true);
+        }
+        let left = Vec::from_iter((own - self.probed).iter());
+        let is_search =
+            self.round > 0 && !self.has_probed_all && cx.budget.queued_trip(cx.now).is_none();
+        let first = usize::from(cx.sweep.id().0[0]) + 85 * usize::from(self.turn.own);
+        let size = if is_search { 2 << self.unanswered.min(7) } else { TUNING.few_hosts / 2 };
+        let probe = left.iter().cycle().skip(first).take(left.len().min(size)).copied().collect();
+        self.probed |= probe;
+        probe
     }
 
     fn ask(
@@ -263,7 +365,8 @@ impl Job {
         };
         // A host that is asked to testify has sent a receipt, so it has the sweep.
         let sweep = if let Request::Witness(_) = request { &[][..] } else { &cx.sweep.bytes };
-        let copies = cx.budget.copies(cx.now);
+        let is_bulk = self.unanswered <= 1 && matches!(self.goods, Goods::Receipts(_));
+        let copies = cx.budget.copies(cx.now, is_bulk);
         // Relays that take turns share the uplink.
         let all = usize::from(copies) * usize::from(self.turn.of.max(1));
         cx.budget.spend(cx.now, all * (OVERHEAD_BYTES + sweep.len()), all * reply_bytes);

@@ -1,11 +1,12 @@
 //! The receipts that a relay has of one part, and whom to ask for the rest.
 
-use std::hash::Hasher;
+use std::{hash::Hasher, time::Duration};
 
 use siphasher::sip::SipHasher13;
 use tallyproof_sketch::Receipt;
 
 use super::{
+    budget::has_left_since,
     job::{Context, Wanted},
     stores::Part,
 };
@@ -34,6 +35,10 @@ pub struct Receipts {
     /// How many collectors in a row have had their time, and when the present ones were first asked.
     timeouts: usize,
     collectors_asked_at: Option<Time>,
+    /// The round trip of the first request to be answered of those that have left since.
+    answered_after: Option<Duration>,
+    /// Whether they have had their time, but nobody else has answered either.
+    is_silent: bool,
     segments: Vec<Segment>,
     /// The hosts whose address is known, less the absent ones that have stopped saying hello.
     in_reach: Seats,
@@ -98,7 +103,7 @@ impl Receipts {
         let capacity = Aggregate::capacity(cx.sweep.sweep.queries());
         let shares = cx.part.segments().into_values().flat_map(|it| divide(it, capacity));
         self.segments = shares.map(segment).collect();
-        (self.in_reach, self.timeouts) = (in_reach, 0);
+        (self.in_reach, self.timeouts, self.is_silent) = (in_reach, 0, false);
     }
 
     /// Returns whether the receipt is news.
@@ -167,7 +172,8 @@ impl Receipts {
                 fresh.cycle().skip(tried).take(collectors_at_once(timeouts)).copied().collect();
             if is_worth_it && !drawn.is_empty() {
                 collectors |= drawn;
-                polled |= if timeouts <= COLLECTORS { on_lan } else { Seats::default() };
+                let is_trusted = timeouts <= COLLECTORS && !self.is_silent;
+                polled |= if is_trusted { on_lan } else { Seats::default() };
             }
         }
         let in_turn = (missing & self.in_reach) - polled - collectors - (self.absent & self.asked);
@@ -178,11 +184,25 @@ impl Receipts {
         (1..=TUNING.few_hosts).contains(&(self.missing() & self.expected).len())
     }
 
-    /// Turns to the next collectors if the present ones have had their time.
+    /// Takes the `age` of a request that has just been answered.
+    pub fn take_echo(&mut self, now: Time, age: Duration) {
+        if self.collectors_asked_at.is_some_and(|at| has_left_since(at, now, age)) {
+            self.answered_after.get_or_insert(age);
+            self.is_silent = false;
+        }
+    }
+
+    /// Turns to the next collectors if the present ones have had their time. But each costs a whole
+    /// segment's work, so that waits until some host has shown that the store is not merely slow.
     pub fn begin_pass(&mut self, cx: &Context<'_>) {
-        let timeout = cx.budget.round_trip() + TUNING.longest_pause;
-        let is_over = self.collectors_asked_at.take_if(|at| cx.now - *at >= timeout).is_some();
-        self.timeouts += usize::from(is_over);
+        let round_trip = cx.budget.round_trip().max(self.answered_after.unwrap_or_default());
+        let is_over = |at| cx.now - at >= round_trip + TUNING.longest_pause;
+        if self.collectors_asked_at.is_some_and(is_over) {
+            self.is_silent = self.answered_after.take().is_none();
+            if !self.is_silent {
+                (self.timeouts, self.collectors_asked_at) = (self.timeouts + 1, None);
+            }
+        }
     }
 
     /// The request for a wanted host, and whether that host should answer at once if it gets it.
@@ -250,11 +270,11 @@ fn collectors_at_once(timeouts: usize) -> usize {
 }
 
 /// Hosts that polls have missed come last, since they may be slow. The rest of the order is new for
-/// each sweep and relay, so a dead or hostile collector is not met again and again.
+/// each sweep, so a dead or hostile collector is not met again and again. It is the same for every
+/// relay, so one that comes to help gets the aggregate that has already been collected.
 fn draw_collectors(seats: Seats, cx: &Context<'_>) -> Vec<u8> {
     let mut hasher = SipHasher13::new();
     hasher.write(&cx.sweep.id().0);
-    hasher.write_u32(cx.view.relay.0);
     let lot = |&seat: &u8| {
         let mut hasher = hasher;
         hasher.write_u8(seat);

@@ -12,6 +12,8 @@ use crate::wire::{Content, Request, Seats, WitnessRequest, witnesses_per_report}
 pub struct Witnesses {
     /// What the querier lacked in its latest round, by seat.
     requests: BTreeMap<u8, WitnessRequest>,
+    /// By seat, a bit for each query that any order has had.
+    ordered: BTreeMap<u8, QueryMask>,
     /// By seat, a bit for each query in which the host has answered, validly or not.
     answered: BTreeMap<u8, QueryMask>,
     /// Witnesses that have yet to be verified and reported, each with its query and seat.
@@ -21,15 +23,18 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
-    /// Returns whether any of the requests is new.
-    pub fn take_order(&mut self, requests: &[(u8, WitnessRequest)], is_new_round: bool) -> bool {
-        let asked = |seat| self.requests.get(seat).map_or(0, |it| it.queries);
-        let has_new = requests.iter().any(|(seat, it)| it.queries & !asked(seat) != 0);
+    /// Returns the seats whose requests are new.
+    pub fn take_order(&mut self, requests: &[(u8, WitnessRequest)], is_new_round: bool) -> Seats {
+        let is_new = |&&(seat, request): &&(u8, WitnessRequest)| {
+            let ordered = self.ordered.entry(seat).or_default();
+            std::mem::replace(ordered, *ordered | request.queries) != *ordered
+        };
+        let new = requests.iter().filter(is_new).map(|it| it.0).collect();
         if is_new_round {
             self.requests.clear();
         }
         self.requests.extend(requests.iter().copied());
-        has_new
+        new
     }
 
     /// Takes a requested witness. Even if it turns out invalid, it is not requested again.

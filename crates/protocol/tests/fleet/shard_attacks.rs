@@ -231,7 +231,7 @@ fn limit_a_stolen_agent_that_trickles_witnesses_holds_a_wide_sweep_until_the_las
 
 /// Each brings half of its store's receipts at once and trickles the rest, so it stays the primary.
 #[test]
-fn limit_six_primaries_that_trickle_narrow_the_sweeps_but_change_no_answer() {
+fn six_primaries_that_trickle_change_no_answer_and_leave_most_of_the_room() {
     let [usual, narrowed] = [0, 6].map(|hostile| {
         let mut world = World::with_stores(900, 30, 120, 3, 7);
         world.warm_up();
@@ -251,5 +251,5 @@ fn limit_six_primaries_that_trickle_narrow_the_sweeps_but_change_no_answer() {
         }
         world.querier.room(world.now)
     });
-    assert!((16..usual / 2).contains(&narrowed), "room for {narrowed}, and usually for {usual}");
+    assert!(narrowed > usual / 2, "room for {narrowed}, and usually for {usual}");
 }

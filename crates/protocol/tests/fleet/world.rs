@@ -17,7 +17,7 @@ use tallyproof_sketch::{Answer, AskOptions, Evidence, Proof, Status};
 
 use crate::interception::{Meddler, Sent};
 
-pub const BUDGET: Duration = Duration::from_millis(4300);
+pub const BUDGET: Duration = Duration::from_millis(3900);
 pub const STORES: usize = 12;
 pub const BROADCAST: usize = u16::MAX as usize;
 const TICK: Duration = Duration::from_millis(1);

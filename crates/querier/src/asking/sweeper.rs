@@ -37,6 +37,8 @@ const MAX_LEADERS_TRIED: usize = 3;
 /// The time that a sweep on trial gets, which is about that of a question.
 const TRIAL_TIME: Duration = Duration::from_millis(3900);
 
+const FOLLOW_PACE_EVERY: Duration = Duration::from_millis(500);
+
 pub struct Sweeper {
     ledger: Ledger,
     fleet: Arc<Fleet>,
@@ -74,6 +76,7 @@ enum Call {
     Expect(Running),
     WantsTrial { from: NodeId },
     Trial { from: NodeId, lacking: u32 },
+    Pace,
 }
 
 /// A host that sweeps may have missed, and that has just called a querier.
@@ -182,6 +185,19 @@ impl Sweeper {
                 && self.forward(&call, ledger_deadline()).await == Some(true)
             {
                 self.handover.took_over();
+            }
+        }
+    }
+
+    /// Copies the leader's pace, so that a change of leader gives the fleet no more than it can take.
+    pub async fn follow_pace(self: Arc<Self>) {
+        self.fleet.settled().await;
+        loop {
+            tokio::time::sleep(FOLLOW_PACE_EVERY).await;
+            if !self.ledger.is_leader()
+                && let Some(pace) = self.forward(&Call::Pace, ledger_deadline()).await
+            {
+                self.overlay.tell(move |querier, _, _| querier.set_pace(pace)).await;
             }
         }
     }
@@ -390,6 +406,7 @@ impl Sweeper {
             Call::Reach { from, stores } => {
                 encode(Some(self.handover.take_report(from, stores).await))
             }
+            Call::Pace => encode(self.overlay.read(|it| it.pace()).await.ok()),
             Call::Health => encode(self.overlay.health().await.ok()),
             Call::LastHeard => encode(self.overlay.last_heard().await.ok()),
             Call::Listen(newcomer) => encode(self.listen_here(newcomer).await.ok()),

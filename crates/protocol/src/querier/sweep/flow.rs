@@ -28,6 +28,8 @@ pub struct Flow {
     rescued: usize,
     /// How many the primary has brought since they joined it.
     shared: usize,
+    /// The relays that have brought any new host.
+    bringers: Vec<RelayId>,
     /// When the other relays were first asked for the expected hosts.
     helped_at: Option<Time>,
     /// The time to its median host in this sweep.
@@ -155,6 +157,7 @@ impl Flow {
             primary: None,
             rescued: 0,
             shared: 0,
+            bringers: Vec::new(),
             helped_at: None,
             sample: None,
             expected: seats - resting - excused,
@@ -189,13 +192,21 @@ impl Flow {
 
     /// Notes who has brought these new hosts. A top relay can write any route on a reply, so the
     /// other relays get no credit for hosts that they have not been asked for.
-    pub fn credit(&mut self, route: &Route, seats: Seats) {
+    pub fn credit(&mut self, now: Time, route: &Route, seats: Seats) {
+        let new = route.last().filter(|it| !self.bringers.contains(it));
+        self.bringers.extend(new);
         if self.primary.is_none_or(|(it, _)| route.last() != Some(&it)) {
             self.rescued +=
                 if self.helped_at.is_some() { seats } else { seats & self.probes }.len();
-        } else if self.helped_at.is_some_and(|at| at + self.round_trip <= self.heard_at) {
+        } else if self.helped_at.is_some_and(|at| at + self.round_trip <= now) {
             self.shared += seats.len();
         }
+    }
+
+    /// Whether this relay alone has brought anything, though the others have had time to.
+    pub fn depends_on(&self, now: Time, relay: Option<&RelayId>) -> bool {
+        self.bringers.iter().eq(relay)
+            && self.helped_at.is_some_and(|at| at + self.round_trip < now)
     }
 
     /// Whether the other relays have outdone the primary by more than a few hosts, or by most of a
@@ -209,6 +220,21 @@ impl Flow {
     pub fn delay(&self) -> Option<Duration> {
         let unheard = (!self.expected.is_empty()).then_some(TUNING.longest_outage);
         Some(self.sample.or(unheard)?.saturating_sub(self.usual_trip))
+    }
+
+    /// The same, but only if that host has been heard.
+    pub fn measured_delay(&self) -> Option<Duration> {
+        Some(self.sample?.saturating_sub(self.usual_trip))
+    }
+
+    /// Whether nobody has been heard, though some of its hosts may well be running.
+    pub fn is_silent(&self) -> bool {
+        self.heard == 0 && !(self.expected | self.resting).is_empty()
+    }
+
+    /// Whether it has had the time to bring something, and has hosts that could.
+    pub fn should_have_replied(&self, now: Time) -> bool {
+        self.asked_at + self.usual_trip <= now && (self.heard > 0 || self.is_silent())
     }
 
     pub fn lacks_most(&self) -> bool {
@@ -360,6 +386,11 @@ impl Flow {
     pub fn request(&mut self, now: Time, seat: u8, query: usize) {
         *self.witnesses.entry(seat).or_default() |= 1 << query;
         (self.witnesses_late_at, self.witness_orders.has_new) = (now + self.round_trip, true);
+    }
+
+    /// Whether its witnesses are overdue, and none has come.
+    pub fn is_mute(&self, now: Time) -> bool {
+        !self.witnesses.is_empty() && self.testified.is_empty() && self.witnesses_late_at <= now
     }
 
     pub fn needs_control(&self, now: Time) -> bool {

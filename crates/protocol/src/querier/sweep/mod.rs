@@ -44,14 +44,18 @@ use crate::{
 /// Orders that fall due within this time leave together, and share datagrams.
 const TICK: Duration = Duration::from_millis(8);
 
-/// A part with a longer round trip than this starts before the others.
-const FAR: Duration = Duration::from_millis(500);
-
 /// One store's late hosts count as at most this share of the fleet, so that it slows no other.
 const STORE_WEIGHT: f64 = 0.0005;
 
 /// This many stores cannot hold up the next sweep, unless they are most of the fleet.
 const FEW_STORES: usize = 4;
+
+/// While a sweep is stalled, one silent part in this many is still repeated, and at least this many parts.
+const PARTS_PER_SCOUT: usize = 15;
+const LEAST_SCOUTS: usize = 8;
+
+/// Up to one part in this many can be silent, and still be repeated often and over every route.
+const PARTS_PER_RESCUE: usize = 10;
 
 pub struct OpenSweep {
     pub signed: SignedSweep,
@@ -74,6 +78,15 @@ pub struct OpenSweep {
     /// repeated once each.
     pub spread: Duration,
     repeat_turn: Duration,
+    /// The median part's usual round trip.
+    pub median_trip: Duration,
+    /// Whether three in four of the parts are silent, and so are the scouts. The fleet is then dark or has fallen
+    /// behind, and repeats for the other silent parts would be useless or worse.
+    is_stalled: bool,
+    /// Whether so few parts are silent that there is no need to spare their repeats.
+    are_few_silent: bool,
+    /// The same for the parts that have brought none of their witnesses.
+    are_few_mute: bool,
     /// How many hosts have been heard.
     heard: usize,
     /// When the median part should have brought its receipts and witnesses. A query waits no longer
@@ -85,6 +98,8 @@ pub struct OpenSweep {
     tick_at: Time,
     /// Whether the fleet's state has been told who was heard.
     pub is_accounted: bool,
+    /// Whether the pace has been told if the fleet was behind.
+    pub has_shown_queue: bool,
 }
 
 impl OpenSweep {
@@ -126,6 +141,10 @@ impl OpenSweep {
             lacking: (0..flows.len()).collect(),
             spread,
             repeat_turn: Duration::ZERO,
+            median_trip,
+            is_stalled: false,
+            are_few_silent: true,
+            are_few_mute: true,
             heard: 0,
             flows,
             usually_done_at: now + spread + median_trip * 5 / 2,
@@ -133,6 +152,7 @@ impl OpenSweep {
             orders: Orders::default(),
             tick_at: now,
             is_accounted: false,
+            has_shown_queue: false,
         }
     }
 
@@ -177,6 +197,7 @@ impl OpenSweep {
             }
         }
 
+        self.weigh_silence(now);
         let mut lacking = std::mem::take(&mut self.lacking);
         lacking.sort_unstable();
         lacking.dedup();
@@ -188,6 +209,29 @@ impl OpenSweep {
         self.repeat_turn = fleet.pace.turn((topology.hosts.len(), self.queries.len()), share);
         self.orders.send(&self.signed, now - self.started_at < 2 * TICK, &topology, out);
         self.tick_at = now + TICK;
+    }
+
+    fn weigh_silence(&mut self, now: Time) {
+        let (mut all, mut silent, mut scouts, mut silent_scouts) = (0, 0, 0, 0);
+        for (part, flow) in self.flows.iter().enumerate() {
+            if flow.should_have_replied(now) {
+                all += 1;
+                silent += usize::from(flow.is_silent());
+                scouts += usize::from(self.is_scout(part));
+                silent_scouts += usize::from(self.is_scout(part) && flow.is_silent());
+            }
+        }
+        self.is_stalled = silent > (all * 3 / 4).max(FEW_STORES) && silent_scouts * 4 >= scouts * 3;
+        let few = (self.flows.len() / PARTS_PER_RESCUE).max(FEW_STORES);
+        self.are_few_silent = silent <= few;
+        self.are_few_mute = self.flows.iter().filter(|it| it.is_mute(now)).count() <= few;
+    }
+
+    /// The scouts are repeated whatever happens, and so find out when repeats have begun to work.
+    fn is_scout(&self, part: usize) -> bool {
+        // An even step would take only parts that start together.
+        let step = (self.flows.len() / LEAST_SCOUTS).clamp(1, PARTS_PER_SCOUT);
+        (part + self.signed.sweep.serial.number as usize).is_multiple_of((step - 1) | 1)
     }
 
     pub fn wake_at(&self) -> Time {
@@ -223,11 +267,29 @@ impl OpenSweep {
             stores += 1;
             behind += usize::from(self.flows[parts].iter().any(Flow::lacks_most));
         }
-        behind > (stores / 50).max(FEW_STORES).min(stores / 2)
+        // Resting hosts are not waited for, but a fleet that is behind has to get through them too.
+        let silent = self.flows.iter().filter(|it| it.is_silent()).count();
+        silent * 2 > self.flows.len() || behind > (stores / 50).max(FEW_STORES).min(stores / 2)
     }
 
-    pub fn has_heard_anybody(&self) -> bool {
-        self.heard > 0
+    /// The median part's round trip, with what this sweep has measured so far.
+    pub fn measured_trip(&self) -> Duration {
+        let mut trips = Vec::from_iter(self.flows.iter().map(|it| it.round_trip));
+        trips.sort_unstable();
+        trips.get(trips.len() / 2).copied().unwrap_or(self.median_trip)
+    }
+
+    /// Whether three in four of the flows that were heard met a long queue, or `None` if too few
+    /// were heard to tell. Loss delays many flows too, but never nearly all.
+    pub fn is_behind(&self) -> Option<bool> {
+        let delays = Vec::from_iter(self.flows.iter().filter_map(Flow::measured_delay));
+        let late = delays.iter().filter(|&&it| it > TUNING.longest_pause).count();
+        (delays.len() > FEW_STORES).then_some(late * 4 > delays.len() * 3)
+    }
+
+    /// Whether it has heard nobody, though some hosts may well be running.
+    pub fn is_silent(&self) -> bool {
+        self.heard == 0 && self.flows.iter().any(Flow::is_silent)
     }
 
     /// A sweep listens for as long as an outage lasts even if it waits for nobody, or hosts that
@@ -261,7 +323,7 @@ impl OpenSweep {
     pub fn queue(&self) -> Option<Duration> {
         let mut samples = Vec::from_iter(self.flows.iter().filter_map(Flow::delay));
         samples.sort_unstable();
-        samples.get(samples.len() * 5 / 6).copied()
+        samples.get((samples.len() * 5).saturating_sub(1) / 6).copied()
     }
 
     /// The share of the hosts that were expected, and came very late or not at all.
@@ -336,7 +398,7 @@ fn plan_flows(
     order.sort_by_key(|&part| Reverse(learned[part].round_trip));
     let median = order.get(order.len() / 2).and_then(|&part| learned[part].round_trip);
     let median = median.unwrap_or(TUNING.initial_rtt);
-    let is_far = |part: usize| learned[part].round_trip > Some(FAR);
+    let is_far = |part: usize| learned[part].round_trip > Some(median + TUNING.queueing);
     order.sort_by_key(|&part| (!is_far(part), (part as u32).reverse_bits()));
     let (mut starts, mut hosts) = (vec![now; order.len()], 0);
     for part in order {

@@ -51,14 +51,21 @@ impl OpenSweep {
 
     /// The work is the primary's, and the other relays only probe. Once it is late, all share it.
     fn order_receipts(&mut self, now: Time, part: usize, fleet: &FleetState) -> bool {
+        let is_held = self.is_stalled && !self.is_scout(part);
         let (topology, flow) = (&*self.receipts.topology, &mut self.flows[part]);
-        if !flow.receipt_orders.is_unsent() && !flow.lacks_receipts(now, self.last_moment) {
+        let is_repeat = !flow.receipt_orders.is_unsent();
+        if is_repeat && !flow.lacks_receipts(now, self.last_moment) {
             return false;
         }
-        let is_late =
-            !flow.receipt_orders.is_unsent() && flow.calls_for_help(now, self.repeat_turn);
+        if is_repeat && is_held && flow.is_silent() {
+            return true;
+        }
+        // A silent store may have only one route that works, and little time to find it.
+        let is_rescue = flow.is_silent() && self.are_few_silent;
+        let wait = wait_for_turn(self.repeat_turn, is_rescue);
+        let is_late = is_repeat && flow.calls_for_help(now, wait);
         let way = (flow.round_trip, topology.routes(part).len());
-        let Some(round) = flow.receipt_orders.take(now, way, self.repeat_turn) else {
+        let Some(round) = flow.receipt_orders.take(now, way, wait) else {
             return true;
         };
         let relays = routes(
@@ -77,8 +84,10 @@ impl OpenSweep {
         for (at, routes) in relays.iter().enumerate() {
             let (mut expected, mut absent, mut turn) = (flow.expected, probes, Turn::ALONE);
             let (routes, copies) = if is_late {
-                turn = Turn::among(at, relays.len(), expected.len());
-                (repeat_over(routes, self.repeat_turn), copies(&relays))
+                if !flow.depends_on(now, routes[0].last()) {
+                    turn = Turn::among(at, relays.len(), expected.len());
+                }
+                (repeat_over(routes, wait, is_rescue), copies(&relays))
             } else if at == primary {
                 absent = if round == 0 { flow.absent } else { absent };
                 (&routes[..], copies(&relays[at..=at]))
@@ -130,7 +139,9 @@ impl OpenSweep {
             }
         }
         let way = (flow.round_trip, topology.routes(part).len());
-        let Some(round) = flow.witness_orders.take(now, way, self.repeat_turn) else {
+        let is_rescue = flow.is_mute(now) && self.are_few_mute;
+        let wait = wait_for_turn(self.repeat_turn, is_rescue);
+        let Some(round) = flow.witness_orders.take(now, way, wait) else {
             return true;
         };
         let request = |(seat, queries)| {
@@ -158,7 +169,7 @@ impl OpenSweep {
             let turn = Turn::among(at, relays.len(), lacking.len());
             // One route to each relay is nearly always enough, and each costs a signature check.
             let (routes, copies) = match is_repeat {
-                true => (repeat_over(routes, self.repeat_turn), copies(&relays)),
+                true => (repeat_over(routes, wait, is_rescue), copies(&relays)),
                 false => (&routes[..1], TUNING.copies),
             };
             let last_copies = if is_repeat { copies } else { fewer(copies, &self.signed) };
@@ -209,10 +220,18 @@ fn routes<'a>(
     fleet.routes(topology, part).chunk_by(|a, b| a.last() == b.last()).map(to_relay).collect()
 }
 
+fn wait_for_turn(turn: Duration, is_rescue: bool) -> Duration {
+    if is_rescue { turn.min(TUNING.longest_pause) } else { turn }
+}
+
 /// Which of the routes to a relay a repeat takes. While so many flows lack something that each must
 /// wait its `turn`, each takes one route at a time.
-fn repeat_over<'a, 'b>(routes: &'a [&'b Route], turn: Duration) -> &'a [&'b Route] {
-    if turn > TUNING.shortest_pause { &routes[..1] } else { routes }
+fn repeat_over<'a, 'b>(
+    routes: &'a [&'b Route],
+    turn: Duration,
+    is_rescue: bool,
+) -> &'a [&'b Route] {
+    if turn > TUNING.shortest_pause && !is_rescue { &routes[..1] } else { routes }
 }
 
 /// The fewer routes a round takes, the more copies each of them carries. One may be the only route

@@ -83,7 +83,7 @@ impl OpenSweep {
         let back = self.receipts.topology.agents(part, back);
         fleet.absences.returned.extend(back.map(|it| (it, arrival.at)));
         Arc::make_mut(&mut self.receipts).insert(new);
-        flow.credit(&arrival.route, seats);
+        flow.credit(arrival.at, &arrival.route, seats);
         let median = flow.hear(arrival.at, seats);
         let overdue = seats & flow.overdue;
         self.heard += seats.len();

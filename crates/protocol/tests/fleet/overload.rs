@@ -1,0 +1,245 @@
+//! Trouble must not multiply the work: a fleet that falls behind is sent less, and recovers.
+
+use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
+
+use tallyproof_protocol::{
+    Outbox, Time,
+    wire::{Down, Kind, Request, Work},
+};
+use tallyproof_sketch::Status;
+
+use crate::world::{BUDGET, World, assert_exactly, ms};
+
+/// Has one agent in `one_in` share a processor, which takes this long over each copy of a request
+/// and drops none. Returns when it will next be free.
+fn share_a_processor(world: &mut World, one_in: usize, micros: u64) -> Rc<Cell<Time>> {
+    let free_at = Rc::new(Cell::new(world.now));
+    let (shared, first) = (free_at.clone(), world.agent_port(0));
+    world.queue = Box::new(move |sent| {
+        if sent.request().is_none() || !(sent.to() - first).is_multiple_of(one_in) {
+            return Some(Duration::ZERO);
+        }
+        shared.set(shared.get().max(sent.now) + Duration::from_micros(micros));
+        Some(ms((shared.get() - sent.now).as_millis() as u64))
+    });
+    free_at
+}
+
+/// Asks different questions this far apart. Each gets a letter: `v` for verified with the right
+/// count, `r` for refused, and `x` for anything else.
+fn ask_steadily(world: &mut World, questions: usize, every_ms: u64) -> String {
+    let mut ask = |n| {
+        world.pass(ms(every_ms));
+        world.submit(&format!("n < 20 && n != -{}", n + 1))
+    };
+    let tickets = Vec::from_iter((0..questions).map(&mut ask));
+    world.pass(BUDGET);
+    let letter = |ticket: Option<_>| match ticket.and_then(|it| world.replies.remove(&it)?) {
+        None => 'r',
+        Some(it) if (it.status, it.count) == (Status::Verified, Some(20)) => 'v',
+        Some(_) => 'x',
+    };
+    tickets.into_iter().map(letter).collect()
+}
+
+/// A sweep takes the processor about a third of a second.
+#[test]
+fn a_fleet_that_stalls_for_two_seconds_recovers_under_the_same_load() {
+    let mut world = World::with_stores(6000, 64, 40, 3, 1);
+    let free_at = share_a_processor(&mut world, 1, 16);
+    assert_eq!(ask_steadily(&mut world, 6, 500), "vvvvvv");
+    free_at.set(world.now + ms(2500));
+    let letters = ask_steadily(&mut world, 30, 500);
+    assert!(letters.ends_with(&"v".repeat(14)), "{letters}");
+}
+
+/// It has one store in 16, which is too few to move the pace, and is busy a quarter of the time.
+#[test]
+fn one_machine_that_stalls_recovers_while_the_rest_of_the_fleet_keeps_up() {
+    let mut world = World::with_stores(6000, 64, 40, 3, 11);
+    let free_at = share_a_processor(&mut world, 16, 100);
+    assert_eq!(ask_steadily(&mut world, 6, 500), "vvvvvv");
+    free_at.set(world.now + ms(2500));
+    let letters = ask_steadily(&mut world, 40, 500);
+    assert!(letters.ends_with(&"v".repeat(14)), "{letters}");
+}
+
+#[test]
+fn a_store_that_is_only_slow_is_given_no_more_collectors_and_few_more_requests() {
+    let mut world = World::new(1200, 12, 3, 2);
+    (0..1200).for_each(|n| world.plug(n, (n % 12) as u32));
+    world.wait(3);
+    world.warm_up();
+    let first = world.agent_port(0);
+    world.queue = Box::new(move |sent| {
+        Some(ms(if sent.from < first && sent.to() >= first { 600 } else { 0 }))
+    });
+    let asked = world.tap(|sent| {
+        let request = sent.request().filter(|it| !matches!(it, Request::Witness(_)))?;
+        Some((sent.to(), matches!(request, Request::Collect { .. })))
+    });
+    // The first time, the relays cannot tell it from a store in which most hosts have died.
+    for most in [3000, 1000] {
+        let answer = world.ask("n < 20");
+        assert_eq!((answer.status, answer.count), (Status::Verified, Some(20)));
+        let asked = Vec::from_iter(asked.try_iter());
+        let collectors = BTreeSet::from_iter(asked.iter().filter(|it| it.1)).len();
+        assert!(collectors <= 2 * 12 && asked.len() < most, "{collectors}, in {}", asked.len());
+    }
+}
+
+#[test]
+fn a_host_that_runs_alone_in_a_store_that_has_just_died_is_still_found() {
+    for seed in 0..4 {
+        let mut world = World::with_stores(750, 3, 12, 3, seed);
+        (0..750).for_each(|n| world.plug(n, (n % 3) as u32));
+        world.wait(3);
+        world.time("n == 300", 1);
+        world.unplug(|n| n % 3 == 0 && n != 300);
+        assert_eq!(world.ask("n == 300").count, Some(1));
+    }
+}
+
+#[test]
+fn while_nearly_all_stores_are_silent_only_a_few_are_ordered_again() {
+    let mut world = World::with_stores(1000, 500, 40, 3, 3);
+    world.time("n < 20", 20);
+    world.unplug(|_| true);
+    (0..64).for_each(|n| _ = world.submit(&format!("n == {n}")));
+    world.pass(ms(400));
+    let repeated = world.tap(|sent| sent.orders().into_iter().map(|it| it.task.part));
+    world.pass(BUDGET);
+    let repeated = BTreeSet::from_iter(repeated.try_iter()).len();
+    assert!((20..50).contains(&repeated), "{repeated} of 500 parts");
+}
+
+/// The replies queue for several times as long as a relay would otherwise wait for them.
+#[test]
+fn relays_do_not_swamp_a_large_store_on_a_narrow_link_with_requests_for_witnesses() {
+    let mut world = World::with_stores(2000, 2, 12, 3, 9);
+    (0..2000).for_each(|n| world.plug(n, (n % 8) as u32));
+    world.wait(3);
+    world.time("n < 0", 0);
+    world.narrow(0, 256);
+    let first = world.agent_port(0);
+    let asked = world.tap(move |sent| {
+        let is_witness = matches!(sent.request(), Some(Request::Witness(_)));
+        (is_witness && (sent.to() - first).is_multiple_of(2))
+            .then(|| (sent.sweeps.len(), sent.to()))
+    });
+    let letters = ask_steadily(&mut world, 10, 1200);
+    let asked = Vec::from_iter(asked.try_iter());
+    let each = asked.len() as f64 / BTreeSet::from_iter(&asked).len() as f64;
+    assert!(each < 4.0 && letters == "vvvvvvvvvv", "{each} requests for each witness: {letters}");
+}
+
+/// Every other flow lacks a host, so each must wait its turn. The one honest route loses two orders.
+#[test]
+fn a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_is() {
+    let mut world = World::with_stores(3000, 30, 120, 3, 4);
+    world.loss = 0.0;
+    world.warm_up();
+    let (honest, mut lost) = (world.primary_routes()[&0].clone(), BTreeSet::new());
+    world.meddle(move |sent, out| match sent.message(Kind::FromQuerier) {
+        Some(Down::Orders { sweep, orders }) => {
+            let mut orders = orders.into_owned();
+            orders.retain(|it| {
+                let is_lost = lost.len() < 3 && matches!(it.task.work, Work::Receipts { .. });
+                it.task.part.store.index() != 0
+                    || (it.route == honest && !(is_lost && lost.insert(it.task.round)))
+            });
+            sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
+        }
+        _ => sent.pass(out),
+    });
+    world.unplug(|n| (1..30).contains(&n));
+    let tickets = Vec::from_iter((1..=64).map(|n| world.submit(&format!("n == {}", 30 * n))));
+    world.pass(BUDGET);
+    let answers = tickets.into_iter().map(|it| world.replies[&it.unwrap()].as_ref().unwrap());
+    answers.for_each(|it| assert_exactly(it, 1));
+}
+
+/// A different third of the stores is silent in each sweep, so sweeps are long and far apart.
+#[test]
+fn a_question_that_has_queued_still_has_time_for_its_whole_sweep() {
+    let mut world = World::with_stores(3000, 60, 40, 3, 5);
+    world.hold_back(|port| port == 0, 250);
+    world.meddle(|sent, out| match sent.message(Kind::FromQuerier) {
+        Some(Down::Orders { sweep, orders }) => {
+            let (number, mut orders) = (sent.sweep(sweep).sweep.serial.number, orders.into_owned());
+            orders.retain(|it| !(it.task.part.store.0 / 2 + number).is_multiple_of(3));
+            sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
+        }
+        _ => sent.pass(out),
+    });
+    let mut answers = 0;
+    for now_ms in 0..24_000 {
+        if now_ms % 70 == 0 {
+            world.submit(&format!("n == -{now_ms}"));
+        }
+        world.tick();
+        if let Some(evidence) = world.evidence.take() {
+            assert!(evidence.statement.complete, "an answer ran out of time after {now_ms} ms");
+            answers += 1;
+        }
+    }
+    assert!(answers >= 10);
+}
+
+/// Pings for this many seconds as the service does, and returns how many stores are then in reach.
+fn reach_after(world: &mut World, seconds: u64, is_leader: bool) -> usize {
+    for _ in 0..10 * seconds {
+        let mut out = Outbox::default();
+        world.querier.set_watching(world.now, world.now.micros / 1000, is_leader);
+        world.querier.ping(&mut out);
+        world.send(0, &mut out);
+        world.pass(ms(100));
+    }
+    world.querier.stores_in_reach()
+}
+
+/// Otherwise it would be given the lead again, and would again give way.
+#[test]
+fn a_querier_that_heard_nobody_claims_no_reach_until_it_has_heard_somebody() {
+    let mut world = World::new(120, 8, 3, 6);
+    world.unplug(|_| true);
+    assert_eq!(reach_after(&mut world, 4, true), 0);
+    assert!((0..12).all(|_| reach_after(&mut world, 10, false) == 0), "it claims to reach stores");
+    world.heal();
+    assert_eq!(reach_after(&mut world, 60, false), 12);
+    let sweeps = world.sweeps.len();
+    reach_after(&mut world, 60, false);
+    assert!(sweeps <= 6 && world.sweeps.len() == sweeps, "{sweeps}");
+}
+
+#[test]
+fn hosts_that_are_all_switched_off_say_nothing_of_a_queriers_reach() {
+    let mut world = World::new(120, 8, 3, 7);
+    world.unplug(|_| true);
+    world.switch_off(0..120);
+    assert!((0..20).all(|_| reach_after(&mut world, 1, true) == 12), "it would give way");
+}
+
+/// Twenty questions a second are more than the processor can take.
+#[test]
+fn a_fleet_that_is_asked_too_much_answers_some_and_refuses_the_rest() {
+    let mut world = World::with_stores(3000, 64, 40, 3, 8);
+    world.warm_up();
+    share_a_processor(&mut world, 1, 50);
+    let letters = ask_steadily(&mut world, 300, 50);
+    assert!(letters[150..].matches('v').count() >= 15 && letters.contains('r'), "{letters}");
+    assert_eq!(ask_steadily(&mut world, 4, 1500), "vvvv");
+}
+
+#[test]
+fn a_new_leader_takes_as_few_questions_as_one_whose_fleet_was_behind() {
+    let mut world = World::new(240, 12, 3, 10);
+    world.warm_up();
+    world.slow_down(0..12, 400);
+    world.time("n < 0", 0);
+    let pace = world.querier.pace();
+    world.restart_querier(9);
+    let fresh = world.querier.room(world.now);
+    world.querier.set_pace(pace);
+    assert!(world.querier.room(world.now) * 4 < fresh);
+}
