@@ -99,10 +99,10 @@ impl Standing {
                 self.reign().worked_at.is_some_and(|at| at.elapsed() < START_ANYWAY_AFTER);
             let works = leader.is_some()
                 && (is_recent || self.ledger.sync(ledger_deadline()).await.is_ok());
-            if works && !self.ledger.is_leader() {
-                self.reign().worked_at = Some(Instant::now());
-            } else if works && self.term_led().is_some() {
-                self.note_leading();
+            if works && (self.term_led().is_some() || !self.ledger.is_leader()) {
+                self.note_working();
+            }
+            if works && self.term_led().is_some() {
                 let settling = self.reign().settling;
                 if settling != saved && self.save_settling(settling).await.is_ok() {
                     saved = settling;
@@ -161,14 +161,18 @@ impl Standing {
         self.leases.refresh().await?;
         self.presence.refresh().await?;
         self.clones.take_over().await?;
-        let off = self.leases.switched_off().borrow().clone();
-        let absent = Some([off.clone(), self.away()]);
-        self.overlay.tell(|querier, _, _| querier.set_switched_off(off)).await;
-        if self.ledger.is_leader() && self.ledger.status().term == term {
-            self.note_leading();
-            let until_ms: Option<u64> = tables::get(&self.ledger, SETTLING, ROW)?;
-            let left = Duration::from_millis(until_ms.unwrap_or(0).saturating_sub(unix_ms()));
-            self.reign().settle(Instant::now(), left.min(retried_within(self.longest_retry())));
+        let leads = self.ledger.is_leader() && self.ledger.status().term == term;
+        self.note_working();
+        let until_ms: Option<u64> = tables::get(&self.ledger, SETTLING, ROW)?;
+        let left = Duration::from_millis(until_ms.unwrap_or(0).saturating_sub(unix_ms()));
+        self.reign().settle(Instant::now(), left.min(retried_within(self.longest_retry())));
+        // Leases end at any moment, so the list is read only after deciding whether to doubt it.
+        let off = self.leases.switched_off();
+        let absent = Some([off.borrow().clone(), self.away()]);
+        self.overlay
+            .tell(move |querier, _, _| querier.set_switched_off(off.borrow().clone()))
+            .await;
+        if leads {
             self.reign().term = Some(term);
         }
         Ok(Known { least_version, absent, ..Known::default() })
@@ -182,10 +186,12 @@ impl Standing {
         tables::commit(&self.ledger, Change::new().put(SETTLING, ROW, until_ms), "try again").await
     }
 
-    fn note_leading(&self) {
+    fn note_working(&self) {
         // With no lease in force, there is none to doubt.
         let has_leases = !self.leases.switched_off().borrow().is_empty();
-        self.reign().note_leading(Instant::now(), has_leases.then(|| self.longest_retry()));
+        let (longest_retry, leads) =
+            (has_leases.then(|| self.longest_retry()), self.ledger.is_leader());
+        self.reign().note_working(leads, Instant::now(), longest_retry);
     }
 
     fn longest_retry(&self) -> Duration {
@@ -209,8 +215,9 @@ impl Standing {
 impl Reign {
     /// An agent that started during an outage runs with its lease in force, until it tries again.
     /// A querier that starts and has to lead cannot tell how long there was no leader.
-    fn note_leading(&mut self, now: Instant, longest_retry: Option<Duration>) {
-        let outage = self.worked_at.replace(now).map_or(Duration::MAX, |at| now - at);
+    fn note_working(&mut self, leads: bool, now: Instant, longest_retry: Option<Duration>) {
+        let unknown = if leads { Duration::MAX } else { Duration::ZERO };
+        let outage = self.worked_at.replace(now).map_or(unknown, |at| now - at);
         if let Some(longest_retry) = longest_retry.filter(|_| outage >= START_ANYWAY_AFTER) {
             self.settle(now, retried_within(outage.min(longest_retry)));
         }
@@ -237,7 +244,7 @@ mod tests {
         let (start, second) = (Instant::now(), Duration::from_secs(1));
         let in_doubt_for = |worked_at, outage_s| {
             let mut reign = Reign { worked_at, ..Reign::default() };
-            reign.note_leading(start + second * outage_s, Some(second * 60));
+            reign.note_working(true, start + second * outage_s, Some(second * 60));
             reign.settling.map(|(since, until)| (until - since).as_secs())
         };
         assert_eq!(
