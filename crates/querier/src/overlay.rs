@@ -33,7 +33,7 @@ pub struct Overlay {
     waker: Waker,
     scopes: Scopes,
     health: SharedRead<Health>,
-    last_heard: SharedRead<LastHeard>,
+    last_heard: SharedRead<(LastHeard, bool)>,
 }
 
 /// The latest value that was read, and when that read began.
@@ -155,8 +155,9 @@ impl Overlay {
         self.read_shared(&self.health, Querier::health).await
     }
 
-    pub async fn last_heard(&self) -> Result<LastHeard, Refusal> {
-        self.read_shared(&self.last_heard, |querier| querier.last_heard().clone()).await
+    /// Also says whether this querier is watching the fleet, and has swept it since it began to.
+    pub async fn last_heard(&self) -> Result<(LastHeard, bool), Refusal> {
+        self.read_shared(&self.last_heard, |it| (it.last_heard().clone(), it.is_current())).await
     }
 
     /// All who are waiting share the next read. So any number of callers cost the thread little, and

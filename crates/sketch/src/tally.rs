@@ -120,22 +120,21 @@ impl Sample {
         self.coverage.scope.total() == 0 && self.coverage.registered() > 0
     }
 
-    pub(crate) fn warning(&self) -> Option<String> {
+    pub(crate) fn warnings(&self) -> Vec<String> {
         let Coverage { fleet, scope, .. } = self.coverage;
-        if let Some((failed, heard)) = self.often_failed() {
-            Some(format!(
+        let failures = self.often_failed().map(|(failed, heard)| {
+            format!(
                 "The question failed on {failed} of {heard} hosts. They are not counted, and that \
                  does not mean that they are clean."
-            ))
-        } else if self.has_empty_scope() {
-            Some(NO_HOST_IN_SCOPE.into())
-        } else if scope.heard == 0 && fleet.heard > 0 {
-            Some(
-                "None of the hosts that could match was heard, so nothing is known of them.".into(),
             )
-        } else {
-            None
-        }
+        });
+        let nobody = match self.has_empty_scope() {
+            true => Some(NO_HOST_IN_SCOPE),
+            false => (scope.heard == 0 && fleet.heard > 0).then_some(
+                "None of the hosts that could match was heard, so nothing is known of them.",
+            ),
+        };
+        failures.into_iter().chain(nobody.map(String::from)).collect()
     }
 
     /// On how many hosts the question failed, and of how many that were heard. Those are the hosts
@@ -258,10 +257,10 @@ mod tests {
     #[test]
     fn failures_widen_the_interval_and_over_a_tenth_bring_a_warning() {
         assert_eq!(
-            (failing(20, false).tally().interval, failing(20, false).warning()),
-            ([0, 20], None)
+            (failing(20, false).tally().interval, failing(20, false).warnings()),
+            ([0, 20], vec![])
         );
-        assert!(failing(21, false).warning().is_some());
+        assert_eq!(failing(21, false).warnings().len(), 1);
     }
 
     #[test]
@@ -269,10 +268,17 @@ mod tests {
         let warning = |switched_off| {
             let mut sample = sample(0, 0, 500);
             sample.coverage.scope = HostCounts { switched_off, ..HostCounts::default() };
-            sample.warning().unwrap()
+            sample.warnings().remove(0)
         };
         assert!(warning(0).contains("Check the spelling"));
         assert!(warning(200).contains("nothing is known"));
+    }
+
+    #[test]
+    fn failures_on_other_hosts_do_not_hide_that_nobody_could_match() {
+        let mut sample = sample(0, 0, 0);
+        (sample.coverage.scope, sample.coverage.failed) = (HostCounts::default(), 15_000);
+        assert!(sample.warnings().contains(&NO_HOST_IN_SCOPE.into()));
     }
 
     #[test]

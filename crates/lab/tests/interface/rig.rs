@@ -96,12 +96,17 @@ impl Rig {
     }
 
     pub fn tallyproof(&self, words: &[&str]) -> Output {
+        self.command(words).output().unwrap()
+    }
+
+    pub fn command(&self, words: &[&str]) -> Command {
         let manifest = self.manifest();
         let mut command = Command::new(&*TALLYPROOF);
         command.env("TALLYPROOF_URL", urls(&manifest).join(","));
         command.env("TALLYPROOF_TOKEN", text(&manifest["token"]));
         command.env("TALLYPROOF_CA_CERT", text(&manifest["ca_cert"]));
-        command.current_dir(self.dir.path()).args(words).output().unwrap()
+        command.current_dir(self.dir.path()).args(words);
+        command
     }
 
     /// The exit code of `tallyproof ask`, and the answer.

@@ -1,6 +1,7 @@
 //! What is read from a querier that is cut off, or has only just begun to lead.
 
-use std::process::Output;
+use std::io::{BufRead, BufReader};
+use std::process::{Output, Stdio};
 
 use serde_json::{Value, json};
 
@@ -12,8 +13,8 @@ fn printed(Output { stdout, stderr, .. }: Output) -> String {
     String::from_utf8([stdout, stderr].concat()).unwrap()
 }
 
-#[test]
-fn old_state_is_passed_over_for_current_state_and_otherwise_has_a_warning() {
+/// A fleet whose first querier is cut off, and has `n < 0` for a question that is now `n < 30`.
+fn reworded_without_q1() -> Rig {
     let rig = Rig::with_inventory(&["--loss", "0"]);
     let client = rig.client();
     let name = |question: &str| {
@@ -32,6 +33,12 @@ fn old_state_is_passed_over_for_current_state_and_otherwise_has_a_warning() {
     });
     rig.fault(&["isolate", "q1"]);
     eventually("it is reworded", || name("n < 30"));
+    rig
+}
+
+#[test]
+fn old_state_is_passed_over_for_current_state_and_otherwise_has_a_warning() {
+    let rig = reworded_without_q1();
     eventually("an answer is saved", || rig.ask("n < 17").0 == 0);
     eventually("an indicator is published", || {
         rig.tallyproof(&["indicator", "publish", "dropper", "--path", "/tmp/x"]).status.success()
@@ -62,23 +69,46 @@ fn old_state_is_passed_over_for_current_state_and_otherwise_has_a_warning() {
 }
 
 #[test]
-fn a_new_leader_never_says_that_dark_stores_are_heard() {
-    let rig = Rig::with_inventory(&["--loss", "0", "--check-in-s", "60"]);
+fn the_answer_to_an_old_wording_is_not_passed_off_as_that_of_the_named_question() {
+    let rig = reworded_without_q1();
+    for words in [&["ask"][..], &["watch", "--every", "1s", "--times", "3"]] {
+        eventually("an answer is saved", || rig.ask("true").0 == 0);
+        rig.fault(&["pause", "q2", "q3", "q4", "q5"]);
+        let mut command = rig.command(&[words, &["--named", "outbreak", "--json"]].concat());
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        // The majority is back once the wording has been looked up.
+        let mut stderr = BufReader::new(child.stderr.take().unwrap()).lines();
+        stderr.find(|line| line.as_ref().unwrap().contains(WARNING));
+        rig.fault(&["resume", "q2", "q3", "q4", "q5"]);
+        for line in String::from_utf8(child.wait_with_output().unwrap().stdout).unwrap().lines() {
+            let answer: Value = serde_json::from_str(line).unwrap();
+            assert!(answer["saved"] != true || answer["where"] == "n < 30", "{words:?}: {answer}");
+        }
+    }
+}
+
+fn kill_leader_once_silence_is_saved(rig: &Rig) {
     let client = rig.client();
-    let get = |path| client.get(path).and_then(|it| it.success()?.json::<Value>());
-    rig.fault(&["offline", "s1", "s2"]);
-    rig.ask("true");
     eventually("every querier has saved the silence", || {
         let outages = |querier| client.get_at(querier, "/v1/outages").unwrap().json::<Value>();
         (0..5).all(|querier| outages(querier).unwrap()["unheard"].as_u64() >= Some(40))
     });
     let mut leader = Value::Null;
     eventually("there is a leader", || {
-        leader = get("/v1/status").unwrap()["leader"].take();
+        leader = client.get("/v1/status").unwrap().json::<Value>().unwrap()["leader"].take();
         leader.is_string()
     });
     rig.fault(&["kill", text(&leader)]);
+}
 
+#[test]
+fn a_new_leader_never_says_that_dark_stores_are_heard() {
+    let rig = Rig::with_inventory(&["--loss", "0", "--check-in-s", "60"]);
+    let client = rig.client();
+    let get = |path| client.get(path).and_then(|it| it.success()?.json::<Value>());
+    rig.fault(&["offline", "s1", "s2"]);
+    rig.ask("true");
+    kill_leader_once_silence_is_saved(&rig);
     eventually("the next leader has swept", || {
         let (Ok(outages), Ok(stores)) = (get("/v1/outages"), get("/v1/stores")) else {
             return false;
@@ -89,5 +119,22 @@ fn a_new_leader_never_says_that_dark_stores_are_heard() {
             assert_eq!(store["state"], "unheard");
         }
         list(&stores["stores"]).iter().any(|it| it["flow"].is_object())
+    });
+}
+
+#[test]
+fn a_new_leader_never_says_that_hosts_are_on_which_fell_silent_after_the_last_answer() {
+    let rig = Rig::with_inventory(&["--loss", "0", "--check-in-s", "60"]);
+    eventually("an answer is saved", || rig.ask("true").0 == 0);
+    rig.fault(&["offline", "s1", "s2"]);
+    kill_leader_once_silence_is_saved(&rig);
+    let client = rig.client();
+    eventually("the next leader has swept", || {
+        let is_swept = client.get("/v1/stores").is_ok_and(|it| !it.is_out_of_date);
+        for reply in (0..5).filter_map(|at| client.get_at(at, "/v1/hosts?store=s1").ok()) {
+            let Ok(page) = reply.success().and_then(|it| it.json::<Value>()) else { continue };
+            assert!(list(&page["hosts"]).iter().all(|it| it["state"] != "on"), "{page}");
+        }
+        is_swept
     });
 }

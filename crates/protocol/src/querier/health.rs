@@ -58,6 +58,11 @@ impl Querier {
         &self.fleet.last_heard
     }
 
+    /// See [`Health::is_current`]. It holds for [`Self::last_heard`] too.
+    pub fn is_current(&self) -> bool {
+        self.fleet.is_current
+    }
+
     pub fn health(&self) -> Health {
         let registry = &self.topology.registry;
         let Accusations { proofs, forgers, suspected } =

@@ -138,7 +138,9 @@ function askView(name) {
 
   async function submit({ where, by }) {
     fill(result, h("p.card.waiting", "Asking the host…"));
-    const alone = `host == ${JSON.stringify(name)} && (${where.trim() || "true"})`;
+    // A comment would swallow the bracket.
+    const end = where.includes("//") ? "\n" : "";
+    const alone = `host == ${JSON.stringify(name)} && (${where.trim() || "true"}${end})`;
     const asked = (latest = ask(alone, { group_by: by.trim() || null }));
     const view = await asked.then(verdictView, refusalView);
     if (asked === latest) fill(result, view);

@@ -254,15 +254,16 @@ impl Sweeper {
         Ok(health)
     }
 
+    /// Until the leader has swept, this is the querier's own copy, which may be hours old.
     pub async fn last_heard(&self) -> Result<LastHeard, Refusal> {
-        match self.forward(&Call::LastHeard, ledger_deadline()).await {
-            Some(last_heard) => Ok(last_heard),
-            None if self.ledger.is_leader() => self.overlay.last_heard().await,
-            None => {
-                freshness::doubt();
-                self.overlay.last_heard().await
-            }
+        if let Some(last_heard) = self.forward(&Call::LastHeard, ledger_deadline()).await {
+            return Ok(last_heard);
         }
+        let (last_heard, is_current) = self.overlay.last_heard().await?;
+        if !(is_current && self.ledger.is_leader()) {
+            freshness::doubt();
+        }
+        Ok(last_heard)
     }
 
     /// Asks the leader, whose sweeps would show it, whether another agent has a newcomer's key.
@@ -408,7 +409,10 @@ impl Sweeper {
             }
             Call::Pace => encode(self.overlay.read(|it| it.pace()).await.ok()),
             Call::Health => encode(self.overlay.health().await.ok()),
-            Call::LastHeard => encode(self.overlay.last_heard().await.ok()),
+            Call::LastHeard => {
+                let own = self.overlay.last_heard().await.ok();
+                encode(own.and_then(|(last_heard, is_current)| is_current.then_some(last_heard)))
+            }
             Call::Listen(newcomer) => encode(self.listen_here(newcomer).await.ok()),
             Call::Expect(running) => {
                 self.expect_here(running).await;

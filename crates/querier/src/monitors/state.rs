@@ -94,6 +94,9 @@ impl State {
             self.has_new_webhook = false;
             (self.least_size, self.last_alarm) = (size, self.events);
             events.push(EventType::Spread);
+        } else if is_firing && self.has_new_webhook && is_open(&check, above) {
+            (self.has_new_webhook, self.last_alarm) = (false, self.events);
+            events.push(EventType::Firing);
         } else if is_firing && let Some(most) = surely_at_most {
             self.least_size = self.least_size.min(most);
             if most < fires_at {
@@ -146,6 +149,11 @@ pub fn refused(at: Timestamp, reason: String) -> Check {
 
 fn is_clear(check: &Check, above: u32) -> bool {
     ceiling(check).is_some_and(|most| most <= above.into())
+}
+
+/// Whether the fleet was asked, and more than `above` may match.
+fn is_open(check: &Check, above: u32) -> bool {
+    check.status != Status::Refused && !is_clear(check, above)
 }
 
 /// Only a healthy check can show that there are no more matches than this.
@@ -231,6 +239,19 @@ mod tests {
             let answers = [vec![verified(3000)], low, vec![verified(3000)]].concat();
             assert!(events(0, answers).iter().all(|&(_, kind)| kind != Spread));
         }
+    }
+
+    #[test]
+    fn a_new_webhook_hears_once_of_an_alarm_that_can_be_neither_repeated_nor_ended() {
+        let mut state = State::default();
+        let mut update = |answer: Answer, is_moved| {
+            state.has_new_webhook |= is_moved;
+            let has_told = !state.has_new_webhook;
+            state.update(answered(Timestamp::UNIX_EPOCH, &answer, 0), 2500, has_told)
+        };
+        let night = || Answer { switched_off: FLEET * 3 / 10, ..verified(2100) };
+        assert_eq!(update(verified(3000), false), [Firing]);
+        assert_eq!([update(night(), true), update(night(), false)], [vec![Firing], vec![]]);
     }
 
     #[test]

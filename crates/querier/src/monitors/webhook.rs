@@ -92,7 +92,11 @@ impl Webhooks {
             0 => String::new(),
             hosts => format!(" and {hosts} more did when they last answered"),
         };
+        let size = check.map_or(0, |check| check.count.unwrap_or(0) + check.unconfirmed);
         let text = match kind {
+            EventType::Firing if size <= (*above).into() => {
+                format!("{name} is still firing: more than {above} may match")
+            }
             EventType::Firing => {
                 format!("{name} is firing: {matching}{more}, which is above {above}")
             }

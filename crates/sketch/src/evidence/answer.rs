@@ -63,7 +63,7 @@ impl Statement {
                 &self.suspected_forgers,
                 &self.suspected_relays,
             ),
-            warnings: Vec::from_iter(sample.warning()),
+            warnings: sample.warnings(),
             ..Answer::default()
         }
     }

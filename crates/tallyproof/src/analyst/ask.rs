@@ -68,17 +68,11 @@ pub struct Wording {
 }
 
 impl Ask {
-    pub fn run(self) -> Result<ExitCode> {
+    pub fn run(mut self) -> Result<ExitCode> {
         let patient = self.connection.client()?;
         let client = patient.for_one_question();
-        let mut expression = match self.wording.expression(&client) {
-            Ok(expression) => expression,
-            Err(error) => return refuse(&error, self.json),
-        };
-        if let Some(host) = &self.host {
-            expression = format!("host == {} && ({expression})", json!(host));
-        }
-        let reply = ask(&client, &expression, &AskOptions { group_by: self.by });
+        let options = AskOptions { group_by: self.by };
+        let (expression, reply) = self.wording.ask(&client, self.host.as_deref(), &options);
         // A host that is not in the fleet would otherwise seem to say no.
         if let Some(host) = &self.host
             && reply.json().is_ok_and(|answer: Answer| answer.has_empty_scope())
@@ -114,35 +108,71 @@ impl Ask {
 }
 
 impl Wording {
-    pub fn expression(self, client: &Client) -> Result<String> {
-        let Some(name) = self.named else { return Ok(self.expression.unwrap_or_default()) };
+    /// Returns what was asked, and the reply. Any failure is a 503 refusal, so that scripts always
+    /// get the same JSON shape.
+    pub fn ask(
+        &mut self,
+        client: &Client,
+        host: Option<&str>,
+        options: &AskOptions,
+    ) -> (String, Reply) {
+        let mut ask = || loop {
+            let wording = self.look_up(client)?;
+            let expression = host.map_or(wording.clone(), |host| of_one_host(host, &wording));
+            if self.named.is_some() {
+                eprintln!("Asking it as it was last known: {}", harmless(&wording));
+            }
+            let reply =
+                with_progress("Asking the fleet", || client.ask_with(&expression, options))?;
+            // Only a majority can save an answer, and it also knows the current wording.
+            if self.named.is_some() && reply.json().is_ok_and(|answer: Answer| answer.saved) {
+                let latest = self.look_up(client)?;
+                ensure!(self.named.is_none(), "the question may have been reworded: ask again");
+                if latest != wording {
+                    eprintln!(
+                        "It has been reworded. Asking it as it is now: {}",
+                        harmless(&latest)
+                    );
+                    continue;
+                }
+            }
+            return Ok((expression, reply));
+        };
+        ask().unwrap_or_else(|error| (String::new(), refusal(&error)))
+    }
+
+    /// Once a name's wording is known to be current, it takes the place of the name.
+    pub fn look_up(&mut self, client: &Client) -> Result<String> {
+        let Some(name) = &self.named else {
+            return Ok(self.expression.clone().unwrap_or_default());
+        };
         let reply = client.get("/v1/questions")?.success()?;
         let list: Value = reply.json()?;
         let questions = || list["questions"].as_array().into_iter().flatten();
-        let found = questions().find(|question| question["name"] == name);
+        let found = questions().find(|question| question["name"] == *name);
         let expression =
             found.and_then(|question| question["where"].as_str()).with_context(|| {
                 let names: Vec<_> =
                     questions().filter_map(|other| other["name"].as_str()).collect();
                 format!("no question is named {name:?}. These are: {names:?}")
             })?;
-        if reply.is_out_of_date {
-            eprintln!("Asking it as it was last known: {}", harmless(expression));
+        if !reply.is_out_of_date {
+            (self.named, self.expression) = (None, Some(expression.into()));
         }
         Ok(expression.into())
     }
+}
+
+fn of_one_host(host: &str, question: &str) -> String {
+    // A comment on the last line would swallow the bracket.
+    let end = if question.lines().last().is_some_and(|it| it.contains("//")) { "\n" } else { "" };
+    format!("host == {} && ({question}{end})", json!(host))
 }
 
 fn check_enrolled(client: &Client, host: &str) -> Result<()> {
     let known: Value = client.get(&format!("/v1/hosts/{}", escaped(host)))?.success()?.json()?;
     ensure!(known["until"].is_null(), "the host has left the fleet");
     Ok(())
-}
-
-/// If no querier replies, returns a 503 refusal, so that scripts always get the same JSON shape.
-pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Reply {
-    with_progress("Asking the fleet", || client.ask_with(expression, options))
-        .unwrap_or_else(|error| refusal(&error))
 }
 
 /// Ends the command as if the question had been refused.

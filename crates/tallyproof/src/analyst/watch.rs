@@ -43,12 +43,11 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn run(self) -> Result<ExitCode> {
+    pub fn run(mut self) -> Result<ExitCode> {
         let client = self.connection.client()?;
-        let expression = match self.wording.expression(&client.for_one_question()) {
-            Ok(expression) => expression,
-            Err(error) => return ask::refuse(&error, self.json),
-        };
+        if let Err(error) = self.wording.look_up(&client.for_one_question()) {
+            return ask::refuse(&error, self.json);
+        }
         let period = Duration::from_secs(self.every.max(1).into());
         let (mut due, mut trend, mut code) = (Instant::now(), Trend::default(), REFUSED);
         let (mut first, mut earlier_lists) = (true, [false; 4]);
@@ -57,7 +56,7 @@ impl Watch {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             due = Instant::now() + period;
             let client = client.for_one_question();
-            let reply = ask::ask(&client, &expression, &AskOptions::default());
+            let (expression, reply) = self.wording.ask(&client, None, &AskOptions::default());
             let worth_repeating = matches!(reply.status, 429 | 500..);
             if self.json {
                 print_json(&reply.body)?;

@@ -190,6 +190,7 @@ fn a_host_that_is_asked_alone_is_said_not_to_match_only_if_it_said_so() {
     };
     says(&rig, "h0", QUESTION, "Yes, it matches\n  7.2");
     says(&rig, "h3", QUESTION, "No, it does not match");
+    says(&rig, "h0", "true // a comment", "Yes, it matches");
     says(&rig, "h3", "misspelt", "The question failed on it");
     says(&rig, "h1", QUESTION, "has left the fleet");
     says(&rig, "h2", QUESTION, "is not known");

@@ -9,6 +9,7 @@ use tallyproof_protocol::LastHeard;
 use tallyproof_registry::{AgentEntry, AgentId};
 
 use super::{Presence, lock};
+use crate::freshness;
 use crate::refusal::Refusal;
 
 /// What sweeps have heard of one host.
@@ -25,6 +26,8 @@ struct Swept {
 pub struct Snapshot {
     presence: Arc<Presence>,
     swept: LastHeard,
+    /// If not, the saved states may know of a later sweep.
+    is_current: bool,
     now: Timestamp,
     silences: Arc<Silences>,
 }
@@ -37,7 +40,8 @@ impl Snapshot {
     ) -> Result<Self, Refusal> {
         presence.refresh().await?;
         let (swept, now) = (last_heard.await?, Timestamp::now());
-        Ok(Self { swept, now, silences: presence.silences(), presence })
+        let is_current = freshness::is_current();
+        Ok(Self { swept, is_current, now, silences: presence.silences(), presence })
     }
 
     pub fn state(&self, id: AgentId, agent: &AgentEntry) -> HostState {
@@ -93,11 +97,15 @@ impl Snapshot {
         timestamp(self.silences.get(id)?.missed_s.into())
     }
 
-    /// `None` for a host that no sweep has asked, which is judged by its check-ins and notices.
+    /// `None` for a host that no sweep has asked, or that a later sweep than this has missed. It is
+    /// judged by its saved state, check-ins and notices.
     fn swept(&self, id: AgentId, agent: &AgentEntry) -> Option<Swept> {
         let at = |unix_ms: u64| Timestamp::from_millisecond(unix_ms as i64).ok();
         let asked_at =
             at(self.swept.swept_at?).filter(|_| agent.counts_in(self.swept.registry_version))?;
+        if !self.is_current && self.silent_since(id) >= timestamp(asked_at.as_second()) {
+            return None;
+        }
         Some(match self.swept.silent.get(&id) {
             Some(last) => Swept { last_receipt_at: last.and_then(at), asked_at, heard: false },
             None => Swept { last_receipt_at: Some(asked_at), asked_at, heard: true },

@@ -12,6 +12,7 @@ use super::log::now_s;
 use super::{Presence, lock};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
+use crate::freshness;
 use crate::refusal::Refusal;
 use crate::tables::{self, SILENCES};
 
@@ -120,6 +121,10 @@ impl Presence {
             self.refresh().await?;
             // The leader's last review may be some seconds older than the outage.
             let sweep = last_heard().await?;
+            // An old sweep would wipe out every silence that has begun since.
+            if !freshness::is_current() {
+                return Err(Refusal::unavailable("the leader has yet to sweep: try again"));
+            }
             let (old, revision) = self.saved.borrow().clone();
             let (shared, stores) = (self.clone(), stores.to_vec());
             let confirm = move || {
