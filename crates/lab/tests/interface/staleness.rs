@@ -91,7 +91,7 @@ fn kill_leader_once_silence_is_saved(rig: &Rig) {
     let client = rig.client();
     eventually("every querier has saved the silence", || {
         let outages = |querier| client.get_at(querier, "/v1/outages").unwrap().json::<Value>();
-        (0..5).all(|querier| outages(querier).unwrap()["unheard"].as_u64() >= Some(40))
+        (0..5).all(|querier| outages(querier).unwrap()["unheard"] == 40)
     });
     let mut leader = Value::Null;
     eventually("there is a leader", || {
@@ -129,11 +129,19 @@ fn a_new_leader_never_says_that_hosts_are_on_which_fell_silent_after_the_last_an
     rig.fault(&["offline", "s1", "s2"]);
     kill_leader_once_silence_is_saved(&rig);
     let client = rig.client();
+    eventually("an outage is confirmed", || {
+        client.post("/v1/outages", &json!({ "stores": ["s2"] })).is_ok_and(|it| it.status != 503)
+    });
+    eventually("its hosts are away", || {
+        client.get("/v1/outages").and_then(|it| it.json::<Value>()).is_ok_and(|it| it["away"] == 20)
+    });
     eventually("the next leader has swept", || {
         let is_swept = client.get("/v1/stores").is_ok_and(|it| !it.is_out_of_date);
         for reply in (0..5).filter_map(|at| client.get_at(at, "/v1/hosts?store=s1").ok()) {
             let Ok(page) = reply.success().and_then(|it| it.json::<Value>()) else { continue };
-            assert!(list(&page["hosts"]).iter().all(|it| it["state"] != "on"), "{page}");
+            // A host may have checked in just as its store went dark.
+            let is_right = |it: &Value| it["state"] != "on" || it["checked_in_at"].is_string();
+            assert!(list(&page["hosts"]).iter().all(is_right), "{page}");
         }
         is_swept
     });

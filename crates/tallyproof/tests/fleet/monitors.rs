@@ -178,6 +178,26 @@ fn a_monitor_whose_alarm_lacks_some_of_its_matches_waits_to_hear_every_host() {
 }
 
 #[test]
+fn a_match_that_took_anothers_place_before_matches_were_kept_is_not_forgotten() {
+    let mut rig = outbreak();
+    let every = |rig: &Rig, period| rig.run(&["monitor", "set", "m", QUESTION, "--every", period]);
+    // The count should not rise, so no check is due while the two change places.
+    every(&rig, "1d");
+    for (host, version, count) in [("h0", "7.3", 1), ("h2", "7.2", 2)] {
+        patch(&rig, &[host], version);
+        eventually("the facts are read", || rig.ask(QUESTION).1["count"] == count);
+    }
+    every(&rig, "1s");
+    settled_events(&rig);
+    rig.set_facts("h2", json!({}));
+    await_count(&rig, 1);
+    patch(&rig, &["h1"], "7.3");
+    await_count(&rig, 0);
+    forget_matches(&mut rig);
+    assert!(!settled_events(&rig).contains(&"recovered".into()));
+}
+
+#[test]
 fn moving_a_match_that_has_not_said_no_is_no_recovery() {
     let mut rig = outbreak();
     patch(&rig, &["h1"], "7.3");

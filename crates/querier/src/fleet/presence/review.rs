@@ -122,9 +122,8 @@ impl Presence {
             // The leader's last review may be some seconds older than the outage.
             let sweep = last_heard().await?;
             // An old sweep would wipe out every silence that has begun since.
-            if !freshness::is_current() {
-                return Err(Refusal::unavailable("the leader has yet to sweep: try again"));
-            }
+            let is_current = freshness::is_current();
+            let sweep = if is_current { sweep } else { LastHeard::default() };
             let (old, revision) = self.saved.borrow().clone();
             let (shared, stores) = (self.clone(), stores.to_vec());
             let confirm = move || {
@@ -134,7 +133,8 @@ impl Presence {
             };
             let (hosts, new) = run_blocking(confirm).await;
             if hosts == 0 {
-                return Ok(0);
+                let too_soon = || Refusal::unavailable("the leader has yet to sweep: try again");
+                return is_current.then_some(0).ok_or_else(too_soon);
             }
             let change = replace(audit(hosts), revision, &new);
             if let Changed::Done(_) = self.ledger.change(change, ledger_deadline()).await? {
