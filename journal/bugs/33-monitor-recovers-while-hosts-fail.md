@@ -11,3 +11,5 @@
 **Test.** `a_monitor_does_not_recover_while_its_question_fails_on_many_hosts` in `crates/lab/tests/interface/monitors.rs`.
 
 **Cost.** A monitor whose question always fails on over a tenth of its hosts keeps firing until the question guards that fact.
+
+**Checked.** Matches that began to fail the question, among others that were unplugged or switched off, at 20% loss and through two failovers, brought no recovery.

@@ -11,3 +11,5 @@
 **Test.** `matches_that_go_silent_in_turn_fire_a_monitor_and_reach_its_next_webhook` in `crates/lab/tests/interface/monitors.rs`.
 
 **Cost.** With a fact that comes and goes, hosts that switch off while they match add up, and can fire a monitor overnight.
+
+**Checked.** Three waves of four matches, which were unplugged, began to fail and switched off, fired a monitor with `above` 10 at the third, at 20% loss.

@@ -11,3 +11,5 @@
 **Test.** "a question of several lines, with a comment, means the same as a monitor" and "editing a monitor's period leaves its question and its alert alone" in `crates/tallyproof/tests/console/misread.test.js`.
 
 **Cost.** None.
+
+**Checked.** The browser tests pass. The same mistake was in `ask --host` and the host page, where a comment swallowed the closing bracket and the question was refused. That is fixed, and `a_host_that_is_asked_alone_is_said_not_to_match_only_if_it_said_so` has the case.

@@ -6,8 +6,10 @@
 
 **Cause.** 0.1.0 kept no set of matches, and a missing set was read as an empty one.
 
-**Fix.** A firing monitor with no set takes its matches from the saved answer of its alarm, and its size from its checks. That answer is taken to be whole only if it lists as many as were counted, and the count has never risen since. Otherwise every other host counts against recovery until it answers, expires or is revoked, and a warning names some. 0.1.0 left no trace of one host being cured and another infected between the same two checks, so that is not noticed.
+**Fix.** A firing monitor with no set takes its matches from the saved answer of its alarm, and its size from its checks. Every other host counts against recovery until it answers, expires or is revoked, and a warning names some.
 
 **Test.** `a_monitor_that_fired_before_matches_were_kept_takes_them_from_its_alarm` and `a_monitor_whose_alarm_lacks_some_of_its_matches_waits_to_hear_every_host` in `crates/tallyproof/tests/fleet/monitors.rs`.
 
 **Cost.** Such a monitor may keep firing until dead hosts are expired, or it is deleted and set again. Its saved state has a new, optional field.
+
+**Checked.** The first fix trusted the alarm's answer if the count had never risen. So the monitor still recovered if one host had been cured and another infected between two checks. That exception is gone, and `a_match_that_took_anothers_place_before_matches_were_kept_is_not_forgotten` shows it.

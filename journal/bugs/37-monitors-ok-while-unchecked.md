@@ -11,3 +11,5 @@
 **Test.** `a_monitor_that_is_not_being_checked_says_so_wherever_it_is_shown` in `crates/lab/tests/interface/monitors.rs`, and "without a majority a page says that it may be old, and a monitor is not OK" in `crates/tallyproof/tests/console/misread.test.js`.
 
 **Cost.** A new field, `overdue`. A querier whose clock is wrong by more than the allowance shows monitors as overdue.
+
+**Checked.** The reproduction and the browser test pass. With every relay and two queriers dead, monitors read `suspect`, with no count.

@@ -11,3 +11,5 @@
 **Test.** "an earlier question's answer is not shown under a later question" in `crates/tallyproof/tests/console/misread.test.js`.
 
 **Cost.** None.
+
+**Checked.** The browser test passes, and the host page also drops earlier replies. Nothing was found.

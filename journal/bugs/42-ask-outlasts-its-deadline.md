@@ -11,3 +11,5 @@
 **Test.** `look_ups_keep_to_the_deadline_and_the_exit_codes_of_ask` in `crates/tallyproof/tests/fleet/failover.rs`.
 
 **Cost.** An unknown host or name exits with 5 and not 1, and `--export` of an unsaved answer with its own code. A misspelt `--host` costs a question. The downloads of `--all` and `--export` are outside the deadline, as the help now says.
+
+**Checked.** The reproductions pass. The second look-up of a named question (see 32) keeps to the same deadline.

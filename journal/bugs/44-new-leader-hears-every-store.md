@@ -11,3 +11,5 @@
 **Test.** `a_new_leader_never_says_that_dark_stores_are_heard` in `crates/lab/tests/interface/staleness.rs`.
 
 **Cost.** The leader's report to the others has one more field. While the leader runs an earlier release, upgraded queriers mark their lists of stores and relays.
+
+**Checked.** The list of hosts had the same mistake. Any new leader called hosts `on`, unmarked, that had fallen silent since the last saved answer, and `store confirm-outage` went by the same old sweep. Now the list is marked, and both go by the saved states until the leader has swept. `a_new_leader_never_says_that_hosts_are_on_which_fell_silent_after_the_last_answer` failed before.

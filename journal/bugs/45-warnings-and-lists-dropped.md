@@ -11,3 +11,5 @@
 **Test.** `watch_prints_a_warning_that_comes_after_its_first_answer` and `one_misspelt_label_among_others_has_a_warning` in `crates/tallyproof/tests/fleet/asking.rs`, `matches_that_go_silent_in_turn_fire_a_monitor_and_reach_its_next_webhook` in `crates/lab/tests/interface/monitors.rs`, and `an_expiry_that_was_cut_short_says_how_many_hosts_are_left` in `crates/tallyproof/src/members.rs`.
 
 **Cost.** A question that names a label costs up to one pass over the registry, beside its sweep. New fields: `more` and `unconfirmed_count`.
+
+**Checked.** The tests pass, and a misspelt store is warned of beside other warnings. Nothing was found.

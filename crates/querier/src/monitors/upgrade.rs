@@ -14,8 +14,8 @@ use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
 use crate::tables;
 
-/// Returns the matches in the saved answer of the alarm, and fills in what `state` lacks. If others
-/// may have matched too, every other host is unknown until it answers.
+/// Returns the matches in the saved answer of the alarm, and fills in what `state` lacks. Every
+/// other host is unknown until it answers, since even a count that never rose can hide a new match.
 pub async fn inherit(
     ledger: &Ledger,
     registry: Arc<Registry>,
@@ -35,20 +35,17 @@ pub async fn inherit(
     let checks = ledger.scan(CHECKS, rows_of(name))?;
     let checks: Vec<Check> = checks.iter().map(tables::decode).collect::<Result<_, _>>()?;
     let alarm = checks.iter().position(|it| Some(it.at) == state.firing_since);
-    let counts = Vec::from_iter(checks[alarm.unwrap_or(0)..].iter().filter_map(|it| it.count));
-    let most = counts.iter().copied().max().unwrap_or(0);
-    let has_only_fallen = alarm.is_some() && counts.is_sorted_by(|a, b| a >= b);
+    let most = checks[alarm.unwrap_or(0)..].iter().filter_map(|it| it.count).max().unwrap_or(0);
 
     let (known, unknown) = run_blocking(move || {
         let lists = evidence.and_then(|json| HostLists::from_evidence(&json).ok());
         let matched = lists.and_then(|it| it.get(&registry, HostState::Matched).ok()?);
         let known = AgentSet::from_iter(matched.into_iter().flat_map(|it| it.agents));
-        let is_whole = has_only_fallen && known.len() >= most;
         let others = registry.members().map(|(id, _)| id).filter(|&id| !known.contains(id));
-        let unknown = (!is_whole).then(|| others.collect());
+        let unknown = others.collect();
         (known, unknown)
     })
     .await;
-    (state.least_size, state.unknown) = (most.max(known.len()), unknown);
+    (state.least_size, state.unknown) = (most.max(known.len()), Some(unknown));
     Ok(known)
 }
