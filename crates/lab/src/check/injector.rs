@@ -92,11 +92,12 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn play(&mut self, episode: &Episode) -> Result<()> {
-        let mut order = episode.order;
+        let mut order = episode.order.clone();
         if let Some(leader) = episode.leader_first.then(|| self.lab.leader().ok()).flatten() {
             order.sort_by_key(|&querier| querier != leader);
         }
-        let order = order.map(|querier| self.manifest.queriers[querier].name.clone());
+        let order: Vec<_> =
+            order.iter().map(|&querier| self.manifest.queriers[querier].name.clone()).collect();
         let mut steps = Vec::new();
         for (number, planned) in episode.planned_faults.iter().enumerate() {
             // Healing comes last, since lifting a quarantine needs the queriers back.

@@ -28,7 +28,6 @@ use self::{
     injector::FaultInjector,
     report::Report,
     rules::Record,
-    schedule::QUERIERS,
     workload::Workload,
 };
 use crate::{Lab, Options, Seed, clock, larkspur::Fleet};
@@ -88,7 +87,7 @@ impl Settings {
             !plan.has_inventory,
             "the check's questions fit only generated hosts: use --agents"
         );
-        ensure!(plan.queriers == QUERIERS, "the check's faults are made for {QUERIERS} queriers");
+        ensure!(matches!(plan.queriers, 3 | 5), "the check's faults are made for 3 or 5 queriers");
         let (recorder, fleet) = (Recorder::create(path)?, Fleet::generate(plan.agents, plan.seed));
         let queriers = lab.manifest()?.queriers.into_iter().map(|querier| querier.name).collect();
         let (agents, relays, Seed(seed)) = (plan.agents, plan.relays, plan.seed);
@@ -101,7 +100,7 @@ impl Settings {
         let workload = Workload::new(&clients, &fleet, plan.seed);
         let mut injector = FaultInjector::new(&lab, &recorder, plan.seed)?;
         let faults = if self.attach { 0 } else { self.faults };
-        let episodes = schedule::draw(plan.seed, faults, clock::library().is_some());
+        let episodes = schedule::draw(plan.seed, faults, plan.queriers, clock::library().is_some());
         if !self.attach {
             injector.keep_old_disks()?;
         }
@@ -122,7 +121,8 @@ impl Settings {
         if clock::library().is_none() {
             eprintln!("warning: no clock will jump, because libfaketime is not installed");
         }
-        (1..=QUERIERS).try_for_each(|querier| clock::set(dir, &format!("q{querier}"), 0))?;
+        (1..=self.fleet.queriers.unwrap_or(5))
+            .try_for_each(|querier| clock::set(dir, &format!("q{querier}"), 0))?;
         let mut options = self.fleet.clone();
         options.duplicate.get_or_insert(0.05);
         Lab::start(&std::env::current_exe()?, dir, &options)

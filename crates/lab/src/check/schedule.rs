@@ -11,7 +11,6 @@ use rand::{
 use super::history::FaultKind::{self, *};
 use crate::{Seed, hostile::Mode};
 
-pub const QUERIERS: usize = 5;
 /// Longer than a question may take, so that some questions fall wholly within the fault.
 const LONG_MS: u64 = 6500;
 
@@ -20,7 +19,7 @@ const LONG_MS: u64 = 6500;
 pub struct Episode {
     pub planned_faults: Vec<PlannedFault>,
     /// The queriers in the order in which [`Victims::Queriers`] counts them.
-    pub order: [usize; QUERIERS],
+    pub order: Vec<usize>,
     /// Whether the current leader is moved to the front of `order`.
     pub leader_first: bool,
     /// Whether to start while the queriers are still recovering from the last episode.
@@ -51,11 +50,10 @@ enum Pattern {
     Plain(FaultKind, usize),
     /// Two faults of random kinds, each on a different querier.
     Double,
-    /// Three queriers save answers without the other two. Then two of the three restart with this
-    /// disk fault while the third is frozen, so that a majority is up in which none has those
-    /// answers.
+    /// A bare majority commits without the others. Then all but one of them restart with this disk
+    /// fault while that one is frozen, so that a majority is up in which none has those entries.
     Amnesia(FaultKind),
-    /// All five queriers are killed, and two restart with this disk fault.
+    /// All queriers are killed, and a minority restart with this disk fault.
     Outage(FaultKind),
     /// All queriers and all relays are killed.
     Blackout,
@@ -64,16 +62,17 @@ enum Pattern {
 
 /// Draws patterns without replacement, reshuffling when they run out. So even a short run has
 /// variety, and a long one covers every pattern.
-pub fn draw(seed: Seed, faults: usize, clock_jumps: bool) -> Vec<Episode> {
+pub fn draw(seed: Seed, faults: usize, queriers: usize, clock_jumps: bool) -> Vec<Episode> {
     let mut fault_kinds =
         vec![Kill, Pause, Isolate, Split, Mute, Deafen, EmptyDisk, OldDisk, FullDisk, Damage, Rot];
     fault_kinds.extend(clock_jumps.then_some(ClockJump));
     let mut patterns: Vec<_> = fault_kinds
         .iter()
         .flat_map(|&fault_kind| [Pattern::Plain(fault_kind, 1), Pattern::Plain(fault_kind, 2)])
+        .filter(|it| !matches!(it, Pattern::Plain(kind, count) if kind.loses_data() && *count > queriers / 2))
         .collect();
     for fault_kind in [Kill, Pause, FullDisk] {
-        patterns.extend([Pattern::Plain(fault_kind, 3), Pattern::Plain(fault_kind, QUERIERS)]);
+        patterns.extend([Pattern::Plain(fault_kind, 3), Pattern::Plain(fault_kind, queriers)]);
     }
     patterns.extend(
         [EmptyDisk, OldDisk].into_iter().flat_map(|h| [Pattern::Amnesia(h), Pattern::Outage(h)]),
@@ -87,7 +86,7 @@ pub fn draw(seed: Seed, faults: usize, clock_jumps: bool) -> Vec<Episode> {
     let (mut deck, mut relay_deck, mut episodes, mut dealt) = (vec![], vec![], vec![], 0);
     while dealt < faults {
         let pattern = deal(&mut deck, &patterns, &mut rng);
-        let mut planned_faults = pattern.planned_faults(&fault_kinds, &mut rng);
+        let mut planned_faults = pattern.planned_faults(queriers, &fault_kinds, &mut rng);
         if matches!(pattern, Pattern::Plain(..) | Pattern::Double) && rng.random_bool(0.5) {
             let during_ms = 0..planned_faults[0].during_ms.end;
             let fault_kind = deal(&mut relay_deck, &relay_faults, &mut rng);
@@ -97,9 +96,9 @@ pub fn draw(seed: Seed, faults: usize, clock_jumps: bool) -> Vec<Episode> {
                 during_ms,
             });
         }
-        let mut order = std::array::from_fn(|querier| querier);
+        let mut order: Vec<_> = (0..queriers).collect();
         order.shuffle(&mut rng);
-        // At most two disks may be lost at a time, so a fault that loses data must wait for earlier
+        // Only a minority of the disks may be lost at a time, so a fault that loses data must wait for earlier
         // ones to be refilled.
         let skips_recovery = rng.random_bool(0.3)
             && !planned_faults.iter().any(|planned| planned.fault_kind.loses_data());
@@ -123,7 +122,13 @@ fn deal<T: Copy>(deck: &mut Vec<T>, cards: &[T], rng: &mut impl Rng) -> T {
 }
 
 impl Pattern {
-    fn planned_faults(self, fault_kinds: &[FaultKind], rng: &mut impl Rng) -> Vec<PlannedFault> {
+    fn planned_faults(
+        self,
+        all: usize,
+        fault_kinds: &[FaultKind],
+        rng: &mut impl Rng,
+    ) -> Vec<PlannedFault> {
+        let minority = all / 2;
         let planned = |fault_kind, queriers, during_ms| PlannedFault {
             fault_kind,
             victims: Victims::Queriers(queriers),
@@ -138,18 +143,24 @@ impl Pattern {
             Self::Plain(fault_kind, count) => vec![planned(fault_kind, 0..count, 0..end)],
             Self::Double => {
                 let mut any = || *fault_kinds.choose(rng).expect("there are harms");
-                vec![planned(any(), 0..1, 0..end), planned(any(), 1..2, end / 3..end)]
+                let (first, second) = (any(), any());
+                let loses_too_many = minority < 2 && first.loses_data() && second.loses_data();
+                let second = if loses_too_many { Kill } else { second };
+                vec![planned(first, 0..1, 0..end), planned(second, 1..2, end / 3..end)]
             }
             Self::Amnesia(fault_kind) => vec![
-                planned(Split, 3..5, 0..3200),
-                planned(Pause, 2..3, 3000..4000 + LONG_MS),
-                planned(fault_kind, 0..2, 3000..3400),
+                planned(Split, minority + 1..all, 0..3200),
+                planned(Pause, minority..minority + 1, 3000..4000 + LONG_MS),
+                planned(fault_kind, 0..minority, 3000..3400),
             ],
             Self::Outage(fault_kind) => {
-                vec![planned(Kill, 2..5, 0..end), planned(fault_kind, 0..2, 0..end / 2)]
+                vec![
+                    planned(Kill, minority..all, 0..end),
+                    planned(fault_kind, 0..minority, 0..end / 2),
+                ]
             }
             Self::Blackout => vec![
-                planned(Kill, 0..QUERIERS, 0..end),
+                planned(Kill, 0..all, 0..end),
                 PlannedFault { fault_kind: Kill, victims: Victims::AllRelays, during_ms: 0..end },
             ],
             Self::Hide => {
@@ -166,19 +177,22 @@ mod tests {
 
     #[test]
     fn a_seed_repeats_its_schedule() {
-        assert_eq!(draw(Seed(1), 200, true), draw(Seed(1), 200, true));
-        assert_ne!(draw(Seed(1), 200, true), draw(Seed(2), 200, true));
+        assert_eq!(draw(Seed(1), 200, 5, true), draw(Seed(1), 200, 5, true));
+        assert_ne!(draw(Seed(1), 200, 5, true), draw(Seed(2), 200, 5, true));
     }
 
     #[test]
-    fn no_episode_loses_more_than_two_disks_or_any_while_the_fleet_is_recovering() {
-        for episode in draw(Seed(3), 2000, true) {
+    fn no_episode_loses_a_majority_of_the_disks_or_any_while_the_fleet_is_recovering() {
+        for episode in [3, 5].into_iter().flat_map(|queriers| draw(Seed(3), 2000, queriers, true)) {
             let lost = |planned: &PlannedFault| match &planned.victims {
                 Victims::Queriers(queriers) if planned.fault_kind.loses_data() => queriers.len(),
                 _ => 0,
             };
             let lost: usize = episode.planned_faults.iter().map(lost).sum();
-            assert!(lost <= if episode.skips_recovery { 0 } else { 2 }, "{episode:?}");
+            assert!(
+                lost <= if episode.skips_recovery { 0 } else { episode.order.len() / 2 },
+                "{episode:?}"
+            );
         }
     }
 }

@@ -1,4 +1,4 @@
-//! No fault crashes a node, and only three damaged disks need an operator. Without this rule, a
+//! No fault crashes a node, and only a majority of damaged disks needs an operator. Without this rule, a
 //! fleet that refused every question would keep all the other promises.
 
 use super::{Finding, Record};
@@ -11,7 +11,8 @@ pub fn rule(record: &Record) -> Finding {
         finding.violations.extend(unready.iter().map(stuck));
     }
     for (at_ms, damaged) in &record.rescues {
-        if damaged.iter().filter(|querier| may_be_damaged(record, querier, *at_ms)).count() < 3 {
+        let known = damaged.iter().filter(|querier| may_be_damaged(record, querier, *at_ms));
+        if known.count() <= record.queriers.len() / 2 {
             finding.violations.push((*at_ms, format!("an operator was needed for {damaged:?}")));
         }
     }
