@@ -64,6 +64,36 @@ fn two_queriers_of_three_refuse_a_key_and_ask_still_gets_a_count() {
 }
 
 #[test]
+fn two_queriers_of_three_stay_ready_for_a_load_balancer() {
+    let mut rig = Rig::start(3, 0, 0);
+    rig.stop("q3", Signal::KILL);
+    let status = |rig: &Rig, path| rig.client.get_at(0, path).unwrap().status;
+    eventually("it is ready, but not to save", || {
+        (status(&rig, "/readyz"), status(&rig, "/readyz?saving=false")) == (503, 200)
+    });
+    rig.stop("q2", Signal::KILL);
+    eventually("it is not ready alone", || status(&rig, "/readyz?saving=false") == 503);
+}
+
+#[test]
+fn a_question_whose_time_a_frozen_leader_has_used_up_is_refused() {
+    let rig = Rig::start(3, 3, 2);
+    // A question that is slow to arrive finds the next leader.
+    eventually("a question is refused", || {
+        (0..3).for_each(|querier| rig.await_ready(querier));
+        let status = rig.get("/v1/status");
+        let Some(leader) = status["leader"].as_str() else { return false };
+        let mut config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
+        config.url = vec![config.url.swap_remove(usize::from(leader == "q1"))];
+        let follower = Client::new(&config).unwrap();
+        rig.signal(leader, Signal::STOP);
+        let reply = follower.post("/v1/queries", &json!({ "where": QUESTION, "timeout_ms": 500 }));
+        rig.signal(leader, Signal::CONT);
+        reply.is_ok_and(|it| String::from_utf8_lossy(&it.body).contains("the leader was lost"))
+    });
+}
+
+#[test]
 fn look_ups_keep_to_the_deadline_and_the_exit_codes_of_ask() {
     let mut rig = Rig::start(5, 3, 2);
     let named = rig.client.put("/v1/questions/old", &json!({ "where": QUESTION }));

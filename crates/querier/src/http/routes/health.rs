@@ -6,11 +6,11 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tallyproof_ledger::Ledger;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
-use super::extract::Reader;
+use super::extract::{Query, Reader};
 use super::gauges;
 use crate::config::QuerierConfig;
 use crate::fleet::registry::Fleet;
@@ -34,6 +34,13 @@ pub struct QuerierStatus {
     registry_version_in_force: Option<u32>,
     registered: u32,
     saved_answers: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Readiness {
+    /// With `false`, for a load balancer, two queriers of three are ready, although they cannot save.
+    saving: Option<bool>,
 }
 
 /// Describe this querier
@@ -70,13 +77,14 @@ pub async fn healthz() -> &'static str {
 }
 
 /// Check that this querier can answer and save
-#[utoipa::path(get, path = "/readyz", tag = "health", security(()),
+#[utoipa::path(get, path = "/readyz", tag = "health", security(()), params(Readiness),
     responses((status = 200, description = "This querier is ready.", body = String)))]
 pub async fn readyz(
     State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
+    Query(Readiness { saving }): Query<Readiness>,
 ) -> Result<&'static str, Refusal> {
-    match ledger.saving_status() {
+    match if saving == Some(false) { ledger.status() } else { ledger.saving_status() } {
         status if status.ready && fleet.in_force().is_some() => Ok("ready\n"),
         status => Err(Refusal::not_ready(status.reason)),
     }
