@@ -11,3 +11,5 @@
 **Test.** `a_querier_whose_clock_is_wrong_dates_answers_by_the_others` and `an_answer_that_is_dated_in_the_future_does_not_stop_retention` in `crates/ledger/tests/cluster/operating.rs`. `an_event_does_not_expire_by_its_own_clock` in `crates/querier/src/monitors/event_log.rs`.
 
 **Cost.** Each querier makes one small call a second to each other, where it made one in ten seconds. Events' rows have a new field. An answer that the earlier release dated too early keeps that date, since nothing shows that it is wrong.
+
+**Checked.** The reproduction was run again, and the dating and expiry were read for a way in which one clock could still decide. None was found. The pruning of sessions has no test.

@@ -11,3 +11,5 @@
 **Test.** `an_answer_on_two_disks_is_not_shown_until_it_reaches_the_third` in `crates/ledger/tests/cluster/saving.rs`.
 
 **Cost.** With three queriers, a save takes a second commit. Answers from before the upgrade all count as saved. While a querier of the earlier release leads, the upgraded ones' lists and streams may lag.
+
+**Checked.** `tallyproof-lab check` now runs with three queriers, and kept all six promises through 150 faults. The 503 from `/readyz` did harm behind a load balancer, which would drop both survivors. Clients and rolling upgrades rely on it, so it stays, and a balancer can ask `/readyz?saving=false`: `two_queriers_of_three_stay_ready_for_a_load_balancer`.

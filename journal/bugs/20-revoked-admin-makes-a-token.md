@@ -11,3 +11,5 @@
 **Test.** `a_revoked_token_changes_nothing_through_a_querier_that_lags` in `crates/tallyproof/tests/fleet/access.rs`, and `tables_are_not_read_from_a_reopened_disk_until_it_has_caught_up` in `crates/ledger/tests/cluster/tables.rs`.
 
 **Cost.** A change that races with a rotation of its caller's token gets 503, and succeeds when repeated. A querier whose disk is out of service now also refuses hosts and relays, which turn to another. As before, a querier that is cut off still reads and asks for a token that it last knew as valid.
+
+**Checked.** A revoked admin tried 18 kinds of change through a querier that got no appends, and none reached the audit log. Its question was still answered and saved just after the cut began, and refused 12 s later.

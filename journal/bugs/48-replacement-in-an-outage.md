@@ -11,3 +11,5 @@
 **Test.** `a_querier_can_be_replaced_again_while_none_is_ready` in `crates/ledger/tests/cluster/operating.rs`.
 
 **Cost.** The command needs three of the other four queriers to be running, as the new machine does in order to join.
+
+**Checked.** With real processes, a querier was replaced twice, once in a total outage, and again after each of two restores. Then all machines but one were lost. That case needs the new machines to be started before the command, which the guide now says.

@@ -11,3 +11,5 @@
 **Test.** `what_an_operator_does_to_the_ledger_is_audited_and_no_question_passes_for_a_scan` in `crates/tallyproof/tests/fleet/access.rs`.
 
 **Cost.** A replacement takes effect before its entry is committed, since it may be made without a leader.
+
+**Checked.** Both reproductions were run again. The log was read after a run of replacements and restores, and had an entry for each that the last backup covered.

@@ -11,3 +11,5 @@
 **Test.** `many_open_calls_end_once_a_silent_leader_has_a_successor` in `crates/ledger/tests/cluster/calls.rs`.
 
 **Cost.** None. The two refusals with 429 that were once seen just after a freeze, with 3 s left, were not reproduced or explained.
+
+**Checked.** The reproduction was run again, and all 40 answers were verified. The refusal had no test, and now has `a_question_whose_time_a_frozen_leader_has_used_up_is_refused` in `crates/tallyproof/tests/fleet/failover.rs`.

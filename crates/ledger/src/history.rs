@@ -3,7 +3,8 @@
 //! After a restore, terms, log positions and serials are used again for other things. So the
 //! restored store draws a new *origin*, and disks from before the restore no longer pass for old
 //! copies of it. If another querier holds as much as the backup, nothing is used again, and the
-//! restored store is only an old disk.
+//! restored store is only an old disk. The same goes for the one disk that is left when all the
+//! others are empty, since it may be a snapshot.
 
 use crate::Unavailable;
 use crate::node::Node;
@@ -27,20 +28,34 @@ pub async fn enter(
     let is_restored = |it: &PeerStatus| it.lineage() == Lineage::Restored;
     let best = kin.clone().chain([own]).max_by_key(|it| (it.last_log_id, !is_restored(it), it.id));
     let is_live = kin.clone().any(|other| other.recovered);
-    match best.filter(|best| !is_live && is_restored(best)) {
+    // An empty disk that has a vote has begun to copy this history.
+    let disks = kin.clone().chain([own]).filter(|it| it.vote.is_some()).count();
+    let is_last_disk = |it: &PeerStatus| disks == 1 && own.members.len() > 1 && it.origin.is_some();
+    match best.filter(|best| !is_live && (is_restored(best) || is_last_disk(best))) {
         Some(best) if best.id == own.id => {
             origin = Some(rand::random());
-            set(node, Lineage::Forked { parent: own.origin, at: own.last_log_id }, origin).await?;
-            tracing::info!("the restored ledger begins a new history");
+            let (parent, at, from_backup) = (own.origin, own.last_log_id, is_restored(own));
+            set(node, Lineage::Forked { parent, at, from_backup }, origin).await?;
+            tracing::info!(from_backup, "the ledger begins a new history");
         }
         Some(best) => {
-            let reason = format!("querier {} was restored, and has yet to hear from all", best.id);
+            let reason =
+                format!("querier {} has the ledger, and has yet to hear from all", best.id);
             return Err(Unavailable::new(reason));
         }
         None if is_restored(own) => set(node, Lineage::Plain, None).await?,
         None => {}
     }
     origin.into_iter().for_each(|origin| node.peers.set_history(origin));
+    Ok(())
+}
+
+/// After a later survey that succeeded: a disk that has copied nothing yet goes with the others, who
+/// may have begun a new history just as it entered the old one.
+pub fn keep_up(node: &Node, own: &PeerStatus, others: &[PeerStatus]) -> Result<(), Unavailable> {
+    if own.last_log_id.is_none() && !node.peek(|view| Ok(view.has_answers_ahead()))? {
+        origin(own, others).into_iter().for_each(|origin| node.peers.set_history(origin));
+    }
     Ok(())
 }
 
@@ -52,7 +67,7 @@ pub async fn follow(
     others: &[PeerStatus],
 ) -> Result<(), Unavailable> {
     for other in others {
-        if let lineage @ Lineage::Forked { parent, at } = other.lineage()
+        if let lineage @ Lineage::Forked { parent, at, .. } = other.lineage()
             && let Some(origin) = other.origin
             && (own.origin.is_some() && own.origin == parent && own.last_log_id <= at)
             && !node.peek(|view| Ok(view.has_answers_ahead()))?

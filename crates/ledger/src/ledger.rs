@@ -112,7 +112,7 @@ impl Ledger {
     /// Local. A name for this history, if it began with a backup that was restored here.
     pub fn restored(&self) -> Option<u128> {
         let store = self.node.store().ok()?;
-        let is_fork = matches!(store.lineage().ok()?, Lineage::Forked { .. });
+        let is_fork = matches!(store.lineage().ok()?, Lineage::Forked { from_backup: true, .. });
         store.view().ok()?.head.origin.filter(|_| is_fork)
     }
 

@@ -44,9 +44,10 @@ pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavail
         }
     };
     match (node.raft(), &verdict) {
-        (Ok(_), _) => {}
+        (Ok(_), Ok(_)) => history::keep_up(node, &own, &others)?,
+        (Ok(_), Err(_)) => {}
         (Err(_), Ok(_)) => {
-            node.peers.join().await?;
+            node.peers.join(history::origin(&own, &others)).await?;
             history::enter(node, &own, &others).await?;
         }
         (Err(_), Err(_)) => history::follow(node, &own, &others).await?,

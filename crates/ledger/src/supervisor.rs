@@ -200,9 +200,16 @@ async fn take_part(
 }
 
 async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
-    let mut warned = started;
+    let (mut warned, mut is_alone) = (started, false);
     loop {
-        match survey(node, started).await {
+        let attempt = async {
+            if !is_alone {
+                node.peers.check_own_address().await?;
+                is_alone = true;
+            }
+            survey(node, started).await
+        };
+        match attempt.await {
             Ok(watermarks) => return watermarks,
             Err(mut reason) => {
                 if let Some(address) = node.peers.replaced_by() {

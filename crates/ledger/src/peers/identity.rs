@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use super::message::{Hello, Identity, Machine};
 use super::roster::{Generation, Replacements, Roster};
+use super::runs::Runs;
 use super::{AddressBook, Connection, Peers, within};
 use crate::appended::Appended;
 use crate::{NodeId, Unavailable};
 
 const DIAL_BACK: Duration = Duration::from_secs(1);
+/// Short enough that the caller's survey still gets its reply.
+const CALL_BACK: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Known {
@@ -22,9 +25,30 @@ pub struct Known {
     history: Option<u128>,
     /// The address that each querier gave as its own when we last called it.
     pub(super) answered_as: BTreeMap<NodeId, String>,
+    pub(super) runs: BTreeMap<NodeId, Runs>,
+    /// What an empty disk has been told by the queriers of each history. It neither keeps that nor
+    /// passes it on until it knows its own, since replacements do not outlast a restore.
+    hearsay: BTreeMap<u128, Known>,
+    /// The history that each querier gave to an empty disk.
+    histories: BTreeMap<NodeId, u128>,
 }
 
 impl Known {
+    /// The latest word on a querier. An empty disk goes by `history`, or else by the commonest.
+    pub(super) fn about(&self, id: NodeId, history: Option<u128>) -> &Known {
+        let all = self.histories.values();
+        let commonest = || all.clone().max_by_key(|it| all.clone().filter(|is| is == it).count());
+        (history.as_ref().or_else(commonest))
+            .and_then(|history| self.hearsay.get(history))
+            .filter(|heard| heard.roster.newest(id) >= self.roster.newest(id))
+            .unwrap_or(self)
+    }
+
+    fn learn(&mut self, address_book: AddressBook, replacements: Replacements) {
+        self.address_book.merge(address_book);
+        self.roster.merge(replacements);
+    }
+
     /// Where the querier is now, if that is not at `from`.
     pub(super) fn moved(&self, id: NodeId, from: &str) -> Option<String> {
         match self.roster.replacements.get(&id) {
@@ -63,7 +87,9 @@ impl Peers {
         let mut known = self.known();
         known.roster.own = known.roster.own.or(own);
         known.roster.merge(replacements);
-        known.history = history;
+        known.history = None;
+        drop(known);
+        history.into_iter().for_each(|origin| self.set_history(origin));
         Ok(())
     }
 
@@ -80,17 +106,36 @@ impl Peers {
     }
 
     pub fn set_history(&self, origin: u128) {
-        if self.known().history.replace(origin) != Some(origin) {
-            // Their hellos are out of date.
-            self.idle().clear();
+        let mut known = self.known();
+        if known.history.replace(origin) != Some(origin) {
+            if let Some(heard) = std::mem::take(&mut known.hearsay).remove(&origin) {
+                known.learn(heard.address_book, heard.roster.replacements);
+            }
+            drop(known);
+            self.greet_again();
         }
     }
 
-    /// Has a new disk join the newest generation. Call it after a survey, which has brought word
-    /// of every replacement.
-    pub async fn join(&self) -> Result<(), Unavailable> {
-        let generation = self.machine(&self.known()).generation;
-        self.check_own_address(generation).await?;
+    /// Closes the pooled connections, whose hellos are out of date.
+    pub fn greet_again(&self) {
+        self.idle().clear();
+    }
+
+    /// Has a new disk join the newest generation of this history. Call it after a survey, which has
+    /// brought word of every replacement.
+    pub async fn join(&self, history: Option<u128>) -> Result<(), Unavailable> {
+        let (generation, is_unheard_of) = {
+            let mut known = self.known();
+            let generation = self.generation(&known, history);
+            let is_unheard_of = !known.hearsay.is_empty()
+                && history.is_some_and(|history| !known.hearsay.contains_key(&history));
+            known.hearsay.retain(|_, _| !is_unheard_of);
+            (generation, is_unheard_of)
+        };
+        if is_unheard_of {
+            self.greet_again();
+            return Err(Unavailable::new("a new history has just begun"));
+        }
         self.known().roster.own = Some(generation);
         self.remember().await.map_err(|error| {
             Unavailable::new(format!("cannot write to {}: {error}", self.config.data_dir.display()))
@@ -99,11 +144,12 @@ impl Peers {
 
     /// A replaced machine whose disk was emptied looks like its successor, except that the address
     /// leads to only one of them. Silence is let pass, as a NAT may not let a machine call itself.
-    async fn check_own_address(&self, generation: Generation) -> Result<(), Unavailable> {
+    pub async fn check_own_address(&self) -> Result<(), Unavailable> {
+        let generation = self.generation(&self.known(), None);
         let (id, address) = (self.config.id, &self.config.peers[&self.config.id]);
         match within(DIAL_BACK, Connection::visit(address, &self.config.tls)).await {
             Ok((_, hello))
-                if (hello.id == id && hello.run() != Some(self.run))
+                if (hello.id == id && hello.machine().run != Some(self.run))
                     && hello.machine().generation >= generation =>
             {
                 Err(Unavailable::new(format!(
@@ -117,7 +163,7 @@ impl Peers {
     /// The address of the machine that an operator has replaced this querier with, if any.
     pub fn replaced_by(&self) -> Option<String> {
         let known = self.known();
-        known.successor(&self.machine(&known))
+        known.about(self.config.id, None).successor(&self.machine(&known))
     }
 
     pub fn has_joined(&self) -> bool {
@@ -128,19 +174,25 @@ impl Peers {
         self.known().roster.replacements.clone()
     }
 
+    fn generation(&self, known: &Known, history: Option<u128>) -> Generation {
+        let id = self.config.id;
+        known.roster.own.unwrap_or_else(|| known.about(id, history).roster.newest(id))
+    }
+
     fn machine(&self, known: &Known) -> Machine {
         let id = self.config.id;
         Machine {
             id,
             address: self.config.peers[&id].clone(),
-            generation: known.roster.own.unwrap_or_else(|| known.roster.newest(id)),
+            generation: self.generation(known, None),
             history: known.history,
+            run: Some(self.run),
         }
     }
 
     pub(super) fn hello(&self) -> Hello {
         let known = self.known();
-        let Machine { id, address, generation, history } = self.machine(&known);
+        let Machine { id, address, generation, history, .. } = self.machine(&known);
         let replacements = known.roster.replacements.clone();
         let identity = Identity { run: self.run, generation, history, replacements };
         let address_book = known.address_book.clone();
@@ -152,13 +204,26 @@ impl Peers {
         #[cfg(feature = "test-hooks")]
         connection.apply_link_filter(&self.config, machine.id);
         let mut known = self.known();
-        if !known.is_foreign(&machine) {
-            known.address_book.merge(hello.address_book);
-            known.roster.merge(hello.identity.0.map(|it| it.replacements).unwrap_or_default());
+        let replacements = hello.identity.0.map(|it| it.replacements).unwrap_or_default();
+        known.histories.remove(&machine.id);
+        if let (None, Some(theirs)) = (known.history, machine.history) {
+            known.histories.insert(machine.id, theirs);
+            known.hearsay.entry(theirs).or_default().learn(hello.address_book, replacements);
+        } else if !known.is_foreign(&machine) {
+            known.learn(hello.address_book, replacements);
         }
         drop(known);
         connection.identify(machine);
         self.check(connection)
+    }
+
+    /// Before a new process is served, finds out whether its querier's address leads to it.
+    pub(super) async fn call_back(&self, connection: &Connection) {
+        let Some(&Machine { id, run: Some(run), .. }) = connection.peer() else { return };
+        if !self.known().runs.entry(id).or_default().is_current(run) {
+            let was_answered = within(CALL_BACK, self.connect(id)).await.is_ok();
+            self.known().runs.entry(id).or_default().called(run, was_answered);
+        }
     }
 
     /// Refuses a querier that was replaced, because two machines with one number could vote twice.
@@ -168,8 +233,12 @@ impl Peers {
             return Err(io::Error::other(format!("querier {id} is not in the list of peers")));
         }
         let known = self.known();
+        if known.runs.get(id).zip(machine.run).is_some_and(|(runs, run)| runs.is_ousted(run)) {
+            return Err(io::Error::other(format!("another machine answers as querier {id}")));
+        }
         // An operator may have changed only the configs. Then the one that we call has the number.
         let called = known.answered_as.get(id).filter(|it| *it != address);
+        let known = known.about(*id, machine.history);
         let called = called.filter(|_| !known.roster.replacements.contains_key(id));
         match known.successor(machine).or(called.cloned()) {
             Some(new) => {

@@ -42,18 +42,17 @@ pub struct Machine {
     pub address: String,
     pub generation: Generation,
     pub history: Option<u128>,
+    /// `None` from an earlier release.
+    pub run: Option<u128>,
 }
 
 impl Hello {
-    pub fn run(&self) -> Option<u128> {
-        self.identity.0.as_ref().map(|it| it.run)
-    }
-
     pub fn machine(&self) -> Machine {
         let identity = self.identity.0.as_ref();
         let (generation, history) =
             identity.map(|it| (it.generation, it.history)).unwrap_or_default();
-        Machine { id: self.id, address: self.address.clone(), generation, history }
+        let run = identity.map(|it| it.run);
+        Machine { id: self.id, address: self.address.clone(), generation, history, run }
     }
 }
 

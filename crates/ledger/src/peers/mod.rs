@@ -6,6 +6,7 @@ mod identity;
 mod message;
 mod raft;
 mod roster;
+mod runs;
 mod server;
 mod tls;
 mod transfer;
@@ -124,7 +125,8 @@ impl Peers {
     pub async fn connect(&self, to: NodeId) -> io::Result<Connection> {
         let configured =
             self.config.peers.get(&to).ok_or_else(|| io::Error::other("no such querier"))?;
-        let address = self.known().moved(to, configured).unwrap_or_else(|| configured.clone());
+        let moved = self.known().about(to, None).moved(to, configured);
+        let address = moved.unwrap_or_else(|| configured.clone());
         // TCP's handshake is one round trip. TLS and the hellos are two more.
         #[cfg(feature = "test-hooks")]
         crate::link_filter::travel(self.config.link_filter.as_ref(), 2).await;
@@ -140,6 +142,7 @@ impl Peers {
             )));
         }
         self.known().answered_as.insert(to, hello.address.clone());
+        self.known().runs.entry(to).or_default().answered(hello.machine().run);
         self.meet(&mut connection, hello)?;
         Ok(connection)
     }

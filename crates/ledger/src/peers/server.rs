@@ -48,6 +48,8 @@ async fn serve_connection(node: Arc<Node>, socket: TcpStream) -> io::Result<()> 
     let mut connection = within(HELLO_TIMEOUT, handshake(&node, socket)).await?;
     loop {
         let request = within(IDLE_TIMEOUT, connection.receive()).await?;
+        // Not in the handshake, which is all that a call back consists of.
+        node.peers.call_back(&connection).await;
         node.peers.check(&connection)?;
         if !matches!(request, Request::PeerStatus) {
             node.peers.check_history(&connection)?;
@@ -108,6 +110,8 @@ async fn respond(
         Request::Replace(id, replacement) => {
             node.peers.known().roster.merge([(id, replacement)].into());
             node.peers.remember().await.map_err(Unavailable::new)?;
+            // So that the next survey tells any querier that the operator could not reach.
+            node.peers.greet_again();
             if id != node.config.id && node.status().ready {
                 // If this fails, the next leader does it.
                 _ = node.record_replacements().await;

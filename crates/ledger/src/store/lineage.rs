@@ -13,7 +13,7 @@ pub enum Lineage {
     /// Just restored. It is not known yet whether other queriers hold more than the backup.
     Restored,
     /// Its history is that of `parent` up to `at`, and its own from there on.
-    Forked { parent: Option<u128>, at: Option<LogId> },
+    Forked { parent: Option<u128>, at: Option<LogId>, from_backup: bool },
 }
 
 impl View {
@@ -32,6 +32,10 @@ impl Store {
 
     /// Only while Raft is not running. `origin` replaces the one in the head.
     pub fn set_lineage(&self, lineage: Lineage, origin: Option<u128>) -> Result<(), Fault> {
+        if let Some(applied) = self.view()?.head.applied.filter(|_| origin.is_some()) {
+            // An empty disk that replayed the log would work out the old origin.
+            self.purge(applied)?;
+        }
         let mut batch = self.database.batch();
         batch.insert(&self.log, keys::LINEAGE, encode(&lineage));
         if origin.is_some() {

@@ -286,7 +286,7 @@ impl Store {
         Ok(())
     }
 
-    fn purge(&self, through: LogId) -> Result<(), Fault> {
+    pub(super) fn purge(&self, through: LogId) -> Result<(), Fault> {
         let mut tail = self.tail();
         let doomed = tail.purged.next_index()..tail.last.next_index().min(through.index + 1);
         tail.purged = Some(through);

@@ -4,6 +4,9 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use tallyproof_ledger::*;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use crate::rig::*;
 
@@ -281,4 +284,118 @@ async fn a_machine_that_only_the_configs_have_replaced_is_kept_out_too() {
         back.shutdown().await;
     }
     cluster.save(2, 3..4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_from_before_a_restore_shuts_nobody_out_after_it() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    let backup = cluster.dir.path().join("backup");
+    cluster.operator().backup(&backup).await.unwrap();
+    cluster.operator().replace(2, &free_address()).await.unwrap();
+    cluster.stop(&cluster.ids()).await;
+    cluster.keep_disk(5);
+    cluster.wipe(&cluster.ids());
+    restore(&backup, &cluster.data_dir(1), &cluster.addresses).unwrap();
+    cluster.start(&cluster.ids()).await;
+    cluster.assert_all_hold(0..1).await;
+
+    // Only the disk from before the restore knows of the replacement, and it meets an empty one.
+    cluster.stop(&[4, 5]).await;
+    cluster.put_back_kept_disk(5);
+    cluster.wipe(&[4]);
+    cluster.start(&[5, 4]).await;
+    eventually("the empty disk refills", || cluster.at(4).status().ready.then_some(())).await;
+    cluster.stop(&[5]).await;
+    cluster.save(2, 1..2).await;
+    cluster.assert_all_hold(0..2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_that_starts_again_from_one_old_disk_is_a_new_history_too() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.stop(&cluster.ids()).await;
+    cluster.keep_disk(1);
+    for number in 100..103 {
+        cluster.start(&cluster.ids()).await;
+        cluster.save(5, [number]).await;
+        cluster.at(5).sync(long_deadline()).await.unwrap();
+        cluster.stop(&cluster.ids()).await;
+    }
+    cluster.keep_disk(5);
+    cluster.put_back_kept_disk(1);
+    cluster.wipe(&cluster.all_but(&[1]));
+    cluster.start(&cluster.ids()).await;
+    cluster.save(1, 1..3).await;
+    cluster.assert_all_hold(0..3).await;
+    assert_eq!(cluster.at(1).restored(), None);
+
+    // A newer disk of the lost ledger stays out.
+    cluster.stop(&[5]).await;
+    cluster.put_back_kept_disk(5);
+    cluster.start(&[5]).await;
+    await_reason(cluster.at(5), "different histories").await;
+    cluster.stop(&[5, 1]).await;
+    cluster.wipe(&[5, 1]);
+    cluster.start(&[5, 1]).await;
+    cluster.assert_all_hold(0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_machine_is_shut_out_once_its_name_leads_to_another() {
+    let mut cluster = Cluster::stopped(5);
+    // Like a DNS name, it leaves open connections alone when it moves.
+    let name = TcpListener::bind(&cluster.addresses[&5]).await.unwrap();
+    let (old_address, new_address) = (free_address(), free_address());
+    let (mover, leads_to) = watch::channel(old_address.clone());
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = name.accept().await {
+            let address = leads_to.borrow().clone();
+            tokio::spawn(async move {
+                copy_bidirectional(&mut caller, &mut TcpStream::connect(address).await?).await
+            });
+        }
+    });
+    let old = Config { listen: old_address.parse().unwrap(), ..cluster.config(5) };
+    let old = Ledger::open(old).await.unwrap();
+    cluster.start(&[1, 2, 3, 4]).await;
+    cluster.save(1, 0..3).await;
+    old.sync(long_deadline()).await.unwrap();
+
+    mover.send_replace(new_address.clone());
+    let (data_dir, listen) = (cluster.dir.path().join("new"), new_address.parse().unwrap());
+    let new = Ledger::open(Config { data_dir, listen, ..cluster.config(5) }).await.unwrap();
+    eventually("the new machine is ready", || new.status().ready.then_some(())).await;
+    let deadline = long_deadline();
+    while old.sync(briefly()).await.is_ok() {
+        assert!(std::time::Instant::now() < deadline, "two machines serve as one querier");
+    }
+    assert_eq!(new.save(record(3), long_deadline()).await.unwrap(), Saved::New);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a disk of the abandoned history is not recognised")]
+async fn a_ledger_that_is_rolled_back_on_several_disks_is_a_new_history_too() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.stop(&cluster.ids()).await;
+    [1, 2].into_iter().for_each(|id| cluster.keep_disk(id));
+    cluster.start(&cluster.ids()).await;
+    cluster.save(1, 100..101).await;
+    cluster.stop(&cluster.ids()).await;
+    cluster.keep_disk(3);
+    cluster.wipe(&[3]);
+    [1, 2].into_iter().for_each(|id| cluster.put_back_kept_disk(id));
+    cluster.start(&cluster.ids()).await;
+    cluster.save(1, 1..2).await;
+
+    cluster.stop(&[3]).await;
+    cluster.put_back_kept_disk(3);
+    cluster.start(&[3]).await;
+    tokio::time::sleep_until(briefly().into()).await;
+    let is_refused = cluster.at(3).status().reason.is_some_and(|why| why.contains("histories"));
+    assert!(is_refused, "a disk of the abandoned history is not recognised");
 }
