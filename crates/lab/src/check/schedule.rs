@@ -98,8 +98,8 @@ pub fn draw(seed: Seed, faults: usize, queriers: usize, clock_jumps: bool) -> Ve
         }
         let mut order: Vec<_> = (0..queriers).collect();
         order.shuffle(&mut rng);
-        // Only a minority of the disks may be lost at a time, so a fault that loses data must wait for earlier
-        // ones to be refilled.
+        // Only a minority of the disks may be lost at a time, so a fault that loses data must wait
+        // for earlier ones to be refilled.
         let skips_recovery = rng.random_bool(0.3)
             && !planned_faults.iter().any(|planned| planned.fault_kind.loses_data());
         dealt += planned_faults.len();
