@@ -6,9 +6,9 @@
 
 **Cause.** Reach was judged by pings alone, which pass a narrow link and see nothing below the top. Late replies to old orders counted as pongs. Nothing held an answer back for a handover that was under way.
 
-**Fix.** A leader that keeps lacking receipts or witnesses has another querier sweep once, on trial, asks the same itself, and gives way if the other lacks under half as much. A fleet that is really dark is as dark to both, so the lead stays. Only replies to a young sweep count as pongs, and a poor answer waits up to 0.8 s while another querier is ahead.
+**Fix.** A leader that keeps lacking receipts or witnesses has another querier sweep once, on trial, asks the same itself, and gives way if the other lacks under half as much. A fleet that is really dark is as dark to both, so the lead stays. Only replies to a young sweep count as pongs, and a poor answer waits up to 0.8 s while another querier is ahead. One that a handover cut short, and that has no time to be asked again, is refused with 503 and not saved.
 A first attempt tried `false` and compared receipts. That missed the narrow link, which passed the receipts and lost the witnesses.
 
 **Test.** `a_leader_gives_way_when_the_only_top_relay_that_it_reaches_is_cut_from_a_store` in `crates/lab/tests/interface/forwarding.rs`. `a_querier_doubts_its_reach_while_its_link_passes_pongs_and_few_replies` and `replies_to_old_orders_do_not_hide_that_a_querier_can_no_longer_send` in `crates/protocol/tests/fleet/pings.rs`.
 
-**Cost.** While answers are poor, one or two more sweeps after pauses that double from 5 s to 2 minutes. Two new calls between queriers, which 0.2.0 ignores. The answers that show the trouble, one or two, are still `suspect`.
+**Cost.** On the uneven fleet, 3 questions in 60 around a handover had no time to be asked again. While answers are poor, one or two more sweeps after pauses that double from 5 s to 2 minutes. Two new calls between queriers, which 0.2.0 ignores. The answers that show the trouble, one or two, are still `suspect`.

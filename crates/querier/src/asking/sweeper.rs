@@ -153,24 +153,22 @@ impl Sweeper {
             };
             match outcome {
                 Some(Outcome::Counted(counted)) => return Ok(counted),
-                Some(Outcome::Overloaded) => return partial.ok_or_else(Refusal::overloaded),
+                Some(Outcome::Overloaded) => return fall_back(partial, Refusal::overloaded()),
                 Some(Outcome::CutShort(counted)) => partial = counted.or(partial),
                 Some(Outcome::Invalid(reason)) => return Err(Refusal::bad_request(reason)),
                 None => {}
             }
             if let Some(counted) = partial.take_if(|_| until < Instant::now() + TIME_TO_ASK_AGAIN) {
-                return Ok(counted);
+                return fall_back(Some(counted), leader_lost());
             }
             // A sweep with so little time would blame the hosts for what the leader wasted.
             if until < Instant::now() + least_time {
-                return Err(Refusal::unavailable(
-                    "the leader was lost during this question: ask again",
-                ));
+                return Err(leader_lost());
             }
             failed = Some(leader);
         }
         let counted = self.count_here(count_request(until, &partial)).await;
-        counted.or_else(|refusal| partial.ok_or(refusal))
+        counted.or_else(|refusal| fall_back(partial, refusal))
     }
 
     /// Reports this querier's reach to the leader. It is a separate task from [`Handover::ping`],
@@ -425,6 +423,20 @@ impl Sweeper {
     }
 }
 
+/// What to reply when a question that was cut short cannot be asked again. The hosts that its
+/// leader did not wait for must not be blamed in a saved answer.
+fn fall_back(partial: Option<Counted>, refusal: Refusal) -> Result<Counted, Refusal> {
+    match partial {
+        Some(it) if it.answer.status == Status::Verified || !it.is_current() => Ok(it),
+        Some(_) => Err(leader_lost()),
+        None => Err(refusal),
+    }
+}
+
+fn leader_lost() -> Refusal {
+    Refusal::unavailable("the leader was lost during this question: ask again")
+}
+
 fn encode(value: impl Serialize) -> Bytes {
     postcard::to_stdvec(&value).expect("calls and replies always encode").into()
 }
@@ -441,5 +453,23 @@ mod as_json {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Answer, D::Error> {
         serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_that_a_handover_cut_short_stands_only_if_it_is_verified() {
+        let reply = |status| {
+            let answer = Answer { status, ..Answer::default() };
+            let partial = Counted { answer, evidence: Bytes::new() };
+            fall_back(Some(partial), Refusal::overloaded())
+                .map(|_| ())
+                .map_err(|it| it.code.as_u16())
+        };
+        let replies = [Status::Verified, Status::Suspect, Status::Incomplete].map(reply);
+        assert_eq!(replies, [Ok(()), Err(503), Err(503)]);
     }
 }
