@@ -11,3 +11,5 @@
 **Test.** `crates/facts/tests/rotation.rs`, and `lines_around_a_copy_and_truncation_are_read_once_even_if_the_log_outgrows_its_old_length` in `crates/facts/src/tail/mod.rs`.
 
 **Cost.** A new file, `suricata.json`, and the crate `flate2`. Each compressed file is read once. A host that combines `copytruncate` with `olddir` or `rotate 0` now fails questions about `signatures`, since it cannot read what was cut off.
+
+**Checked.** Files that an earlier kind of rotation had left behind were put first, and ended the search. A host that had gone from `dateext` to numbers then failed after a restart, and a new agent did not get as far as `eve.json.1`. Dated and numbered files are now merged by their times: `files_that_an_earlier_kind_of_rotation_left_behind_hide_no_later_ones`.

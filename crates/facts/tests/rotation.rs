@@ -77,6 +77,27 @@ fn no_alert_is_lost_however_the_log_is_rotated_between_two_runs() {
 }
 
 #[test]
+fn files_that_an_earlier_kind_of_rotation_left_behind_hide_no_later_ones() {
+    let (dated, numbered) =
+        (["eve.json-20270101", "eve.json-20270102"], ["eve.json.2", "eve.json.1"]);
+    for (earlier, later) in [(dated, numbered), (numbered, dated)] {
+        for is_new_agent in [false, true] {
+            let host = Host::new();
+            let ages = [("old", 90), ("older", 80), ("a", 3), ("b", 2)];
+            for (file, (name, age)) in [earlier, later].concat().iter().zip(ages) {
+                host.alert(name, age);
+                if name == "a" && !is_new_agent {
+                    host.signatures();
+                }
+                host.run(&format!("mv eve.json {file}"));
+            }
+            host.alert("c", 0);
+            assert_eq!(host.signatures(), Some(json!(["a", "b", "c", "sid:1"])), "{later:?}");
+        }
+    }
+}
+
+#[test]
 fn an_alert_that_was_read_outlasts_its_file() {
     let host = Host::new();
     host.alert("a", 1);

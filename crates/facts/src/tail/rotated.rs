@@ -37,7 +37,13 @@ pub fn list(log: &Path) -> io::Result<Vec<Rotated>> {
     let paths = Vec::from_iter(found.iter().map(|it| it.path.clone()));
     found.retain(|it| it.suffix.is_empty() || !paths.contains(&it.path.with_extension("")));
     found.sort_by_key(|it| (it.number, Reverse((it.written, it.path.clone()))));
-    Ok(found)
+    // Numbers outrank times, which a clock may upset. Only times can place dated files among them.
+    let mut numbered = found.split_off(found.partition_point(|it| it.number == 0));
+    for dated in found.into_iter().rev() {
+        let at = numbered.iter().rposition(|it| it.written > dated.written);
+        numbered.insert(at.map_or(0, |at| at + 1), dated);
+    }
+    Ok(numbered)
 }
 
 fn parts(log: &Path, other: &Path) -> Option<(u16, String)> {
