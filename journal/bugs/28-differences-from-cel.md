@@ -11,3 +11,5 @@
 **Test.** `crates/question/tests/standard_cel.rs`.
 
 **Cost.** During an upgrade, old and new agents give different verdicts on such questions.
+
+**Checked.** Of 22 more patterns, times and durations, one gave a no that the documents do not explain: RE2 takes `{01}` for plain text. It is now refused.

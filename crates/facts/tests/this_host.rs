@@ -225,12 +225,30 @@ fn the_changes_of_an_unfinished_dpkg_run_count() {
     assert_eq!(facts["newer_packages"], json!({"libc6": ["2"]}));
 }
 
-#[test]
-fn no_installed_version_of_a_package_is_denied() {
+fn with_several_versions() -> Host {
     let records = [("i386", "5.6"), ("amd64", "5.4"), ("x32", "5.8")]
         .map(|it| ["libxz", it.0, "installed", it.1]);
-    let host = Host::new("h", "s", "r", with_dpkg_files(&[("status", &records)]));
+    let others = [("i386", "1.1"), ("amd64", "3.0")].map(|it| ["libssl", it.0, "installed", it.1]);
+    let records = [&records[..], &others].concat();
+    Host::new("h", "s", "r", with_dpkg_files(&[("status", &records)]))
+}
+
+#[test]
+#[should_panic(expected = "denied")]
+fn a_loop_denies_no_combination_of_installed_versions() {
+    let question = "['libxz', 'libssl'].all(name, packages[name] in ['5.6', '1.1'])";
+    let verdict = Question::compile(question).unwrap().evaluate(&with_several_versions());
+    assert_ne!(verdict.ok(), Some(false), "installed versions were denied");
+}
+
+#[test]
+fn no_installed_version_of_a_package_is_denied() {
+    let host = with_several_versions();
     for (question, verdict) in [
+        ("packages.libxz == '5.6' && packages.libssl == '1.1'", None),
+        ("packages['libssl'] == '3.0' && packages['libxz'] == '5.4'", None),
+        ("packages.libssl == '3.0' && packages.libxz == '5.5'", Some(false)),
+        ("packages.libxz == '5.4' && packages['libxz'] == '5.6'", Some(false)),
         ("packages.libxz == '5.6'", None),
         ("version(packages['libxz']) > '5.7'", None),
         ("packages.exists(name, packages[name] == '5.6')", None),

@@ -1,6 +1,6 @@
 //! Walks a plan over one host's facts.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 
 use crate::error::{EvalError, Failure, Outcome};
 use crate::functions::Function;
@@ -19,16 +19,13 @@ pub fn verdict(plan: &Node, host: &Host) -> Result<bool, EvalError> {
         Value::Bool(matches) => Ok(matches),
         other => Err(EvalError::NotBoolean(other.kind().name())),
     };
-    let (facts, newer_versions) = (host.facts(), &Cell::new(0));
-    let with = |version| value(plan, Versioned { facts, version, newer_versions }, meter);
-    if truth(with(0)?)? {
+    let scope = Versioned { facts: host.facts(), choices: &RefCell::default() };
+    if truth(value(plan, scope, meter)?)? {
         return Ok(true);
     }
     // A no must hold for each installed version of the packages that were read.
-    let mut version = 0;
-    while version < newer_versions.get() {
-        version += 1;
-        if truth(with(version)?)? {
+    while scope.choose_next() {
+        if truth(value(plan, scope, meter)?)? {
             return Err(EvalError::SeveralVersions);
         }
     }
@@ -54,19 +51,39 @@ pub trait Scope<'a>: Copy {
     }
 
     /// The version to use in place of the one that `packages` has for `name`.
-    fn newer_version(self, _name: Value<'a>, _meter: &'a Meter) -> Outcome<'a, Option<Value<'a>>> {
+    fn newer_version(
+        self,
+        _name: Value<'a>,
+        _is_spelt_out: bool,
+        _meter: &'a Meter,
+    ) -> Outcome<'a, Option<Value<'a>>> {
         Ok(None)
     }
 }
 
-/// A host's facts, with one choice among the versions of a package that is installed several times.
+/// A host's facts, with one choice among the versions of each package that has several.
 #[derive(Clone, Copy)]
 struct Versioned<'a> {
     facts: PackedMap<'a>,
+    /// In the order that they were first read.
+    choices: &'a RefCell<Vec<Choice>>,
+}
+
+struct Choice {
+    /// `None` stands for all that a loop names, since those would have too many combinations.
+    package: Option<Vec<u8>>,
     /// 0 is the oldest, which `packages` holds. The others are in `newer_packages`.
     version: usize,
-    /// The most that any package that was read has.
-    newer_versions: &'a Cell<usize>,
+    newest: usize,
+}
+
+impl Versioned<'_> {
+    /// False once every combination has been tried.
+    fn choose_next(self) -> bool {
+        let mut choices = self.choices.borrow_mut();
+        while choices.pop_if(|it| it.version == it.newest).is_some() {}
+        choices.last_mut().map(|it| it.version += 1).is_some()
+    }
 }
 
 impl<'a> Scope<'a> for Versioned<'a> {
@@ -75,13 +92,25 @@ impl<'a> Scope<'a> for Versioned<'a> {
         self.facts.fact(name, meter)
     }
 
-    fn newer_version(self, name: Value<'a>, meter: &'a Meter) -> Outcome<'a, Option<Value<'a>>> {
+    fn newer_version(
+        self,
+        name: Value<'a>,
+        is_spelt_out: bool,
+        meter: &'a Meter,
+    ) -> Outcome<'a, Option<Value<'a>>> {
         let Ok(Value::Map(all)) = self.fact(b"newer_packages", meter) else { return Ok(None) };
-        let Some(Value::List(newer)) = operators::look_up(all, name, meter)? else {
+        let (Value::Text(text), Some(Value::List(newer))) =
+            (name, operators::look_up(all, name, meter)?)
+        else {
             return Ok(None);
         };
-        self.newer_versions.update(|most| most.max(newer.len()));
-        Ok(newer.items().take(self.version).last())
+        let (package, mut choices) = (is_spelt_out.then(|| text.into()), self.choices.borrow_mut());
+        let Some(choice) = choices.iter_mut().find(|it| it.package == package) else {
+            choices.push(Choice { package, version: 0, newest: newer.len() });
+            return Ok(None);
+        };
+        choice.newest = choice.newest.max(newer.len());
+        Ok(newer.items().take(choice.version).last())
     }
 }
 
@@ -123,7 +152,7 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             }
             Node::Field(map, name) => {
                 let member = self.field(map, name)?.ok_or(Failure::MissingKey(name))?;
-                self.chosen(map, Value::Text(name), member)
+                self.chosen(map, (Value::Text(name), true), member)
             }
             Node::Has(map, name) => Ok(Value::Bool(self.field(map, name)?.is_some())),
             Node::Not(operand) => Ok(Value::Bool(!self.truth(operand, "!")?)),
@@ -135,7 +164,8 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             }
             Node::Operator(Operator::Index, operands) => {
                 let (map, key) = (self.value(&operands[0])?, self.value(&operands[1])?);
-                self.chosen(&operands[0], key, Operator::Index.apply(map, key, meter)?)
+                let member = Operator::Index.apply(map, key, meter)?;
+                self.chosen(&operands[0], (key, matches!(operands[1], Node::Literal(_))), member)
             }
             Node::Operator(operator, operands) => {
                 operator.apply(self.value(&operands[0])?, self.value(&operands[1])?, meter)
@@ -186,10 +216,15 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
     }
 
     /// `member`, unless it is a package's version and the scope has chosen another.
-    fn chosen(&self, map: &Node, key: Value<'a>, member: Value<'a>) -> Outcome<'a, Value<'a>> {
+    fn chosen(
+        &self,
+        map: &Node,
+        (key, is_spelt_out): (Value<'a>, bool),
+        member: Value<'a>,
+    ) -> Outcome<'a, Value<'a>> {
         match map {
             Node::Fact(name) if **name == *b"packages" => {
-                Ok(self.scope.newer_version(key, self.meter)?.unwrap_or(member))
+                Ok(self.scope.newer_version(key, is_spelt_out, self.meter)?.unwrap_or(member))
             }
             _ => Ok(member),
         }

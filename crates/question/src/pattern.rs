@@ -141,7 +141,11 @@ impl ast::Visitor for AsInRe2<'_> {
             },
             Ast::Repetition(it) => {
                 let Span { start, end } = it.op.span;
-                if self.source[start.offset..end.offset].contains(char::is_whitespace) {
+                let count = &self.source[start.offset..end.offset];
+                let has_leading_zero = |number: &str| number.len() > 1 && number.starts_with('0');
+                if count.contains(char::is_whitespace)
+                    || count.split(['{', ',', '}']).any(has_leading_zero)
+                {
                     return Err(BRACE);
                 }
             }
