@@ -10,4 +10,6 @@
 
 **Test.** `after_a_restore_a_host_does_not_answer_from_the_rule_that_a_name_had_before` in `crates/tallyproof/tests/fleet/indicators.rs`.
 
-**Cost.** Four bytes for each such question, after the fields that older agents know. They ignore the tags, so they keep the bug until they are upgraded. Lists are still numbered by the clock. If the new list's number is no higher than the lost one's, as when the clock was ahead, a host does not fetch it. It then fails that question until a later list passes the lost number, where it used to answer from the old rule.
+**Cost.** Four bytes for each such question, after the fields that older agents know. They ignore the tags, so they keep the bug until they are upgraded.
+
+**Checked.** A host fetched only a list with a higher number. So if a restore brought back a withdrawn indicator, or the new list's number was no higher, it failed those questions until some later list. A tag that differs now makes it fetch, whatever the numbers: `after_a_restore_a_host_goes_back_to_a_list_with_a_lower_number`. A pause that hid this is gone from the first test, and both fail without the change.

@@ -35,6 +35,8 @@ pub struct IndicatorUpdater {
     /// The saved list. After start-up, it is read only to apply a delta to it.
     path: PathBuf,
     version: u32,
+    /// Whether to fetch the list even if its number is no higher, as may be after a restore.
+    pub is_outdated: bool,
     definitions: Arc<Definitions>,
     hint: IndicatorHint,
     fetcher: Option<BackgroundFetch<List>>,
@@ -48,6 +50,7 @@ impl IndicatorUpdater {
             scans: Scans::new(&config.facts, config.data_dir.join("cleared-files")).into(),
             path: config.data_dir.join("indicators"),
             version: 0,
+            is_outdated: false,
             definitions: Arc::default(),
             hint: IndicatorHint::default(),
             fetcher: None,
@@ -77,7 +80,7 @@ impl IndicatorUpdater {
     /// `hint` is from the latest sweep.
     pub fn update(&mut self, hint: IndicatorHint, credentials: &Credentials, caller: &Caller) {
         let spread = Duration::from_secs(hint.spread_s.into());
-        if !self.is_enabled || hint.version <= self.version {
+        if !self.is_enabled || (hint.version <= self.version && !self.is_outdated) {
             self.fetcher = None;
             return;
         }
@@ -104,7 +107,7 @@ impl IndicatorUpdater {
         let digests = list.indicators.iter().map(|it| (it.name.clone(), it.definition.digest()));
         self.definitions = Definitions(digests.collect()).into();
         self.scans.set(list).context("cannot start scanning for indicators")?;
-        self.version = list.version;
+        (self.version, self.is_outdated) = (list.version, false);
         tracing::info!(version = list.version, count = list.indicators.len(), "has indicators");
         Ok(())
     }

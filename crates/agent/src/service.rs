@@ -129,6 +129,7 @@ fn answer_as(
         let due =
             [Some(updater.due()), indicators.due(), findings.due()].into_iter().flatten().min();
         driver.run_once_until(&mut node, due).context("the agent's socket failed")?;
+        indicators.is_outdated |= agent.take_has_other_list();
         indicators.update(agent.indicator_hint(), updater.credentials(), updater.caller());
         findings.update(&agent, &watcher, updater.caller());
         if let Some(next) = updater.update(&mut agent, &notices) {

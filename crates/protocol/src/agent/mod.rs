@@ -34,7 +34,7 @@ use crate::{
     tuning::TUNING,
     wire::{
         Aggregate, Definitions, Frame, FromAgent, IndicatorHint, Kind, Mac, MovedStore, PartId,
-        Poll, Request, Seats, Stamp, SweepId, ToAgent, ToCollector, WitnessRequest,
+        Poll, QuestionText, Request, Seats, Stamp, SweepId, ToAgent, ToCollector, WitnessRequest,
     },
 };
 
@@ -61,6 +61,8 @@ pub struct Agent {
     open: SmallVec<[OpenSweep; USUAL_OPEN_SWEEPS]>,
     evaluated: ReplayWindow<32>,
     hint: IndicatorHint,
+    /// Whether a sweep has meant other indicators than `definitions`.
+    has_other_list: bool,
     /// Those that the facts about indicators come from. `None` on a host whose facts are made up.
     definitions: Option<Arc<Definitions>>,
     segment: Option<Segment>,
@@ -127,6 +129,7 @@ impl Agent {
             open: SmallVec::new(),
             evaluated: ReplayWindow::default(),
             hint: IndicatorHint::default(),
+            has_other_list: false,
             definitions: None,
             segment: None,
             collections: Vec::new(),
@@ -206,6 +209,12 @@ impl Agent {
     /// list, because a relay can deliver sweeps out of order.
     pub fn indicator_hint(&self) -> IndicatorHint {
         self.hint
+    }
+
+    /// Whether a sweep since the last call has shown that our list is not the one in force, whatever
+    /// its number. The hint is then that sweep's, since a restore can make numbers go back.
+    pub fn take_has_other_list(&mut self) -> bool {
+        std::mem::take(&mut self.has_other_list)
     }
 
     /// Whether all its relays answer.
@@ -368,6 +377,11 @@ impl Agent {
         self.swept_version = registry_version;
         (self.idle_at, self.is_idle) = (next_idle(now), false);
         self.hint = std::cmp::max_by_key(self.hint, opened.hint, |hint| hint.version);
+        // A querier that has only just started announces no list.
+        let is_other = |text: &QuestionText| text.means(self.definitions.as_deref()) != [true; 2];
+        if opened.hint.version > 0 && opened.texts.iter().any(is_other) {
+            (self.hint, self.has_other_list) = (opened.hint, true);
+        }
         let config = &self.credentials.store_config;
         if let Some(&news) = opened.moved.iter().find(|it| it.store == config.store) {
             let known = MovedStore::new(config.store, config.relays.iter().map(|it| it.relay));

@@ -250,12 +250,23 @@ fn after_a_restore_a_host_does_not_answer_from_the_rule_that_a_name_had_before()
     let mut queriers = vec!["https://127.0.0.1:1".into()];
     reconfigure(&mut rig, "h0", |config| std::mem::swap(&mut config.queriers, &mut queriers));
     crate::restore::restore(&mut rig);
-    // Lists are numbered by the second, and two in one second put the lost one's number ahead.
-    std::thread::sleep(std::time::Duration::from_secs(2));
     assert_eq!(publish(&rig, "skimmer", json!({ "yara": RULE })).0, 201);
     // The newest indicator is scanned for first, so the old rule has its verdict by now.
     await_verdicts(&rig, "indicators.kept", &["h0"], 0);
     eventually("h0 fails the question", || rig.ask("indicators.skimmer").1["failed_count"] == 1);
     reconfigure(&mut rig, "h0", |config| config.queriers = queriers);
+    await_verdicts(&rig, "indicators.skimmer", &["h0"], 0);
+}
+
+#[test]
+fn after_a_restore_a_host_goes_back_to_a_list_with_a_lower_number() {
+    let mut rig = Rig::start(3, 1, 1);
+    fs::write(rig.path("h0/files/update"), "track2=").unwrap();
+    assert_eq!(publish(&rig, "skimmer", json!({ "yara": RULE })).0, 201);
+    crate::restore::ledger(&rig, "backup");
+    rig.run(&["indicator", "withdraw", "skimmer"]);
+    assert_eq!(publish(&rig, "lost", json!({ "yara": RULE })).0, 201);
+    await_verdicts(&rig, "indicators.lost", &["h0"], 0);
+    crate::restore::restore(&mut rig);
     await_verdicts(&rig, "indicators.skimmer", &["h0"], 0);
 }
