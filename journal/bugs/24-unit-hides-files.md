@@ -11,3 +11,5 @@
 **Test.** `the_agents_unit_hides_none_of_the_hosts_files_from_it` in `crates/tallyproof/tests/sample_configs.rs`, and `a_directory_that_the_sandbox_hides_is_not_clean_and_a_bind_mount_is_searched` in `scanner.rs` beside it.
 
 **Cost.** None.
+
+**Checked.** The unit's other settings were read for mounts that hide files, and the reproduction was run again. Nothing was found. It has still not run under systemd.

@@ -11,3 +11,5 @@
 **Test.** `a_long_name_is_whole_for_a_program_and_for_a_script` in `crates/facts/tests/this_host.rs`.
 
 **Cost.** A saved question that has the cut name no longer matches. Its answers have the warning, and the changelog says so.
+
+**Checked.** The change was read, and the reproduction was run again. Nothing was found beyond the cost above.

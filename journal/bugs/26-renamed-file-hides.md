@@ -12,4 +12,6 @@
 
 **Cost.** One more look at each directory in a scan, and up to eight on a busy host, where those that keep changing are also listed 32 times.
 
+**Checked.** With a quarter of a core, scans stayed `clean` among temporary directories, lock files and queues that came and went, on ext4 and on an overlay. A busy directory of 100,000 files took 4.5 s of CPU, and a quiet one 1 s. A file that fled among 50 directories was found in 8 scans of 8. No test showed any more that a scan passes over `/proc`, so `the_files_that_the_kernel_makes_up_are_not_searched` does.
+
 **Still open.** A running program that watches the scanner can hide a file from it, by moving the file to another directory just before each listing. On Windows and on network file systems, files are followed by name alone.

@@ -11,3 +11,5 @@
 **Test.** `a_write_through_a_memory_map_is_found_by_the_very_next_scan` in `crates/tallyproof/tests/fleet/indicators.rs`. It needs eight files found in one scan, so luck cannot pass it.
 
 **Cost.** Files in memory, on overlays and on network file systems are read in every scan. A file that changed in the last hour is synced. A stamp takes 20 bytes, where it took 16.
+
+**Checked.** The change was read, and the reproduction was run again. Nothing was found.

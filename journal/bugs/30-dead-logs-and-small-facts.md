@@ -11,3 +11,5 @@
 **Test.** `crates/facts/tests/wrong_facts.rs`.
 
 **Cost.** A dropped file that is caught half written now hides the earlier files' facts until the next reading.
+
+**Checked.** The changes were read, and their tests run again. `broken.json` in an older test is now malformed and not cut short, which is right, since the two must differ. Nothing was found.

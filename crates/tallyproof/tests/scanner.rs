@@ -106,6 +106,13 @@ fn a_file_system_that_is_mounted_under_a_path_is_searched() {
 }
 
 #[test]
+fn the_files_that_the_kernel_makes_up_are_not_searched() {
+    let only_proc = "paths = ['/']\nexclude = ['/[!p]*', '/p', '/p[!r]*', '/pr[!o]*', '/pro[!c]*']";
+    let host = Host { root: "/", ..Host::new(only_proc) };
+    assert_eq!(host.scan_with("rule Any { condition: true }"), "clean");
+}
+
+#[test]
 fn in_a_container_an_absolute_link_does_not_make_the_host_clean() {
     let host = Host::new("");
     host.plant("elsewhere/tmp/skimmer", "track2=");
@@ -277,6 +284,30 @@ fn a_long_jump_is_followed_as_far_as_the_rule_says() {
         let expected = if is_bounded { verdict } else { "too large" };
         assert!(pieces.scan_with(&rule).contains(expected), "{string}");
     }
+}
+
+#[test]
+fn a_long_jump_leaves_no_doubt_about_a_large_file_that_lacks_part_of_the_string() {
+    let host = Host::new("cpu_percent = 100\nmax_file_bytes = 1000");
+    let scan = |condition: &str| {
+        host.scan_with(&format!(
+            "rule R {{ strings: $a = {{ 53 4B [-] 54 52 41 43 4B }} condition: {condition} }}"
+        ))
+    };
+    host.plant_sparse("opt/large", 9 * MIB, &[(0, "SK")]);
+    assert_eq!(scan("$a"), "clean");
+    assert_eq!(scan("filesize > 1MB and not $a"), "found /opt/large");
+    host.plant_sparse("opt/large", 9 * MIB, &[(0, "SK"), (8 * MIB - 2, "TRACK")]);
+    assert!(scan("$a").contains("too large"));
+}
+
+#[test]
+#[should_panic(expected = "YARA 4.5 matches")]
+fn a_rule_that_forbids_a_string_matches_where_yara_gives_up_on_that_string() {
+    let host = Host::new("");
+    host.plant("opt/dropper", format!("SKIM{}TRACK", ".".repeat(2000)));
+    let rule = r#"rule R { strings: $a = "SKIM" $b = /SKIM.*TRACK/ condition: $a and not $b }"#;
+    assert_ne!(host.scan_with(rule), "clean", "YARA 4.5 matches, though 4.2 does not");
 }
 
 #[test]

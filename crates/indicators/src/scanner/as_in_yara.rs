@@ -3,7 +3,8 @@
 //! - `boreal` finds nothing in a range that starts before the file, so the start is raised to 0.
 //! - It looks only 4 KiB to either side of a pattern's literal, where YARA follows a long jump any
 //!   distance. A pattern with an anchor is run over the whole file instead, so such a string becomes
-//!   a regular expression with an anchor in a branch that never matches.
+//!   a regular expression with an anchor in a branch that never matches. That is slow, so it is kept
+//!   for the files that hold the string's clue, which is its longest run of plain bytes.
 //! - It does not verify a program's signature.
 
 use std::collections::HashSet;
@@ -18,8 +19,8 @@ use boreal_parser::expression::{
 use boreal_parser::file::YaraFileComponent;
 use boreal_parser::hex_string::{Jump, Mask, Token};
 use boreal_parser::regex::{
-    AssertionKind, BracketedClassItem, ClassKind, Node, PerlClass, PerlClassKind, RepetitionKind,
-    RepetitionRange,
+    AssertionKind, BracketedClassItem, ClassKind, Node, PerlClass, PerlClassKind, Regex,
+    RepetitionKind, RepetitionRange,
 };
 use boreal_parser::rule::{VariableDeclaration, VariableDeclarationValue};
 
@@ -29,6 +30,7 @@ use super::pieces::LONGEST_MATCH_BYTES;
 const REACH_BYTES: u64 = 4096;
 /// YARA splits a string at a jump that can be longer, and finds the parts separately.
 const LONGEST_SHORT_JUMP: u32 = 200;
+const MAX_CLUE_BYTES: usize = 64;
 const ANY_BYTE: &str = r"[\x00-\xff]";
 const NEVER: &str = r"\x00^";
 
@@ -44,6 +46,12 @@ pub struct Source {
     pub anchored: HashSet<(String, String)>,
     /// Whether a match can depend on the bytes next to it.
     pub minds_words: bool,
+    /// For each string with a long jump, bytes that any match holds in some case, as escapes.
+    pub clues: Vec<String>,
+    /// The same rules, for a file that holds none of `clues`.
+    pub simpler: Option<Box<Self>>,
+    /// Whether this is such a version, in which each clue stands in for its string.
+    is_simpler: bool,
 }
 
 type Edits = Vec<(Range<usize>, String)>;
@@ -60,10 +68,13 @@ struct Pattern {
 impl Source {
     /// The rules must compile. `path` is the file that they are from, if any.
     pub fn new(text: &str, path: Option<&Path>) -> Result<Self> {
-        let mut source = Self::default();
-        source.text = source.rewrite(text, path)?;
-        source.differs = source.text != text;
-        Ok(source)
+        let version = |is_simpler| {
+            let mut source = Self { is_simpler, ..Self::default() };
+            source.text = source.rewrite(text, path)?;
+            source.differs = source.text != text;
+            anyhow::Ok(source)
+        };
+        Ok(Self { simpler: Some(version(true)?.into()), ..version(false)? })
     }
 
     fn rewrite(&mut self, text: &str, path: Option<&Path>) -> Result<String> {
@@ -131,6 +142,12 @@ impl Source {
                 (pattern, regex.span.clone(), String::new(), flags)
             }
         };
+        if let Some(clue) = clue(value).filter(|_| pattern.max_bytes > REACH_BYTES) {
+            if self.is_simpler {
+                return Ok(Some((span, format!("{before}/{clue}/{after} "))));
+            }
+            self.clues.push(clue);
+        }
         self.minds_words |= pattern.minds_words;
         if pattern.has_anchor || pattern.max_bytes > LONGEST_MATCH_BYTES as u64 {
             self.unbounded.insert(rule.into());
@@ -142,6 +159,21 @@ impl Source {
         }
         Ok(Some((span, format!("{before}/{text}/{after} "))))
     }
+}
+
+fn clue(string: &VariableDeclarationValue) -> Option<String> {
+    let of_token = |it: &Token| if let Token::Byte(byte) = it { Some(*byte) } else { None };
+    let of_node = |it: &Node| if let Node::Literal(it) = it { Some(it.byte) } else { None };
+    let bytes: Vec<_> = match string {
+        VariableDeclarationValue::HexString(tokens) => tokens.iter().map(of_token).collect(),
+        VariableDeclarationValue::Regex(Regex { ast: Node::Concat(parts), .. }) => {
+            parts.iter().map(of_node).collect()
+        }
+        _ => return None,
+    };
+    let longest = bytes.split(Option::is_none).max_by_key(|run| run.len())?;
+    let clue = longest.iter().flatten().take(MAX_CLUE_BYTES).copied().map(escaped);
+    (!longest.is_empty()).then(|| clue.collect())
 }
 
 fn apply(edits: Edits, text: &str, within: Range<usize>) -> String {

@@ -30,6 +30,8 @@ pub struct Rules {
     sources: Vec<Source>,
     /// Compiled for the first large file. `None` if these rules cannot be rewritten.
     piecewise: OnceCell<Option<Scanner>>,
+    /// Looks for the clues of the strings with long jumps, and has the rules for a file without any.
+    shortcut: Option<(Scanner, Box<Self>)>,
 }
 
 /// The rules that surely match a file.
@@ -82,7 +84,7 @@ impl Rules {
     }
 
     /// `compiler` has the rules as they were written, so that errors could name their lines.
-    fn new(mut compiler: Compiler, sources: Vec<Source>) -> Result<Self> {
+    fn new(mut compiler: Compiler, mut sources: Vec<Source>) -> Result<Self> {
         if sources.iter().any(|it| it.differs) {
             compiler = Compiler::new();
             for (number, source) in sources.iter().enumerate() {
@@ -93,13 +95,30 @@ impl Rules {
             }
         }
         let whole = compiler.finalize();
-        Ok(Self { whole, time_per_piece: None, sources, piecewise: OnceCell::new() })
+        let shortcut = Self::shortcut(&mut sources)?;
+        Ok(Self { whole, time_per_piece: None, sources, piecewise: OnceCell::new(), shortcut })
+    }
+
+    fn shortcut(sources: &mut [Source]) -> Result<Option<(Scanner, Box<Self>)>> {
+        let simpler = Vec::from_iter(sources.iter_mut().filter_map(|it| Some(*it.simpler.take()?)));
+        let clues = sources.iter().flat_map(|it| &it.clues);
+        let strings = String::from_iter(clues.map(|clue| format!("$ = \"{clue}\" nocase ")));
+        if strings.is_empty() {
+            return Ok(None);
+        }
+        let mut compiler = Compiler::new();
+        let rule = format!("rule Clue {{ strings: {strings} condition: any of them }}");
+        compiler.add_rules_str(rule).map_err(|error| anyhow!("{error}"))?;
+        let mut clues = compiler.finalize();
+        clues.set_scan_params(ScanParams::default().string_max_nb_matches(1));
+        Ok(Some((clues, Self::new(Compiler::new(), simpler)?.into())))
     }
 
     /// A file that is read at once counts as one piece.
     pub fn within(mut self, time_per_piece: Duration) -> Self {
         self.time_per_piece = Some(time_per_piece);
         self.whole.set_scan_params(self.params(1));
+        self.shortcut = self.shortcut.map(|it| (it.0, it.1.within(time_per_piece).into()));
         self
     }
 
@@ -114,6 +133,11 @@ impl Rules {
     }
 
     pub fn matching(&self, contents: &Contents, budget: &Budget) -> Matches {
+        if let Some((clues, simpler)) = &self.shortcut
+            && finds_nothing(clues, contents, budget)
+        {
+            return simpler.matching(contents, budget);
+        }
         let matches = match *contents {
             Contents::Whole(ref bytes) => names_in(&self.whole, self.whole.scan_mem(bytes))
                 .map(|names| Matches { names, gap: None }),
@@ -175,6 +199,17 @@ impl Rules {
         let params = ScanParams::default().string_max_nb_matches(MAX_MATCHES_PER_STRING);
         params.match_max_length(0).timeout_duration(timeout)
     }
+}
+
+fn finds_nothing(scanner: &Scanner, contents: &Contents, budget: &Budget) -> bool {
+    let gap = OnceLock::new();
+    let result = match *contents {
+        Contents::Whole(ref bytes) => scanner.scan_mem(bytes),
+        Contents::Large(ref file, bytes) => {
+            scanner.scan_fragmented(LargeFile { file, bytes, budget }.pieces(&gap, false))
+        }
+    };
+    result.is_ok_and(|it| it.rules.is_empty()) && gap.get().is_none()
 }
 
 fn names_in(
