@@ -72,14 +72,15 @@ mod tests {
         let udp = UdpSocket::bind("[::1]:0").or_else(|_| UdpSocket::bind("127.0.0.1:0")).unwrap();
         let stream = TcpStream::connect(tcp.local_addr().unwrap()).unwrap();
         let end = |at: std::io::Result<SocketAddr>| at.map(|at| (at.ip(), at.port())).unwrap();
-        let find = |protocol, state, local| {
+        let remotes = |protocol, state, local| {
             let found = Sockets::new("/".into()).read_tables(protocol, state).unwrap();
-            found.into_iter().find(|it| it.local == local).expect(protocol)
+            Vec::from_iter(found.into_iter().filter(|it| it.local == local).map(|it| it.remote))
         };
-        find("tcp", TCP_LISTEN, end(tcp.local_addr()));
-        find("udp", TCP_CLOSE, end(udp.local_addr()));
-        let connection = find("tcp", TCP_ESTABLISHED, end(stream.local_addr()));
-        assert_eq!(connection.remote, end(tcp.local_addr()));
+        assert!(!remotes("tcp", TCP_LISTEN, end(tcp.local_addr())).is_empty());
+        assert!(!remotes("udp", TCP_CLOSE, end(udp.local_addr())).is_empty());
+        // Another program's connection may have the same local port.
+        let remotes = remotes("tcp", TCP_ESTABLISHED, end(stream.local_addr()));
+        assert!(remotes.contains(&end(tcp.local_addr())), "{remotes:?}");
     }
 
     #[test]
