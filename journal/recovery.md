@@ -52,6 +52,8 @@ surveying until it is sure, and takes the lowest floor: each survey is sound by 
 A full disk, a failed fsync and a damaged file all end in closing the store and starting over, so they
 need no argument of their own. A store that was set aside as damaged says so in surveys: three such
 stores, or one that may hold the last copy of an entry, wait for an operator instead of passing for empty.
+Before that, a querier whose damaged log is ahead of every disk copies a peer's state, and appends what
+follows it in the damaged journal. That gives it a log that it once had, as an old disk would.
 A querier whose process outlives the fault remembers how far it had synced, and needs no higher log floor.
 
 ## What it costs

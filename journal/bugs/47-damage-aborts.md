@@ -11,3 +11,5 @@
 **Test.** `damage_that_would_abort_a_compaction_is_found_on_opening` and `a_damaged_count_of_sections_is_found_before_it_is_allocated` in `crates/ledger/src/store/tests.rs`.
 
 **Cost.** Each start reads all the tables, though not the evidence.
+
+**Checked.** The power cuts of bug 58 never made a good table fail its checksum. Bits that were flipped at random in tables and in lists of files were all found at the start.

@@ -11,3 +11,5 @@
 **Test.** `torn_writes_that_were_never_synced_are_dropped` and `damage_to_what_was_synced_does_not_pass_for_a_torn_write` in `crates/ledger/src/store/tests.rs`.
 
 **Cost.** 56 bytes for each sync, and a second reading of the journal at each start. Earlier releases ignore the marks.
+
+**Checked.** The power of all the queriers was cut 75 times under load, on ext4 in loop devices, with five queriers and with three. Some cuts fell during a start or kept random unsynced pages, and the journals rotated. All 9,705 confirmed answers and 3,538 revocations survived, 31 torn writes were dropped, and no store was called damaged. Two rarer false alarms were found and fixed. A compaction uses up a sequence number, so a mark could seem to cover a later write: `a_write_that_slips_in_after_a_compaction_and_a_sync_may_be_torn`. The other is [a crash at the first boot](new-half-made-store.md).

@@ -11,3 +11,5 @@
 **Test.** `a_wrong_sequence_number_in_the_journal_is_damage` in `crates/ledger/src/store/tests.rs`.
 
 **Cost.** None beyond that of bug 58.
+
+**Checked.** The power cuts of bug 58 gave no false alarm about the order of writes, across restarts, compactions and new journals.

@@ -267,7 +267,8 @@ impl Node {
 
     /// Returns once the ledger says that the answers before `end` are on three disks.
     async fn mark_saved(&self, raft: &Raft, end: Serial) -> Result<(), Unavailable> {
-        let is_marked = || self.peek(|view| Ok(view.saved_mark()?.is_some_and(|it| it.end >= end)));
+        let is_marked =
+            || self.peek(move |view| Ok(view.saved_mark()?.is_some_and(|it| it.end >= end)));
         while !is_marked()? {
             let _turn = self.marking.lock().await;
             if is_marked()? {
@@ -286,7 +287,8 @@ impl Node {
     pub async fn record_replacements(&self) -> Result<(), Unavailable> {
         for (id, Replacement { generation, address, record }) in self.peers.replacements() {
             let (id, key) = (id.to_string(), format!("{id}/{}", generation.key()));
-            if self.peek(|view| view.row(REPLACEMENTS, &key))?.is_none() {
+            let row = key.clone();
+            if self.peek(move |view| view.row(REPLACEMENTS, &row))?.is_none() {
                 let change = record.expect(REPLACEMENTS, &key, None).put(REPLACEMENTS, &key, "");
                 let command = Command::change(change.put(ADDRESSES, &id, address))?;
                 self.write(command, Instant::now() + 3 * FIRST_ATTEMPT).await?;

@@ -111,9 +111,9 @@ impl Ledger {
 
     /// Local. A name for this history, if it began with a backup that was restored here.
     pub fn restored(&self) -> Option<u128> {
-        let store = self.node.store().ok()?;
-        let is_fork = matches!(store.lineage().ok()?, Lineage::Forked { from_backup: true, .. });
-        store.view().ok()?.head.origin.filter(|_| is_fork)
+        let (lineage, origin) =
+            self.node.peek(|view| Ok((view.lineage()?, view.head.origin))).ok()?;
+        origin.filter(|_| matches!(lineage, Lineage::Forked { from_backup: true, .. }))
     }
 
     /// Local. The Unix time by the middle one of the queriers' clocks, which no single wrong clock
@@ -278,7 +278,7 @@ impl Ledger {
         };
         if changed == Changed::Conflict && !conditions.expected.is_empty() {
             self.sync(deadline).await?;
-            if !self.peek_tables(|view| view.meets(&conditions))? {
+            if !self.peek_tables(move |view| view.meets(&conditions))? {
                 return Err(Unavailable::new("the caller's rights have just changed: try again"));
             }
         }
@@ -305,17 +305,21 @@ impl Ledger {
         if check_key(key).is_err() {
             return Ok(None);
         }
-        self.peek_tables(|view| {
+        let (table, key) = (table.to_owned(), key.to_owned());
+        #[cfg(feature = "test-hooks")]
+        let hung = self.node.hung.clone();
+        self.peek_tables(move |view| {
             #[cfg(feature = "test-hooks")]
-            drop(self.node.hung.read());
-            view.row(table, key)
+            drop(hung.read());
+            view.row(&table, &key)
         })
     }
 
     /// Local, like [`Ledger::get`].
     pub fn scan(&self, table: &str, scan: Scan) -> Result<Vec<Row>, Unavailable> {
         scan.after.iter().chain([&scan.prefix]).try_for_each(|key| check_key(key))?;
-        self.peek_tables(|view| view.scan(table, &scan))
+        let table = table.to_owned();
+        self.peek_tables(move |view| view.scan(&table, &scan))
     }
 
     /// Local. The revision of the table's last change, or 0.
@@ -325,9 +329,9 @@ impl Ledger {
 
     /// A local read that is refused while a store that was reopened or rebuilt catches up, because
     /// the tables would seem to go back in time.
-    fn peek_tables<T>(
+    fn peek_tables<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&View) -> Result<T, Fault>,
+        read: impl FnOnce(&View) -> Result<T, Fault> + Send + 'static,
     ) -> Result<T, Unavailable> {
         let store = self.node.store()?;
         let lifecycle = self.node.lifecycle.borrow();
@@ -340,7 +344,7 @@ impl Ledger {
             return Err(Unavailable::new("this querier is catching up after a disk fault"));
         }
         drop(lifecycle);
-        Ok(store.view().and_then(|view| read(&view)).inspect_err(|fault| store.report(fault))?)
+        Ok(store.peek(read)?)
     }
 
     /// Makes a view show only the answers that are on three disks.

@@ -26,6 +26,7 @@ mod peers;
 mod record;
 mod recovery;
 mod retention;
+mod salvage;
 mod status;
 mod store;
 mod supervisor;

@@ -31,17 +31,18 @@ pub async fn run(node: &Node, store: &Arc<Store>) -> Fault {
     }
 }
 
-pub fn learn_addresses(node: &Node, view: &View) -> Result<(), Fault> {
-    let recorded = AddressBook::from_rows(view.scan(ADDRESSES, &Scan::default())?);
-    node.peers.known().address_book.merge(recorded);
-    view.head.origin.into_iter().for_each(|origin| node.peers.set_history(origin));
+pub async fn learn_addresses(node: &Node, store: &Arc<Store>) -> Result<(), Fault> {
+    let read = |view: View| Ok((view.scan(ADDRESSES, &Scan::default())?, view.head.origin));
+    let (rows, origin) = store.run(move |store| read(store.view()?)).await?;
+    node.peers.known().address_book.merge(AddressBook::from_rows(rows));
+    origin.into_iter().for_each(|origin| node.peers.set_history(origin));
     Ok(())
 }
 
 async fn tidy(node: &Node, store: &Arc<Store>) -> Result<Infallible, Fault> {
     let (mut sweeper, mut addresses) = (Sweeper::default(), node.watches.subscribe(ADDRESSES));
     loop {
-        learn_addresses(node, &store.view()?)?;
+        learn_addresses(node, store).await?;
         // Writes to deleted files succeed, and would be acknowledged as if they were on the disk.
         if !node.config.data_dir.join(STORE).exists() {
             return Err(Fault::Disk("the store has been deleted".into()));

@@ -10,7 +10,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::appended::Appended;
 use crate::clocks::Clocks;
@@ -23,6 +23,7 @@ use crate::tables::Watches;
 use crate::{Config, NodeId, Status, Unavailable};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_READS: usize = 128;
 
 pub type Raft = openraft::Raft<Types, Machine>;
 
@@ -47,7 +48,9 @@ pub struct Node {
     pub open_calls: AtomicU32,
     pub clocks: Clocks,
     #[cfg(feature = "test-hooks")]
-    pub hung: std::sync::RwLock<()>,
+    pub hung: Arc<std::sync::RwLock<()>>,
+    /// Bounds the threads that a disk which hangs can hold.
+    reads: Arc<Semaphore>,
     /// Of the damaged store that was there when the present one was opened.
     pub remains: watch::Sender<Option<Remains>>,
     /// Whether this process has ever caught up. Unlike [`Lifecycle::caught_up`], it stays true.
@@ -101,6 +104,7 @@ impl Node {
             clocks: Clocks::default(),
             #[cfg(feature = "test-hooks")]
             hung: Default::default(),
+            reads: Arc::new(Semaphore::new(MAX_READS)),
             remains: watch::Sender::new(None),
             has_served: AtomicBool::new(false),
             leader_lacks_copies: AtomicBool::new(false),
@@ -122,10 +126,12 @@ impl Node {
         Ok((lifecycle.raft.clone().ok_or_else(|| lifecycle.obstacle())?, lifecycle.log_watermark))
     }
 
-    /// A small read on the calling thread.
-    pub fn peek<T>(&self, read: impl FnOnce(&View) -> Result<T, Fault>) -> Result<T, Unavailable> {
-        let store = self.store()?;
-        Ok(store.view().and_then(|view| read(&view)).inspect_err(|fault| store.report(fault))?)
+    /// A small read, for which the calling thread waits.
+    pub fn peek<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&View) -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, Unavailable> {
+        Ok(self.store()?.peek(read)?)
     }
 
     /// Runs a read off the async threads. A damaged answer is repaired from a peer, and the read
@@ -137,8 +143,12 @@ impl Node {
         let (store, read) = (self.store()?, Arc::new(read));
         let mut repaired = None;
         loop {
-            let read = read.clone();
-            match store.run(move |store| read(store)).await {
+            let (read, turn) = (read.clone(), self.reads.clone().acquire_owned().await);
+            let work = move |store: &Arc<Store>| {
+                let _turn = turn;
+                read(store)
+            };
+            match store.run(work).await {
                 Err(Fault::Answer { serial, detail }) if repaired == Some(serial) => {
                     let fault = Fault::Damaged(detail);
                     store.report(&fault);
@@ -179,9 +189,7 @@ impl Node {
         if let Some(peer_status) = &self.lifecycle.borrow().last_peer_status {
             return Ok(PeerStatus { unix_ms: self.config.unix_ms(), ..peer_status.clone() });
         }
-        // In this order, a store that is forking is never seen with its old origin and new lineage.
-        let lineage = Appended(Some(self.store()?.lineage()?));
-        let origin = self.peek(|view| Ok(view.head.origin))?;
+        let (lineage, origin) = self.peek(|view| Ok((view.lineage()?, view.head.origin)))?;
         let lacks_copies = Appended(Some(self.leads_without_copies()));
         let lifecycle = self.lifecycle.borrow();
         let (vote, last_log_id) =
@@ -198,23 +206,26 @@ impl Node {
                 .is_some_and(|led| Some(*led.leader_id()) == vote.map(|vote| vote.leader_id)),
             damaged: lifecycle.rebuilding,
             unix_ms: self.config.unix_ms(),
-            lineage,
+            lineage: Appended(Some(lineage)),
             lacks_copies,
             remains: Appended(*self.remains.borrow()),
         })
     }
 
     pub fn status(&self) -> Status {
-        let head = self.peek(|view| Ok(view.head.clone())).unwrap_or_default();
-        let mark = self.peek(View::saved_mark).unwrap_or_default();
+        let store = self.store().ok();
+        let read = self.peek(move |view| {
+            let disk_bytes = store.map_or(0, |store| store.disk_bytes());
+            Ok((view.head.clone(), view.saved_mark()?, retention_ms(view)?, disk_bytes))
+        });
+        let (head, mark, retention_ms, disk_bytes) = read.unwrap_or_default();
         let saved_end = mark.filter(|_| !self.commit_is_saved()).map_or(Serial::MAX, |it| it.end);
-        let retention_ms = self.peek(retention_ms).unwrap_or_default();
         let (leader, is_replaced) = (*self.leader.borrow(), self.peers.replaced_by().is_some());
         let lifecycle = self.lifecycle.borrow();
         let reason = if lifecycle.raft.is_none() {
             Some(lifecycle.obstacle().reason)
         } else if lifecycle.store.as_ref().is_some_and(|store| store.is_stalled()) {
-            Some("this querier's disk is not finishing its writes".to_string())
+            Some("this querier's disk is not finishing its writes or reads".to_string())
         } else if is_replaced {
             Some("this querier was replaced".to_string())
         } else if leader.is_none() {
@@ -241,7 +252,7 @@ impl Node {
             term: store.and_then(|store| store.position().0).map_or(0, |vote| vote.leader_id.term),
             applied: head.applied.index().unwrap_or(0),
             answers: head.serials.end.min(saved_end).saturating_sub(head.serials.start),
-            disk_bytes: store.map_or(0, |store| store.disk_bytes()),
+            disk_bytes,
             retention_ms,
         }
     }

@@ -24,11 +24,14 @@ use crate::node::{Lifecycle, Node, Raft};
 use crate::peer_status::PeerStatus;
 use crate::peers::{self, Network, Reply, Request};
 use crate::recovery::{Watermarks, survey};
+use crate::salvage::salvage;
 use crate::store::{Fault, Lineage, Log, Machine, Remains, Store};
 use crate::{NodeId, Unavailable, damaged, fast_election, maintenance};
 
 const POLL: Duration = Duration::from_millis(50);
 const DISK_RETRY: Duration = Duration::from_secs(1);
+/// The longest pause between attempts to salvage, each of which reads a whole journal.
+const SALVAGE_REST: Duration = Duration::from_secs(5);
 /// The free space required before reopening, so that the store can flush its memtables. It doubles
 /// with each *strike*, which is a background write that fails within a minute of opening.
 const PROBE_MIB: u32 = 16;
@@ -51,10 +54,10 @@ pub async fn open_store(node: &Node) -> Result<Arc<Store>, Fault> {
     let set_aside = node.config.data_dir.join(DAMAGED);
     let remains = tokio::task::spawn_blocking(move || Remains::of(&set_aside));
     node.remains.send_replace(remains.await.ok().flatten());
-    let has_joined = store.position().1.is_some() && store.lineage()? != Lineage::Restored;
+    let has_joined = store.position().1.is_some() && store.view()?.lineage()? != Lineage::Restored;
     let origin = store.view()?.head.origin;
     node.peers.recall(has_joined, origin).await.map_err(|error| Fault::Disk(error.to_string()))?;
-    maintenance::learn_addresses(node, &store.view()?)?;
+    maintenance::learn_addresses(node, &store).await?;
     Ok(store)
 }
 
@@ -200,7 +203,7 @@ async fn take_part(
 }
 
 async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
-    let (mut warned, mut is_alone) = (started, false);
+    let (mut warned, mut next_salvage, mut is_alone) = (started, started, false);
     loop {
         let attempt = async {
             if !is_alone {
@@ -223,6 +226,13 @@ async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
                     tracing::warn!("{reason}");
                 }
                 node.lifecycle.send_modify(|lifecycle| lifecycle.obstacle = Some(reason));
+                if Instant::now() >= next_salvage && node.lifecycle.borrow().rebuilding {
+                    let began = Instant::now();
+                    if let Err(error) = salvage(node).await {
+                        tracing::warn!(%error, "cannot take entries back from the damaged store");
+                    }
+                    next_salvage = Instant::now() + (10 * began.elapsed()).min(SALVAGE_REST);
+                }
                 sleep(POLL).await;
             }
         }

@@ -85,6 +85,9 @@ pub enum Request {
     Transfer(TransferLeaderRequest<Types>),
     /// From an operator. The reply is `Noted`, once the replacement is on the disk.
     Replace(NodeId, Replacement),
+    /// Asks for this querier's own state, leader or none. The reply is `Head`. If the caller then
+    /// sends a serial, pieces follow from that answer on.
+    State,
 }
 
 #[derive(Serialize, Deserialize)]

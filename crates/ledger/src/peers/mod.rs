@@ -25,7 +25,7 @@ pub use raft::{Network, VOTE_WINDOW};
 pub use roster::{Replacement, Roster};
 pub use server::{listen, serve};
 pub use tls::PeerTls;
-pub use transfer::PIECE_TIMEOUT;
+pub use transfer::{PIECE_TIMEOUT, fetch_copy};
 
 use crate::{Config, NodeId};
 

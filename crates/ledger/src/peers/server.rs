@@ -107,6 +107,10 @@ async fn respond(
             }
             return Ok(None);
         }
+        Request::State => {
+            _ = transfer::send_state(node, connection).await;
+            return Ok(None);
+        }
         Request::Replace(id, replacement) => {
             node.peers.known().roster.merge([(id, replacement)].into());
             node.peers.remember().await.map_err(Unavailable::new)?;

@@ -10,7 +10,7 @@ use openraft::storage::Snapshot;
 use super::{Connection, Reply, Request, within};
 use crate::consensus::{LEASE, Types, Vote};
 use crate::node::Node;
-use crate::store::{CopyReceiver, Head, Piece, Pieces, Serial, SnapshotData, View};
+use crate::store::{CopyReceiver, Head, Piece, Pieces, Serial, SnapshotData, Store, View};
 use crate::{NodeId, Unavailable};
 
 /// A copy that makes no progress for this long is abandoned. The next copy resumes where it
@@ -46,16 +46,61 @@ pub async fn receive_copy(
 ) -> Result<Reply, Unavailable> {
     let (store, raft) = (node.store()?, node.raft()?);
     let (meta, end) = (head.snapshot_meta(), head.serials.end);
-    let mut copy_receiver = store
-        .run(|store| CopyReceiver::begin(store, head))
-        .await?
-        .ok_or_else(|| Unavailable::new("another copy is still coming in"))?;
+    let copy_receiver = begin(&store, head).await?;
     let from = copy_receiver.next_serial();
     tracing::info!(answers = end.saturating_sub(from), "copying saved answers from the leader");
     connection.send(&Reply::CopyFrom(from)).await.map_err(Unavailable::new)?;
+    let copy_receiver = receive_pieces(node, &store, connection, copy_receiver, end).await?;
+    let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(copy_receiver) };
+    raft.install_full_snapshot(vote, snapshot).await.map(Reply::Installed).map_err(Unavailable::new)
+}
+
+/// Only while Raft is not running: takes over a peer's state if it `fits`, and says whether it did.
+pub async fn fetch_copy(
+    node: &Node,
+    store: &Arc<Store>,
+    from: NodeId,
+    fits: impl Fn(&Head) -> bool,
+) -> io::Result<bool> {
+    let mut connection = within(2 * LEASE, node.peers.connect(from)).await?;
+    connection.send(&Request::State).await?;
+    let head = match within(PIECE_TIMEOUT, connection.receive()).await? {
+        Reply::Head(head) if fits(&head) => head,
+        Reply::Head(_) => return Ok(false),
+        other => return Err(other.unwanted()),
+    };
+    let end = head.serials.end;
+    let copy_receiver = begin(store, head).await.map_err(io::Error::other)?;
+    connection.send(&copy_receiver.next_serial()).await?;
+    let received = receive_pieces(node, store, &mut connection, copy_receiver, end).await;
+    node.set_answers_to_copy(0);
+    let copy_receiver = received.map_err(io::Error::other)?;
+    store.run(|store| copy_receiver.finish(store)).await?;
+    Ok(true)
+}
+
+pub async fn send_state(node: &Node, connection: &mut Connection) -> io::Result<()> {
+    let view = Arc::new(node.read(|store| store.view()).await.map_err(io::Error::other)?);
+    connection.send(&Reply::Head(view.head.clone())).await?;
+    let from = within(PIECE_TIMEOUT, connection.receive()).await?;
+    send_pieces(node, connection, view, from).await
+}
+
+async fn begin(store: &Arc<Store>, head: Head) -> Result<CopyReceiver, Unavailable> {
+    let copy_receiver = store.run(|store| CopyReceiver::begin(store, head)).await?;
+    copy_receiver.ok_or_else(|| Unavailable::new("another copy is still coming in"))
+}
+
+async fn receive_pieces(
+    node: &Node,
+    store: &Arc<Store>,
+    connection: &mut Connection,
+    mut copy_receiver: CopyReceiver,
+    end: Serial,
+) -> Result<CopyReceiver, Unavailable> {
     loop {
         match within(PIECE_TIMEOUT, connection.receive()).await.map_err(Unavailable::new)? {
-            Piece::End if copy_receiver.has_every_answer() => break,
+            Piece::End if copy_receiver.has_every_answer() => return Ok(copy_receiver),
             Piece::End => return Err(Unavailable::new("the copy ended early")),
             piece => {
                 copy_receiver = store
@@ -67,8 +112,6 @@ pub async fn receive_copy(
         node.store()?;
         node.set_answers_to_copy(end.saturating_sub(copy_receiver.next_serial()));
     }
-    let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(copy_receiver) };
-    raft.install_full_snapshot(vote, snapshot).await.map(Reply::Installed).map_err(Unavailable::new)
 }
 
 /// Sends everything that was saved before the request.

@@ -7,11 +7,12 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
+use fjall::AbstractTree;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Fault, Store, keys};
-use crate::consensus::LogId;
+use super::{Fault, Head, Store, keys};
+use crate::consensus::{Entry, LogId};
 
 const START_BYTES: usize = 13;
 const ITEM_BYTES: usize = 21;
@@ -36,10 +37,18 @@ pub struct Remains {
     pub applied: Option<LogId>,
 }
 
+/// The newest unbroken part of a damaged store's log.
+pub struct OldLog {
+    pub(super) entries: Vec<Entry>,
+    origin: Option<u128>,
+}
+
 impl Store {
-    /// Syncs, and notes the number of the first batch that this may not have covered.
+    /// Syncs, and notes the number after that of a batch which this has covered. The database's own
+    /// counter would not do, since compactions use up numbers that no batch has.
     pub(super) fn sync_and_mark(&self) -> Result<(), Fault> {
-        let first_unsynced = self.database.seqno();
+        let newest = [&self.log, &self.state].map(|it| it.tree.get_highest_memtable_seqno());
+        let first_unsynced = newest[0].max(newest[1]).map_or(0, |number| number + 1);
         self.sync()?;
         Ok(self.log.insert(keys::SYNCED, first_unsynced.to_le_bytes())?)
     }
@@ -73,28 +82,92 @@ pub fn check(store: &Path) -> Result<(), Fault> {
     Ok(())
 }
 
+pub fn is_unused(store: &Path) -> bool {
+    let is_blank = |path| fs::read(path).is_ok_and(|journal| written_bytes(&journal) == 0);
+    oldest_first(store).into_iter().all(|path| path.ends_with("0.jnl") && is_blank(path))
+}
+
 impl Remains {
-    /// Reads every batch that is still whole in a damaged store's journals.
     pub fn of(store: &Path) -> Option<Remains> {
-        let (mut last, mut applied) = (None, None);
-        for path in oldest_first(store) {
-            let journal = fs::read(path).ok()?;
-            let mut rest = &journal[..written_bytes(&journal)];
-            while !rest.is_empty() {
-                let batch = Batch::read(rest);
-                // An entry and a head each start with their position.
-                for (key, value) in batch.iter().flat_map(|batch| &batch.items) {
-                    match *key {
-                        [keys::ENTRY, ..] => last = last.max(postcard::from_bytes(value).ok()),
-                        keys::HEAD => applied = applied.max(postcard::from_bytes(value).ok()?),
-                        _ => {}
-                    }
-                }
-                rest = &rest[batch.map_or(1, |batch| batch.length)..];
+        let (mut last, mut applied) = (None::<LogId>, None);
+        let (mut gaps_before, mut may_lack_one) = (0, false);
+        // An entry and a head each start with their position.
+        each_whole_item(store, |key, value, gaps| match (key, postcard::from_bytes(value)) {
+            ([keys::ENTRY, ..], Ok(entry)) => {
+                (last, gaps_before, may_lack_one) = (last.max(Some(entry)), gaps, false)
             }
-        }
+            (keys::HEAD, _) => applied = applied.max(postcard::from_bytes(value).ok().flatten()),
+            // What was lost after the last entry had been synced, so it may have been another.
+            (keys::SYNCED, _) => may_lack_one = gaps > gaps_before,
+            _ => {}
+        })?;
+        let last = last.map(|it| LogId::new(it.leader_id, it.index + u64::from(may_lack_one)));
         Some(Remains { last: last.max(applied)?, applied })
     }
+}
+
+impl OldLog {
+    pub fn of(store: &Path) -> Option<OldLog> {
+        let (mut entries, mut origin, mut gaps_before) = (Vec::<Entry>::new(), None, 0);
+        each_whole_item(store, |key, value, gaps| {
+            if key == keys::HEAD {
+                origin = postcard::from_bytes::<Head>(value).map_or(origin, |head| head.origin);
+            } else if let ([keys::ENTRY, ..], Ok(entry)) =
+                (key, postcard::from_bytes::<Entry>(value))
+            {
+                let new = entry.log_id;
+                entries.truncate(entries.partition_point(|it| it.log_id.index < new.index));
+                // A lost batch may have replaced earlier entries, but not with the same leader's.
+                let is_unbroken = entries.last().is_some_and(|Entry { log_id: last, .. }| {
+                    last.index + 1 == new.index
+                        && (gaps == gaps_before || last.leader_id == new.leader_id)
+                });
+                if !is_unbroken {
+                    entries.clear();
+                }
+                entries.push(entry);
+                gaps_before = gaps;
+            }
+        })?;
+        Some(OldLog { entries, origin })
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        self.entries.last().map(|entry| entry.log_id)
+    }
+
+    /// Whether these entries carry on from that state, and add to it.
+    pub fn follows(&self, head: &Head) -> bool {
+        let mut earlier = self.entries.iter().rev().skip(1).map(|entry| entry.log_id);
+        match head.applied {
+            None => earlier.any(|it| it.index == 0),
+            Some(applied) => {
+                head.origin.is_none_or(|it| Some(it) == self.origin)
+                    && earlier.any(|it| it == applied)
+            }
+        }
+    }
+}
+
+/// Visits each key and value in the batches that are still whole, with a count of the bytes that
+/// have been passed over. `None` if a journal cannot be read.
+fn each_whole_item(store: &Path, mut visit: impl FnMut(&[u8], &[u8], usize)) -> Option<()> {
+    let mut passed_over = 0;
+    for path in oldest_first(store) {
+        let journal = fs::read(path).ok()?;
+        let mut rest = &journal[..written_bytes(&journal)];
+        while !rest.is_empty() {
+            let batch = Batch::read(rest);
+            for (key, value) in batch.iter().flat_map(|batch| &batch.items) {
+                visit(key, value, passed_over);
+            }
+            passed_over += usize::from(batch.is_none());
+            rest = &rest[batch.map_or(1, |batch| batch.length)..];
+        }
+        // The end of any journal may be missing.
+        passed_over += 1;
+    }
+    Some(())
 }
 
 /// Leaves out the zeros that fill a new journal.

@@ -17,6 +17,11 @@ pub enum Lineage {
 }
 
 impl View {
+    pub fn lineage(&self) -> Result<Lineage, Fault> {
+        let stored = self.snapshot.get(&self.log, keys::LINEAGE)?;
+        stored.map_or(Ok(Lineage::Plain), |bytes| decode(&bytes))
+    }
+
     /// Whether a copy that broke off has left answers past the head.
     pub fn has_answers_ahead(&self) -> bool {
         let label = |serial| keys::numbered(keys::LABEL, serial);
@@ -26,10 +31,6 @@ impl View {
 }
 
 impl Store {
-    pub fn lineage(&self) -> Result<Lineage, Fault> {
-        self.log.get(keys::LINEAGE)?.map_or(Ok(Lineage::Plain), |bytes| decode(&bytes))
-    }
-
     /// Only while Raft is not running. `origin` replaces the one in the head.
     pub fn set_lineage(&self, lineage: Lineage, origin: Option<u128>) -> Result<(), Fault> {
         if let Some(applied) = self.view()?.head.applied.filter(|_| origin.is_some()) {

@@ -5,18 +5,17 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::{Arc, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use tokio::sync::{mpsc, oneshot};
 
 use super::keys::{self, ENTRY};
-use super::{Fault, Store, decode, encode};
+use super::{Fault, OldLog, STALL, Store, decode, encode};
 use crate::consensus::{Entry, LogId, Types, Vote, size_bytes};
 
 const MAX_QUEUED_JOBS: usize = 256;
-const STALL: Duration = Duration::from_secs(2);
 /// How much goes to a follower in one message.
 const BATCH_BYTES: usize = 1 << 20;
 
@@ -38,6 +37,7 @@ pub(super) struct Tail {
     /// Entries that are on their way to the disk.
     queued: BTreeMap<u64, Entry>,
     writing_since: Option<Instant>,
+    pub(super) applying_since: Option<Instant>,
 }
 
 type Write = dyn FnOnce(&Store) -> Result<(), Fault> + Send;
@@ -175,9 +175,12 @@ impl Store {
         self.tail().synced
     }
 
-    /// Whether a write has been under way for longer than any working disk takes.
+    /// Whether a read or a write has been under way for longer than any working disk takes.
     pub fn is_stalled(&self) -> bool {
-        self.tail().writing_since.is_some_and(|since| since.elapsed() > STALL)
+        let Tail { writing_since, applying_since, .. } = *self.tail();
+        let lasts = |since: Option<Instant>, limit| since.is_some_and(|it| it.elapsed() > limit);
+        // One entry may take thousands of reads to apply.
+        self.reads_hang() || lasts(writing_since, STALL) || lasts(applying_since, 4 * STALL)
     }
 
     /// Before Raft starts: raises the vote to at least `vote`, and starts an empty log with `first`.
@@ -188,6 +191,20 @@ impl Store {
         self.enqueue(first.as_slice());
         self.put_entries(first.as_slice())?;
         self.sync_log()
+    }
+
+    /// Before Raft starts: appends the part of `old` that is past the state, which it must follow.
+    pub fn resume(&self, mut old: OldLog) -> Result<(), Fault> {
+        let applied = self.view()?.head.applied;
+        old.entries.retain(|entry| Some(entry.log_id) > applied);
+        let Some(last) = old.entries.last() else { return Ok(()) };
+        self.prepare(Some(Vote { leader_id: last.log_id.leader_id, committed: false }), None)?;
+        self.load_tail()?;
+        if self.position().1 == applied {
+            self.put_entries(&old.entries)?;
+            self.sync()?;
+        }
+        self.load_tail()
     }
 
     fn sync_log(&self) -> Result<(), Fault> {
@@ -221,7 +238,7 @@ impl Store {
         }
     }
 
-    fn tail(&self) -> MutexGuard<'_, Tail> {
+    pub(super) fn tail(&self) -> MutexGuard<'_, Tail> {
         self.tail.lock().expect("no panic under this lock")
     }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures_util::{Stream, TryStreamExt};
 use openraft::alias::{SnapshotMetaOf, SnapshotOf};
@@ -36,7 +37,10 @@ impl Machine {
         let machine = Machine { store: store.clone(), applier };
         std::thread::spawn(move || {
             while let Some((entry, done)) = queue.blocking_recv() {
-                _ = done.send(store.apply(&entry).inspect_err(|fault| store.report(fault)));
+                store.tail().applying_since = Some(Instant::now());
+                let outcome = store.apply(&entry).inspect_err(|fault| store.report(fault));
+                store.tail().applying_since = None;
+                _ = done.send(outcome);
             }
         });
         machine

@@ -21,6 +21,7 @@ pub fn check(store: &Path) -> Result<(), Fault> {
     if let Ok(Err(TryLockError::WouldBlock)) = lock.as_ref().map(File::try_lock) {
         return Err(Fault::Locked);
     }
+    forget_if_half_made(store).map_err(fjall::Error::Io)?;
     for keyspace in fs::read_dir(store.join("keyspaces")).into_iter().flatten().flatten() {
         let path = keyspace.path();
         if !is_whole(&path).map_err(fjall::Error::Io)? {
@@ -28,6 +29,19 @@ pub fn check(store: &Path) -> Result<(), Fault> {
         }
     }
     journal::check(store)
+}
+
+/// A crash before the first keyspace is made leaves files that `fjall` can neither open nor replace.
+fn forget_if_half_made(store: &Path) -> io::Result<()> {
+    let has_none = fs::read_dir(store.join("keyspaces")).map_or_else(
+        |error| error.kind() == io::ErrorKind::NotFound,
+        |mut keyspaces| keyspaces.next().is_none(),
+    );
+    if has_none && journal::is_unused(store) {
+        let files = ["version", "0.jnl", "lock"].map(|name| store.join(name));
+        files.iter().filter(|file| file.exists()).try_for_each(fs::remove_file)?;
+    }
+    Ok(())
 }
 
 /// `current` holds the list's number and its checksum, both little-endian.

@@ -11,6 +11,7 @@ mod lineage;
 mod log;
 mod machine;
 mod manifests;
+mod readers;
 mod rows;
 mod saved;
 mod sweeper;
@@ -19,6 +20,7 @@ mod tests;
 
 use std::ops::Bound;
 use std::path::Path;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -34,7 +36,7 @@ use tokio::sync::watch;
 pub use answers::{Found, Lookup};
 pub use copy::{CopyReceiver, Piece, Pieces};
 pub use fault::Fault;
-pub use journal::Remains;
+pub use journal::{OldLog, Remains};
 pub use lineage::Lineage;
 pub use log::Log;
 pub use machine::{Machine, SnapshotData};
@@ -45,6 +47,8 @@ pub use crate::record::Serial;
 use crate::tables::Watches;
 
 const POLL: Duration = Duration::from_millis(10);
+/// Longer than any working disk takes for one read or write.
+const STALL: Duration = Duration::from_secs(2);
 const CHECKED_KEYS: usize = 500;
 const CACHE_BYTES: u64 = 16 << 20;
 const MEMTABLE_BYTES: u64 = 8 << 20;
@@ -56,6 +60,7 @@ pub struct Store {
     /// All in one keyspace, so that no crash or torn journal can leave an index behind its data.
     state: Keyspace,
     tail: Mutex<log::Tail>,
+    readers: Mutex<readers::Readers>,
     copy_receiver: Arc<tokio::sync::Mutex<()>>,
     /// Each view holds a clone, so that [`Store::close`] can wait for all views to be dropped.
     views: Arc<()>,
@@ -81,7 +86,10 @@ pub struct Head {
 pub struct View {
     pub head: Head,
     snapshot: fjall::Snapshot,
+    log: Keyspace,
     state: Keyspace,
+    /// Tells a long scan from one that hangs.
+    rows_read: Arc<AtomicU64>,
     _counted: Arc<()>,
 }
 
@@ -111,6 +119,7 @@ impl Store {
             state: database.keyspace("state", || options().with_kv_separation(Some(blobs)))?,
             database,
             tail: Mutex::default(),
+            readers: Mutex::default(),
             copy_receiver: Arc::default(),
             views: Arc::default(),
             watches,
@@ -131,7 +140,9 @@ impl Store {
         Ok(View {
             head: head.unwrap_or_default(),
             snapshot,
+            log: self.log.clone(),
             state: self.state.clone(),
+            rows_read: Arc::default(),
             _counted: self.views.clone(),
         })
     }

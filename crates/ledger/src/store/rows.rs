@@ -1,6 +1,7 @@
 //! The tables on the disk.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use fjall::{OwnedWriteBatch, Readable};
@@ -41,6 +42,7 @@ impl View {
             .take(if scan.limit == 0 { usize::MAX } else { scan.limit })
             .map(|entry| {
                 let (key, stored) = entry.into_inner()?;
+                self.rows_read.fetch_add(1, Relaxed);
                 let (revision, value) = decode(&stored)?;
                 Ok(Row {
                     key: String::from_utf8_lossy(&key[table_bytes..]).into(),

@@ -287,6 +287,42 @@ fn torn_writes_that_were_never_synced_are_dropped() {
 }
 
 #[test]
+fn a_write_that_slips_in_after_a_compaction_and_a_sync_may_be_torn() {
+    let (dir, store) = fresh();
+    apply(&store, &save(0, "0"));
+    store.rewrite_journal().unwrap();
+    apply(&store, &save(1, "1"));
+    store.state.major_compact().unwrap();
+    store.sync_and_mark().unwrap();
+    store.state.insert("late", evidence(2)).unwrap();
+    // Another thread's write can come between a sync and its mark.
+    store.log.insert(keys::SYNCED, store.log.get(keys::SYNCED).unwrap().unwrap()).unwrap();
+    drop(store);
+    edit(&dir.path().join("0.jnl"), |journal| {
+        let (start, inside) = batch_of(journal, 2);
+        let first_mark = places(&journal[..start - 4], b"FJL\x03").last().unwrap() + 4;
+        journal[inside..][..512].fill(0);
+        journal.drain(first_mark..start);
+    });
+    assert!(!is_damaged(&dir));
+}
+
+#[test]
+fn a_store_that_a_crash_left_half_made_is_not_damaged() {
+    for made in 1..=3 {
+        let dir = TempDir::new().unwrap();
+        for name in &["lock", "0.jnl", "version"][..made] {
+            fs::write(dir.path().join(name), []).unwrap();
+        }
+        Store::open(dir.path(), Arc::default()).unwrap();
+    }
+    let dir = closed_store();
+    fs::remove_dir_all(dir.path().join("keyspaces")).unwrap();
+    fs::write(dir.path().join("version"), []).unwrap();
+    assert!(is_damaged(&dir));
+}
+
+#[test]
 fn damage_to_what_was_synced_does_not_pass_for_a_torn_write() {
     for at_its_start in [false, true] {
         let (dir, path) = (closed_store(), Path::new("0.jnl"));
@@ -298,6 +334,21 @@ fn damage_to_what_was_synced_does_not_pass_for_a_torn_write() {
         let kept = fs::read(dir.path().join(path)).unwrap();
         assert!(!places(&kept, &evidence(9)[..32]).is_empty(), "later answers were cut off");
     }
+}
+
+#[test]
+fn a_damaged_store_is_not_said_to_end_before_a_last_entry_that_cannot_be_read() {
+    let (dir, store) = fresh();
+    apply(&store, &save(0, "0"));
+    let log_id = LogId::new(Vote::new(1, 1).leader_id, 2);
+    let payload = openraft::EntryPayload::Normal(save(1, "1"));
+    store.prepare(None, Some(Entry { log_id, payload })).unwrap();
+    drop(store);
+    edit(&dir.path().join("0.jnl"), |journal| {
+        let (_, inside) = batch_of(journal, 1);
+        journal[inside] ^= 1;
+    });
+    assert_eq!(Remains::of(dir.path()).unwrap().last, log_id);
 }
 
 /// Reading them all would outlast the sender's patience, once there are millions.

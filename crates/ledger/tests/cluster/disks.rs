@@ -111,10 +111,53 @@ fn some_file_holds(dir: &Path, text: &str) -> bool {
     files_in(dir).into_iter().flat_map(fs::read).any(holds)
 }
 
+/// Spoils this answer's log entry in the journal of querier 3.
+fn damage_the_journal(cluster: &Cluster, id: &str) {
+    let path = cluster.data_dir(3).join("ledger/0.jnl");
+    let journal = fs::read(&path).unwrap();
+    let first = journal.windows(id.len()).position(|it| it == id.as_bytes()).unwrap();
+    scribble(&path, first as u64);
+}
+
+/// Only querier 3 has a change, and the answers after the first two. Its log has lost `id`.
+async fn cluster_with_last_copies_in_a_damaged_log(id: &str) -> Cluster {
+    let mut cluster = Cluster::new(5).await;
+    // One at a time, so that no disk writes the two together.
+    for number in 0..2 {
+        cluster.save(1, [number]).await;
+        cluster.assert_all_hold(0..number + 1).await;
+    }
+    cluster.stop(&[4, 5]).await;
+    cluster.save(1, 2..30).await;
+    cluster.at(1).change(Change::new().put("t", "k", "v"), long_deadline()).await.unwrap();
+    cluster.stop(&[1, 2, 3]).await;
+    cluster.wipe(&[1, 2]);
+    damage_the_journal(&cluster, id);
+    cluster.start(&cluster.ids()).await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_copies_of_an_answer_and_a_change_come_back_from_a_damaged_store() {
+    let cluster = cluster_with_last_copies_in_a_damaged_log("id-0").await;
+    cluster.assert_all_hold(0..30).await;
+    assert!(cluster.at(4).get("t", "k").unwrap().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a whole copy cannot be read")]
+async fn a_last_copy_comes_back_although_an_entry_before_it_is_lost() {
+    let cluster = cluster_with_last_copies_in_a_damaged_log("id-5").await;
+    tokio::time::sleep_until(briefly().into()).await;
+    let read = cluster.at(3).answer("id-29", briefly()).await;
+    assert!(matches!(read, Ok(Some(_))), "a whole copy cannot be read");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_disk_and_two_empty_ones_wait_for_an_operator() {
     let mut cluster = cluster_with_last_copy_on_3().await;
     damage_the_last_holder(&mut cluster).await;
+    damage_the_journal(&cluster, "id-1");
     cluster.wipe(&[2]);
     cluster.start(&cluster.ids()).await;
     assert_nothing_is_claimed(&cluster, &cluster.ids()).await;
@@ -136,6 +179,7 @@ async fn old_disks_do_not_carry_on_without_an_answer_that_a_damaged_one_had_appl
     cluster.stop(&cluster.ids()).await;
     [1, 2].into_iter().for_each(|id| cluster.put_back_kept_disk(id));
     scribble(&cluster.data_dir(3).join("ledger/keyspaces/1/current"), 12);
+    damage_the_journal(&cluster, "id-1");
     cluster.start(&cluster.ids()).await;
     assert_nothing_is_claimed(&cluster, &cluster.ids()).await;
 }
@@ -328,17 +372,31 @@ async fn a_damaged_store_is_deleted_once_a_leader_from_before_has_refilled_it() 
     assert!(!is_kept || cluster.at(3).status().term > term);
 }
 
-/// The tables are read on the caller's thread, which for a querier is one of the few that serve the API.
+/// A querier reads its tables from the few threads that serve its API.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a hung read holds its thread")]
 async fn a_read_of_a_table_gives_up_on_a_disk_that_hangs() {
     let cluster = Cluster::new(1).await;
     let (ledger, (done, outcome)) = (cluster.at(1).clone(), std::sync::mpsc::channel());
     cluster.at(1).while_rows_hang(|| {
-        std::thread::spawn(move || done.send(ledger.get("t", "k")));
+        // Only the first may wait.
+        std::thread::spawn(move || done.send((0..100).all(|_| ledger.get("t", "k").is_err())));
         assert!(
-            outcome.recv_timeout(Duration::from_secs(4)).is_ok(),
+            outcome.recv_timeout(Duration::from_secs(4)) == Ok(true),
             "a hung read holds its thread"
         );
+        assert!(!cluster.at(1).status().ready);
     });
+    eventually("it reads again", || cluster.at(1).get("t", "k").ok()).await;
+    eventually("it is ready again", || cluster.at(1).status().ready.then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_hangs_while_it_applies_an_entry_is_replaced() {
+    let cluster = Cluster::new(5).await;
+    let leader = cluster.leader().await;
+    let (other, watch) = (cluster.all_but(&[leader])[0], cluster.at(leader).watch("t"));
+    // Applying a change tells the table's watchers, and so waits for this one as for a disk.
+    let _hung = watch.borrow();
+    cluster.at(other).change(Change::new().put("t", "k", "v"), long_deadline()).await.unwrap();
+    cluster.save(other, 0..1).await;
 }
