@@ -11,3 +11,5 @@
 **Test.** `a_second_backup_to_the_same_name_leaves_the_first_whole` and the two beside it in `crates/ledger/src/backup.rs`. They order the two runs by hand, so they do not race.
 
 **Cost.** A backup needs a file system that has locks.
+
+**Checked.** Eight backups to one name and four restores to one `data_dir` were run at once, five times. Exactly one of each succeeded every time.

@@ -11,3 +11,5 @@
 **Test.** Both tests in `crates/tallyproof/tests/fleet/group_values.rs`. One plants an answer as 0.2.0 saved it. `test_no_spelling_of_a_value_makes_the_groups_look_wrong` in `examples/python/test_saved.py`.
 
 **Cost.** Such a group has `cut: true` and a string for its value, also when `verify` works it out from old evidence. Saved bytes do not change.
+
+**Checked.** Ten more values were tried: another reserved key, nested and cut ones, a string that quotes one, and extreme numbers. `ask`, `ask.py`, the history, the stream and `host show` read them all.

@@ -11,3 +11,5 @@
 **Test.** `verify_can_insist_on_a_key_from_after_a_theft` in `crates/tallyproof/tests/fleet/keys.rs`, which used to expect the opposite.
 
 **Cost.** Honest evidence from before a rotation needs the key of its time, or an earlier one.
+
+**Checked.** The reproduction passes. By reading, a thief cannot reorder the chain of keys, since each is endorsed by the one before and the newest signs the registry. The Python verifier takes only the first key, so it gives no defence against a stolen one, and claims none.

@@ -11,3 +11,5 @@
 **Test.** `four_freed_disks_do_not_wait_for_an_entry_that_only_the_full_one_had_room_for` in `crates/ledger/tests/cluster/disks.rs`, and `an_entry_that_was_never_written_is_not_said_to_be_on_the_disk` in `crates/ledger/src/store/tests.rs`.
 
 **Cost.** None. Queriers that are restarted remember nothing, and must still reach the best disk, as after any outage.
+
+**Checked.** The reproduction passes, with disks that really fill. By reading, the remembered position is never below an entry that the querier acknowledged and its leader still has.

@@ -11,3 +11,5 @@
 **Test.** `enrolling_again_mends_the_files_that_a_power_cut_emptied` in `crates/tallyproof/tests/fleet/bad_disks.rs`. Only a real power cut shows the syncing, so the suite does not.
 
 **Cost.** A few more syncs at enrolment.
+
+**Checked.** The reproduction, which cuts the power of a loop device, passes. The suite still has no test of the syncing itself.

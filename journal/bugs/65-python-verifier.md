@@ -11,3 +11,5 @@
 **Test.** `test_a_point_of_small_order_in_a_signature_is_allowed_as_in_zip_215` and `test_a_file_that_nobody_signed_is_rejected_before_it_can_cost_anything` in `examples/python/test_saved.py`.
 
 **Cost.** An invalid signature takes some milliseconds to reject. Altered evidence is now rejected for its signature, whatever was altered.
+
+**Checked.** Both reproductions pass. The changed tests are as strict as before: each alteration is still rejected for its own reason, and now for its signature too.
