@@ -11,3 +11,5 @@
 **Test.** `a_copy_resumes_without_reading_the_answers_that_it_has` in `crates/ledger/src/store/tests.rs`.
 
 **Cost.** None.
+
+**Checked.** Only by reading, and by its test. The reproduction was still saving its 150,000 answers after 17 minutes on a busy machine, and was stopped.
