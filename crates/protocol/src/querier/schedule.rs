@@ -44,13 +44,15 @@ pub struct Schedule {
     free_at: Time,
     /// The sweeps that are still gathering receipts: each one's serial number, and whether it is light.
     busy: Vec<(u32, bool)>,
+    /// Whether the last to finish was kept busy by late stores. They may share a machine that is behind.
+    was_slow: bool,
 }
 
 impl Default for Schedule {
     fn default() -> Self {
-        let (started_at, free_at, busy) = Default::default();
+        let (started_at, free_at, busy, was_slow) = Default::default();
         let (sweep_time, median_trip) = (TUNING.initial_rtt, TUNING.initial_rtt);
-        Self { sweep_time, median_trip, started_at, free_at, busy }
+        Self { sweep_time, median_trip, started_at, free_at, busy, was_slow }
     }
 }
 
@@ -61,7 +63,7 @@ impl Schedule {
 
     /// On a quiet fleet, a question should not wait for the one before it.
     fn is_free(&self) -> bool {
-        matches!(self.busy[..], [] | [(_, true)])
+        self.busy.is_empty() || (matches!(self.busy[..], [(_, true)]) && !self.was_slow)
     }
 
     /// Call it after each tick of a sweep, and after its answers, which may end it.
@@ -80,6 +82,9 @@ impl Schedule {
         let at = self.busy.iter().position(|it| it.0 == sweep.signed.sweep.serial.number);
         if let Some(at) = at.filter(|_| is_done()) {
             self.busy.remove(at);
+            // A sweep that needs hardly any spread is too small to hold a machine up.
+            self.was_slow = sweep.spread > TUNING.queueing
+                && elapsed > sweep.spread + sweep.median_trip + 2 * TUNING.queueing;
             self.sweep_time =
                 (self.sweep_time * 3 + elapsed.clamp(sweep.spread, MAX_QUEUE_WAIT)) / 4;
         }

@@ -90,6 +90,14 @@ impl Budget {
         Some(median.min(latest)).filter(|&it| is_recent && it > least + TUNING.queueing)
     }
 
+    /// Whether late replies are coming. That needs no measure of the link at rest, which a relay that
+    /// only helps in trouble does not have.
+    pub fn is_replying_late(&self, now: Time) -> bool {
+        let (latest, at) = self.latest;
+        let is_far = self.round_trip().min(latest) > 2 * TUNING.longest_pause;
+        (is_far && now - at < TUNING.sweep_lifetime / 2) || self.queued_trip(now).is_some()
+    }
+
     /// Whether this relay has had to slow down for a queue that it helped to fill.
     pub fn was_cut(&self) -> bool {
         self.bytes_per_s < TUNING.initial_budget

@@ -248,6 +248,11 @@ impl Job {
             && !(is_first_pass && self.round == 0)
     }
 
+    /// Whether it has joined the primary. It may then know the store's round trip only from trouble.
+    fn is_helping(&self) -> bool {
+        matches!(&self.goods, Goods::Receipts(it) if !it.is_primary)
+    }
+
     fn wanted(&self, cx: &Context<'_>) -> Wanted {
         match &self.goods {
             _ if cx.now >= self.expires_at => Wanted::default(),
@@ -301,7 +306,7 @@ impl Job {
             }
             if self.unanswered == 0 {
                 self.full_pass_at = cx.now;
-            } else if cx.now - self.full_pass_at < cx.budget.least_trip() {
+            } else if cx.now - self.full_pass_at < cx.budget.least_trip() && !self.is_helping() {
                 // No reply is due yet, and a far store has no time to wait for each.
                 self.unanswered = 0;
             } else if own.len() > TUNING.few_hosts {
@@ -333,7 +338,7 @@ impl Job {
         }
         let left = Vec::from_iter((own - self.probed).iter());
         let is_search =
-            self.round > 0 && !self.has_probed_all && cx.budget.queued_trip(cx.now).is_none();
+            self.round > 0 && !self.has_probed_all && !cx.budget.is_replying_late(cx.now);
         let first = usize::from(cx.sweep.id().0[0]) + 85 * usize::from(self.turn.own);
         let size = if is_search { 2 << self.unanswered.min(7) } else { TUNING.few_hosts / 2 };
         let probe = left.iter().cycle().skip(first).take(left.len().min(size)).copied().collect();

@@ -31,7 +31,7 @@ pub struct Receipts {
     absent: Seats,
     method: Method,
     /// Whether the relay has had the work from the first round on.
-    is_primary: bool,
+    pub is_primary: bool,
     /// How many collectors in a row have had their time, and when the present ones were first asked.
     timeouts: usize,
     collectors_asked_at: Option<Time>,
