@@ -371,7 +371,10 @@ impl Job {
         // A host that is asked to testify has sent a receipt, so it has the sweep.
         let sweep = if let Request::Witness(_) = request { &[][..] } else { &cx.sweep.bytes };
         let is_bulk = self.unanswered <= 1 && matches!(self.goods, Goods::Receipts(_));
-        let copies = cx.budget.copies(cx.now, is_bulk);
+        // The last few hosts have little time left, so only the budget thins their repeats.
+        let is_last = self.passes > 1 && self.wanted(cx).in_turn.len() <= TUNING.few_hosts;
+        let least = if is_last && !cx.budget.is_short(cx.now) { TUNING.copies } else { 1 };
+        let copies = cx.budget.copies(cx.now, is_bulk).max(least);
         // Relays that take turns share the uplink.
         let all = usize::from(copies) * usize::from(self.turn.of.max(1));
         cx.budget.spend(cx.now, all * (OVERHEAD_BYTES + sweep.len()), all * reply_bytes);
