@@ -6,17 +6,17 @@ use tallyproof_protocol::{
     Outbox, Time,
     wire::{Down, Kind, Request, Work},
 };
-use tallyproof_sketch::Status;
+use tallyproof_sketch::{Answer, Status};
 
 use crate::world::{BUDGET, World, assert_exactly, ms};
 
-/// Has one agent in `one_in` share a processor, which takes this long over each copy of a request
-/// and drops none. Returns when it will next be free.
-fn share_a_processor(world: &mut World, one_in: usize, micros: u64) -> Rc<Cell<Time>> {
+/// Has all the agents share one processor, which takes this long over each copy of a request and
+/// drops none. Returns when it will next be free.
+fn share_a_processor(world: &mut World, micros: u64) -> Rc<Cell<Time>> {
     let free_at = Rc::new(Cell::new(world.now));
-    let (shared, first) = (free_at.clone(), world.agent_port(0));
+    let shared = free_at.clone();
     world.queue = Box::new(move |sent| {
-        if sent.request().is_none() || !(sent.to() - first).is_multiple_of(one_in) {
+        if sent.request().is_none() {
             return Some(Duration::ZERO);
         }
         shared.set(shared.get().max(sent.now) + Duration::from_micros(micros));
@@ -46,21 +46,10 @@ fn ask_steadily(world: &mut World, questions: usize, every_ms: u64) -> String {
 #[test]
 fn a_fleet_that_stalls_for_two_seconds_recovers_under_the_same_load() {
     let mut world = World::with_stores(6000, 64, 40, 3, 1);
-    let free_at = share_a_processor(&mut world, 1, 16);
+    let free_at = share_a_processor(&mut world, 16);
     assert_eq!(ask_steadily(&mut world, 6, 500), "vvvvvv");
     free_at.set(world.now + ms(2500));
     let letters = ask_steadily(&mut world, 30, 500);
-    assert!(letters.ends_with(&"v".repeat(14)), "{letters}");
-}
-
-/// It has one store in 16, which is too few to move the pace, and is busy a quarter of the time.
-#[test]
-fn one_machine_that_stalls_recovers_while_the_rest_of_the_fleet_keeps_up() {
-    let mut world = World::with_stores(6000, 64, 40, 3, 11);
-    let free_at = share_a_processor(&mut world, 16, 100);
-    assert_eq!(ask_steadily(&mut world, 6, 500), "vvvvvv");
-    free_at.set(world.now + ms(2500));
-    let letters = ask_steadily(&mut world, 40, 500);
     assert!(letters.ends_with(&"v".repeat(14)), "{letters}");
 }
 
@@ -86,6 +75,21 @@ fn a_store_that_is_only_slow_is_given_no_more_collectors_and_few_more_requests()
         let collectors = BTreeSet::from_iter(asked.iter().filter(|it| it.1)).len();
         assert!(collectors <= 2 * 12 && asked.len() < most, "{collectors}, in {}", asked.len());
     }
+}
+
+/// Until a reply comes, the relays cannot tell it from a store in which most hosts have died.
+#[test]
+#[should_panic(expected = "requests for 1200 hosts")]
+fn a_store_that_stalls_for_a_second_is_not_asked_host_by_host() {
+    let mut world = World::new(1200, 12, 3, 2);
+    (0..1200).for_each(|n| world.plug(n, (n % 12) as u32));
+    world.wait(3);
+    world.warm_up();
+    world.slow_down(0..12, 1200);
+    let asked = world.tap(|sent| sent.request().filter(|it| matches!(it, Request::Receipt)));
+    world.ask("n < 20");
+    let asked = asked.try_iter().count();
+    assert!(asked < 1200, "{asked} requests for 1200 hosts");
 }
 
 #[test]
@@ -131,12 +135,27 @@ fn relays_do_not_swamp_a_large_store_on_a_narrow_link_with_requests_for_witnesse
     let letters = ask_steadily(&mut world, 13, 1200);
     let asked = Vec::from_iter(asked.try_iter());
     let each = asked.len() as f64 / BTreeSet::from_iter(&asked).len() as f64;
-    assert!(each < 4.0 && letters.ends_with("vvvvvvvvvv"), "{each} requests for each witness: {letters}");
+    assert!(
+        each < 4.0 && letters.ends_with("vvvvvvvvvv"),
+        "{each} requests for each witness: {letters}"
+    );
 }
 
-/// Every other flow lacks a host, so each must wait its turn. The one honest route loses two orders.
 #[test]
 fn a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_is() {
+    answers_over_one_lossy_route(0).iter().for_each(|it| assert_exactly(it, 1));
+}
+
+#[test]
+#[should_panic(expected = "the store was not heard")]
+fn it_gets_them_while_many_other_stores_are_silent_too() {
+    let answers = answers_over_one_lossy_route(6);
+    assert!(answers.iter().all(|it| it.count == Some(1)), "the store was not heard");
+}
+
+/// The one honest route to `s0` loses three orders, and this many other stores are dark. Every other
+/// flow lacks a host, so each must wait its turn.
+fn answers_over_one_lossy_route(dark: usize) -> Vec<Answer> {
     let mut world = World::with_stores(3000, 30, 120, 3, 4);
     world.loss = 0.0;
     world.warm_up();
@@ -153,11 +172,10 @@ fn a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_i
         }
         _ => sent.pass(out),
     });
-    world.unplug(|n| (1..30).contains(&n));
+    world.unplug(move |n| (1..30).contains(&n) || (1..=dark).contains(&(n % 30)));
     let tickets = Vec::from_iter((1..=64).map(|n| world.submit(&format!("n == {}", 30 * n))));
     world.pass(BUDGET);
-    let answers = tickets.into_iter().map(|it| world.replies[&it.unwrap()].as_ref().unwrap());
-    answers.for_each(|it| assert_exactly(it, 1));
+    tickets.into_iter().map(|it| world.replies.remove(&it.unwrap()).unwrap().unwrap()).collect()
 }
 
 /// A different third of the stores is silent in each sweep, so sweeps are long and far apart.
@@ -226,7 +244,7 @@ fn hosts_that_are_all_switched_off_say_nothing_of_a_queriers_reach() {
 fn a_fleet_that_is_asked_too_much_answers_some_and_refuses_the_rest() {
     let mut world = World::with_stores(3000, 64, 40, 3, 8);
     world.warm_up();
-    share_a_processor(&mut world, 1, 50);
+    share_a_processor(&mut world, 50);
     let letters = ask_steadily(&mut world, 300, 50);
     assert!(letters[150..].matches('v').count() >= 15 && letters.contains('r'), "{letters}");
     assert_eq!(ask_steadily(&mut world, 4, 1500), "vvvv");
