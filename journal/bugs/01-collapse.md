@@ -1,0 +1,25 @@
+# 1. At 400,000 agents an honest fleet falls into a storm of repeats
+
+**State:** partly fixed
+
+**How it showed.** Just after a start, or after a stall, no answer was `verified` for half a minute or for good. 170,000 agents on 8 cores, at 120 questions a minute, gave 0 of 70.
+
+**Cause.** The pace rises with each lone question, until overlapping sweeps make a queue of a few hundred milliseconds at the agents. One machine can be enough. Every layer took that for loss.
+Relays asked again every 40 ms, doubled their collectors, and then asked every host. The hedge set two more relays to do the same, with collectors of their own. Hosts that missed two sweeps were no longer waited for, so sweeps came faster still, and each new leader began at full pace.
+
+**Fix.** A relay repeats a pass, or replaces a collector, only once a reply shows that its requests have been through the store. Until then it probes. All of a store's relays choose the same collectors, and count their turns alike.
+While most parts are silent the querier repeats only one in 15. A fleet that is behind gets one sweep at a time, with fewer queries, and the rest are refused. Large sweeps do not overlap after one that had late stores. Followers copy the leader's pace.
+
+| One run each, on a busy machine, and on builds a little before the last | |
+|---|---|
+| 170,000 agents on 8 cores | 50 of 50 verified |
+| 400,000 on 24 cores: from the start, after three queriers froze, and after the relays stalled | 80, 71 and 80 of 80. Two earlier builds gave 63, 80 and 80, and 76, 53 and 48 |
+| 400,000 on 32 cores, 1,000 a minute, loss in bursts of 200 ms, the leader and a tenth of the relays killed | 196 to 312 a minute verified, and every reply within 4.5 s. From 10 s after the load fell to 200, 75 of 85 |
+
+Searching a silent store later but all at once made stalls worse. Halving the first pace, and barring an older sweep from raising it, slowed small fleets and were taken out.
+
+**Test.** `a_fleet_that_stalls_for_two_seconds_recovers_under_the_same_load` and the others on stalls, silence and overload in `crates/protocol/tests/fleet/overload.rs`. `a_store_that_stalls_for_a_second_is_not_asked_host_by_host` there is expected to fail.
+
+**Cost.** A fleet that is behind refuses questions, and sweeps as seldom as every 4 s. A store whose link has suddenly grown much longer gets fewer tries. Queriers have a new call, which older ones refuse harmlessly. No datagram changed.
+
+**Still open.** Relays cannot at first tell a stalled store from a dead one, so a stall of over a second still multiplies the work a few times. If several queriers wake and sweep at once on a fleet with little CPU to spare, answers can be `suspect` for about 15 s. With loss in bursts and a tenth of the relays dead, about one answer in ten is still not `verified`.
