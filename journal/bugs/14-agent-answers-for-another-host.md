@@ -11,3 +11,5 @@
 **Test.** `a_match_that_the_labels_rule_out_is_not_counted_and_its_agent_is_named` in `crates/protocol/tests/fleet/scopes.rs`, and `one_host_is_said_to_match_or_not_only_on_its_own_word` in `crates/api/src/explain/mod.rs`.
 
 **Cost.** None.
+
+**Checked.** The ways in which an honest host's labels or seat could differ from those in its question's scope were read through: moves, renames, reused seats and hosts that enrol meanwhile. None makes it an impostor. The reproductions were run again.

@@ -11,3 +11,5 @@
 **Test.** `the_socket_is_read_while_commands_are_waiting` and `callers_who_wait_together_share_a_read_and_none_gets_an_old_one` in `crates/querier/src/overlay.rs`. Both hold the thread until their commands are queued, so neither races.
 
 **Cost.** Such a read may wait 25 ms.
+
+**Checked.** The shared reads and the thread's turns were reviewed, and no way round them was found.

@@ -12,3 +12,5 @@ Room is now worked out for the question that asks for it, so long questions leav
 **Test.** `a_group_of_monitors_is_answered_however_full_the_queue_is` and `one_analysts_long_questions_leave_room_for_anothers_short_ones` in `crates/protocol/tests/fleet/greedy_analysts.rs`.
 
 **Cost.** On a full queue, each group of monitors puts the analysts' questions back by one sweep.
+
+**Checked.** The queue was reviewed for ways to misuse the monitors' first place, and none was found beyond the stated cost.

@@ -11,3 +11,5 @@
 **Test.** `names_that_never_resolve_keep_no_other_token_from_a_thread` in `crates/querier/src/fleet/relay_addresses.rs`.
 
 **Cost.** Relays that share a token with names that hang are slow to enrol.
+
+**Checked.** The reproduction was run again, and all the queriers answered. The permits were reviewed for work that outlives its request, and no gap was found.

@@ -12,3 +12,5 @@ At first every request of a caller passed one lock in turn. On a starved machine
 **Test.** `a_caller_that_leaves_its_replies_unread_gets_no_more_large_ones_and_others_still_do` in `crates/querier/src/http/shares.rs`, and those in `crates/querier/src/callers.rs`.
 
 **Cost.** One token's reads use at most one core of each querier.
+
+**Checked.** A caller was checked only as its headers came. So an analyst could send 4,000 questions' headers while it owed nothing, and then all their bodies: another token's questions took 8 to 10 s. A request now waits for its turn again once its body has come (`a_body_that_comes_after_its_caller_has_kept_a_core_busy_waits` in `crates/querier/src/http/routes/extract.rs`). A reader that stalled for 80 s was cut off, and one that read 4 KB a second was not.

@@ -11,3 +11,5 @@
 **Test.** `an_address_that_only_user_info_marks_as_unverified_is_refused` in `crates/querier/src/access/sign_on/person.rs`, and `other_users_cannot_read_the_ledgers_files_whatever_the_umask` in `crates/tallyproof/tests/fleet/callers.rs`.
 
 **Cost.** A tool that read `data_dir` as another user no longer can.
+
+**Checked.** Nothing tested that a restore's directory is private. `a_backup_restores_into_a_new_cluster_of_another_size` now does.

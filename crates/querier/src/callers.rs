@@ -94,6 +94,15 @@ pub struct Unread {
     place_and_size: (usize, usize),
 }
 
+impl Lane {
+    async fn wait_for<T>(self, turn: impl Future<Output = T>) -> Result<T, Refusal> {
+        // A question's wait comes out of its five seconds.
+        let patience = Duration::from_secs(if self == Self::Questions { 1 } else { 4 });
+        let turn = timeout(patience, turn).await;
+        turn.map_err(|_| too_many("requests in progress: wait for their replies"))
+    }
+}
+
 impl Visit {
     /// Runs a request's handler. Returns the caller's share too, if it showed who it is.
     pub async fn run<T>(
@@ -122,16 +131,22 @@ pub async fn enter(name: String, limits: Limits) -> Result<(), Refusal> {
     if visit.share.get().is_some() {
         return Ok(());
     }
-    // A question's wait comes out of its five seconds.
-    let (limits, patience) = match visit.lane {
-        Lane::Questions => (Limits { in_progress: Semaphore::MAX_PERMITS, ..limits }, 1),
-        Lane::Other => (limits, 4),
+    let limits = match visit.lane {
+        Lane::Questions => Limits { in_progress: Semaphore::MAX_PERMITS, ..limits },
+        Lane::Other => limits,
     };
     let share = visit.callers.share((visit.lane, name), limits);
-    let place = timeout(Duration::from_secs(patience), share.turn()).await;
-    let place = place.map_err(|_| too_many("requests in progress: wait for their replies"))?;
+    let place = visit.lane.wait_for(share.turn()).await?;
     visit.share.set((share, place)).ok();
     Ok(())
+}
+
+/// Waits for the caller's turn once more. A client decides when its body comes, so it could enter
+/// with thousands of requests while it owes nothing, and then set them all to work.
+pub async fn resume() -> Result<(), Refusal> {
+    let visit = VISIT.try_with(|visit| Some((visit.lane, visit.share()?)));
+    let Ok(Some((lane, share))) = visit else { return Ok(()) };
+    lane.wait_for(share.paid_up()).await
 }
 
 /// Charges the present caller for the processor time of a future that is to run as a task of its own.
@@ -223,6 +238,11 @@ impl Share {
 
     async fn turn(&self) -> OwnedSemaphorePermit {
         let place = self.places.clone().acquire_owned().await.expect("it is never closed");
+        self.paid_up().await;
+        place
+    }
+
+    async fn paid_up(&self) {
         // On a busy machine the door is slow to pass, so only those that must wait queue there.
         if self.held_until().is_some() {
             let _door = self.door.lock().await;
@@ -230,7 +250,6 @@ impl Share {
                 sleep_until(until).await;
             }
         }
-        place
     }
 
     /// When to look again, if the caller has used too much processor time or has too much unread.
@@ -289,6 +308,13 @@ pub mod tests {
         Visit::run(callers.clone(), Lane::Other, entered).await.0
     }
 
+    /// Uses 50 ms more of the processor than a caller may.
+    pub async fn overspend() {
+        let clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let until = clock() + PROCESSOR_BURST + Duration::from_millis(50);
+        while clock() < until {}
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_caller_with_too_many_requests_in_progress_gets_a_429_and_others_do_not_wait() {
         let (callers, mut stuck) = (Arc::default(), Vec::new());
@@ -307,13 +333,8 @@ pub mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_caller_that_has_kept_a_core_busy_waits_and_others_do_not() {
         let callers = Arc::default();
-        let clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-        let compute = async {
-            let until = clock() + PROCESSOR_BURST + Duration::from_millis(50);
-            while clock() < until {}
-        };
         let began = Instant::now();
-        visit(&callers, "script", compute).await.unwrap();
+        visit(&callers, "script", overspend()).await.unwrap();
         visit(&callers, "ann", async {}).await.unwrap();
         assert_eq!(began.elapsed(), Duration::ZERO);
         visit(&callers, "script", async {}).await.unwrap();

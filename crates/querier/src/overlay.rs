@@ -354,7 +354,7 @@ mod tests {
     #[tokio::test]
     async fn costly_scopes_hold_up_neither_the_protocols_thread_nor_another_asker() {
         let (overlay, _) = start(2000);
-        let costly = format!("host != '' && [1]{}.all(x, x == x)", ".map(x, [x,x,x,x])".repeat(10));
+        let costly = format!("[host]{}.all(x, x == x)", ".map(x, [x,x,x,x])".repeat(10));
         let ask = |_| {
             let asker = Asker { held: 0, name: "ann".into(), goes_first: false };
             let until = Instant::now() + Duration::from_secs(600);

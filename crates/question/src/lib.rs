@@ -57,6 +57,8 @@ pub const MAX_EXPRESSION_BYTES: usize = 768;
 pub struct Question {
     plan: plan::Node,
     names: Vec<String>,
+    /// Only a querier needs it.
+    shared: std::sync::OnceLock<partial::Shared>,
 }
 
 impl Question {
@@ -66,7 +68,7 @@ impl Question {
         let (plan, names) =
             lower::lower(&tree).map_err(|mistake| parse::locate(expression, mistake))?;
         cost::check(&plan).map_err(|message| QuestionError::at(expression, 0, message))?;
-        Ok(Self { plan, names })
+        Ok(Self { plan, names, shared: Default::default() })
     }
 
     /// Whether the host matches. The same question and host always give the same result.
@@ -124,7 +126,7 @@ impl Question {
     /// False only if no facts could make a host with these labels match. True does not promise
     /// that some would: `patch == "1" && patch == "2"` could match, as far as this can tell.
     pub fn could_match(&self, host: &str, store: &str, region: &str) -> bool {
-        partial::prospect(&self.plan, [host, store, region], &meter::Meter::new()) == Prospect::Open
+        self.prospect([host, store, region], &mut { usize::MAX }) == Prospect::Open
     }
 
     /// What these [`Host::LABELS`] say about a host. The work is taken from `steps`, and whatever
@@ -132,7 +134,9 @@ impl Question {
     pub fn prospect(&self, labels: [&str; 3], steps: &mut usize) -> Prospect {
         let meter = meter::Meter::with_at_most(*steps);
         let allowed = meter.steps_left();
-        let prospect = partial::prospect(&self.plan, labels, &meter);
+        let shared =
+            self.shared.get_or_init(|| partial::Shared::of(&self.plan, &meter::Meter::new()));
+        let prospect = partial::prospect(&self.plan, shared, labels, &meter);
         *steps -= allowed - meter.steps_left();
         prospect
     }

@@ -14,9 +14,44 @@ use crate::plan::{Goal, Loop, Node};
 use crate::value::Value;
 
 /// The labels are in the order of [`Host::LABELS`].
-pub fn prospect(plan: &Node, labels: [&str; 3], meter: &Meter) -> Prospect {
+pub fn prospect(plan: &Node, shared: &Shared, labels: [&str; 3], meter: &Meter) -> Prospect {
+    possible(plan, shared, labels, meter).yes
+}
+
+fn possible(node: &Node, shared: &Shared, labels: [&str; 3], meter: &Meter) -> Possible {
     let met_unknown = &Cell::new(false);
-    Labels { labels: &labels, unknown_variables: 0, met_unknown }.possible(plan, meter).yes
+    Labels { labels: &labels, unknown_variables: 0, met_unknown }.possible(node, shared, meter)
+}
+
+/// The results of a plan's parts that read no label, which all hosts share.
+#[derive(Debug)]
+pub enum Shared {
+    Nothing,
+    Result(Possible),
+    Operands(Vec<Shared>),
+}
+
+impl Shared {
+    pub fn of(node: &Node, meter: &Meter) -> Self {
+        match node {
+            _ if !reads_a_label(node) => {
+                Self::Result(possible(node, &Self::Nothing, [""; 3], meter))
+            }
+            Node::Not(_) | Node::And(_) | Node::Or(_) | Node::Conditional(_) => {
+                Self::Operands(node.children().iter().map(|it| Self::of(it, meter)).collect())
+            }
+            _ => Self::Nothing,
+        }
+    }
+
+    fn operand(&self, at: usize) -> &Self {
+        if let Self::Operands(all) = self { &all[at] } else { &Self::Nothing }
+    }
+}
+
+fn reads_a_label(node: &Node) -> bool {
+    matches!(node, Node::Fact(name) if Host::LABELS.iter().any(|it| it.as_bytes() == &**name))
+        || node.children().into_iter().any(reads_a_label)
 }
 
 /// Whether a host can match, going by its labels.
@@ -31,8 +66,8 @@ pub enum Prospect {
 }
 
 /// The prospects of a node being true, and of its being false.
-#[derive(Clone, Copy)]
-struct Possible {
+#[derive(Clone, Copy, Debug)]
+pub struct Possible {
     yes: Prospect,
     no: Prospect,
 }
@@ -66,14 +101,17 @@ struct Labels<'a> {
 }
 
 impl<'a> Labels<'a> {
-    fn possible(self, node: &'a Node, meter: &'a Meter) -> Possible {
-        let of = |node| self.possible(node, meter);
+    fn possible(self, node: &'a Node, shared: &Shared, meter: &'a Meter) -> Possible {
+        if let Shared::Result(result) = shared {
+            return meter.spend(1).map_or(Possible::EITHER, |()| *result);
+        }
+        let of = |operands: &'a [Node], at| self.possible(&operands[at], shared.operand(at), meter);
         match node {
-            Node::Not(operand) => of(operand).negated(),
-            Node::And(both) => of(&both[0]).and(|| of(&both[1])),
-            Node::Or(both) => of(&both[0]).negated().and(|| of(&both[1]).negated()).negated(),
+            Node::Not(operand) => self.possible(operand, shared.operand(0), meter).negated(),
+            Node::And(both) => of(&**both, 0).and(|| of(&**both, 1)),
+            Node::Or(both) => of(&**both, 0).negated().and(|| of(&**both, 1).negated()).negated(),
             Node::Conditional(operands) => {
-                let [test, then, otherwise] = operands.each_ref().map(of);
+                let [test, then, otherwise] = [0, 1, 2].map(|at| of(&**operands, at));
                 Possible {
                     yes: test.yes.min(then.yes).max(test.no.min(otherwise.yes)),
                     no: test.yes.min(then.no).max(test.no.min(otherwise.no)),
@@ -102,7 +140,7 @@ impl<'a> Labels<'a> {
     /// The loop may have any items, or none.
     fn of_loop(self, body: &'a Loop, meter: &'a Meter) -> Possible {
         let inside = Self { unknown_variables: body.variable + 1, ..self };
-        let condition = inside.possible(&body.condition, meter);
+        let condition = inside.possible(&body.condition, &Shared::Nothing, meter);
         match body.goal {
             Goal::All => Possible { yes: Open, no: condition.no },
             Goal::Exists | Goal::ExistsOne => Possible { yes: condition.yes, no: Open },

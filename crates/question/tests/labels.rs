@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use proptest::sample::select;
 use serde_json::{Value, json};
-use tallyproof_question::{Host, Question};
+use tallyproof_question::{Host, Prospect, Question};
 
 fn could_match(expression: &str) -> bool {
     Question::compile(expression).unwrap().could_match("s1-pos-04", "s1", "west")
@@ -66,6 +66,18 @@ fn a_costly_branch_that_facts_could_skip_does_not_rule_a_host_out() {
     let facts = json!({"skip": true}).as_object().unwrap().clone();
     assert_eq!(question.evaluate(&Host::new(&host, "s1", "west", facts)), Ok(true));
     assert!(question.could_match(&host, "s1", "west"));
+}
+
+#[test]
+fn the_part_of_a_question_that_reads_no_label_is_not_paid_for_by_each_host() {
+    let names = Vec::from_iter((0..50).map(|n| format!("tool{n}")));
+    let facts = format!("{names:?}.exists(n, ['/bin/', '/tmp/'].exists(d, (d + n) in files))");
+    let question = Question::compile(&format!("host.startsWith('s1-') && {facts}")).unwrap();
+    for (host, prospect) in [("s1-pos-04", Prospect::Open), ("s2-pos-04", Prospect::RuledOut)] {
+        let mut steps = 1000;
+        assert_eq!(question.prospect([host, "s1", "west"], &mut steps), prospect);
+        assert!(steps > 980, "{steps}");
+    }
 }
 
 #[rustfmt::skip]

@@ -1,6 +1,7 @@
 //! Backup, restore, replacement and retention.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, SystemTime};
 
 use tallyproof_ledger::*;
@@ -25,6 +26,8 @@ async fn a_backup_restores_into_a_new_cluster_of_another_size() {
 
     let mut new = Cluster::stopped(5);
     assert_eq!(restore(&backup, &new.data_dir(4), &new.addresses).unwrap(), 30);
+    let mode = fs::metadata(new.data_dir(4).join("ledger")).unwrap().permissions().mode();
+    assert_eq!(mode & 0o077, 0, "other users can read its secrets");
     assert!(matches!(
         restore(&backup, &new.data_dir(4), &new.addresses),
         Err(BackupError::Exists(_))

@@ -1,5 +1,6 @@
 //! The routes by which agents and relays join, and join again if a restore has forgotten them.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::extract::{Extension, State};
@@ -228,6 +229,10 @@ async fn admit_relay(
             download.of(run_queued(draw).await.expect("a relay view always encodes")),
         ));
     }
+    // Clients repeat their request until it has taken effect, and a repeat is no further change.
+    if known.pending.is_some() {
+        return Ok(pending());
+    }
     let (edit, action, subject) = match own {
         Some(id) => {
             relay_addresses::note_move(ledger, &name, edits.present_version()).await?;
@@ -235,6 +240,10 @@ async fn admit_relay(
             (Edit::MoveRelay(id, address), "relay.move", subject)
         }
         None => {
+            // One that is given by name was counted as that was recorded.
+            if given.parse::<SocketAddr>().is_ok() {
+                callers::count_change()?;
+            }
             let subject = format!("{name} at {address}");
             (Edit::AddRelay { name, key, address }, action, subject)
         }

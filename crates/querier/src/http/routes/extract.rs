@@ -125,6 +125,7 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
         let signature = request.extensions().get::<RequestSignature>().copied();
         let bytes = (Bytes::from_request(request, state).await)
             .map_err(|error| Refusal::new(error.status(), error.body_text()))?;
+        callers::resume().await?;
         if signature.is_some_and(|signature| !signature.covers(&bytes)) {
             return Err(Refusal::unauthorized("this is not the body that was signed"));
         }
@@ -156,5 +157,24 @@ impl<S: Send + Sync> FromRequestParts<S> for Path {
             Ok(_) => Err(Refusal::not_found("nothing has so long a name")),
             Err(error) => Err(Refusal::bad_request(error.body_text())),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::callers::tests::{overspend, visit};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_comes_after_its_caller_has_kept_a_core_busy_waits() {
+        let (callers, began) = (Arc::default(), tokio::time::Instant::now());
+        let held_back = visit(&callers, "script", async {
+            visit(&callers, "script", overspend()).await.unwrap();
+            Body::<serde_json::Value>::from_request(Request::new("{}".into()), &()).await
+        });
+        assert!(held_back.await.unwrap().is_ok());
+        assert!(began.elapsed() >= Duration::from_millis(50));
     }
 }

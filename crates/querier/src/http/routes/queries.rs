@@ -111,8 +111,9 @@ pub async fn ask(
     let group_by = ask.group_by.map(|it| it.trim().to_owned());
     // The pipeline refuses an expression that does not compile, and says what is wrong with it.
     let valid = group_by.as_deref().filter(|it| Question::compile(it).is_ok());
-    check_groups(&ledger, &token, valid).await?;
+    // Both are compiled before anything is awaited, so that the caller pays before its next turn.
     sensitive::check_where(&ledger, &token, &ask.expression, catch_up(&ledger)).await?;
+    check_groups(&ledger, &token, valid).await?;
     let timeout = ask.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
     let request = pipeline::Request {
         expression: ask.expression,
