@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use rustix::process::Signal;
 use serde_json::json;
+use tallyproof_api::client::Client;
 use tallyproof_api::enrolment::RelayApplication;
 use tallyproof_registry::SecretKey;
 
@@ -27,20 +28,20 @@ fn one_agents_key_adds_few_audit_entries_and_can_still_report_a_clone() {
     assert!(!rig.get("/v1/clones")["clones"].as_array().unwrap().is_empty());
 }
 
-/// Sends that many of a relay token's applications. Returns whether it was refused for its changes.
-fn runs_out(rig: &Rig, most: u16, relay: impl Fn(u16) -> (String, SecretKey) + Sync) -> bool {
-    let (carrier, next) = (rig.client_for("carrier", &["--role", "relay"]), AtomicU16::new(1));
-    let is_refused = |n| {
-        let ((name, key), address) = (relay(n), format!("127.77.0.1:{n}"));
-        let application = RelayApplication { name, address, key: key.public() };
-        let reply = carrier.clone().signing(&key).post("/v1/relays", &application);
-        let refusal = reply.and_then(|it| it.success()).err();
-        refusal.is_some_and(|it| format!("{it:#}").contains("too many changes"))
-    };
-    let apply =
-        || (0..).map(|_| next.fetch_add(1, Relaxed)).take_while(|&n| n <= most).any(is_refused);
+/// Whether the querier says that this client has made too many changes.
+fn is_spent(client: &Client, (name, key): (&str, &SecretKey), address: String) -> bool {
+    let application = RelayApplication { name: name.into(), address, key: key.public() };
+    let reply = client.clone().signing(key).post("/v1/relays", &application);
+    let refusal = reply.and_then(|it| it.success()).err();
+    refusal.is_some_and(|it| format!("{it:#}").contains("too many changes"))
+}
+
+/// Tries the numbers up to `most` on many threads, which lets the ledger sync less often.
+fn holds_for_any(most: u16, holds: impl Fn(u16) -> bool + Sync) -> bool {
+    let next = AtomicU16::new(1);
+    let each = || (0..).map(|_| next.fetch_add(1, Relaxed)).take_while(|&n| n <= most).any(&holds);
     std::thread::scope(|scope| {
-        let threads = Vec::from_iter((0..8).map(|_| scope.spawn(apply)));
+        let threads = Vec::from_iter((0..16).map(|_| scope.spawn(each)));
         threads.into_iter().any(|it| it.join().unwrap())
     })
 }
@@ -48,15 +49,21 @@ fn runs_out(rig: &Rig, most: u16, relay: impl Fn(u16) -> (String, SecretKey) + S
 #[test]
 fn asking_again_while_a_relays_move_waits_does_not_use_up_a_tokens_changes() {
     let rig = Rig::start(3, 1, 0);
-    let key = rig.key("r0/relay.key");
-    assert!(!runs_out(&rig, 5500, |_| ("r0".into(), key.clone())));
+    let (carrier, key) = (rig.client_for("carrier", &["--role", "relay"]), rig.key("r0/relay.key"));
+    assert!(!holds_for_any(6000, |n| is_spent(&carrier, ("r0", &key), format!("127.77.0.1:{n}"))));
 }
 
 #[test]
 fn a_relays_token_cannot_add_relays_without_end() {
-    let key = |n: u16| SecretKey::from_seed(std::array::from_fn(|at| n.to_le_bytes()[at % 2]));
-    // It has a share at each of the three queriers.
-    assert!(runs_out(&Rig::start(3, 0, 0), 20_000, |n| (format!("new{n}"), key(n))));
+    let rig = Rig::start(3, 1, 0);
+    let (carrier, key) = (rig.client_for("carrier", &["--role", "relay"]), rig.key("r0/relay.key"));
+    // It has a share at each querier. Most of that goes on names, which are cheaper than relays.
+    assert!(holds_for_any(20_000, |n| {
+        is_spent(&carrier, ("r0", &key), format!("127.77.1:{n}")) && {
+            let key = SecretKey::from_seed(std::array::from_fn(|at| n.to_le_bytes()[at % 2]));
+            is_spent(&carrier, (&format!("new{n}"), &key), format!("127.77.0.2:{n}"))
+        }
+    }));
 }
 
 #[test]
