@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Checked.** The ways in which an honest host's labels or seat could differ from those in its question's scope were read through: moves, renames, reused seats and hosts that enrol meanwhile. None makes it an impostor. The reproductions were run again.
+**Checked.** The ways in which an honest host's labels or seat could differ from those in its question's scope were read through: moves, renames, reused seats and hosts that enrol meanwhile. None makes it an impostor. Both reproductions were run again: the thief was named, and no answer was wrong.

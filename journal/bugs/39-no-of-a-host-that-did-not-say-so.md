@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Checked.** Unknown hosts were asked about with questions and groups that fail, and were refused. But if the question failed on over a tenth of the other hosts, that warning took the place of the one that nobody could match, from which the verdict is read. An answer now has both: `failures_on_other_hosts_do_not_hide_that_nobody_could_match` in `crates/sketch/src/tally.rs`.
+**Checked.** The scope's half was reviewed, and its reproduction was run again: the failures were counted, and nothing said no. Unknown hosts were asked about with questions and groups that fail, and were refused. But if the question failed on over a tenth of the other hosts, that warning took the place of the one that nobody could match, from which the verdict is read. An answer now has both: `failures_on_other_hosts_do_not_hide_that_nobody_could_match` in `crates/sketch/src/tally.rs`.

@@ -13,4 +13,4 @@ At first every request of a caller passed one lock in turn. On a starved machine
 
 **Cost.** One token's reads use at most one core of each querier.
 
-**Checked.** A caller was checked only as its headers came. So an analyst could send 4,000 questions' headers while it owed nothing, and then all their bodies: another token's questions took 8 to 10 s. A request now waits for its turn again once its body has come (`a_body_that_comes_after_its_caller_has_kept_a_core_busy_waits` in `crates/querier/src/http/routes/extract.rs`). A reader that stalled for 80 s was cut off, and one that read 4 KB a second was not. On three busy cores, `lab enrol` with 500 hosts at once costs the ledger its leader as often before these fixes as after them.
+**Checked.** A caller was checked only as its headers came. So an analyst could send 4,000 questions' headers while it owed nothing, and then all their bodies: another token's questions took 8 to 10 s, and now take under one. A request now waits for its turn again once its body has come (`a_body_that_comes_after_its_caller_has_kept_a_core_busy_waits` in `crates/querier/src/http/routes/extract.rs`). A reader that stalled for 80 s was cut off, and one that read 4 KB a second was not. On three busy cores, `lab enrol` with 500 hosts at once costs the ledger its leader as often before these fixes as after them.

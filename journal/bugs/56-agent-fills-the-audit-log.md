@@ -12,4 +12,4 @@
 
 **Cost.** A host whose key has used up its share stays in doubt until its clones' reports run out, ten minutes later.
 
-**Checked.** Two faults were found and fixed, with tests in `crates/tallyproof/tests/fleet/callers.rs`. A relay's token could still add relays without end, each with an audit entry, if it gave IP addresses (`a_relays_token_cannot_add_relays_without_end`). And each time that an honest client asked again about a relay's waiting move counted as a change, so some hundreds of moves could use up its share (`asking_again_while_a_relays_move_waits_does_not_use_up_a_tokens_changes`).
+**Checked.** Two faults were found and fixed, with tests in `crates/tallyproof/tests/fleet/callers.rs`. A relay's token could still add relays without end, each with an audit entry, if it gave IP addresses (`a_relays_token_cannot_add_relays_without_end`). And each time that an honest client asked again about a relay's waiting move counted as a change, so moving many relays could use up its share (`asking_again_while_a_relays_move_waits_does_not_use_up_a_tokens_changes`).
