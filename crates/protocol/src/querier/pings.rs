@@ -33,7 +33,7 @@ const YOUNG_SWEEP: Duration = Duration::from_millis(400);
 pub enum ReachDoubt {
     /// A store was not heard, and some of its routes start at relays that answer no pings.
     Routes,
-    /// Answers keep lacking many receipts or witnesses.
+    /// Answers keep lacking many receipts or witnesses, or one did while a top relay is out of reach.
     Shortfall,
 }
 
@@ -187,6 +187,17 @@ impl Querier {
         }
     }
 
+    /// Whether a relay at which some route starts answers no pings.
+    pub fn lacks_a_top_relay(&self) -> bool {
+        let mut tops = self.topology.registry.serving().flat_map(|(_, it)| &it.parents);
+        let mut serving_stores = self.topology.registry.stores.iter().flat_map(|it| &it.relays);
+        let is_lost = |&relay: &RelayId| {
+            self.topology.registry.relays[relay.index()].parents.is_empty()
+                && !self.fleet.pings.is_in_reach(relay)
+        };
+        tops.any(is_lost) || serving_stores.any(is_lost)
+    }
+
     /// How many receipts and witnesses this querier has been missing, if another querier might get them.
     pub fn doubt_about_reach(&self) -> Option<(ReachDoubt, u32)> {
         let (topology, fleet) = (&self.topology, &self.fleet);
@@ -198,9 +209,10 @@ impl Querier {
                 .flatten()
                 .any(|it| fleet.is_open(it) && !fleet.pings.is_in_reach(it[0]))
         };
+        let least_score = if self.lacks_a_top_relay() { 2 } else { 4 };
         match fleet.unheard_stores.iter().any(lacks_a_route) {
             true => Some((ReachDoubt::Routes, fleet.unheard_hosts)),
-            false => (fleet.shortfalls.score >= 4)
+            false => (fleet.shortfalls.score >= least_score)
                 .then_some((ReachDoubt::Shortfall, fleet.shortfalls.latest)),
         }
     }

@@ -75,6 +75,32 @@ fn a_querier_doubts_its_reach_while_its_link_passes_pongs_and_few_replies() {
     assert_eq!(world.querier.doubt_about_reach(), None);
 }
 
+/// Whether the querier doubts its reach after one answer that lacked many receipts.
+fn doubts_after_one_poor_answer(dead_tops: usize) -> bool {
+    let mut world = World::new(1200, 12, 3, 6);
+    world.warm_up();
+    let dead = Vec::from_iter(tops(&world).into_iter().take(dead_tops).map(port));
+    let first = world.agent_port(0);
+    // Every other host of each store, so that no whole store is unheard.
+    world
+        .drop_if(move |sent| dead.contains(&sent.from) || sent.from >= first && sent.from % 2 == 0);
+    ping(&mut world);
+    assert!(world.querier.doubt_about_reach().is_none());
+    assert_eq!(world.ask("true").status, Status::Suspect);
+    world.querier.doubt_about_reach().is_some()
+}
+
+#[test]
+fn one_poor_answer_is_a_reason_for_a_trial_if_a_top_relay_is_out_of_reach() {
+    assert!(doubts_after_one_poor_answer(1));
+}
+
+#[test]
+#[should_panic(expected = "goes out before any trial")]
+fn one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered() {
+    assert!(doubts_after_one_poor_answer(0), "the first poor answer goes out before any trial");
+}
+
 #[test]
 fn replies_to_old_orders_do_not_hide_that_a_querier_can_no_longer_send() {
     let mut world = World::new(1200, 12, 3, 6);

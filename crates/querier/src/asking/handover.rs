@@ -29,7 +29,7 @@ const REST: Duration = Duration::from_secs(3);
 pub const ELECTION_WAIT: Duration = Duration::from_millis(600);
 /// The pause between trials doubles while the leader goes on missing hosts.
 const TRIAL_PAUSES: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(120);
-/// The longest that a poor answer is held back for a handover that is about to happen.
+/// The longest that a poor answer is held back for a handover or a trial to begin.
 const HOLD: Duration = Duration::from_millis(800);
 
 pub struct Handover {
@@ -54,6 +54,7 @@ struct Trial {
     querier: NodeId,
     at: Instant,
     pause: Duration,
+    has_ended: bool,
 }
 
 struct Report {
@@ -116,12 +117,24 @@ impl Handover {
         gives_way
     }
 
-    /// Waits while another querier reaches more, and this one has yet to give way to it.
+    /// Waits while this querier may be about to give way: another reaches more, or its own links
+    /// have a fault and a trial will show whether that matters.
     pub async fn settle(&self, began: Instant, until: Instant) {
-        let until = until.min(Instant::now() + HOLD);
-        let is_behind = || self.state().ahead.values().any(|it| it.at.elapsed() < REPORT_LASTS);
-        while Instant::now() < until && is_behind() && !self.has_given_way_since(began) {
+        let since = Instant::now();
+        let has_fault = |it: &Querier| it.lacks_a_top_relay() && it.doubt_about_reach().is_some();
+        let has_fault = self.overlay.read(has_fault).await.unwrap_or(false);
+        while Instant::now() < until
+            && self.state().holds(Instant::now(), since, has_fault)
+            && !self.has_given_way_since(began)
+        {
             tokio::time::sleep(PING_EVERY / 4).await;
+        }
+    }
+
+    /// Lets go of the answers that were held back for a trial.
+    pub fn end_trial(&self) {
+        if let Some(trial) = &mut self.state().last_trial {
+            trial.has_ended = true;
         }
     }
 
@@ -162,6 +175,15 @@ impl Handover {
 }
 
 impl State {
+    /// Whether to go on holding back a poor answer, which has been ready `since`.
+    fn holds(&self, now: Instant, since: Instant, has_fault: bool) -> bool {
+        let is_behind = self.ahead.values().any(|it| now < it.at + REPORT_LASTS);
+        let trial = self.last_trial.as_ref();
+        let is_due = trial.is_none_or(|it| it.at + it.pause <= now);
+        let is_on = trial.is_some_and(|it| !it.has_ended && now < it.at + *TRIAL_PAUSES.start());
+        now < since + HOLD && (is_behind || has_fault && is_due) || has_fault && is_on
+    }
+
     /// The querier that had the last trial gets the next only if no other takes it.
     fn wants_trial(&mut self, now: Instant, from: NodeId, is_in_doubt: bool) -> bool {
         let is_due = self.last_trial.as_ref().is_none_or(|last| {
@@ -169,7 +191,8 @@ impl State {
         });
         if is_due {
             let pause = self.last_trial.take().map_or(*TRIAL_PAUSES.start(), |last| 2 * last.pause);
-            let trial = Trial { querier: from, at: now, pause: pause.min(*TRIAL_PAUSES.end()) };
+            let pause = pause.min(*TRIAL_PAUSES.end());
+            let trial = Trial { querier: from, at: now, pause, has_ended: false };
             self.last_trial = is_in_doubt.then_some(trial);
         }
         is_due && is_in_doubt
@@ -227,6 +250,20 @@ mod tests {
             })
         };
         assert_eq!(Vec::from_iter((0..210).filter(is_granted)), [0, 5, 15, 35, 75, 200, 205]);
+    }
+
+    #[test]
+    fn a_leader_with_a_faulty_link_holds_a_poor_answer_until_the_trial_has_ended() {
+        let (mut state, start) = (State::default(), Instant::now());
+        let holds = |state: &State, ms| state.holds(start + Duration::from_millis(ms), start, true);
+        assert!(!state.holds(start, start, false), "its own links are sound");
+        assert!(holds(&state, 100));
+        assert!(!holds(&state, 900), "nobody has offered a trial");
+        assert!(state.wants_trial(start + PING_EVERY, 2, true));
+        assert!(holds(&state, 2000));
+        assert!(!holds(&state, 6000), "the querier on trial has died");
+        state.last_trial.as_mut().unwrap().has_ended = true;
+        assert!(!holds(&state, 200));
     }
 
     #[test]

@@ -417,7 +417,11 @@ impl Sweeper {
                 encode(Some(()))
             }
             Call::WantsTrial { from } => encode(Some(self.handover.wants_trial(from).await)),
-            Call::Trial { from, lacking } => encode(self.take_trial(from, lacking).await),
+            Call::Trial { from, lacking } => {
+                let gives_way = self.take_trial(from, lacking).await;
+                self.handover.end_trial();
+                encode(gives_way)
+            }
             Call::VersionInForce => encode(self.fleet.in_force()),
         }
     }
