@@ -158,7 +158,7 @@ impl Handover {
                 own_lacking,
                 "another querier hears more, and will lead"
             );
-            self.state().gave_at = Some(Instant::now());
+            self.state().give_way(Instant::now());
             self.give_way(from).await;
         }
         gives_way
@@ -175,6 +175,11 @@ impl Handover {
 }
 
 impl State {
+    /// Should the lead come back, its trials start afresh.
+    fn give_way(&mut self, now: Instant) {
+        (self.gave_at, self.last_trial) = (Some(now), None);
+    }
+
     /// Whether to go on holding back a poor answer, which has been ready `since`.
     fn holds(&self, now: Instant, since: Instant, has_fault: bool) -> bool {
         let is_behind = self.ahead.values().any(|it| now < it.at + REPORT_LASTS);
@@ -210,7 +215,7 @@ impl State {
         let has_rested = self.gave_at.max(self.took_at).is_none_or(|at| at + REST <= now);
         let gives_way = is_best && in_a_row >= REPORTS_AHEAD && has_rested;
         if gives_way {
-            self.gave_at = Some(now);
+            self.give_way(now);
         }
         gives_way
     }
@@ -264,6 +269,16 @@ mod tests {
         assert!(!holds(&state, 6000), "the querier on trial has died");
         state.last_trial.as_mut().unwrap().has_ended = true;
         assert!(!holds(&state, 200));
+    }
+
+    #[test]
+    fn a_leader_that_gave_way_does_not_pause_longer_between_trials_when_it_leads_again() {
+        let (mut state, start) = (State::default(), Instant::now());
+        assert!(state.wants_trial(start, 2, true));
+        state.give_way(start);
+        for second in [30, 35] {
+            assert!(state.wants_trial(start + Duration::from_secs(second), second % 4, true));
+        }
     }
 
     #[test]
