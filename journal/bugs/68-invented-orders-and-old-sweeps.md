@@ -13,4 +13,6 @@ The other two have had no attempt yet. The first needs a MAC for each relay on a
 
 **Cost.** A hostile relay that has kept sweeps of many runs can make an agent hold some hundreds for six seconds, and not 64.
 
+**Checked.** Somebody else reviewed the eviction rule and ran its test. Since runs have no order, old sweeps also pass for new ones against a link's limit: see [13](13-replayed-datagrams.md).
+
 **Still open.** A hostile relay can amplify a flood about 20 times through an honest child. One that has kept sweeps from over 32 runs of the queriers, or that waits for a host's power cut, can have an old sweep answered again, and so learn whether the host's verdict has changed.

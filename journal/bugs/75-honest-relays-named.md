@@ -11,3 +11,5 @@
 **Test.** The three in `crates/protocol/tests/fleet/wrongly_named.rs`.
 
 **Cost.** A repeat over a route that has brought nothing asks for up to four more witnesses. A firewall that forgets its state without a new address still gives the agent no sign.
+
+**Checked.** Somebody else ran the three reproductions, which pass. The test of a new address fails once the agent no longer greets its other relays. Replays of every kind of datagram got no relay named.

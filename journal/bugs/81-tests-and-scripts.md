@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
+**Checked.** Somebody else sent SIGHUP to a real querier. That of 0.2.0 ended with no word, and the new one logged it and went on. The fuzzer's saved input now passes even without the fix, probably because the datagrams that it edits have changed, so no test shows that fix.
+
 **Still open.** The idle agent last measured 0.117% of a core, so `scripts/idle-agent` fails its limit of 0.1%. Two tests of the lab have each failed once on a starved machine, for no known cause.

@@ -6,15 +6,29 @@ use crate::Time;
 const REFILL: Duration = Duration::from_millis(10);
 const BURST: u32 = 200;
 
+/// Bounds the signatures that one link, or one segment, can make a node check.
+#[derive(Clone, Copy, Default)]
+pub struct SweepChecks {
+    current: RateLimiter,
+    /// A sweep under a retired key cannot be marked as seen, so anyone can replay it for ever.
+    outdated: RateLimiter,
+}
+
+impl SweepChecks {
+    pub fn allows(&mut self, now: Time, is_current: bool) -> bool {
+        if is_current { self.current.allows(now) } else { self.outdated.allows(now) }
+    }
+}
+
 /// A token bucket that bounds the signature checks and replies that one neighbour can cause.
 #[derive(Clone, Copy, Default)]
-pub struct RateLimiter {
+struct RateLimiter {
     /// When the bucket will be full again.
     repaid_at: Time,
 }
 
 impl RateLimiter {
-    pub fn allows(&mut self, now: Time) -> bool {
+    fn allows(&mut self, now: Time) -> bool {
         let allowed = self.repaid_at - now < REFILL * BURST;
         if allowed {
             self.repaid_at = self.repaid_at.max(now) + REFILL;

@@ -1,25 +1,9 @@
 use std::time::Duration;
 
 use crate::{
-    Time,
-    rate_limiter::RateLimiter,
     tuning::TUNING,
     wire::{MAX_COPIES, Stamp},
 };
-
-/// Bounds the signatures that one relay, or one segment, can make an agent check.
-#[derive(Clone, Copy, Default)]
-pub struct SweepChecks {
-    current: RateLimiter,
-    /// A sweep under a retired key cannot be marked as seen, so anyone can replay it for ever.
-    outdated: RateLimiter,
-}
-
-impl SweepChecks {
-    pub fn allows(&mut self, now: Time, is_current: bool) -> bool {
-        if is_current { self.current.allows(now) } else { self.outdated.allows(now) }
-    }
-}
 
 /// How often an agent has answered one relay about one sweep.
 ///

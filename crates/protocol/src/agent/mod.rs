@@ -17,7 +17,7 @@ use tallyproof_registry::{Credentials, MAX_PATHS, SecretKey};
 use tallyproof_sketch::{GroupValue, Opening, Receipt, Verdict, Verdicts, Witness};
 
 use self::{
-    allowance::{Allowance, SweepChecks},
+    allowance::Allowance,
     cache::OpenedSweep,
     keyring::{Held, Keyring},
     segment::{Collection, Segment, Step},
@@ -30,6 +30,7 @@ pub use self::{
 };
 use crate::{
     Node, Outbox, Time,
+    rate_limiter::SweepChecks,
     replay_window::{ReplayWindow, least_needed},
     tuning::TUNING,
     wire::{
@@ -267,6 +268,9 @@ impl Agent {
                 self.keyring.compare(self.credentials.store_config.version, keys, was_cut_off);
                 let keepalive_s = self.credentials.store_config.keepalive_s;
                 let is_answer = uplink.take_welcome(now, (nonce, next_hello_ms), keepalive_s);
+                if moved && nonce.is_none() {
+                    uplink.reclaim(now);
+                }
                 if is_answer && has_moved && self.may_move_at <= now {
                     // The other relays still have the old address, and would be blamed.
                     self.may_move_at = now + MOVE_GAP;

@@ -8,9 +8,10 @@ use std::net::{IpAddr, SocketAddr};
 use ipnet::Ipv4Net;
 use tallyproof_sketch::Receipt;
 
-use super::{Asker, allowance::SweepChecks};
+use super::Asker;
 use crate::{
     Time,
+    rate_limiter::SweepChecks,
     tuning::TUNING,
     wire::{Aggregate, Seats, SweepId},
 };

@@ -3,9 +3,9 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use tallyproof_registry::{AgentId, Neighbour, SecretKey};
 
-use super::allowance::SweepChecks;
 use crate::{
     Outbox, Time,
+    rate_limiter::SweepChecks,
     tuning::TUNING,
     wire::{Freshness, FromAgent, Kind, LinkKey, Mac},
 };
@@ -84,11 +84,20 @@ impl Uplink {
     /// Repeats the open hello with the relay's cookie. A relay that goes on challenging gets only
     /// the usual retries.
     pub fn take_challenge(&mut self, now: Time, nonce: u64, cookie: Mac) {
-        if self.unanswered > 0
-            && nonce == self.freshness.nonce
-            && self.freshness.cookie.replace(cookie).is_none()
-        {
-            self.hello_at = now;
+        // A welcome with no nonce may have been a recording, so it leaves its hello open.
+        if (self.unanswered > 0 || !self.echoes_nonces) && nonce == self.freshness.nonce {
+            self.echoes_nonces = true;
+            if self.freshness.cookie.replace(cookie).is_none() {
+                self.hello_at = now;
+            }
+        }
+    }
+
+    /// Takes back a link that a hello with no nonce has moved. A relay that has just restarted
+    /// cannot tell that such a hello is a recording.
+    pub fn reclaim(&mut self, now: Time) {
+        if self.echoes_nonces && self.unanswered == 0 {
+            self.hello_at = self.hello_at.min(now + FIRST_RETRY);
         }
     }
 
@@ -105,15 +114,15 @@ impl Uplink {
             && match nonce {
                 Some(nonce) => nonce == self.freshness.nonce,
                 // The relay may have gone back to an earlier release.
-                None => !self.echoes_nonces || !self.is_up(),
+                None => !self.echoes_nonces || self.unanswered > UNANSWERED_WHEN_DOWN,
             };
         if is_answer {
             let keepalive = Duration::from_secs(keepalive_s.max(1).into());
             let asked = Duration::from_millis(next_hello_ms.into());
             self.hello_at = now + asked.clamp(keepalive / 10, keepalive + keepalive / 10);
             (self.welcomed, self.unanswered, self.echoes_nonces) = (true, 0, nonce.is_some());
-            self.freshness =
-                Freshness { nonce: self.freshness.nonce.wrapping_add(1), cookie: None };
+            let next = nonce.map_or(self.freshness.nonce, |it| it.wrapping_add(1));
+            self.freshness = Freshness { nonce: next, cookie: None };
         }
         is_answer
     }

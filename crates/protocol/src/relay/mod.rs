@@ -139,7 +139,11 @@ impl Relay {
         self.neighbours.sender(frame)?;
         let message = self.neighbours.open_down(frame);
         self.saw_unknown_key |= message.is_none() && frame.kind == Kind::FromQuerier;
-        let link = self.neighbours.sender(frame)?;
+        let (link, keys) = (self.neighbours.sender(frame)?, self.view.keys());
+        let mut may_check = |version| {
+            let key = keys.in_version(version).key;
+            link.checks.allows(now, keys.accepted().any(|it| it.key == key))
+        };
         match message? {
             Down::Orders { sweep, orders } => {
                 let at = match find(&self.sweeps, sweep) {
@@ -148,8 +152,9 @@ impl Relay {
                         // Anyone can replay an old datagram, so only a new sweep counts against the
                         // rate limit.
                         let signed = SignedSweep::parse(sweep, frame.sweep)?;
-                        (self.seen.is_new(signed.sweep.serial) && link.limiter.allows(now))
-                            .then_some(())?;
+                        (self.seen.is_new(signed.sweep.serial)
+                            && may_check(signed.sweep.registry_version))
+                        .then_some(())?;
                         self.open(now, signed, orders.first()?)?
                     }
                 };
@@ -157,7 +162,7 @@ impl Relay {
             }
             Down::Announcement(announcement) => {
                 let is_news = announcement.registry_version > self.announced_version;
-                (is_news && link.limiter.allows(now)).then_some(())?;
+                (is_news && may_check(announcement.registry_version)).then_some(())?;
                 self.pass_on(announcement, out)?;
             }
             // Answer every copy of a ping with one pong. A replay then gains no amplification, and

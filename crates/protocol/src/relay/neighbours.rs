@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 use tallyproof_registry::{Neighbour, PublicKey, RelayId, RelayView, SecretKey};
 
 use crate::{
-    rate_limiter::RateLimiter,
+    rate_limiter::SweepChecks,
     wire::{Down, Frame, Kind, LinkKey, Mac},
 };
 
@@ -40,7 +40,7 @@ pub struct Link {
     pub id: u32,
     pub address: SocketAddr,
     pub key: LinkKey,
-    pub limiter: RateLimiter,
+    pub checks: SweepChecks,
     /// The MAC of the last datagram accepted, so that its copies are dropped cheaply.
     pub last_mac: Mac,
 }
@@ -49,8 +49,8 @@ impl Neighbours {
     /// Has the links of the `earlier` views too.
     pub fn new(key: &SecretKey, view: &RelayView, earlier: &[(RelayView, u32)]) -> Self {
         let link = |id, address, theirs: &PublicKey| {
-            let (key, limiter) = (LinkKey::between(key, theirs)?, RateLimiter::default());
-            Some(Link { id, address, key, limiter, last_mac: Mac::default() })
+            let (key, checks) = (LinkKey::between(key, theirs)?, SweepChecks::default());
+            Some(Link { id, address, key, checks, last_mac: Mac::default() })
         };
         let relay = |relay: &Neighbour| link(relay.relay.0, relay.address, &relay.key);
         let in_force = view.keys().in_force().key;

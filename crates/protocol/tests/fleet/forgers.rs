@@ -1,10 +1,13 @@
 //! A relay that invents witnesses is named, and no other is.
 
-use tallyproof_protocol::wire::{Content, Reply};
+use tallyproof_protocol::wire::{Content, Kind, Reply, Up};
 use tallyproof_registry::{AgentId, Bytes, RelayId};
 use tallyproof_sketch::{NamedRelay, Offence, Report, Witness};
 
-use crate::{interception::report, world::World};
+use crate::{
+    interception::report,
+    world::{World, ms, port},
+};
 
 /// The relay passes on all that it should. Beside each report it sends one that `forge` has made.
 fn answers_that_name(
@@ -88,4 +91,32 @@ fn one_relay_cannot_get_its_children_named_as_forgers() {
         (0..5).for_each(|_| assert_eq!(world.ask("n < 300").named_relays, []));
         world.wait(130);
     }
+}
+
+/// A parent passes up one rejected report of each child in a sweep.
+#[test]
+#[should_panic(expected = "it was never named")]
+fn a_relay_that_invents_witnesses_is_named_even_if_it_first_sends_a_harmless_rejected_report() {
+    let mut world = World::new(1200, 150, 3, 72);
+    let forger = world.store_relays(0)[0];
+    world.corrupt(&[forger], |_, reply| {
+        let Content::Witnesses { query, report } = reply.content.clone() else {
+            return vec![reply];
+        };
+        let forged = Report { signature: Bytes([1; 64]), ..report.clone() };
+        let both =
+            [Content::Rejected { query, report }, Content::Witnesses { query, report: forged }];
+        let both = both.map(|content| Reply { content, ..reply.clone() });
+        [reply].into_iter().chain(both).collect()
+    });
+    // The decoy arrives first.
+    world.loss = 0.0;
+    world.queue = Box::new(move |sent| {
+        let up = sent.message::<Up<'_>>(Kind::FromChild).filter(|_| sent.from == port(forger));
+        let is_late =
+            up.is_some_and(|it| matches!(it.replies[0].content, Content::Witnesses { .. }));
+        Some(ms(if is_late { 15 } else { 0 }))
+    });
+    let is_named = (0..10).any(|_| !world.ask("n < 300").named_relays.is_empty());
+    assert!(is_named, "it was never named");
 }

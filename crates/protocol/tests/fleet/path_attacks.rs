@@ -6,7 +6,7 @@ use tallyproof_protocol::{
     Node, Outbox,
     wire::{
         Aggregate, Content, Down, FromAgent, IndicatorHint, Kind, Method, Order, PartId, Reply,
-        Request, Route, Seats, SignedSweep, Sweep, Task, Turn, Up, WitnessRequest, Work,
+        Request, Route, Seats, SignedSweep, Sweep, Task, ToAgent, Turn, Up, WitnessRequest, Work,
     },
 };
 use tallyproof_registry::{AgentId, Bytes, Edit, QuerierId, RelayId, RelayViews, StoreId};
@@ -145,6 +145,35 @@ fn an_agent_never_answers_an_old_sweep_again_however_many_runs_have_followed() {
     world.wait(7);
     assert!((0..32).all(|run| replies(&mut world, &sweeps_of_run(run, 1)[0])));
     assert!(!replies(&mut world, &first[0]), "it answered the old sweep again");
+}
+
+/// The requests were recorded while the host was off, and nobody needs a key to send them again.
+#[test]
+#[should_panic(expected = "the host was not counted")]
+fn requests_that_a_host_has_missed_do_not_keep_out_new_sweeps_however_many_are_replayed() {
+    let (mut world, old) = (World::new(120, 3, 3, 69), old_sweeps(2400));
+    let (own, relays) = (world.agent_port(0), world.store_relays(0));
+    // Each link is brought the next of them until the host answers it.
+    let mut queues = Vec::from_iter(relays.iter().enumerate().map(|(at, &relay)| {
+        let ask = |sweep: &SignedSweep| {
+            let (stamp, request) = (Default::default(), Request::Receipt);
+            let ask = ToAgent::Ask { relay, sweep: sweep.id(), stamp, copies: 1, request };
+            datagram((port(relay), own), (Kind::ToAgent, 0), &ask, &sweep.bytes)
+        };
+        Vec::from_iter(old.iter().skip(at).step_by(3).rev().map(ask))
+    }));
+    let mut replay = |world: &mut World| {
+        for queue in &mut queues {
+            let (now, mut out) = (world.now + ms(1), Outbox::default());
+            world.agents[0].receive(now, address(9999), &queue[queue.len() - 1], &mut out);
+            queue.pop_if(|_| !out.is_empty());
+        }
+    };
+    for _ in 0..300 {
+        replay(&mut world);
+        world.tick();
+    }
+    assert_eq!(world.ask_while("n == 0", replay).count, Some(1), "the host was not counted");
 }
 
 #[test]

@@ -1,15 +1,15 @@
 //! Rotating the fleet's keys while questions are being asked. These tests hand out keys and relay
 //! views directly, in place of check-ins over HTTPS.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use tallyproof_protocol::{MissingKeys, Topology, key_check};
+use tallyproof_protocol::{MissingKeys, Node, Outbox, Topology, key_check, wire::Kind};
 use tallyproof_registry::{
     AgentId, Credentials, Edit, RelayId, RelayViews, RotationStep, SecretKey,
 };
 use tallyproof_sketch::{Rejection, Status};
 
-use crate::world::{World, assert_exactly, key, ms};
+use crate::world::{World, address, assert_exactly, key, ms};
 
 const AGENTS: usize = 120;
 
@@ -126,4 +126,30 @@ fn evidence_verifies_under_the_key_of_its_own_version_and_no_other() {
         let (_, forged) = evidence.statement.conclude(registry, &members, &other_key);
         assert_eq!(forged.verify(registry), Err(Rejection::BadSignature));
     }
+}
+
+/// A relay that has restarted has not seen those sweeps, and can never accept them.
+#[test]
+fn orders_under_a_retired_key_that_are_replayed_at_a_relay_do_not_keep_out_new_sweeps() {
+    let mut world = staged(0);
+    let overheard = world.tap(|sent| {
+        let is_order = sent.frame().kind == Kind::FromParent;
+        is_order.then(|| ((sent.from, sent.to()), sent.datagram.bytes.to_vec()))
+    });
+    world.warm_up();
+    let old = BTreeMap::from_iter(overheard.try_iter());
+    take(&mut world, RotationStep::Switch(new_key().public()));
+    take(&mut world, RotationStep::Retire(new_key().public()));
+    world.restart_relays();
+    let replay = |world: &mut World| {
+        for (&(_, to), bytes) in &old {
+            let now = world.now + ms(1);
+            world.relays[to - 1].receive(now, address(9999), bytes, &mut Outbox::default());
+        }
+    };
+    for _ in 0..300 {
+        replay(&mut world);
+        world.tick();
+    }
+    assert_exactly(&world.ask_while("n < 5", replay), 5);
 }

@@ -156,6 +156,15 @@ impl World {
         self.querier = Querier::new(QuerierId(0), topology.into(), [seed; 32]);
     }
 
+    /// They keep only what they save: their agents' addresses.
+    pub fn restart_relays(&mut self) {
+        for relay in &mut self.relays {
+            let (view, contacts) = (relay.view().clone(), relay.contacts());
+            *relay = Relay::new(key(port(view.relay)), view, self.now.micros);
+            relay.restore(contacts);
+        }
+    }
+
     /// Agent `n` as it is when it starts with an empty disk.
     pub fn new_agent(&self, n: usize) -> Agent {
         let credentials = self.registry.credentials(&key(0), AgentId(n as u32));
