@@ -26,8 +26,8 @@ pub struct Tuning {
     /// How long a late host is waited for once its neighbours have been heard. Hosts die all the time
     /// in a large fleet, so nearly every answer waits this long for one.
     pub patience: Duration,
-    /// How much longer than that an answer waits for a host that should be running. A host that is
-    /// swapping, or busy with malware, is about this slow.
+    /// How much longer than that an answer waits for a host that should be running, in a fleet that
+    /// has slow hosts. A host that is swapping, or busy with malware, is about this slow.
     pub slow_host: Duration,
     /// No news makes a store be waited for beyond this share of a question's time.
     pub last_moment: f64,

@@ -42,6 +42,8 @@ pub struct FleetState {
     pub heard_at: Time,
     /// When the latest sweep that was accounted for began.
     swept_at: Option<Time>,
+    /// Until when some part has slow hosts.
+    pub slow_until: Time,
     pub absences: Absences,
     /// The hosts that the latest sweep heard in spite of a notice. The next sweep waits for
     /// them, since their notices end only once the ledger has saved that.
@@ -154,7 +156,7 @@ impl FleetState {
         if !seats.is_empty() {
             let learned = self.parts.entry(part).or_default();
             learned.slow = if now < learned.slow_until { learned.slow | seats } else { seats };
-            learned.slow_until = now + SLOW_FOR;
+            (learned.slow_until, self.slow_until) = (now + SLOW_FOR, now + SLOW_FOR);
         }
     }
 

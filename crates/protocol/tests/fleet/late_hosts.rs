@@ -40,6 +40,18 @@ fn a_host_cannot_be_made_to_seem_prompt_for_other_sweeps_and_late_for_a_question
 }
 
 #[test]
+fn once_a_fleet_has_shown_a_late_host_others_are_counted_the_first_time() {
+    let mut world = with_a_late_match(600);
+    world.ask("false");
+    world.wait(3);
+    for host in 1..4 {
+        let slow = world.agent_port(host);
+        world.hold_back(move |port| port == slow, 600);
+        assert_exactly(&world.ask(&format!("n == {host}")), 1);
+    }
+}
+
+#[test]
 fn a_new_leader_counts_a_late_host_at_once() {
     let mut world = with_a_late_match(1000);
     world.restart_querier(2);

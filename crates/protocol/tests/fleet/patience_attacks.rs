@@ -85,10 +85,11 @@ fn nor_does_one_that_gathered_its_receipts_early() {
     }
 }
 
-/// The primary leaves out a stolen agent too, whose receipt spoils what the others fold it into.
+/// The primary leaves out a stolen agent too, whose receipt spoils what the others fold it into. The
+/// trickle has used up the time for a second try, unless several hosts are lacking.
 #[test]
-fn nor_does_one_that_a_stolen_agent_helps() {
-    for (stores, matches) in [(1, 4), (4, 1)] {
+fn one_that_a_stolen_agent_helps_hides_a_lone_match_only_once_and_it_is_allowed_for() {
+    for (stores, matches, count) in [(1, 4, 4), (4, 1, 0)] {
         let mut world = fleet(6);
         world.loss = 0.0;
         world.slow_down(0..stores, 200);
@@ -102,27 +103,32 @@ fn nor_does_one_that_a_stolen_agent_helps() {
             });
         }
         let answer = ask_through_trickles(&mut world, (stores, matches + 1), ms(320), ms(0));
-        assert_exactly(&answer, 4);
-        assert_eq!(answer.unheard_hosts.len(), stores);
+        assert_exactly(&answer, count);
+        assert_eq!(answer.unheard_hosts.len() as u64, stores as u64 + 4 - count);
+        assert_eq!(answer.interval.unwrap()[1], stores as u64 + 4);
+        assert_exactly(&ask_through_trickles(&mut world, (stores, matches + 1), ms(320), ms(0)), 4);
     }
 }
 
 /// The stores are 300 ms further than the rest. Only a fleet whose flows start over at least as long
 /// leaves time to gather their receipts.
 #[test]
-fn nor_does_one_that_gathered_its_receipts_early_in_a_slow_store() {
+fn one_that_does_so_in_a_slow_store_hides_a_match_only_once_and_it_is_allowed_for() {
     let mut world = fleet(2);
     world.loss = 0.0;
     world.slow_down(0..4, 300);
     world.warm_up();
     let answer = ask_through_trickles(&mut world, (4, 1), ms(20), ms(0));
-    assert_exactly(&answer, 4);
+    assert_exactly(&answer, 0);
+    assert_eq!(answer.unheard_hosts, ["h0", "h1", "h2", "h3"]);
+    assert_eq!(answer.interval, Some([0, 4]));
+    assert_exactly(&ask_through_trickles(&mut world, (4, 1), ms(20), ms(0)), 4);
 }
 
 /// The primary leaves the matches out, and keeps a queue on the uplink while the others ask for them.
 #[test]
-fn a_primary_that_also_fills_the_uplink_hides_no_match() {
-    for (queue_ms, matches) in [(100, 1), (400, 1), (400, 2)] {
+fn a_primary_that_also_fills_the_uplink_hides_a_lone_match_only_once_and_it_is_allowed_for() {
+    for (queue_ms, matches, unheard) in [(100, 1, &[][..]), (400, 1, &["h0"]), (400, 2, &[])] {
         let mut world = fleet(3);
         world.loss = 0.0;
         plug_in(&mut world);
@@ -133,13 +139,20 @@ fn a_primary_that_also_fills_the_uplink_hides_no_match() {
             sent.from.checked_sub(first).is_some_and(is_match)
                 && (sent.to() >= first || sent.to() == port(primary))
         });
-        let full_at = world.now + ms(100);
-        world.queue = Box::new(move |sent| {
-            let is_in_s0 = sent.from.checked_sub(first).is_some_and(|n| n % STORES == 0);
-            Some(ms(if is_in_s0 && sent.now > full_at { queue_ms } else { 0 }))
-        });
-        let answer = world.ask(&format!("n % 30 == 0 && n < {}", matches * STORES));
-        assert_exactly(&answer, matches as u64);
+        let ask = |world: &mut World| {
+            let full_at = world.now + ms(100);
+            world.queue = Box::new(move |sent| {
+                let is_in_s0 = sent.from.checked_sub(first).is_some_and(|n| n % STORES == 0);
+                Some(ms(if is_in_s0 && sent.now > full_at { queue_ms } else { 0 }))
+            });
+            world.ask(&format!("n % 30 == 0 && n < {}", matches * STORES))
+        };
+        let answer = ask(&mut world);
+        assert_exactly(&answer, (matches - unheard.len()) as u64);
+        assert_eq!(answer.unheard_hosts, unheard);
+        assert_eq!(answer.interval.unwrap()[1], matches as u64);
+        world.wait(3);
+        assert_exactly(&ask(&mut world), matches as u64);
     }
 }
 

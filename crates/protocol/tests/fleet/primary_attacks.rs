@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyproof_protocol::wire::{Aggregate, Content, Request, Work};
 use tallyproof_registry::{AgentId, RelayId, StoreId};
-use tallyproof_sketch::{ReceiptKey, Verdict};
+use tallyproof_sketch::{Answer, ReceiptKey, Verdict};
 
 use crate::{
     interception::{receipts_of, reply},
@@ -70,6 +70,41 @@ fn a_primary_cannot_keep_a_host_that_is_back_on_switched_off() {
     leave_out(&mut world, primary, |n| n == 0);
     let sweeps = sweeps_until_counted(&mut world, "n == 0");
     assert!(sweeps.is_some_and(|it| it < 16), "{sweeps:?}");
+}
+
+/// The only match is running although it gave notice, as did these hosts of its store, which are off.
+fn answers_while_the_primary_hides_it(off: usize, hostile: usize) -> Vec<Answer> {
+    let mut world = fleet(1);
+    world.loss = 0.0;
+    world.warm_up();
+    let primary = primary_of_s0(&mut world);
+    let others = world.store_relays(0).into_iter().filter(|&it| it != primary);
+    let hostile = Vec::from_iter([primary].into_iter().chain(others).take(hostile).map(port));
+    world.switch_off((0..=off).map(|it| (it * STORES) as u32));
+    world.unplug(move |n| n % STORES == 0 && (1..=off * STORES).contains(&n));
+    let first = world.agent_port(0);
+    world.drop_if(move |sent| sent.from == first && hostile.contains(&sent.to()));
+    Vec::from_iter((0..4).map(|_| world.ask("n == 0")))
+}
+
+#[test]
+fn a_primary_cannot_hide_a_host_that_is_back_in_an_open_store_from_one_answer() {
+    for off in [0, 50, 98] {
+        answers_while_the_primary_hides_it(off, 1).iter().for_each(|it| assert_exactly(it, 1));
+    }
+}
+
+#[test]
+fn a_host_that_it_hides_in_a_closed_store_is_allowed_for() {
+    let answers = answers_while_the_primary_hides_it(99, 1);
+    assert!(answers.iter().all(|it| it.interval.unwrap()[1] >= 1));
+}
+
+#[test]
+#[should_panic(expected = "ruled out")]
+fn two_of_three_relays_cannot_hide_a_host_that_is_back_from_one_answer() {
+    let answers = [2, 3].map(|off| answers_while_the_primary_hides_it(off, 2)).concat();
+    assert!(answers.iter().all(|it| it.interval.unwrap()[1] >= 1), "ruled out");
 }
 
 /// The other relays are sent probes before they are sent the hosts that the primary has dropped.

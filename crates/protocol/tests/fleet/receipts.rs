@@ -164,8 +164,7 @@ fn a_host_that_has_just_died_is_listed_and_costs_little_time() {
     for dead in 100..110 {
         world.unplug(move |n| n == dead);
         let wait = world.time("n < 30", 30);
-        // It gets the half second that a slow host does, since nothing tells the two apart.
-        assert!(wait < usual + ms(100 + 500), "{wait:?}, and {usual:?} is usual");
+        assert!(wait < usual + ms(100), "{wait:?}, and {usual:?} is usual");
     }
     assert_eq!(world.ask("n < 30").unheard_count, 10);
 }

@@ -50,6 +50,14 @@ fn with_every_match_hidden_a_question_is_known_by_its_facts_and_constants() {
 }
 
 #[test]
+#[should_panic(expected = "taken for another question")]
+fn with_every_match_hidden_a_question_is_known_even_by_other_constants() {
+    let answer = hiding(2, 2, 192).ask("n / 2 == 2500");
+    assert_eq!(answer.interval, Some([0, 2]));
+    assert_eq!(answer.status, Status::Suspect, "taken for another question");
+}
+
+#[test]
 fn matches_that_were_all_taken_for_hidden_are_so_in_any_wording() {
     assert_suspect(&mut hiding(2, 2, 192), &["n == 5000", "n / 2 == 2500"]);
 }

@@ -91,10 +91,10 @@ fn a_slow_store_is_counted() {
     }
 }
 
-/// The first time, the slowest looks like one of the hosts that crash all the time in a large fleet.
+/// The first time, it looks like one of the hosts that crash all the time in a large fleet.
 #[test]
-fn a_slow_host_in_a_fast_store_is_counted_and_a_very_slow_one_from_the_second_time() {
-    for (delay_ms, unheard) in [(300, &[][..]), (400, &[]), (600, &[]), (1200, &["h5"])] {
+fn a_very_slow_host_in_a_fast_store_is_allowed_for_and_then_counted() {
+    for (delay_ms, unheard) in [(300, &[][..]), (400, &["h5"]), (1200, &["h5"])] {
         let mut world = World::new(1200, 40, 3, 4);
         world.warm_up();
         let slow = world.agent_port(5);

@@ -52,6 +52,8 @@ pub struct Flow {
     pub late: usize,
     /// The hosts that may need more than the usual patience, and get as long as an outage.
     pub slow: Seats,
+    /// Whether the fleet has lately had slow hosts, so that any missing host may be another.
+    pub is_wary: bool,
     /// The hosts that were heard only after the usual patience had run out.
     pub overdue: Seats,
     pub round_trip: Duration,
@@ -170,6 +172,7 @@ impl Flow {
             heard,
             late: 0,
             slow: Seats::default(),
+            is_wary: false,
             overdue: Seats::default(),
             round_trip,
             fleet_trip: Duration::ZERO,
@@ -321,10 +324,13 @@ impl Flow {
     fn slow_until(&self) -> Time {
         let allowance = if !(self.slow & (self.expected | self.resting)).is_empty() {
             TUNING.longest_outage
-        } else if !self.expected.is_empty() {
+        } else if !self.expected.is_empty() && (self.is_wary || self.heard == 0) {
             TUNING.slow_host
         } else {
-            return Time::default();
+            // Neighbours seldom crash together. The primary may have left them out, and be holding
+            // up the other relays with a queue.
+            let helped_at = self.helped_at.filter(|_| self.expected.len() > 1);
+            return helped_at.map_or(Time::default(), |at| at + self.round_trip + TUNING.slow_host);
         };
         // A far store that is wholly silent needs the time for three more tries.
         let tries = if self.heard == 0 { 3 * self.round_trip } else { Duration::ZERO };

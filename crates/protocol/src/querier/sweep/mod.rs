@@ -419,7 +419,7 @@ fn plan_flows(
             rng,
         );
         flow.fleet_trip = median;
-        flow.slow = fleet.slow(now, &learned[part]);
+        (flow.slow, flow.is_wary) = (fleet.slow(now, &learned[part]), now < fleet.slow_until);
         flow
     };
     ((0..learned.len()).map(flow).collect(), median)

@@ -29,11 +29,9 @@ fn waits_until(flow: &Flow) -> Time {
 fn a_part_is_waited_for_by_how_many_hosts_it_lacks_and_no_longer_than_an_outage() {
     let mut flow = Flow { helped_at: Some(at(0)), ..flow(Seats::default()) };
     assert_eq!(waits_until(&flow), at(200) + TUNING.longest_outage);
-    for (heard, allowance) in [
-        (0..60, TUNING.longest_outage),
-        (60..95, 5 * PATIENCE),
-        (95..99, TUNING.slow_host + PATIENCE),
-    ] {
+    for (heard, allowance) in
+        [(0..60, TUNING.longest_outage), (60..98, 2 * PATIENCE), (98..99, PATIENCE)]
+    {
         flow.hear(at(200), seats(heard));
         assert_eq!(waits_until(&flow), at(400) + allowance);
     }
