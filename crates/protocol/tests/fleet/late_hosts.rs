@@ -23,6 +23,25 @@ fn a_host_that_was_late_once_is_counted_from_then_on() {
 }
 
 #[test]
+fn so_is_one_that_has_been_late_ever_since_it_was_down() {
+    for (delay_ms, is_on_a_lan) in [(400, false), (1000, true), (1400, false)] {
+        let mut world = with_a_late_match(0);
+        (0..1200).filter(|_| is_on_a_lan).for_each(|n| world.plug(n, (n % 40) as u32));
+        world.unplug(|n| n == 0);
+        (0..4).for_each(|_| assert_exactly(&world.ask("n == 0"), 0));
+        world.wait(3);
+        world.heal();
+        let slow = world.agent_port(0);
+        world.hold_back(move |port| port == slow, delay_ms);
+        world.ask("n == 0");
+        for _ in 0..3 {
+            world.wait(3);
+            assert_exactly(&world.ask("n == 0"), 1);
+        }
+    }
+}
+
+#[test]
 fn a_late_host_is_counted_while_questions_come_without_a_pause() {
     let mut world = with_a_late_match(1000);
     (0..4).for_each(|_| _ = world.ask("n == 0"));

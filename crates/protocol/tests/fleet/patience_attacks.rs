@@ -85,11 +85,10 @@ fn nor_does_one_that_gathered_its_receipts_early() {
     }
 }
 
-/// The primary leaves out a stolen agent too, whose receipt spoils what the others fold it into. The
-/// trickle has used up the time for a second try, unless several hosts are lacking.
+/// The primary leaves out a stolen agent too, whose receipt spoils what the others fold it into.
 #[test]
-fn one_that_a_stolen_agent_helps_hides_a_lone_match_only_once_and_it_is_allowed_for() {
-    for (stores, matches, count) in [(1, 4, 4), (4, 1, 0)] {
+fn nor_does_one_that_a_stolen_agent_helps() {
+    for (stores, matches) in [(1, 4), (4, 1)] {
         let mut world = fleet(6);
         world.loss = 0.0;
         world.slow_down(0..stores, 200);
@@ -103,10 +102,8 @@ fn one_that_a_stolen_agent_helps_hides_a_lone_match_only_once_and_it_is_allowed_
             });
         }
         let answer = ask_through_trickles(&mut world, (stores, matches + 1), ms(320), ms(0));
-        assert_exactly(&answer, count);
-        assert_eq!(answer.unheard_hosts.len() as u64, stores as u64 + 4 - count);
-        assert_eq!(answer.interval.unwrap()[1], stores as u64 + 4);
-        assert_exactly(&ask_through_trickles(&mut world, (stores, matches + 1), ms(320), ms(0)), 4);
+        assert_exactly(&answer, 4);
+        assert_eq!(answer.unheard_hosts.len(), stores);
     }
 }
 

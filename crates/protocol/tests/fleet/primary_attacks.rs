@@ -73,13 +73,13 @@ fn a_primary_cannot_keep_a_host_that_is_back_on_switched_off() {
 }
 
 /// The only match is running although it gave notice, as did these hosts of its store, which are off.
-fn answers_while_the_primary_hides_it(off: usize, hostile: usize) -> Vec<Answer> {
+fn answers_while_the_primary_hides_it(off: usize, helper: Option<usize>) -> Vec<Answer> {
     let mut world = fleet(1);
     world.loss = 0.0;
     world.warm_up();
     let primary = primary_of_s0(&mut world);
-    let others = world.store_relays(0).into_iter().filter(|&it| it != primary);
-    let hostile = Vec::from_iter([primary].into_iter().chain(others).take(hostile).map(port));
+    let mut others = world.store_relays(0).into_iter().filter(|&it| it != primary);
+    let hostile = [primary, helper.and_then(|it| others.nth(it)).unwrap_or(primary)].map(port);
     world.switch_off((0..=off).map(|it| (it * STORES) as u32));
     world.unplug(move |n| n % STORES == 0 && (1..=off * STORES).contains(&n));
     let first = world.agent_port(0);
@@ -90,20 +90,20 @@ fn answers_while_the_primary_hides_it(off: usize, hostile: usize) -> Vec<Answer>
 #[test]
 fn a_primary_cannot_hide_a_host_that_is_back_in_an_open_store_from_one_answer() {
     for off in [0, 50, 98] {
-        answers_while_the_primary_hides_it(off, 1).iter().for_each(|it| assert_exactly(it, 1));
+        answers_while_the_primary_hides_it(off, None).iter().for_each(|it| assert_exactly(it, 1));
     }
 }
 
 #[test]
 fn a_host_that_it_hides_in_a_closed_store_is_allowed_for() {
-    let answers = answers_while_the_primary_hides_it(99, 1);
+    let answers = answers_while_the_primary_hides_it(99, None);
     assert!(answers.iter().all(|it| it.interval.unwrap()[1] >= 1));
 }
 
 #[test]
 #[should_panic(expected = "ruled out")]
 fn two_of_three_relays_cannot_hide_a_host_that_is_back_from_one_answer() {
-    let answers = [2, 3].map(|off| answers_while_the_primary_hides_it(off, 2)).concat();
+    let answers = [0, 1].map(|it| answers_while_the_primary_hides_it(2, Some(it))).concat();
     assert!(answers.iter().all(|it| it.interval.unwrap()[1] >= 1), "ruled out");
 }
 
