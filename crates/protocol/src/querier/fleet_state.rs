@@ -2,7 +2,7 @@
 //! and after a restart it is learned again within a sweep or two.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     time::Duration,
 };
 
@@ -42,8 +42,6 @@ pub struct FleetState {
     pub heard_at: Time,
     /// When the latest sweep that was accounted for began.
     swept_at: Option<Time>,
-    /// Until when some part has slow hosts.
-    pub slow_until: Time,
     pub absences: Absences,
     /// The hosts that the latest sweep heard in spite of a notice. The next sweep waits for
     /// them, since their notices end only once the ledger has saved that.
@@ -156,8 +154,14 @@ impl FleetState {
         if !seats.is_empty() {
             let learned = self.parts.entry(part).or_default();
             learned.slow = if now < learned.slow_until { learned.slow | seats } else { seats };
-            (learned.slow_until, self.slow_until) = (now + SLOW_FOR, now + SLOW_FOR);
+            learned.slow_until = now + SLOW_FOR;
         }
+    }
+
+    /// Whether several stores have slow hosts, which no one stolen agent or store can arrange.
+    pub fn has_slow_hosts(&self, now: Time) -> bool {
+        let slow = self.parts.iter().filter(|it| now < it.1.slow_until);
+        BTreeSet::from_iter(slow.map(|it| it.0.store)).len() > 1
     }
 
     /// The hosts of a part that a sweep should wait for in full.

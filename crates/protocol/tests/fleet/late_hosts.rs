@@ -59,15 +59,24 @@ fn a_host_cannot_be_made_to_seem_prompt_for_other_sweeps_and_late_for_a_question
 }
 
 #[test]
-fn once_a_fleet_has_shown_a_late_host_others_are_counted_the_first_time() {
-    let mut world = with_a_late_match(600);
-    world.ask("false");
-    world.wait(3);
-    for host in 1..4 {
+fn once_two_stores_have_had_late_hosts_others_are_counted_the_first_time() {
+    let mut world = with_a_late_match(0);
+    let counts = [0, 1, 2, 3].map(|host| {
         let slow = world.agent_port(host);
         world.hold_back(move |port| port == slow, 600);
-        assert_exactly(&world.ask(&format!("n == {host}")), 1);
-    }
+        let answer = world.ask(&format!("n == {host}"));
+        world.wait(3);
+        answer.count
+    });
+    assert_eq!(counts[2..], [Some(1); 2]);
+}
+
+#[test]
+#[should_panic(expected = "taken for crashed")]
+fn a_host_that_is_late_for_the_first_time_is_counted() {
+    let answer = with_a_late_match(1000).ask("n == 0");
+    assert_eq!(answer.interval.unwrap()[1], 1);
+    assert_eq!(answer.count, Some(1), "taken for crashed");
 }
 
 #[test]

@@ -406,6 +406,7 @@ fn plan_flows(
         hosts += topology.parts[part].seats.len();
     }
     let tolerated = topology.registry.settings.tolerance() * hosts as f64;
+    let is_wary = fleet.has_slow_hosts(now);
     let flow = |part: usize| {
         let [off, away] =
             [Presence::SwitchedOff, Presence::Away].map(|it| receipts.seats(part, it));
@@ -419,7 +420,7 @@ fn plan_flows(
             rng,
         );
         flow.fleet_trip = median;
-        (flow.slow, flow.is_wary) = (fleet.slow(now, &learned[part]), now < fleet.slow_until);
+        (flow.slow, flow.is_wary) = (fleet.slow(now, &learned[part]), is_wary);
         flow
     };
     ((0..learned.len()).map(flow).collect(), median)
