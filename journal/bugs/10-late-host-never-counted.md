@@ -6,7 +6,7 @@
 
 **Cause.** A lone missing host got 160 ms, and nothing remembered that it had come late.
 
-**Fix.** A host that has needed more than the patience gets 1.5 s from then on, for its witness too. While two stores or more have such hosts, any other that should be running gets 660 ms, and neighbours that go missing together get nearly as long in any fleet. Being prompt does not clear that, since a relay could let it through for idle sweeps. A new leader knows of no slow hosts, so its first sweep gives everybody 1.5 s. None of this goes beyond a question's last moment. Remembering alone was tried first, but each host of the uneven fleet's slow 1% was then still missed once. A far store also gets three round trips for its witnesses, and not two. A second relay asks all the absent hosts of an open store in every sweep, since the primary alone could hide one that was back for 15 sweeps.
+**Fix.** A host that has needed more than the patience gets 1.5 s from then on, for its witness too. While two stores or more have such hosts, and in a leader's first ten sweeps, any other that should be running gets 660 ms, and neighbours that go missing together get nearly as long in any fleet. Being prompt does not clear that, since a relay could let it through for idle sweeps. A new leader knows of no slow hosts, so its first sweep gives everybody 1.5 s. None of this goes beyond a question's last moment. Remembering alone was tried first, but each host of the uneven fleet's slow 1% was then still missed once. A far store also gets three round trips for its witnesses, and not two. A second relay asks all the absent hosts of an open store in every sweep, since the primary alone could hide one that was back for 15 sweeps.
 
 **Test.** `late_hosts.rs` and `a_primary_that_also_fills_the_uplink_hides_a_lone_match_only_once_and_it_is_allowed_for` in `patience_attacks.rs`, and `a_primary_cannot_hide_a_host_that_is_back_in_an_open_store_from_one_answer` in `primary_attacks.rs`, in `crates/protocol/tests/fleet/`. `a_host_that_is_late_for_the_first_time_is_counted`, `a_host_that_is_two_seconds_late_is_counted_in_the_end` and `two_of_three_relays_cannot_hide_a_host_that_is_back_from_one_answer` show what is left.
 

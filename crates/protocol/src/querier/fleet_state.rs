@@ -31,6 +31,9 @@ const SLOW_FOR: Duration = Duration::from_secs(600);
 /// A querier that has not swept for this long has not been leading, and cannot know who is slow.
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(60);
 
+/// It takes about this many sweeps to show that a fleet has no slow hosts.
+const SWEEPS_TO_TRUST: u8 = 10;
+
 #[derive(Default)]
 pub struct FleetState {
     pub indicators: IndicatorHint,
@@ -42,6 +45,8 @@ pub struct FleetState {
     pub heard_at: Time,
     /// When the latest sweep that was accounted for began.
     swept_at: Option<Time>,
+    /// How many have been accounted for since this querier was last out of touch.
+    sweeps: u8,
     pub absences: Absences,
     /// The hosts that the latest sweep heard in spite of a notice. The next sweep waits for
     /// them, since their notices end only once the ledger has saved that.
@@ -158,15 +163,20 @@ impl FleetState {
         }
     }
 
-    /// Whether several stores have slow hosts, which no one stolen agent or store can arrange.
-    pub fn has_slow_hosts(&self, now: Time) -> bool {
+    fn is_out_of_touch(&self, now: Time) -> bool {
+        self.swept_at.is_none_or(|at| now - at > OUT_OF_TOUCH_AFTER)
+    }
+
+    /// Whether it is too soon to tell, or several stores have some. No one stolen agent can
+    /// arrange that.
+    pub fn may_have_slow_hosts(&self, now: Time) -> bool {
         let slow = self.parts.iter().filter(|it| now < it.1.slow_until);
-        BTreeSet::from_iter(slow.map(|it| it.0.store)).len() > 1
+        self.sweeps < SWEEPS_TO_TRUST || BTreeSet::from_iter(slow.map(|it| it.0.store)).len() > 1
     }
 
     /// The hosts of a part that a sweep should wait for in full.
     pub fn slow(&self, now: Time, learned: &Learned) -> Seats {
-        if self.swept_at.is_none_or(|at| now - at > OUT_OF_TOUCH_AFTER) {
+        if self.is_out_of_touch(now) {
             (0..=u8::MAX).collect()
         } else if now < learned.slow_until {
             learned.slow - learned.resting
@@ -216,6 +226,8 @@ impl FleetState {
     /// Learns from a sweep that has stopped waiting for receipts.
     pub fn account(&mut self, sweep: &OpenSweep) {
         let (receipts, topology) = (&sweep.receipts, &sweep.receipts.topology);
+        let sweeps = if self.is_out_of_touch(sweep.started_at) { 0 } else { self.sweeps };
+        self.sweeps = sweeps.saturating_add(1);
         self.swept_at = self.swept_at.max(Some(sweep.started_at));
         self.unheard_stores = receipts.unheard_stores();
         self.unheard_hosts = receipts.counts().unheard;

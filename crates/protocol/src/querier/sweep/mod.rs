@@ -406,7 +406,7 @@ fn plan_flows(
         hosts += topology.parts[part].seats.len();
     }
     let tolerated = topology.registry.settings.tolerance() * hosts as f64;
-    let is_wary = fleet.has_slow_hosts(now);
+    let is_wary = fleet.may_have_slow_hosts(now);
     let flow = |part: usize| {
         let [off, away] =
             [Presence::SwitchedOff, Presence::Away].map(|it| receipts.seats(part, it));
