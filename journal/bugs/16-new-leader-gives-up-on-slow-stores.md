@@ -11,3 +11,5 @@
 **Test.** `a_new_leader_counts_a_satellite_store_after_another_callers_short_timeouts` in `crates/protocol/tests/fleet/new_leaders.rs`.
 
 **Cost.** A new leader's first answer takes up to 1.3 s longer if any host is silent, though never past the question's last moment.
+
+**Checked.** The new leader's tests pass with the shorter waits of bug 10.

@@ -12,4 +12,6 @@
 
 **Cost.** A far store that goes dark holds two answers until their last moment.
 
+**Checked.** The checker's allowance for closed stores was read: it needs every host to be off or away. Shortening the wait for a missing host brought seed 3002231 back, so a leader now expects slow hosts in its first ten sweeps. All 24 seeds pass with that.
+
 **Still open.** A store on a satellite link gets only about four tries within 5 s, so a run of losses can leave it out of an answer although it has an honest path. It is then listed as unheard, and the interval holds it. The simulator still fails a rare seed for this.
