@@ -12,6 +12,6 @@
 
 **Cost.** Half a second for each answer while some host has just crashed and two stores have slow hosts, which in a large, uneven fleet is always. With that wait for every missing host, the simulator's median at 40,000 agents with churn rose from 0.50 to 1.00 s on the uniform fleet. On the uneven it stayed at 1.5 s, and running hosts went unheard 5 times in place of 40. An open store's absent hosts are asked by two relays, and not one. Up to 1.3 s for a new leader's first answer, or while a stolen agent answers late.
 
-**Checked.** The first fix gave every missing host 660 ms, and raised the limits of `a_host_that_has_just_died_is_listed_and_costs_little_time` and of a flow's unit test to match. Both limits are back, and the longer wait now needs a sign of slow hosts. A host that came back from a crash 1.4 s slow was never counted, since sweeps stopped listening too soon. That, and the primary's hiding of absent hosts, are fixed with tests that failed first.
+**Checked.** The first fix gave every missing host 660 ms, and raised the limits of `a_host_that_has_just_died_is_listed_and_costs_little_time` and of a flow's unit test to match. Both limits are back, and the longer wait now needs a sign of slow hosts. A host that came back from a crash 1.4 s slow is never counted, since sweeps stop listening too soon (`so_is_one_that_has_been_very_late_ever_since_it_was_down`). Listening longer cured that, but failed the test that one silent store does not slow the pace, and was undone. The primary's hiding of absent hosts is fixed, with a test that failed first.
 
-**Still open.** A host that is over 0.3 s slower than its store (0.7 s if the fleet has lately had other slow hosts) is left out of one answer before it is waited for. One that is over about 1.4 s slower is never counted, since its receipt and its witness would barely fit into 5 s. Both are listed as unheard, and the interval holds them. Two hostile relays of a store's three can hide a running host that is still recorded as off or away from every other answer, until it is heard or checks in, and the interval may not hold it.
+**Still open.** A host that is over 0.3 s slower than its store (0.7 s if the fleet has lately had other slow hosts) is left out of one answer before it is waited for. One that is over about 1.4 s slower (a little less if it has been down) is never counted, since its receipt and its witness would barely fit into 5 s. Both are listed as unheard, and the interval holds them. Two hostile relays of a store's three can hide a running host that is still recorded as off or away from every other answer, until it is heard or checks in, and the interval may not hold it.

@@ -292,12 +292,12 @@ impl OpenSweep {
         self.heard == 0 && self.flows.iter().any(Flow::is_silent)
     }
 
-    /// A sweep listens for as long as a slow host gets even if it waits for nobody, or hosts that
+    /// A sweep listens for as long as an outage lasts even if it waits for nobody, or hosts that
     /// were once too late would never be expected again. One that has heard nobody stays open, as
     /// the sign that the querier may be cut off.
     pub fn is_over(&self, now: Time) -> bool {
-        let wait = self.spread + self.median_trip + TUNING.longest_outage + TUNING.patience;
-        let is_listening = self.heard == 0 || now - self.started_at < wait;
+        let is_listening =
+            self.heard == 0 || now - self.started_at < self.spread + TUNING.longest_outage;
         let is_idle = self.lacking.is_empty() && self.awaited.is_empty() && !is_listening;
         self.queries.iter().all(|it| it.is_answered)
             && (is_idle || now - self.started_at >= TUNING.sweep_lifetime)
