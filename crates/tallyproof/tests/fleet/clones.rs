@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_agent::AgentConfig;
 use tallyproof_api::clones::{CloneReport, Sign};
-use tallyproof_api::notice::{Notifier, Power};
+use tallyproof_api::notice::{LISTENING_LAPSES, Notifier, Power};
 use tallyproof_registry::AgentId;
 
 use crate::rig::{Rig, eventually};
@@ -260,9 +260,7 @@ fn a_host_that_restarts_at_once_is_not_listened_for_at_any_querier() {
 #[test]
 fn a_new_leader_doubts_a_host_whose_copy_was_waiting_to_start() {
     let mut rig = Rig::start(3, 3, HOSTS);
-    let agent = rig.identity("h0/credentials.json").credentials.agent;
-    let copy = Notifier::new(agent, rig.key("h0/agent.key"));
-    copy.set(Power::Starting);
+    let copy = newcomer(&rig);
     let leader = rig.get("/v1/status")["leader"].as_str().unwrap().to_owned();
     // It asks once, and the next leader never hears from it.
     eventually("it is told to wait", || {
@@ -272,6 +270,53 @@ fn a_new_leader_doubts_a_host_whose_copy_was_waiting_to_start() {
     let reply = rig.client.ask_at(usize::from(leader == "q1"), QUESTION, None).unwrap();
     let answer: Value = reply.json().unwrap();
     assert!(answer["status"] != "verified", "{answer}");
+}
+
+/// A second agent with the key of `h0`, which is about to ask whether it may start.
+fn newcomer(rig: &Rig) -> Notifier {
+    let agent = rig.identity("h0/credentials.json").credentials.agent;
+    let copy = Notifier::new(agent, rig.key("h0/agent.key"));
+    copy.set(Power::Starting);
+    copy
+}
+
+/// The warnings of the first answer that hears `h0`, by a querier that has no majority.
+fn warnings_alone(rig: &Rig, querier: usize) -> String {
+    let mut answer = Value::Null;
+    eventually("it hears every host", || {
+        answer = rig.client.ask_at(querier, "true", None).unwrap().json().unwrap();
+        answer["count"] == HOSTS
+    });
+    answer["warnings"].to_string()
+}
+
+#[test]
+fn a_host_whose_copy_was_waiting_to_start_stays_in_doubt_while_there_is_no_majority() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    let (copy, names) = (newcomer(&rig), ["q1", "q2", "q3"]);
+    let leader = rig.get("/v1/status")["leader"].clone();
+    let follower = usize::from(leader == "q1");
+    // The second reply shows that the follower has synced since the first.
+    for _ in 0..2 {
+        eventually("it is told to wait", || {
+            copy.send(&rig.client, follower).is_ok_and(|reply| matches!(reply.status, 202 | 423))
+        });
+    }
+    for name in names.into_iter().filter(|&name| name != names[follower]) {
+        rig.stop(name, Signal::KILL);
+    }
+    thread::sleep(LISTENING_LAPSES);
+    let warnings = warnings_alone(&rig, follower);
+    assert!(warnings.contains("clones of h0"), "{warnings}");
+}
+
+#[test]
+#[should_panic(expected = "the host is not in doubt")]
+fn a_host_whose_copy_starts_while_there_is_no_majority_is_in_doubt() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    newcomer(&rig).send(&rig.client, 2).ok();
+    assert!(warnings_alone(&rig, 2).contains("clones of h0"), "the host is not in doubt");
 }
 
 #[test]

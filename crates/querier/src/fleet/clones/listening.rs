@@ -15,6 +15,8 @@ use tallyproof_registry::AgentId;
 const LINKS_WITHIN: Duration = Duration::from_secs(2);
 /// Sweeps are far more frequent than this, unless no host can be asked at all.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
+/// A leader that has not looked for this long may have had no majority, so that nobody could ask.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(3);
 
 /// An agent that has started, and is silent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,6 +39,8 @@ pub struct Listening {
     pub changes: u64,
     /// When this querier last took another's newcomers. Its sweeps from before then are too old.
     took_over: Option<Instant>,
+    /// When it last looked for those that have stopped asking.
+    looked_at: Option<Instant>,
 }
 
 struct Asked {
@@ -60,6 +64,11 @@ impl Listening {
         self.newcomers.iter().filter(move |(_, asked)| is_silent(asked)).map(|(it, _)| *it)
     }
 
+    /// Whether a newcomer is known to have come after `then`.
+    pub fn came_after(&self, newcomer: &Newcomer, then: Instant) -> bool {
+        self.newcomers.get(newcomer).is_some_and(|it| !it.is_older && it.first >= then)
+    }
+
     /// Takes in a run that has found another in its place, and is about to start again as a
     /// newcomer. The two have shared the key, so even the questions in progress are in doubt.
     pub fn displaced(&mut self, newcomer: Newcomer, now: Instant) {
@@ -67,7 +76,13 @@ impl Listening {
     }
 
     /// Goes on from where the last leader was.
-    pub fn take_over(&mut self, newcomers: Vec<Newcomer>, now: Instant) {
+    pub fn take_over(
+        &mut self,
+        newcomers: Vec<Newcomer>,
+        has_started: impl Fn(&Newcomer) -> bool,
+        now: Instant,
+    ) {
+        self.newcomers.retain(|it, asked| !asked.has_lapsed(now) && !has_started(it));
         newcomers.into_iter().for_each(|it| self.displaced(it, now));
         self.took_over = Some(now);
     }
@@ -93,7 +108,11 @@ impl Listening {
         Finding::Alone
     }
 
+    /// Only time for which a leader has been there to be asked counts.
     pub fn forget_lapsed(&mut self, now: Instant) {
+        if self.looked_at.replace(now).is_some_and(|at| now >= at + LONGEST_ABSENCE) {
+            self.newcomers.values_mut().for_each(|asked| asked.last = now);
+        }
         let before = self.newcomers.len();
         self.newcomers.retain(|_, asked| !asked.has_lapsed(now));
         self.changes += u64::from(self.newcomers.len() < before);
@@ -101,7 +120,8 @@ impl Listening {
 
     fn asked(&mut self, newcomer: Newcomer, now: Instant) -> &mut Asked {
         if self.newcomers.get(&newcomer).is_none_or(|it| it.has_lapsed(now)) {
-            self.newcomers.insert(newcomer, Asked { first: now, last: now, is_older: false });
+            let is_older = self.newcomers.contains_key(&newcomer);
+            self.newcomers.insert(newcomer, Asked { first: now, last: now, is_older });
             self.changes += 1;
         }
         let asked = self.newcomers.get_mut(&newcomer).expect("it is there by now");
@@ -167,9 +187,20 @@ mod tests {
     }
 
     #[test]
+    fn a_newcomer_lapses_only_while_a_leader_is_there_to_be_asked() {
+        let listening = &mut Listening::default();
+        judge(listening, None, 100);
+        let forgotten_at = [100].into_iter().chain(200..300).find(|&now_s| {
+            listening.forget_lapsed(at(now_s));
+            listening.all().is_empty()
+        });
+        assert_eq!(forgotten_at, Some(200 + LISTENING_LAPSES.as_secs()));
+    }
+
+    #[test]
     fn a_new_leader_doubts_at_once_and_lets_nobody_in_by_a_sweep_from_before() {
         let listening = &mut Listening::default();
-        listening.take_over(vec![NEWCOMER], at(100));
+        listening.take_over(vec![NEWCOMER], |_| false, at(100));
         assert_eq!(silent(listening, 99, 100), [NEWCOMER]);
         assert_eq!(judge(listening, Some((95, false)), 101), NotYetKnown);
         assert_eq!(judge(listening, Some((102, false)), 103), Alone);

@@ -43,6 +43,8 @@ pub struct Clones {
     listening: Mutex<Listening>,
     /// How many of the changes to `listening` the ledger has, and the revision of its row.
     saved: tokio::sync::Mutex<(u64, Option<Revision>)>,
+    /// The newcomers in this querier's copy of the ledger, as they were at this revision.
+    listed: Mutex<(Revision, Vec<Newcomer>)>,
     /// Since when this querier has led with each lease as it is, by its row and revision.
     unrenewed: Mutex<HashMap<(String, Revision), Instant>>,
     /// The table, as it was at this revision.
@@ -101,8 +103,19 @@ impl Clones {
         notices: Arc<Leases>,
         own_name: String,
     ) -> Self {
-        let (listening, saved, unrenewed, leases) = Default::default();
-        Self { ledger, fleet, overlay, own_name, notices, listening, saved, unrenewed, leases }
+        let (listening, saved, listed, unrenewed, leases) = Default::default();
+        Self {
+            ledger,
+            fleet,
+            overlay,
+            own_name,
+            notices,
+            listening,
+            saved,
+            listed,
+            unrenewed,
+            leases,
+        }
     }
 
     /// At the leader, judges whether another agent is answering with a newcomer's key. The next
@@ -133,7 +146,7 @@ impl Clones {
         let mut saved = self.saved.lock().await;
         let row = self.ledger.get(NEWCOMERS, ROW)?;
         let newcomers = row.as_ref().map(tables::unpack).transpose()?.unwrap_or_default();
-        self.listening().take_over(newcomers, Instant::now());
+        self.listening().take_over(newcomers, |it| self.has_started(it), Instant::now());
         saved.1 = row.map(|row| row.revision);
         self.unrenewed.lock().expect("nothing panics while holding this").clear();
         Ok(())
@@ -252,14 +265,33 @@ impl Clones {
     /// For a question that was put to the fleet at `asked`.
     pub fn doubts(&self, asked: Instant) -> Doubts {
         // The newcomers come first, since one that is found to be a clone goes on to report itself.
-        let silent: Vec<_> = self.listening().silent_since(asked, Instant::now()).collect();
-        // The last leader's may have started since.
-        let has_started = |it: &Newcomer| {
-            self.notices.latest(it.agent).is_some_and(|notice| notice.run == it.run)
-        };
-        let newcomers = silent.iter().filter(|it| !has_started(it)).map(|it| it.agent).collect();
+        let (mut listed, listening) = (self.listed(), self.listening());
+        // No leader has let these in. One that has started all the same is beside the other agent.
+        listed.retain(|it| !listening.came_after(it, asked));
+        // The last leader's may have been let in since.
+        let silent = listening.silent_since(asked, Instant::now());
+        let silent = silent.filter(|it| !self.has_started(it));
+        let newcomers = silent.chain(listed).map(|it| it.agent).collect();
+        drop(listening);
         let reported = self.list().into_iter().map(|(agent, _)| agent).collect();
         Doubts { reported, newcomers, registry: self.fleet.registry() }
+    }
+
+    fn has_started(&self, newcomer: &Newcomer) -> bool {
+        self.notices.latest(newcomer.agent).is_some_and(|notice| notice.run == newcomer.run)
+    }
+
+    /// The newcomers that the ledger has here. They outlast an outage, in which none can ask.
+    fn listed(&self) -> Vec<Newcomer> {
+        let mut cached = self.listed.lock().expect("nothing panics while holding the newcomers");
+        let revision = *self.ledger.watch(NEWCOMERS).borrow();
+        if cached.0 != revision
+            && let Ok(Some(row)) = self.ledger.get(NEWCOMERS, ROW)
+            && let Ok(newcomers) = tables::unpack(&row)
+        {
+            *cached = (revision, newcomers);
+        }
+        cached.1.clone()
     }
 
     /// While the disk cannot be read, these are the leases that were last read.
