@@ -34,6 +34,8 @@ const PACE_PER_AGENT: Duration = Duration::from_micros(20);
 /// clock.
 const LEAST_PACE: Duration = Duration::from_secs(1);
 const MAX_EDITS_PER_VERSION: usize = 10_000;
+/// By then a new leader's pings have shown which relays are down.
+const KNOWS_RELAYS_AFTER: Duration = Duration::from_secs(30);
 
 /// Removals are subjects of their own, which sort first. So no edit that a node asks for can keep one
 /// from being saved, or out of the next version.
@@ -203,9 +205,12 @@ impl Edits {
     pub async fn publish(self: Arc<Self>) {
         self.fleet.settled().await;
         let revisions = self.ledger.watch(PENDING);
-        let mut empty_at = None;
+        let (mut empty_at, mut led_since) = (None, Instant::now());
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
+            if !self.ledger.is_leader() {
+                led_since = Instant::now();
+            }
             let revision = *revisions.borrow();
             if empty_at == Some(revision) {
                 continue;
@@ -218,7 +223,7 @@ impl Edits {
                 empty_at = Some(revision);
             } else if self.ledger.is_leader()
                 && Instant::now() >= self.next_version_due()
-                && let Err(refusal) = self.make_version(rows).await
+                && let Err(refusal) = self.make_version(rows, led_since).await
             {
                 tracing::warn!(refusal.reason, "cannot amend the registry yet");
             }
@@ -232,10 +237,19 @@ impl Edits {
             + (PACE_PER_RELAY * relays).max(PACE_PER_AGENT * newest.registered).max(LEAST_PACE)
     }
 
-    async fn make_version(self: &Arc<Self>, rows: Vec<Row>) -> Result<(), Refusal> {
+    async fn make_version(
+        self: &Arc<Self>,
+        rows: Vec<Row>,
+        led_since: Instant,
+    ) -> Result<(), Refusal> {
         self.fleet.current().await;
         let (loaded, shared) = (self.fleet.newest(), self.clone());
-        let down = self.overlay.health().await?.down_relays;
+        let mut down = self.overlay.health().await?.down_relays;
+        // Relays that stores were moved from are the idlest, and may have been left for being dead.
+        if led_since.elapsed() < KNOWS_RELAYS_AFTER {
+            let Registry { shunned, relays, .. } = &*loaded.registry;
+            down.extend(shunned.iter().map(|(_, relay)| relays[relay.index()].name.clone()));
+        }
         let change = run_blocking(move || shared.plan(&loaded, &rows, down)).await?;
         // After a conflict the rows are still there, or another querier has dealt with them.
         self.ledger.change(change, ledger_deadline()).await?;

@@ -89,6 +89,23 @@ fn a_new_store_is_not_given_the_dead_relays_that_another_was_moved_from() {
 }
 
 #[test]
+fn a_new_leader_gives_no_new_store_the_dead_relays_that_another_was_moved_from() {
+    let mut rig = Rig::start(3, 9, 1);
+    let relays_of = |rig: &Rig, at: usize| rig.get("/v1/stores")["stores"][at]["relays"].take();
+    let dead: Vec<String> = serde_json::from_value(relays_of(&rig, 0)).unwrap();
+    dead.iter().for_each(|relay| _ = rig.stop(relay, Signal::KILL));
+    rig.run(&["store", "move", "s0"]);
+    let queriers = ["q1", "q2", "q3"];
+    queriers.iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    queriers.iter().for_each(|querier| rig.launch(querier));
+    (0..queriers.len()).for_each(|querier| rig.await_ready(querier));
+    rig.enrol_all(&["h1".into()]);
+    eventually("it is listed", || relays_of(&rig, 1).is_array());
+    let given: Vec<String> = serde_json::from_value(relays_of(&rig, 1)).unwrap();
+    assert!(given.iter().all(|relay| !dead.contains(relay)), "{given:?}");
+}
+
+#[test]
 fn agents_replace_a_removed_relay_that_is_left_running() {
     let mut rig = Rig::start(3, 4, 0);
     rig.run(&["settings", "--check-in-s", "3600"]);
