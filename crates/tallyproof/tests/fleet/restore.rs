@@ -199,15 +199,13 @@ fn a_host_that_moved_since_the_backup_outlasts_a_rotation_that_it_sleeps_through
     rig.await_hosts(0, 2);
 }
 
-/// Nodes would hold that version, and take none of those that follow a restore.
-#[test]
-fn one_clock_that_is_ahead_gives_the_registry_no_version_from_the_future() {
+/// Restarts the queriers with clocks that [`set_clock`] can move.
+fn fake_clocks(rig: &mut Rig) {
     let library = [&format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH), "/usr/lib64"]
         .map(|place| format!("{place}/faketime/libfaketimeMT.so.1"))
         .into_iter()
         .find(|path| fs::exists(path).unwrap())
         .expect("this test needs libfaketime");
-    let mut rig = Rig::start(3, 0, 0);
     for (at, querier) in QUERIERS.into_iter().enumerate() {
         fs::write(rig.path(&format!("{querier}.clock")), "+0").unwrap();
         let (preload, file) =
@@ -217,14 +215,41 @@ fn one_clock_that_is_ahead_gives_the_registry_no_version_from_the_future() {
         rig.launch_under(querier, &["env", &preload, &file, only_the_date, "FAKETIME_NO_CACHE=1"]);
         rig.await_ready(at);
     }
+}
+
+fn set_clock(rig: &Rig, querier: &str, offset: &str) {
+    fs::write(rig.path("offset"), offset).unwrap();
+    fs::rename(rig.path("offset"), rig.path(&format!("{querier}.clock"))).unwrap();
+}
+
+#[test]
+fn a_host_that_started_while_the_clocks_were_ahead_is_not_listed_as_on_once_it_is_dead() {
+    let mut rig = Rig::start(3, 1, 2);
+    rig.stop("h0", Signal::TERM);
+    fake_clocks(&mut rig);
+    QUERIERS.iter().for_each(|querier| set_clock(&rig, querier, "+1h"));
+    rig.launch("h0");
+    rig.await_hosts(0, 2);
+    QUERIERS.iter().for_each(|querier| set_clock(&rig, querier, "+0"));
+    rig.stop("h0", Signal::KILL);
+    eventually("it is not listed as on", || {
+        rig.client.ask_at(0, "true", None).ok();
+        rig.get("/v1/hosts/h0")["state"] != "on"
+    });
+    QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
+}
+
+/// Nodes would hold that version, and take none of those that follow a restore.
+#[test]
+fn one_clock_that_is_ahead_gives_the_registry_no_version_from_the_future() {
+    let mut rig = Rig::start(3, 0, 0);
+    fake_clocks(&mut rig);
     let mut leader = Value::Null;
     eventually("there is a leader", || {
         leader = rig.get("/v1/status")["leader"].take();
         leader.is_string()
     });
-    fs::write(rig.path("ahead"), "+30d").unwrap();
-    fs::rename(rig.path("ahead"), rig.path(&format!("{}.clock", leader.as_str().unwrap())))
-        .unwrap();
+    set_clock(&rig, leader.as_str().unwrap(), "+30d");
     rig.enrol_all(&["h0".into()]);
     let version = rig.identity("h0/credentials.json").version();
     // Only a clean exit frees the library's shared memory.

@@ -12,6 +12,9 @@ use super::{Presence, lock};
 use crate::freshness;
 use crate::refusal::Refusal;
 
+/// A notice that is dated further ahead than this was taken by a wrong clock, and so has no date.
+const MAX_SKEW_S: i64 = 60;
+
 /// What sweeps have heard of one host.
 #[derive(Clone, Copy)]
 struct Swept {
@@ -52,7 +55,8 @@ impl Snapshot {
         if notice.is_some_and(|notice| notice.is_off_at(self.now.as_second())) {
             return HostState::SwitchedOff;
         }
-        let noticed_at = notice.and_then(|notice| timestamp(notice.at_s));
+        let dated = notice.filter(|notice| notice.at_s <= self.now.as_second() + MAX_SKEW_S);
+        let noticed_at = dated.and_then(|notice| timestamp(notice.at_s));
         let started_at = noticed_at.filter(|_| notice.is_some_and(|notice| notice.lease_s == 0));
         let (silent_since, heard_at) = match self.swept(id, agent) {
             Some(Swept { heard: true, asked_at, .. }) => (None, Some(asked_at)),
