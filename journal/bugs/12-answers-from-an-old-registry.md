@@ -11,3 +11,5 @@
 **Test.** `a_querier_that_missed_an_enrolment_saves_no_answer_without_that_host` in `crates/tallyproof/tests/fleet/out_of_touch.rs`.
 
 **Cost.** One round trip to a majority for each question, beside its sweep. If the lead changes within 3 s of an enrolment, that host may be listed as unheard in the next answer.
+
+**Checked.** Six callers asked at all three queriers through four rounds. In each, the leader was paused or killed, one host was revoked and another enrolled, and the old leader came back just as the new one was paused. None of the 232 saved answers left out the new host or counted the revoked one.

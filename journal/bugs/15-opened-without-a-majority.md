@@ -11,3 +11,5 @@
 **Test.** `hosts_that_opened_while_there_was_no_majority_do_not_pass_for_switched_off` in `crates/tallyproof/tests/fleet/out_of_touch.rs`, and `leases_are_in_doubt_after_an_outage_and_not_after_an_election` in `crates/querier/src/asking/standing.rs`.
 
 **Cost.** While many hosts are off, answers are `suspect` for as long as there is no majority. They stay so after a long outage, or a restart of all the queriers: for 2 s at 1,000 hosts, and for up to 76 s above 60,000. A new table, `settling`, passes that on to the next leader.
+
+**Checked.** Hidden hosts opened while two or all three disks were full, while HTTPS was dropped for 5 to 14 s with every querier dead, and while two queriers were paused for 8.5 s. No saved answer was `verified`, and the only unsaved ones were asked before the hosts had begun to answer. Agents of 0.2.0 and large fleets were not tried.

@@ -11,3 +11,5 @@
 **Test.** Both tests in `crates/protocol/tests/fleet/clocks.rs`.
 
 **Cost.** None.
+
+**Checked.** All three clocks went an hour ahead and came back during a change of leader, and the leader's went an hour behind. Every crashed host came back, and none was called a clone. But a host that had started while the clocks were ahead was still listed as on after it died, because its notice was later than every sweep. Such a date is now ignored, and `a_host_that_started_while_the_clocks_were_ahead_is_not_listed_as_on_once_it_is_dead` in `crates/tallyproof/tests/fleet/restore.rs` failed before that. A dead host can still be listed as on for as long as the leader's clock is behind.

@@ -11,3 +11,5 @@
 **Test.** `nodes_that_a_restore_forgot_can_be_revoked_again_and_stay_out` in `crates/tallyproof/tests/fleet/restore.rs`.
 
 **Cost.** A new table, `bars`. After a restore, a misspelt name gets a note and no error. A host that was renamed since the backup must be revoked under each name, or by its key.
+
+**Checked.** Forgotten hosts were revoked by name and by key, and the ledger was then restarted, backed up and restored again. Both stayed out, also when they offered their keys under new names with a token. A third host came back, and a new key could take a barred name.

@@ -11,3 +11,5 @@
 **Test.** `a_node_whose_move_is_waiting_is_taken_out_at_the_first_request`, which sends one request and so has no race to win, `a_host_that_keeps_changing_its_name_is_revoked_by_its_key` and `removing_a_relay_returns_while_hosts_keep_enrolling`, in `crates/tallyproof/tests/fleet/membership.rs`.
 
 **Cost.** None.
+
+**Checked.** A host kept moving between stores, and the leader was killed 0.3 s into `host revoke`. The command returned after 4 s, and the host stayed out.

@@ -11,3 +11,5 @@
 **Test.** `a_relays_key_is_never_enrolled_under_another_name` in `crates/tallyproof/tests/fleet/membership.rs`.
 
 **Cost.** None.
+
+**Checked.** Two names were enrolled at the same moment with one new key, and only one was taken. A removed relay was still refused after a restart of all the queriers.

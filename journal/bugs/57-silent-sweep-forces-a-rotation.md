@@ -11,3 +11,5 @@
 **Test.** `a_rotation_goes_on_waiting_for_hosts_that_lack_the_keys_while_they_are_unheard` in `crates/tallyproof/tests/fleet/keys.rs`.
 
 **Cost.** A host that dies without the keys holds a small fleet's rotation up until it is away.
+
+**Checked.** The hosts that lacked the keys were paused, and all the queriers were killed and restarted. The rotation went on waiting, and every host was heard afterwards.

@@ -12,4 +12,6 @@
 
 **Cost.** A new table, `relay-moves`.
 
+**Checked.** A relay moved twice after the backup. The restored fleet took its latest address, and a second process with the earlier certificate did not move it back.
+
 **Still open.** A host that enrolled after the backup, and is off while you restore it and then rotate the keys, must enrol again. Until then it is neither counted nor listed, and only the queriers' logs name it.

@@ -11,3 +11,5 @@
 **Test.** `every_host_is_heard_while_the_relays_gain_or_lose_a_layer` in `crates/protocol/tests/fleet/layers.rs`.
 
 **Cost.** A relay holds up to eight earlier views for some seconds after its neighbours change.
+
+**Checked.** A top relay of nine was removed, and six relays were then added at once, with four questions a second. All 98 answers were `verified`, and heard every host.
