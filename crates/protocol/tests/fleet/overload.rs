@@ -10,13 +10,13 @@ use tallyproof_sketch::{Answer, Status};
 
 use crate::world::{BUDGET, World, assert_exactly, ms};
 
-/// Has all the agents share one processor, which takes this long over each copy of a request and
-/// drops none. Returns when it will next be free.
-fn share_a_processor(world: &mut World, micros: u64) -> Rc<Cell<Time>> {
+/// Has one agent in `one_in` share a processor, which takes this long over each copy of a request
+/// and drops none. Returns when it will next be free.
+fn share_a_processor(world: &mut World, one_in: usize, micros: u64) -> Rc<Cell<Time>> {
     let free_at = Rc::new(Cell::new(world.now));
-    let shared = free_at.clone();
+    let (shared, first) = (free_at.clone(), world.agent_port(0));
     world.queue = Box::new(move |sent| {
-        if sent.request().is_none() {
+        if sent.request().is_none() || !(sent.to() - first).is_multiple_of(one_in) {
             return Some(Duration::ZERO);
         }
         shared.set(shared.get().max(sent.now) + Duration::from_micros(micros));
@@ -46,11 +46,39 @@ fn ask_steadily(world: &mut World, questions: usize, every_ms: u64) -> String {
 #[test]
 fn a_fleet_that_stalls_for_two_seconds_recovers_under_the_same_load() {
     let mut world = World::with_stores(6000, 64, 40, 3, 1);
-    let free_at = share_a_processor(&mut world, 16);
+    let free_at = share_a_processor(&mut world, 1, 16);
     assert_eq!(ask_steadily(&mut world, 6, 500), "vvvvvv");
     free_at.set(world.now + ms(2500));
     let letters = ask_steadily(&mut world, 30, 500);
     assert!(letters.ends_with(&"v".repeat(14)), "{letters}");
+}
+
+/// It has two stores of 32, which is too few to move the pace, and is busy a third of the time. Once
+/// it is late its hosts are asked one by one, which is more than it can ever catch up with.
+#[test]
+#[should_panic(expected = "the machine is still behind")]
+fn one_machine_that_stalls_recovers_while_the_rest_of_the_fleet_keeps_up() {
+    let mut world = World::with_stores(3000, 32, 40, 3, 11);
+    (0..3000).for_each(|n| world.plug(n, (n % 32) as u32));
+    world.wait(3);
+    let free_at = share_a_processor(&mut world, 16, 2000);
+    assert_eq!(ask_steadily(&mut world, 10, 500), "vvvvvvvvvv");
+    free_at.set(world.now + ms(2500));
+    let letters = ask_steadily(&mut world, 40, 500);
+    assert!(letters.ends_with("vvvvvvvvvv"), "the machine is still behind: {letters}");
+}
+
+/// Its replies come well within a sweep's time. The first few sweeps may be spent learning that.
+#[test]
+#[should_panic(expected = "the store was given up")]
+fn a_store_whose_link_grows_much_longer_is_still_heard() {
+    let mut world = World::new(1200, 24, 3, 103);
+    (0..1200).for_each(|n| world.plug(n, (n % 12) as u32));
+    world.wait(3);
+    world.warm_up();
+    world.slow_down(0..1, 1300);
+    let letters = ask_steadily(&mut world, 36, 400);
+    assert!(!letters[12..].contains('x'), "the store was given up: {letters}");
 }
 
 #[test]
@@ -244,7 +272,7 @@ fn hosts_that_are_all_switched_off_say_nothing_of_a_queriers_reach() {
 fn a_fleet_that_is_asked_too_much_answers_some_and_refuses_the_rest() {
     let mut world = World::with_stores(3000, 64, 40, 3, 8);
     world.warm_up();
-    share_a_processor(&mut world, 50);
+    share_a_processor(&mut world, 1, 50);
     let letters = ask_steadily(&mut world, 300, 50);
     assert!(letters[150..].matches('v').count() >= 15 && letters.contains('r'), "{letters}");
     assert_eq!(ask_steadily(&mut world, 4, 1500), "vvvv");

@@ -251,5 +251,5 @@ fn six_primaries_that_trickle_change_no_answer_and_leave_most_of_the_room() {
         }
         world.querier.room(world.now)
     });
-    assert!(narrowed > usual / 2, "room for {narrowed}, and usually for {usual}");
+    assert!(usual > 32 && narrowed > usual / 2, "room for {narrowed}, and usually for {usual}");
 }
