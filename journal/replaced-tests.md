@@ -225,3 +225,17 @@ Somebody who had written none of them checked these. The two of `eaf8379` passed
 
 **Giving up calls sooner** (`0581603`) has no test, and was only read. It cannot lose or duplicate a save, since no call saves anything: the querier that was asked saves once, after its last attempt, and by another path.
 A call that is given up can cost a second sweep. It now ends 0.1 s sooner for each other open call, and at most 0.4 s sooner, after a frozen leader's last word, so a leader that is only busy gets less grace too.
+
+## The fix of the collapse (`12f2a59`)
+
+Somebody who had written none of them checked these, and ran the first two and those of `overload.rs` with [the fix](bugs/01-collapse.md) undone.
+
+| Test | Verdict |
+|---|---|
+| `a_fleet_that_stays_silent_...` | Looser, and tightened. Later sweeps had to ask under a quarter as much as the first. That is now 11,200 requests and not 76,800, and later ones are 4,000 and not 10,500, so the old form fails because the first sweep got better. But the replacement had only absolute limits, and passed if the asking never fell. It must now fall to two fifths, and the limits are 14,400 and 4,800. The ratio alone is still looser than it was. |
+| `limit_six_primaries_...`, now `six_primaries_...` | It pinned a weakness, so turning it round is right: the room is 215 of 384, and 132 without the fix, which fails. But it had lost its floor, and passed if there was hardly any room with or without the attack. The floor is back. The attack still takes nearly half of the room. |
+| `BUDGET`, from 4.3 s to the service's 3.9 | Stricter. Every answer is due sooner. The one lower bound that follows it, in `waiting.rs`, is the same share of the time. |
+| The set-up in `replays.rs` | As strict. It still replays a request of each of three relays, and still gives a verified 2 of 3 if replays use up the link's limit. |
+| `relays_do_not_swamp_...` | New, and loosened after it failed, to leave three sweeps unjudged. It still judges ten answers, and fails on both of its limits without the fix. What it leaves out is [still open](bugs/76-relays-swamp-a-narrow-store.md). |
+| `a_store_that_is_only_slow_...`, `a_fleet_that_is_asked_too_much_...` | New, and loosened after they failed: the first does not demand `exact`, and the second warms up. Both fail without the fix. The check of a new leader covers only its room, and nothing tests the call that copies the pace. |
+| `one_machine_that_stalls_...` | New, and deleted since it passed without the fix. It had no LANs. With them it fails, so it is back, and [expected to fail](bugs/80-spells-under-long-load.md). |

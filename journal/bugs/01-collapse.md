@@ -16,10 +16,16 @@ While most parts are silent the querier repeats only one in 15. A fleet that is 
 | 400,000 on 24 cores: from the start, after three queriers froze, and after the relays stalled | 80, 71 and 80 of 80. Two earlier builds gave 63, 80 and 80, and 76, 53 and 48 |
 | 400,000 on 32 cores, 1,000 a minute, loss in bursts of 200 ms, the leader and a tenth of the relays killed | 196 to 312 a minute verified, and every reply within 4.5 s. From 10 s after the load fell to 200, 75 of 85 |
 
+**Neither target at full size is met.** The second row fails, since it demands 80 of 80 each time, and it was not run on 32 cores. The third fails too. Two suspected causes were changed after it, and it was not run again.
+One known gap is that a sweep is judged late only by the flows that were heard, so sweeps kept coming while 60% of flows were a second late.
+
 Searching a silent store later but all at once made stalls worse. Halving the first pace, and barring an older sweep from raising it, slowed small fleets and were taken out.
 
-**Test.** `a_fleet_that_stalls_for_two_seconds_recovers_under_the_same_load` and the others on stalls, silence and overload in `crates/protocol/tests/fleet/overload.rs`. `a_store_that_stalls_for_a_second_is_not_asked_host_by_host` there is expected to fail.
+**Test.** `a_fleet_that_stalls_for_two_seconds_recovers_under_the_same_load` and the others on stalls, silence and overload in `crates/protocol/tests/fleet/overload.rs`. `a_store_that_stalls_for_a_second_is_not_asked_host_by_host` and `a_store_whose_link_grows_much_longer_is_still_heard` there are expected to fail.
 
 **Cost.** A fleet that is behind refuses questions, and sweeps as seldom as every 4 s. A store whose link has suddenly grown much longer gets fewer tries. Queriers have a new call, which older ones refuse harmlessly. No datagram changed.
 
-**Still open.** Relays cannot at first tell a stalled store from a dead one, so a stall of over a second still multiplies the work a few times. If several queriers wake and sweep at once on a fleet with little CPU to spare, answers can be `suspect` for about 15 s. With loss in bursts and a tenth of the relays dead, about one answer in ten is still not `verified`.
+**Checked.** On virtual time only, and not at full size. With the fix undone, the tests of stalls, slow stores, silence and overload fail. No attack gave a wrong answer or had an honest relay named: 600 fresh seeds (one [lost a store](72-stores-with-an-honest-route.md)), fleets of 20,000 with hostile, dead and overloaded relays, and up to 200 collectors that hid their segments.
+A store whose replies suddenly came 0.6 s later was always heard. At 0.9 s its match was missing from about one answer in five, and at 1.3 s, on a LAN, from most. It was worse without the fix. One machine that stalls may [never catch up](80-spells-under-long-load.md).
+
+**Still open.** With 400,000 agents on one busy machine, our checks of recovery still fail: about one answer in ten was not `verified` after three queriers froze, and likewise after an overload with dead relays and loss in bursts. A stall of over a second still multiplies the work a few times, and a store whose replies suddenly come about a second later is often listed as unheard.

@@ -12,4 +12,7 @@
 
 **Cost.** More orders for silent stores.
 
-**Still open.** Under heavy load, while over a tenth of the stores are silent at once, a store with only one honest route can still go unheard. It is then listed, and the interval allows for it.
+**Checked.** The test fails with the fix undone. With a fifth of the relays hostile and 12% of 20,000 hosts offline, none of 150 answers lacked a store that was in reach.
+Of 600 fresh seeds, `simulate --profile uniform --replay 7100178` lost such a store, under loss in bursts with dropping and isolated relays. It lost the same store before the fix. The cause was not traced.
+
+**Still open.** Under heavy load, while over a tenth of the stores are silent at once, a store with only one honest route can still go unheard. One seed in 600 also lost a store that was in reach, under loss in bursts. The store is then listed, and the interval allows for it.

@@ -12,3 +12,5 @@ Keeping 0.3 s more, for witnesses, made sweeps so frequent that they overloaded 
 **Test.** `a_question_that_has_queued_still_has_time_for_its_whole_sweep` in `crates/protocol/tests/fleet/overload.rs`.
 
 **Cost.** At the slowest pace a question may queue for about 1.4 s, and not 1.6 s, before it is refused.
+
+**Checked.** The test fails with the fix undone. The first case, `simulate --agents 100000 --burst-ms 300 --rate 300 --questions 200 --seed 2`, gave 2 `incomplete`. It now gives 200 of 200 verified, with a p99 of 3.7 s.
