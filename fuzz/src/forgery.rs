@@ -225,3 +225,8 @@ impl Serialize for Bare<'_> {
         tuple.end()
     }
 }
+
+#[test]
+fn only_an_agents_port_has_an_agent() {
+    assert_eq!([0, AGENTS.start, AGENTS.end].map(agent_at), [None, Some(AgentId(0)), None]);
+}

@@ -239,6 +239,28 @@ fn a_host_that_started_while_the_clocks_were_ahead_is_not_listed_as_on_once_it_i
     QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
 }
 
+/// The date stands still a little before the host started, so every sweep seems older than its notice.
+#[test]
+#[should_panic(expected = "a dead host is listed as on")]
+fn a_dead_host_is_not_listed_as_on_while_the_clocks_are_behind() {
+    let mut rig = Rig::start(3, 1, 2);
+    rig.stop("h0", Signal::TERM);
+    fake_clocks(&mut rig);
+    let date = std::process::Command::new("date")
+        .args(["-d", "2 seconds ago", "+%F %T"])
+        .output()
+        .unwrap();
+    let date = String::from_utf8(date.stdout).unwrap();
+    rig.launch("h0");
+    rig.await_hosts(0, 2);
+    QUERIERS.iter().for_each(|querier| set_clock(&rig, querier, date.trim()));
+    rig.stop("h0", Signal::KILL);
+    eventually("an answer lacks it", || rig.ask("true").1["count"] == 1);
+    let state = rig.get("/v1/hosts/h0")["state"].take();
+    QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
+    assert_ne!(state, "on", "a dead host is listed as on");
+}
+
 /// Nodes would hold that version, and take none of those that follow a restore.
 #[test]
 fn one_clock_that_is_ahead_gives_the_registry_no_version_from_the_future() {
