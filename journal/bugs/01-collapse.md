@@ -16,7 +16,8 @@ While most parts are silent the querier repeats only one in 15. A fleet that is 
 | 400,000 on 24 cores: from the start, after three queriers froze, and after the relays stalled | 80, 71 and 80 of 80. Two earlier builds gave 63, 80 and 80, and 76, 53 and 48 |
 | 400,000 on 32 cores, 1,000 a minute, loss in bursts of 200 ms, the leader and a tenth of the relays killed | 196 to 312 a minute verified, and every reply within 4.5 s. From 10 s after the load fell to 200, 75 of 85 |
 
-**Neither target at full size is met.** The second row fails, since it demands 80 of 80 each time, and it was not run on 32 cores. The third fails too. Two suspected causes were changed after it, and it was not run again.
+**Neither target at full size has been shown.** The second row fails, since it demands 95% of each part, five times running on 32 cores and on 24. The third fails too. Two suspected causes were changed after it, and it was not run again.
+On the finished code (`894197a`) and a quiet machine, one run on 32 cores gave 80 of 80 in each of the three parts, the slowest in 2.1 s. The overload was cut short before its fault had played out, but even before the fault 33 of 250 replies were `suspect`, 74 verified and 143 refused.
 One known gap is that a sweep is judged late only by the flows that were heard, so sweeps kept coming while 60% of flows were a second late.
 
 Searching a silent store later but all at once made stalls worse. Halving the first pace, and barring an older sweep from raising it, slowed small fleets and were taken out.
@@ -28,4 +29,4 @@ Searching a silent store later but all at once made stalls worse. Halving the fi
 **Checked.** On virtual time only, and not at full size. With the fix undone, the tests of stalls, slow stores, silence and overload fail. No attack gave a wrong answer or had an honest relay named: 600 fresh seeds (one [lost a store](72-stores-with-an-honest-route.md)), fleets of 20,000 with hostile, dead and overloaded relays, and up to 200 collectors that hid their segments.
 A store whose replies suddenly came 0.6 s later was always heard. At 0.9 s its match was missing from about one answer in five, and at 1.3 s, on a LAN, from most. It was worse without the fix. One machine that stalls may [never catch up](80-spells-under-long-load.md).
 
-**Still open.** With 400,000 agents on one busy machine, our checks of recovery still fail: about one answer in ten was not `verified` after three queriers froze, and likewise after an overload with dead relays and loss in bursts. A stall of over a second still multiplies the work a few times, and a store whose replies suddenly come about a second later is often listed as unheard.
+**Still open.** With 400,000 agents on 24 busy cores, about one answer in ten was not `verified` after three queriers froze, though all were on 32 quiet ones. At 1,000 questions a minute with loss in bursts, some answers are `suspect` that should have been refused, and some still are after the load falls. A stall of over a second still multiplies the work a few times, and a store whose replies suddenly come about a second later is often listed as unheard.

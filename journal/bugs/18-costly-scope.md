@@ -15,3 +15,4 @@ The check for misspelt names also goes through every host, so it runs only for a
 **Cost.** A question of over 500 steps a host is refused at 400,000 hosts. One whose scope is not ready in half of its time gets a 429. A question that is forwarded to the leader now names its asker, so a querier of 0.2.0 under a newer leader sweeps for itself.
 
 **Checked.** The steps of 18 everyday questions were counted. The part of a question that reads no label was paid for again by every host, so `host.contains("-pos-")` beside a search for 50 files took 1,034 steps a host, and would have been refused at 400,000 hosts. Such parts are now worked out once (`the_part_of_a_question_that_reads_no_label_is_not_paid_for_by_each_host` in `crates/question/tests/labels.rs`). A list of 40 `host.contains` still takes about 900 steps, and is refused at that size, though the same search as one pattern takes under 20. No fleet of 400,000 was run.
+At 400,000 hosts, beside a loop of the costliest questions that are accepted, all 24 of another token's questions were verified within 1.8 s, including `host == "x"` and a list of 45 prefixes.
