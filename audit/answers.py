@@ -1,0 +1,164 @@
+"""Gathers all that a history holds about each question and each answer."""
+
+import functools
+import json
+import multiprocessing
+import os
+from dataclasses import dataclass, field
+from datetime import datetime
+
+from . import evidence as protocol
+from . import questions
+
+HEARD = {"matched": questions.MATCH, "no_match": questions.NO_MATCH, "failed": questions.ERROR}
+CORES = min(8, len(os.sched_getaffinity(0)))
+EXAMINED = {}  # By the hashes of the evidence. The self-test checks one history many times.
+
+
+def seconds(rfc3339):
+    return datetime.fromisoformat(rfc3339).timestamp()
+
+
+@dataclass
+class Ask:
+    """A question, put by a request to one querier or by `tallyproof ask`, which has no `querier`."""
+
+    event: dict
+    reply: dict
+    querier: str
+    answer: "Answer" = None
+
+    def __getattr__(self, name):
+        return self.event.get(name)
+
+    @property
+    def has_full_time(self):
+        return self.body.get("timeout_ms", 5000) >= 4600 and not self.body.get("only_if_saved")
+
+
+@dataclass
+class Answer:
+    world: object
+    body: dict
+    asks: list = field(default_factory=list)
+    saved_at: float = None  # When we were first told that it is saved.
+    evidence: dict = None
+    evidence_hash: str = None
+
+    def __getattr__(self, name):
+        return self.body.get(name)
+
+    @functools.cached_property
+    def t(self):
+        return seconds(self.asked_at)
+
+    @functools.cached_property
+    def period(self):
+        return self.world.during(self.t, seconds(self.answered_at) + 0.001)
+
+    @property
+    def examined(self):
+        return EXAMINED[self.evidence_hash]
+
+    @functools.cached_property
+    def states(self):
+        """Each member's state by the evidence, with `no_match` for those in no set."""
+        agents = self.world.registry["agents"]
+        states = dict.fromkeys(protocol.members_at(self.world.registry, self.evidence["registry_version"]), "no_match")
+        for state in protocol.STATES:
+            states.update(dict.fromkeys(protocol.members_of(self.evidence["hosts"][state]), state))
+        return {agents[agent]["host"]: state for agent, state in states.items()}
+
+    def hosts_in(self, *states):
+        return {host for host, state in self.states.items() if state in states}
+
+    def named(self, agents):
+        return {self.world.registry["agents"][agent]["host"] for agent in agents}
+
+    def facts(self, host):
+        """All the facts that the host may rightly have gone by."""
+        return self.world.facts_of(host, self.t - self.facts_age_s, self.period.b)
+
+    @functools.cached_property
+    def truth(self):
+        """Each host's possible verdicts: one, unless its facts had just changed."""
+        return {
+            host: {questions.verdict(self.where, facts) for facts in self.facts(host)}
+            for host in (self.states if self.evidence else self.world.facts)
+        }
+
+    def true_count(self, hosts):
+        """The least and the most that it can be."""
+        return sum(self.truth[host] == {questions.MATCH} for host in hosts), sum(
+            questions.MATCH in self.truth[host] for host in hosts
+        )
+
+    @functools.cached_property
+    def scope(self):
+        labels = lambda host: dict(
+            host=host, store=self.world.nodes[host]["store"], region=self.world.nodes[host]["region"]
+        )
+        return {host for host in self.states if questions.verdict(self.where, labels(host)) != questions.NO_MATCH}
+
+    def __str__(self):
+        return f"answer {self.id} to `{self.where}` ({self.status}, count {self.count})"
+
+
+def stream_lines(world, stream, querier):
+    calls = (
+        call
+        for call in world.events["http"]
+        if call["querier"] == querier and call["path"].startswith(f"/v1/streams/{stream}") and call["status"] == 200
+    )
+    return [line for call in calls if call["purpose"] == "final" for line in world.texts[call["reply"]].splitlines()]
+
+
+def gather(world):
+    """The questions in order of time, and the answers by ID. The answers include those that we saw only in the
+    stream, such as monitors'."""
+    asks = [
+        Ask(call, world.json(call["reply"]), call["querier"])
+        for call in world.events["http"]
+        if (call["method"], call["path"]) == ("POST", "/v1/queries")
+    ]
+    asks += [Ask(run, world.json(run["out"]), None) for run in world.events["cli"] if run["words"][0] == "ask"]
+    asks.sort(key=lambda ask: ask.t)
+    answers = {}
+    for ask in asks:
+        if "id" in ask.reply:
+            ask.answer = answer = answers.setdefault(ask.reply["id"], Answer(world, ask.reply))
+            answer.asks.append(ask)
+            if ask.reply["saved"]:
+                answer.saved_at = min(ask.t1, answer.saved_at or ask.t1)
+    for call in world.events["http"]:
+        parts = call["path"].split("/")
+        if (
+            call["method"] == "GET"
+            and call["status"] == 200
+            and parts[1:3] == ["v1", "queries"]
+            and "?" not in call["path"]
+            and len(parts) == 4
+        ):
+            answer = answers.setdefault(parts[3], Answer(world, world.json(call["reply"])))
+            answer.saved_at = min(call["t1"], answer.saved_at or call["t1"])
+    for call in world.events["http"]:
+        answer = (
+            answers.get(call["path"].split("/")[3])
+            if call["path"].endswith("/evidence") and call["status"] == 200
+            else None
+        )
+        if answer and not answer.evidence:
+            answer.evidence, answer.evidence_hash = world.json(call["reply"]), call["reply"]
+
+    new = sorted({answer.evidence_hash for answer in answers.values() if answer.evidence} - set(EXAMINED))
+    work = functools.partial(examine, world.registry), [world.texts[digest] for digest in new]
+    if len(new) > 200:
+        with multiprocessing.Pool(CORES) as pool:
+            EXAMINED.update(zip(new, pool.map(*work)))
+    else:
+        EXAMINED.update(zip(new, map(*work)))
+    return asks, answers
+
+
+def examine(registry, text):
+    return protocol.examine(json.loads(text), registry)

@@ -1,0 +1,385 @@
+"""Shows that the checker can fail. Each function tells one lie in a true history, and names the promises that must
+then be BROKEN.
+
+A lie is told in a process of its own, so none sees another's. It counts as caught only if each of its rows is
+BROKEN, with more failures than before.
+"""
+
+import json
+import multiprocessing
+
+from . import check
+from .answers import CORES
+from .history import hash_of
+
+LIES, TRUE = [], {}
+
+
+def lie(*numbers):
+    return lambda tell: LIES.append((tell, numbers)) or tell
+
+
+class Doctor:
+    """`a` is the audit of the true history, for finding places to lie. Its events are the ones that we change."""
+
+    def __init__(self, events, texts, audit):
+        self.events, self.texts, self.a = events, texts, audit
+
+    def text(self, text):
+        self.texts[hash_of(text.encode())] = text
+        return hash_of(text.encode())
+
+    def change(self, digest, **fields):
+        """Changes a body wherever it was returned."""
+        new = self.text(json.dumps({**json.loads(self.texts[digest]), **fields}))
+        for event in self.events:
+            event.update({name: new for name in ("reply", "out") if event.get(name) == digest})
+
+    def change_answer(self, answer, **fields):
+        for digest in {ask.event.get("reply", ask.event.get("out")) for ask in answer.asks} | {
+            call["reply"] for call, it, part in self.a.reads if it is answer and not part and call["status"] == 200
+        }:
+            self.change(digest, **fields)
+
+    def add(self, *events):
+        self.events[:] = sorted([*self.events, *events], key=lambda event: event["t"])
+
+    def good_ask(self, is_wanted=lambda ask: True):
+        """A question that had a verified answer in calm."""
+        return next(
+            ask
+            for ask, period, miss in self.a.due
+            if not miss
+            and period.queriers_were_calm
+            and ask.answer.status == "verified"
+            and ask.answer.evidence
+            and is_wanted(ask)
+        )
+
+    def call(self, is_wanted):
+        return next(call for call in self.a.calls if is_wanted(call))
+
+    def edit_stream(self, stream, edit):
+        for call in self.a.calls:
+            if call["path"].startswith(f"/v1/streams/{stream}") and call["status"] == 200:
+                call["reply"] = self.text(
+                    "".join(edit(line) for line in self.texts[call["reply"]].splitlines(keepends=True))
+                )
+
+
+@lie("B1")
+def a_reply_takes_six_seconds(d):
+    ask = d.good_ask(lambda ask: d.a.during(ask.t, ask.t + 6).queriers_were_calm)
+    ask.event["t1"] = ask.t + 6
+
+
+@lie("B1", "D1")
+def a_due_question_gets_no_reply(d):
+    d.good_ask().event.update(status=0, reply=d.text(""), error="timed out")
+
+
+@lie("D1", "D25")
+def a_due_question_is_refused_as_overload(d):
+    d.good_ask().event.update(status=429, reply=d.text('{"status": "refused", "reason": "too busy"}'))
+
+
+@lie("D1", "D6")
+def a_false_alarm(d):
+    d.change_answer(d.good_ask(lambda ask: not ask.answer.unheard_count).answer, status="suspect")
+
+
+@lie("B2")
+def an_old_answer_is_given_again(d):
+    old = d.good_ask(lambda ask: not ask.key and ask.body == {"where": "true"})
+    d.good_ask(lambda ask: not ask.key and ask.body == old.body and ask.t > old.t + 20).event["reply"] = old.event[
+        "reply"
+    ]
+
+
+@lie("B2", "D2", "D12")
+def a_host_goes_by_facts_that_it_no_longer_has(d):
+    answer = d.good_ask(
+        lambda ask: ask.body["where"] == '"worm" in alerts' and ask.t > d.a.world.events["settled"][0]["t"] + 30
+    ).answer
+    host = next(
+        host for host in answer.hosts_in("no_match") if len(d.a.world.facts_of(host, answer.t - 30, answer.t + 5)) == 1
+    )
+    d.add(
+        dict(
+            kind="facts",
+            t=answer.t - 11,
+            t1=answer.t - 11,
+            host=host,
+            facts={**answer.facts(host)[0], "alerts": ["worm"]},
+        )
+    )
+
+
+@lie("B4", "D3", "D22")
+def counts_are_too_low(d):
+    for event in d.a.world.events["facts"]:
+        event["facts"].update(patch="7.2", alerts=["worm"], disk_free=0, ticket=0)
+
+
+@lie("D13")
+def a_host_without_the_fact_is_called_clean(d):
+    for event in d.a.world.events["facts"]:
+        if event["host"] == "s01-h01":
+            del event["facts"]["alerts"]
+
+
+@lie("B3")
+def a_host_is_counted_twice(d):
+    answer = d.good_ask(lambda ask: ask.answer.count).answer
+    d.change_answer(answer, count=answer.count + 1, hosts=answer.hosts + answer.hosts[:1])
+
+
+@lie("B5", "D6")
+def a_witness_is_from_another_query(d):
+    one = d.good_ask(lambda ask: ask.body == {"where": "true"}).answer
+    other = d.good_ask(lambda ask: ask.body == {"where": "true"} and ask.t > one.t + 10).answer
+    first, *rest = one.evidence["witnesses"]
+    d.change(
+        one.evidence_hash,
+        witnesses=[next(it for it in other.evidence["witnesses"] if it["host"] == first["host"]), *rest],
+    )
+
+
+@lie("B7", "D15")
+def a_hidden_fifth_is_verified(d):
+    hidden = [answer for answer, _ in d.a.hiding(0.2, 1)]
+    for answer in [hidden[0], *hidden[5::5]]:
+        d.change_answer(answer, status="verified")
+
+
+@lie("B11")
+def a_hidden_eighth_is_verified(d):
+    d.change_answer(next(d.a.hiding(0.11, 0.2))[0], status="verified")
+
+
+@lie("B8")
+def a_lone_querier_calls_an_answer_saved(d):
+    ask = next(
+        ask
+        for ask in d.a.asks
+        if ask.querier
+        and ask.answer
+        and len(d.a.during(min(ask.t, ask.answer.t), ask.t1).may_reach(ask.querier)) < 3
+        and not ask.reply["saved"]
+    )
+    d.change(ask.event["reply"], saved=True)
+
+
+@lie("B9")
+def one_copy_differs_by_a_byte(d):
+    call = d.call(
+        lambda call: call["purpose"] == "final" and call["path"].endswith("/evidence") and call["querier"] == "q3"
+    )
+    call["reply"] = d.text(d.texts[call["reply"]] + " ")
+
+
+@lie("B9", "R3", "D37")
+def a_saved_answer_is_gone_from_one_querier(d):
+    path = f"/v1/queries/{d.good_ask().answer.id}"
+    d.call(lambda call: call["purpose"] == "final" and call["path"] == path).update(status=404, reply=d.text("{}"))
+
+
+@lie("R1")
+def a_process_dies_by_itself(d):
+    d.add(dict(kind="exit", t=d.a.world.ended - 1, node="r01", status=101, told=None, stderr=""))
+
+
+@lie("R1")
+def a_host_is_never_heard_again(d):
+    d.a.world.events["settled"][-1]["missing"] = ["s01-h01"]
+
+
+def is_on_a_lost_disk(d, call):
+    start = d.a.life_began(call["querier"], call["t"])
+    return start["disk"] != "own" and call["t"] < start["t"] + 15 and call["status"]
+
+
+@lie("R2", "D37")
+def an_old_disk_denies_a_saved_answer(d):
+    next(call for call, _, _ in d.a.reads if is_on_a_lost_disk(d, call)).update(status=404)
+
+
+@lie("R2", "D47")
+def an_old_disk_lets_a_revoked_token_in(d):
+    revoked = d.a.tokens[2]
+    d.call(
+        lambda call: (
+            call["token"] in revoked
+            and is_on_a_lost_disk(d, call)
+            and revoked[call["token"]] < d.a.life_began(call["querier"], call["t"])["t"]
+        )
+    ).update(status=200)
+
+
+@lie("D4")
+def a_dead_host_is_heard(d):
+    answer = d.good_ask(
+        lambda ask: "s01-h01" not in ask.answer.period.possible and ask.answer.states["s01-h01"] == "no_match"
+    ).answer
+    d.add(
+        dict(kind="signal", t=answer.t - 1, node="s01-h01", signal="STOP"),
+        dict(kind="signal", t=answer.t + 6, node="s01-h01", signal="CONT"),
+    )
+
+
+@lie("D5")
+def crashed_hosts_count_as_switched_off(d):
+    next(answer for answer in d.a.proven if answer.switched_off)
+    for event in d.a.world.events["signal"]:
+        event["signal"] = event["signal"].replace("TERM", "KILL")
+
+
+@lie("D7")
+def one_key_gives_two_answers(d):
+    first = d.good_ask(lambda ask: ask.key)
+    d.good_ask(lambda ask: not ask.key).event.update(key=first.key, token=first.token)
+
+
+@lie("D9")
+def a_list_of_hosts_lacks_a_match(d):
+    call = d.call(
+        lambda call: call["path"].endswith("/hosts?state=matched") and d.a.world.json(call["reply"]).get("hosts")
+    )
+    call["reply"] = d.text(json.dumps({"hosts": d.a.world.json(call["reply"])["hosts"][1:]}))
+
+
+@lie("D10")
+def a_host_is_in_the_wrong_group(d):
+    answer = d.good_ask(
+        lambda ask: ask.body.get("group_by") in ("role", "region") and len(ask.answer.groups) > 1
+    ).answer
+    first, second, *rest = answer.groups
+    d.change_answer(
+        answer, groups=[{**first, "count": first["count"] + 1}, {**second, "count": second["count"] - 1}, *rest]
+    )
+
+
+@lie("D17")
+def a_running_host_is_away(d):
+    host = next(host for answer in d.a.proven for host in answer.hosts_in("away"))
+    d.events[:] = [
+        event
+        for event in d.events
+        if not (
+            event.get("node") == host
+            and event["kind"] in ("signal", "exit", "start")
+            and event is not d.a.world.starts[host][0]
+        )
+    ]
+
+
+@lie("D18")
+def a_hidden_outbreak_is_verified(d):
+    d.change_answer(
+        next(ask.answer for ask in d.a.asks if ask.purpose == "known_outbreak" and ask.answer), status="verified"
+    )
+
+
+@lie("D19")
+def a_cloned_host_is_called_clean(d):
+    next(iter(d.a.world.events["clone"]))["of"] = "s01-h01"
+
+
+@lie("D23")
+def the_command_line_hides_a_suspect_answer(d):
+    next(ask for ask in d.a.asks if not ask.querier and ask.code == 3).event["code"] = 0
+
+
+@lie("D24")
+def verify_accepts_a_lie(d):
+    next(run for run in d.a.runs if run["purpose"] == "false_evidence")["code"] = 0
+
+
+@lie("D29")
+def an_honest_relay_is_convicted(d):
+    d.change_answer(d.good_ask().answer, named_relays=[dict(relay="r01", offence="forged_witness", proven=True)])
+
+
+@lie("D39")
+def a_lone_querier_stays_ready(d):
+    for status in d.a.world.events["status"]:
+        status["readyz"] = status["readyz"] and 200
+
+
+@lie("D46")
+def a_reader_asks_a_question(d):
+    d.call(lambda call: call["purpose"] == "forbidden" and call["status"] == 403).update(status=200)
+
+
+@lie("D48")
+def revocations_are_not_logged(d):
+    d.edit_stream("audit", lambda line: "" if "token.revoke" in line else line)
+
+
+@lie("D49")
+def a_reader_sees_a_sensitive_value(d):
+    d.call(lambda call: call["purpose"] == "peek" and call["status"]).update(
+        status=200, reply=d.text('{"groups": [{"value": "secret-1"}]}')
+    )
+
+
+@lie("D51")
+def a_revoked_host_is_still_counted(d):
+    run = next(run for run in d.a.commands("host", "revoke") if run["code"] == 0)
+    run["t"] = run["t1"] = run["t"] - 15
+
+
+@lie("D60")
+def a_monitor_never_fires(d):
+    d.edit_stream("events", lambda line: "" if "monitor.firing" in line or "monitor.spread" in line else line)
+
+
+@lie("D61")
+def a_monitor_recovers_in_mid_outbreak(d):
+    d.edit_stream(
+        "events", lambda line: line + line.replace("monitor.firing", "monitor.recovered") * ("monitor.firing" in line)
+    )
+    for event in d.a.world.events["facts"]:
+        event["facts"]["alerts"] = ["worm"]
+
+
+@lie("D62")
+def an_event_never_reaches_the_webhook(d):
+    first = next(call["id"] for call in d.a.world.events["webhook"] if "monitor.firing" in call["body"])
+    d.events[:] = [event for event in d.events if event["kind"] != "webhook" or event["id"] != first]
+
+
+@lie("D65")
+def follow_repeats_a_line(d):
+    files = d.a.world.events["followed"][0]["files"]
+    files.insert(0, d.text(d.texts[files[0]].splitlines()[0]))
+
+
+def rows(audit, numbers=None):
+    return {number: (is_kept, len(failures)) for number, _, is_kept, _, failures in check.results(audit, numbers)}
+
+
+def tell(at):
+    (change, numbers), doctor = LIES[at], Doctor(TRUE["events"], TRUE["texts"], TRUE["audit"])
+    try:
+        change(doctor)
+    except (StopIteration, IndexError):
+        return "no place"
+    after = rows(check.Audit(doctor.events, doctor.texts), numbers)
+    missed = [number for number in numbers if after[number][0] or after[number][1] <= TRUE["rows"][number][1]]
+    return f"MISSED by {' '.join(missed)}" if missed else "caught"
+
+
+def self_test(events, texts):
+    audit = check.Audit(events, texts)
+    TRUE.update(events=events, texts=texts, audit=audit, rows=rows(audit))
+    with multiprocessing.get_context("fork").Pool(CORES, maxtasksperchild=1) as pool:
+        outcomes = pool.map(tell, range(len(LIES)), chunksize=1)
+    for (change, numbers), outcome in zip(LIES, outcomes):
+        print(f"{outcome:16} {' '.join(numbers):12} {change.__name__.replace('_', ' ')}")
+    missed = sum(outcome.startswith("MISSED") for outcome in outcomes)
+    print(
+        f"{outcomes.count('caught')} lies caught, {missed} missed, and this history had no place for "
+        f"{outcomes.count('no place')}"
+    )
+    return 1 if missed else 0

@@ -1,0 +1,286 @@
+"""Checks evidence, and works out its answer, from docs/protocol.md alone. It shares no code with the product or its
+examples.
+
+It does not check the registry's own signature, whose layout is not on that page. We get the registry from our own
+queriers.
+"""
+
+import hashlib
+import json
+import math
+import zlib
+
+from nacl.bindings import crypto_shorthash_siphash24, crypto_sign_open
+from nacl.exceptions import BadSignatureError
+
+STATES = "matched", "failed", "unheard", "away", "switched_off", "not_asked"
+VERDICT_BYTES = {"no_match": b"\0", "match": b"\1", "error": b"\2"}
+
+
+def sha256(*parts):
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+def be32(number):
+    return number.to_bytes(4, "big")
+
+
+def rounded(number):
+    return math.floor(number + 0.5)
+
+
+def is_signed(key, message, signature):
+    try:
+        crypto_sign_open(bytes.fromhex(signature) + message, bytes.fromhex(key))
+        return True
+    except (BadSignatureError, ValueError):
+        return False
+
+
+def members_of(bitmap):
+    bits = int.from_bytes(zlib.decompress(bytes.fromhex(bitmap)), "little")
+    return {number for number in range(bits.bit_length()) if bits >> number & 1}
+
+
+def members_at(registry, version):
+    return {
+        number
+        for number, agent in enumerate(registry["agents"])
+        if agent["since"] <= version and (agent["until"] is None or agent["until"] > version)
+    }
+
+
+def fleet_key_at(registry, version):
+    """None if a key on the way to it is not endorsed."""
+    in_force = previous = registry["fleet_key"]
+    is_endorsed = True
+    for rotation in registry.get("rotations", []):
+        is_endorsed &= is_signed(
+            previous, b"tallyproof fleet key v1" + bytes.fromhex(rotation["key"]), rotation["endorsement"]
+        )
+        previous = rotation["key"]
+        if rotation["since"] is not None and rotation["since"] <= version:
+            in_force = previous if is_endorsed else None
+    return in_force
+
+
+def leb128s(data):
+    numbers, number, shift = [], 0, 0
+    for byte in data:
+        number, shift = number | (byte & 127) << shift, shift + 7
+        if byte < 128:
+            numbers.append(number)
+            number = shift = 0
+    return numbers
+
+
+def seal(witness, where, group_by):
+    salt, verdict, where = bytes.fromhex(witness["salt"]), VERDICT_BYTES[witness["verdict"]], where.encode()
+    if group_by is None:
+        return sha256(b"tallyproof seal v1", salt, verdict, where)[:16]
+    padded = witness["value"].encode().ljust(64, b"\0")
+    digest = sha256(b"tallyproof seal v2", salt, verdict, padded, be32(len(where)), where, group_by.encode())[:16]
+    mask = hashlib.sha512(b"tallyproof value v1" + salt + digest).digest()
+    return b"\xff" * 8 + digest + bytes(a ^ b for a, b in zip(padded, mask))
+
+
+def bad_witnesses(evidence, registry):
+    """Rules 2 and 4: the hosts whose witnesses are not signed by them for this answer's ID."""
+    query, members = bytes.fromhex(evidence["query"]), members_at(registry, evidence["registry_version"])
+    is_bound = query[1:16] == bytes.fromhex(evidence["id"])[1:] and leb128s(query[21:])[1:] == [
+        evidence["registry_version"]
+    ]
+    prefix = b"tallyproof witness v1" + sha256(b"tallyproof query v1", query)
+
+    def is_valid(witness):
+        agent = registry["agents"][witness["agent"]] if witness["agent"] in members else {}
+        message = prefix + be32(witness["agent"]) + seal(witness, evidence["where"], evidence.get("group_by"))
+        return (
+            is_bound and agent.get("host") == witness["host"] and is_signed(agent["key"], message, witness["signature"])
+        )
+
+    return [witness["host"] for witness in evidence["witnesses"] if not is_valid(witness)]
+
+
+def is_too_silent(group, unheard_ppm):
+    unheard, hosts, p = group["unheard"], group["heard"] + group["unheard"], unheard_ppm / 1e6
+    if unheard == 0:
+        return False
+    if unheard * 5 >= hosts or unheard >= 10 and unheard * 1e6 >= 1.5 * unheard_ppm * hosts:
+        return True
+    return (
+        unheard / hosts > p
+        and 1 - sum(math.comb(hosts, k) * p**k * (1 - p) ** (hosts - k) for k in range(unheard)) < 0.001
+    )
+
+
+def silent(group):
+    return group["unheard"] + group["away"]
+
+
+def absent(group):
+    return silent(group) + group["switched_off"]
+
+
+def mostly_failed(coverage, reads_indicators):
+    scope = coverage["scope"]
+    share = (
+        coverage["failed_in_scope"] / max(scope["heard"], 1)
+        if absent(scope) + scope["heard"]
+        else coverage["failed"] / max(coverage["fleet"]["heard"], 1)
+    )
+    return share >= (0.2 if reads_indicators else 0.75)
+
+
+def status_of(evidence, signed, withheld, not_awaited):
+    """The last three are numbers of sampled matches."""
+    coverage, tolerance = evidence["coverage"], evidence["tolerance"]
+    fleet, scope, matched = coverage["fleet"], coverage["scope"], coverage["matched"]
+    registered = absent(fleet) + fleet["heard"] + coverage["not_asked"]
+    lost = withheld * matched / max(signed + withheld, 1) + coverage["probably_hidden"]
+    if (
+        is_too_silent(fleet, tolerance["unheard_ppm"])
+        or is_too_silent(scope, tolerance["unheard_ppm"])
+        or silent(fleet) * 10**6 > registered * tolerance["silent_ppm"]
+        or absent(fleet) * 10**6 > registered * tolerance["absent_ppm"]
+        or silent(scope) > 0
+        and silent(scope) * 5 >= absent(scope) + scope["heard"]
+        or lost > 0.1 * (matched + coverage["probably_hidden"])
+    ):
+        return "suspect"
+    if (
+        not evidence["complete"]
+        or mostly_failed(coverage, evidence["reads_indicators"])
+        or not_awaited > (0 if matched <= 512 else (signed + withheld + not_awaited) / 20)
+    ):
+        return "incomplete"
+    return "verified"
+
+
+def examine(evidence, registry):
+    """Returns the rules that are broken, the hosts whose witnesses are bad, and the answer that the evidence
+    supports."""
+    broken, coverage, version = [], evidence["coverage"], evidence["registry_version"]
+    fleet, scope, members = coverage["fleet"], coverage["scope"], members_at(registry, version)
+    sets = {name: members_of(bitmap) for name, bitmap in evidence["hosts"].items()}
+    others = {
+        name: members_of(evidence[name])
+        for name in ("not_awaited", "silent_matches", "switched_off_matches", "hidden_matches")
+    }
+    witnesses, withheld = evidence["witnesses"], evidence["withheld"]
+
+    def rule(number, holds):
+        if not holds:
+            broken.append(f"rule {number}")
+
+    unsigned = json.dumps(
+        {k: v for k, v in evidence.items() if k != "signature"},
+        sort_keys=True,
+        separators=(",", ":"),
+        ensure_ascii=False,
+    )
+    key = fleet_key_at(registry, version)
+    rule(
+        1,
+        evidence["version"] == 3
+        and key
+        and is_signed(key, b"tallyproof evidence v1" + sha256(unsigned.encode()), evidence["signature"]),
+    )
+    rule(
+        3,
+        all(
+            set(agents) <= members
+            for agents in [*sets.values(), *others.values(), withheld, evidence["unheard_examples"]]
+        ),
+    )
+    rule(
+        5,
+        sets["cut_off"] <= sets["unheard"]
+        and sum(len(sets[name]) for name in STATES) == len(set().union(*sets.values()))
+        and all(len(sets[name]) == {**coverage, **fleet}[name] for name in STATES),
+    )
+    rule(
+        6,
+        sum(fleet.values()) + coverage["not_asked"] == len(members)
+        and all(scope[name] <= fleet[name] for name in fleet)
+        and coverage["failed_in_scope"] <= min(coverage["failed"], scope["heard"]),
+    )
+
+    rank_key, cutoff, complement_cutoff = (
+        bytes.fromhex(evidence["rank_key"]),
+        int(evidence["cutoff"], 16),
+        int(evidence["complement_cutoff"], 16),
+    )
+    rank = {agent: int.from_bytes(crypto_shorthash_siphash24(be32(agent), rank_key), "little") for agent in members}
+    listed = (
+        dict.fromkeys(members - set().union(*sets.values()), "no_match")
+        | dict.fromkeys(sets["matched"], "match")
+        | dict.fromkeys(sets["failed"], "error")
+    )
+    sampled = {
+        agent
+        for agent, verdict in listed.items()
+        if rank.get(agent, 0) <= (cutoff if verdict == "match" else complement_cutoff)
+    }
+    rule(
+        7,
+        sorted([witness["agent"] for witness in witnesses] + withheld + list(others["not_awaited"])) == sorted(sampled)
+        and all(listed.get(witness["agent"]) == witness["verdict"] for witness in witnesses)
+        and set(withheld) <= sets["matched"],
+    )
+    matched = coverage["matched"]
+    rule(
+        8,
+        len(sampled & sets["matched"]) >= min(matched, 512)
+        and len(sampled - sets["matched"]) >= min(fleet["heard"] - matched, 88),
+    )
+    rule(9, not evidence["proofs"])  # Every relay here is honest, so no proof can be true.
+
+    m = sum(witness["verdict"] == "match" for witness in witnesses)
+    has_count = fleet["heard"] > 0 or len(members) <= coverage["not_asked"]
+    status = status_of(evidence, m, len(withheld), len(others["not_awaited"] & sets["matched"]))
+    rule(10, (evidence["count"], evidence["status"]) == (matched if has_count else None, status))
+
+    def scaled(signed, limit):
+        return rounded(signed * (len(members) / max(sum(it <= limit for it in rank.values()), 1)))
+
+    expected = (
+        max(absent(scope) - coverage["in_unheard_stores"], 0)
+        * max(matched, 0.5)
+        / max(scope["heard"] - coverage["failed_in_scope"], 0.5)
+    )
+    likely = max(
+        rounded(expected + 2.1 * math.sqrt(expected)),
+        coverage["possibly_missed"],
+        coverage["probably_hidden"],
+        len(others["silent_matches"]) + len(others["switched_off_matches"]),
+    )
+    answer = {
+        name: evidence.get(name) for name in ("id", "where", "group_by", "asked_at", "answered_at", "unheard_stores")
+    } | {
+        "status": status,
+        "count": matched if has_count else None,
+        "estimate": scaled(m, cutoff) if has_count else None,
+        "complement": fleet["heard"] - matched + coverage["not_asked"] if has_count else None,
+        "complement_estimate": scaled(len(witnesses) - m, complement_cutoff) + coverage["not_asked"]
+        if has_count
+        else None,
+        "interval": [
+            matched,
+            matched + min(likely + coverage["in_unheard_stores"], absent(scope)) + coverage["failed_in_scope"],
+        ],
+        "exact": has_count
+        and m == matched
+        and evidence["complete"]
+        and not mostly_failed(coverage, evidence["reads_indicators"]),
+        "registered": len(members),
+        "unheard_count": silent(fleet),
+        "away": fleet["away"],
+        "switched_off": fleet["switched_off"],
+        "cut_off": len(sets["cut_off"]),
+        "not_asked": coverage["not_asked"],
+        "failed_count": coverage["failed_in_scope"],
+        "witnesses": len(witnesses),
+        "hosts": sorted(witness["host"] for witness in witnesses if witness["verdict"] == "match"),
+    }
+    return broken, bad_witnesses(evidence, registry), answer

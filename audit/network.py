@@ -1,0 +1,167 @@
+"""A network for the fleet. Every node has a namespace of its own, and ours is the router between them.
+
+Each store is a bridge, so its hosts find each other by broadcast. The router and the bridges lose a fifth of all UDP.
+Our clients are on the router, and can always reach every querier that is running.
+"""
+
+import random
+import socket
+import subprocess
+import threading
+import time
+
+ROUTER = "10.0.0.1"
+LOSS_PERCENT = 20
+ANYONE = "*"
+
+
+def shell(*command, stdin=None):
+    done = subprocess.run(command, input=stdin, text=True, capture_output=True)
+    if done.returncode:
+        raise RuntimeError(f"`{' '.join(command)}` failed: {done.stderr.strip()}")
+    return done.stdout
+
+
+class Network:
+    def __init__(self, record):
+        self.record, self.lock = record, threading.Lock()
+        self.addresses, self.on_lan, self.cuts, self.cuts_made = {ANYONE: "0.0.0.0/0"}, {ANYONE}, {}, 0
+        shell("mount", "-t", "tmpfs", "none", "/run")  # For `ip netns`. The mount is private to this run.
+        shell("ip", "-batch", "-", stdin=f"link set lo up\naddress add {ROUTER}/32 dev lo\n")
+        shell("sysctl", "-w", "net.ipv4.ip_forward=1", "net.ipv4.conf.all.send_redirects=0")
+        subprocess.run(
+            ["sysctl", "-w", "net.bridge.bridge-nf-call-iptables=0"], capture_output=True
+        )  # Or LANs would lose twice.
+        lose = f"meta l4proto udp counter\nmeta l4proto udp numgen random mod 100 < {LOSS_PERCENT} counter drop"
+        shell(
+            "nft",
+            "-f",
+            "-",
+            stdin=f"""
+            table ip wan {{
+                chain loss {{ type filter hook forward priority 0\n{lose}\n}}
+                chain cuts {{ type filter hook postrouting priority 0\n}}
+            }}
+            table bridge lan {{
+                chain loss {{ type filter hook forward priority 0\n{lose}\n}}
+                chain cuts {{ type filter hook forward priority 1\n}}
+            }}\n""",
+        )
+
+    def add_lan(self, name, prefix):
+        """In a cut, a LAN's name stands for its uplink."""
+        self.addresses[name] = f"{prefix}.0/24"
+        # Without a hardware address of its own, a bridge takes that of a new port, and its hosts lose their gateway.
+        hardware = "02:00:00:" + ":".join(f"{int(part):02x}" for part in prefix.split("."))
+        shell(
+            "ip",
+            "-batch",
+            "-",
+            stdin=f"link add {name} address {hardware} type bridge\naddress add {prefix}.1/24 dev {name}\nlink "
+            f"set {name} up\n",
+        )
+
+    def add_machine(self, name, address, lan=None):
+        gateway = address.rsplit(".", 1)[0] + ".1"
+        attach = f"link set {name} master {lan}" if lan else f"address add {gateway}/24 dev {name}"
+        shell(
+            "ip",
+            "-batch",
+            "-",
+            stdin=f"netns add {name}\nlink add {name} type veth peer name eth0 netns {name}\n{attach}\nlink set "
+            f"{name} up\n",
+        )
+        # With `gso_max_segs 1` the copies of a datagram are split before they leave, as by a network card, and are lost
+        # one by one.
+        shell(
+            "ip",
+            "-n",
+            name,
+            "-batch",
+            "-",
+            stdin="link set lo up\nlink set eth0 gso_max_segs 1\nlink set eth0 up\n"
+            f"address add {address}/24 broadcast + dev eth0\nroute add default via {gateway}\n",
+        )
+        self.addresses[name] = address
+        if lan:
+            self.on_lan.add(name)
+
+    def cut(self, senders, receivers, udp_only=False, both_ways=True):
+        """Drops packets from the senders to the receivers until `mend` is given the number that this returns."""
+        with self.lock:
+            self.cuts_made += 1
+            began, number = time.time(), self.cuts_made
+            self.cuts[number] = dict(
+                senders=sorted(senders), receivers=sorted(receivers), udp_only=udp_only, both_ways=both_ways
+            )
+            self._apply()
+            self.record.add("cut", t=began, t1=time.time(), number=number, **self.cuts[number])
+            return number
+
+    def hide(self, hosts):
+        """Drops all UDP to and from these hosts, on their LANs too, and even with machines that are added later."""
+        return self.cut(hosts, [ANYONE], udp_only=True)
+
+    def mend(self, number):
+        with self.lock:
+            began = time.time()
+            if self.cuts.pop(number, None):
+                self._apply()
+                self.record.add("mend", t=began, t1=time.time(), number=number)
+
+    def _apply(self):
+        rules = ["flush chain ip wan cuts", "flush chain bridge lan cuts"]
+        for cut in self.cuts.values():
+            drop = "meta l4proto udp drop" if cut["udp_only"] else "drop"
+            for ends in [(cut["senders"], cut["receivers"]), (cut["receivers"], cut["senders"])][
+                : 1 + cut["both_ways"]
+            ]:
+                senders, receivers = (", ".join(self.addresses[name] for name in end) for end in ends)
+                rules.append(f"add rule ip wan cuts ip saddr {{ {senders} }} ip daddr {{ {receivers} }} {drop}")
+                senders, receivers = (", ".join(f'"{name}"' for name in end if name in self.on_lan) for end in ends)
+                if senders and receivers:
+                    ports = [
+                        f"{side} {{ {names} }}"
+                        for side, names in (("iifname", senders), ("oifname", receivers))
+                        if ANYONE not in names
+                    ]
+                    rules.append(f"add rule bridge lan cuts {' '.join(ports)} {drop}")
+        shell("nft", "-f", "-", stdin="\n".join(rules) + "\n")
+
+    def counters(self):
+        """How many datagrams were sent and lost, to show that the loss is real."""
+        result = {}
+        for family, table in ("ip", "wan"), ("bridge", "lan"):
+            words = shell("nft", "list", "chain", family, table, "loss").split()
+            result[table] = dict(
+                zip(("sent", "lost"), (int(words[at + 1]) for at, word in enumerate(words) if word == "packets"))
+            )
+        return result
+
+    def overhear(self, seconds, most=20_000):
+        """The UDP packets that nodes send each other through the router, for `replay`."""
+        packets, until = [], time.time() + seconds
+        with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800)) as tap:
+            tap.settimeout(0.2)
+            while time.time() < until and len(packets) < most:
+                try:
+                    packet, (_, _, whose, *_) = tap.recvfrom(2048)
+                except TimeoutError:
+                    continue
+                if whose == socket.PACKET_HOST and packet[9] == socket.IPPROTO_UDP:
+                    packets.append(
+                        packet[:26] + b"\0\0" + packet[28:]
+                    )  # No checksum, since a veth leaves it unfinished.
+        return packets
+
+    def replay(self, packets, seconds, seed):
+        """Sends the packets again in a random order, each from its first sender's address."""
+        packets, began = random.Random(seed).sample(packets, len(packets)), time.time()
+        with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW) as raw:
+            for at, packet in enumerate(packets):
+                try:
+                    raw.sendto(packet, (socket.inet_ntoa(packet[16:20]), 0))
+                except OSError:
+                    pass  # A cut dropped it.
+                if at % 50 == 0:
+                    time.sleep(max(0, began + seconds * at / len(packets) - time.time()))

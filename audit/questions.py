@@ -1,0 +1,115 @@
+"""The questions that we ask, and what they mean, without CEL. Each is some tests joined by `&&`."""
+
+import functools
+import json
+import re
+
+MATCH, NO_MATCH, ERROR = "match", "no_match", "error"
+LABELS = "host", "store", "region"
+
+
+def version(text):
+    return [int(part) for part in text.split(".")]
+
+
+# A pattern, and the test that it stands for. A test raises KeyError if the host lacks the fact.
+TESTS = [
+    (r"true", lambda facts: True),
+    (r'(\w+) == "([^"]*)"', lambda facts, name, text: facts[name] == text),
+    (r'(\w+) != "([^"]*)"', lambda facts, name, text: facts[name] != text),
+    (r"(\w+) in (\[.*\])", lambda facts, name, texts: facts[name] in json.loads(texts)),
+    (r"(\w+) < (\d+)", lambda facts, name, number: facts[name] < int(number)),
+    (r"ticket % (\d+) == (\d+)", lambda facts, divisor, rest: facts["ticket"] % int(divisor) == int(rest)),
+    (r'version\(patch\) < "([\d.]+)"', lambda facts, than: version(facts["patch"]) < version(than)),
+    (r'"([^"]*)" in alerts', lambda facts, alert: alert in facts["alerts"]),
+    (r'alerts\.exists\(a, a == "([^"]*)"\)', lambda facts, alert: alert in facts["alerts"]),
+    (r"size\(alerts\) > 0", lambda facts: bool(facts["alerts"])),
+    (r'indicators\["[\w-]+"\]', lambda facts: facts["infected"]),
+]
+GROUPS = {name: lambda facts, name=name: facts[name] for name in ("store", "region", "role", "patch", "scanner", "pin")}
+GROUPS["disk_free / 25"] = lambda facts: facts["disk_free"] // 25
+
+
+@functools.cache
+def parse(where):
+    """Each test of the question, with its arguments. None if it is not one of ours."""
+    found = [
+        next(((test, match.groups()) for pattern, test in TESTS if (match := re.fullmatch(pattern, text))), None)
+        for text in where.split(" && ")
+    ]
+    return found if all(found) else None
+
+
+def verdict(where, facts):
+    """`false && failure` is false, in either order."""
+    result = MATCH
+    for test, arguments in parse(where):
+        try:
+            if not test(facts, *arguments):
+                return NO_MATCH
+        except KeyError:
+            result = ERROR
+    return result
+
+
+def greatest_age(where, group_by):
+    """What docs/questions.md gives for the facts that a question reads."""
+    reads_only_labels = all(text.split()[0] in (*LABELS, "true") for text in [*where.split(" && "), group_by or "true"])
+    return 3600 if "indicators" in where else 0 if reads_only_labels else 10
+
+
+def group_value(group_by, facts):
+    """As a witness gives it: JSON, or empty if `group_by` fails."""
+    try:
+        return json.dumps(GROUPS[group_by](facts))
+    except KeyError:
+        return ""
+
+
+def draw(rng, fleet):
+    """The body of a random request."""
+    store = rng.choice(list(fleet.stores))
+    where = rng.choice(
+        [
+            "true",
+            'patch == "7.2"',
+            'patch == "7.2" && "worm" in alerts',
+            '"worm" in alerts',
+            'alerts.exists(a, a == "worm")',
+            "size(alerts) > 0",
+            'version(patch) < "7.10" && role == "pos"',
+            'role in ["kiosk", "server"]',
+            f"disk_free < {rng.choice([5, 30, 80])}",
+            f"ticket < {rng.randrange(1000)}",
+            f"ticket % 2 == {rng.randrange(2)}",
+            f"ticket % 3 == {rng.randrange(3)}",
+            f'store == "{store}" && ticket % 2 == 0',
+            f'region == "{fleet.stores[store]["region"]}" && role != "pos"',
+            f'host == "{rng.choice(fleet.hosts).name}"',
+            'scanner == "clean" && role == "pos"',
+            rng.choice(
+                ['lease == "held"', 'role == "server" && lease != "held"', f'store == "{store}" && no_such_fact == "x"']
+            ),
+        ]
+    )
+    body = {"where": where}
+    if rng.random() < 0.2:
+        body["group_by"] = rng.choice([name for name in GROUPS if name != "pin"])
+    if rng.random() < 0.2:
+        body["timeout_ms"] = rng.choice([1, 500, 1000, 2000, 3000, 60_000])
+    return body
+
+
+def draw_bad(rng):
+    """A request that must be refused."""
+    loops = "".join(f"alerts.exists({name}, " for name in "abcdefg") + "a == g" + ")" * 7
+    return rng.choice(
+        [
+            {"where": "patch =="},
+            {"where": ""},
+            {"where": f'patch == "{"x" * 800}"'},
+            {"where": loops},
+            {"where": "[" * 200 + "]" * 200 + " == []"},
+            {"where": "true", "group_by": "patch +"},
+        ]
+    )

@@ -1,0 +1,47 @@
+"""Runs a fleet under load and faults, and writes its history. It must already be in namespaces of its own."""
+
+import re
+import subprocess
+
+from .clients import Clients
+from .fleet import Fleet, in_parallel
+from .history import Recorder
+from .scenes import SCENES, Director
+
+
+def record(binaries, directory, options, say):
+    logs, machines = directory / "logs", directory / "machines"
+    logs.mkdir()
+    machines.mkdir()
+    # The nodes' disks are in memory, so that other work on this machine's disk cannot slow them. They vanish with the
+    # run.
+    subprocess.run(["mount", "-t", "tmpfs", "none", machines], check=True)
+    fleet = Fleet(binaries, machines, logs, Recorder(directory / "history.jsonl"), options.seed)
+    try:
+        fleet.build(stores=20, hosts=options.hosts, relays=options.relays)
+        say(f"{len(fleet.queriers)} queriers, {len(fleet.relays)} relays and {len(fleet.hosts)} agents are running")
+        in_parallel(keep_old_disk, list(fleet.nodes.values()))
+        clients = Clients(fleet)
+        director = Director(fleet, clients, options.only)
+        clients.start()
+        director.settle()
+        director.run(options.minutes * 60, say)
+        clients.stop()
+        director.settle()
+        say("reading everything back from every querier")
+        clients.read_everything()
+        for log in logs.iterdir():
+            for panic in re.findall(r"panicked at.*\n.*", log.read_text(errors="replace")):
+                fleet.record.add("note", about="panic", node=log.stem, text=panic)
+        fleet.record.add(
+            "note", about="end", datagrams=fleet.network.counters(), scenes=[] if options.only else list(SCENES)
+        )
+    finally:
+        fleet.shut_down()
+
+
+def keep_old_disk(node):
+    node.pause()
+    if node.data.exists():
+        node.keep_old_disk()
+    node.resume()

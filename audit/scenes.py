@@ -1,0 +1,694 @@
+"""The faults. A run is a series of acts, each a scene among the queriers, or one in the fleet, or one of each at once.
+
+Whatever a scene has harmed is healed when it ends. Then the fleet must recover, before the next act begins.
+The seed decides the order, the victims and the lengths, but not the timing of the programs.
+"""
+
+import itertools
+import random
+import shutil
+import socket
+import threading
+import time
+import traceback
+
+from .fleet import KEEPALIVE_S, MARKER, STORE_WITHOUT_SCANS, Node, in_parallel, wait_until
+
+RECOVER_WITHIN_S = 60
+QUERIER_SCENES, FLEET_SCENES, WHOLE_SCENES = [], [], []
+
+
+def among(scenes):
+    return lambda scene: scenes.append(scene) or scene
+
+
+class Stage:
+    """What one scene acts on. It remembers the harm done, to heal it."""
+
+    def __init__(self, fleet, clients, rng, reserved=()):
+        self.fleet, self.clients, self.rng = fleet, clients, rng
+        self.queriers, self.hosts = fleet.queriers, [host for host in fleet.hosts if host not in reserved]
+        self.harmed, self.cuts = [], []
+
+    def hold(self, least, most=None):
+        time.sleep(self.rng.uniform(least, most or least))
+
+    def _harm(self, action, nodes):
+        self.harmed += nodes
+        in_parallel(action, nodes, 256)
+
+    def kill(self, *nodes):
+        self._harm(Node.kill, nodes)
+
+    def stop(self, *nodes):
+        self._harm(Node.stop, nodes)
+
+    def pause(self, *nodes):
+        self._harm(Node.pause, nodes)
+
+    def kill_or_pause(self, *nodes):
+        self.rng.choice([self.kill, self.pause])(*nodes)
+
+    def cut(self, senders, receivers, **options):
+        self.cuts.append(
+            self.fleet.network.cut({node.name for node in senders}, {node.name for node in receivers}, **options)
+        )
+
+    def hide(self, hosts):
+        self.cuts.append(self.fleet.network.hide([host.name for host in hosts]))
+
+    def mend(self):
+        while self.cuts:
+            self.fleet.network.mend(self.cuts.pop())
+
+    def heal(self):
+        self.mend()
+        in_parallel(lambda node: (node.resume(), node.start()), set(self.harmed), 64)
+        self.harmed = []
+
+    def note(self, about, **fields):
+        self.fleet.record.add("note", about=about, **fields)
+
+    def leader(self, must_be_replaced=False):
+        """Also asks a few questions, so that they are at different stages when the leader is harmed."""
+        leader = self.fleet.leader()
+        for querier in self.rng.choices(self.queriers, k=3):
+            self.clients.spawn(self.clients.ask, querier, {"where": f"ticket < {self.rng.randrange(1000)}"}, "cat")
+            self.hold(0.005, 0.04)
+        if must_be_replaced:
+            self.note("leader_must_be_replaced", node=leader.name)
+        return leader
+
+    def peers(self, *queriers):
+        return self.rng.sample([querier for querier in self.queriers if querier not in queriers], 5 - len(queriers))
+
+    def everyone(self):
+        return list(self.fleet.nodes.values())
+
+    def hosts_in(self, stores):
+        return [node for node in self.everyone() if self.fleet.store_of.get(node.name) in stores]
+
+    def stores_holding(self, share):
+        """Random stores that together have just over this share of the hosts."""
+        share_of = lambda some: (
+            sum(self.fleet.store_of[host.name] in some for host in self.hosts) / (len(self.fleet.hosts) + 4)
+        )
+
+        def draw():
+            stores = self.rng.sample(list(self.fleet.stores), len(self.fleet.stores))
+            return next(stores[:number] for number in itertools.count(1) if share_of(stores[:number]) > share)
+
+        return (
+            min((draw() for _ in range(8)), key=share_of) if share >= 0.1 else draw()
+        )  # One large store would overshoot.
+
+    def spare_relays(self, most):
+        """Relays whose loss leaves every store a path."""
+        (top, stores), chosen = self.fleet.layout(), []
+        in_use = sorted(set(top).union(*stores.values()), key=lambda relay: relay.name)
+        for relay in self.rng.sample(in_use, len(in_use)):
+            lost = {*chosen, relay}
+            if len(chosen) < most and all(
+                any(last not in lost and set(parents) - lost for last, parents in relays.items())
+                for relays in stores.values()
+            ):
+                chosen.append(relay)
+        return chosen
+
+    def keep_asking(self, seconds, wheres=("true", "ticket % 2 == 0"), purpose=None, at=None):
+        for where in itertools.islice(itertools.cycle(wheres), int(seconds * 2)):
+            self.clients.spawn(
+                self.clients.ask, self.rng.choice(at or self.queriers), {"where": where}, "dan", None, purpose
+            )
+            time.sleep(0.5)
+
+
+# Among the queriers
+
+
+@among(QUERIER_SCENES)
+def leader_is_killed(s):
+    leader = s.leader(must_be_replaced=True)
+    s.kill(leader)
+    leader.keep_old_disk()
+    s.hold(3.5, 5)
+
+
+@among(QUERIER_SCENES)
+def leader_is_killed_during_a_burst(s):
+    leader = s.fleet.leader()
+    for number in range(30):
+        s.clients.spawn(
+            s.clients.ask,
+            s.rng.choice(s.queriers),
+            {"where": f"ticket < {30 * number}"},
+            "cat",
+            f"burst-{next(s.clients.numbers)}",
+        )
+    s.hold(0.05, 0.25)
+    s.kill(leader)
+    s.hold(0.1, 3)
+
+
+@among(QUERIER_SCENES)
+def leader_is_paused(s):
+    s.pause(s.leader(must_be_replaced=True))
+    s.hold(4, 8)
+
+
+@among(QUERIER_SCENES)
+def leaders_stutter(s):
+    for _ in range(4):
+        s.pause(s.leader())
+        s.hold(0.3, 1.2)
+        s.heal()
+        s.hold(0.5, 1.5)
+
+
+@among(QUERIER_SCENES)
+def leader_is_isolated(s):
+    leader = s.leader(must_be_replaced=True)
+    s.cut([leader], s.rng.choice([s.peers(leader), set(s.everyone()) - {leader}]))
+    s.keep_asking(3, at=[leader])
+    s.hold(5, 6)
+
+
+@among(QUERIER_SCENES)
+def leader_is_cut_from_its_peers_one_way(s):
+    leader = s.leader(must_be_replaced=True)
+    s.cut(*s.rng.sample([[leader], s.peers(leader)], 2), both_ways=False)
+    s.hold(5, 8)
+
+
+@among(QUERIER_SCENES)
+def leader_is_cut_from_some_peers(s):
+    leader = s.leader()
+    s.cut([leader], s.peers(leader)[: s.rng.randint(1, 3)])
+    s.hold(5, 8)
+
+
+@among(QUERIER_SCENES)
+def leader_is_cut_from_every_top_relay(s):
+    top, _ = s.fleet.layout()
+    s.cut([s.leader(must_be_replaced=True)], top, udp_only=True)
+    s.hold(5, 8)
+
+
+@among(QUERIER_SCENES)
+def leader_is_cut_from_every_top_relay_one_way(s):
+    top, _ = s.fleet.layout()
+    s.cut(*s.rng.sample([[s.leader(must_be_replaced=True)], top], 2), udp_only=True, both_ways=False)
+    s.hold(5, 8)
+
+
+@among(QUERIER_SCENES)
+def leader_can_send_to_only_one_top_relay(s):
+    top, _ = s.fleet.layout()
+    s.cut([s.leader()], s.rng.sample(top, len(top) - 1), udp_only=True, both_ways=False)
+    s.hold(5, 8)
+
+
+@among(QUERIER_SCENES)
+def leader_and_its_successor_fail(s):
+    s.kill_or_pause(s.leader())
+    s.hold(1, 2)
+    s.kill_or_pause(s.leader())
+    s.hold(5, 7)
+
+
+@among(QUERIER_SCENES)
+def two_queriers_fail_at_once(s):
+    leader = s.leader(must_be_replaced=True)
+    s.kill_or_pause(leader, s.peers(leader)[0])
+    s.hold(5, 7)
+
+
+@among(QUERIER_SCENES)
+def three_queriers_fail(s):
+    queriers = s.peers()
+    s.kill_or_pause(*queriers[:3])
+    s.keep_asking(3, at=queriers[3:])
+    s.hold(5, 6)
+
+
+@among(QUERIER_SCENES)
+def all_five_are_killed(s):
+    s.kill(*s.queriers)
+    s.hold(0.5, 2)
+    for querier, disk in zip(
+        s.peers(),
+        s.rng.choice([["own"] * 5, ["old", "empty", "own", "own", "own"], ["own", "own", "own", "old", "old"]]),
+    ):
+        querier.start(disk)
+        s.hold(0, 1)
+
+
+@among(QUERIER_SCENES)
+def four_restart_while_the_leader_is_paused(s):
+    leader = s.leader()
+    s.pause(leader)
+    s.kill(*s.peers(leader))
+    in_parallel(Node.start, s.peers(leader))
+    s.hold(4, 6)
+
+
+def leader_returns_alone(s, disk):
+    leader = s.leader()
+    s.kill(leader)
+    s.cut([leader], s.peers(leader))
+    leader.start(disk)
+    s.keep_asking(4, at=[leader])
+
+
+@among(QUERIER_SCENES)
+def leader_returns_on_an_old_disk(s):
+    leader_returns_alone(s, "old")
+
+
+@among(QUERIER_SCENES)
+def leader_returns_on_an_empty_disk(s):
+    leader_returns_alone(s, "empty")
+
+
+@among(QUERIER_SCENES)
+def leader_returns_on_a_damaged_disk(s):
+    leader = s.leader()
+    s.kill(leader)
+    leader.damage_disk(s.rng)
+    leader.start("damaged")
+    s.hold(4)
+
+
+@among(QUERIER_SCENES)
+def three_save_alone_and_two_of_them_forget(s):
+    """The four that know nothing of those answers then meet, while the only copy is out of reach."""
+    keeper, *rest = s.peers()
+    forgetful, outsiders = rest[:2], rest[2:]
+    s.cut(outsiders, [keeper, *forgetful])
+    s.keep_asking(5, at=[keeper, *forgetful])
+    s.kill_or_pause(keeper)
+    s.kill(*forgetful)
+    s.mend()
+    for querier in forgetful:
+        querier.start(s.rng.choice(["old", "empty"]))
+    s.keep_asking(3, at=rest)
+    s.hold(4, 5)
+
+
+@among(QUERIER_SCENES)
+def queriers_restart_in_turn(s):
+    for querier in s.peers():
+        for number in range(3):  # So that questions are in flight.
+            s.clients.spawn(s.clients.ask, querier, {"where": f"disk_free < {10 + number}"}, "cat")
+        s.hold(0.08)
+        s.stop(querier)
+        querier.keep_old_disk()
+        querier.start()
+        wait_until(lambda: s.fleet.is_ready(querier), 30)
+        s.hold(0.5)
+
+
+# In the fleet
+
+
+@among(FLEET_SCENES)
+def relays_fail_but_every_store_keeps_a_path(s):
+    relays = s.spare_relays(9)
+    s.kill(*relays[:3])
+    s.pause(*relays[3:6])
+    s.cut(*s.rng.sample([relays[6:], set(s.everyone()) - set(relays[6:])], 2), both_ways=False)
+    s.hold(6, 9)
+
+
+@among(FLEET_SCENES)
+def two_top_relays_fail(s):
+    s.kill_or_pause(*s.rng.sample(s.fleet.layout()[0], 2))
+    s.hold(6, 8)
+
+
+@among(FLEET_SCENES)
+def relays_return_on_old_and_empty_disks(s):
+    relays = s.spare_relays(6)
+    s.kill(*relays)
+    s.hold(0, 2)
+    for relay in relays:
+        relay.start(s.rng.choice(["old", "empty"]) if relay.old_data.exists() else "empty")
+    s.hold(4, 6)
+
+
+def relays_hide(s, share):
+    """To the fleet, a relay that drops a store is a cut between the two. The hosts go on checking in."""
+    relays, stores = s.fleet.layout()[1], s.stores_holding(share)
+    both_ways = s.rng.random() < 0.5
+    for store in stores:
+        s.cuts.append(
+            s.fleet.network.cut([store], [relay.name for relay in relays[store]], udp_only=True, both_ways=both_ways)
+        )
+    s.keep_asking(s.rng.uniform(9, 11), [f'store == "{stores[0]}"', "true", '"nothing" in alerts'])
+
+
+@among(FLEET_SCENES)
+def relays_hide_a_fifth(s):
+    relays_hide(s, 0.2)
+
+
+@among(FLEET_SCENES)
+def relays_hide_an_eighth(s):
+    relays_hide(s, 0.12)
+
+
+@among(FLEET_SCENES)
+def every_relay_of_some_stores_fails(s):
+    relays = s.fleet.layout()[1]
+    s.kill_or_pause(*{relay for store in s.stores_holding(0.2) for relay in relays[store]})
+    s.hold(6, 8)
+
+
+@among(FLEET_SCENES)
+def the_whole_fleet_falls_silent(s):
+    """Either the top relays still answer pings, or they do not."""
+    top, _ = s.fleet.layout()
+    s.cut(top, s.rng.choice([s.queriers, set(s.fleet.relays) - set(top)]), udp_only=True)
+    s.hold(10, 13)
+    s.heal()
+    s.hold(3)
+
+
+@among(FLEET_SCENES)
+def a_store_goes_dark(s):
+    store = s.rng.choice(list(s.fleet.stores))
+    s.kill(*set(s.hosts_in([store])) & set(s.hosts))
+    s.keep_asking(6, [f'store == "{store}"', "true"])
+
+
+@among(FLEET_SCENES)
+def agents_crash_and_return_on_any_disk(s):
+    hosts = s.rng.sample(s.hosts, s.rng.choice([3, 15, 40]))
+    s.kill(*hosts)
+    for host in hosts:
+        s.fleet.set_facts(host, ticket=s.rng.randrange(1000))
+    s.hold(0, 4)
+    for host in hosts:
+        host.start(s.rng.choice(["own", "empty", "old" if host.old_data.exists() else "own"]))
+    s.hold(3)
+
+
+@among(FLEET_SCENES)
+def agents_are_paused_while_their_facts_change(s):
+    hosts = s.rng.sample(s.hosts, s.rng.choice([4, 20]))
+    s.pause(*hosts)
+    for host in hosts:
+        s.fleet.set_facts(host, ticket=s.fleet.facts[host.name]["ticket"] + 1)
+    s.hold(11)
+    s.keep_asking(1, ["ticket % 2 == 0"])
+    s.clients.spawn(s.keep_asking, 1, ["ticket % 2 == 1"])  # These are in flight as the agents wake.
+    s.hold(0.03)
+
+
+@among(FLEET_SCENES)
+def store_lans_break(s):
+    for store in s.stores_holding(0.4):
+        hosts = s.hosts_in([store])
+        s.cut(hosts, s.rng.choice([hosts, hosts[::2]]), udp_only=True, both_ways=False)
+    s.hold(6, 8)
+
+
+@among(FLEET_SCENES)
+def datagrams_are_duplicated_and_replayed(s):
+    """Each is sent again a moment later, and then a few seconds later."""
+    network, began = s.fleet.network, time.time()
+    for seconds in [0.05] * 30 + [2]:
+        network.replay(network.overhear(seconds), seconds, s.rng.random())
+    s.note("replay", began=began)
+
+
+@among(FLEET_SCENES)
+def an_indicator_is_published(s):
+    fleet, name = s.fleet, f"skimmer-{next(s.clients.numbers)}"
+    rule = fleet.dir / f"{name}.yar"
+    rule.write_text(f'rule Skimmer {{ strings: $a = "{MARKER}" condition: $a }}')
+    if fleet.cli("indicator", "publish", name, "--yara", rule).status == 0:
+        where = f'indicators["{name}"]'
+        s.keep_asking(8, [where, f'store == "{STORE_WITHOUT_SCANS}" && {where}', where], "indicator")
+        rule.write_text('rule Other { strings: $a = "something else" condition: $a }')
+        fleet.cli("indicator", "publish", name, "--yara", rule, purpose="indicator_again")
+        s.hold(1)
+        wait_until(lambda: fleet.cli("indicator", "withdraw", name).status == 0, 30)
+
+
+@among(FLEET_SCENES)
+def a_disk_is_cloned(s, while_frozen=False, kills_the_leader=False):
+    fleet, original = s.fleet, s.rng.choice(s.hosts)
+    copy = fleet.add_host(fleet.store_of[original.name], s.rng)
+    fleet.set_alert([original if while_frozen else copy], copy.name, True)
+    shutil.copytree(original.home, copy.home)
+    config = copy.home / "agent.toml"
+    config.write_text(config.read_text().replace(str(original.home), str(copy.home)))
+    fleet.point_at_facts(copy)
+    is_exact = while_frozen or kills_the_leader or s.rng.random() < 0.6
+    if is_exact:
+        shutil.copy(original.machine_id, copy.machine_id)
+    if while_frozen:
+        s.pause(original)
+    fleet.record.add("clone", node=copy.name, of=original.name, is_exact=is_exact)
+    copy.start()
+    if while_frozen:
+        s.hold(6)
+        original.resume()
+    if kills_the_leader:
+        s.keep_asking(1, [f'"{copy.name}" in alerts'])
+        s.kill(s.fleet.leader())
+    s.keep_asking(8, [f'"{copy.name}" in alerts'])
+    if not is_exact:
+        fleet.enrol_host(copy, purpose="name_taken")
+    wait_until(lambda: fleet.get("/v1/clones", recorded=True).get("clones"), 20, 1)
+    s.note("clone_ends", node=copy.name)
+    if wait_until(
+        lambda: fleet.enrol_host(copy, "--new-identity", "--store", fleet.store_of[copy.name]).status == 0, 30
+    ):
+        s.stop(copy, *[original] * while_frozen)
+        fleet.hosts.append(copy)
+    else:
+        copy.kill()
+
+
+@among(FLEET_SCENES)
+def a_disk_is_cloned_while_the_original_is_frozen(s):
+    a_disk_is_cloned(s, while_frozen=True)
+
+
+@among(FLEET_SCENES)
+def relays_join_and_leave(s):
+    """Three enrol and never start, one starts, and one is removed."""
+    fleet, (leaving,) = s.fleet, s.spare_relays(1)
+    *idle, new = [fleet.add_relay() for _ in range(4)]
+    if in_parallel(fleet.enrol_relay, [*idle, new])[-1].status == 0:
+        new.start()
+        fleet.relays.append(new)
+    s.hold(3)
+    if fleet.cli("relay", "remove", leaving.name).status == 0:
+        fleet.relays.remove(leaving)
+        s.hold(3)
+        leaving.kill()
+    s.hold(2)
+
+
+# In the fleet and among the queriers together
+
+
+@among(WHOLE_SCENES)
+def leader_reaches_only_a_top_relay_that_cannot_reach_one_store(s):
+    top, stores = s.fleet.layout()
+    kept, *others = s.rng.sample(top, len(top))
+    s.cut([kept], stores[s.stores_holding(0)[0]], udp_only=True)
+    s.cut([s.leader()], others, udp_only=True)
+    s.hold(5, 8)
+
+
+@among(WHOLE_SCENES)
+def night_and_morning(s):
+    hosts = s.rng.sample(s.hosts, int(0.8 * len(s.hosts)))
+    s.stop(*hosts)
+    for host in hosts[::4]:
+        s.fleet.set_facts(host, ticket=s.rng.randrange(1000))
+    s.hold(6, 8)
+    s.heal()
+    s.hold(4)
+
+
+@among(WHOLE_SCENES)
+def old_datagrams_are_replayed_after_a_store_has_restarted(s):
+    """The store's own are sent over and over, since this fleet's short keepalive soon undoes what one replay does."""
+    network, hosts = s.fleet.network, set(s.hosts_in(s.stores_holding(0.03))) & set(s.hosts)
+    packets, addresses = (
+        network.overhear(KEEPALIVE_S + 1, most=200_000),
+        {socket.inet_aton(network.addresses[host.name]) for host in hosts},
+    )
+    packets = s.rng.sample(packets, min(5000, len(packets))) + 10 * [
+        packet for packet in packets if packet[12:16] in addresses
+    ]
+    s.stop(*hosts)
+    s.heal()
+    s.hold(4)
+    began = time.time()
+    s.clients.spawn(s.keep_asking, 4)
+    network.replay(packets, 4, s.rng.random())
+    s.hold(KEEPALIVE_S + 1)
+    s.note("replay", began=began)
+
+
+@among(WHOLE_SCENES)
+def relays_hide_a_known_outbreak(s, cures_the_rest=False):
+    """They hide four of its twelve hosts, too few to exceed the tolerance. Then the leader changes."""
+    alert, hosts = f"outbreak-{next(s.clients.numbers)}", s.rng.sample(s.hosts, 12)
+    s.fleet.set_alert(hosts, alert, True)
+    wordings = [f'"{alert}" in alerts', f'alerts.exists(a, a == "{alert}")']
+    if wait_until(lambda: len(s.clients.ask_anywhere(wordings[0]).get("hosts", [])) == len(hosts), 10, 1):
+        s.hide(hosts[:4])
+        if cures_the_rest:
+            s.fleet.set_alert(hosts[4:], alert, False)
+        s.keep_asking(3, wordings, "known_outbreak")
+        s.kill(s.leader())
+        s.keep_asking(4, wordings[::-1], "known_outbreak")
+        s.hold(1)
+    s.fleet.set_alert(hosts, alert, False)
+
+
+@among(WHOLE_SCENES)
+def relays_hide_a_known_outbreak_as_the_rest_is_cured(s):
+    relays_hide_a_known_outbreak(s, cures_the_rest=True)
+
+
+@among(WHOLE_SCENES)
+def a_monitors_only_match_is_unplugged(s):
+    host = s.rng.choice(s.hosts)
+    s.fleet.set_alert([host], "stuck", True)
+    if wait_until(lambda: s.fleet.get("/v1/monitors/stuck").get("firing_since"), 15):
+        s.kill(host)
+        s.hold(3)
+        s.kill(*s.queriers)
+        in_parallel(Node.start, s.queriers)
+        s.hold(9)
+    s.fleet.set_alert([host], "stuck", False)
+
+
+@among(WHOLE_SCENES)
+def the_leader_is_killed_just_after_a_disk_is_cloned(s):
+    a_disk_is_cloned(s, kills_the_leader=True)
+
+
+@among(WHOLE_SCENES)
+def no_leader_for_over_half_a_minute(s):
+    s.kill(*s.peers()[:3])
+    s.hold(35)
+
+
+@among(WHOLE_SCENES)
+def keys_are_rotated(s):
+    fleet, hosts = s.fleet, s.rng.sample(s.hosts, 12)
+    s.stop(*hosts[:10])
+    s.kill(*hosts[10:], *s.spare_relays(2))
+    before = fleet.get("/v1/keys")
+    if fleet.cli("keys", "rotate", "--no-wait").status == 0:
+        began = time.time()
+        s.hold(0.5, 3)
+        leader = s.leader()
+        s.kill(leader)
+        s.hold(2)
+        leader.start()
+        has_ended = lambda keys: keys.get("state") == "settled" and keys["fleet_key"] != before["fleet_key"]
+        s.note(
+            "rotation",
+            finished=bool(wait_until(lambda: has_ended(fleet.get("/v1/keys")), 240, 0.5)),
+            began=began,
+            keys=fleet.get("/v1/keys"),
+        )
+
+
+def two_hosts_die_and_one_is_hidden_for_long(s):
+    """Goes on behind the other scenes, for over two check-in periods."""
+    s.kill(*s.hosts[:2])
+    s.hide(s.hosts[2:])
+    s.clients.stopping.wait(100)
+
+
+SCENES = {scene.__name__: scene for scene in QUERIER_SCENES + FLEET_SCENES + WHOLE_SCENES}
+
+
+class Director:
+    def __init__(self, fleet, clients, only=None):
+        self.fleet, self.clients, self.only, self.rng = fleet, clients, only, random.Random(f"{fleet.seed} scenes")
+        self.reserved = []  # Hosts that are in the long scene.
+
+    def acts(self):
+        """Each deck is dealt to its end before it is shuffled again."""
+
+        def deck(scenes):
+            while True:
+                yield from self.rng.sample(scenes, len(scenes))
+
+        if self.only:
+            yield from itertools.cycle([[SCENES[name] for name in act.split("+")] for act in self.only.split(",")])
+        querier, fleet, whole = map(deck, (QUERIER_SCENES, FLEET_SCENES, WHOLE_SCENES))
+        while True:
+            for decks in [querier], [fleet], [querier, fleet], [whole], [querier]:
+                yield [next(it) for it in decks]
+
+    def play(self, scene, stage, delay=0):
+        time.sleep(delay)
+        self.fleet.record.add("scene", name=scene.__name__)
+        try:
+            scene(stage)
+        except Exception:
+            self.fleet.record.add("note", about="recorder_failed", trace=traceback.format_exc())
+        stage.heal()
+
+    def stage(self):
+        return Stage(self.fleet, self.clients, random.Random(self.rng.random()), self.reserved)
+
+    def begin_long_scene(self):
+        stage = self.stage()
+        self.reserved = stage.hosts = self.rng.sample(self.fleet.hosts, 3)
+
+        def play():
+            self.play(two_hosts_die_and_one_is_hidden_for_long, stage)
+            self.reserved = []
+
+        self.clients.spawn(play)
+
+    def run(self, seconds, say):
+        began = time.time()
+        for number, act in enumerate(self.acts()):
+            if time.time() - began > seconds:
+                break
+            if number == 12 and not self.only:
+                self.begin_long_scene()
+            say(f"{time.time() - began:4.0f} s  " + ", while ".join(scene.__name__.replace("_", " ") for scene in act))
+            threads = [
+                threading.Thread(target=self.play, args=(scene, self.stage(), self.rng.uniform(0, 2) * (len(act) - 1)))
+                for scene in act
+            ]
+            for step in threading.Thread.start, threading.Thread.join:
+                list(map(step, threads))
+            self.settle()
+            time.sleep(3)
+
+    def settle(self):
+        """Waits for five ready queriers, and then for a saved answer that has heard every host."""
+        fleet, began = self.fleet, time.time()
+        expected = [node for node in fleet.queriers + fleet.relays + fleet.hosts if node not in self.reserved]
+        for node in expected:
+            node.start()  # Only one that has died by itself is not running. The checker reports that.
+        is_ready, ready_at = wait_until(fleet.all_ready, RECOVER_WITHIN_S), time.time()
+        missing = set()
+
+        def hears_all():
+            answer = self.clients.ask_anywhere("true", "settling")
+            missing.clear()
+            missing.update({node.name for node in expected if node.role == "agent"} - set(answer.get("hosts", [])))
+            return not missing
+
+        wait_until(hears_all, RECOVER_WITHIN_S, 0.5)
+        fleet.record.add(
+            "settled", t=began, t1=time.time(), all_ready=is_ready, ready_at=ready_at, missing=sorted(missing)
+        )
