@@ -45,12 +45,13 @@ class Doctor:
         self.events[:] = sorted([*self.events, *events], key=lambda event: event["t"])
 
     def good_ask(self, is_wanted=lambda ask: True):
-        """A question that had a verified answer in calm."""
+        """A question that had a verified answer in calm. In a replay, a miss would count only against B3."""
         return next(
             ask
             for ask, period, miss in self.a.due
             if not miss
             and period.queriers_were_calm
+            and not self.a.world.was_replaying(ask.t)
             and ask.answer.status == "verified"
             and ask.answer.evidence
             and is_wanted(ask)
@@ -250,8 +251,13 @@ def a_list_of_hosts_lacks_a_match(d):
 
 @lie("D10")
 def a_host_is_in_the_wrong_group(d):
+    def leaves_no_doubt(answer):
+        """A host that has a clone, or has just started, may rightly be in either of two groups."""
+        in_doubt = {*answer.period.possible, *filter(answer.period.may_have_clone, answer.states)}
+        return answer.groups_exact and len(answer.groups) > 1 and not in_doubt & answer.hosts_in("matched")
+
     answer = d.good_ask(
-        lambda ask: ask.body.get("group_by") in ("role", "region") and len(ask.answer.groups) > 1
+        lambda ask: ask.body.get("group_by") in ("role", "region") and leaves_no_doubt(ask.answer)
     ).answer
     first, second, *rest = answer.groups
     d.change_answer(
